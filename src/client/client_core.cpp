@@ -30,8 +30,10 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
       replicas_(context_, options_.has_standby_connections),
       monitor_(context_, replicas_),
       orders_(options_),
-      reads_(context_, replicas_, options_.timeout),
-      sessionless_barrier_(context_, replicas_, reads_.get_barriers()) {
+      reads_(context_, replicas_, options_),
+      sessionless_barrier_(
+          context_, replicas_, reads_.get_barriers(),
+          options_.is_read_only ? Duration::zero() : config.tuning.escalation_timeout) {
   if (const auto stream_secret = key.compute_shared_secret(config.stream_key)) {
     context_.stream_secret = *stream_secret;
   } else {
@@ -155,8 +157,10 @@ TimePoint ClientCore::poll() {
     orders_.expire_orders(now, replicas_.describe_timeout());
   }
   const TimePoint read_time = reads_.poll();
-  const TimePoint retry_time = session_ ? poll_session() : sessionless_barrier_.poll();
-  return std::min({read_time, retry_time, orders_.get_expiry_time(), replicas_.poll()});
+  const TimePoint barrier_time = sessionless_barrier_.poll();
+  const TimePoint session_time = session_ ? poll_session() : kNoDeadline;
+  return std::min(
+      {read_time, barrier_time, session_time, orders_.get_expiry_time(), replicas_.poll()});
 }
 
 TimePoint ClientCore::poll_session() {

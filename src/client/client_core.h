@@ -79,7 +79,7 @@ class ClientCore final : public wire::Endpoint {
   LeaderMonitor monitor_;
   OrderQueue orders_;
   ReadService reads_;
-  // Null in a read-only client, which uses sessionless_barrier_ instead.
+  // Null in a read-only client.
   std::unique_ptr<Session> session_;
   SessionlessBarrier sessionless_barrier_;
   // From each replica's latest SessionEnd.

@@ -28,10 +28,11 @@ std::vector<OrderRange> trim_ranges(std::vector<OrderRange> ranges, uint64_t fir
 
 }  // namespace
 
-ReadService::ReadService(ClientContext& context, ReplicaSet& replicas, Duration timeout)
+ReadService::ReadService(ClientContext& context, ReplicaSet& replicas, const ClientOptions& options)
     : context_(context),
       replicas_(replicas),
-      timeout_(timeout),
+      timeout_(options.timeout),
+      is_read_only_(options.is_read_only),
       record_reader_(context, replicas) {}
 
 template <typename T>
@@ -40,9 +41,7 @@ bool ReadService::admit_read(std::function<void(const Result<T>&)>& callback) {
     Error error = close_error_.value_or(
         Error{ErrorCode::kBackPressure,
               fmt::format("{} reads are pending; poll, then read again", pending_count_)});
-    rejections_.emplace_back([callback = std::move(callback), error = std::move(error)] {
-      callback(tl::make_unexpected(error));
-    });
+    reject_read(std::move(callback), std::move(error));
     return false;
   }
   ++pending_count_;
@@ -53,8 +52,26 @@ bool ReadService::admit_read(std::function<void(const Result<T>&)>& callback) {
   return true;
 }
 
+template <typename T>
+void ReadService::reject_read(std::function<void(const Result<T>&)> callback, Error error) {
+  rejections_.emplace_back([callback = std::move(callback), error = std::move(error)] {
+    callback(tl::make_unexpected(error));
+  });
+}
+
 TimePoint ReadService::get_deadline() const {
   return compute_deadline(context_.host.get_time(), timeout_);
+}
+
+void ReadService::await_barrier(LatestSlotCallback callback) {
+  // The two kinds of barrier can be answered out of log order, and the result must not decrease.
+  auto report_slot = [this, callback = std::move(callback)](const Result<EntryReference>& barrier) {
+    callback(barrier.map([this](const EntryReference& entry) {
+      record_assigned_slot(entry.last_slot);
+      return last_assigned_slot_;
+    }));
+  };
+  barriers_.add_request({std::move(report_slot), context_.host.get_time(), get_deadline()});
 }
 
 void ReadService::read_slot(uint64_t slot, SlotCallback callback) {
@@ -66,18 +83,18 @@ void ReadService::read_slot(uint64_t slot, SlotCallback callback) {
     read_assigned_slot(slot, deadline, std::move(callback));
     return;
   }
-  barriers_.add_request(deadline, [this, slot, deadline, callback = std::move(callback)](
-                                      const Result<EntryReference>& barrier) {
-    if (!barrier) {
-      callback(tl::make_unexpected(barrier.error()));
-    } else if (slot == 0 || slot > barrier->last_slot) {
-      callback(make_error(ErrorCode::kNotFound,
-                          "slot {} is not assigned; slots start at 1 and {} are assigned", slot,
-                          barrier->last_slot));
-    } else {
-      read_assigned_slot(slot, deadline, callback);
-    }
-  });
+  await_barrier(
+      [this, slot, deadline, callback = std::move(callback)](const Result<uint64_t>& last_slot) {
+        if (!last_slot) {
+          callback(tl::make_unexpected(last_slot.error()));
+        } else if (slot == 0 || slot > *last_slot) {
+          callback(make_error(ErrorCode::kNotFound,
+                              "slot {} is not assigned; slots start at 1 and {} are assigned", slot,
+                              *last_slot));
+        } else {
+          read_assigned_slot(slot, deadline, callback);
+        }
+      });
 }
 
 void ReadService::read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCallback callback) {
@@ -98,15 +115,17 @@ void ReadService::read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCall
 }
 
 void ReadService::read_latest_slot(LatestSlotCallback callback) {
-  if (!admit_read(callback)) {
-    return;
+  if (admit_read(callback)) {
+    await_barrier(std::move(callback));
   }
-  barriers_.add_request(get_deadline(), [callback = std::move(callback)](const auto& barrier) {
-    callback(barrier.map([](const EntryReference& entry) { return entry.last_slot; }));
-  });
 }
 
 void ReadService::read_order_history(uint64_t first_order_number, OrderHistoryCallback callback) {
+  if (is_read_only_) {
+    reject_read(std::move(callback), {ErrorCode::kInvalidArgument,
+                                      "read_order_history needs a client without is_read_only"});
+    return;
+  }
   if (!admit_read(callback)) {
     return;
   }
@@ -117,16 +136,15 @@ void ReadService::read_order_history(uint64_t first_order_number, OrderHistoryCa
   };
   const auto walk = std::make_shared<HistoryWalk>(
       HistoryWalk{std::max<uint64_t>(first_order_number, 1), timeout_, std::move(report_ranges)});
-  barriers_.add_request(get_deadline(), [this, walk](const Result<EntryReference>& barrier) {
-    if (!barrier) {
-      walk->callback(tl::make_unexpected(barrier.error()));
-    } else if (barrier->number == 0) {
-      walk->callback(make_error(ErrorCode::kInvalidArgument,
-                                "read_order_history needs a client without is_read_only"));
-    } else {
+  const auto start_walk = [this, walk](const Result<EntryReference>& barrier) {
+    if (barrier) {
       continue_walk(walk, *barrier);
+    } else {
+      walk->callback(tl::make_unexpected(barrier.error()));
     }
-  });
+  };
+  barriers_.add_request(
+      {start_walk, context_.host.get_time(), get_deadline(), /*needs_session_entry=*/true});
 }
 
 void ReadService::read_last_order_number(const EntryReference& entry, bool accepts_bound,
@@ -204,8 +222,8 @@ TimePoint ReadService::poll() {
     return kNoDeadline;
   }
   const TimePoint now = context_.host.get_time();
-  for (const auto& reject_read : std::exchange(rejections_, {})) {
-    reject_read();
+  for (const auto& report_rejection : std::exchange(rejections_, {})) {
+    report_rejection();
   }
   if (now >= barriers_.get_expiry_time()) {
     barriers_.expire_requests(now, replicas_.describe_timeout());

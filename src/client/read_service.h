@@ -18,8 +18,8 @@ class ReadService {
  public:
   static constexpr size_t kMaxPendingReads = 16384;
 
-  // `timeout` applies to each read, and to each step of a history walk.
-  ReadService(ClientContext& context, ReplicaSet& replicas, Duration timeout);
+  // ClientOptions::timeout applies to each read, and to each step of a history walk.
+  ReadService(ClientContext& context, ReplicaSet& replicas, const ClientOptions& options);
 
   void read_slot(uint64_t slot, SlotCallback callback);
   void read_latest_slot(LatestSlotCallback callback);
@@ -32,7 +32,9 @@ class ReadService {
   void fail_reads(const Error& error);
 
   // A quorum has attested that `slot` is assigned.
-  void record_assigned_slot(uint64_t slot) { last_assigned_slot_ = slot; }
+  void record_assigned_slot(uint64_t slot) {
+    last_assigned_slot_ = std::max(last_assigned_slot_, slot);
+  }
   [[nodiscard]] BarrierQueue& get_barriers() { return barriers_; }
   [[nodiscard]] RecordReader& get_record_reader() { return record_reader_; }
   TimePoint poll();
@@ -60,7 +62,12 @@ class ReadService {
   // Counts the read until `callback` runs. Otherwise schedules its failure and returns false.
   template <typename T>
   [[nodiscard]] bool admit_read(std::function<void(const Result<T>&)>& callback);
+  // Schedules the failure of a read.
+  template <typename T>
+  void reject_read(std::function<void(const Result<T>&)> callback, Error error);
   [[nodiscard]] TimePoint get_deadline() const;
+  // Reports the highest slot that is known to be assigned once a new barrier has passed.
+  void await_barrier(LatestSlotCallback callback);
   void read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCallback callback);
   void continue_walk(const std::shared_ptr<HistoryWalk>& walk,
                      const sequencer::EntryReference& entry);
@@ -71,6 +78,7 @@ class ReadService {
   ClientContext& context_;
   ReplicaSet& replicas_;
   Duration timeout_;
+  bool is_read_only_;
   uint64_t last_assigned_slot_ = 0;
   size_t pending_count_ = 0;
   std::vector<std::function<void()>> rejections_;

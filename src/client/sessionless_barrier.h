@@ -1,5 +1,6 @@
-// Answers a BarrierQueue for a read-only client, which has no session to carry barrier entries. The
-// leader logs a random nonce, and a quorum of replicas reports the last slot before it.
+// Answers a BarrierQueue without the session: the leader logs a random nonce ahead of all orders,
+// and a quorum of replicas reports the last slot before it. A read-only client has no other
+// barrier. Another client needs it when its barrier entry waits behind its own orders.
 //
 // Limit: one barrier at a time; later requests share the next. Thread: the core's.
 #pragma once
@@ -12,8 +13,10 @@ namespace fenceline::client {
 
 class SessionlessBarrier {
  public:
-  SessionlessBarrier(ClientContext& context, ReplicaSet& replicas, BarrierQueue& queue)
-      : context_(context), replicas_(replicas), queue_(queue) {}
+  // A barrier starts once a request of `queue` has waited for `start_delay`.
+  SessionlessBarrier(ClientContext& context, ReplicaSet& replicas, BarrierQueue& queue,
+                     Duration start_delay)
+      : context_(context), replicas_(replicas), queue_(queue), start_delay_(start_delay) {}
 
   void on_link_up(wire::LinkId link);
   void on_reply(ReplicaId sender, const sequencer::ReadBarrierReply& reply);
@@ -22,19 +25,25 @@ class SessionlessBarrier {
  private:
   struct Attempt {
     sequencer::ReadBarrierRequest request;
-    TimePoint deadline;
-    Duration timeout{};
+    // It answers the requests below this index.
+    uint64_t end_index = 0;
     VoteSet<uint64_t> last_slot_votes;
+    sequencer::ReplicaMask voters = 0;
   };
 
-  void start_attempt(Duration timeout, bool is_retry);
+  [[nodiscard]] Attempt make_attempt();
+  void broadcast_request(const Attempt& attempt, Duration timeout);
 
   ClientContext& context_;
   ReplicaSet& replicas_;
   BarrierQueue& queue_;
+  Duration start_delay_;
   std::optional<Attempt> attempt_;
-  // As of the previous poll.
+
+  // As of the last broadcast.
   std::optional<Admission> admission_;
+  Duration timeout_{};
+  TimePoint retry_time_;
 };
 
 }  // namespace fenceline::client

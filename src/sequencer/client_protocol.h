@@ -95,8 +95,8 @@ struct ReadEntryRequest {
   FENCELINE_FIELDS(request_id, entry)
 };
 
-// To all replicas: reads the latest slot without a session. `nonce` is fresh and random. The leader
-// proposes a kReadBarrier entry. It replaces the link's previous request.
+// To all replicas: reads the latest slot without a session. `nonce` is random and newer than the
+// read. The leader proposes a kReadBarrier entry. It replaces the link's previous request.
 struct ReadBarrierRequest {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 6;
   Nonce nonce{};

@@ -34,7 +34,7 @@ enum class EntryKind : uint8_t {
   kCloseSession,
   // `payload` is a config::SignedRegistryChange. It belongs to no client.
   kRegistryChange,
-  // `payload` is a Nonce. A barrier for a client without a session; it changes no state.
+  // `payload` is a Nonce. A barrier outside the client's session; it changes no state.
   kReadBarrier,
   // `payload` is the uint32 count of order numbers that the client refused before its next order.
   kOrderNumberGap,

@@ -147,8 +147,13 @@ void QueryService::on_read_barrier_request(wire::LinkId link, ClientId client, c
 }
 
 void QueryService::on_read_barrier(ClientId client, const Nonce& nonce) {
+  std::optional<ReadBarrierReply>& last_barrier = get_or_create(last_read_barriers_, client);
+  // Retries log a nonce again. Replicas agree if all report its first copy.
+  if (last_barrier && last_barrier->nonce == nonce) {
+    return;
+  }
   const ReadBarrierReply reply{nonce, context_.state.get_last_slot()};
-  get_or_create(last_read_barriers_, client) = reply;
+  last_barrier = reply;
   for (const wire::LinkId link : clients_.get_links(client)) {
     if (std::optional<Nonce>& awaited_nonce = queries_[link].read_barrier_nonce;
         awaited_nonce == nonce) {

@@ -1,4 +1,4 @@
-// Reads that can reach only stale nodes.
+// Reads that can reach only stale nodes, or that meet a slow cluster.
 #include <gmock/gmock.h>
 
 #include "sequencer/client_protocol.h"
@@ -99,6 +99,46 @@ TEST(ReadScenario, ReadOnlyClientThatCannotReachTheLeaderIsServedThroughTheFollo
   reader.read_latest_slot();
   simulation.run_for(2s);
   EXPECT_EQ(reader.get_pending_count(), 0U);
+  EXPECT_EQ(simulation.get_epoch().term, 0U);
+  simulation.heal();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(ReadScenario, ReadOnlyClientIsServedThoughEachBarrierOutlastsItsTimeout) {
+  Simulation simulation;
+  ClientProcess& reader = simulation.get_client(0);
+  reader.get_options().is_read_only = true;
+  reader.restart();
+  simulation.run_for(100ms);
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), {&reader}, 1200ms);
+  reader.read_latest_slot();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  EXPECT_EQ(simulation.get_history().get_completed_read_count(), 1U);
+  simulation.heal();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(ReadScenario, ReadsOvertakeTheBacklogOfTheirClient) {
+  SimulationOptions options;
+  // With the delay below, the cluster sequences about 200 entries a second.
+  options.cluster.tuning.max_batches_in_flight = 1;
+  options.cluster.tuning.max_batch_entries = 1;
+  Simulation simulation(options);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_memory_nodes(),
+                                           5ms);
+  for (size_t entry_count = 0; entry_count < 200; ++entry_count) {
+    for (size_t index = 0; index < options.cluster.client_count; ++index) {
+      ASSERT_EQ(simulation.get_client(index).submit_orders(1), 1U);
+    }
+    simulation.run_for(10us);
+  }
+  ClientProcess& reader = simulation.get_client(0);
+  reader.read_latest_slot();
+  reader.read_slot(1'000'000);
+  EXPECT_TRUE(simulation.wait_until(
+      [&] { return simulation.get_history().get_completed_read_count() == 2; }, 1s));
+  EXPECT_GT(reader.get_pending_count(), 100U);
   EXPECT_EQ(simulation.get_epoch().term, 0U);
   simulation.heal();
   EXPECT_THAT(check_promises(simulation), IsEmpty());

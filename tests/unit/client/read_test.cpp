@@ -5,6 +5,8 @@ namespace fenceline::client {
 namespace {
 
 using namespace std::chrono_literals;
+using sequencer::ReadBarrierReply;
+using sequencer::ReadBarrierRequest;
 using sequencer::ReadReply;
 using sequencer::ReadSlotRequest;
 using sequencer::ReadStatus;
@@ -28,6 +30,10 @@ class ReadTest : public ClientTest {
   }
 
   void read_slot(uint64_t slot) { cluster.get_client().read_slot(slot, append_to(contents)); }
+
+  sequencer::Nonce take_barrier_nonce() {
+    return cluster.take_messages<ReadBarrierRequest>(0).at(0).nonce;
+  }
 
   void restart_client(bool should_resume) {
     cluster.start_ready_client({.should_resume = should_resume});
@@ -100,20 +106,70 @@ TEST_F(ReadTest, TamperedBarrierIsRepeatedInTheNextSession) {
 }
 
 TEST_F(ReadTest, ReadOnlyClientOpensNoSessionAndIgnoresAnOldBarrier) {
-  using sequencer::ReadBarrierReply;
-  using sequencer::ReadBarrierRequest;
   ClientCore& client = cluster.start_client({.is_read_only = true});
   EXPECT_FALSE(client.submit("c"));
   client.read_latest_slot(append_to(latest_slots));
-  const sequencer::Nonce old_nonce = cluster.take_messages<ReadBarrierRequest>(0).at(0).nonce;
+  const sequencer::Nonce old_nonce = take_barrier_nonce();
+  // A quorum that disagrees makes the retry use a new nonce.
+  cluster.deliver_message({0, 1}, ReadBarrierReply{old_nonce, 1});
+  cluster.deliver_message({2}, ReadBarrierReply{old_nonce, 2});
   cluster.advance_time(50ms);
-  const sequencer::Nonce nonce = cluster.take_messages<ReadBarrierRequest>(0).at(0).nonce;
+  const sequencer::Nonce nonce = take_barrier_nonce();
   cluster.deliver_message({0, 1, 2}, ReadBarrierReply{old_nonce, 1});
   cluster.deliver_message({0, 1}, ReadBarrierReply{nonce, 1});
   EXPECT_THAT(latest_slots, IsEmpty());
   cluster.deliver_message({2, 3, 4}, ReadBarrierReply{nonce, 2});
   EXPECT_EQ(latest_slots.at(0).value(), 2);
   EXPECT_THAT(cluster.take_submitted_entries(), IsEmpty());
+}
+
+TEST_F(ReadTest, TwoLiarsCannotMakeARetryDiscardSlowBarrierReplies) {
+  cluster.start_client({.is_read_only = true}).read_latest_slot(append_to(latest_slots));
+  const sequencer::Nonce nonce = take_barrier_nonce();
+  cluster.deliver_message({0, 1}, ReadBarrierReply{nonce, 9});
+  cluster.advance_time(3s);
+  cluster.deliver_message({2, 3, 4}, ReadBarrierReply{nonce, 2});
+  EXPECT_EQ(latest_slots.at(0).value(), 2);
+}
+
+TEST_F(ReadTest, ReadOnlyClientHasNoOrderHistory) {
+  std::vector<Result<std::vector<OrderRange>>> results;
+  cluster.start_client({.is_read_only = true}).read_order_history(1, append_to(results));
+  cluster.get_client().poll();
+  EXPECT_EQ(results.at(0).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(ReadTest, SessionlessBarrierAnswersOnlyEarlierSlotReadsOfASlowSession) {
+  std::vector<Result<std::vector<OrderRange>>> histories;
+  cluster.get_client().read_order_history(1, append_to(histories));
+  cluster.get_client().read_latest_slot(append_to(latest_slots));
+  EXPECT_THAT(cluster.take_messages<ReadBarrierRequest>(0), IsEmpty());
+  cluster.advance_time(escalation_timeout);
+  const sequencer::Nonce nonce = take_barrier_nonce();
+  cluster.get_client().read_latest_slot(append_to(latest_slots));
+  cluster.deliver_message({2, 3, 4}, ReadBarrierReply{nonce, 7});
+  ASSERT_THAT(latest_slots, SizeIs(1));
+  EXPECT_EQ(latest_slots[0].value(), 7);
+
+  // The session's barriers precede slot 7 in the log, but the latest slot does not decrease.
+  cluster.commit_submissions();
+  cluster.answer_reads();
+  EXPECT_EQ(latest_slots.at(1).value(), 7);
+  EXPECT_THAT(histories.at(0).value(), ElementsAre(FieldsAre(1, 1, 2)));
+}
+
+TEST_F(ReadTest, SessionlessBarrierStopsOnceTheSessionHasAnswered) {
+  cluster.get_client().read_latest_slot(append_to(latest_slots));
+  cluster.advance_time(escalation_timeout);
+  const sequencer::Nonce nonce = take_barrier_nonce();
+  cluster.commit_submissions();
+  EXPECT_EQ(latest_slots.at(0).value(), 2);
+
+  cluster.get_client().read_latest_slot(append_to(latest_slots));
+  cluster.deliver_message({2, 3, 4}, ReadBarrierReply{nonce, 2});
+  cluster.advance_time(escalation_timeout / 2);
+  EXPECT_THAT(latest_slots, SizeIs(1));
+  EXPECT_THAT(cluster.take_messages<ReadBarrierRequest>(0), IsEmpty());
 }
 
 TEST_F(ReadTest, ReadsAreBoundedAndTimeOut) {

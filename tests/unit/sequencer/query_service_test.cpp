@@ -186,6 +186,15 @@ TEST_F(QueryServiceTest, AnswersAReadBarrierBeforeOrAfterItIsApplied) {
   EXPECT_EQ(replies[1].last_slot, 2U);
 }
 
+TEST_F(QueryServiceTest, ReportsTheFirstCopyOfARepeatedReadBarrier) {
+  const Nonce nonce{1};
+  const Bytes barrier =
+      wire::encode(Entry{.kind = EntryKind::kReadBarrier, .client = kAlice, .payload = nonce});
+  apply_entries({make_run(kBob, 1, 1), barrier, make_run(kBob, 2, 1), barrier});
+  queries->on_read_barrier_request(kAliceLink, kAlice, nonce);
+  EXPECT_EQ(host.get_messages<ReadBarrierReply>(kAliceLink).at(0).last_slot, 1U);
+}
+
 TEST_F(QueryServiceTest, ReportsRemovedHistory) {
   apply_other_traffic();
   checkpoints.erase(checkpoints.begin());
