@@ -117,7 +117,7 @@ void EntryFinder::start_replay() {
         std::make_unique<EntryCache>(compute_cache_capacity(context_.config.tuning));
   }
   replay_ = std::make_unique<Replay>(context_.config, *replayed_entries_, blocked_.front().location,
-                                     recent_entries_.get_first_payload_number() - 1);
+                                     context_.state.get_entry_count());
   replay_->start_time = context_.host.get_time();
   replay_->last_poll_time = replay_->start_time;
   replay_->reader = history_.create_reader(replay_->target.slot, replay_->listener);

@@ -227,6 +227,30 @@ TEST_F(QueryServiceTest, EvictedPayloadNeedsAReplayOnlyForAReadByItsOwnClient) {
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
+TEST_F(QueryServiceTest, OneReplayAlsoCoversThePayloadsThatAreEvictedNext) {
+  const auto apply_large_entries = [&](int entry_count) {
+    for (int index = 0; index < entry_count; ++index) {
+      const uint64_t sequence = state.find_client(kBob)->last_entry.sequence + 1;
+      apply_entries({make_orders(kBob, 1, sequence, 8, kMaxEntryPayloadBytes)});
+    }
+  };
+  apply_entries({make_orders(kAlice, 1, 1)});
+  apply_large_entries(2);
+  apply_entries({make_orders(kAlice, 1, 2)});
+  const uint64_t second_slot = state.get_last_slot();
+  // The cache holds eight such payloads, so this evicts only the first of Alice's.
+  apply_large_entries(6);
+  queries->on_read_request(kAliceLink, kAlice, 1, {.slot = 1});
+  // No time passes, so the replay's cache does not expire.
+  while (queries->poll() <= host.time) {
+  }
+  EXPECT_EQ(host.get_messages<ReadReply>(kAliceLink).at(0).status, ReadStatus::kFound);
+  EXPECT_EQ(counters.history_replays, 1U);
+  apply_large_entries(8);
+  EXPECT_EQ(read_entry({.slot = second_slot}).status, ReadStatus::kFound);
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
 class SlowReplayTest : public QueryServiceTest {
  protected:
   static constexpr uint64_t kSlotsPerInterval = 50;
