@@ -9,7 +9,8 @@ constexpr Duration kTimestampInterval = std::chrono::seconds(1);
 // nearly four days; after a longer outage ordinary batches cover the rest.
 constexpr size_t kMaxCatchUpBatches = 32768;
 constexpr size_t kMaxQueuedReadBarrierBytes = 64 * kKiB;
-constexpr int kForwardedReadBarrierBurst = 64;
+// A follower may send this multiple of the barriers that it takes, which covers its resends.
+constexpr int kBarrierBudgetFactor = 4;
 
 }  // namespace
 
@@ -19,7 +20,8 @@ Admission::Admission(const ReplicaContext& context, ClientTable& clients, uint64
       forwarded_(context),
       scheduler_(context, clients),
       read_barrier_budgets_(context.config.get_replica_count(),
-                            TokenBucket(kForwardingInterval, kForwardedReadBarrierBurst)),
+                            TokenBucket(kBarrierForwardingInterval / kBarrierBudgetFactor,
+                                        kMaxTimedBarriers * kBarrierBudgetFactor)),
       window_(context.config.tuning),
       log_time_(context.state.get_timestamp()),
       next_timestamp_time_(context.host.get_time() + kTimestampInterval) {}
@@ -34,6 +36,17 @@ void Admission::on_submission(wire::LinkId link, ByteView run, const std::vector
                                        ? client.last_entry.sequence
                                        : entries.back().sequence;
     context_.host.send(link, AlreadyDecided{first.session, last_sequence + 1});
+  }
+  // A restarted client must not wait for the backlog of its previous process. Its first opening is
+  // obsolete and would pause its link; its second one makes that backlog obsolete.
+  if (first.kind == EntryKind::kOpenSession && entries.size() == 1) {
+    const EntryStatus status = builder_.classify_entry(first);
+    if (status == EntryStatus::kNextWithSignature) {
+      scheduler_.enqueue_opening(first.client, run, path);
+    }
+    if (status != EntryStatus::kAfterGap) {
+      return;
+    }
   }
   if (!scheduler_.enqueue_entries(first.client, run, path)) {
     // Closing the link makes the client resend, so no sequence gap remains.
@@ -53,7 +66,7 @@ void Admission::on_read_barrier_request(ClientId client, const Nonce& nonce) {
 
 void Admission::on_forwarded_read_barrier(ReplicaId follower, const ForwardedReadBarrier& barrier) {
   if (read_barrier_budgets_[follower.value].take_token(context_.host.get_time())) {
-    queue_read_barrier(barrier.client, barrier.nonce, 2 * kMaxQueuedReadBarrierBytes);
+    queue_read_barrier(barrier.client, barrier.nonce, 4 * kMaxQueuedReadBarrierBytes);
   } else {
     ++context_.counters.refused_rate_limit;
   }

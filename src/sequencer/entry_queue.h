@@ -35,6 +35,7 @@ class EntryQueue {
   }
 
   void pop_entry(const QueuedEntry& front) { offset_ += front.encoded.size(); }
+  void clear_entries() { offset_ = buffer_.size(); }
 
   [[nodiscard]] size_t get_size_bytes() const { return buffer_.size() - offset_; }
   [[nodiscard]] size_t get_capacity_bytes() const { return buffer_.capacity(); }

@@ -17,8 +17,6 @@ namespace fenceline::sequencer {
 
 class ReadBarrierMonitor {
  public:
-  static constexpr size_t kMaxTimedBarriers = 16;
-
   explicit ReadBarrierMonitor(wire::Host& host) : host_(host) {}
 
   // Durations are values of CensorshipMonitor::get_progress_time.
@@ -37,7 +35,7 @@ class ReadBarrierMonitor {
 
   wire::Host& host_;
   std::map<ClientId, TimedBarrier> barriers_;
-  TokenBucket budget_{5 * kForwardingInterval, kMaxTimedBarriers};
+  TokenBucket budget_{kBarrierForwardingInterval, kMaxTimedBarriers};
 };
 
 }  // namespace fenceline::sequencer

@@ -49,6 +49,20 @@ bool SubmissionScheduler::enqueue_entries(ClientId client, ByteView run, wire::C
   return true;
 }
 
+void SubmissionScheduler::enqueue_opening(ClientId client, ByteView opening,
+                                          wire::CausalPath path) {
+  ClientQueue& queue = get_or_create(queues_, client);
+  if (queue.entries.is_empty()) {
+    signed_rotation_.push_back(client);
+    signed_ready_time_ = {};
+  }
+  queued_bytes_ = queued_bytes_ - queue.entries.get_size_bytes() + opening.size();
+  queue.entries.clear_entries();
+  queue.entries.push_run(opening);
+  queue.deficit_bytes = kQuantumBytes;
+  queue.path = path;
+}
+
 void SubmissionScheduler::fill_batch(BatchBuilder& builder) {
   // The signed rotation goes first, since unsigned entries can fill every batch.
   serve_signed_rotation(builder);

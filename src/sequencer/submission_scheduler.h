@@ -31,6 +31,8 @@ class SubmissionScheduler {
 
   // `run` must have passed decode_session_run. Returns false if the client's queue is full.
   [[nodiscard]] bool enqueue_entries(ClientId client, ByteView run, wire::CausalPath path);
+  // `opening` is the client's next kOpenSession entry. It replaces the client's queued entries.
+  void enqueue_opening(ClientId client, ByteView opening, wire::CausalPath path);
   void fill_batch(BatchBuilder& builder);
 
   // The time from which fill_batch makes progress.

@@ -144,6 +144,27 @@ TEST(ReadScenario, ReadsOvertakeTheBacklogOfTheirClient) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+TEST(ReadScenario, FollowersForwardTheReadsOfManyClientsAtOnce) {
+  SimulationOptions options;
+  options.cluster.client_count = 100;
+  Simulation simulation(options);
+  for (size_t index = 0; index < options.cluster.client_count; ++index) {
+    simulation.get_client(index).get_options().is_read_only = true;
+    simulation.get_client(index).restart();
+  }
+  simulation.run_for(100ms);
+  // As if the leader had paused their links.
+  simulation.get_network().hold_frames(simulation.get_clients(), {&simulation.get_leader()});
+  for (size_t index = 0; index < options.cluster.client_count; ++index) {
+    simulation.get_client(index).read_latest_slot();
+  }
+  simulation.run_for(200ms);
+  EXPECT_EQ(simulation.get_history().get_completed_read_count(), options.cluster.client_count);
+  EXPECT_EQ(simulation.get_epoch().term, 0U);
+  simulation.heal();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 TEST(ReadScenario, SubscriberThatReachesTwoStaleNodesWaits) {
   Simulation simulation;
   SubscriberProcess& subscriber = simulation.get_subscriber(0);

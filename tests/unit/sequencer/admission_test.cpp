@@ -82,6 +82,29 @@ TEST_F(AdmissionTest, BusyClientIsPausedAndDoesNotDelayAQuietOne) {
   EXPECT_EQ(admission->get_queued_bytes(), 0U);
 }
 
+TEST_F(AdmissionTest, RestartedClientDoesNotWaitForTheBacklogOfItsPreviousProcess) {
+  submit_backlog(kAlice, 10);
+  const size_t backlog_bytes = admission->get_queued_bytes();
+  clients.add_link(wire::LinkId{9}, kAlice);
+  submit_run(make_opening(kAlice, 1));
+  EXPECT_THAT(host.paused_links, ElementsAre(kAliceLink));
+  EXPECT_EQ(admission->get_queued_bytes(), backlog_bytes);
+
+  submit_run(make_opening(kAlice, 2));
+  decide_batches();
+  EXPECT_TRUE(state.find_client(kAlice)->has_open_session(2));
+  EXPECT_EQ(state.get_last_slot(), 0U);
+  EXPECT_THAT(host.paused_links, IsEmpty());
+  EXPECT_EQ(admission->get_queued_bytes(), 0U);
+}
+
+TEST_F(AdmissionTest, OpeningPrecedesTheBacklogOfOtherClients) {
+  submit_backlog(kAlice, 10);
+  submit_run(make_opening(kBob, 2));
+  decide_batches(1);
+  EXPECT_EQ(records.at(0).client, kBob);
+}
+
 TEST_F(AdmissionTest, BackloggedClientsGetEqualBytesWhateverTheirEntrySize) {
   submit_backlog(kAlice, 20);
   for (uint64_t sequence = 1; sequence <= 100; ++sequence) {
