@@ -92,9 +92,11 @@ TimePoint LeaderMonitor::poll() {
   }
   const Duration barrier_start = read_barriers_.forward_barriers(
       log_.get_replica_link(log_.get_leader()), get_progress_time());
+  const bool is_entry_overdue = poll_registry_change() || is_overdue(barrier_start);
   bool has_changed =
-      set_suspicion(Suspicion::kCensorship, poll_registry_change() || is_overdue(barrier_start) ||
-                                                censorship_.is_leader_censoring());
+      set_suspicion(Suspicion::kCensorship, is_entry_overdue || censorship_.is_leader_censoring());
+  // censorship_ counts its own detections.
+  context_.counters.detected_censorship += has_changed && is_entry_overdue ? 1 : 0;
   has_changed |= set_suspicion(Suspicion::kComplaint, complaints_.has_accepted_complaint());
   has_changed |=
       set_suspicion(Suspicion::kBadSignature, context_.state.has_invalid_signature(term_));
