@@ -60,21 +60,27 @@ void LeaderMonitor::on_read_barrier_retry(const ForwardedReadBarrier& barrier) {
   }
 }
 
-bool LeaderMonitor::is_overdue(Duration start) const {
-  return get_progress_time() - std::max(start, term_start_) >= kSessionlessTimeout &&
-         !log_.is_catching_up();
+bool LeaderMonitor::poll_overdue(Duration start) {
+  if (get_progress_time() - std::max(start, term_start_) < kSessionlessTimeout) {
+    expiry_.reset();
+    return false;
+  }
+  if (!expiry_ || expiry_->start != start) {
+    expiry_ = {start, log_.get_decided_batch_count()};
+  }
+  return log_.get_delivered_batch_count() >= expiry_->batch_count && !log_.is_catching_up();
 }
 
-bool LeaderMonitor::poll_registry_change() {
+Duration LeaderMonitor::poll_registry_change() {
   const config::SignedRegistryChange* change = registry_requests_.find_next_change();
   if (change == nullptr) {
     awaited_change_ = {};
-    return false;
+    return get_progress_time();
   }
   if (awaited_change_.number != change->statement.number) {
     awaited_change_ = {change->statement.number, get_progress_time()};
   }
-  return is_overdue(awaited_change_.start);
+  return awaited_change_.start;
 }
 
 TimePoint LeaderMonitor::poll() {
@@ -92,7 +98,7 @@ TimePoint LeaderMonitor::poll() {
   }
   const Duration barrier_start = read_barriers_.forward_barriers(
       log_.get_replica_link(log_.get_leader()), get_progress_time());
-  const bool is_entry_overdue = poll_registry_change() || is_overdue(barrier_start);
+  const bool is_entry_overdue = poll_overdue(std::min(poll_registry_change(), barrier_start));
   bool has_changed =
       set_suspicion(Suspicion::kCensorship, is_entry_overdue || censorship_.is_leader_censoring());
   // censorship_ counts its own detections.

@@ -36,16 +36,23 @@ class LeaderMonitor {
   TimePoint poll();
 
  private:
+  struct Expiry {
+    Duration start{};
+    // The number of batches that were decided when the timeout from `start` expired.
+    uint64_t batch_count = 0;
+  };
+
   struct AwaitedChange {
     uint64_t number = 0;
     Duration start{};
   };
 
   [[nodiscard]] Duration get_progress_time() const { return censorship_.get_progress_time(); }
-  // Whether this term has ignored a request without a session since progress time `start`.
-  [[nodiscard]] bool is_overdue(Duration start) const;
-  // Returns whether the operator's next registry change is overdue.
-  [[nodiscard]] bool poll_registry_change();
+  // Whether the leader has ignored a request that began at the progress time `start`. A follower
+  // that lags judges once it has applied the batches that were decided in time.
+  [[nodiscard]] bool poll_overdue(Duration start);
+  // Returns the progress time since which the next change has waited; the present if none waits.
+  [[nodiscard]] Duration poll_registry_change();
   // Returns true if the suspicion changed.
   bool set_suspicion(consensus::Suspicion cause, bool is_suspected);
 
@@ -56,6 +63,7 @@ class LeaderMonitor {
   // The progress time at which the term began.
   Duration term_start_{};
   AwaitedChange awaited_change_;
+  std::optional<Expiry> expiry_;
   CensorshipMonitor censorship_;
   ReadBarrierMonitor read_barriers_{context_.host};
   TimeoutComplaints timeout_complaints_;

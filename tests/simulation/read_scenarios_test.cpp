@@ -1,4 +1,4 @@
-// Reads that can reach only stale nodes, or that meet a slow cluster.
+// Reads that can reach only stale nodes, or that run on a slow cluster.
 #include <gmock/gmock.h>
 
 #include "sequencer/client_protocol.h"
@@ -37,6 +37,42 @@ class AcknowledgmentReplay final : public faulty::Lie {
   const bool& is_enabled_;
   std::map<wire::LinkId, Bytes> last_frames_;
 };
+
+// Keeps a follower behind: it sees decisions, but cannot fetch the batches that it has missed.
+class FetchFailure final : public faulty::Lie {
+ public:
+  using Lie::Lie;
+
+  void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
+    if (!faulty::decode_frame<memory::ReadReply>(frame) &&
+        !faulty::decode_frame<memory::HistoryReply>(frame)) {
+      deliver_frame(link, frame);
+    }
+  }
+};
+
+TEST(ReadScenario, LaggingFollowerDoesNotAccuseTheLeaderOfIgnoringADecidedBarrier) {
+  Simulation simulation;
+  ReplicaProcess& follower = simulation.get_replica(3);
+  follower.set_lie(
+      [](faulty::LieContext& context) { return std::make_unique<FetchFailure>(context); });
+  ClientProcess& reader = simulation.get_client(0);
+  reader.get_options().is_read_only = true;
+  reader.restart();
+  simulation.run_for(200ms);
+  simulation.get_network().disconnect_groups({&follower}, simulation.get_memory_nodes());
+  simulation.run_for(200ms);
+  simulation.get_network().heal();
+  ASSERT_TRUE(simulation.wait_until([&] { return follower.get_metric("lag_batches") > 0; }));
+
+  simulation.get_network().hold_frames({&reader}, {&simulation.get_leader()});
+  reader.read_latest_slot();
+  // Beyond the follower's timeout of 0.6 s, but before a checkpoint lets it skip the batches.
+  simulation.run_for(1s);
+  EXPECT_EQ(reader.get_pending_count(), 0U);
+  EXPECT_GT(follower.get_metric("lag_batches"), 0U);
+  EXPECT_EQ(follower.get_metric("lies_detected_total", "censorship"), 0U);
+}
 
 TEST(ReadScenario, ResumedOldLeaderAnswersNoReadAndReplaysNoBarrier) {
   bool is_replaying = false;
@@ -104,7 +140,7 @@ TEST(ReadScenario, ReadOnlyClientThatCannotReachTheLeaderIsServedThroughTheFollo
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST(ReadScenario, ReadOnlyClientIsServedThoughEachBarrierOutlastsItsTimeout) {
+TEST(ReadScenario, ReadOnlyClientIsServedThoughEachBarrierExceedsItsTimeout) {
   Simulation simulation;
   ClientProcess& reader = simulation.get_client(0);
   reader.get_options().is_read_only = true;
@@ -118,7 +154,7 @@ TEST(ReadScenario, ReadOnlyClientIsServedThoughEachBarrierOutlastsItsTimeout) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST(ReadScenario, ReadsOvertakeTheBacklogOfTheirClient) {
+TEST(ReadScenario, ReadsBypassTheBacklogOfTheirClient) {
   SimulationOptions options;
   // With the delay below, the cluster sequences about 200 entries a second.
   options.cluster.tuning.max_batches_in_flight = 1;
