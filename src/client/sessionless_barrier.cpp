@@ -46,8 +46,8 @@ TimePoint SessionlessBarrier::poll() {
   // A new leader has not queued the request.
   const bool has_new_leader = replicas_.get_admission() && replicas_.get_admission() != admission_;
   if (has_new_leader || now >= retry_time_) {
-    // The nonce stays, so that replies count however slow they are. But the log can hold it several
-    // times, and replicas that saw different copies may never agree.
+    // The nonce stays, so that late replies count, until a quorum has replied and disagrees: the
+    // log can hold it several times, and replicas that saw different copies may never agree.
     if (replicas_.is_quorum(attempt_->voters)) {
       attempt_ = make_attempt();
     }

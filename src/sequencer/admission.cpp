@@ -8,9 +8,11 @@ constexpr Duration kTimestampInterval = std::chrono::seconds(1);
 // After an outage, empty batches advance the log's time before orders are admitted. This many cover
 // nearly four days; after a longer outage ordinary batches cover the rest.
 constexpr size_t kMaxCatchUpBatches = 32768;
-constexpr size_t kMaxQueuedReadBarrierBytes = 64 * kKiB;
-// A follower may send this multiple of the barriers that it takes, which covers its resends.
-constexpr int kBarrierBudgetFactor = 4;
+// A follower may send this multiple of the barriers that it accepts, which covers its resends.
+constexpr int kBarrierBudgetFactor = 2;
+// Clients and each follower have separate limits. Together they leave room for orders in a batch.
+constexpr size_t kMaxRequestedBarriers = 1024;
+constexpr size_t kMaxForwardedBarriers = kMaxTimedBarriers * kBarrierBudgetFactor;
 
 }  // namespace
 
@@ -19,9 +21,9 @@ Admission::Admission(const ReplicaContext& context, ClientTable& clients, uint64
       builder_(context, term),
       forwarded_(context),
       scheduler_(context, clients),
-      read_barrier_budgets_(context.config.get_replica_count(),
-                            TokenBucket(kBarrierForwardingInterval / kBarrierBudgetFactor,
-                                        kMaxTimedBarriers * kBarrierBudgetFactor)),
+      read_barrier_budgets_(
+          context.config.get_replica_count(),
+          TokenBucket(kBarrierForwardingInterval / kBarrierBudgetFactor, kMaxForwardedBarriers)),
       window_(context.config.tuning),
       log_time_(context.state.get_timestamp()),
       next_timestamp_time_(context.host.get_time() + kTimestampInterval) {}
@@ -61,22 +63,27 @@ void Admission::on_forwarded_entries(ReplicaId follower, const ForwardedEntries&
 }
 
 void Admission::on_read_barrier_request(ClientId client, const Nonce& nonce) {
-  queue_read_barrier(client, nonce, kMaxQueuedReadBarrierBytes);
+  queue_read_barrier(context_.self, client, nonce);
 }
 
 void Admission::on_forwarded_read_barrier(ReplicaId follower, const ForwardedReadBarrier& barrier) {
   if (read_barrier_budgets_[follower.value].take_token(context_.host.get_time())) {
-    queue_read_barrier(barrier.client, barrier.nonce, 4 * kMaxQueuedReadBarrierBytes);
+    queue_read_barrier(follower, barrier.client, barrier.nonce);
   } else {
     ++context_.counters.refused_rate_limit;
   }
 }
 
-void Admission::queue_read_barrier(ClientId client, const Nonce& nonce, size_t max_queued_bytes) {
-  if (read_barriers_.get_size_bytes() >= max_queued_bytes) {
+void Admission::queue_read_barrier(ReplicaId source, ClientId client, const Nonce& nonce) {
+  if (read_barriers_.is_empty()) {
+    read_barrier_counts_ = {};
+  }
+  size_t& count = read_barrier_counts_[source.value];
+  if (count == (source == context_.self ? kMaxRequestedBarriers : kMaxForwardedBarriers)) {
     ++context_.counters.refused_queue_full;
     return;
   }
+  ++count;
   read_barriers_.push_run(
       wire::encode(Entry{.kind = EntryKind::kReadBarrier, .client = client, .payload = nonce}));
 }

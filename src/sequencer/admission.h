@@ -31,7 +31,7 @@ class Admission {
                             const std::vector<Entry>& entries);
   // Discards the request if too many are queued.
   void on_read_barrier_request(ClientId client, const Nonce& nonce);
-  // Each follower has a rate limit, and space that clients' requests cannot take.
+  // Each follower has a rate limit, and space that neither clients nor other followers can take.
   void on_forwarded_read_barrier(ReplicaId follower, const ForwardedReadBarrier& barrier);
   // `change` is authentic and has the next number. Repeated calls propose it once.
   void offer_registry_change(const config::SignedRegistryChange& change);
@@ -47,7 +47,8 @@ class Admission {
   [[nodiscard]] size_t get_queued_bytes() const { return scheduler_.get_queued_bytes(); }
 
  private:
-  void queue_read_barrier(ClientId client, const Nonce& nonce, size_t max_queued_bytes);
+  // `source` is the follower that forwarded the request, or this replica.
+  void queue_read_barrier(ReplicaId source, ClientId client, const Nonce& nonce);
   void fill_batch();
 
   const ReplicaContext& context_;
@@ -56,6 +57,8 @@ class Admission {
   SubmissionScheduler scheduler_;
   std::optional<config::SignedRegistryChange> registry_change_;
   EntryQueue read_barriers_;
+  // By source: the barriers queued since read_barriers_ was last empty.
+  std::array<size_t, kMaxNodeCount> read_barrier_counts_{};
   // Indexed by follower.
   std::vector<TokenBucket> read_barrier_budgets_;
   ProposalWindow window_;

@@ -3,7 +3,7 @@
 namespace fenceline::sequencer {
 namespace {
 
-constexpr Duration kResendInterval = std::chrono::milliseconds(100);
+constexpr Duration kResendInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 

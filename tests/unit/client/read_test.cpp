@@ -123,7 +123,7 @@ TEST_F(ReadTest, ReadOnlyClientOpensNoSessionAndIgnoresAnOldBarrier) {
   EXPECT_THAT(cluster.take_submitted_entries(), IsEmpty());
 }
 
-TEST_F(ReadTest, TwoLiarsCannotMakeARetryDiscardSlowBarrierReplies) {
+TEST_F(ReadTest, BarrierRetryKeepsItsNonceUntilAQuorumHasReplied) {
   cluster.start_client({.is_read_only = true}).read_latest_slot(append_to(latest_slots));
   const sequencer::Nonce nonce = take_barrier_nonce();
   cluster.deliver_message({0, 1}, ReadBarrierReply{nonce, 9});
@@ -166,10 +166,10 @@ TEST_F(ReadTest, SessionlessBarrierStopsOnceTheSessionHasAnswered) {
   EXPECT_EQ(latest_slots.at(0).value(), 2);
 
   cluster.get_client().read_latest_slot(append_to(latest_slots));
-  cluster.deliver_message({2, 3, 4}, ReadBarrierReply{nonce, 2});
   cluster.advance_time(escalation_timeout / 2);
-  EXPECT_THAT(latest_slots, SizeIs(1));
   EXPECT_THAT(cluster.take_messages<ReadBarrierRequest>(0), IsEmpty());
+  cluster.deliver_message({2, 3, 4}, ReadBarrierReply{nonce, 2});
+  EXPECT_THAT(latest_slots, SizeIs(1));
 }
 
 TEST_F(ReadTest, ReadsAreBoundedAndTimeOut) {

@@ -210,6 +210,22 @@ TEST_F(AdmissionTest, ProposesAReadBarrierWithoutASession) {
   EXPECT_EQ(entries.at(0).kind, EntryKind::kReadBarrier);
 }
 
+TEST_F(AdmissionTest, BarrierFloodLeavesRoomForOrdersAndForOtherFollowers) {
+  // No batch is built for 1 s, as when the proposal window is full.
+  for (int index = 0; index < 10000; ++index) {
+    host.time += 100us;
+    admission->on_read_barrier_request(kBob, {1});
+    admission->on_forwarded_read_barrier(ReplicaId{1}, {kBob, {1}});
+    admission->on_forwarded_read_barrier(ReplicaId{2}, {kBob, {1}});
+  }
+  admission->on_forwarded_read_barrier(ReplicaId{3}, {kAlice, {2}});
+  submit_run(make_run(kAlice, 1, 1));
+  decide_batches(1);
+  std::vector<Entry> entries;
+  ASSERT_TRUE(decode_batch(batches.back(), entries));
+  EXPECT_EQ(std::ranges::count(entries, kAlice, &Entry::client), 2);
+}
+
 TEST_F(AdmissionTest, FirstOrderAfterAnOutageHasACurrentTimestamp) {
   host.time += 1h;
   submit_run(make_run(kAlice, 1, 1));
