@@ -16,6 +16,12 @@ void run_until_trimmed(Simulation& simulation) {
       simulation.wait_until([&] { return node.get_metric("trim_slot") > known_slot + 100; }));
 }
 
+void set_retention_age(Simulation& simulation, Duration max_age) {
+  simulation.add_scripted_peer(kOperatorPrincipal)
+      .send_to(simulation.get_memory_nodes(),
+               memory::OperatorRequest{memory::RetentionRule{.max_age = max_age}});
+}
+
 // The parameter says whether the two liars answer before the correct replicas.
 class NewcomerScenario : public testing::TestWithParam<bool> {
  protected:
@@ -102,9 +108,7 @@ TEST(ClientScenario, ClientWithoutStandbyConnectionsFindsTheSuccessorOfAHungLead
 TEST(ClientScenario, ClientThatIsCutOffBeyondRetentionGetsAnError) {
   Simulation simulation;
   ClientProcess& client = simulation.get_client(3);
-  simulation.add_scripted_peer(kOperatorPrincipal)
-      .send_to(simulation.get_memory_nodes(),
-               memory::OperatorRequest{memory::RetentionRule{.max_age = 5s}});
+  set_retention_age(simulation, 5s);
   ASSERT_TRUE(simulation.wait_until_ready());
   simulation.get_network().cut_one_way(simulation.get_replicas(), {&client});
   client.submit_orders(1);
@@ -164,9 +168,7 @@ TEST(ClientScenario, DelayedOpeningOfAProcessWithALaterClockDoesNotCloseItsSucce
 TEST(ClientScenario, CrashedClientResumesBeyondRetentionOnlyIfItCanSkipOrderNumbers) {
   Simulation simulation;
   ClientProcess& client = simulation.get_client(3);
-  simulation.add_scripted_peer(kOperatorPrincipal)
-      .send_to(simulation.get_memory_nodes(),
-               memory::OperatorRequest{memory::RetentionRule{.max_age = 2s}});
+  set_retention_age(simulation, 2s);
   ASSERT_TRUE(simulation.wait_until_ready());
   client.submit_orders(7);
   ASSERT_TRUE(simulation.wait_until_ready());
