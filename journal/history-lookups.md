@@ -38,4 +38,5 @@ slots that the waiting reads ask for. The code showed five delays, each now remo
 They were measured only together with [faster reconnection](reconnection.md). On 14 machines at 300,000
 orders/s (`09a1960`, one cluster), the slowest read took 3.6 s after a four-way split, 3.4 and 1.9 s after two
 power cuts, and 2.5 s after a 60 s partition. The aim was 2.5 s. After the split each replica ran five replays, one
-a second, so the time to fetch a checkpoint interval probably bounds it now.
+a second, so the time to fetch a checkpoint interval probably bounds it now. That guess was wrong: the slow reads
+[waited for their barrier](reads-behind-a-backlog.md).
