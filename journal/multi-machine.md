@@ -27,7 +27,7 @@ fault, passed with 1.9 s at worst. All failures needed 2,000 clients.
 | 6 | `a1cd29b` | At least seven reads took 5.0 to 5.7 s after a power cut or a 28 s partition, in one of three clusters. | Ticket resumption, earlier redials and replays without pauses (`5514531` and its parents). Tests: `ResumptionTest.*`, `SlowReplayTest.*`. The limit is unchanged. |
 | 7 | `a1cd29b`, `09a1960` | `fenceline verify` printed nothing in 110 s and 170 s for 1.5 GB per node. It waited one round trip per request: 9 MB/s per node at 14 ms. | It streams 16 MiB per request: 26 to 34 s. |
 
-Failure 6 is not fixed. There were three runs after `5514531`. The last two had the same load, faults and
+Failure 6 outlived those changes. There were three runs after `5514531`. The last two had the same load, faults and
 seeds, and neither was repeated.
 
 | Commit | Slowest read, by cluster | After a power cut, from the last node's launch: order, session, read | Verdict |
@@ -42,8 +42,9 @@ commit cannot separate the change from the spread between runs.
 At `19b9cb3`, all late reads followed the second power cut of cluster A. The other five cuts took 2.9 to 4.0 s.
 In that recovery, the leader ran six replays from a checkpoint in 8 s, and each follower ran one. The fast path
 also timed out 3.4 s after the repair, and the backup path served the next 4.2 s. In the trial, each replica
-ran five or six replays in the 5 s after the four-way split. The backlog probably evicts the slots that waiting
-reads ask for; this was not profiled.
+ran five or six replays in the 5 s after the four-way split. The replays were not the cause:
+[the reads waited behind their own clients' orders](reads-behind-a-backlog.md). At that commit, on machines with 8
+cores, no order waited over 3.8 s and no session over 2.7 s.
 
 The first trials counted from the beginning of a repair, and the later runs from its completion, as
 `Outage` defines. Counted from the beginning, one read would fail at `34a8c7c` (5.14 s), as would cluster B
@@ -52,6 +53,20 @@ at `a1cd29b` (5.2 s), and clusters A and B at `f9e0854` (5.3 and 5.7 s after a p
 On one machine, the check missed P5 under ThreadSanitizer on two contended cores: 6.0 s, of which 3 s were
 process startup. Ending the outage when the nodes listen (`9efdbbc`) also weakened release builds, and was
 reverted. Sanitizer builds now allow 60 s, like the other cluster tests.
+
+## Failure 7: saturated machines
+
+The fix of failure 6 was checked at `62881a1` with the same load, schedule and seeds, but on 28 cores in all, a
+quarter of one earlier cluster. The machine time for a full repeat, about 85 core-hours, was not available; this run
+took 16. **It failed P5 in all three clusters**, mostly on orders, and lost none of 345 million.
+
+**Wrong guess:** that 28 cores would carry the load. An emulation with 30% of each core taken away had resumed
+within 3.9 s. The real clusters averaged 185,000 orders/s against 245,000 on the large machines. The old commit did not
+run on the small ones, so the two runs do not compare the commits. Reads, the slowest operation before, were the
+fastest of the three here: late only after two power cuts, by up to 0.5 s.
+
+The recorder also counts every failure of `read_order_history` as a violation, though it accepts a timeout or a
+closed session for other reads. That gave four violations. The rule was left as it is.
 
 ## Simulator seeds 1 to 100,000
 
@@ -63,6 +78,7 @@ reverted. Sanitizer builds now allow 60 s, like the other cluster tests.
 | `9efdbbc`, with more fault kinds | 3 | an overwritten term request (`392f8a7`); a read-only client without complaints left (`06b4d89`) |
 | `f9e0854` | 0 | |
 | `19b9cb3` | 0 | |
+| `62881a1` | 0 | |
 
 ## Other observations
 

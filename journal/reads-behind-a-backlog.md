@@ -59,5 +59,5 @@ On loopback the changes cost nothing measurable. In four alternating runs of `pe
 ## Left
 
 - A saturated leader drops packets to the memory nodes, and a retransmission takes longer than `leader_timeout`. In
-  the emulation, that changed the leader about ten times in 90 s. A higher `leader_timeout_ms` was not tried.
+  the emulation, that changed the leader about ten times in 90 s. A higher `leader_timeout_us` was not tried.
 - Replays on a saturated leader took up to 3.6 s, mostly for reads that the followers had already answered.
