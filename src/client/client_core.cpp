@@ -31,9 +31,8 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
       monitor_(context_, replicas_),
       orders_(options_),
       reads_(context_, replicas_, options_),
-      sessionless_barrier_(
-          context_, replicas_, reads_.get_barriers(),
-          options_.is_read_only ? Duration::zero() : config.tuning.escalation_timeout) {
+      sessionless_barrier_(context_, replicas_, reads_.get_barriers(),
+                           /*has_session=*/!options_.is_read_only) {
   if (const auto stream_secret = key.compute_shared_secret(config.stream_key)) {
     context_.stream_secret = *stream_secret;
   } else {

@@ -36,7 +36,8 @@ TimePoint SessionlessBarrier::poll() {
   }
   const TimePoint now = context_.host.get_time();
   if (!attempt_) {
-    if (const TimePoint start_time = oldest->start_time + start_delay_; now < start_time) {
+    if (const TimePoint start_time = oldest->start_time + context_.config.tuning.escalation_timeout;
+        has_session_ && now < start_time) {
       return start_time;
     }
     attempt_ = make_attempt();
@@ -59,7 +60,8 @@ TimePoint SessionlessBarrier::poll() {
 }
 
 SessionlessBarrier::Attempt SessionlessBarrier::make_attempt() {
-  return {.request = {context_.host.generate_random<sequencer::Nonce>()},
+  return {.request = {.nonce = context_.host.generate_random<sequencer::Nonce>(),
+                      .should_time = !has_session_},
           .end_index = queue_.get_end_index()};
 }
 

@@ -13,10 +13,10 @@ namespace fenceline::client {
 
 class SessionlessBarrier {
  public:
-  // A barrier starts once a request of `queue` has waited for `start_delay`.
+  // If `has_session`, a barrier starts only once a request has waited for the escalation timeout.
   SessionlessBarrier(ClientContext& context, ReplicaSet& replicas, BarrierQueue& queue,
-                     Duration start_delay)
-      : context_(context), replicas_(replicas), queue_(queue), start_delay_(start_delay) {}
+                     bool has_session)
+      : context_(context), replicas_(replicas), queue_(queue), has_session_(has_session) {}
 
   void on_link_up(wire::LinkId link);
   void on_reply(ReplicaId sender, const sequencer::ReadBarrierReply& reply);
@@ -37,7 +37,7 @@ class SessionlessBarrier {
   ClientContext& context_;
   ReplicaSet& replicas_;
   BarrierQueue& queue_;
-  Duration start_delay_;
+  bool has_session_;
   std::optional<Attempt> attempt_;
 
   // As of the last broadcast.

@@ -100,9 +100,12 @@ struct ReadEntryRequest {
 struct ReadBarrierRequest {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 6;
   Nonce nonce{};
-  // Whether the previous request got no answer. Followers forward and time a retry.
+  // Whether the previous request got no answer. Followers forward a retry.
   bool is_retry = false;
-  FENCELINE_FIELDS(nonce, is_retry)
+  // Whether followers also time it. A client with a session exposes a censor by escalating instead.
+  // Timing its barriers too would depose more correct leaders under overload.
+  bool should_time = false;
+  FENCELINE_FIELDS(nonce, is_retry, should_time)
 };
 
 // To all replicas, instead of a large Escalation. Each follower answers with an EscalationRequest

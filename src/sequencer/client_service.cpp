@@ -166,7 +166,8 @@ bool ClientService::handle_message(const Sender& sender, const ReadBarrierReques
   if (sender.admission != nullptr) {
     sender.admission->on_read_barrier_request(sender.state.client, request.nonce);
   } else if (request.is_retry) {
-    leader_monitor_.on_read_barrier_retry({sender.state.client, request.nonce});
+    leader_monitor_.on_read_barrier_retry({sender.state.client, request.nonce},
+                                          request.should_time);
   }
   return true;
 }

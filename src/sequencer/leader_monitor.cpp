@@ -54,9 +54,14 @@ void LeaderMonitor::on_complaint(ClientId client, const Complaint& complaint) {
   }
 }
 
-void LeaderMonitor::on_read_barrier_retry(const ForwardedReadBarrier& barrier) {
-  if (log_.get_leader() != context_.self) {
+void LeaderMonitor::on_read_barrier_retry(const ForwardedReadBarrier& barrier, bool should_time) {
+  if (log_.get_leader() == context_.self) {
+    return;
+  }
+  if (should_time) {
     read_barriers_.add_barrier(barrier, get_progress_time());
+  } else if (const std::optional<wire::LinkId> link = log_.get_replica_link(log_.get_leader())) {
+    read_barriers_.forward_once(*link, barrier);
   }
 }
 

@@ -27,7 +27,7 @@ class LeaderMonitor {
     censorship_.on_escalation(escalation, entries);
   }
   void on_complaint(ClientId client, const Complaint& complaint);
-  void on_read_barrier_retry(const ForwardedReadBarrier& barrier);
+  void on_read_barrier_retry(const ForwardedReadBarrier& barrier, bool should_time);
   void on_read_barrier(ClientId client, const Nonce& nonce) {
     read_barriers_.remove_barrier(client, nonce);
   }

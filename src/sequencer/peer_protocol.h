@@ -39,7 +39,7 @@ struct SpareFollowers {
   FENCELINE_FIELDS(term, followers)
 };
 
-// A client's retried ReadBarrierRequest, which the sender times. It is unsigned, since a barrier
+// A client's retried ReadBarrierRequest, which the sender may time. It is unsigned, since a barrier
 // changes no state.
 struct ForwardedReadBarrier {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 51;

@@ -14,6 +14,13 @@ void ReadBarrierMonitor::add_barrier(const ForwardedReadBarrier& barrier, Durati
   }
 }
 
+void ReadBarrierMonitor::forward_once(wire::LinkId leader_link,
+                                      const ForwardedReadBarrier& barrier) {
+  if (budget_.take_token(host_.get_time())) {
+    host_.send(leader_link, barrier);
+  }
+}
+
 void ReadBarrierMonitor::remove_barrier(ClientId client, const Nonce& nonce) {
   if (const auto found = barriers_.find(client);
       found != barriers_.end() && found->second.nonce == nonce) {

@@ -21,6 +21,8 @@ class ReadBarrierMonitor {
 
   // Durations are values of CensorshipMonitor::get_progress_time.
   void add_barrier(const ForwardedReadBarrier& barrier, Duration now);
+  // Sends `barrier` within the same rate limit, and does not time it.
+  void forward_once(wire::LinkId leader_link, const ForwardedReadBarrier& barrier);
   void remove_barrier(ClientId client, const Nonce& nonce);
   void clear_barriers() { barriers_.clear(); }
   // Forwards the barriers that are due. Returns the start of the oldest, or `now` if there is none.

@@ -74,6 +74,41 @@ TEST(ReadScenario, LaggingFollowerDoesNotAccuseTheLeaderOfIgnoringADecidedBarrie
   EXPECT_EQ(follower.get_metric("lies_detected_total", "censorship"), 0U);
 }
 
+// A leader that sequences orders, but no read barrier.
+class BarrierCensorship final : public faulty::Lie {
+ public:
+  using Lie::Lie;
+
+  void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
+    if (!faulty::decode_frame<sequencer::ReadBarrierRequest>(frame) &&
+        !faulty::decode_frame<sequencer::ForwardedReadBarrier>(frame)) {
+      deliver_frame(link, frame);
+    }
+  }
+};
+
+TEST(ReadScenario, FollowersTimeOnlyTheBarriersOfReadOnlyClients) {
+  Simulation simulation;
+  simulation.get_replica(0).set_lie(
+      [](faulty::LieContext& context) { return std::make_unique<BarrierCensorship>(context); });
+  ClientProcess& read_only_client = simulation.get_client(1);
+  read_only_client.get_options().is_read_only = true;
+  read_only_client.restart();
+  ASSERT_TRUE(simulation.wait_until_ready());
+
+  // The session's barrier is decided, but its answer is late, so the client retries the other kind.
+  ClientProcess& trading_client = simulation.get_client(0);
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), {&trading_client}, 1500ms);
+  trading_client.read_latest_slot();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  EXPECT_EQ(simulation.get_epoch().term, 0U);
+
+  read_only_client.read_latest_slot();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  EXPECT_EQ(simulation.get_epoch().term, 1U);
+  EXPECT_GE(sum_metric(simulation.get_replicas(), "lies_detected_total", "censorship"), 3U);
+}
+
 TEST(ReadScenario, ResumedOldLeaderAnswersNoReadAndReplaysNoBarrier) {
   bool is_replaying = false;
   Simulation simulation;
