@@ -9,11 +9,6 @@ namespace {
 
 using sequencer::EntryKind;
 
-// A saturated leader serves each client a few KiB a second, and an entry is acknowledged whole.
-// Small entries keep the acknowledgments coming. It exceeds kMaxUnrequestedEscalationBytes on
-// purpose.
-constexpr size_t kMaxBackloggedRunBytes = 3 * kKiB;
-
 Error make_session_closed_error() {
   return {ErrorCode::kUnavailable, "close_session ended the session; connect again"};
 }
@@ -182,8 +177,7 @@ TimePoint ClientCore::poll_session() {
     if (const uint32_t number_count = orders_.take_gap(); number_count > 0) {
       session_->append_gap(number_count);
     } else if (orders_.has_unsealed_orders()) {
-      session_->append_orders(orders_.take_run(
-          session_->is_backlogged() ? kMaxBackloggedRunBytes : OrderQueue::kMaxRunBytes));
+      session_->append_orders(orders_.take_run());
     } else if (should_close) {
       const uint64_t order_number = orders_.get_last_committed_number();
       session_->append_close(order_number == uncertain_order_number_ ? 0 : order_number);

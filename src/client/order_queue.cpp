@@ -52,13 +52,13 @@ bool OrderQueue::has_full_run() const {
          encoded_orders_.get_end_index() - orders_[first_unsealed_].offset >= kMaxRunBytes;
 }
 
-OrderRun OrderQueue::take_run(size_t max_bytes) {
+OrderRun OrderQueue::take_run() {
   OrderRun run{.first_order_number = first_unsealed_};
   size_t run_bytes = 0;
   for (; has_unsealed_orders() && run.order_count < sequencer::kMaxOrdersPerEntry;
        ++first_unsealed_, ++run.order_count) {
     const Order& order = orders_[first_unsealed_];
-    if (order.state == State::kRefused || (run_bytes > 0 && run_bytes + order.size > max_bytes)) {
+    if (order.state == State::kRefused || run_bytes + order.size > kMaxRunBytes) {
       break;
     }
     run_bytes += order.size;

@@ -30,9 +30,8 @@ class OrderQueue {
   [[nodiscard]] bool has_unsealed_orders() const { return orders_.contains_index(first_unsealed_); }
   // Whether the unsealed orders hold at least kMaxRunBytes.
   [[nodiscard]] bool has_full_run() const;
-  // Seals the oldest unsealed orders, which must exist: one, or as many as fit in `max_bytes`. The
-  // run is valid until the next call.
-  [[nodiscard]] OrderRun take_run(size_t max_bytes);
+  // Seals the oldest unsealed orders, which must exist. The run is valid until the next call.
+  [[nodiscard]] OrderRun take_run();
   // Counts the refused numbers before the next run that no earlier call has counted.
   [[nodiscard]] uint32_t take_gap();
   // The caller has proof that no sealed order is or will be delivered from its current entry.

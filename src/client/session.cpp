@@ -21,8 +21,6 @@ constexpr Duration kFullRunPacingThreshold = std::chrono::milliseconds(32);
 // ration a deep pipeline by sequencing just one entry beyond each escalation.
 constexpr Duration kFullEscalationAge = std::chrono::seconds(2);
 
-constexpr Duration kBacklogAge = std::chrono::seconds(1);
-
 static_assert(Session::kMaxPendingEntries < sequencer::kMaxAttestationCount);
 
 }  // namespace
@@ -174,11 +172,6 @@ TimePoint Session::get_pacing_time(bool has_full_run) {
   const bool is_same_poll = newest_time == context_.host.get_time();
   const Duration threshold = has_full_run ? kFullRunPacingThreshold : kPacingThreshold;
   return age < threshold || is_same_poll ? TimePoint{} : newest_time + age / kPacedEntriesPerAge;
-}
-
-bool Session::is_backlogged() {
-  const PendingEntry* oldest = log_.find_entry(log_.get_first_sequence());
-  return oldest != nullptr && context_.host.get_time() - oldest->append_time >= kBacklogAge;
 }
 
 void Session::append_close(uint64_t last_order_number) {

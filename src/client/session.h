@@ -52,8 +52,6 @@ class Session {
   [[nodiscard]] bool can_append_entry(bool has_full_run);
   // Before this time, can_append_entry is false.
   [[nodiscard]] TimePoint get_pacing_time(bool has_full_run);
-  // Whether the oldest entry has waited far longer than a commit takes.
-  [[nodiscard]] bool is_backlogged();
   void append_orders(const OrderRun& run) { log_.append_orders(run, replicas_.get_term()); }
   void append_gap(uint32_t number_count) { log_.append_gap(number_count, replicas_.get_term()); }
   void append_barrier() { log_.append_barrier(replicas_.get_term()); }
