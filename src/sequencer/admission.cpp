@@ -8,7 +8,8 @@ constexpr Duration kTimestampInterval = std::chrono::seconds(1);
 // After an outage, empty batches advance the log's time before orders are admitted. This many cover
 // nearly four days; after a longer outage ordinary batches cover the rest.
 constexpr size_t kMaxCatchUpBatches = 32768;
-// A follower may send this multiple of the barriers that it accepts, which covers its resends.
+// A follower may send this multiple of its untimed barriers, which covers the timed ones and their
+// resends.
 constexpr int kBarrierBudgetFactor = 2;
 // Clients and each follower have separate limits. Together they leave room for orders in a batch.
 constexpr size_t kMaxRequestedBarriers = 1024;

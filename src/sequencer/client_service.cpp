@@ -165,7 +165,7 @@ bool ClientService::handle_message(const Sender& sender, const ReadBarrierReques
   queries_.on_read_barrier_request(sender.link, sender.state.client, request.nonce);
   if (sender.admission != nullptr) {
     sender.admission->on_read_barrier_request(sender.state.client, request.nonce);
-  } else if (request.is_retry) {
+  } else if (request.is_retry && take_token(sender.state.barrier_retry_budget)) {
     leader_monitor_.on_read_barrier_retry({sender.state.client, request.nonce},
                                           request.should_time);
   }

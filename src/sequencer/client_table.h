@@ -30,6 +30,7 @@ struct ClientLink {
   TokenBucket escalation_budget{std::chrono::milliseconds(20), 4};
   TokenBucket urgent_offer_budget{std::chrono::milliseconds(500), 1};
   TokenBucket read_barrier_budget{std::chrono::microseconds(100), 16};
+  TokenBucket barrier_retry_budget{std::chrono::milliseconds(50), 4};
 };
 
 class ClientTable {

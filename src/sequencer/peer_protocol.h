@@ -7,9 +7,8 @@ namespace fenceline::sequencer {
 
 // A follower verifies and forwards at most one escalation per interval, on average.
 inline constexpr Duration kForwardingInterval = std::chrono::milliseconds(2);
-// A follower times this many read barriers at once, and accepts one per interval on average. After
-// an outage most clients need this path, since the leader does not read the links of backlogged
-// ones.
+// A follower times this many read barriers at once. It forwards one untimed barrier per interval on
+// average: after an outage most clients need that, since the leader does not read backlogged links.
 inline constexpr size_t kMaxTimedBarriers = 128;
 inline constexpr Duration kBarrierForwardingInterval = std::chrono::milliseconds(1);
 

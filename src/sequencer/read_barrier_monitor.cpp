@@ -9,14 +9,14 @@ constexpr Duration kResendInterval = std::chrono::milliseconds(200);
 
 void ReadBarrierMonitor::add_barrier(const ForwardedReadBarrier& barrier, Duration now) {
   if (barriers_.size() < kMaxTimedBarriers && !barriers_.contains(barrier.client) &&
-      budget_.take_token(host_.get_time())) {
+      timed_budget_.take_token(host_.get_time())) {
     barriers_[barrier.client] = {barrier.nonce, now, now};
   }
 }
 
 void ReadBarrierMonitor::forward_once(wire::LinkId leader_link,
                                       const ForwardedReadBarrier& barrier) {
-  if (budget_.take_token(host_.get_time())) {
+  if (untimed_budget_.take_token(host_.get_time())) {
     host_.send(leader_link, barrier);
   }
 }

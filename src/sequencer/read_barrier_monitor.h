@@ -1,8 +1,8 @@
 // A follower's handling of read barriers that a client had to retry: it forwards them to the
-// leader, and times them until they are decided.
+// leader, and times those of read-only clients until they are decided.
 //
-// Invariant: it sends less than a correct leader accepts from one follower, so no client can make
-// that leader look like a censor.
+// Invariant: it sends at a lower rate than a correct leader accepts from one follower, so no client
+// can make that leader look like a censor. Untimed barriers cannot take the tokens of timed ones.
 // Limit: kMaxTimedBarriers, one per client. Further requests are ignored; the client repeats them.
 // Thread: the core thread.
 #pragma once
@@ -21,7 +21,7 @@ class ReadBarrierMonitor {
 
   // Durations are values of CensorshipMonitor::get_progress_time.
   void add_barrier(const ForwardedReadBarrier& barrier, Duration now);
-  // Sends `barrier` within the same rate limit, and does not time it.
+  // Sends `barrier` if the rate limit allows, and does not time it.
   void forward_once(wire::LinkId leader_link, const ForwardedReadBarrier& barrier);
   void remove_barrier(ClientId client, const Nonce& nonce);
   void clear_barriers() { barriers_.clear(); }
@@ -37,7 +37,8 @@ class ReadBarrierMonitor {
 
   wire::Host& host_;
   std::map<ClientId, TimedBarrier> barriers_;
-  TokenBucket budget_{kBarrierForwardingInterval, kMaxTimedBarriers};
+  TokenBucket timed_budget_{4 * kBarrierForwardingInterval, kMaxTimedBarriers};
+  TokenBucket untimed_budget_{kBarrierForwardingInterval, kMaxTimedBarriers};
 };
 
 }  // namespace fenceline::sequencer

@@ -38,24 +38,35 @@ class AcknowledgmentReplay final : public faulty::Lie {
   std::map<wire::LinkId, Bytes> last_frames_;
 };
 
-// Keeps a follower behind: it sees decisions, but cannot fetch the batches that it has missed.
-class FetchFailure final : public faulty::Lie {
+// Discards the incoming frames that hold one of `Messages`.
+template <typename... Messages>
+class FrameLoss final : public faulty::Lie {
  public:
   using Lie::Lie;
 
   void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    if (!faulty::decode_frame<memory::ReadReply>(frame) &&
-        !faulty::decode_frame<memory::HistoryReply>(frame)) {
+    if (!(faulty::decode_frame<Messages>(frame) || ...)) {
       deliver_frame(link, frame);
     }
   }
 };
 
+template <typename... Messages>
+void discard_messages(ReplicaProcess& replica) {
+  replica.set_lie([](faulty::LieContext& context) {
+    return std::make_unique<FrameLoss<Messages...>>(context);
+  });
+}
+
+void censor_barriers(ReplicaProcess& leader) {
+  discard_messages<sequencer::ReadBarrierRequest, sequencer::ForwardedReadBarrier>(leader);
+}
+
 TEST(ReadScenario, LaggingFollowerDoesNotAccuseTheLeaderOfIgnoringADecidedBarrier) {
   Simulation simulation;
   ReplicaProcess& follower = simulation.get_replica(3);
-  follower.set_lie(
-      [](faulty::LieContext& context) { return std::make_unique<FetchFailure>(context); });
+  // The follower sees decisions, but cannot fetch the batches that it has missed.
+  discard_messages<memory::ReadReply, memory::HistoryReply>(follower);
   ClientProcess& reader = simulation.get_client(0);
   reader.get_options().is_read_only = true;
   reader.restart();
@@ -74,23 +85,9 @@ TEST(ReadScenario, LaggingFollowerDoesNotAccuseTheLeaderOfIgnoringADecidedBarrie
   EXPECT_EQ(follower.get_metric("lies_detected_total", "censorship"), 0U);
 }
 
-// A leader that sequences orders, but no read barrier.
-class BarrierCensorship final : public faulty::Lie {
- public:
-  using Lie::Lie;
-
-  void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    if (!faulty::decode_frame<sequencer::ReadBarrierRequest>(frame) &&
-        !faulty::decode_frame<sequencer::ForwardedReadBarrier>(frame)) {
-      deliver_frame(link, frame);
-    }
-  }
-};
-
 TEST(ReadScenario, FollowersTimeOnlyTheBarriersOfReadOnlyClients) {
   Simulation simulation;
-  simulation.get_replica(0).set_lie(
-      [](faulty::LieContext& context) { return std::make_unique<BarrierCensorship>(context); });
+  censor_barriers(simulation.get_replica(0));
   ClientProcess& read_only_client = simulation.get_client(1);
   read_only_client.get_options().is_read_only = true;
   read_only_client.restart();
@@ -107,6 +104,62 @@ TEST(ReadScenario, FollowersTimeOnlyTheBarriersOfReadOnlyClients) {
   ASSERT_TRUE(simulation.wait_until_ready());
   EXPECT_EQ(simulation.get_epoch().term, 1U);
   EXPECT_GE(sum_metric(simulation.get_replicas(), "lies_detected_total", "censorship"), 3U);
+}
+
+// Scripted clients flood the followers with untimed retries.
+class BarrierFloodScenario : public testing::Test {
+ protected:
+  static constexpr uint32_t kMaxFlooderCount = 100;
+
+  static SimulationOptions make_options() {
+    SimulationOptions options{.scripted_client_count = kMaxFlooderCount};
+    options.cluster.client_count = kMaxFlooderCount + 1;
+    return options;
+  }
+
+  void connect_flooders(uint32_t flooder_count) {
+    for (uint32_t id = 1; id <= flooder_count; ++id) {
+      flooders.push_back(&simulation.add_scripted_peer(to_principal(ClientId{id})));
+    }
+    ASSERT_TRUE(simulation.wait_until_ready());
+  }
+
+  void run_flood(Duration duration) {
+    for (const TimePoint end = simulation.get_time() + duration; simulation.get_time() < end;) {
+      flooders[request_count++ % flooders.size()]->send_to(
+          simulation.get_replicas({1, 2, 3, 4}), sequencer::ReadBarrierRequest{.is_retry = true});
+      simulation.run_for(100us);
+    }
+  }
+
+  Simulation simulation{make_options()};
+  ClientProcess& reader = simulation.get_client(0);
+  std::vector<ScriptedPeer*> flooders;
+  size_t request_count = 0;
+};
+
+TEST_F(BarrierFloodScenario, ManyClientsCannotKeepAReadOnlyClientFromExposingACensor) {
+  connect_flooders(kMaxFlooderCount);
+  censor_barriers(simulation.get_replica(0));
+  reader.get_options().is_read_only = true;
+  reader.restart();
+  run_flood(400ms);
+  reader.read_latest_slot();
+  run_flood(800ms);
+  EXPECT_EQ(simulation.get_epoch().term, 1U);
+  EXPECT_EQ(reader.get_pending_count(), 0U);
+}
+
+TEST_F(BarrierFloodScenario, OneClientCannotStopTheForwardingOfAnothersBarrier) {
+  connect_flooders(1);
+  // Only a forwarded barrier can reach the leader: the session's entries and escalations cannot.
+  simulation.get_network().hold_frames({&reader}, {&simulation.get_leader()});
+  discard_messages<sequencer::ForwardedEntries>(simulation.get_replica(0));
+  run_flood(200ms);
+  reader.read_latest_slot();
+  run_flood(330ms);
+  EXPECT_EQ(reader.get_pending_count(), 0U);
+  EXPECT_EQ(simulation.get_epoch().term, 0U);
 }
 
 TEST(ReadScenario, ResumedOldLeaderAnswersNoReadAndReplaysNoBarrier) {
