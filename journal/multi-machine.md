@@ -54,14 +54,15 @@ On one machine, the check missed P5 under ThreadSanitizer on two contended cores
 process startup. Ending the outage when the nodes listen (`9efdbbc`) also weakened release builds, and was
 reverted. Sanitizer builds now allow 60 s, like the other cluster tests.
 
-## Failure 7: saturated machines
+## Failure 8: saturated machines
 
 The fix of failure 6 was checked at `62881a1` with the same load, schedule and seeds, but on 28 cores in all, a
-quarter of one earlier cluster. The machine time for a full repeat, about 85 core-hours, was not available; this run
-took 16. **It failed P5 in all three clusters**, mostly on orders, and lost none of 345 million.
+quarter of one earlier cluster. A full repeat takes about 85 core-hours, and 19 remained of the 600 allotted to these
+checks; this run took 16. The wipes and replacements began 25 s earlier, and a replaced node was down for 47 s instead
+of 5 to 8 s. **It failed P5 in all three clusters**, mostly on orders, and lost none of 345 million.
 
 **Wrong guess:** that 28 cores would carry the load. An emulation with 30% of each core taken away had resumed
-within 3.9 s. The real clusters averaged 185,000 orders/s against 245,000 on the large machines. The old commit did not
+within 3.9 s. The real clusters averaged 181,000 to 186,000 orders/s against 245,000 on the large machines. The old commit did not
 run on the small ones, so the two runs do not compare the commits. Reads, the slowest operation before, were the
 fastest of the three here: late only after two power cuts, by up to 0.5 s.
 
@@ -78,7 +79,9 @@ away: orders then wait up to 7 s. A trace of each wait above 2.5 s showed these 
 After some emulated power cuts, followers also named `clock_skew` as the cause of a leader change, with equal
 clocks. They probably judge the timestamps of batches from before the outage. This is not fixed.
 
-The next check needs machines with spare capacity, at a commit after `44a744a`.
+A review then found that untimed retries shared one rate limit with timed ones, so one client could keep a read-only
+client from exposing a censor. They now have separate limits (`BarrierFloodScenario.*`). Neither change has run on
+separate machines.
 
 The recorder also counts every failure of `read_order_history` as a violation, though it accepts a timeout or a
 closed session for other reads. That gave four violations. The rule was left as it is.
