@@ -97,6 +97,7 @@ closed session for other reads. That gave four violations. The rule was left as 
 | `f9e0854` | 0 | |
 | `19b9cb3` | 0 | |
 | `62881a1` | 0 | |
+| `2c75bd7`, seeds 1 to 50,000 | 0 | |
 
 ## Other observations
 

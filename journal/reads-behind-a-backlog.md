@@ -36,6 +36,8 @@ a client sees an acknowledgment every second or two, so only its reads look stal
 4. A restarted client's opening waited behind the orders of its dead process. The slowest session after an outage
    fell from 4.4 s to 1.9 s. Changes 3 and 4 ran together, and are told apart only by the operation that they affect.
 
+With these and the later changes, at `2c75bd7`, the outages of row 1 took 3.0, 2.2, 2.6 and 2.9 s.
+
 On loopback the changes cost nothing measurable. In four alternating runs of `peak` on disk, p99 was 2.3, 2.4, 3.1 and
 5.3 ms before, and 2.1, 2.5, 2.9 and 3.4 ms after. The gap of `leader_crash` was 22 to 31 ms and 20 to 30 ms.
 
