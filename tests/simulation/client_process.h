@@ -26,6 +26,10 @@ class ClientProcess final : public Process {
   void close_session();
 
   void restart_with_key(const crypto::PrivateKey& key);
+  void restart_as_read_only() {
+    options_.is_read_only = true;
+    restart();
+  }
 
   [[nodiscard]] bool is_ready() const { return core_ && (is_read_only_ || core_->is_ready()); }
   // Orders without a final outcome, plus unanswered reads.

@@ -206,8 +206,7 @@ TEST_F(LyingLeaderScenario, LeaderThatIgnoresARegistryChangeIsDeposed) {
 
 TEST_F(LyingLeaderScenario, TwoLeadersInARowThatIgnoreAReadOnlyClientAreDeposed) {
   ClientProcess& reader = simulation.get_client(0);
-  reader.get_options().is_read_only = true;
-  reader.restart();
+  reader.restart_as_read_only();
   get_later_leader(0).set_behavior(Behavior::kCensor);
   get_later_leader(1).set_behavior(Behavior::kCensor);
   simulation.run_for(50ms);

@@ -68,8 +68,7 @@ TEST(ReadScenario, LaggingFollowerDoesNotAccuseTheLeaderOfIgnoringADecidedBarrie
   // The follower sees decisions, but cannot fetch the batches that it has missed.
   discard_messages<memory::ReadReply, memory::HistoryReply>(follower);
   ClientProcess& reader = simulation.get_client(0);
-  reader.get_options().is_read_only = true;
-  reader.restart();
+  reader.restart_as_read_only();
   simulation.run_for(200ms);
   simulation.get_network().disconnect_groups({&follower}, simulation.get_memory_nodes());
   simulation.run_for(200ms);
@@ -89,8 +88,7 @@ TEST(ReadScenario, FollowersTimeOnlyTheBarriersOfReadOnlyClients) {
   Simulation simulation;
   censor_barriers(simulation.get_replica(0));
   ClientProcess& read_only_client = simulation.get_client(1);
-  read_only_client.get_options().is_read_only = true;
-  read_only_client.restart();
+  read_only_client.restart_as_read_only();
   ASSERT_TRUE(simulation.wait_until_ready());
 
   // The session's barrier is decided, but its answer is late, so the client retries the other kind.
@@ -141,8 +139,7 @@ class BarrierFloodScenario : public testing::Test {
 TEST_F(BarrierFloodScenario, ManyClientsCannotKeepAReadOnlyClientFromExposingACensor) {
   connect_flooders(kMaxFlooderCount);
   censor_barriers(simulation.get_replica(0));
-  reader.get_options().is_read_only = true;
-  reader.restart();
+  reader.restart_as_read_only();
   run_flood(400ms);
   reader.read_latest_slot();
   run_flood(800ms);
@@ -198,8 +195,7 @@ TEST(ReadScenario, ResumedOldLeaderAnswersNoReadAndReplaysNoBarrier) {
 TEST(ReadScenario, ReadOnlyClientThatRetriesThroughAnOutageAccusesNoLeader) {
   Simulation simulation;
   ClientProcess& reader = simulation.get_client(0);
-  reader.get_options().is_read_only = true;
-  reader.restart();
+  reader.restart_as_read_only();
   for (int outage = 0; outage < 2; ++outage) {
     simulation.run_for(2s);
     simulation.get_network().isolate_group(simulation.get_memory_nodes());
@@ -216,8 +212,7 @@ TEST(ReadScenario, ReadOnlyClientThatRetriesThroughAnOutageAccusesNoLeader) {
 TEST(ReadScenario, ReadOnlyClientThatCannotReachTheLeaderIsServedThroughTheFollowers) {
   Simulation simulation;
   ClientProcess& reader = simulation.get_client(0);
-  reader.get_options().is_read_only = true;
-  reader.restart();
+  reader.restart_as_read_only();
   simulation.run_for(100ms);
   simulation.get_network().cut_one_way({&reader}, {&simulation.get_leader()});
   reader.read_latest_slot();
@@ -231,8 +226,7 @@ TEST(ReadScenario, ReadOnlyClientThatCannotReachTheLeaderIsServedThroughTheFollo
 TEST(ReadScenario, ReadOnlyClientIsServedThoughEachBarrierExceedsItsTimeout) {
   Simulation simulation;
   ClientProcess& reader = simulation.get_client(0);
-  reader.get_options().is_read_only = true;
-  reader.restart();
+  reader.restart_as_read_only();
   simulation.run_for(100ms);
   simulation.get_network().set_extra_delay(simulation.get_replicas(), {&reader}, 1200ms);
   reader.read_latest_slot();
@@ -273,8 +267,7 @@ TEST(ReadScenario, FollowersForwardTheReadsOfManyClientsAtOnce) {
   options.cluster.client_count = 100;
   Simulation simulation(options);
   for (size_t index = 0; index < options.cluster.client_count; ++index) {
-    simulation.get_client(index).get_options().is_read_only = true;
-    simulation.get_client(index).restart();
+    simulation.get_client(index).restart_as_read_only();
   }
   simulation.run_for(100ms);
   // As if the leader had paused their links.
