@@ -105,6 +105,7 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
     ++context_.counters.rejected_frames;
     return;
   }
+  monitor_.record_message(*sender);
   if (const auto* session_end = std::get_if<sequencer::SessionEnd>(&*message)) {
     latest_session_claims_[sender->value] = session_end->latest_session;
     revocation_reporters_ |= session_end->is_key_revoked ? sequencer::to_mask(*sender) : 0;
@@ -158,8 +159,8 @@ TimePoint ClientCore::poll() {
   const TimePoint read_time = reads_.poll();
   const TimePoint barrier_time = sessionless_barrier_.poll();
   const TimePoint session_time = session_ ? poll_session() : kNoDeadline;
-  return std::min(
-      {read_time, barrier_time, session_time, orders_.get_expiry_time(), replicas_.poll()});
+  return std::min({read_time, barrier_time, session_time, orders_.get_expiry_time(),
+                   replicas_.poll(), monitor_.poll()});
 }
 
 TimePoint ClientCore::poll_session() {
@@ -167,9 +168,14 @@ TimePoint ClientCore::poll_session() {
   BarrierQueue& barriers = reads_.get_barriers();
   // The close entry states the last delivered order, which is certain only once none is pending.
   const bool should_close = is_close_requested_ && orders_.get_pending_count() == 0;
+  const size_t max_run_bytes = session_->get_max_run_bytes();
+  const auto has_full_run = [&] { return orders_.get_unsealed_bytes() >= max_run_bytes; };
+  const auto needs_entry = [&] {
+    return barriers.needs_entry() || orders_.has_unsealed_orders() || should_close;
+  };
   // Orders that stay unsealed while the disks are full end as refused instead of unknown.
-  while ((barriers.needs_entry() || orders_.has_unsealed_orders() || should_close) &&
-         session_->can_append_entry(orders_.has_full_run()) && !replicas_.is_storage_full()) {
+  while (needs_entry() && session_->can_append_entry(has_full_run()) &&
+         !replicas_.is_storage_full()) {
     if (barriers.needs_entry()) {
       session_->append_barrier();
       barriers.seal_entry();
@@ -177,16 +183,15 @@ TimePoint ClientCore::poll_session() {
     if (const uint32_t number_count = orders_.take_gap(); number_count > 0) {
       session_->append_gap(number_count);
     } else if (orders_.has_unsealed_orders()) {
-      session_->append_orders(orders_.take_run());
+      session_->append_orders(orders_.take_run(max_run_bytes));
     } else if (should_close) {
       const uint64_t order_number = orders_.get_last_committed_number();
       session_->append_close(order_number == uncertain_order_number_ ? 0 : order_number);
     }
     session_->send_entries();
   }
-  const TimePoint pacing_time = session_->get_pacing_time(orders_.has_full_run());
-  const bool is_paced = pacing_time > context_.host.get_time() &&
-                        (barriers.needs_entry() || orders_.has_unsealed_orders());
+  const TimePoint pacing_time = session_->get_pacing_time(has_full_run());
+  const bool is_paced = pacing_time > context_.host.get_time() && needs_entry();
   return std::min(session_->check_timeout(), is_paced ? pacing_time : kNoDeadline);
 }
 

@@ -50,6 +50,12 @@ void LeaderMonitor::record_direct_confirmation(const sequencer::Attestation& att
     const TimePoint now = context_.host.get_time();
     first_unrelayed_time_ = first_unrelayed_time_.value_or(now);
     is_leader_withholding_ = now - *first_unrelayed_time_ >= kWithholdingTimeout;
+    const bool has_leader_replied =
+        (replying_replicas_ & sequencer::to_mask(context_.config.get_leader(attestation.term))) !=
+        0;
+    if (!has_leader_replied && (!silence_ || silence_->term != attestation.term)) {
+      silence_ = {attestation.term, now + kWithholdingTimeout};
+    }
   }
   const bool is_disputed = disputed_entry_ &&
                            disputed_entry_->session == attestation.entry.session &&
@@ -59,8 +65,16 @@ void LeaderMonitor::record_direct_confirmation(const sequencer::Attestation& att
   }
 }
 
+void LeaderMonitor::record_message(ReplicaId sender) {
+  replying_replicas_ |= sequencer::to_mask(sender);
+  if (silence_ && context_.config.get_leader(silence_->term) == sender) {
+    silence_.reset();
+  }
+}
+
 void LeaderMonitor::record_escalation() {
   ++context_.counters.escalations;
+  replying_replicas_ = 0;
   escalation_timeout_ =
       std::max(escalation_timeout_, std::min(2 * escalation_timeout_, kMaxEscalationTimeout));
   decay_time_ = context_.host.get_time() + kTimeoutDecayInterval;
@@ -73,6 +87,14 @@ void LeaderMonitor::record_leader_change() {
   is_leader_withholding_ = false;
   excluded_replicas_ = 0;
   disputed_entry_.reset();
+}
+
+TimePoint LeaderMonitor::poll() {
+  if (silence_ && context_.host.get_time() >= silence_->deadline) {
+    send_complaint(silence_->term, /*is_timeout=*/true);
+    silence_.reset();
+  }
+  return silence_ ? silence_->deadline : kNoDeadline;
 }
 
 void LeaderMonitor::send_complaint(uint64_t term, bool is_timeout) {

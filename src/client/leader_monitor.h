@@ -26,8 +26,13 @@ class LeaderMonitor {
                              sequencer::ReplicaMask invalid_replicas);
   // `is_relayed` if the leader acknowledged the entry too, with MACs that failed.
   void record_direct_confirmation(const sequencer::Attestation& attestation, bool is_relayed);
+  // Call before handling any message from `sender`.
+  void record_message(ReplicaId sender);
   void record_escalation();
   void record_leader_change();
+  // Complains of a leader that decided an entry and then sent nothing for kWithholdingTimeout. A
+  // second direct confirmation could take seconds, if all clients have lost the leader.
+  TimePoint poll();
   // Does nothing if `term` is over or was the subject of an equally strong complaint.
   void send_complaint(uint64_t term, bool is_timeout = false);
 
@@ -37,6 +42,11 @@ class LeaderMonitor {
   [[nodiscard]] bool is_leader_withholding() const { return is_leader_withholding_; }
 
  private:
+  struct Silence {
+    uint64_t term = 0;
+    TimePoint deadline;
+  };
+
   ClientContext& context_;
   ReplicaSet& replicas_;
   Duration escalation_timeout_;
@@ -44,6 +54,9 @@ class LeaderMonitor {
   // The first direct confirmation of an entry of this leader since its last acknowledgment.
   std::optional<TimePoint> first_unrelayed_time_;
   bool is_leader_withholding_ = false;
+  // The replicas that have sent any message since the last escalation.
+  sequencer::ReplicaMask replying_replicas_ = 0;
+  std::optional<Silence> silence_;
   sequencer::ReplicaMask excluded_replicas_ = 0;
   // The entry at which the MACs of a quorum had failed. If it proves intact, the current leader
   // corrupted MACs; if not, the fault may be an earlier leader's.

@@ -47,18 +47,18 @@ uint32_t OrderQueue::take_gap() {
   return number_count;
 }
 
-bool OrderQueue::has_full_run() const {
-  return has_unsealed_orders() &&
-         encoded_orders_.get_end_index() - orders_[first_unsealed_].offset >= kMaxRunBytes;
+size_t OrderQueue::get_unsealed_bytes() const {
+  return has_unsealed_orders() ? encoded_orders_.get_end_index() - orders_[first_unsealed_].offset
+                               : 0;
 }
 
-OrderRun OrderQueue::take_run() {
+OrderRun OrderQueue::take_run(size_t max_bytes) {
   OrderRun run{.first_order_number = first_unsealed_};
   size_t run_bytes = 0;
   for (; has_unsealed_orders() && run.order_count < sequencer::kMaxOrdersPerEntry;
        ++first_unsealed_, ++run.order_count) {
     const Order& order = orders_[first_unsealed_];
-    if (order.state == State::kRefused || run_bytes + order.size > kMaxRunBytes) {
+    if (order.state == State::kRefused || (run_bytes > 0 && run_bytes + order.size > max_bytes)) {
       break;
     }
     run_bytes += order.size;

@@ -17,9 +17,6 @@ namespace fenceline::client {
 
 class OrderQueue {
  public:
-  // A run of several orders holds at most this many encoded bytes.
-  static constexpr size_t kMaxRunBytes = 32 * kKiB;
-
   // `options` must outlive the queue.
   explicit OrderQueue(const ClientOptions& options) : options_(options) {}
 
@@ -28,10 +25,10 @@ class OrderQueue {
   [[nodiscard]] Result<uint64_t> add_order(std::string_view payload, TimePoint deadline);
 
   [[nodiscard]] bool has_unsealed_orders() const { return orders_.contains_index(first_unsealed_); }
-  // Whether the unsealed orders hold at least kMaxRunBytes.
-  [[nodiscard]] bool has_full_run() const;
-  // Seals the oldest unsealed orders, which must exist. The run is valid until the next call.
-  [[nodiscard]] OrderRun take_run();
+  [[nodiscard]] size_t get_unsealed_bytes() const;
+  // Seals the oldest unsealed orders, which must exist: one, or as many as fit in `max_bytes`. The
+  // run is valid until the next call.
+  [[nodiscard]] OrderRun take_run(size_t max_bytes);
   // Counts the refused numbers before the next run that no earlier call has counted.
   [[nodiscard]] uint32_t take_gap();
   // The caller has proof that no sealed order is or will be delivered from its current entry.

@@ -8,15 +8,6 @@ namespace {
 // The client stops sending while the leader's link has this much queued.
 constexpr size_t kMaxBacklogBytes = 64 * kKiB;
 
-// While the oldest entry is older than kPacingThreshold, a new entry follows the previous one after
-// that age divided by kPacedEntriesPerAge. Orders then share entries, which lowers their cost when
-// the cluster is overloaded, and wait at most that fraction of a latency that they have anyway.
-constexpr Duration kPacingThreshold = std::chrono::milliseconds(4);
-constexpr int kPacedEntriesPerAge = 2;
-// A full run gains nothing by waiting. Its threshold only keeps the latency of a bulk sender far
-// below the escalation timeout.
-constexpr Duration kFullRunPacingThreshold = std::chrono::milliseconds(32);
-
 // An escalation carries a full run once the oldest entry is this old. Otherwise a leader could
 // ration a deep pipeline by sequencing just one entry beyond each escalation.
 constexpr Duration kFullEscalationAge = std::chrono::seconds(2);
@@ -30,6 +21,7 @@ Session::Session(ClientContext& context, ReplicaSet& replicas, LeaderMonitor& mo
     : context_(context),
       replicas_(replicas),
       monitor_(monitor),
+      pacer_(context.config.tuning.escalation_timeout),
       admission_(replicas.get_admission()),
       log_(context, number, signed_through_term) {}
 
@@ -163,15 +155,14 @@ bool Session::can_append_entry(bool has_full_run) {
 }
 
 TimePoint Session::get_pacing_time(bool has_full_run) {
-  if (log_.get_entry_count() == 0) {
+  const TimePoint newest_time = log_.get_last_append_time();
+  // The entries of one poll leave together.
+  if (newest_time == context_.host.get_time()) {
     return {};
   }
-  const TimePoint newest_time = log_.find_entry(log_.get_end_sequence() - 1)->append_time;
-  const Duration age = newest_time - log_.find_entry(log_.get_first_sequence())->append_time;
-  // The entries of one poll leave together.
-  const bool is_same_poll = newest_time == context_.host.get_time();
-  const Duration threshold = has_full_run ? kFullRunPacingThreshold : kPacingThreshold;
-  return age < threshold || is_same_poll ? TimePoint{} : newest_time + age / kPacedEntriesPerAge;
+  const PendingEntry* oldest = log_.find_entry(log_.get_first_sequence());
+  const Duration age = oldest == nullptr ? Duration{} : newest_time - oldest->append_time;
+  return newest_time + pacer_.get_interval(age, has_full_run);
 }
 
 void Session::append_close(uint64_t last_order_number) {
@@ -261,6 +252,7 @@ std::optional<ConfirmedEntry> Session::take_confirmed_entry() {
   if (entry == nullptr || !entry->confirmation) {
     return std::nullopt;
   }
+  pacer_.record_confirmation(entry->size, entry->append_time, context_.host.get_time());
   const ConfirmedEntry confirmed{entry->kind, entry->order_count, *entry->confirmation};
   log_.remove_oldest_entry();
   attestation_votes_.erase(sequence);

@@ -9,6 +9,7 @@
 
 #include <map>
 
+#include "client/entry_pacer.h"
 #include "client/leader_monitor.h"
 #include "client/session_log.h"
 #include "client/vote_set.h"
@@ -52,6 +53,9 @@ class Session {
   [[nodiscard]] bool can_append_entry(bool has_full_run);
   // Before this time, can_append_entry is false.
   [[nodiscard]] TimePoint get_pacing_time(bool has_full_run);
+  [[nodiscard]] size_t get_max_run_bytes() const {
+    return pacer_.get_max_run_bytes(context_.host.get_time());
+  }
   void append_orders(const OrderRun& run) { log_.append_orders(run, replicas_.get_term()); }
   void append_gap(uint32_t number_count) { log_.append_gap(number_count, replicas_.get_term()); }
   void append_barrier() { log_.append_barrier(replicas_.get_term()); }
@@ -89,6 +93,7 @@ class Session {
   ClientContext& context_;
   ReplicaSet& replicas_;
   LeaderMonitor& monitor_;
+  EntryPacer pacer_;
   bool has_close_entry_ = false;
   // The entries below sent_end_ went to the leader under admission_.
   std::optional<Admission> admission_;

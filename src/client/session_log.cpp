@@ -49,12 +49,13 @@ void SessionLog::append_entry(EntryKind kind, uint16_t order_count, ByteView pay
   }
   digest_ = sequencer::extend_session_digest(digest_, entry);
   const auto size = static_cast<uint32_t>(wire::get_encoded_size(entry));
+  last_append_time_ = context_.host.get_time();
   entries_.push_back({.kind = kind,
                       .order_count = order_count,
                       .size = size,
                       .offset = encoded_entries_.get_end_index(),
                       .digest = digest_,
-                      .append_time = context_.host.get_time()});
+                      .append_time = last_append_time_});
   wire::Writer(encoded_entries_.append_elements(size)).write(entry);
 }
 

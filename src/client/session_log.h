@@ -61,6 +61,7 @@ class SessionLog {
   [[nodiscard]] uint64_t get_first_sequence() const { return entries_.get_begin_index(); }
   [[nodiscard]] uint64_t get_end_sequence() const { return entries_.get_end_index(); }
   [[nodiscard]] size_t get_entry_count() const { return entries_.get_size(); }
+  [[nodiscard]] TimePoint get_last_append_time() const { return last_append_time_; }
   // Returns nullptr for an entry that was removed or never appended.
   [[nodiscard]] PendingEntry* find_entry(uint64_t sequence) {
     return entries_.contains_index(sequence) ? &entries_[sequence] : nullptr;
@@ -79,6 +80,7 @@ class SessionLog {
   // Indexed by sequence number.
   FifoBuffer<PendingEntry> entries_;
   FifoBuffer<uint8_t> encoded_entries_;
+  TimePoint last_append_time_;
   Bytes payload_buffer_;
   crypto::AeadKey key_;
 };

@@ -111,6 +111,39 @@ TEST_F(SubmissionTest, OrdersShareEntriesWhileAcknowledgmentsAreSlow) {
   EXPECT_THAT(cluster.outcomes, SizeIs(200));
 }
 
+TEST_F(SubmissionTest, BacklogIsSplitIntoSmallEntriesUntilTheLeaderProvesFast) {
+  ClientCore& client = cluster.start_ready_client();
+  for (const size_t max_bytes : {EntryPacer::kMinRunBytes, EntryPacer::kMaxRunBytes}) {
+    for (int index = 0; index < 200; ++index) {
+      ASSERT_TRUE(client.submit(std::string(200, 'x')));
+    }
+    const std::vector<sequencer::Entry> entries = cluster.take_submitted_entries();
+    EXPECT_NEAR(entries.at(0).payload.size(), max_bytes, 200);
+    for (const sequencer::Attestation& attestation : cluster.decide_entries(entries)) {
+      cluster.send_acknowledgment(attestation);
+    }
+  }
+}
+
+TEST_F(SubmissionTest, StandingLatencyDelaysOrdersAndTheCloseOfAnIdleSession) {
+  ClientCore& client = cluster.start_ready_client();
+  const auto commit_after = [&](Duration latency) {
+    cluster.advance_time(latency);
+    cluster.commit_submissions();
+  };
+  for (int round_trip = 0; round_trip < 10; ++round_trip) {
+    cluster.advance_time(1s);
+    submit_orders({"a"});
+    commit_after(100ms);
+  }
+  ASSERT_EQ(client.get_pending_count(), 0);
+  client.close_session();
+  EXPECT_THAT(cluster.take_submitted_entries(), IsEmpty());
+  EXPECT_LE(client.poll(), cluster.get_time() + 2 * escalation_timeout);
+  commit_after(2 * escalation_timeout);
+  EXPECT_TRUE(cluster.close_error_code);
+}
+
 TEST_F(SubmissionTest, FullEntriesArePacedOnlyAfterALongerDelay) {
   ClientCore& client = cluster.start_ready_client();
   const auto count_entries_during = [&](int millisecond_count) {
@@ -237,6 +270,26 @@ TEST_F(SubmissionTest, SlowLeaderWhoseRelaysAreOvertakenGetsNoComplaint) {
   }
   EXPECT_EQ(cluster.get_metric("direct_confirmations_total"), 4);
   EXPECT_EQ(cluster.get_metric("complaints_total"), 0);
+}
+
+TEST_F(SubmissionTest, LeaderThatDecidesButStaysSilentGetsAComplaintAfterOneConfirmation) {
+  cluster.start_ready_client();
+  for (const auto& [witnesses, complaint_count] :
+       {std::pair(ReplicaIndexes{0, 1, 2}, 0), {{2, 3, 4}, 1}}) {
+    decide_orders({"a"});
+    cluster.advance_time(escalation_timeout);
+    cluster.answer_attestation_requests(witnesses);
+    ASSERT_EQ(cluster.get_client().get_pending_count(), 0);
+    cluster.advance_time(LeaderMonitor::kWithholdingTimeout - 1ms);
+    EXPECT_EQ(cluster.get_metric("complaints_total"), 0);
+    cluster.advance_time(1ms);
+    EXPECT_EQ(cluster.get_metric("complaints_total"), complaint_count);
+    submit_orders({"b"});
+    cluster.commit_submissions();
+    cluster.advance_time(2 * LeaderMonitor::kTimeoutDecayInterval);
+    submit_orders({"c"});
+    cluster.commit_submissions();
+  }
 }
 
 TEST_F(SubmissionTest, WithheldAcknowledgmentsCauseAComplaintAndAStandingRequest) {
