@@ -66,6 +66,10 @@ void SubmissionScheduler::enqueue_opening(ClientId client, ByteView opening,
 void SubmissionScheduler::fill_batch(BatchBuilder& builder) {
   // The signed rotation goes first, since unsigned entries can fill every batch.
   serve_signed_rotation(builder);
+  // Ending the batch here lets the next one carry more signatures.
+  if (!builder.has_room_for_signature()) {
+    return;
+  }
   serve_unsigned_rotation(builder);
   // Serves the clients that have just joined it.
   serve_signed_rotation(builder);

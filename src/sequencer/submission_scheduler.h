@@ -62,8 +62,9 @@ class SubmissionScheduler {
   std::vector<ClientQueue> queues_;
   std::deque<ClientId> unsigned_rotation_;
   std::deque<ClientId> signed_rotation_;
-  // Every learner repeats each check, which takes about 50 microseconds.
-  TokenBucket signature_budget_{std::chrono::microseconds(250), 8};
+  // Every learner repeats each check, which takes about 50 microseconds. The burst sustains the
+  // rate at a saturated leader, which builds batches only every 10 to 30 ms.
+  TokenBucket signature_budget_{std::chrono::microseconds(250), 128};
   // No client of the signed rotation has a token of its own before this time.
   TimePoint signed_ready_time_;
   // Buffers of emptied queues. Reuse avoids allocation and keeps the buffers in the CPU cache.

@@ -172,6 +172,17 @@ TEST_F(AdmissionTest, SignatureFloodIsRateLimitedPerClient) {
   EXPECT_EQ(records.size(), 6U);
 }
 
+TEST_F(AdmissionTest, OpeningsPrecedeABacklogEvenIfTheyNeedSeveralBatches) {
+  static_assert(kClientCount - 2 > kMaxSignaturesPerBatch);
+  submit_backlog(kAlice, 2);
+  for (uint32_t id = 2; id < kClientCount; ++id) {
+    submit_run(make_opening(ClientId{id}, 1));
+  }
+  decide_batches();
+  EXPECT_TRUE(state.find_client(ClientId{kClientCount - 1})->has_open_session(1));
+  EXPECT_EQ(state.find_client(ClientId{kClientCount - 1})->last_entry.last_slot, 0U);
+}
+
 TEST_F(AdmissionTest, ForwardedEntriesPrecedeABacklog) {
   submit_backlog(kAlice, 2);
   forward_run(ReplicaId{1}, kBob, make_run(kBob, 1, 50));
