@@ -40,6 +40,8 @@ class ReplicatedLog final : private WriterListener {
   // Requests the next term until the term changes or clear_suspicion is called with `cause`.
   void suspect_leader(Suspicion cause);
   void clear_suspicion(Suspicion cause);
+  // Lengthens the timeouts while clients wait in large numbers for a leader that serves them.
+  void set_overloaded(bool is_overloaded) { context_.timeouts.set_overloaded(is_overloaded); }
   // For a clean shutdown: tells the other replicas to skip this one's terms, the current included.
   void resign();
 

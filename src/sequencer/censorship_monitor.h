@@ -2,20 +2,15 @@
 // a leader that keeps deciding batches without them.
 //
 // Invariant: it times only entries that a correct leader must sequence, so no client can make a
-// correct leader look like a censor. Time counts only while the term decides batches: a stalled log
-// is a matter for the failure detector. A follower that lags judges once it has applied the batches
-// that were decided in time.
-// Limits: one escalation per client. Unverified ones wait in a FIFO of bounded size and are
-// discarded when it is full; the client repeats them.
+// correct leader look like a censor.
+// Limit: one timer per client. Escalations beyond the capacity wait in an EscalationQueue, and an
+// offered one is requested only when it can be forwarded.
 // Thread: the core thread.
 #pragma once
 
-#include <deque>
-
-#include <absl/container/flat_hash_map.h>
-
+#include "sequencer/escalation_queue.h"
 #include "sequencer/peer_protocol.h"
-#include "sequencer/replica_context.h"
+#include "sequencer/progress_clock.h"
 #include "sequencer/token_bucket.h"
 
 namespace fenceline::sequencer {
@@ -25,64 +20,56 @@ namespace fenceline::sequencer {
 
 class CensorshipMonitor {
  public:
-  explicit CensorshipMonitor(const ReplicaContext& context) : context_(context) {}
+  CensorshipMonitor(const ReplicaContext& context, const ProgressClock& clock)
+      : context_(context), clock_(clock) {}
 
   // Restarts all timers, so that a second censor in a row gains no further escalation timeout.
   void on_term_change(uint64_t term);
 
   // `entries` is the result of decode_session_run for `escalation`.
   void on_escalation(const Escalation& escalation, const std::vector<Entry>& entries);
-  // Call after a decision in the term. The state must reflect `applied_batch_count` batches.
-  void on_progress(Duration forwarding_timeout, uint64_t decided_batch_count,
-                   uint64_t applied_batch_count);
+  void on_offer(ClientId client, wire::LinkId link);
+  // Call after each ProgressClock::record_decision.
+  void on_progress(Duration forwarding_timeout);
   // Timers run without a `leader_link` too, or a leader could censor by refusing connections.
   TimePoint poll(std::optional<wire::LinkId> leader_link);
 
-  // A clock that advances only while the log decides.
-  [[nodiscard]] Duration get_progress_time() const { return progress_clock_; }
-  [[nodiscard]] bool is_idle() const { return escalations_.empty(); }
+  // Whether the leader has recently sequenced an escalation while others waited for their turn.
+  [[nodiscard]] bool is_leader_overloaded() const { return clock_.get_time() < overload_end_; }
+  [[nodiscard]] bool is_idle() const { return queue_.is_empty() && timers_.empty(); }
   [[nodiscard]] bool is_leader_censoring() const { return is_leader_censoring_; }
 
  private:
-  struct StoredEscalation {
-    Bytes entries;
-    crypto::Signature signature{};
-    bool is_forwarded = false;
-  };
-
   struct Timer {
-    ClientId client;
+    StoredEscalation escalation;
     uint64_t key_number = 0;
     uint64_t session = 0;
     uint64_t end_sequence = 0;
-    // Values of progress_clock_.
-    Duration start{};
+    ProgressTimer progress;
+    // A value of ProgressClock::get_time.
     Duration next_send{};
-    // The number of batches that were decided when the timeout expired.
-    std::optional<uint64_t> expiry_batch_count;
   };
 
   [[nodiscard]] bool is_own_term() const {
     return context_.config.get_leader(term_) == context_.self;
   }
+  [[nodiscard]] bool can_accept_escalation(ClientId client) const;
   [[nodiscard]] bool can_start_timer() const;
-  // Returns the timer for the entries of `stored` that the leader must sequence, if there are any.
-  std::optional<Timer> verify_stored_escalation(const StoredEscalation& stored);
-  void erase_escalation(ClientId client);
+  // Starts a timer for the entries of `stored` that the leader must sequence, if there are any.
+  void start_timer(StoredEscalation stored);
 
   const ReplicaContext& context_;
+  const ProgressClock& clock_;
   uint64_t term_ = 0;
-  absl::flat_hash_map<ClientId, StoredEscalation> escalations_;
-  size_t stored_bytes_ = 0;
-  std::deque<ClientId> unverified_;
-  TokenBucket verification_budget_{kForwardingInterval, 4};
+  EscalationQueue queue_{context_};
+  // A request and a signature check take one token each.
+  TokenBucket turn_budget_{kForwardingInterval, 4};
   std::vector<Entry> decoded_entries_;
 
   // In order of start.
   std::vector<Timer> timers_;
   size_t forwarded_bytes_ = 0;
-  Duration progress_clock_{};
-  std::optional<TimePoint> last_progress_time_;
+  Duration overload_end_{};
   bool is_leader_censoring_ = false;
 };
 

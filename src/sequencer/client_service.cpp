@@ -5,9 +5,6 @@
 namespace fenceline::sequencer {
 namespace {
 
-// Further offers are discarded; the client repeats them.
-constexpr size_t kMaxEscalationOffers = config::kMaxClientCount;
-
 bool is_same_hint(const LeaderHint& left, const LeaderHint& right) {
   const bool has_same_grant = left.trust_grant && right.trust_grant
                                   ? left.trust_grant->signature == right.trust_grant->signature
@@ -74,22 +71,6 @@ void ClientService::synchronize_registry() {
     published_replacement_number_ = changes.back().statement.number;
     clients_.broadcast_message(NodeReplacements{changes});
   }
-}
-
-TimePoint ClientService::poll() {
-  for (; !escalation_offers_.empty(); escalation_offers_.pop_front()) {
-    const wire::LinkId link = escalation_offers_.front();
-    if (ClientLink* client_link = clients_.find_link(link);
-        client_link != nullptr && client_link->has_escalation_offer) {
-      if (!escalation_request_budget_.take_token(context_.host.get_time())) {
-        return escalation_request_budget_.get_ready_time();
-      }
-      client_link->has_escalation_offer = false;
-      ++context_.counters.requested_escalations;
-      context_.host.send(link, EscalationRequest{});
-    }
-  }
-  return kNoDeadline;
 }
 
 bool ClientService::handle_message(const Sender& sender, const Submission& submission) {
@@ -173,24 +154,8 @@ bool ClientService::handle_message(const Sender& sender, const ReadBarrierReques
 }
 
 bool ClientService::handle_message(const Sender& sender, const EscalationOffer& /*offer*/) {
-  if (refuse_if_revoked(sender) || sender.admission != nullptr) {
-    return true;
-  }
-  // After an outage every client offers. One that makes no progress must not wait behind them all.
-  const uint64_t entry_number =
-      context_.state.get_clients()[sender.state.client.value].last_entry.number;
-  const bool is_urgent =
-      std::exchange(sender.state.entry_number_at_offer, entry_number) == entry_number &&
-      sender.state.urgent_offer_budget.take_token(context_.host.get_time());
-  if (sender.state.has_escalation_offer && !is_urgent) {
-    return true;
-  }
-  if (escalation_offers_.size() == kMaxEscalationOffers) {
-    ++context_.counters.refused_queue_full;
-  } else {
-    sender.state.has_escalation_offer = true;
-    escalation_offers_.insert(is_urgent ? escalation_offers_.begin() : escalation_offers_.end(),
-                              sender.link);
+  if (!refuse_if_revoked(sender)) {
+    leader_monitor_.on_escalation_offer(sender.state.client, sender.link);
   }
   return true;
 }

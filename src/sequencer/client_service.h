@@ -25,8 +25,6 @@ class ClientService {
   void publish_revocation(const config::SignedTrustRevocation& revocation);
   // Call after the state's registry may have changed.
   void synchronize_registry();
-  // Requests offered escalations, at a limited rate.
-  TimePoint poll();
 
  private:
   struct Sender {
@@ -55,9 +53,6 @@ class ClientService {
   QueryService& queries_;
   AckRelay& relay_;
   LeaderMonitor& leader_monitor_;
-  // The links with an unanswered EscalationOffer: stalled clients, then the others, oldest first.
-  std::deque<wire::LinkId> escalation_offers_;
-  TokenBucket escalation_request_budget_{2 * kForwardingInterval, 4};
   LeaderHint hint_;
   std::optional<config::SignedTrustRevocation> revocation_;
   // The registry number of the last node replacement that clients were told of.

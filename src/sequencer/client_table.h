@@ -22,13 +22,9 @@ struct ClientLink {
   ClientId client;
   bool is_revoked = false;
   bool is_reading = true;
-  bool has_escalation_offer = false;
-  // The number of the client's last applied entry when it last offered an escalation.
-  std::optional<uint64_t> entry_number_at_offer;
   uint64_t key_number = 0;
   // These requests have priority at the leader, so their rates are limited.
   TokenBucket escalation_budget{std::chrono::milliseconds(20), 4};
-  TokenBucket urgent_offer_budget{std::chrono::milliseconds(500), 1};
   TokenBucket read_barrier_budget{std::chrono::microseconds(100), 16};
   TokenBucket barrier_retry_budget{std::chrono::milliseconds(50), 4};
 };

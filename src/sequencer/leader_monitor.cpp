@@ -15,12 +15,13 @@ LeaderMonitor::LeaderMonitor(const ReplicaContext& context, consensus::Replicate
     : context_(context),
       log_(log),
       registry_requests_(registry_requests),
-      censorship_(context),
+      censorship_(context, progress_),
       complaints_(context.config.max_byzantine_replicas) {}
 
 void LeaderMonitor::on_term_change(uint64_t term) {
   term_ = term;
-  term_start_ = get_progress_time();
+  term_start_ = progress_.get_time();
+  progress_.on_term_change();
   censorship_.on_term_change(term);
   read_barriers_.clear_barriers();
   timeout_complaints_ = {};
@@ -33,8 +34,9 @@ void LeaderMonitor::on_batch(uint64_t term, const std::optional<BatchHeader>& he
   if (term != term_ || log_.is_catching_up()) {
     return;
   }
+  const bool is_latest = log_.get_delivered_batch_count() >= log_.get_decided_batch_count();
   if (header && clock_.check_timestamp(header->timestamp, context_.host.get_wall_time(),
-                                       context_.host.get_time())) {
+                                       context_.host.get_time(), is_latest)) {
     ++context_.counters.detected_clock_skew;
     context_.host.write_log(wire::LogLevel::kWarning,
                             "the leader's timestamps are far from this host's clock; check time "
@@ -59,31 +61,36 @@ void LeaderMonitor::on_read_barrier_retry(const ForwardedReadBarrier& barrier, b
     return;
   }
   if (should_time) {
-    read_barriers_.add_barrier(barrier, get_progress_time());
+    read_barriers_.add_barrier(barrier, progress_.get_time());
   } else if (const std::optional<wire::LinkId> link = log_.get_replica_link(log_.get_leader())) {
     read_barriers_.forward_once(*link, barrier);
   }
 }
 
+void LeaderMonitor::on_restore(uint64_t batch_count) {
+  // The state may have skipped a timed barrier.
+  read_barriers_.clear_barriers();
+  if (!std::exchange(has_restored_, true) && batch_count > 0) {
+    progress_.on_restart();
+  }
+}
+
 bool LeaderMonitor::poll_overdue(Duration start) {
-  if (get_progress_time() - std::max(start, term_start_) < kSessionlessTimeout) {
-    expiry_.reset();
-    return false;
+  start = std::max(start, term_start_);
+  if (sessionless_timer_.start != start) {
+    sessionless_timer_ = {.start = start};
   }
-  if (!expiry_ || expiry_->start != start) {
-    expiry_ = {start, log_.get_decided_batch_count()};
-  }
-  return log_.get_delivered_batch_count() >= expiry_->batch_count && !log_.is_catching_up();
+  return progress_.poll_expiry(sessionless_timer_, kSessionlessTimeout) && !log_.is_catching_up();
 }
 
 Duration LeaderMonitor::poll_registry_change() {
   const config::SignedRegistryChange* change = registry_requests_.find_next_change();
   if (change == nullptr) {
     awaited_change_ = {};
-    return get_progress_time();
+    return progress_.get_time();
   }
   if (awaited_change_.number != change->statement.number) {
-    awaited_change_ = {change->statement.number, get_progress_time()};
+    awaited_change_ = {change->statement.number, progress_.get_time()};
   }
   return awaited_change_.start;
 }
@@ -94,20 +101,22 @@ TimePoint LeaderMonitor::poll() {
   if (const memory::LogPrefix& decided = log_.get_decided_prefix();
       counted_decision_.is_before(decided) && decided.epoch.term == term_) {
     counted_decision_ = decided;
-    censorship_.on_progress(compute_forwarding_timeout(log_.get_leader_timeout()),
-                            log_.get_decided_batch_count(), log_.get_delivered_batch_count());
+    const Duration timeout = compute_forwarding_timeout(log_.get_leader_timeout());
+    progress_.record_decision(now, timeout / 3, log_.get_decided_batch_count(),
+                              log_.get_delivered_batch_count());
+    censorship_.on_progress(timeout);
+    log_.set_overloaded(censorship_.is_leader_overloaded());
   }
   TimePoint deadline = complaints_.poll(now);
   if (!censorship_.is_idle()) {
     deadline = std::min(deadline, censorship_.poll(log_.get_replica_link(log_.get_leader())));
   }
   const Duration barrier_start = read_barriers_.forward_barriers(
-      log_.get_replica_link(log_.get_leader()), get_progress_time());
+      log_.get_replica_link(log_.get_leader()), progress_.get_time());
   const bool is_entry_overdue = poll_overdue(std::min(poll_registry_change(), barrier_start));
-  bool has_changed =
-      set_suspicion(Suspicion::kCensorship, is_entry_overdue || censorship_.is_leader_censoring());
-  // censorship_ counts its own detections.
-  context_.counters.detected_censorship += has_changed && is_entry_overdue ? 1 : 0;
+  const bool is_censoring = is_entry_overdue || censorship_.is_leader_censoring();
+  bool has_changed = set_suspicion(Suspicion::kCensorship, is_censoring);
+  context_.counters.detected_censorship += has_changed && is_censoring ? 1 : 0;
   has_changed |= set_suspicion(Suspicion::kComplaint, complaints_.has_accepted_complaint());
   has_changed |=
       set_suspicion(Suspicion::kBadSignature, context_.state.has_invalid_signature(term_));

@@ -26,30 +26,25 @@ class LeaderMonitor {
   void on_escalation(const Escalation& escalation, const std::vector<Entry>& entries) {
     censorship_.on_escalation(escalation, entries);
   }
+  void on_escalation_offer(ClientId client, wire::LinkId link) {
+    censorship_.on_offer(client, link);
+  }
   void on_complaint(ClientId client, const Complaint& complaint);
   void on_read_barrier_retry(const ForwardedReadBarrier& barrier, bool should_time);
   void on_read_barrier(ClientId client, const Nonce& nonce) {
     read_barriers_.remove_barrier(client, nonce);
   }
-  // The state may have skipped a timed barrier.
-  void on_restore() { read_barriers_.clear_barriers(); }
+  // The state is now that of the checkpoint after `batch_count` batches.
+  void on_restore(uint64_t batch_count);
   TimePoint poll();
 
  private:
-  struct Expiry {
-    Duration start{};
-    // The number of batches that were decided when the timeout from `start` expired.
-    uint64_t batch_count = 0;
-  };
-
   struct AwaitedChange {
     uint64_t number = 0;
     Duration start{};
   };
 
-  [[nodiscard]] Duration get_progress_time() const { return censorship_.get_progress_time(); }
-  // Whether the leader has ignored a request that began at the progress time `start`. A follower
-  // that lags judges once it has applied the batches that were decided in time.
+  // Whether the leader has ignored a request that began at the progress time `start`.
   [[nodiscard]] bool poll_overdue(Duration start);
   // Returns the progress time since which the next change has waited; the present if none waits.
   [[nodiscard]] Duration poll_registry_change();
@@ -60,10 +55,13 @@ class LeaderMonitor {
   consensus::ReplicatedLog& log_;
   const RegistryRequests& registry_requests_;
   uint64_t term_ = 0;
+  bool has_restored_ = false;
   // The progress time at which the term began.
   Duration term_start_{};
   AwaitedChange awaited_change_;
-  std::optional<Expiry> expiry_;
+  // For the oldest registry change or read barrier.
+  ProgressTimer sessionless_timer_;
+  ProgressClock progress_;
   CensorshipMonitor censorship_;
   ReadBarrierMonitor read_barriers_{context_.host};
   TimeoutComplaints timeout_complaints_;

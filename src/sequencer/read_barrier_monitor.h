@@ -19,7 +19,7 @@ class ReadBarrierMonitor {
  public:
   explicit ReadBarrierMonitor(wire::Host& host) : host_(host) {}
 
-  // Durations are values of CensorshipMonitor::get_progress_time.
+  // Durations are values of ProgressClock::get_time.
   void add_barrier(const ForwardedReadBarrier& barrier, Duration now);
   // Sends `barrier` if the rate limit allows, and does not time it.
   void forward_once(wire::LinkId leader_link, const ForwardedReadBarrier& barrier);

@@ -131,9 +131,8 @@ bool ReplicaCore::handle_replica_frame(ReplicaId sender, ByteView frame) {
 
 TimePoint ReplicaCore::poll() {
   // The elements of a braced list are evaluated in order, the most urgent first.
-  const TimePoint deadline =
-      std::min({log_.poll(), propose_batches(), leader_monitor_.poll(), queries_.poll(),
-                clients_.poll(), client_service_.poll(), advance_shutdown()});
+  const TimePoint deadline = std::min({log_.poll(), propose_batches(), leader_monitor_.poll(),
+                                       queries_.poll(), clients_.poll(), advance_shutdown()});
   publish_hint();
   publish_spare_followers();
   return std::max(deadline, context_.host.get_time());
@@ -230,14 +229,14 @@ TimePoint ReplicaCore::advance_shutdown() {
   return kNoDeadline;
 }
 
-void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
+void ReplicaCore::on_restore(uint64_t batch_count, ByteView state) {
   // A correct replica produced every certified checkpoint.
   const bool has_supported_checkpoint_format = state_.restore_checkpoint(state);
   FENCELINE_CHECK(has_supported_checkpoint_format);
   client_service_.synchronize_registry();
   registry_requests_.reply_to_finished();
   queries_.on_restore();
-  leader_monitor_.on_restore();
+  leader_monitor_.on_restore(batch_count);
 }
 
 void ReplicaCore::on_batch(const consensus::DecidedBatch& batch) {

@@ -14,18 +14,25 @@ using testing::IsEmpty;
 
 constexpr ClientId kLiar{3};
 
+bool open_session(Simulation& simulation, ScriptedPeer& client) {
+  const Bytes payload = wire::encode(sequencer::SessionOpening{});
+  Entry opening{.kind = EntryKind::kOpenSession,
+                .client = {client.get_principal().index},
+                .session = 1,
+                .payload = payload};
+  opening.signature = sign_entry(client.get_key(), simulation.get_config().id, opening);
+  client.send_to({&simulation.get_leader()},
+                 sequencer::Submission{.entries = wire::encode(opening)});
+  return simulation.wait_until(
+      [&] { return !client.get_received<sequencer::Acknowledgment>().empty(); });
+}
+
 class LyingClientScenario : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(simulation.wait_until_ready());
     first_term = simulation.get_epoch().term;
-    const Bytes payload = wire::encode(sequencer::SessionOpening{});
-    Entry opening{
-        .kind = EntryKind::kOpenSession, .client = kLiar, .session = 1, .payload = payload};
-    opening.signature = sign_entry(liar.get_key(), simulation.get_config().id, opening);
-    submit_run(wire::encode(opening));
-    ASSERT_TRUE(simulation.wait_until(
-        [&] { return !liar.get_received<sequencer::Acknowledgment>().empty(); }));
+    ASSERT_TRUE(open_session(simulation, liar));
     simulation.start_load();
   }
 
@@ -95,17 +102,20 @@ TEST(EscalationStormScenario, StalledClientOvertakesTheQueuedOffers) {
     clients.push_back(&simulation.add_scripted_peer(to_principal(ClientId{id})));
   }
   ASSERT_TRUE(simulation.wait_until_ready());
+  // All other clients have a later entry in the log than this one.
+  ScriptedPeer& stalled_client = *clients.back();
+  for (auto client = clients.rbegin(); client != clients.rend(); ++client) {
+    ASSERT_TRUE(open_session(simulation, **client));
+  }
   const ProcessGroup follower = {&simulation.get_replica(3)};
   for (ScriptedPeer* client : clients) {
     client->send_to(follower, sequencer::EscalationOffer{});
     simulation.run_for(200us);
   }
-  ScriptedPeer& stalled_client = *clients.back();
-  simulation.run_for(50ms);
-  EXPECT_THAT(stalled_client.get_received<sequencer::EscalationRequest>(), IsEmpty());
-  stalled_client.send_to(follower, sequencer::EscalationOffer{});
   simulation.run_for(20ms);
   EXPECT_EQ(stalled_client.get_received<sequencer::EscalationRequest>().size(), 1U);
+  EXPECT_LT(simulation.get_replica(3).get_metric("requested_escalations_total"),
+            kScriptedClientCount / 2);
 }
 
 TEST_F(LyingClientScenario, FloodIsPushedBack) {

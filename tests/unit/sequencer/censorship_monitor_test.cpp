@@ -11,17 +11,24 @@ constexpr Duration kTimeout = 400ms;
 class CensorshipMonitorTest : public SequencerTest {
  protected:
   CensorshipMonitorTest() {
-    monitor.on_term_change(++term);
+    enter_term(++term);
     apply_entries({make_opening(kAlice, 1), make_opening(kBob, 1, term)});
   }
 
+  void enter_term(uint64_t next_term) {
+    clock.on_term_change();
+    monitor.on_term_change(next_term);
+  }
   void escalate_run(ClientId signer, const Bytes& run) {
     monitor.on_escalation(make_escalation(signer, run), decode_run(run));
   }
   void decide_heartbeats(Duration duration) {
     for (const TimePoint end = host.time + duration; host.time < end; host.time += 10ms) {
       ++decided_batch_count;
-      monitor.on_progress(kTimeout, decided_batch_count, decided_batch_count - lag_batch_count);
+      clock.record_decision(host.time, kTimeout / 3, decided_batch_count,
+                            decided_batch_count - lag_batch_count);
+      monitor.on_progress(kTimeout);
+      has_accused |= monitor.is_leader_censoring();
       monitor.poll(leader_link);
     }
   }
@@ -29,7 +36,9 @@ class CensorshipMonitorTest : public SequencerTest {
     return host.get_messages<ForwardedEntries>(kLeaderLink);
   }
 
-  CensorshipMonitor monitor{context};
+  ProgressClock clock;
+  CensorshipMonitor monitor{context, clock};
+  bool has_accused = false;
   uint64_t decided_batch_count = 1000;
   uint64_t lag_batch_count = 0;
   std::optional<wire::LinkId> leader_link = kLeaderLink;
@@ -53,7 +62,7 @@ TEST_F(CensorshipMonitorTest, LaggingFollowerJudgesOnceItHasAppliedTheBatchesDec
   lag_batch_count = 100;
   escalate_run(kAlice, make_run(kAlice, 1, 1));
   decide_heartbeats(kTimeout + 990ms);
-  EXPECT_EQ(counters.detected_censorship, 0U);
+  EXPECT_FALSE(has_accused);
   decide_heartbeats(20ms);
   EXPECT_TRUE(monitor.is_leader_censoring());
 }
@@ -68,12 +77,12 @@ TEST_F(CensorshipMonitorTest, TimesAnOpeningEvenWithoutALinkToTheLeader) {
 TEST_F(CensorshipMonitorTest, TimerRestartsInTheNextTermUnlessThisReplicaLeadsIt) {
   escalate_run(kAlice, make_run(kAlice, 1, 1));
   decide_heartbeats(2 * kTimeout);
-  monitor.on_term_change(++term);
+  enter_term(++term);
   decide_heartbeats(kTimeout - 20ms);
   EXPECT_FALSE(monitor.is_leader_censoring());
   decide_heartbeats(40ms);
   EXPECT_TRUE(monitor.is_leader_censoring());
-  monitor.on_term_change(10);
+  enter_term(10);
   EXPECT_TRUE(monitor.is_idle());
 }
 
@@ -84,7 +93,7 @@ TEST_F(CensorshipMonitorTest, TimesAtMostOneBatchOfEntries) {
   apply_entries({make_run(kAlice, 1, 8)});
   decide_heartbeats(2 * kTimeout);
   EXPECT_EQ(counters.forwarded_escalations, 1U);
-  EXPECT_EQ(counters.detected_censorship, 0U);
+  EXPECT_FALSE(has_accused);
 }
 
 TEST_F(CensorshipMonitorTest, OutageDoesNotExpireATimer) {
@@ -93,6 +102,35 @@ TEST_F(CensorshipMonitorTest, OutageDoesNotExpireATimer) {
   host.time += 1min;
   decide_heartbeats(20ms);
   EXPECT_FALSE(monitor.is_leader_censoring());
+}
+
+TEST_F(CensorshipMonitorTest, RestartedFollowerGivesTheLeaderTimeToReplay) {
+  clock.on_restart();
+  escalate_run(kAlice, make_run(kAlice, 1, 1));
+  decide_heartbeats(ProgressClock::kReplayAllowance - 20ms);
+  EXPECT_FALSE(has_accused);
+  decide_heartbeats(40ms);
+  EXPECT_TRUE(monitor.is_leader_censoring());
+}
+
+TEST_F(CensorshipMonitorTest, RequestsAnOfferOnlyWithCapacityAndThenReportsOverload) {
+  // Five of these runs exceed the bytes that a follower forwards at once.
+  const auto make_large_run = [](uint32_t id) { return make_run(ClientId{id}, 1, 500); };
+  for (uint32_t id = 2; id < 7; ++id) {
+    apply_entries({make_opening(ClientId{id}, 1)});
+    escalate_run(ClientId{id}, make_large_run(id));
+  }
+  decide_heartbeats(30ms);
+  monitor.on_offer(kAlice, kAliceLink);
+  decide_heartbeats(30ms);
+  EXPECT_TRUE(host.get_messages<EscalationRequest>(kAliceLink).empty());
+  EXPECT_FALSE(monitor.is_leader_overloaded());
+  apply_entries({make_large_run(2)});
+  decide_heartbeats(10ms);
+  EXPECT_EQ(host.get_messages<EscalationRequest>(kAliceLink).size(), 1U);
+  EXPECT_TRUE(monitor.is_leader_overloaded());
+  decide_heartbeats(1s);
+  EXPECT_FALSE(monitor.is_leader_overloaded());
 }
 
 TEST_F(CensorshipMonitorTest, IgnoresWhatACorrectLeaderWouldDiscard) {
@@ -118,7 +156,7 @@ TEST_F(CensorshipMonitorTest, DoesNotTimeALaterEntryWithAnInvalidSignature) {
   EXPECT_EQ(get_forwarded().size(), 2U);
   apply_entries({make_run(kAlice, 1, 1), make_signed_orders(kBob, 1, 1)});
   decide_heartbeats(2 * kTimeout);
-  EXPECT_EQ(counters.detected_censorship, 0U);
+  EXPECT_FALSE(has_accused);
 }
 
 TEST_F(CensorshipMonitorTest, ClosingTheSessionStopsTheTimer) {
@@ -126,7 +164,7 @@ TEST_F(CensorshipMonitorTest, ClosingTheSessionStopsTheTimer) {
   decide_heartbeats(20ms);
   apply_entries({make_opening(kAlice, 2)});
   decide_heartbeats(2 * kTimeout);
-  EXPECT_EQ(counters.detected_censorship, 0U);
+  EXPECT_FALSE(has_accused);
 }
 
 }  // namespace

@@ -1,0 +1,84 @@
+#include "sequencer/escalation_queue.h"
+
+#include "sequencer/per_client.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+// A client that still waits repeats its offer sooner than this after its escalation timeout.
+constexpr Duration kOfferSlack = std::chrono::seconds(1);
+
+}  // namespace
+
+void EscalationQueue::add_escalation(ClientId client, const Escalation& escalation) {
+  if (stored_bytes_ + escalation.entries.size() > kMaxStoredBytes) {
+    ++context_.counters.refused_queue_full;
+    return;
+  }
+  const bool is_requested = std::exchange(get_or_create(records_, client).is_requested, false);
+  insert_escalation({client, copy_bytes(escalation.entries), escalation.signature},
+                    /*needs_turn=*/!is_requested);
+}
+
+void EscalationQueue::add_offer(ClientId client, wire::LinkId link) {
+  ClientRecord& record = get_or_create(records_, client);
+  record.offer_expiry =
+      context_.host.get_time() + context_.config.tuning.escalation_timeout + kOfferSlack;
+  if (!record.rank || record.rank->needs_turn) {
+    insert_escalation({.client = client, .link = link}, /*needs_turn=*/true);
+  }
+}
+
+void EscalationQueue::restore_escalation(StoredEscalation escalation) {
+  insert_escalation(std::move(escalation), /*needs_turn=*/false);
+}
+
+std::optional<StoredEscalation> EscalationQueue::take_next() {
+  while (!queue_.empty()) {
+    const Rank rank = queue_.begin()->first;
+    ClientRecord& record = records_[queue_.begin()->second.client.value];
+    StoredEscalation next = extract_escalation(record);
+    if (next.entries.empty() && context_.host.get_time() >= record.offer_expiry) {
+      continue;
+    }
+    if (rank.needs_turn && get_last_service(next.client) > rank.last_service) {
+      insert_escalation(std::move(next), /*needs_turn=*/true);
+      continue;
+    }
+    record.entry_count_at_turn = context_.state.get_entry_count();
+    record.is_requested = next.entries.empty();
+    return next;
+  }
+  return std::nullopt;
+}
+
+void EscalationQueue::clear_escalations() {
+  records_.clear();
+  queue_.clear();
+  stored_bytes_ = 0;
+}
+
+uint64_t EscalationQueue::get_last_service(ClientId client) const {
+  return std::max(records_[client.value].entry_count_at_turn,
+                  context_.state.get_clients()[client.value].last_entry.number);
+}
+
+void EscalationQueue::insert_escalation(StoredEscalation escalation, bool needs_turn) {
+  ClientRecord& record = get_or_create(records_, escalation.client);
+  Rank rank{needs_turn, needs_turn ? get_last_service(escalation.client) : 0, arrival_count_++};
+  if (record.rank) {
+    rank = std::min(rank, *record.rank);
+    extract_escalation(record);
+  }
+  record.rank = rank;
+  stored_bytes_ += escalation.entries.size();
+  queue_.emplace(rank, std::move(escalation));
+}
+
+StoredEscalation EscalationQueue::extract_escalation(ClientRecord& record) {
+  auto node = queue_.extract(*std::exchange(record.rank, std::nullopt));
+  stored_bytes_ -= node.mapped().entries.size();
+  return std::move(node.mapped());
+}
+
+}  // namespace fenceline::sequencer

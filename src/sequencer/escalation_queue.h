@@ -1,0 +1,74 @@
+// The escalations and offers that wait for a follower's capacity. Under overload every client
+// escalates, so the client that has gone longest without a decided entry or a turn is first.
+//
+// Invariant: no client gets two turns while another that has made no progress waits for one. The
+// answer to a request belongs to the turn of its offer.
+// Limits: one escalation or offer per client, and kMaxStoredBytes. Further escalations are
+// discarded; the client repeats them.
+// Thread: the core thread.
+#pragma once
+
+#include <map>
+
+#include "sequencer/client_protocol.h"
+#include "sequencer/replica_context.h"
+
+namespace fenceline::sequencer {
+
+struct StoredEscalation {
+  ClientId client;
+  // Empty for an offer.
+  Bytes entries;
+  crypto::Signature signature{};
+  // For an offer, the link on which it arrived.
+  wire::LinkId link;
+};
+
+class EscalationQueue {
+ public:
+  static constexpr size_t kMaxStoredBytes = 32 * kMiB;
+
+  explicit EscalationQueue(const ReplicaContext& context) : context_(context) {}
+
+  void add_escalation(ClientId client, const Escalation& escalation);
+  void add_offer(ClientId client, wire::LinkId link);
+  // Returns a taken escalation to the front.
+  void restore_escalation(StoredEscalation escalation);
+  // Starts the next turn. For an offer, the caller must send the EscalationRequest.
+  [[nodiscard]] std::optional<StoredEscalation> take_next();
+  void clear_escalations();
+
+  [[nodiscard]] bool is_empty() const { return queue_.empty(); }
+
+ private:
+  struct Rank {
+    // False for an escalation whose turn has already begun.
+    bool needs_turn = true;
+    // The log's entry count when the client was last served.
+    uint64_t last_service = 0;
+    uint64_t arrival_number = 0;
+
+    friend auto operator<=>(const Rank&, const Rank&) = default;
+  };
+
+  struct ClientRecord {
+    uint64_t entry_count_at_turn = 0;
+    bool is_requested = false;
+    TimePoint offer_expiry;
+    // The key in queue_, if the client waits.
+    std::optional<Rank> rank;
+  };
+
+  [[nodiscard]] uint64_t get_last_service(ClientId client) const;
+  // Replaces what the client has queued, and keeps that position if it is no worse.
+  void insert_escalation(StoredEscalation escalation, bool needs_turn);
+  StoredEscalation extract_escalation(ClientRecord& record);
+
+  const ReplicaContext& context_;
+  std::vector<ClientRecord> records_;
+  std::map<Rank, StoredEscalation> queue_;
+  size_t stored_bytes_ = 0;
+  uint64_t arrival_count_ = 0;
+};
+
+}  // namespace fenceline::sequencer
