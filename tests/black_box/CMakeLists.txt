@@ -1,8 +1,8 @@
 # The checker links nothing of Fenceline, and the recorder only the public library.
 add_library(black_box_record STATIC record.cpp)
 
-add_library(black_box_checks STATIC order_checker.cpp read_checker.cpp record_checker.cpp
-                                    verdict.cpp)
+add_library(black_box_checks STATIC history_checker.cpp order_checker.cpp read_checker.cpp
+                                    record_checker.cpp verdict.cpp)
 target_link_libraries(black_box_checks
                       PUBLIC black_box_record fmt::fmt nlohmann_json::nlohmann_json)
 

@@ -54,6 +54,8 @@ const Event kDelivery = make_event(Kind::kDelivered, 2, 2);
 const Event kRefusal = make_event(Kind::kRefused, 2);
 const Event kRead = {Kind::kReadIssued};
 const Event kRestart = {Kind::kConnecting};
+const Event kHistoryRequest = {Kind::kHistoryRequested};
+const Event kHistoryFailure = make_event(Kind::kHistoryFailed);
 
 struct PlantedViolation {
   std::string promise;
@@ -94,6 +96,35 @@ const std::vector<PlantedViolation> kPlantedViolations = {
     {"P5", "StalledStream", {kCommit, make_event(Kind::kDelivered, 2, 2, 5001)}},
     {"P5", "StalledRead", {kRefusal, kRead, make_event(Kind::kLatestSlotRead, 0, 1, 5001)}},
     {"P5", "StalledResumption", {kRestart, make_event(Kind::kReady, 1, 0, 5001)}},
+    {"P5", "UnansweredHistory", {kRefusal, kHistoryRequest}},
+    {"P5",
+     "StalledHistory",
+     {kRefusal, kHistoryRequest, make_event(Kind::kHistoryReceived, 0, 0, 5001)}},
+    {"P5",
+     "StalledHistoryBeforeClose",
+     {kRefusal, kHistoryRequest, kHistoryFailure, make_event(Kind::kCloseCompleted, 0, 0, 5001)}},
+    {"P5",
+     "StalledHistoryBeforeRestart",
+     {kRefusal, kHistoryRequest, make_event(Kind::kConnecting, 0, 0, 5001),
+      make_event(Kind::kReady, 1, 0, 5001)}},
+    {"P5",
+     "EarlyHistoryTimeout",
+     {kRefusal,
+      kHistoryRequest,
+      {Kind::kHistoryTimedOut},
+      kHistoryRequest,
+      {Kind::kHistoryReceived}}},
+    {"P5", "HistoryError", {kRefusal, kHistoryRequest, kHistoryFailure}},
+    {"P5",
+     "HistoryErrorBeforeRestart",
+     {kRefusal, kHistoryRequest, kHistoryFailure, make_event(Kind::kConnecting),
+      make_event(Kind::kReady, 1)}},
+    {"P5",
+     "UnrelatedHistoryErrorBeforeClose",
+     {kRefusal,
+      kHistoryRequest,
+      kHistoryFailure,
+      {.kind = Kind::kCloseCompleted, .payload_hash = 1}}},
     {"P5", "UnexpectedError", {kRefusal, {Kind::kUnexpectedError}}},
     {"P6", "DuplicateDelivery", {kCommit, kDelivery, make_event(Kind::kDelivered, 2, 3)}},
     {"P6", "DuplicateOutcome", {kCommit, kCommit, kDelivery}},
@@ -161,6 +192,25 @@ TEST(BlackBoxCheckerTest, AllowsFiveSecondsAfterAnOutage) {
   EXPECT_THAT(find_violations(events, {{.start_ms = 10, .end_ms = 9999}}), ElementsAre(Key("P5")));
   EXPECT_THAT(find_violations(events, {{.start_ms = 5001, .end_ms = 14000}}),
               ElementsAre(Key("P5")));
+}
+
+TEST(BlackBoxCheckerTest, AllowsHistoryTimeoutOnlyInAnOutage) {
+  const Events events = {kRefusal, kHistoryRequest, make_event(Kind::kHistoryTimedOut, 0, 0, 60000),
+                         make_event(Kind::kHistoryRequested, 0, 0, 60000),
+                         make_event(Kind::kHistoryReceived, 0, 0, 63000)};
+  EXPECT_THAT(find_violations(events, {{.start_ms = 5000, .end_ms = 58000}}), IsEmpty());
+  EXPECT_THAT(find_violations(events), ElementsAre(Key("P5")));
+  EXPECT_THAT(find_violations(events, {{.start_ms = 5001, .end_ms = 58000}}),
+              ElementsAre(Key("P5")));
+  // The repeated call takes 3 s, but its result comes over 5 s after the outage.
+  EXPECT_THAT(find_violations(events, {{.start_ms = 5000, .end_ms = 57999}}),
+              ElementsAre(Key("P5")));
+}
+
+TEST(BlackBoxCheckerTest, AllowsCloseSessionToCancelHistory) {
+  EXPECT_THAT(find_violations(
+                  {kRefusal, kHistoryRequest, kHistoryFailure, make_event(Kind::kCloseCompleted)}),
+              IsEmpty());
 }
 
 TEST(BlackBoxCheckerTest, ReportsAcknowledgmentWithoutQuorum) {

@@ -25,6 +25,11 @@ enum class EventKind : uint8_t {
   kCommitted,         // order_number, slot
   kRefused,           // order_number
   kUnknown,           // order_number
+  kCloseCompleted,    // payload_hash: of the error that on_closed reported after close_session
+  kHistoryRequested,  // The client calls read_order_history.
+  kHistoryTimedOut,   // The call reported kTimeout.
+  kHistoryFailed,     // payload_hash: of any other error of the call
+  kHistoryReceived,   // The call succeeded. Its entries and omissions follow.
   kHistoryEntry,      // order_number, slot: a delivered order of the previous instance
   kHistoryOmission,   // order_number: an order of the previous instance that the history lacks
   kPeerCommitted,     // slot: another recorder has received this acknowledgment
@@ -45,6 +50,8 @@ enum class EventKind : uint8_t {
 inline constexpr size_t kEventKindCount = static_cast<size_t>(EventKind::kRecordingFinished) + 1;
 // The `client_id` of the subscriber's own events.
 inline constexpr int64_t kSubscriberId = -1;
+// ClientOptions::timeout of every recorded client.
+inline constexpr std::chrono::milliseconds kReadTimeout(60000);
 
 struct Event {
   EventKind kind = EventKind::kRecordingFinished;

@@ -15,6 +15,7 @@ void RecordChecker::check_event(const Event& event) {
 void RecordChecker::dispatch_event(const Event& event) {
   switch (event.kind) {
     case EventKind::kConnecting:
+      history_checker_.finish_request(event);
       read_checker_.cancel_requests(event);
       return get_order_checker(event).start_waiting(event.time_ms);
     case EventKind::kReady:
@@ -28,6 +29,15 @@ void RecordChecker::dispatch_event(const Event& event) {
     case EventKind::kPeerCommitted:
       acknowledged_slot_ = std::max(acknowledged_slot_, event.slot);
       return;
+    case EventKind::kHistoryRequested:
+      return history_checker_.add_request(event);
+    case EventKind::kHistoryTimedOut:
+      return history_checker_.check_timeout(event);
+    case EventKind::kHistoryFailed:
+      return history_checker_.add_failure(event);
+    case EventKind::kHistoryReceived:
+    case EventKind::kCloseCompleted:
+      return history_checker_.finish_request(event);
     case EventKind::kHistoryEntry:
     case EventKind::kHistoryOmission:
       return get_order_checker(event).check_history(event);
@@ -116,6 +126,7 @@ Summary RecordChecker::finish_summary() {
     summary_.violations.add_violation("record", "the record is truncated after slot {}",
                                       last_delivery_.slot);
   }
+  history_checker_.check_completion();
   read_checker_.check_completion();
   for (auto& [client_id, checker] : order_checkers_) {
     checker.check_completion();
@@ -132,6 +143,7 @@ Summary RecordChecker::finish_summary() {
       {"unknown", get_count(EventKind::kUnknown)},
       {"sessions", get_count(EventKind::kReady)},
       {"history_entries", get_count(EventKind::kHistoryEntry)},
+      {"history_timeouts", get_count(EventKind::kHistoryTimedOut)},
       {"peer_acknowledgments", get_count(EventKind::kPeerCommitted)},
       {"latest_slot_reads", get_count(EventKind::kLatestSlotRead)},
       {"slot_reads", get_count(EventKind::kSlotRead) + get_count(EventKind::kSlotNotFound)},

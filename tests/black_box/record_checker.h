@@ -7,6 +7,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "history_checker.h"
 #include "order_checker.h"
 #include "read_checker.h"
 #include "record.h"
@@ -36,6 +37,7 @@ class RecordChecker {
   int64_t get_count(EventKind kind) const { return event_counts_[static_cast<size_t>(kind)]; }
 
   Summary summary_;
+  HistoryChecker history_checker_{summary_};
   ReadChecker read_checker_{summary_};
   std::unordered_map<int64_t, OrderChecker> order_checkers_;
   std::unordered_map<int64_t, StreamClient> stream_clients_;

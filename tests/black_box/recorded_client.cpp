@@ -28,6 +28,7 @@ void RecordedClient::restart_client() {
        .on_outcome = [this](const OrderOutcome& outcome) { record_outcome(outcome); },
        .on_closed = [this](const Error& error) { record_closure(error); },
        .should_resume = true,
+       .timeout = kReadTimeout,
        .max_pending_orders = kMaxPendingOrders})));
 }
 
@@ -76,6 +77,7 @@ void RecordedClient::record_outcome(const OrderOutcome& outcome) {
 
 void RecordedClient::record_closure(const Error& error) {
   if (is_closing_) {
+    record_error(EventKind::kCloseCompleted, error);
     restart_client();
   } else {
     log_error("session", error);
@@ -85,12 +87,18 @@ void RecordedClient::record_closure(const Error& error) {
 
 void RecordedClient::read_history(int64_t first_number, int64_t last_number) {
   ++pending_read_count_;
+  record_event(EventKind::kHistoryRequested);
   client_->read_order_history(first_number, [=, this](const auto& ranges) {
     --pending_read_count_;
     if (!ranges) {
       log_error("read_order_history", ranges.error());
-      return record_event(EventKind::kUnexpectedError);
+      if (ranges.error().code != ErrorCode::kTimeout) {
+        return record_error(EventKind::kHistoryFailed, ranges.error());
+      }
+      record_event(EventKind::kHistoryTimedOut);
+      return read_history(first_number, last_number);
     }
+    record_event(EventKind::kHistoryReceived);
     std::vector<int64_t> slots(last_number - first_number + 1);
     for (const OrderRange& range : *ranges) {
       for (uint32_t offset = 0; offset < range.order_count; ++offset) {
@@ -154,6 +162,12 @@ void RecordedClient::fail_read(int64_t read_id, const Error& error) {
 
 void RecordedClient::record_event(EventKind kind, int64_t order_number, int64_t slot) {
   recording_.writer.append_event({kind, client_id_, order_number, slot});
+}
+
+void RecordedClient::record_error(EventKind kind, const Error& error) {
+  const std::string description = fmt::format("{} {}", static_cast<int>(error.code), error.message);
+  recording_.writer.append_event(
+      {.kind = kind, .client_id = client_id_, .payload_hash = hash_payload(description)});
 }
 
 void RecordedClient::log_error(std::string_view operation, const Error& error) const {

@@ -43,6 +43,7 @@ class RecordedClient {
   void finish_read(const Event& event);
   void fail_read(int64_t read_id, const Error& error);
   void record_event(EventKind kind, int64_t order_number = 0, int64_t slot = 0);
+  void record_error(EventKind kind, const Error& error);
   void log_error(std::string_view operation, const Error& error) const;
 
   Recording& recording_;
