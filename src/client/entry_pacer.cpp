@@ -14,9 +14,9 @@ constexpr int kEntriesPerAge = 2;
 // below the escalation timeout.
 constexpr Duration kFullEntryAgeThreshold = std::chrono::milliseconds(32);
 
-// A standing latency above escalation_timeout / kTargetDivisor is congestion. Entries that are not
-// full then follow each other after kIntervalPerExcess times the excess.
-constexpr int kTargetDivisor = 10;
+// A standing queueing delay above escalation_timeout / kTargetDivisor is congestion. Entries that
+// are not full then follow each other after kIntervalPerExcess times the excess.
+constexpr int kTargetDivisor = 12;
 constexpr int kIntervalPerExcess = 5;
 
 }  // namespace
@@ -39,17 +39,19 @@ void EntryPacer::record_bytes(size_t entry_bytes, TimePoint now) {
 }
 
 void EntryPacer::record_round_trip(Duration latency) {
+  min_latency_ = std::min(min_latency_, latency);
   // The cap limits the interval to twice the escalation timeout.
-  latency = std::min(latency, escalation_timeout_ / 2);
-  const Duration sample = std::min(latency, std::exchange(previous_latency_, latency));
+  const Duration max_delay = get_target_delay() + 2 * escalation_timeout_ / kIntervalPerExcess;
+  const Duration delay = std::min(latency - min_latency_, max_delay);
+  const Duration sample = std::min(delay, std::exchange(previous_delay_, delay));
   // A sample far below the target shows that the queues are empty.
-  standing_latency_ = sample < get_target_latency() / 2 ? sample : (standing_latency_ + sample) / 2;
+  standing_delay_ = sample < get_target_delay() / 2 ? sample : (standing_delay_ + sample) / 2;
 }
 
 Duration EntryPacer::get_interval(Duration age, bool is_full) const {
   const Duration threshold = is_full ? kFullEntryAgeThreshold : kAgeThreshold;
   const Duration age_interval = age < threshold ? Duration{} : age / kEntriesPerAge;
-  const Duration excess = standing_latency_ - get_target_latency();
+  const Duration excess = standing_delay_ - get_target_delay();
   return is_full ? age_interval : std::max(age_interval, kIntervalPerExcess * excess);
 }
 
@@ -59,6 +61,6 @@ size_t EntryPacer::get_max_run_bytes(TimePoint now) const {
   return std::clamp(recent_bytes, kMinRunBytes, kMaxRunBytes);
 }
 
-Duration EntryPacer::get_target_latency() const { return escalation_timeout_ / kTargetDivisor; }
+Duration EntryPacer::get_target_delay() const { return escalation_timeout_ / kTargetDivisor; }
 
 }  // namespace fenceline::client

@@ -53,8 +53,8 @@ void LeaderMonitor::record_direct_confirmation(const sequencer::Attestation& att
     const bool has_leader_replied =
         (replying_replicas_ & sequencer::to_mask(context_.config.get_leader(attestation.term))) !=
         0;
-    if (!has_leader_replied && (!silence_ || silence_->term != attestation.term)) {
-      silence_ = {attestation.term, now + kWithholdingTimeout};
+    if (!has_leader_replied && (!awaited_reply_ || awaited_reply_->term != attestation.term)) {
+      awaited_reply_ = {attestation.term, now + kWithholdingTimeout};
     }
   }
   const bool is_disputed = disputed_entry_ &&
@@ -67,8 +67,8 @@ void LeaderMonitor::record_direct_confirmation(const sequencer::Attestation& att
 
 void LeaderMonitor::record_message(ReplicaId sender) {
   replying_replicas_ |= sequencer::to_mask(sender);
-  if (silence_ && context_.config.get_leader(silence_->term) == sender) {
-    silence_.reset();
+  if (awaited_reply_ && context_.config.get_leader(awaited_reply_->term) == sender) {
+    awaited_reply_.reset();
   }
 }
 
@@ -90,11 +90,11 @@ void LeaderMonitor::record_leader_change() {
 }
 
 TimePoint LeaderMonitor::poll() {
-  if (silence_ && context_.host.get_time() >= silence_->deadline) {
-    send_complaint(silence_->term, /*is_timeout=*/true);
-    silence_.reset();
+  if (awaited_reply_ && context_.host.get_time() >= awaited_reply_->deadline) {
+    send_complaint(awaited_reply_->term, /*is_timeout=*/true);
+    awaited_reply_.reset();
   }
-  return silence_ ? silence_->deadline : kNoDeadline;
+  return awaited_reply_ ? awaited_reply_->deadline : kNoDeadline;
 }
 
 void LeaderMonitor::send_complaint(uint64_t term, bool is_timeout) {

@@ -42,7 +42,7 @@ class LeaderMonitor {
   [[nodiscard]] bool is_leader_withholding() const { return is_leader_withholding_; }
 
  private:
-  struct Silence {
+  struct AwaitedReply {
     uint64_t term = 0;
     TimePoint deadline;
   };
@@ -56,7 +56,7 @@ class LeaderMonitor {
   bool is_leader_withholding_ = false;
   // The replicas that have sent any message since the last escalation.
   sequencer::ReplicaMask replying_replicas_ = 0;
-  std::optional<Silence> silence_;
+  std::optional<AwaitedReply> awaited_reply_;
   sequencer::ReplicaMask excluded_replicas_ = 0;
   // The entry at which the MACs of a quorum had failed. If it proves intact, the current leader
   // corrupted MACs; if not, the fault may be an earlier leader's.

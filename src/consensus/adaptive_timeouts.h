@@ -24,7 +24,7 @@ class AdaptiveTimeouts {
   void record_failure();
   // A decision arrived.
   void record_progress(TimePoint now);
-  // An overloaded leader loses packets, and its successor would fare no better.
+  // An overloaded leader loses packets, and a leader change would only move the overload.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   [[nodiscard]] Duration get_leader_timeout() const { return min_leader_timeout_ * get_factor(); }

@@ -61,7 +61,7 @@ void CensorshipMonitor::on_progress(Duration forwarding_timeout) {
     forwarded_bytes_ -= is_finished ? timer.escalation.entries.size() : 0;
     return is_finished;
   });
-  if (finished_count > 0 && !queue_.is_empty()) {
+  if (finished_count > 0 && queue_.indicates_overload()) {
     overload_end_ = clock_.get_time() + kOverloadPeriod;
   }
   is_leader_censoring_ = false;
@@ -73,7 +73,7 @@ void CensorshipMonitor::on_progress(Duration forwarding_timeout) {
 TimePoint CensorshipMonitor::poll(std::optional<wire::LinkId> leader_link) {
   while (can_start_timer() && turn_budget_.has_token(context_.host.get_time())) {
     std::optional<StoredEscalation> next = queue_.take_next();
-    if (next && next->entries.empty()) {
+    if (next && next->is_offer()) {
       turn_budget_.take_token(context_.host.get_time());
       ++context_.counters.requested_escalations;
       context_.host.send(next->link, EscalationRequest{});

@@ -34,7 +34,7 @@ class CensorshipMonitor {
   // Timers run without a `leader_link` too, or a leader could censor by refusing connections.
   TimePoint poll(std::optional<wire::LinkId> leader_link);
 
-  // Whether the leader has recently sequenced an escalation while others waited for their turn.
+  // Whether the leader has recently sequenced an escalation while the queue indicated overload.
   [[nodiscard]] bool is_leader_overloaded() const { return clock_.get_time() < overload_end_; }
   [[nodiscard]] bool is_idle() const { return queue_.is_empty() && timers_.empty(); }
   [[nodiscard]] bool is_leader_censoring() const { return is_leader_censoring_; }
@@ -61,7 +61,7 @@ class CensorshipMonitor {
   const ReplicaContext& context_;
   const ProgressClock& clock_;
   uint64_t term_ = 0;
-  EscalationQueue queue_{context_};
+  EscalationQueue queue_{context_, clock_};
   // A request and a signature check take one token each.
   TokenBucket turn_budget_{kForwardingInterval, 4};
   std::vector<Entry> decoded_entries_;

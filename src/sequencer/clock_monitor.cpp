@@ -1,18 +1,12 @@
 #include "sequencer/clock_monitor.h"
 
-#include <utility>
-
 namespace fenceline::sequencer {
 
-bool ClockMonitor::check_timestamp(WallTime timestamp, WallTime local_time, TimePoint now,
-                                   bool is_latest) {
+bool ClockMonitor::check_timestamp(WallTime timestamp, WallTime local_time, TimePoint now) {
   // The cap keeps an outage from counting as a period of observation.
-  if (timestamp >= local_time - kMaxClockSkew) {
-    slow_duration_ = {};
-    last_check_time_ = now;
-  } else if (is_latest) {
-    slow_duration_ += std::min(now - std::exchange(last_check_time_, now), kSlowClockPeriod / 4);
-  }
+  const Duration elapsed = std::min(now - last_check_time_, kSlowClockPeriod / 4);
+  last_check_time_ = now;
+  slow_duration_ = timestamp < local_time - kMaxClockSkew ? slow_duration_ + elapsed : Duration{};
   const bool is_skewed =
       timestamp > local_time + kMaxClockSkew || slow_duration_ >= kSlowClockPeriod;
   // A report lasts for the term: a correct timestamp does not undo an advance of the log's time.

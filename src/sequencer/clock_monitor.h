@@ -18,10 +18,8 @@ inline constexpr Duration kSlowClockPeriod = std::chrono::seconds(2);
 class ClockMonitor {
  public:
   // Call for each batch of the current term that is applied while the replica is not catching up.
-  // `is_latest` if no later batch is known to be decided; any other may date from before an outage.
   // Returns true if this batch starts a report.
-  bool check_timestamp(WallTime timestamp, WallTime local_time, TimePoint now,
-                       bool is_latest = true);
+  bool check_timestamp(WallTime timestamp, WallTime local_time, TimePoint now);
   void on_term_change();
   [[nodiscard]] bool is_leader_skewed() const { return is_leader_skewed_; }
 

@@ -8,6 +8,9 @@ namespace {
 // A client that still waits repeats its offer sooner than this after its escalation timeout.
 constexpr Duration kOfferSlack = std::chrono::seconds(1);
 
+constexpr size_t kMinOverloadClientCount = 32;
+constexpr Duration kMaxOverloadWait = std::chrono::milliseconds(1500);
+
 }  // namespace
 
 void EscalationQueue::add_escalation(ClientId client, const Escalation& escalation) {
@@ -38,15 +41,18 @@ std::optional<StoredEscalation> EscalationQueue::take_next() {
     const Rank rank = queue_.begin()->first;
     ClientRecord& record = records_[queue_.begin()->second.client.value];
     StoredEscalation next = extract_escalation(record);
-    if (next.entries.empty() && context_.host.get_time() >= record.offer_expiry) {
+    if (next.is_offer() && context_.host.get_time() >= record.offer_expiry) {
       continue;
     }
-    if (rank.needs_turn && get_last_service(next.client) > rank.last_service) {
+    if (rank.needs_turn && get_entry_count_at_service(next.client) > rank.entry_count_at_service) {
       insert_escalation(std::move(next), /*needs_turn=*/true);
       continue;
     }
+    if (rank.needs_turn) {
+      last_wait_ = clock_.get_time() - record.wait_start;
+    }
     record.entry_count_at_turn = context_.state.get_entry_count();
-    record.is_requested = next.entries.empty();
+    record.is_requested = next.is_offer();
     return next;
   }
   return std::nullopt;
@@ -58,17 +64,24 @@ void EscalationQueue::clear_escalations() {
   stored_bytes_ = 0;
 }
 
-uint64_t EscalationQueue::get_last_service(ClientId client) const {
+bool EscalationQueue::indicates_overload() const {
+  return queue_.size() >= kMinOverloadClientCount && last_wait_ < kMaxOverloadWait;
+}
+
+uint64_t EscalationQueue::get_entry_count_at_service(ClientId client) const {
   return std::max(records_[client.value].entry_count_at_turn,
                   context_.state.get_clients()[client.value].last_entry.number);
 }
 
 void EscalationQueue::insert_escalation(StoredEscalation escalation, bool needs_turn) {
   ClientRecord& record = get_or_create(records_, escalation.client);
-  Rank rank{needs_turn, needs_turn ? get_last_service(escalation.client) : 0, arrival_count_++};
+  Rank rank{needs_turn, needs_turn ? get_entry_count_at_service(escalation.client) : 0,
+            arrival_count_++};
   if (record.rank) {
     rank = std::min(rank, *record.rank);
     extract_escalation(record);
+  } else {
+    record.wait_start = clock_.get_time();
   }
   record.rank = rank;
   stored_bytes_ += escalation.entries.size();

@@ -11,6 +11,7 @@
 #include <map>
 
 #include "sequencer/client_protocol.h"
+#include "sequencer/progress_clock.h"
 #include "sequencer/replica_context.h"
 
 namespace fenceline::sequencer {
@@ -22,13 +23,16 @@ struct StoredEscalation {
   crypto::Signature signature{};
   // For an offer, the link on which it arrived.
   wire::LinkId link;
+
+  [[nodiscard]] bool is_offer() const { return entries.empty(); }
 };
 
 class EscalationQueue {
  public:
   static constexpr size_t kMaxStoredBytes = 32 * kMiB;
 
-  explicit EscalationQueue(const ReplicaContext& context) : context_(context) {}
+  EscalationQueue(const ReplicaContext& context, const ProgressClock& clock)
+      : context_(context), clock_(clock) {}
 
   void add_escalation(ClientId client, const Escalation& escalation);
   void add_offer(ClientId client, wire::LinkId link);
@@ -39,13 +43,15 @@ class EscalationQueue {
   void clear_escalations();
 
   [[nodiscard]] bool is_empty() const { return queue_.empty(); }
+  // Whether many clients wait, and none of them for long. A leader that sequences only forwarded
+  // entries can fill the queue too, but its clients then wait ever longer for their turns.
+  [[nodiscard]] bool indicates_overload() const;
 
  private:
   struct Rank {
     // False for an escalation whose turn has already begun.
     bool needs_turn = true;
-    // The log's entry count when the client was last served.
-    uint64_t last_service = 0;
+    uint64_t entry_count_at_service = 0;
     uint64_t arrival_number = 0;
 
     friend auto operator<=>(const Rank&, const Rank&) = default;
@@ -55,20 +61,25 @@ class EscalationQueue {
     uint64_t entry_count_at_turn = 0;
     bool is_requested = false;
     TimePoint offer_expiry;
+    // The progress time since which the client has waited without service.
+    Duration wait_start{};
     // The key in queue_, if the client waits.
     std::optional<Rank> rank;
   };
 
-  [[nodiscard]] uint64_t get_last_service(ClientId client) const;
+  [[nodiscard]] uint64_t get_entry_count_at_service(ClientId client) const;
   // Replaces what the client has queued, and keeps that position if it is no worse.
   void insert_escalation(StoredEscalation escalation, bool needs_turn);
   StoredEscalation extract_escalation(ClientRecord& record);
 
   const ReplicaContext& context_;
+  const ProgressClock& clock_;
   std::vector<ClientRecord> records_;
   std::map<Rank, StoredEscalation> queue_;
   size_t stored_bytes_ = 0;
   uint64_t arrival_count_ = 0;
+  // How long the client of the latest turn had waited.
+  Duration last_wait_{};
 };
 
 }  // namespace fenceline::sequencer

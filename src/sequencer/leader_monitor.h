@@ -61,12 +61,12 @@ class LeaderMonitor {
   AwaitedChange awaited_change_;
   // For the oldest registry change or read barrier.
   ProgressTimer sessionless_timer_;
-  ProgressClock progress_;
+  ProgressClock progress_clock_;
   CensorshipMonitor censorship_;
   ReadBarrierMonitor read_barriers_{context_.host};
   TimeoutComplaints timeout_complaints_;
   ComplaintBudget complaints_;
-  ClockMonitor clock_;
+  ClockMonitor clock_monitor_;
   // The last decision that advanced the censorship timers.
   memory::LogPrefix counted_decision_;
   std::bitset<consensus::kSuspicionNames.size()> suspicions_;

@@ -46,6 +46,7 @@ class ProgressClock {
   }
 
   [[nodiscard]] Duration get_time() const { return time_; }
+  [[nodiscard]] bool is_replay_allowed() const { return time_ < earliest_expiry_; }
   [[nodiscard]] bool has_term_decided() const { return last_decision_time_.has_value(); }
 
  private:

@@ -66,10 +66,12 @@ void SubmissionScheduler::enqueue_opening(ClientId client, ByteView opening,
 void SubmissionScheduler::fill_batch(BatchBuilder& builder) {
   // The signed rotation goes first, since unsigned entries can fill every batch.
   serve_signed_rotation(builder);
-  // Ending the batch here lets the next one carry more signatures.
-  if (!builder.has_room_for_signature()) {
+  // Ending the batch here lets the next one carry the rest of a burst of signatures.
+  if (!builder.has_room_for_signature() &&
+      ++signed_batch_count_ < kSignatureBurst / kMaxSignaturesPerBatch) {
     return;
   }
+  signed_batch_count_ = 0;
   serve_unsigned_rotation(builder);
   // Serves the clients that have just joined it.
   serve_signed_rotation(builder);

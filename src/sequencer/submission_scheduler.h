@@ -40,6 +40,8 @@ class SubmissionScheduler {
   [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
+  static constexpr int kSignatureBurst = 64;
+
   struct ClientQueue {
     EntryQueue entries;
     // The bytes that the client may still send in its turn. Its last entry may overdraw them.
@@ -64,7 +66,9 @@ class SubmissionScheduler {
   std::deque<ClientId> signed_rotation_;
   // Every learner repeats each check, which takes about 50 microseconds. The burst sustains the
   // rate at a saturated leader, which builds batches only every 10 to 30 ms.
-  TokenBucket signature_budget_{std::chrono::microseconds(250), 128};
+  TokenBucket signature_budget_{std::chrono::microseconds(250), kSignatureBurst};
+  // The number of batches in a row that ended before the unsigned rotation.
+  size_t signed_batch_count_ = 0;
   // No client of the signed rotation has a token of its own before this time.
   TimePoint signed_ready_time_;
   // Buffers of emptied queues. Reuse avoids allocation and keeps the buffers in the CPU cache.

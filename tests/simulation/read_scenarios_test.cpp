@@ -58,6 +58,19 @@ void discard_messages(ReplicaProcess& replica) {
   });
 }
 
+// Discards the read barriers of client 0.
+class BarrierCensorship final : public faulty::Lie {
+ public:
+  using Lie::Lie;
+
+  void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
+    const auto barrier = faulty::decode_frame<sequencer::ForwardedReadBarrier>(frame);
+    if (barrier ? barrier->client != ClientId{0} : peer != to_principal(ClientId{0})) {
+      deliver_frame(link, frame);
+    }
+  }
+};
+
 void censor_barriers(ReplicaProcess& leader) {
   discard_messages<sequencer::ReadBarrierRequest, sequencer::ForwardedReadBarrier>(leader);
 }
@@ -146,6 +159,35 @@ TEST_F(BarrierFloodScenario, ManyClientsCannotKeepAReadOnlyClientFromExposingACe
   EXPECT_EQ(simulation.get_epoch().term, 1U);
   EXPECT_EQ(reader.get_pending_count(), 0U);
 }
+
+class JitteredBarrierFloodScenario : public BarrierFloodScenario,
+                                     public testing::WithParamInterface<bool> {
+ protected:
+  // Without jitter the flooders' rate limits refill in phase, and leave the followers idle periods.
+  void run_jittered_flood(Duration duration) {
+    for (const TimePoint end = simulation.get_time() + duration; simulation.get_time() < end;) {
+      sequencer::ReadBarrierRequest request{.is_retry = true, .should_time = GetParam()};
+      wire::Writer(request.nonce).write(uint64_t{++request_count});
+      flooders[request_count % flooders.size()]->send_to(simulation.get_replicas({1, 2, 3, 4}),
+                                                         request);
+      simulation.run_for(simulation.get_random().draw_duration(500us, 700us));
+    }
+  }
+};
+
+TEST_P(JitteredBarrierFloodScenario, CensorOfOneReadOnlyClientIsDeposed) {
+  connect_flooders(kMaxFlooderCount);
+  simulation.get_replica(0).set_lie(
+      [](faulty::LieContext& context) { return std::make_unique<BarrierCensorship>(context); });
+  reader.restart_as_read_only();
+  run_jittered_flood(1500ms);
+  reader.read_latest_slot();
+  run_jittered_flood(1200ms);
+  EXPECT_EQ(simulation.get_epoch().term, 1U);
+  EXPECT_EQ(reader.get_pending_count(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(ShouldTime, JitteredBarrierFloodScenario, testing::Bool());
 
 TEST_F(BarrierFloodScenario, OneClientCannotStopTheForwardingOfAnothersBarrier) {
   connect_flooders(1);

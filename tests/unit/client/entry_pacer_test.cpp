@@ -23,8 +23,10 @@ class EntryPacerTest : public testing::Test {
   TimePoint now{1h};
 };
 
-TEST_F(EntryPacerTest, LatencyOfAHealthyNetworkDelaysNothing) {
-  run_round_trips(100, 25ms);
+TEST_F(EntryPacerTest, ConstantLatencyDelaysNothing) {
+  run_round_trips(100, 200ms);
+  EXPECT_EQ(get_interval(), 0ms);
+  run_round_trips(100, 220ms);
   EXPECT_EQ(get_interval(), 0ms);
 }
 
@@ -38,7 +40,8 @@ TEST_F(EntryPacerTest, PipelineThatWaitedForOneFailoverDelaysNothing) {
   }
 }
 
-TEST_F(EntryPacerTest, StandingLatencyAllowsLessThanOneEntryPerRoundTrip) {
+TEST_F(EntryPacerTest, StandingDelayAllowsLessThanOneEntryPerRoundTrip) {
+  run_round_trips(1, 2ms);
   run_round_trips(10, 60ms);
   EXPECT_GT(get_interval(), 2 * 60ms);
   EXPECT_EQ(pacer.get_interval({}, /*is_full=*/true), 0ms);

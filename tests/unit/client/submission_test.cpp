@@ -125,7 +125,7 @@ TEST_F(SubmissionTest, BacklogIsSplitIntoSmallEntriesUntilTheLeaderProvesFast) {
   }
 }
 
-TEST_F(SubmissionTest, StandingLatencyDelaysOrdersAndTheCloseOfAnIdleSession) {
+TEST_F(SubmissionTest, PacedCloseOfAnIdleSessionIsSentAtItsDeadline) {
   ClientCore& client = cluster.start_ready_client();
   const auto commit_after = [&](Duration latency) {
     cluster.advance_time(latency);
@@ -280,6 +280,9 @@ TEST_F(SubmissionTest, LeaderThatDecidesButStaysSilentGetsAComplaintAfterOneConf
     cluster.advance_time(escalation_timeout);
     cluster.answer_attestation_requests(witnesses);
     ASSERT_EQ(cluster.get_client().get_pending_count(), 0);
+    EXPECT_EQ(
+        cluster.get_client().poll() == cluster.get_time() + LeaderMonitor::kWithholdingTimeout,
+        complaint_count == 1);
     cluster.advance_time(LeaderMonitor::kWithholdingTimeout - 1ms);
     EXPECT_EQ(cluster.get_metric("complaints_total"), 0);
     cluster.advance_time(1ms);

@@ -183,6 +183,18 @@ TEST_F(AdmissionTest, OpeningsPrecedeABacklogEvenIfTheyNeedSeveralBatches) {
   EXPECT_EQ(state.find_client(ClientId{kClientCount - 1})->last_entry.last_slot, 0U);
 }
 
+TEST_F(AdmissionTest, OpeningsThatFillEveryBatchDoNotStarveOrders) {
+  submit_run(make_run(kAlice, 1, 1));
+  for (int batch = 0; batch < 4; ++batch) {
+    for (uint32_t id = 2; id < kClientCount; ++id) {
+      submit_run(make_opening(ClientId{id}, state.get_clients()[id].last_entry.session + 1));
+    }
+    decide_batches(1);
+    host.time += 5ms;
+  }
+  EXPECT_EQ(state.get_last_slot(), 1U);
+}
+
 TEST_F(AdmissionTest, ForwardedEntriesPrecedeABacklog) {
   submit_backlog(kAlice, 2);
   forward_run(ReplicaId{1}, kBob, make_run(kBob, 1, 50));

@@ -113,7 +113,7 @@ TEST_F(CensorshipMonitorTest, RestartedFollowerGivesTheLeaderTimeToReplay) {
   EXPECT_TRUE(monitor.is_leader_censoring());
 }
 
-TEST_F(CensorshipMonitorTest, RequestsAnOfferOnlyWithCapacityAndThenReportsOverload) {
+TEST_F(CensorshipMonitorTest, RequestsAnOfferOnlyWithCapacity) {
   // Five of these runs exceed the bytes that a follower forwards at once.
   const auto make_large_run = [](uint32_t id) { return make_run(ClientId{id}, 1, 500); };
   for (uint32_t id = 2; id < 7; ++id) {
@@ -124,13 +124,18 @@ TEST_F(CensorshipMonitorTest, RequestsAnOfferOnlyWithCapacityAndThenReportsOverl
   monitor.on_offer(kAlice, kAliceLink);
   decide_heartbeats(30ms);
   EXPECT_TRUE(host.get_messages<EscalationRequest>(kAliceLink).empty());
-  EXPECT_FALSE(monitor.is_leader_overloaded());
   apply_entries({make_large_run(2)});
   decide_heartbeats(10ms);
   EXPECT_EQ(host.get_messages<EscalationRequest>(kAliceLink).size(), 1U);
-  EXPECT_TRUE(monitor.is_leader_overloaded());
-  decide_heartbeats(1s);
   EXPECT_FALSE(monitor.is_leader_overloaded());
+}
+
+TEST_F(CensorshipMonitorTest, ClientHasOneTimer) {
+  for (size_t entry_count = 1; entry_count < 4; ++entry_count) {
+    escalate_run(kAlice, make_run(kAlice, 1, entry_count));
+    decide_heartbeats(20ms);
+  }
+  EXPECT_EQ(counters.forwarded_escalations, 1U);
 }
 
 TEST_F(CensorshipMonitorTest, IgnoresWhatACorrectLeaderWouldDiscard) {

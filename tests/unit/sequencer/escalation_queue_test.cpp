@@ -27,7 +27,8 @@ class EscalationQueueTest : public SequencerTest {
   }
 
   const Bytes run = make_run(kAlice, 1, 1);
-  EscalationQueue queue{context};
+  ProgressClock clock;
+  EscalationQueue queue{context, clock};
 };
 
 TEST_F(EscalationQueueTest, ClientThatWaitedLongestIsFirstAtTheTimeOfTheTurn) {
@@ -57,6 +58,13 @@ TEST_F(EscalationQueueTest, OnlyTheFirstAnswerToARequestKeepsItsTurn) {
   EXPECT_EQ(answer->entries, run);
   add_escalation(kCarol);
   EXPECT_THAT(take_clients(), ElementsAre(kBob, kCarol));
+}
+
+TEST_F(EscalationQueueTest, RestoredEscalationIsFirst) {
+  add_escalation(kAlice);
+  add_escalation(kBob);
+  queue.restore_escalation(queue.take_next().value());
+  EXPECT_THAT(take_clients(), ElementsAre(kAlice, kBob));
 }
 
 TEST_F(EscalationQueueTest, OfferExpiresUnlessItIsRepeated) {

@@ -66,16 +66,5 @@ TEST(ClockMonitorTest, ReportsASlowClockButNotADelayedBatch) {
   EXPECT_TRUE(monitor.is_leader_skewed());
 }
 
-TEST(ClockMonitorTest, ReplayedBatchesShowAFastClockButNoSlowOne) {
-  ClockMonitor monitor;
-  for (Duration elapsed{}; elapsed < 10s; elapsed += 100ms) {
-    monitor.check_timestamp(kLocalTime - 1min, kLocalTime, kStart + elapsed, /*is_latest=*/false);
-  }
-  monitor.check_timestamp(kLocalTime - 1min, kLocalTime, kStart + 10s);
-  EXPECT_FALSE(monitor.is_leader_skewed());
-  monitor.check_timestamp(kLocalTime + 1min, kLocalTime, kStart + 10s, /*is_latest=*/false);
-  EXPECT_TRUE(monitor.is_leader_skewed());
-}
-
 }  // namespace
 }  // namespace fenceline::sequencer
