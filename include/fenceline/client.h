@@ -41,8 +41,9 @@ class Client {
   // including those of the processes that it resumed. It takes one round trip per OrderRange.
   void read_order_history(uint64_t first_order_number, OrderHistoryCallback callback);
 
-  // Ends the session after the pending orders, which subscribers see as a session event. Then calls
-  // on_closed. Without it, the session stays open until this client identifier connects again.
+  // Ends the session after the pending orders, which subscribers see as a session event. Then fails
+  // pending reads with kUnavailable, and calls on_closed. Without it, the session stays open until
+  // this client identifier connects again.
   void close_session();
   // Closes and redials all connections. The session and the pending orders continue.
   void reconnect();
