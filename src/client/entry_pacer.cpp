@@ -18,6 +18,8 @@ constexpr Duration kFullEntryAgeThreshold = std::chrono::milliseconds(32);
 // are not full then follow each other after kIntervalPerExcess times the excess.
 constexpr int kTargetDivisor = 12;
 constexpr int kIntervalPerExcess = 5;
+// A latency that lasts for two of these is the path's own, as after a route change.
+constexpr Duration kMinLatencyWindow = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -25,7 +27,7 @@ void EntryPacer::record_confirmation(size_t entry_bytes, TimePoint append_time, 
   record_bytes(entry_bytes, now);
   if (append_time >= round_trip_start_) {
     round_trip_start_ = now;
-    record_round_trip(now - append_time);
+    record_round_trip(now - append_time, now);
   }
 }
 
@@ -38,11 +40,16 @@ void EntryPacer::record_bytes(size_t entry_bytes, TimePoint now) {
   period_bytes_ += entry_bytes;
 }
 
-void EntryPacer::record_round_trip(Duration latency) {
+void EntryPacer::record_round_trip(Duration latency, TimePoint now) {
+  if (now >= window_end_) {
+    window_end_ = now + kMinLatencyWindow;
+    previous_min_latency_ = std::exchange(min_latency_, Duration::max());
+  }
   min_latency_ = std::min(min_latency_, latency);
   // The cap limits the interval to twice the escalation timeout.
   const Duration max_delay = get_target_delay() + 2 * escalation_timeout_ / kIntervalPerExcess;
-  const Duration delay = std::min(latency - min_latency_, max_delay);
+  const Duration delay =
+      std::min(latency - std::min(min_latency_, previous_min_latency_), max_delay);
   const Duration sample = std::min(delay, std::exchange(previous_delay_, delay));
   // A sample far below the target shows that the queues are empty.
   standing_delay_ = sample < get_target_delay() / 2 ? sample : (standing_delay_ + sample) / 2;

@@ -30,14 +30,16 @@ class EntryPacer {
 
  private:
   void record_bytes(size_t entry_bytes, TimePoint now);
-  void record_round_trip(Duration latency);
+  void record_round_trip(Duration latency, TimePoint now);
   [[nodiscard]] Duration get_target_delay() const;
 
   Duration escalation_timeout_;
   // The first entry that is appended from this time on measures the next round trip.
   TimePoint round_trip_start_;
-  // Queueing delay is the latency above the lowest one of the session.
+  // Queueing delay is the latency above the lowest one of the current and the previous window.
+  TimePoint window_end_;
   Duration min_latency_ = Duration::max();
+  Duration previous_min_latency_ = Duration::max();
   Duration previous_delay_{};
   Duration standing_delay_{};
   // The bytes confirmed in the current period of one escalation timeout, and in the one before.

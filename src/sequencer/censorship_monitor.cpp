@@ -12,6 +12,13 @@ constexpr Duration kMaxForwardingTimeout = std::chrono::milliseconds(800);
 // Recovers from a lost link and from the leader's limits.
 constexpr Duration kResendInterval = kMinForwardingTimeout / 4;
 
+// A leader that sequences only forwarded entries fills the queue like an overloaded one, but its
+// clients then wait ever longer for their turns. It first loses the longer timeouts, and then the
+// term.
+constexpr Duration kMaxOverloadWait = std::chrono::milliseconds(1500);
+constexpr Duration kMaxWait = std::chrono::seconds(3);
+constexpr Duration kWaitCheckInterval = std::chrono::milliseconds(100);
+constexpr size_t kMinOverloadClientCount = 32;
 constexpr Duration kOverloadPeriod = std::chrono::seconds(1);
 
 // Under overload every client escalates. These limits keep the forwarded backlog small enough for a
@@ -30,7 +37,9 @@ void CensorshipMonitor::on_term_change(uint64_t term) {
   for (Timer& timer : std::exchange(timers_, {})) {
     queue_.restore_escalation(std::move(timer.escalation));
   }
+  queue_.restart_waits();
   forwarded_bytes_ = 0;
+  is_leader_rationing_ = false;
   is_leader_censoring_ = false;
   if (is_own_term()) {
     // Clients resend to the new leader themselves.
@@ -61,12 +70,26 @@ void CensorshipMonitor::on_progress(Duration forwarding_timeout) {
     forwarded_bytes_ -= is_finished ? timer.escalation.entries.size() : 0;
     return is_finished;
   });
-  if (finished_count > 0 && queue_.indicates_overload()) {
-    overload_end_ = clock_.get_time() + kOverloadPeriod;
+  has_finished_timer_ |= finished_count > 0;
+  if (clock_.get_time() >= next_wait_check_) {
+    next_wait_check_ = clock_.get_time() + kWaitCheckInterval;
+    check_waits();
   }
-  is_leader_censoring_ = false;
+  is_leader_censoring_ = is_leader_rationing_;
   for (Timer& timer : timers_) {
     is_leader_censoring_ |= clock_.poll_expiry(timer.progress, forwarding_timeout);
+  }
+}
+
+void CensorshipMonitor::check_waits() {
+  const Duration longest_wait = queue_.compute_longest_wait();
+  if (std::exchange(has_finished_timer_, false) &&
+      queue_.get_client_count() >= kMinOverloadClientCount && longest_wait < kMaxOverloadWait) {
+    overload_end_ = clock_.get_time() + kOverloadPeriod;
+  }
+  if (!is_leader_rationing_ && longest_wait >= kMaxWait &&
+      context_.config.max_byzantine_replicas > 0) {
+    is_leader_rationing_ = rationing_budget_.take_token(context_.host.get_time());
   }
 }
 

@@ -2,7 +2,7 @@
 // a leader that keeps deciding batches without them.
 //
 // Invariant: it times only entries that a correct leader must sequence, so no client can make a
-// correct leader look like a censor.
+// timer of a correct leader expire.
 // Limit: one timer per client. Escalations beyond the capacity wait in an EscalationQueue, and an
 // offered one is requested only when it can be forwarded.
 // Thread: the core thread.
@@ -34,7 +34,7 @@ class CensorshipMonitor {
   // Timers run without a `leader_link` too, or a leader could censor by refusing connections.
   TimePoint poll(std::optional<wire::LinkId> leader_link);
 
-  // Whether the leader has recently sequenced an escalation while the queue indicated overload.
+  // Whether the leader has recently sequenced an escalation while many waited, none for long.
   [[nodiscard]] bool is_leader_overloaded() const { return clock_.get_time() < overload_end_; }
   [[nodiscard]] bool is_idle() const { return queue_.is_empty() && timers_.empty(); }
   [[nodiscard]] bool is_leader_censoring() const { return is_leader_censoring_; }
@@ -53,6 +53,7 @@ class CensorshipMonitor {
   [[nodiscard]] bool is_own_term() const {
     return context_.config.get_leader(term_) == context_.self;
   }
+  void check_waits();
   [[nodiscard]] bool can_accept_escalation(ClientId client) const;
   [[nodiscard]] bool can_start_timer() const;
   // Starts a timer for the entries of `stored` that the leader must sequence, if there are any.
@@ -69,7 +70,15 @@ class CensorshipMonitor {
   // In order of start.
   std::vector<Timer> timers_;
   size_t forwarded_bytes_ = 0;
+  // Since the last check_waits.
+  bool has_finished_timer_ = false;
+  // Values of ProgressClock::get_time.
+  Duration next_wait_check_{};
   Duration overload_end_{};
+  // Long waits are no proof: extreme overload or hundreds of lying clients cause them too.
+  TokenBucket rationing_budget_{std::chrono::seconds(10),
+                                static_cast<int>(context_.config.max_byzantine_replicas)};
+  bool is_leader_rationing_ = false;
   bool is_leader_censoring_ = false;
 };
 

@@ -8,9 +8,6 @@ namespace {
 // A client that still waits repeats its offer sooner than this after its escalation timeout.
 constexpr Duration kOfferSlack = std::chrono::seconds(1);
 
-constexpr size_t kMinOverloadClientCount = 32;
-constexpr Duration kMaxOverloadWait = std::chrono::milliseconds(1500);
-
 }  // namespace
 
 void EscalationQueue::add_escalation(ClientId client, const Escalation& escalation) {
@@ -41,15 +38,12 @@ std::optional<StoredEscalation> EscalationQueue::take_next() {
     const Rank rank = queue_.begin()->first;
     ClientRecord& record = records_[queue_.begin()->second.client.value];
     StoredEscalation next = extract_escalation(record);
-    if (next.is_offer() && context_.host.get_time() >= record.offer_expiry) {
+    if (is_expired(next)) {
       continue;
     }
-    if (rank.needs_turn && get_entry_count_at_service(next.client) > rank.entry_count_at_service) {
+    if (is_outdated(rank, next.client)) {
       insert_escalation(std::move(next), /*needs_turn=*/true);
       continue;
-    }
-    if (rank.needs_turn) {
-      last_wait_ = clock_.get_time() - record.wait_start;
     }
     record.entry_count_at_turn = context_.state.get_entry_count();
     record.is_requested = next.is_offer();
@@ -58,14 +52,35 @@ std::optional<StoredEscalation> EscalationQueue::take_next() {
   return std::nullopt;
 }
 
+void EscalationQueue::restart_waits() {
+  for (ClientRecord& record : records_) {
+    record.wait_start = clock_.get_time();
+  }
+}
+
 void EscalationQueue::clear_escalations() {
   records_.clear();
   queue_.clear();
   stored_bytes_ = 0;
 }
 
-bool EscalationQueue::indicates_overload() const {
-  return queue_.size() >= kMinOverloadClientCount && last_wait_ < kMaxOverloadWait;
+Duration EscalationQueue::compute_longest_wait() const {
+  Duration oldest_start = clock_.get_time();
+  for (const auto& [rank, escalation] : queue_) {
+    if (rank.needs_turn && !is_expired(escalation) && !is_outdated(rank, escalation.client)) {
+      oldest_start = std::min(oldest_start, records_[escalation.client.value].wait_start);
+    }
+  }
+  return clock_.get_time() - oldest_start;
+}
+
+bool EscalationQueue::is_expired(const StoredEscalation& escalation) const {
+  return escalation.is_offer() &&
+         context_.host.get_time() >= records_[escalation.client.value].offer_expiry;
+}
+
+bool EscalationQueue::is_outdated(const Rank& rank, ClientId client) const {
+  return rank.needs_turn && get_entry_count_at_service(client) > rank.entry_count_at_service;
 }
 
 uint64_t EscalationQueue::get_entry_count_at_service(ClientId client) const {

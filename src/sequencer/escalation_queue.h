@@ -40,12 +40,15 @@ class EscalationQueue {
   void restore_escalation(StoredEscalation escalation);
   // Starts the next turn. For an offer, the caller must send the EscalationRequest.
   [[nodiscard]] std::optional<StoredEscalation> take_next();
+  // A new leader is not responsible for the waits so far.
+  void restart_waits();
   void clear_escalations();
 
   [[nodiscard]] bool is_empty() const { return queue_.empty(); }
-  // Whether many clients wait, and none of them for long. A leader that sequences only forwarded
-  // entries can fill the queue too, but its clients then wait ever longer for their turns.
-  [[nodiscard]] bool indicates_overload() const;
+  [[nodiscard]] size_t get_client_count() const { return queue_.size(); }
+  // The longest progress time for which a queued client has got nothing from this leader. It scans
+  // the queue.
+  [[nodiscard]] Duration compute_longest_wait() const;
 
  private:
   struct Rank {
@@ -68,6 +71,9 @@ class EscalationQueue {
   };
 
   [[nodiscard]] uint64_t get_entry_count_at_service(ClientId client) const;
+  [[nodiscard]] bool is_expired(const StoredEscalation& escalation) const;
+  // Whether `client` has had an entry decided since it got `rank`.
+  [[nodiscard]] bool is_outdated(const Rank& rank, ClientId client) const;
   // Replaces what the client has queued, and keeps that position if it is no worse.
   void insert_escalation(StoredEscalation escalation, bool needs_turn);
   StoredEscalation extract_escalation(ClientRecord& record);
@@ -78,8 +84,6 @@ class EscalationQueue {
   std::map<Rank, StoredEscalation> queue_;
   size_t stored_bytes_ = 0;
   uint64_t arrival_count_ = 0;
-  // How long the client of the latest turn had waited.
-  Duration last_wait_{};
 };
 
 }  // namespace fenceline::sequencer

@@ -76,7 +76,8 @@ void RecordedClient::record_outcome(const OrderOutcome& outcome) {
 }
 
 void RecordedClient::record_closure(const Error& error) {
-  if (is_closing_) {
+  // A takeover by another process has the same code.
+  if (is_closing_ && error.message.starts_with("close_session ended the session")) {
     record_error(EventKind::kCloseCompleted, error);
     restart_client();
   } else {

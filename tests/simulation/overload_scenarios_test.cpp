@@ -61,8 +61,8 @@ SimulationOptions make_options(uint32_t client_count) {
   return options;
 }
 
-void submit_from_all_clients(Simulation& simulation) {
-  for (size_t index = 0; index < simulation.get_clients().size(); ++index) {
+void submit_from_clients(Simulation& simulation, size_t first_index = 0) {
+  for (size_t index = first_index; index < simulation.get_clients().size(); ++index) {
     ASSERT_EQ(simulation.get_client(index).submit_orders(1), 1U);
   }
 }
@@ -76,7 +76,7 @@ TEST(OverloadScenario, RetransmissionDelayDeposesNoOverloadedLeader) {
   ASSERT_TRUE(simulation.wait_until_ready());
   ReplicaProcess& leader = simulation.get_replica(0);
   simulation.get_network().set_extra_delay({&leader}, simulation.get_memory_nodes(), 4ms);
-  submit_from_all_clients(simulation);
+  submit_from_clients(simulation);
   const auto stall_leader = [&] {
     simulation.get_network().hold_frames({&leader}, simulation.get_memory_nodes());
     simulation.run_for(250ms);
@@ -93,16 +93,53 @@ TEST(OverloadScenario, RetransmissionDelayDeposesNoOverloadedLeader) {
 }
 
 TEST(OverloadScenario, LeaderThatFeignsOverloadLosesTheLongerTimeout) {
+  constexpr size_t kIdleClientCount = 60;
   Duration delay = 300ms;
-  Simulation simulation(make_options(300));
+  Simulation simulation(make_options(300 + kIdleClientCount));
   ASSERT_TRUE(simulation.wait_until_ready());
   sequence_only_forwarded(simulation.get_replica(0), delay);
-  submit_from_all_clients(simulation);
+  submit_from_clients(simulation, kIdleClientCount);
   simulation.run_for(500ms);
   delay = 700ms;
+  // These clients have the oldest entries, so their short waits precede the long ones.
+  for (size_t index = 0; index < kIdleClientCount; ++index) {
+    simulation.get_client(index).submit_orders(1);
+    simulation.run_for(120ms);
+  }
   ASSERT_TRUE(simulation.wait_until_ready(30s));
   EXPECT_EQ(simulation.get_epoch().term, 1U);
   EXPECT_LT(simulation.get_history().get_max_latency(), 5s);
+}
+
+TEST(OverloadScenario, LeaderThatSequencesForwardedEntriesJustInTimeIsDeposed) {
+  const Duration delay = 350ms;
+  Simulation simulation(make_options(600));
+  ASSERT_TRUE(simulation.wait_until_ready());
+  sequence_only_forwarded(simulation.get_replica(0), delay);
+  submit_from_clients(simulation);
+  ASSERT_TRUE(simulation.wait_until_ready(30s));
+  EXPECT_EQ(simulation.get_epoch().term, 1U);
+  EXPECT_LT(simulation.get_history().get_max_latency(), 5s);
+}
+
+struct BacklogCase {
+  uint32_t client_count = 0;
+  Duration delay{};
+  uint64_t leader_timeout_microseconds = 0;
+};
+
+TEST(OverloadScenario, NeedsManyWaitingClientsAndALeaderThatServesThem) {
+  for (const BacklogCase& backlog :
+       {BacklogCase{70, 200ms, 100'000}, {200, 1h, 100'000}, {200, 200ms, 400'000}}) {
+    Simulation simulation(make_options(backlog.client_count));
+    ASSERT_TRUE(simulation.wait_until_ready());
+    sequence_only_forwarded(simulation.get_replica(0), backlog.delay);
+    submit_from_clients(simulation);
+    simulation.run_for(620ms);
+    EXPECT_EQ(simulation.get_replica(3).get_metric("leader_timeout_microseconds"),
+              backlog.leader_timeout_microseconds)
+        << backlog.client_count;
+  }
 }
 
 class RestartScenario : public testing::Test {
@@ -134,6 +171,14 @@ TEST_F(RestartScenario, RestartedFollowersAllowForAReplayAndThenDeposeACensor) {
   simulation.run_for(400ms);
   EXPECT_EQ(simulation.get_epoch().term, 1U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(RestartScenario, RestartedFollowersDetectAFastClockAtOnce) {
+  restart_followers();
+  simulation.get_replica(0).set_clock_skew(1min);
+  simulation.start_load();
+  simulation.run_for(500ms);
+  EXPECT_GT(sum_metric(simulation.get_replicas(), "lies_detected_total", "clock_skew"), 0U);
 }
 
 TEST_F(RestartScenario, RestartedFollowersJudgeOldTimestampsOnlyAfterTheReplay) {

@@ -45,9 +45,17 @@ TEST_F(EntryPacerTest, StandingDelayAllowsLessThanOneEntryPerRoundTrip) {
   run_round_trips(10, 60ms);
   EXPECT_GT(get_interval(), 2 * 60ms);
   EXPECT_EQ(pacer.get_interval({}, /*is_full=*/true), 0ms);
-  run_round_trips(100, 10s);
+  run_round_trips(10, 2s);
   EXPECT_LE(get_interval(), 2 * kEscalationTimeout);
   run_round_trips(1, 2ms);
+  EXPECT_EQ(get_interval(), 0ms);
+}
+
+TEST_F(EntryPacerTest, LastingRiseOfTheLatencyIsAcceptedWithinAMinute) {
+  run_round_trips(1, 2ms);
+  run_round_trips(250, 100ms);
+  EXPECT_GT(get_interval(), 0ms);
+  run_round_trips(360, 100ms);
   EXPECT_EQ(get_interval(), 0ms);
 }
 
