@@ -116,6 +116,12 @@ TEST_F(GhostWritesTest, AllAreRefusedAndSealedLogsAreUnchanged) {
   const Principal leader = find_leader();
   const uint64_t term = query_metric(leader, "term");
 
+  // A cluster may start on the backup path. A leader that returns from it with its links cut cannot
+  // open the epoch, and writes nothing. The gauge is set before the opening, so decisions must
+  // follow.
+  wait_for_metric(leader, "fast_path", 1);
+  wait_for_metric(leader, "delivered_batches", query_metric(leader, "delivered_batches") + 3);
+
   // No timeout runs while the orders queue up in the sockets of the paused replicas.
   for (const Principal replica : replicas) {
     get_cluster().pause_node(replica);
