@@ -9,6 +9,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "sequencer/client_protocol.h"
 #include "sequencer/progress_clock.h"
@@ -57,7 +58,10 @@ class EscalationQueue {
     uint64_t entry_count_at_service = 0;
     uint64_t arrival_number = 0;
 
-    friend auto operator<=>(const Rank&, const Rank&) = default;
+    friend bool operator<(const Rank& left, const Rank& right) {
+      return std::tie(left.needs_turn, left.entry_count_at_service, left.arrival_number) <
+             std::tie(right.needs_turn, right.entry_count_at_service, right.arrival_number);
+    }
   };
 
   struct ClientRecord {
