@@ -39,6 +39,8 @@ void CensorshipMonitor::on_term_change(uint64_t term) {
   }
   queue_.restart_waits();
   forwarded_bytes_ = 0;
+  long_wait_timer_ = {};
+  has_rationing_token_ = false;
   is_leader_rationing_ = false;
   is_leader_censoring_ = false;
   if (is_own_term()) {
@@ -87,10 +89,15 @@ void CensorshipMonitor::check_waits() {
       queue_.get_client_count() >= kMinOverloadClientCount && longest_wait < kMaxOverloadWait) {
     overload_end_ = clock_.get_time() + kOverloadPeriod;
   }
-  if (!is_leader_rationing_ && longest_wait >= kMaxWait &&
-      context_.config.max_byzantine_replicas > 0) {
-    is_leader_rationing_ = rationing_budget_.take_token(context_.host.get_time());
+  if (longest_wait < kMaxWait) {
+    long_wait_timer_ = {};
   }
+  const bool is_overdue = longest_wait >= kMaxWait && context_.config.max_byzantine_replicas > 0 &&
+                          clock_.poll_expiry(long_wait_timer_, {});
+  if (is_overdue && !has_rationing_token_) {
+    has_rationing_token_ = rationing_budget_.take_token(context_.host.get_time());
+  }
+  is_leader_rationing_ = is_overdue && has_rationing_token_;
 }
 
 TimePoint CensorshipMonitor::poll(std::optional<wire::LinkId> leader_link) {

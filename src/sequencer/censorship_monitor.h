@@ -78,6 +78,10 @@ class CensorshipMonitor {
   // Long waits are no proof: extreme overload or hundreds of lying clients cause them too.
   TokenBucket rationing_budget_{std::chrono::seconds(10),
                                 static_cast<int>(context_.config.max_byzantine_replicas)};
+  // One token covers a term.
+  bool has_rationing_token_ = false;
+  // Defers the judgement of a long wait until the batches decided by then are applied.
+  ProgressTimer long_wait_timer_;
   bool is_leader_rationing_ = false;
   bool is_leader_censoring_ = false;
 };

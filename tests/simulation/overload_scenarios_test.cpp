@@ -108,7 +108,7 @@ TEST(OverloadScenario, LeaderThatFeignsOverloadLosesTheLongerTimeout) {
   }
   ASSERT_TRUE(simulation.wait_until_ready(30s));
   EXPECT_EQ(simulation.get_epoch().term, 1U);
-  EXPECT_LT(simulation.get_history().get_max_latency(), 5s);
+  EXPECT_LT(simulation.get_history().get_max_latency(), 3s);
 }
 
 TEST(OverloadScenario, LeaderThatSequencesForwardedEntriesJustInTimeIsDeposed) {

@@ -27,7 +27,7 @@ class CensorshipMonitorTest : public SequencerTest {
       ++decided_batch_count;
       clock.record_decision(host.time, kTimeout / 3, decided_batch_count,
                             decided_batch_count - lag_batch_count);
-      monitor.on_progress(kTimeout);
+      monitor.on_progress(timeout);
       has_accused |= monitor.is_leader_censoring();
       monitor.poll(leader_link);
     }
@@ -38,6 +38,7 @@ class CensorshipMonitorTest : public SequencerTest {
 
   ProgressClock clock;
   CensorshipMonitor monitor{context, clock};
+  Duration timeout = kTimeout;
   bool has_accused = false;
   uint64_t decided_batch_count = 1000;
   uint64_t lag_batch_count = 0;
@@ -170,6 +171,47 @@ TEST_F(CensorshipMonitorTest, ClosingTheSessionStopsTheTimer) {
   apply_entries({make_opening(kAlice, 2)});
   decide_heartbeats(2 * kTimeout);
   EXPECT_FALSE(has_accused);
+}
+
+// Five large escalations fill the follower's capacity, so Alice's waits for its turn. The timeout
+// is so long that only this wait can cause an accusation.
+class LongWaitTest : public CensorshipMonitorTest {
+ protected:
+  LongWaitTest() {
+    timeout = 1h;
+    for (uint32_t id = 2; id < 7; ++id) {
+      apply_entries({make_opening(ClientId{id}, 1)});
+      escalate_run(ClientId{id}, make_run(ClientId{id}, 1, 500));
+    }
+    decide_heartbeats(30ms);
+    escalate_run(kAlice, make_run(kAlice, 1, 1));
+  }
+};
+
+TEST_F(LongWaitTest, ReportsTheLeaderUntilTheClientIsServed) {
+  decide_heartbeats(2900ms);
+  EXPECT_FALSE(has_accused);
+  decide_heartbeats(300ms);
+  EXPECT_TRUE(monitor.is_leader_censoring());
+  apply_entries({make_run(kAlice, 1, 1)});
+  decide_heartbeats(110ms);
+  EXPECT_FALSE(monitor.is_leader_censoring());
+}
+
+TEST_F(LongWaitTest, LaggingFollowerFirstAppliesTheBatchesDecidedInTime) {
+  lag_batch_count = 200;
+  decide_heartbeats(4900ms);
+  EXPECT_FALSE(has_accused);
+  decide_heartbeats(400ms);
+  EXPECT_TRUE(monitor.is_leader_censoring());
+}
+
+TEST_F(LongWaitTest, AccusesAsManyLeadersInARowAsMayLie) {
+  for (const bool should_accuse : {true, true, false}) {
+    decide_heartbeats(3300ms);
+    EXPECT_EQ(monitor.is_leader_censoring(), should_accuse);
+    enter_term(++term);
+  }
 }
 
 }  // namespace
