@@ -14,12 +14,10 @@ constexpr int kEntriesPerAge = 2;
 // below the escalation timeout.
 constexpr Duration kFullEntryAgeThreshold = std::chrono::milliseconds(32);
 
-// A standing queueing delay above escalation_timeout / kTargetDivisor is congestion. Entries that
-// are not full then follow each other after kIntervalPerExcess times the excess.
-constexpr int kTargetDivisor = 12;
+// A standing latency above escalation_timeout / kTargetDivisor is congestion. Entries that are not
+// full then follow each other after kIntervalPerExcess times the excess.
+constexpr int kTargetDivisor = 10;
 constexpr int kIntervalPerExcess = 5;
-// A latency that lasts for two of these is the path's own, as after a route change.
-constexpr Duration kMinLatencyWindow = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -27,7 +25,7 @@ void EntryPacer::record_confirmation(size_t entry_bytes, TimePoint append_time, 
   record_bytes(entry_bytes, now);
   if (append_time >= round_trip_start_) {
     round_trip_start_ = now;
-    record_round_trip(now - append_time, now);
+    record_round_trip(now - append_time);
   }
 }
 
@@ -40,25 +38,18 @@ void EntryPacer::record_bytes(size_t entry_bytes, TimePoint now) {
   period_bytes_ += entry_bytes;
 }
 
-void EntryPacer::record_round_trip(Duration latency, TimePoint now) {
-  if (now >= window_end_) {
-    window_end_ = now + kMinLatencyWindow;
-    previous_min_latency_ = std::exchange(min_latency_, Duration::max());
-  }
-  min_latency_ = std::min(min_latency_, latency);
+void EntryPacer::record_round_trip(Duration latency) {
   // The cap limits the interval to twice the escalation timeout.
-  const Duration max_delay = get_target_delay() + 2 * escalation_timeout_ / kIntervalPerExcess;
-  const Duration delay =
-      std::min(latency - std::min(min_latency_, previous_min_latency_), max_delay);
-  const Duration sample = std::min(delay, std::exchange(previous_delay_, delay));
+  latency = std::min(latency, escalation_timeout_ / 2);
+  const Duration sample = std::min(latency, std::exchange(previous_latency_, latency));
   // A sample far below the target shows that the queues are empty.
-  standing_delay_ = sample < get_target_delay() / 2 ? sample : (standing_delay_ + sample) / 2;
+  standing_latency_ = sample < get_target_latency() / 2 ? sample : (standing_latency_ + sample) / 2;
 }
 
 Duration EntryPacer::get_interval(Duration age, bool is_full) const {
   const Duration threshold = is_full ? kFullEntryAgeThreshold : kAgeThreshold;
   const Duration age_interval = age < threshold ? Duration{} : age / kEntriesPerAge;
-  const Duration excess = standing_delay_ - get_target_delay();
+  const Duration excess = standing_latency_ - get_target_latency();
   return is_full ? age_interval : std::max(age_interval, kIntervalPerExcess * excess);
 }
 
@@ -68,6 +59,6 @@ size_t EntryPacer::get_max_run_bytes(TimePoint now) const {
   return std::clamp(recent_bytes, kMinRunBytes, kMaxRunBytes);
 }
 
-Duration EntryPacer::get_target_delay() const { return escalation_timeout_ / kTargetDivisor; }
+Duration EntryPacer::get_target_latency() const { return escalation_timeout_ / kTargetDivisor; }
 
 }  // namespace fenceline::client

@@ -3,8 +3,9 @@
 //
 // Two rules delay an entry. The age of the oldest pending one reacts at once, but allows two
 // entries per round trip, which still overflows a leader's network queues when thousands of clients
-// send. A standing queueing delay needs two slow round trips in a row, so a failover does not cause
-// one, and then allows fewer. See journal/congestion-control.md.
+// send. The standing latency needs two slow round trips in a row, so a failover does not raise it,
+// and then allows fewer. The threshold is absolute: a session that opens during congestion never
+// sees the path's own latency. See journal/congestion-control.md.
 // Thread: the core's.
 #pragma once
 
@@ -30,18 +31,14 @@ class EntryPacer {
 
  private:
   void record_bytes(size_t entry_bytes, TimePoint now);
-  void record_round_trip(Duration latency, TimePoint now);
-  [[nodiscard]] Duration get_target_delay() const;
+  void record_round_trip(Duration latency);
+  [[nodiscard]] Duration get_target_latency() const;
 
   Duration escalation_timeout_;
   // The first entry that is appended from this time on measures the next round trip.
   TimePoint round_trip_start_;
-  // Queueing delay is the latency above the lowest one of the current and the previous window.
-  TimePoint window_end_;
-  Duration min_latency_ = Duration::max();
-  Duration previous_min_latency_ = Duration::max();
-  Duration previous_delay_{};
-  Duration standing_delay_{};
+  Duration previous_latency_{};
+  Duration standing_latency_{};
   // The bytes confirmed in the current period of one escalation timeout, and in the one before.
   TimePoint period_end_;
   size_t period_bytes_ = 0;

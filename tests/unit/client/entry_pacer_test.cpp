@@ -23,10 +23,8 @@ class EntryPacerTest : public testing::Test {
   TimePoint now{1h};
 };
 
-TEST_F(EntryPacerTest, ConstantLatencyDelaysNothing) {
-  run_round_trips(100, 200ms);
-  EXPECT_EQ(get_interval(), 0ms);
-  run_round_trips(100, 220ms);
+TEST_F(EntryPacerTest, LatencyOfAHealthyNetworkDelaysNothing) {
+  run_round_trips(100, 25ms);
   EXPECT_EQ(get_interval(), 0ms);
 }
 
@@ -40,22 +38,13 @@ TEST_F(EntryPacerTest, PipelineThatWaitedForOneFailoverDelaysNothing) {
   }
 }
 
-TEST_F(EntryPacerTest, StandingDelayAllowsLessThanOneEntryPerRoundTrip) {
-  run_round_trips(1, 2ms);
+TEST_F(EntryPacerTest, StandingLatencyAllowsLessThanOneEntryPerRoundTrip) {
   run_round_trips(10, 60ms);
   EXPECT_GT(get_interval(), 2 * 60ms);
   EXPECT_EQ(pacer.get_interval({}, /*is_full=*/true), 0ms);
-  run_round_trips(10, 2s);
+  run_round_trips(100, 10s);
   EXPECT_LE(get_interval(), 2 * kEscalationTimeout);
   run_round_trips(1, 2ms);
-  EXPECT_EQ(get_interval(), 0ms);
-}
-
-TEST_F(EntryPacerTest, LastingRiseOfTheLatencyIsAcceptedWithinAMinute) {
-  run_round_trips(1, 2ms);
-  run_round_trips(250, 100ms);
-  EXPECT_GT(get_interval(), 0ms);
-  run_round_trips(360, 100ms);
   EXPECT_EQ(get_interval(), 0ms);
 }
 
