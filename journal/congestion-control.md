@@ -59,13 +59,19 @@ Each concession to a slow leader is one to a liar too. Three reviews reproduced 
 | Finding | Fix |
 |---|---|
 | Judging only the latest batch let a leader hide a slow clock behind heartbeats for 23 s | old timestamps are ignored only for 1.5 s after a restart |
-| A constant round trip of 100 ms was paced to 480 ms | only delay above a windowed minimum counts; a lasting rise is still paced for up to 60 s |
+| A constant round trip of 100 ms was paced to 480 ms | none; see below |
 | Two clients could raise the leader timeout; a liar could feign overload and double its rationing | overload needs 32 waiting clients, none waiting for 1.5 s |
 | Idle clients renewed that state, since only the latest turn's wait counted | the longest wait in the queue counts |
 | A liar that sequences only escalations, just in time, was never deposed; this is older than these changes | a wait of 3 s is an accusation |
 | That accusation came from lagging followers too, and was never withdrawn | it waits for the applied batches, and ends with the wait |
 | 100 clients kept a read-only client from exposing a censor for over 20 s | timed barriers wait in a FIFO: 1.0 s |
 | Openings could starve orders | at most three batches in a row end early; the burst is 64 |
+
+**A fix that failed.** `dff3142` paced only the delay above the lowest recent latency. It passed the standard schedule four
+times, once with f = 0, in 4.4 to 4.95 s. It then **failed a longer schedule**, with 6.0 s for an order and 8.6 s for a read.
+Sessions that open during congestion take it for their path's latency: the followers saw over 2,000 escalations a second
+in 69 of 137 samples, against 30 of 139 at `d67b597`. `72c3651` restores the absolute threshold, and gave 37 of 140. Distant
+clients must raise `escalation_timeout_us`. The kernel's minimum round trip of a follower's link might serve both; it was not tried.
 
 Not fixed: two rationing leaders in a row exceed 5 s, and a few hundred clients with 64 KiB escalations can depose a
 correct leader with a slow commit path once in 10 s.
