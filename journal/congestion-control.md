@@ -78,4 +78,29 @@ correct leader with a slow commit path once in 10 s.
 
 ## Result
 
-RESULT
+| Commit | Schedule | Longest order, session, read (s) | Orders (millions) | Leader changes | Verdict |
+|---|---|---|---|---|---|
+| `253064e` | standard | 6.9, 6.2, 4.4 | 21.3 | 10 | fails P5 |
+| | | 6.6, 5.8, 4.4 | 21.4 | 13 | fails P5 |
+| | | 5.9, 6.0, 4.1 | 21.4 | 13 | fails P5 |
+| `72c3651` | standard | 3.9, 4.5, 3.8 | 28.4 | 7 | passes |
+| | | 3.9, 4.3, 4.0 | 28.0 | 9 | passes |
+| | standard, f = 0 | 3.7, 3.8, 3.6 | 29.4 | 11 | passes |
+| | longer: a 40 s partition, minority and one-way cuts, process faults, a wipe, two liars | 3.0, 3.7, 3.4 | 63.2 | 36 | passes |
+
+These are all runs of both commits, with a trace of frame counts compiled in; they did not alternate. No run lost, moved or
+doubled an order. **The margin is thin:** `d67b597`, with the same pacer, took 5.6 s once with f = 0, after the split, while
+the load generators' cores were 90 to 97% busy. Nothing was changed for that case.
+
+On loopback, in alternating runs against `253064e`, three each:
+
+| | `253064e` | New | New commit |
+|---|---|---|---|
+| `peak` on disk, p99 (ms) | 2.6, 2.7, 20 | 2.6, 2.8, 2.8 | `7d360cd` |
+| `submit` of 10,000 orders of 8 KiB (ms) | 457, 463, 606 | 536, 552, 554 | `7d360cd` |
+| `peak` in memory, p99 (ms) | 1.1, 1.3, 2.1 | 1.4, 1.5, 2.2 | `dff3142` |
+| Gap after a leader crash; a pause (ms) | 29, 31, 34; 110, 121, 123 | 22, 26, 29; 120, 120, 124 | `d67b597` |
+| 3,360,000 orders/s offered, millions served a second | 1.7, 2.2, 2.3 | 2.0, 2.1, 2.1 | `d67b597` |
+
+Steal reached 11% in the last two rows. All ranges overlap, but large orders may have become slower: a new session starts
+with entries of one such order.

@@ -103,6 +103,7 @@ test cut the leader's links just before its return to the fast path. Forcing tha
 | `19b9cb3` | 0 | |
 | `62881a1` | 0 | |
 | `2c75bd7`, seeds 1 to 50,000 | 0 | |
+| `72c3651`, seeds 1 to 40,000 | 0 | |
 
 ## Other observations
 
