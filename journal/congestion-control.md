@@ -104,3 +104,9 @@ On loopback, in alternating runs against `253064e`, three each:
 
 Steal reached 11% in the last two rows. All ranges overlap, but large orders may have become slower: a new session starts
 with entries of one such order.
+
+## A regression at peak
+
+With overload also doubling the time for forwarded entries, `LyingLeaderTest.IsDeposed/slow` failed at 300,000 orders/s: a
+leader that slows down gradually looks overloaded, kept its term for 7.2 s, and delayed an order by 6.5 s. Overload now
+lengthens only the leader and abort timeouts, and the test passes. The results above predate that change.

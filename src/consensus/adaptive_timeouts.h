@@ -29,6 +29,8 @@ class AdaptiveTimeouts {
 
   [[nodiscard]] Duration get_leader_timeout() const { return min_leader_timeout_ * get_factor(); }
   [[nodiscard]] Duration get_abort_timeout() const { return min_abort_timeout_ * get_factor(); }
+  // Without the minimum that overload sets.
+  [[nodiscard]] Duration get_base_leader_timeout() const { return min_leader_timeout_ * factor_; }
   // For heartbeats and lazy echoes. It does not adapt, since the receivers' factors may be lower.
   [[nodiscard]] Duration get_heartbeat_interval() const;
 

@@ -62,9 +62,10 @@ class ReplicatedLog final : private WriterListener {
   [[nodiscard]] bool is_leading() const { return leader_.is_leading(); }
   // Whether the delivered history is absent or well behind the decided one.
   [[nodiscard]] bool is_catching_up() const;
-  // The current adaptive value of Tuning::leader_timeout.
-  [[nodiscard]] Duration get_leader_timeout() const {
-    return context_.timeouts.get_leader_timeout();
+  // The current adaptive value of Tuning::leader_timeout, without the effect of set_overloaded: a
+  // leader that slows down gradually looks overloaded, and must gain no time for forwarded entries.
+  [[nodiscard]] Duration get_base_leader_timeout() const {
+    return context_.timeouts.get_base_leader_timeout();
   }
   // The outgoing link to `replica`, if it is up.
   [[nodiscard]] std::optional<wire::LinkId> get_replica_link(ReplicaId replica) const {

@@ -105,7 +105,7 @@ TimePoint LeaderMonitor::poll() {
   if (const memory::LogPrefix& decided = log_.get_decided_prefix();
       counted_decision_.is_before(decided) && decided.epoch.term == term_) {
     counted_decision_ = decided;
-    const Duration timeout = compute_forwarding_timeout(log_.get_leader_timeout());
+    const Duration timeout = compute_forwarding_timeout(log_.get_base_leader_timeout());
     progress_clock_.record_decision(now, timeout / 3, log_.get_decided_batch_count(),
                                     log_.get_delivered_batch_count());
     censorship_.on_progress(timeout);
