@@ -109,4 +109,5 @@ with entries of one such order.
 
 With overload also doubling the time for forwarded entries, `LyingLeaderTest.IsDeposed/slow` failed at 300,000 orders/s: a
 leader that slows down gradually looks overloaded, kept its term for 7.2 s, and delayed an order by 6.5 s. Overload now
-lengthens only the leader and abort timeouts, and the test passes. The results above predate that change.
+lengthens only the leader and abort timeouts, and the test passes. The results above predate that change. After it
+(`daad887`), one run of the standard schedule passed with 4.4, 4.1 and 4.8 s, 27.5 million orders and 9 leader changes.
