@@ -16,7 +16,7 @@ constexpr Duration kMinHeartbeatInterval = std::chrono::milliseconds(2);
 }  // namespace
 
 void AdaptiveTimeouts::record_failure() {
-  if (2 * factor_ * min_leader_timeout_ <= kMaxLeaderTimeout) {
+  if (2 * get_base_leader_timeout() <= kMaxLeaderTimeout) {
     factor_ *= 2;
   }
   period_.reset();
@@ -31,7 +31,7 @@ void AdaptiveTimeouts::record_progress(TimePoint now) {
   if (now - period_->start < kShrinkPeriod) {
     return;
   }
-  if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= factor_ * min_leader_timeout_ / 2) {
+  if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= get_base_leader_timeout() / 2) {
     factor_ /= 2;
   }
   period_ = Period{now, now};
