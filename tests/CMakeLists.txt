@@ -2,11 +2,15 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
-# fenceline_add_test(<name> LABEL <unit|simulation|cluster> SOURCES ... DEPENDS ...)
+# fenceline_add_test(<name> LABEL <unit|simulation|cluster> [SOURCES ...] DEPENDS ...)
+# SOURCES defaults to the directory's .cpp files.
 # Builds a GoogleTest program and registers each of its tests with CTest. A cluster test runs ten
 # or more processes, so CTest counts it as four processors.
 function(fenceline_add_test name)
   cmake_parse_arguments(ARG "" "LABEL" "SOURCES;DEPENDS" ${ARGN})
+  if(NOT ARG_SOURCES)
+    file(GLOB ARG_SOURCES CONFIGURE_DEPENDS *.cpp)
+  endif()
   add_executable(${name} ${ARG_SOURCES})
   target_link_libraries(${name} PRIVATE ${ARG_DEPENDS} GTest::gmock GTest::gtest_main rapidcheck)
   set(processor_count 1)

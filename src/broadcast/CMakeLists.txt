@@ -1,1 +1,1 @@
-fenceline_add_module(broadcast SOURCES broadcast.cpp region_copy.cpp DEPENDS fenceline_memory)
+fenceline_add_module(broadcast DEPENDS fenceline_memory_protocol)

@@ -9,7 +9,7 @@
 #include <array>
 #include <vector>
 
-#include "memory/registers.h"
+#include "memory_protocol/registers.h"
 
 namespace fenceline::broadcast {
 

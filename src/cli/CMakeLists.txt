@@ -1,9 +1,6 @@
 find_package(utf8cpp REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 fenceline_add_module(cli
-  SOURCES ${sources}
   DEPENDS fenceline_client fenceline_gateway fenceline_history fenceline_node fenceline_sequencer
           CLI11::CLI11 nlohmann_json::nlohmann_json utf8cpp)
 

@@ -8,7 +8,7 @@
 #include "config/cluster_directory.h"
 #include "consensus/operator_protocol.h"
 #include "net/status_query.h"
-#include "sequencer/client_protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::cli {
 namespace {

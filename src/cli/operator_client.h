@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/cluster_status.h"
-#include "memory/protocol.h"
+#include "memory_protocol/protocol.h"
 
 namespace fenceline::cli {
 

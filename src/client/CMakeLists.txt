@@ -1,10 +1,5 @@
 # The protocol cores, which the simulator also runs. They cannot include net/.
-fenceline_add_module(client_core
-  SOURCES barrier_queue.cpp client_core.cpp entry_pacer.cpp leader_monitor.cpp order_encoding.cpp
-          order_queue.cpp read_service.cpp record_reader.cpp replica_set.cpp session.cpp
-          session_key_cache.cpp session_log.cpp sessionless_barrier.cpp stream_decoder.cpp
-          subscriber_core.cpp
-  DEPENDS fenceline_consensus fenceline_sequencer)
+fenceline_add_module(client_core DEPENDS fenceline_learner fenceline_session)
 file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_BINARY_DIR}/modules/client_core/client
      SYMBOLIC)
 

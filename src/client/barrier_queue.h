@@ -10,7 +10,7 @@
 
 #include "base/time.h"
 #include "fenceline/result.h"
-#include "sequencer/entry.h"
+#include "session/entry.h"
 
 namespace fenceline::client {
 

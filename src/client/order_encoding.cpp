@@ -1,7 +1,7 @@
 #include "client/order_encoding.h"
 
 #include "fenceline/client_types.h"
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 #include "wire/codec.h"
 
 namespace fenceline::client {

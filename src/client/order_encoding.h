@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "crypto/aead.h"
-#include "sequencer/entry.h"
+#include "session/entry.h"
 
 namespace fenceline::client {
 

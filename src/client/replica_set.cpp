@@ -5,7 +5,7 @@
 
 #include "base/error.h"
 #include "config/config_signatures.h"
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::client {
 namespace {

@@ -10,7 +10,7 @@
 #include "client/client_context.h"
 #include "client/connection_errors.h"
 #include "crypto/mac.h"
-#include "sequencer/client_protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::client {
 

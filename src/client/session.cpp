@@ -1,6 +1,6 @@
 #include "client/session.h"
 
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::client {
 namespace {

@@ -1,6 +1,6 @@
 #include "client/session_key_cache.h"
 
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::client {
 

@@ -8,7 +8,7 @@
 
 #include "config/cluster_config.h"
 #include "crypto/aead.h"
-#include "sequencer/entry.h"
+#include "session/entry.h"
 
 namespace fenceline::client {
 

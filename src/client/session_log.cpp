@@ -1,7 +1,7 @@
 #include "client/session_log.h"
 
-#include "sequencer/client_protocol.h"
-#include "sequencer/session_crypto.h"
+#include "session/client_protocol.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::client {
 

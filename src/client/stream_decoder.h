@@ -11,7 +11,7 @@
 #include "client/order_encoding.h"
 #include "client/session_key_cache.h"
 #include "fenceline/subscriber_types.h"
-#include "sequencer/state_machine.h"
+#include "session/state_machine.h"
 
 namespace fenceline::client {
 

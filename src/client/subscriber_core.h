@@ -9,7 +9,7 @@
 
 #include "client/connection_errors.h"
 #include "client/stream_decoder.h"
-#include "consensus/learner.h"
+#include "learner/learner.h"
 
 namespace fenceline::client {
 

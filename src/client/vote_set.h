@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "sequencer/client_protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::client {
 

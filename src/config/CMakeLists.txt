@@ -1,4 +1,1 @@
-fenceline_add_module(config
-  SOURCES cluster_config.cpp cluster_directory.cpp cluster_file.cpp cluster_generator.cpp
-          config_signatures.cpp toml_reader.cpp
-  DEPENDS fenceline_wire absl::strings tomlplusplus::tomlplusplus)
+fenceline_add_module(config DEPENDS fenceline_wire absl::strings tomlplusplus::tomlplusplus)

@@ -5,8 +5,8 @@
 #pragma once
 
 #include "consensus/failure_detector.h"
-#include "consensus/learner.h"
 #include "consensus/suspicion.h"
+#include "learner/learner.h"
 
 namespace fenceline::consensus {
 

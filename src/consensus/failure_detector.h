@@ -6,8 +6,8 @@
 // Thread: the core thread.
 #pragma once
 
-#include "consensus/fresh_read.h"
 #include "consensus/replica_context.h"
+#include "learner/fresh_read.h"
 
 namespace fenceline::consensus {
 

@@ -8,9 +8,9 @@
 #include <variant>
 
 #include "consensus/epoch_opener.h"
-#include "consensus/learner.h"
 #include "consensus/log_writer.h"
 #include "consensus/path_selector.h"
+#include "learner/learner.h"
 
 namespace fenceline::consensus {
 

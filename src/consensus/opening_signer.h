@@ -2,9 +2,9 @@
 // The leader and the other witnesses use it alike. Thread: the core thread.
 #pragma once
 
-#include "consensus/log_reader.h"
 #include "consensus/replica_context.h"
 #include "consensus/replica_protocol.h"
+#include "learner/log_reader.h"
 
 namespace fenceline::consensus {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "consensus/adaptive_timeouts.h"
-#include "consensus/memory_client.h"
 #include "consensus/replica_links.h"
+#include "learner/memory_client.h"
 
 namespace fenceline::consensus {
 

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "consensus/remote_memory.h"
+#include "learner/remote_memory.h"
 
 namespace fenceline::consensus {
 

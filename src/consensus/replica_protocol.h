@@ -4,8 +4,8 @@
 
 #include <variant>
 
-#include "consensus/certificate.h"
 #include "consensus/operator_protocol.h"
+#include "learner/certificate.h"
 
 namespace fenceline::consensus {
 

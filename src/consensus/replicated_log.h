@@ -5,8 +5,8 @@
 #include "consensus/echo_writer.h"
 #include "consensus/election.h"
 #include "consensus/leader.h"
-#include "consensus/learner.h"
 #include "consensus/witness.h"
+#include "learner/learner.h"
 
 namespace fenceline::consensus {
 

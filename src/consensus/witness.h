@@ -6,8 +6,8 @@
 // Thread: the core thread.
 #pragma once
 
-#include "consensus/fresh_read.h"
 #include "consensus/opening_signer.h"
+#include "learner/fresh_read.h"
 
 namespace fenceline::consensus {
 

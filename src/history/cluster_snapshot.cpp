@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
-#include "consensus/membership.h"
+#include "learner/membership.h"
 
 namespace fenceline::history {
 namespace {

@@ -6,8 +6,8 @@
 
 #include <functional>
 
-#include "consensus/quorum_rules.h"
 #include "history/node_source.h"
+#include "learner/quorum_rules.h"
 
 namespace fenceline::history {
 

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 #include "client/stream_decoder.h"
-#include "consensus/formats.h"
+#include "learner/formats.h"
 
 namespace fenceline::history {
 

@@ -4,8 +4,8 @@
 // Thread: one at a time.
 #pragma once
 
-#include "consensus/node_view.h"
 #include "history/node_link.h"
+#include "learner/node_view.h"
 
 namespace fenceline::history {
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "memory/protocol.h"
+#include "memory_protocol/protocol.h"
 
 namespace fenceline::memory {
 

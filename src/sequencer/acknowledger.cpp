@@ -1,7 +1,7 @@
 #include "sequencer/acknowledger.h"
 
 #include "sequencer/per_client.h"
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::sequencer {
 

@@ -1,7 +1,7 @@
 #include "sequencer/censorship_monitor.h"
 
 #include "sequencer/entry_run.h"
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::sequencer {
 namespace {

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "config/cluster_config.h"
-#include "sequencer/entry.h"
+#include "session/entry.h"
 
 namespace fenceline::sequencer {
 

@@ -8,9 +8,9 @@
 
 #include <deque>
 
-#include "sequencer/client_protocol.h"
 #include "sequencer/history_replay.h"
 #include "sequencer/replica_context.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 

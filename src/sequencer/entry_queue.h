@@ -2,7 +2,7 @@
 // Thread: that of its owner.
 #pragma once
 
-#include "sequencer/entry.h"
+#include "session/entry.h"
 #include "wire/codec.h"
 
 namespace fenceline::sequencer {

@@ -1,7 +1,7 @@
 // Validation of the entries in a Submission or an Escalation. Usable on any thread.
 #pragma once
 
-#include "sequencer/client_protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 

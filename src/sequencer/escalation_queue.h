@@ -11,9 +11,9 @@
 #include <map>
 #include <tuple>
 
-#include "sequencer/client_protocol.h"
 #include "sequencer/progress_clock.h"
 #include "sequencer/replica_context.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 

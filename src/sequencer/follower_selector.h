@@ -7,7 +7,7 @@
 // Thread: the core thread.
 #pragma once
 
-#include "sequencer/client_protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 

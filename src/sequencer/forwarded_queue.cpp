@@ -1,6 +1,6 @@
 #include "sequencer/forwarded_queue.h"
 
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::sequencer {
 

@@ -8,9 +8,9 @@
 
 #include <functional>
 
-#include "consensus/log_listener.h"
+#include "learner/log_listener.h"
 #include "sequencer/entry_cache.h"
-#include "sequencer/state_machine.h"
+#include "session/state_machine.h"
 
 namespace fenceline::sequencer {
 

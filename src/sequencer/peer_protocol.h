@@ -1,7 +1,7 @@
 // Messages between the leader and a follower.
 #pragma once
 
-#include "sequencer/client_protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 

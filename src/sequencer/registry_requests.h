@@ -4,8 +4,8 @@
 // Thread: the core thread.
 #pragma once
 
-#include "sequencer/client_protocol.h"
 #include "sequencer/replica_context.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 

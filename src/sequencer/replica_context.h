@@ -3,7 +3,7 @@
 #pragma once
 
 #include "sequencer/counters.h"
-#include "sequencer/state_machine.h"
+#include "session/state_machine.h"
 #include "wire/endpoint.h"
 
 namespace fenceline::sequencer {

@@ -9,7 +9,7 @@
 #include <algorithm>
 #include <set>
 
-#include "sequencer/state_machine.h"
+#include "session/state_machine.h"
 
 namespace fenceline::sequencer {
 

@@ -1,1 +1,1 @@
-fenceline_add_module(wire SOURCES endpoint.cpp DEPENDS fenceline_base fenceline_crypto)
+fenceline_add_module(wire DEPENDS fenceline_base fenceline_crypto)

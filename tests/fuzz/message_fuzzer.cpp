@@ -2,9 +2,9 @@
 #include "consensus/operator_protocol.h"
 #include "consensus/replica_protocol.h"
 #include "memory/peer_protocol.h"
-#include "memory/protocol.h"
-#include "sequencer/client_protocol.h"
+#include "memory_protocol/protocol.h"
 #include "sequencer/peer_protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline {
 namespace {

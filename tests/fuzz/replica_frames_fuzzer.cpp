@@ -1,7 +1,7 @@
 // Sends the input to the leader and a follower of a simulated cluster, as a frame from a client
 // with an open session, from a replica and from the operator. The cluster is reused for many
 // inputs, because starting one takes far longer than a frame.
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 #include "simulation/simulation.h"
 
 namespace fenceline::simulation {

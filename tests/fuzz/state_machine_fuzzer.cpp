@@ -1,8 +1,8 @@
 // Applies the input as a batch to a state with open sessions, and restores it as a checkpoint.
 #include "config/cluster_generator.h"
 #include "sequencer/entry_run.h"
-#include "sequencer/session_crypto.h"
-#include "sequencer/state_machine.h"
+#include "session/session_crypto.h"
+#include "session/state_machine.h"
 
 namespace fenceline::sequencer {
 namespace {

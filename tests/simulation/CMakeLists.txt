@@ -1,10 +1,7 @@
-file(GLOB library_sources CONFIGURE_DEPENDS *.cpp)
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
-list(FILTER library_sources EXCLUDE REGEX "_(test|main)\\.cpp$")
 
-fenceline_add_module(simulation SOURCES ${library_sources}
-                     DEPENDS fenceline_faulty fenceline_client_core fenceline_memory
-                             fenceline_storage)
+fenceline_add_module(simulation
+  DEPENDS fenceline_faulty fenceline_client_core fenceline_memory fenceline_storage)
 
 add_executable(fenceline-simulator simulator_main.cpp)
 target_link_libraries(fenceline-simulator PRIVATE fenceline_simulation CLI11::CLI11)

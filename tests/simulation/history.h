@@ -12,7 +12,7 @@
 
 #include "fenceline/client_types.h"
 #include "fenceline/subscriber_types.h"
-#include "memory/checkpoint.h"
+#include "memory_protocol/checkpoint.h"
 #include "simulation/scheduler.h"
 
 namespace fenceline::simulation {

@@ -1,7 +1,7 @@
 #include "simulation/lying_client.h"
 
-#include "sequencer/client_protocol.h"
-#include "sequencer/session_crypto.h"
+#include "session/client_protocol.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::simulation {
 

@@ -2,7 +2,7 @@
 // harm no other client.
 #pragma once
 
-#include "sequencer/entry.h"
+#include "session/entry.h"
 #include "simulation/simulation.h"
 
 namespace fenceline::simulation {

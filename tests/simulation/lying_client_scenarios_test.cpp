@@ -1,7 +1,7 @@
 // A registered client that breaks the protocol harms no other client.
 #include <gmock/gmock.h>
 
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 #include "simulation/promises.h"
 
 namespace fenceline::simulation {

@@ -1,7 +1,7 @@
 #include "simulation/random_operator.h"
 
 #include "consensus/operator_protocol.h"
-#include "sequencer/client_protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::simulation {
 namespace {

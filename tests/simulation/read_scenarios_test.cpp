@@ -1,7 +1,7 @@
 // Reads that can reach only stale nodes, or that run on a slow cluster.
 #include <gmock/gmock.h>
 
-#include "sequencer/client_protocol.h"
+#include "session/client_protocol.h"
 #include "simulation/promises.h"
 
 namespace fenceline::simulation {

@@ -1,9 +1,4 @@
 fenceline_add_module(bench
-  SOURCES ack_timeline.cpp arrival_schedule.cpp benchmark.cpp client_transport.cpp
-          echo_transport.cpp fair_share.cpp fault_injector.cpp fault_state.cpp fence_checker.cpp
-          generator_thread.cpp histogram.cpp history_checker.cpp history_recorder.cpp load_run.cpp
-          order_generator.cpp order_statistics.cpp payload_generator.cpp plaintext_check.cpp
-          report.cpp sampling.cpp server_statistics.cpp stream_follower.cpp workload.cpp
   DEPENDS fenceline_client fenceline_harness absl::flat_hash_map absl::strings
           nlohmann_json::nlohmann_json)
 

@@ -8,7 +8,7 @@
 #include <map>
 
 #include "bench/history.h"
-#include "memory/protocol.h"
+#include "memory_protocol/protocol.h"
 
 namespace fenceline::bench {
 

@@ -3,7 +3,7 @@
 // leader wrong MACs, and as the leader it also withholds acknowledgments.
 #include "faulty/lie.h"
 #include "sequencer/peer_protocol.h"
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::faulty {
 namespace {

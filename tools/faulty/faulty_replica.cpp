@@ -1,6 +1,6 @@
 #include "faulty/faulty_replica.h"
 
-#include "memory/protocol.h"
+#include "memory_protocol/protocol.h"
 
 namespace fenceline::faulty {
 

@@ -1,10 +1,10 @@
 // "forge". As the leader, alters, replays and invents orders; later it also writes entries with
 // false signatures and certificates that drop decided batches. In any role, it signs false
 // checkpoints and serves false checkpoint states.
-#include "consensus/certificate.h"
 #include "faulty/lie.h"
 #include "faulty/log_rewriting.h"
-#include "sequencer/client_protocol.h"
+#include "learner/certificate.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::faulty {
 namespace {

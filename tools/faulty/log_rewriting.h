@@ -3,8 +3,8 @@
 
 #include <functional>
 
-#include "memory/protocol.h"
-#include "sequencer/entry.h"
+#include "memory_protocol/protocol.h"
+#include "session/entry.h"
 
 namespace fenceline::faulty {
 

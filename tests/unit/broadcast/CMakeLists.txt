@@ -1,1 +1,1 @@
-fenceline_add_test(broadcast_test LABEL unit SOURCES broadcast_test.cpp DEPENDS fenceline_broadcast)
+fenceline_add_test(broadcast_test LABEL unit DEPENDS fenceline_broadcast)

@@ -3,7 +3,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "client_fixture.h"
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::client {
 namespace {

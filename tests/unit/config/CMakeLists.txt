@@ -1,1 +1,1 @@
-fenceline_add_test(config_test LABEL unit SOURCES config_test.cpp DEPENDS fenceline_config)
+fenceline_add_test(config_test LABEL unit DEPENDS fenceline_config)

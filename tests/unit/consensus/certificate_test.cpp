@@ -1,8 +1,8 @@
-#include "consensus/certificate.h"
+#include "learner/certificate.h"
 
 #include <gtest/gtest.h>
 
-#include "consensus/membership.h"
+#include "learner/membership.h"
 #include "scripted_memory.h"
 
 namespace fenceline::consensus {

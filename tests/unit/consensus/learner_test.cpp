@@ -1,4 +1,4 @@
-#include "consensus/learner.h"
+#include "learner/learner.h"
 
 #include <gtest/gtest.h>
 

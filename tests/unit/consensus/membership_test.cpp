@@ -1,4 +1,4 @@
-#include "consensus/membership.h"
+#include "learner/membership.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "consensus/quorum_rules.h"
+#include "learner/quorum_rules.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

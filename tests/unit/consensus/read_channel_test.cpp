@@ -1,4 +1,4 @@
-#include "consensus/read_channel.h"
+#include "learner/read_channel.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // Test support: a MemoryClient whose five memory nodes the test scripts.
 #pragma once
 
-#include "consensus/memory_client.h"
+#include "learner/memory_client.h"
 #include "scripted_memory.h"
 
 namespace fenceline::consensus {

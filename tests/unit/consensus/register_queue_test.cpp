@@ -1,4 +1,4 @@
-#include "consensus/register_queue.h"
+#include "learner/register_queue.h"
 
 #include <gtest/gtest.h>
 

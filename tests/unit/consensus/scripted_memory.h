@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "config/cluster_generator.h"
-#include "consensus/certificate.h"
-#include "consensus/formats.h"
-#include "consensus/log_listener.h"
-#include "memory/protocol.h"
+#include "learner/certificate.h"
+#include "learner/formats.h"
+#include "learner/log_listener.h"
+#include "memory_protocol/protocol.h"
 
 namespace fenceline::consensus {
 

@@ -1,1 +1,1 @@
-fenceline_add_test(crypto_test LABEL unit SOURCES crypto_test.cpp DEPENDS fenceline_crypto)
+fenceline_add_test(crypto_test LABEL unit DEPENDS fenceline_crypto)

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "memory/protocol.h"
+#include "memory_protocol/protocol.h"
 
 namespace fenceline::memory {
 

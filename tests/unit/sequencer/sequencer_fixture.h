@@ -8,7 +8,7 @@
 #include "config/cluster_generator.h"
 #include "sequencer/entry_run.h"
 #include "sequencer/replica_context.h"
-#include "sequencer/session_crypto.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::sequencer {
 

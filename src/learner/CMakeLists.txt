@@ -1,0 +1,1 @@
+fenceline_add_module(learner DEPENDS fenceline_broadcast)

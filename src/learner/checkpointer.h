@@ -1,0 +1,57 @@
+// A replica's part in trimming: it signs the learner's state at deterministic positions and serves
+// that state to the memory nodes.
+//
+// Invariant: the positions are every decided opening, and every batch with which the history's size
+// crosses a multiple of Tuning::checkpoint_interval_bytes, so correct replicas sign equal values.
+// It keeps the last memory::kMaxPendingTrims states.
+// Thread: the core thread.
+#pragma once
+
+#include <deque>
+
+#include "learner/history_reader.h"
+#include "learner/log_listener.h"
+#include "learner/memory_client.h"
+
+namespace fenceline::consensus {
+
+class Checkpointer {
+ public:
+  Checkpointer(MemoryClient& memory, const crypto::PrivateKey& key, ReplicaListener& listener)
+      : memory_(memory), key_(key), listener_(listener) {}
+
+  void on_restore(const RestorePoint& point);
+  // `value` is the register of the batch that the listener has just received.
+  void on_batch(ByteView value, uint64_t term);
+  // Requests a trim at the learner's position if one is due there.
+  void poll();
+
+  void on_state_request(MemoryNodeId node, const memory::StateRequest& request);
+  [[nodiscard]] uint64_t get_signed_count() const { return signed_count_; }
+
+ private:
+  struct SignedState {
+    crypto::Digest digest;
+    Bytes bytes;
+  };
+
+  void request_trim(const memory::LogPrefix& prefix, const Certificate& certificate);
+
+  MemoryClient& memory_;
+  const crypto::PrivateKey& key_;
+  ReplicaListener& listener_;
+
+  uint64_t batch_count_ = 0;
+  uint64_t term_ = 0;
+  uint64_t history_bytes_ = 0;
+  crypto::Digest history_digest_{};
+  // Whether the last batch crossed a multiple of the interval.
+  bool is_interval_complete_ = false;
+  // The last decided epoch whose opening the learner has reached.
+  std::optional<Epoch> opened_epoch_;
+
+  std::deque<SignedState> states_;
+  uint64_t signed_count_ = 0;
+};
+
+}  // namespace fenceline::consensus

@@ -1,0 +1,130 @@
+#include "learner/history_reader.h"
+
+#include <algorithm>
+
+namespace fenceline::consensus {
+namespace {
+
+// The bounds on the size of one request, which is also the buffered size below which the next one
+// is sent. It grows with what the caller has consumed, so a short replay reads little beyond its
+// end.
+constexpr size_t kMinReadAheadBytes = 128 * kKiB;
+constexpr size_t kMaxReadAheadBytes = 2 * kMiB;
+
+// The nodes whose checkpoint covers at least `batch_count` batches.
+NodeSet select_checkpointed_nodes(const RemoteMemory& memory, uint64_t batch_count) {
+  return memory.select_nodes([&](const NodeView& node) {
+    const memory::Checkpoint& checkpoint = node.get_checkpoint();
+    return checkpoint.prefix.length > 0 && checkpoint.batch_count >= batch_count;
+  });
+}
+
+uint64_t get_checkpointed_count(const RemoteMemory& memory) {
+  uint64_t batch_count = 0;
+  for (const NodeView& node : memory.get_views()) {
+    batch_count = std::max(batch_count, node.get_checkpoint().batch_count);
+  }
+  return batch_count;
+}
+
+std::optional<RestorePoint> decode_restore_point(const memory::CheckpointReply& reply) {
+  if (reply.status != memory::ReadStatus::kOk) {
+    return std::nullopt;
+  }
+  if (!reply.certified) {
+    return RestorePoint{};
+  }
+  const auto state = decode_checkpoint_state(reply.state);
+  return state ? std::optional(RestorePoint{reply.certified->checkpoint, *state}) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<RestorePoint> HistoryReader::read_checkpoint(uint64_t seek_key) {
+  if (const auto reply = checkpoint_channel_.take_reply<memory::CheckpointReply>()) {
+    if (auto point = decode_restore_point(*reply)) {
+      checkpoint_source_ = point->checkpoint.prefix.length > 0
+                               ? std::optional(checkpoint_channel_.get_node())
+                               : std::nullopt;
+      checkpoint_channel_.finish_read();
+      has_requested_checkpoint_ = false;
+      out_of_retention_nodes_.reset();
+      return point;
+    }
+    fail_read(checkpoint_channel_, reply->status);
+  }
+  if (!checkpoint_channel_.poll_idle() || !memory_.has_active_majority()) {
+    return std::nullopt;
+  }
+  // Any node's answer is correct; the most current one saves replay, so it is asked first.
+  const NodeSet sources = select_checkpointed_nodes(
+      memory_, has_requested_checkpoint_ ? 0 : get_checkpointed_count(memory_));
+  if (sources.none() || seek_key == 0) {
+    return RestorePoint{};
+  }
+  checkpoint_channel_.send_request(
+      sources, memory::CheckpointRequest{.selector = memory::CheckpointSelector::kSeekKeyAtMost,
+                                         .value = seek_key - 1});
+  has_requested_checkpoint_ = true;
+  return std::nullopt;
+}
+
+std::optional<ByteView> HistoryReader::read_batch(uint64_t batch_count) {
+  if (!batches_.contains(batch_count) && batches_.get_end_index() != batch_count) {
+    batches_.restart_at(batch_count);
+    batch_channel_.finish_read();
+    out_of_retention_nodes_.reset();
+  }
+  batches_.trim_below(batch_count);
+  take_batch_replies();
+  const size_t read_ahead_bytes =
+      std::clamp(delivered_bytes_, kMinReadAheadBytes, kMaxReadAheadBytes);
+  if (batches_.get_size_from(batch_count) < read_ahead_bytes && batch_channel_.poll_idle()) {
+    const uint64_t first_batch = batches_.get_end_index();
+    batch_channel_.send_request(
+        select_checkpointed_nodes(memory_, first_batch + 1),
+        memory::HistoryRequest{
+            .first_batch = first_batch, .end_batch = UINT64_MAX, .max_bytes = read_ahead_bytes});
+  }
+  if (!batches_.contains(batch_count)) {
+    return std::nullopt;
+  }
+  const ByteView value = batches_.get_register(batch_count);
+  delivered_bytes_ += value.size();
+  return value;
+}
+
+bool HistoryReader::is_out_of_retention() const {
+  // Nodes keep different checkpoints, so only its source may hold the batches that follow one.
+  const bool may_source_retain = checkpoint_source_ &&
+                                 !out_of_retention_nodes_[checkpoint_source_->value] &&
+                                 memory_.get_views()[checkpoint_source_->value].is_active();
+  return !may_source_retain &&
+         out_of_retention_nodes_.count() >= memory_.get_config().get_quorums().memory_majority;
+}
+
+void HistoryReader::take_batch_replies() {
+  while (const auto reply = batch_channel_.take_reply<memory::HistoryReply>()) {
+    if (reply->status != memory::ReadStatus::kOk ||
+        reply->first_batch != batches_.get_end_index()) {
+      fail_read(batch_channel_, reply->status);
+      return;
+    }
+    out_of_retention_nodes_.reset();
+    for (const ByteView value : reply->batches) {
+      batches_.append_register(value);
+    }
+    if (reply->is_last) {
+      batch_channel_.finish_read();
+    }
+  }
+}
+
+void HistoryReader::fail_read(ReadChannel& channel, memory::ReadStatus status) {
+  if (status == memory::ReadStatus::kOutOfRetention) {
+    out_of_retention_nodes_.set(channel.get_node().value);
+  }
+  channel.fail_read();
+}
+
+}  // namespace fenceline::consensus

@@ -1,0 +1,49 @@
+// Reads what memory nodes have installed below their trim points: checkpoints and decided batches.
+// Memory nodes never lie, so one node's answer is final. It buffers a few MiB ahead of its caller.
+// Thread: the core thread.
+#pragma once
+
+#include "learner/formats.h"
+#include "learner/read_channel.h"
+
+namespace fenceline::consensus {
+
+// The default value is the start of the log.
+struct RestorePoint {
+  memory::Checkpoint checkpoint;
+  CheckpointState state;
+};
+
+class HistoryReader {
+ public:
+  explicit HistoryReader(RemoteMemory& memory)
+      : memory_(memory), checkpoint_channel_(memory), batch_channel_(memory) {}
+
+  // These return nullopt, having started a read if they can, while the answer is not here. Views in
+  // a result are valid until the next call.
+
+  // The newest checkpoint whose seek key is below `seek_key`.
+  [[nodiscard]] std::optional<RestorePoint> read_checkpoint(uint64_t seek_key);
+  // The register of the batch that follows `batch_count` others.
+  [[nodiscard]] std::optional<ByteView> read_batch(uint64_t batch_count);
+
+  // Whether a memory majority has answered that retention removed what was last asked for.
+  [[nodiscard]] bool is_out_of_retention() const;
+
+ private:
+  void take_batch_replies();
+  void fail_read(ReadChannel& channel, memory::ReadStatus status);
+
+  RemoteMemory& memory_;
+  ReadChannel checkpoint_channel_;
+  // Whether a request was sent for the checkpoint that is being read.
+  bool has_requested_checkpoint_ = false;
+  ReadChannel batch_channel_;
+  // Indexed by the count of preceding batches.
+  RegisterQueue batches_;
+  size_t delivered_bytes_ = 0;
+  std::optional<MemoryNodeId> checkpoint_source_;
+  NodeSet out_of_retention_nodes_;
+};
+
+}  // namespace fenceline::consensus

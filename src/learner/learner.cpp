@@ -1,0 +1,168 @@
+#include "learner/learner.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+namespace fenceline::consensus {
+namespace {
+
+// Charged against LearnerOptions::max_bytes_per_poll, so that it also bounds a run of tiny batches.
+constexpr size_t kBatchOverheadBytes = 128;
+
+}  // namespace
+
+Learner::Learner(MemoryClient& memory, LearnerListener& listener, const LearnerOptions& options,
+                 Checkpointer* checkpointer)
+    : memory_(memory),
+      listener_(listener),
+      options_(options),
+      checkpointer_(checkpointer),
+      log_reader_(memory.get_remote()),
+      history_reader_(memory.get_remote()),
+      barrier_(memory) {}
+
+TimePoint Learner::poll() {
+  memory_.update_decision();
+  if (!is_paused_ && (state_ == State::kStarting || state_ == State::kSkipping)) {
+    poll_checkpoint();
+  }
+  if (state_ != State::kFollowing) {
+    return kNoDeadline;
+  }
+  if (checkpointer_ != nullptr) {
+    checkpointer_->poll();
+  }
+  const bool is_done = deliver_batches() && state_ != State::kSkipping;
+  barrier_.poll(delivered_count_);
+  return is_done ? kNoDeadline : memory_.get_remote().get_time();
+}
+
+uint64_t Learner::get_lag_batches() const {
+  const uint64_t decided_count = memory_.get_decision().position.batch_count;
+  return decided_count - std::min(decided_count, delivered_count_);
+}
+
+void Learner::collect_metrics(Metrics& metrics) const {
+  metrics.add_gauge("delivered_batches", delivered_count_);
+  metrics.add_gauge("lag_batches", get_lag_batches());
+  metrics.add_counter("history_batches_total", history_batch_count_);
+  metrics.add_counter("checkpoint_restores_total", restore_count_);
+}
+
+void Learner::poll_checkpoint() {
+  const bool is_starting = state_ == State::kStarting;
+  const auto point =
+      history_reader_.read_checkpoint(is_starting ? options_.start_before_seek_key : UINT64_MAX);
+  if (!point) {
+    if (is_starting && history_reader_.is_out_of_retention()) {
+      fail_out_of_retention();
+    }
+    return;
+  }
+  state_ = State::kFollowing;
+  if (!is_starting && point->checkpoint.batch_count <= delivered_count_) {
+    return;
+  }
+  delivered_count_ = point->checkpoint.batch_count;
+  term_ = point->state.term;
+  restore_count_ += point->checkpoint.prefix.length > 0 ? 1 : 0;
+  if (checkpointer_ != nullptr) {
+    checkpointer_->on_restore(*point);
+  }
+  listener_.on_restore(delivered_count_, point->state.listener_state);
+}
+
+bool Learner::deliver_batches() {
+  size_t delivered_bytes = 0;
+  while (!is_paused_ && get_lag_batches() > 0) {
+    if (delivered_bytes >= options_.max_bytes_per_poll) {
+      return false;
+    }
+    // Near a trim both sources are tried, since either may be on a node that has hung.
+    std::optional<NextBatch> next = read_from_log();
+    if (!next) {
+      next = read_from_history();
+    }
+    if (!next) {
+      break;
+    }
+    delivered_bytes += next->value.size() + kBatchOverheadBytes;
+    deliver_batch(*next);
+  }
+  return true;
+}
+
+std::optional<Learner::NextBatch> Learner::read_from_log() {
+  const Decision& decision = memory_.get_decision();
+  const std::span<const NodeView> nodes = memory_.get_remote().get_views();
+  // Follows the anchors back to the epoch that holds the next batch.
+  const memory::LogPrefix* prefix = &decision.position.prefix;
+  const LogView* log = find_log(nodes, *prefix);
+  while (log != nullptr && log->certificate.opening.anchor_batch_count > delivered_count_) {
+    prefix = &log->certificate.opening.anchor;
+    log = prefix->epoch < log->copy.get_epoch() ? find_log(nodes, *prefix) : nullptr;
+  }
+  if (log == nullptr) {
+    return std::nullopt;
+  }
+  const uint64_t length = log->certificate.opening.get_length(delivered_count_ + 1);
+  const auto value = log_reader_.read_register(*prefix, length - 1);
+  if (!value) {
+    return std::nullopt;
+  }
+  const bool has_path = prefix == &decision.position.prefix && log->copy.has_digest(length);
+  return NextBatch{
+      *value, has_path ? log->copy.get_path(length).join(decision.echo_path) : wire::CausalPath{}};
+}
+
+std::optional<Learner::NextBatch> Learner::read_from_history() {
+  if (options_.may_skip_ahead && is_far_behind()) {
+    state_ = State::kSkipping;
+    return std::nullopt;
+  }
+  if (const auto value = history_reader_.read_batch(delivered_count_)) {
+    ++history_batch_count_;
+    return NextBatch{*value, {}};
+  }
+  if (history_reader_.is_out_of_retention()) {
+    if (options_.may_skip_ahead || checkpointer_ != nullptr) {
+      state_ = State::kSkipping;
+    } else {
+      fail_out_of_retention();
+    }
+  }
+  return std::nullopt;
+}
+
+// Whether the next batch precedes the logs of a memory majority's views.
+bool Learner::is_far_behind() const {
+  const RemoteMemory& remote = memory_.get_remote();
+  const NodeSet ahead = remote.select_nodes(
+      [&](const NodeView& node) { return node.get_discarded_batch_count() > delivered_count_; });
+  return ahead.count() >= remote.get_config().get_quorums().memory_majority;
+}
+
+void Learner::deliver_batch(const NextBatch& next) {
+  const BatchRegister batch = decode_batch_register(next.value);
+  term_ = std::max(term_, batch.term);
+  ++delivered_count_;
+  listener_.on_batch({delivered_count_, term_, batch.payload, next.path});
+  if (checkpointer_ != nullptr) {
+    checkpointer_->on_batch(next.value, term_);
+  }
+}
+
+void Learner::fail_out_of_retention() {
+  const std::string missing = state_ == State::kStarting
+                                  ? fmt::format("slot {}", options_.start_before_seek_key)
+                                  : fmt::format("batch {}", delivered_count_ + 1);
+  state_ = State::kFailed;
+  listener_.on_learner_error(
+      {ErrorCode::kOutOfRetention,
+       fmt::format("the retention rule removed the history at {}; start from a later slot, or "
+                   "restore a backup",
+                   missing)});
+}
+
+}  // namespace fenceline::consensus

@@ -1,0 +1,75 @@
+#include "learner/membership.h"
+
+#include "config/config_signatures.h"
+
+namespace fenceline::consensus {
+
+bool Membership::add_change(const config::SignedRegistryChange& change) {
+  const auto* replacement = std::get_if<config::ReplaceNode>(&change.statement.action);
+  if (replacement == nullptr || !config_.has_node(replacement->node)) {
+    return false;
+  }
+  const auto known = replacements_.find(change.statement.number);
+  if (known != replacements_.end()) {
+    return wire::encode(known->second) == wire::encode(*replacement);
+  }
+  if (!change.is_authentic(config_)) {
+    return false;
+  }
+  replacements_.emplace(change.statement.number, *replacement);
+  if (replacement->replacement.key_version > get_node(replacement->node).key_version) {
+    replaced_nodes_[replacement->node] = replacement->replacement;
+  }
+  return true;
+}
+
+bool Membership::add_key(Principal node, const wire::CertifiedKey& key) {
+  const auto replacement = config::apply_newer_key(config_, node, get_node(node), key);
+  if (replacement) {
+    replaced_nodes_[node] = *replacement;
+  }
+  return replacement.has_value();
+}
+
+const config::NodeConfig& Membership::get_node(Principal node) const {
+  const auto replaced = replaced_nodes_.find(node);
+  return replaced == replaced_nodes_.end() ? config_.get_node(node) : replaced->second;
+}
+
+std::optional<Principal> Membership::find_principal(const crypto::PublicKey& key) const {
+  std::optional<Principal> holder = config_.find_principal(key);
+  for (const auto& [node, replacement] : replaced_nodes_) {
+    if (replacement.key == key) {
+      holder = node;
+    }
+  }
+  const bool is_replaced = holder && config_.has_node(*holder) && get_node(*holder).key != key;
+  return is_replaced ? std::nullopt : holder;
+}
+
+ReplicaKeys Membership::get_signing_keys(Epoch epoch,
+                                         std::span<const memory::NodeChange> changes) const {
+  ReplicaKeys keys;
+  for (uint32_t index = 0; index < config_.get_replica_count(); ++index) {
+    keys.push_back(get_initial_key({index}));
+  }
+  for (const auto& [change, applied_epoch] : changes) {
+    const auto known = replacements_.find(change.statement.number);
+    if (applied_epoch < epoch && known != replacements_.end() &&
+        known->second.node.role == Role::kReplica) {
+      keys[known->second.node.index] = known->second.replacement.key;
+    }
+  }
+  return keys;
+}
+
+const crypto::PublicKey& Membership::get_initial_key(ReplicaId replica) const {
+  for (const auto& [number, change] : replacements_) {
+    if (change.node == to_principal(replica)) {
+      return change.previous_key;
+    }
+  }
+  return config_.replicas[replica.value].key;
+}
+
+}  // namespace fenceline::consensus

@@ -1,0 +1,45 @@
+// The nodes' keys and addresses: the cluster file, updated by the operator's replacements as memory
+// nodes report them. The cluster file may or may not already include a replacement.
+// Thread: the core thread.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "learner/certificate.h"
+#include "memory_protocol/protocol.h"
+
+namespace fenceline::consensus {
+
+class Membership {
+ public:
+  // `config` must outlive this object.
+  explicit Membership(const config::ClusterConfig& config) : config_(config) {}
+
+  // Returns false unless `change` is an authentic replacement of an existing node.
+  [[nodiscard]] bool add_change(const config::SignedRegistryChange& change);
+  // Returns false unless `key` is authentic and newer than the known key of `node`.
+  [[nodiscard]] bool add_key(Principal node, const wire::CertifiedKey& key);
+  [[nodiscard]] size_t get_change_count() const { return replacements_.size(); }
+
+  // `node` must be a replica or memory node of the cluster.
+  [[nodiscard]] const config::NodeConfig& get_node(Principal node) const;
+  // Finds the node, subscriber or operator that holds `key` now.
+  [[nodiscard]] std::optional<Principal> find_principal(const crypto::PublicKey& key) const;
+
+  // The keys that verify the certificate of `epoch` on a memory node that applied `changes`. They
+  // depend only on that node's durable state, so every reader judges its copy alike, for ever.
+  [[nodiscard]] ReplicaKeys get_signing_keys(Epoch epoch,
+                                             std::span<const memory::NodeChange> changes) const;
+
+ private:
+  [[nodiscard]] const crypto::PublicKey& get_initial_key(ReplicaId replica) const;
+
+  const config::ClusterConfig& config_;
+  // By registry number.
+  std::map<uint64_t, config::ReplaceNode> replacements_;
+  // The nodes with a later key than the cluster file has.
+  std::map<Principal, config::NodeConfig> replaced_nodes_;
+};
+
+}  // namespace fenceline::consensus

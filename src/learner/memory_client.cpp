@@ -1,0 +1,24 @@
+#include "learner/memory_client.h"
+
+namespace fenceline::consensus {
+
+TimePoint MemoryClient::poll() {
+  update_decision();
+  return remote_.get_deadline();
+}
+
+void MemoryClient::update_decision() {
+  if (evaluated_version_ == remote_.get_version() && !verifier_.is_reading()) {
+    return;
+  }
+  verifier_.check_logs();
+  decision_ = find_decision(remote_.get_config(), remote_.get_views(), decision_);
+  evaluated_version_ = remote_.get_version();
+}
+
+void MemoryClient::collect_metrics(Metrics& metrics) const {
+  remote_.collect_metrics(metrics);
+  verifier_.collect_metrics(metrics);
+}
+
+}  // namespace fenceline::consensus

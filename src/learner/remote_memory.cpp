@@ -1,0 +1,270 @@
+#include "learner/remote_memory.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "base/overloaded.h"
+
+namespace fenceline::consensus {
+
+RemoteMemory::RemoteMemory(wire::Host& host, const config::ClusterConfig& config,
+                           uint32_t reader_index, WriterListener* writer)
+    : host_(host),
+      config_(config),
+      writer_(writer),
+      membership_(config),
+      connections_(config.get_memory_node_count()),
+      views_(config.get_memory_node_count()) {
+  const uint32_t node_count = config.get_memory_node_count();
+  for (uint32_t rank = 0; rank < node_count; ++rank) {
+    node_ids_.push_back({(reader_index % node_count + rank) % node_count});
+  }
+  dial_nodes();
+}
+
+void RemoteMemory::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
+  if (peer.role != Role::kMemoryNode || !is_outgoing || peer.index >= connections_.size()) {
+    return;
+  }
+  on_link_down(connections_[peer.index].link);
+  connections_[peer.index].link = link;
+  host_.send(link, connections_[peer.index].watch);
+  update_watch({peer.index});
+}
+
+void RemoteMemory::on_link_down(wire::LinkId link) {
+  if (const auto node = find_node(link)) {
+    connections_[node->value] = {};
+    views_[node->value] = {};
+    mark_views_changed();
+  }
+}
+
+void RemoteMemory::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
+  // The memory nodes report the new keys of replicas.
+  if (peer.role == Role::kMemoryNode && membership_.add_key(peer, key)) {
+    dial_nodes();
+  }
+}
+
+bool RemoteMemory::on_frame(wire::LinkId link, ByteView frame) {
+  const auto node = find_node(link);
+  if (!node) {
+    return false;
+  }
+  const auto message = wire::decode_message<memory::NodeMessage>(frame);
+  if (!message || !apply_message(*node, *message, frame)) {
+    // The view may have missed a report, so it must not be used for a recovery read.
+    ++rejected_frame_count_;
+    host_.write_log(wire::LogLevel::kWarning,
+                    fmt::format("closing the link to {}: a frame of {} bytes violates the protocol",
+                                to_string(to_principal(*node)), frame.size()));
+    host_.close_link(link);
+    on_link_down(link);
+  }
+  mark_views_changed();
+  return true;
+}
+
+TimePoint RemoteMemory::get_deadline() const {
+  TimePoint deadline = kNoDeadline;
+  for (const auto& reference : reads_) {
+    if (const auto read = reference.lock(); read && read->deadline > get_time()) {
+      deadline = std::min(deadline, read->deadline);
+    }
+  }
+  return deadline;
+}
+
+void RemoteMemory::set_report_interval(Duration interval) {
+  report_interval_ = interval;
+  for (const MemoryNodeId node : node_ids_) {
+    update_watch(node);
+  }
+}
+
+uint64_t RemoteMemory::start_sync(MemoryNodeId node) {
+  send(node, memory::SyncRequest{++last_request_id_});
+  return last_request_id_;
+}
+
+std::shared_ptr<PendingRead> RemoteMemory::start_read(NodeSet candidates) {
+  const MemoryNodeId node = *std::ranges::min_element(node_ids_, {}, [&](MemoryNodeId id) {
+    return candidates[id.value] ? connections_[id.value].last_failed_read : UINT64_MAX;
+  });
+  auto read = std::make_shared<PendingRead>(
+      PendingRead{++last_request_id_, node, get_link(node), kNoDeadline, {}});
+  std::erase_if(reads_, [](const auto& reference) { return reference.expired(); });
+  reads_.push_back(read);
+  return read;
+}
+
+void RemoteMemory::record_failed_read(MemoryNodeId node) {
+  connections_[node.value].last_failed_read = ++failed_read_count_;
+}
+
+bool RemoteMemory::has_active_majority() const {
+  return select_nodes(&NodeView::is_active).count() >= config_.get_quorums().memory_majority;
+}
+
+bool RemoteMemory::is_storage_full() const {
+  const NodeSet full =
+      select_nodes([](const NodeView& node) { return node.get_table().is_disk_full; });
+  return full.any() && (select_nodes(&NodeView::is_active) & ~full).count() <
+                           config_.get_quorums().memory_majority;
+}
+
+uint64_t RemoteMemory::get_retained_seek_key() const {
+  uint64_t highest_key = 0;
+  for (const NodeView& view : views_) {
+    const uint64_t key = view.get_table().retained_seek_key;
+    const NodeSet nodes = select_nodes(
+        [key](const NodeView& node) { return node.get_table().retained_seek_key >= key; });
+    if (nodes.count() >= config_.get_quorums().memory_majority) {
+      highest_key = std::max(highest_key, key);
+    }
+  }
+  return highest_key;
+}
+
+void RemoteMemory::collect_metrics(Metrics& metrics) const {
+  metrics.add_gauge("active_memory_nodes", select_nodes(&NodeView::is_active).count());
+  metrics.add_gauge("trust_grant_active", trust_grant_.has_value());
+  metrics.add_counter("failed_reads_total", failed_read_count_);
+  metrics.add_counter("rejected_frames_total", rejected_frame_count_, {"layer", "memory"});
+}
+
+std::optional<MemoryNodeId> RemoteMemory::find_node(wire::LinkId link) const {
+  for (const MemoryNodeId node : node_ids_) {
+    if (is_connected(node) && get_link(node) == link) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+void RemoteMemory::dial_nodes() {
+  for (const MemoryNodeId node : node_ids_) {
+    const config::NodeConfig& target = membership_.get_node(to_principal(node));
+    host_.connect(to_principal(node), target.get_address(), target.key);
+  }
+}
+
+void RemoteMemory::send_frame(MemoryNodeId node, ByteView frame) {
+  if (get_view(node).is_active() && !frame.empty()) {
+    wire::Writer(host_.allocate_frame(get_link(node), frame.size())).write_raw(frame);
+  }
+}
+
+// Takes payloads from just enough nodes that every deciding quorum includes one of them.
+void RemoteMemory::update_watch(MemoryNodeId node) {
+  const memory::PermissionTable& table = get_view(node).get_table();
+  const config::Quorums quorums = config_.get_quorums(table.trust_grant.has_value());
+  const bool is_backup = !table.epoch.is_fast() && table.grant_holder.value != 0;
+  const uint32_t quorum = is_backup ? quorums.memory_majority : quorums.fast;
+  const size_t rank = std::ranges::find(node_ids_, node) - node_ids_.begin();
+  const bool is_source = rank <= node_ids_.size() - quorum;
+  const memory::WatchRequest request{
+      is_source ? memory::WatchMode::kBytes : memory::WatchMode::kDigests, report_interval_};
+  if (is_connected(node) && std::exchange(connections_[node.value].watch, request) != request) {
+    send(node, request);
+  }
+}
+
+bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& message,
+                                 ByteView frame) {
+  NodeView& view = views_[node.value];
+  return std::visit(
+      Overloaded{
+          [&](const memory::LogReport& report) { return view.apply_report(report); },
+          [&](const memory::TableReport& report) { return apply_table(node, report.table); },
+          [&](const memory::NodeChangesReport& report) { return apply_changes(node, report); },
+          [&](const memory::CheckpointReport& report) {
+            if (report.is_log_replaced) {
+              send_frame(node, standing_requests_[memory::EchoRequest::kType]);
+            }
+            return view.apply_report(report);
+          },
+          [&](const memory::SyncReply& reply) {
+            connections_[node.value].last_synced_id = reply.request_id;
+            return true;
+          },
+          [&](const memory::WriteRefusal& refusal) {
+            if (writer_ != nullptr) {
+              writer_->on_write_refusal(node, refusal);
+            }
+            return writer_ != nullptr;
+          },
+          [&](const memory::StateRequest& request) {
+            if (writer_ != nullptr) {
+              writer_->on_state_request(node, request);
+            }
+            return writer_ != nullptr;
+          },
+          [](const memory::OperatorReply& /*reply*/) { return false; },
+          [&](const auto& read_reply) {
+            store_reply(node, read_reply.request_id, frame);
+            return true;
+          }},
+      message);
+}
+
+bool RemoteMemory::apply_table(MemoryNodeId node, const memory::PermissionTable& table) {
+  NodeView& view = views_[node.value];
+  const bool was_active = view.is_active();
+  const Epoch previous_epoch = view.get_table().epoch;
+  view.set_table(table);
+  if (!view.is_active()) {
+    return true;
+  }
+
+  if (table.epoch.term > epoch_.term) {
+    trust_grant_.reset();
+  }
+  epoch_ = std::max(epoch_, table.epoch);
+  if (!trust_grant_ && table.trust_grant && table.trust_grant->statement.term == epoch_.term) {
+    if (!table.trust_grant->is_authentic(config_)) {
+      return false;
+    }
+    trust_grant_ = table.trust_grant;
+  }
+  if (table.trust_revocation &&
+      !revokes_term(trust_revocation_, table.trust_revocation->statement.term)) {
+    trust_revocation_ = table.trust_revocation;
+  }
+
+  update_watch(node);
+  if (!was_active) {
+    for (const auto& [type, frame] : standing_requests_) {
+      send_frame(node, frame);
+    }
+  } else if (table.epoch != previous_epoch) {
+    // The node dropped the echo if it arrived before its epoch did.
+    send_frame(node, standing_requests_[memory::EchoRequest::kType]);
+  }
+  return true;
+}
+
+bool RemoteMemory::apply_changes(MemoryNodeId node, const memory::NodeChangesReport& report) {
+  const size_t known_count = membership_.get_change_count();
+  const bool is_valid = std::ranges::all_of(report.changes, [&](const memory::NodeChange& entry) {
+    return membership_.add_change(entry.change);
+  });
+  views_[node.value].set_changes(report.changes);
+  if (membership_.get_change_count() != known_count) {
+    dial_nodes();
+  }
+  return is_valid;
+}
+
+void RemoteMemory::store_reply(MemoryNodeId node, uint64_t request_id, ByteView frame) {
+  for (const auto& reference : reads_) {
+    const auto read = reference.lock();
+    if (read && read->request_id == request_id && read->node == node) {
+      read->replies.push_back(copy_bytes(frame));
+    }
+  }
+}
+
+}  // namespace fenceline::consensus

@@ -1,0 +1,165 @@
+// A process's links to the memory nodes: it watches each node into a NodeView, repeats standing
+// requests on new links, and routes replies to the reads that await them.
+// Thread: the core thread.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "learner/membership.h"
+#include "learner/node_view.h"
+#include "wire/endpoint.h"
+
+namespace fenceline::consensus {
+
+// Receives the messages that only a replica expects.
+class WriterListener {
+ public:
+  virtual ~WriterListener() = default;
+  virtual void on_write_refusal(MemoryNodeId node, const memory::WriteRefusal& refusal) = 0;
+  virtual void on_state_request(MemoryNodeId node, const memory::StateRequest& request) = 0;
+};
+
+// One read request. It is cancelled when its requester releases it.
+struct PendingRead {
+  uint64_t request_id = 0;
+  MemoryNodeId node;
+  wire::LinkId link;
+  // RemoteMemory::get_deadline covers it.
+  TimePoint deadline;
+  // Encoded replies; the request bounds their size.
+  std::deque<Bytes> replies;
+};
+
+class RemoteMemory {
+ public:
+  // Dials every memory node. `reader_index` spreads readers over the nodes that send payloads.
+  // `config` must outlive this object.
+  RemoteMemory(wire::Host& host, const config::ClusterConfig& config, uint32_t reader_index,
+               WriterListener* writer);
+
+  void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing);
+  void on_link_down(wire::LinkId link);
+  void on_unexpected_key(Principal peer, const wire::CertifiedKey& key);
+  // Returns false if `link` does not lead to a memory node.
+  bool on_frame(wire::LinkId link, ByteView frame);
+  // The earliest future deadline of a pending read.
+  [[nodiscard]] TimePoint get_deadline() const;
+
+  // Does nothing while the node's link is down.
+  template <typename Message>
+  void send(MemoryNodeId node, const Message& message) {
+    if (is_connected(node)) {
+      host_.send(get_link(node), message);
+    }
+  }
+  // Sends `request` to every node, and again to a node that may have lost it, until another request
+  // of its type replaces it.
+  template <typename Request>
+  void set_standing_request(const Request& request) {
+    Bytes& frame = standing_requests_[Request::kType];
+    frame.clear();
+    wire::append_encoded(frame, Request::kType, request);
+    for (const MemoryNodeId node : node_ids_) {
+      send_frame(node, frame);
+    }
+  }
+
+  // Sets WatchRequest::min_report_interval on every node.
+  void set_report_interval(Duration interval);
+  // Sends a SyncRequest and returns its identifier.
+  uint64_t start_sync(MemoryNodeId node);
+  // Whether `node` has answered that request, or a later one, on its current link.
+  [[nodiscard]] bool has_synced(MemoryNodeId node, uint64_t request_id) const {
+    return connections_[node.value].last_synced_id >= request_id;
+  }
+
+  // Registers a read from the one of `candidates` whose last failed read is the oldest.
+  [[nodiscard]] std::shared_ptr<PendingRead> start_read(NodeSet candidates);
+  void record_failed_read(MemoryNodeId node);
+
+  [[nodiscard]] wire::Host& get_host() const { return host_; }
+  [[nodiscard]] TimePoint get_time() const { return host_.get_time(); }
+  [[nodiscard]] const config::ClusterConfig& get_config() const { return config_; }
+  [[nodiscard]] const Membership& get_membership() const { return membership_; }
+
+  // In this reader's order of preference.
+  [[nodiscard]] std::span<const MemoryNodeId> get_node_ids() const { return node_ids_; }
+  [[nodiscard]] wire::LinkId get_link(MemoryNodeId node) const {
+    return connections_[node.value].link;
+  }
+  [[nodiscard]] bool is_connected(MemoryNodeId node) const { return get_link(node).value != 0; }
+  // Indexed by node identifier. The view of a disconnected node is empty.
+  [[nodiscard]] std::span<const NodeView> get_views() const { return views_; }
+  [[nodiscard]] std::span<NodeView> get_views() { return views_; }
+  [[nodiscard]] const NodeView& get_view(MemoryNodeId node) const { return views_[node.value]; }
+  template <typename Predicate>
+  [[nodiscard]] NodeSet select_nodes(Predicate predicate) const {
+    NodeSet selected;
+    for (size_t index = 0; index < views_.size(); ++index) {
+      selected[index] = std::invoke(predicate, views_[index]);
+    }
+    return selected;
+  }
+  [[nodiscard]] bool has_active_majority() const;
+  // Whether full disks leave no memory majority that takes writes.
+  [[nodiscard]] bool is_storage_full() const;
+  // The highest seek key up to which a memory majority has removed the history.
+  [[nodiscard]] uint64_t get_retained_seek_key() const;
+
+  // Rises whenever a view changes, so that users can skip recomputation.
+  [[nodiscard]] uint64_t get_version() const { return version_; }
+  void mark_views_changed() { ++version_; }
+  // The highest epoch that any node has reported.
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  // The authentic grant for that epoch's term.
+  [[nodiscard]] const std::optional<config::SignedTrustGrant>& get_trust_grant() const {
+    return trust_grant_;
+  }
+  // The latest that a memory node has reported.
+  [[nodiscard]] const std::optional<config::SignedTrustRevocation>& get_trust_revocation() const {
+    return trust_revocation_;
+  }
+  void collect_metrics(Metrics& metrics) const;
+
+ private:
+  struct Connection {
+    wire::LinkId link;
+    // The last request on `link`.
+    memory::WatchRequest watch;
+    uint64_t last_synced_id = 0;
+    // The value of `failed_read_count_` after this node's last failed read.
+    uint64_t last_failed_read = 0;
+  };
+
+  [[nodiscard]] std::optional<MemoryNodeId> find_node(wire::LinkId link) const;
+  void dial_nodes();
+  void send_frame(MemoryNodeId node, ByteView frame);
+  void update_watch(MemoryNodeId node);
+  bool apply_message(MemoryNodeId node, const memory::NodeMessage& message, ByteView frame);
+  bool apply_table(MemoryNodeId node, const memory::PermissionTable& table);
+  bool apply_changes(MemoryNodeId node, const memory::NodeChangesReport& report);
+  void store_reply(MemoryNodeId node, uint64_t request_id, ByteView frame);
+
+  wire::Host& host_;
+  const config::ClusterConfig& config_;
+  WriterListener* writer_;
+  Membership membership_;
+  std::vector<MemoryNodeId> node_ids_;
+  std::vector<Connection> connections_;
+  std::vector<NodeView> views_;
+  std::map<wire::MessageType, Bytes> standing_requests_;
+  std::vector<std::weak_ptr<PendingRead>> reads_;
+  Duration report_interval_{0};
+  uint64_t last_request_id_ = 0;
+  uint64_t version_ = 0;
+  Epoch epoch_;
+  std::optional<config::SignedTrustGrant> trust_grant_;
+  std::optional<config::SignedTrustRevocation> trust_revocation_;
+  uint64_t failed_read_count_ = 0;
+  uint64_t rejected_frame_count_ = 0;
+};
+
+}  // namespace fenceline::consensus

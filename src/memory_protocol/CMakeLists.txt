@@ -1,0 +1,1 @@
+fenceline_add_module(memory_protocol DEPENDS fenceline_config fenceline_wire)

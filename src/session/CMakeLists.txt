@@ -1,0 +1,1 @@
+fenceline_add_module(session DEPENDS fenceline_config fenceline_wire)
