@@ -36,11 +36,11 @@ void sign_node_key(const ClusterId& cluster_id, Principal node, NodeConfig& entr
           .signature;
 }
 
+}  // namespace
+
 bool is_authentic_key(const ClusterConfig& config, Principal node, const wire::CertifiedKey& key) {
   return OperatorSigned<NodeKey>{{node, key.key, key.version}, key.signature}.is_authentic(config);
 }
-
-}  // namespace
 
 void sign_config(ClusterConfig& config, const crypto::PrivateKey& operator_key) {
   config.signature = sign_statement(get_fixed_settings(config), config.id, operator_key).signature;

@@ -13,6 +13,10 @@ namespace fenceline::config {
 void sign_config(ClusterConfig& config, const crypto::PrivateKey& operator_key);
 [[nodiscard]] Result<> verify_config_signatures(const ClusterConfig& config);
 
+// Whether the operator signed `key` for `node`.
+[[nodiscard]] bool is_authentic_key(const ClusterConfig& config, Principal node,
+                                    const wire::CertifiedKey& key);
+
 // The change that gives `node` the key `new_key`, in the next version and at the same address.
 [[nodiscard]] ReplaceNode make_replacement(const ClusterConfig& config, Principal node,
                                            const crypto::PublicKey& new_key,

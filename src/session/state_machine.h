@@ -89,6 +89,12 @@ class StateMachine {
   // Replaces the state; an empty `checkpoint` is the state before the first batch. Returns false,
   // and changes nothing, if it is malformed or has another format version.
   [[nodiscard]] bool restore_checkpoint(ByteView checkpoint);
+  // Whether `checkpoint` describes the current state.
+  [[nodiscard]] bool matches_checkpoint(ByteView checkpoint) const {
+    StateMachine restored(config_);
+    return restored.restore_checkpoint(checkpoint) &&
+           restored.encode_checkpoint() == encode_checkpoint();
+  }
 
   // Returns nullptr for an identifier above all that were ever registered. The pointer is valid
   // until the state changes.
