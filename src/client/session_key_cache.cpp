@@ -4,19 +4,21 @@
 
 namespace fenceline::client {
 
-const crypto::AeadKey* SessionKeyCache::load_key(const sequencer::EntryRecord& record,
-                                                 const crypto::PublicKey& client_key) {
+const crypto::AeadKey* SessionKeyCache::load_key(const sequencer::EntryRecord& record) {
   if (record.client.value >= keys_.size()) {
     keys_.resize(record.client.value + 1);
   }
   CachedKey& cached = keys_[record.client.value];
-  const uint64_t session = record.attestation.entry.session;
-  if (cached.session != session) {
-    cached = {session};
-    if (const auto stream_secret = stream_key_.compute_shared_secret(client_key)) {
-      cached.key.emplace(sequencer::derive_session_secret(
-          *stream_secret, cluster_id_, record.client, session, record.session_nonce));
+  if (cached.session != record.entry.session) {
+    cached = {record.entry.session};
+    if (const auto stream_secret = stream_key_.compute_shared_secret(record.client_key)) {
+      cached.session_secret = sequencer::derive_session_secret(
+          *stream_secret, cluster_id_, record.client, cached.session, record.binding.session_nonce);
     }
+  }
+  if ((!cached.key || cached.move_number != record.binding.move_number) && cached.session_secret) {
+    cached.move_number = record.binding.move_number;
+    cached.key.emplace(sequencer::derive_order_secret(*cached.session_secret, cached.move_number));
   }
   return cached.key ? &*cached.key : nullptr;
 }

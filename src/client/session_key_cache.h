@@ -1,4 +1,4 @@
-// A subscriber's decryption keys: one per client, for the session that it saw last.
+// A subscriber's decryption keys: one per client, for the session and the move that it saw last.
 //
 // Limit: config::kMaxClientCount keys. Thread: that of its owner.
 #pragma once
@@ -8,7 +8,7 @@
 
 #include "config/cluster_config.h"
 #include "crypto/aead.h"
-#include "session/entry.h"
+#include "session/entry_record.h"
 
 namespace fenceline::client {
 
@@ -17,9 +17,8 @@ class SessionKeyCache {
   SessionKeyCache(const config::ClusterId& cluster_id, const crypto::PrivateKey& stream_key)
       : cluster_id_(cluster_id), stream_key_(stream_key) {}
 
-  // The key of the session of `record`, or nullptr if `client_key` is not a valid public key.
-  [[nodiscard]] const crypto::AeadKey* load_key(const sequencer::EntryRecord& record,
-                                                const crypto::PublicKey& client_key);
+  // The key of `record`, or nullptr if `record.client_key` is not a valid public key.
+  [[nodiscard]] const crypto::AeadKey* load_key(const sequencer::EntryRecord& record);
 
   void prefetch_key(ClientId client) const;
 
@@ -27,7 +26,10 @@ class SessionKeyCache {
   struct CachedKey {
     // A client never reuses a session number, even under a new key. No session has the number 0.
     uint64_t session = 0;
+    uint32_t move_number = 0;
     std::optional<crypto::AeadKey> key;
+    // Kept so that a move costs no key agreement.
+    std::optional<crypto::Secret> session_secret;
   };
 
   config::ClusterId cluster_id_;

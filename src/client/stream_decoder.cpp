@@ -37,14 +37,13 @@ void StreamDecoder::deliver_buffered_events() {
 }
 
 void StreamDecoder::on_entry(const sequencer::EntryRecord& record) {
-  const uint64_t last_slot = record.attestation.entry.last_slot;
+  const uint64_t last_slot = record.get_last_slot();
   if (record.kind == sequencer::EntryKind::kOrders && last_slot >= options_.from_slot) {
     emit_orders(record);
-  } else if (record.kind == sequencer::EntryKind::kOpenSession &&
-             last_slot + 1 >= options_.from_slot) {
+  } else if (record.is_opening() && last_slot + 1 >= options_.from_slot) {
     // Keeps the key agreement out of the latency of the session's first order.
-    std::ignore = load_key(record);
-    emit_session_event(SessionEventKind::kOpened, record.client, record.attestation.entry.session);
+    std::ignore = keys_.load_key(record);
+    emit_session_event(SessionEventKind::kOpened, record.client, record.entry.session);
   }
 }
 
@@ -55,12 +54,8 @@ void StreamDecoder::on_session_closed(ClientId client, uint64_t session,
   }
 }
 
-const crypto::AeadKey* StreamDecoder::load_key(const sequencer::EntryRecord& record) {
-  return keys_.load_key(record, state_.get_clients()[record.client.value].key);
-}
-
 void StreamDecoder::emit_orders(const sequencer::EntryRecord& record) {
-  const crypto::AeadKey* key = load_key(record);
+  const crypto::AeadKey* key = keys_.load_key(record);
   const uint64_t first_slot = record.get_first_slot();
   DeliveredOrder order{.slot = std::max(first_slot, options_.from_slot),
                        .timestamp_ns = record.timestamp.time_since_epoch().count(),

@@ -44,7 +44,6 @@ class StreamDecoder final : private sequencer::StateObserver {
   void on_upcoming_entry(ClientId client) override { keys_.prefetch_key(client); }
   void on_entry(const sequencer::EntryRecord& record) override;
   void on_session_closed(ClientId client, uint64_t session, sequencer::CloseCause cause) override;
-  [[nodiscard]] const crypto::AeadKey* load_key(const sequencer::EntryRecord& record);
   void emit_orders(const sequencer::EntryRecord& record);
   void emit_session_event(SessionEventKind kind, ClientId client, uint64_t session);
   void deliver_order(const DeliveredOrder& order);

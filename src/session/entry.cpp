@@ -1,18 +1,11 @@
 #include "session/entry.h"
 
-#include "wire/codec.h"
+#include "config/cluster_config.h"
 
 namespace fenceline::sequencer {
+namespace {
 
-void OrderNumberBound::apply_entry(const Entry& entry) {
-  if (entry.kind == EntryKind::kOrders) {
-    *this = {max_value + entry.order_count, false};
-  } else if (entry.kind == EntryKind::kOrderNumberGap) {
-    *this = {max_value + wire::decode<uint32_t>(entry.payload).value_or(0), false};
-  } else if (entry.kind == EntryKind::kCloseSession && !entry.payload.empty()) {
-    *this = {wire::decode<uint64_t>(entry.payload).value_or(0), true};
-  }
-}
+static_assert(config::kMaxClientCount <= UINT16_MAX && kMaxEntryPayloadBytes <= UINT16_MAX);
 
 bool is_well_formed(const Entry& entry) {
   if (entry.payload.size() > kMaxEntryPayloadBytes ||
@@ -23,43 +16,58 @@ bool is_well_formed(const Entry& entry) {
     case EntryKind::kOrders:
       // An order has at least one byte, so the number of slots is bounded by the size of the log.
       return entry.order_count <= kMaxOrdersPerEntry && entry.order_count <= entry.payload.size();
-    case EntryKind::kBarrier:
-    case EntryKind::kReadBarrier:
-      return entry.payload.size() == sizeof(Nonce);
+    case EntryKind::kMove:
+      return wire::decode<SessionMove>(entry.payload).has_value();
     case EntryKind::kOrderNumberGap:
-      return entry.payload.size() == sizeof(uint32_t);
-    case EntryKind::kOpenSession:
-      return entry.sequence == 0 && wire::decode<SessionOpening>(entry.payload).has_value();
     case EntryKind::kCloseSession:
-      return entry.payload.empty() || entry.payload.size() == sizeof(uint64_t);
+      return wire::decode<OrderNumberStatement>(entry.payload).has_value();
     case EntryKind::kRegistryChange:
       return true;
   }
   return false;
 }
 
+}  // namespace
+
+void write_entry(wire::Writer& writer, const Entry& entry) {
+  writer.write(entry.kind, static_cast<uint16_t>(entry.client.value), entry.order_count,
+               static_cast<uint16_t>(entry.payload.size()), entry.previous_tag);
+  writer.write_raw(entry.payload);
+}
+
+void append_entry(Bytes& output, const Entry& entry) {
+  output.resize(output.size() + get_entry_size(entry));
+  wire::Writer writer(MutableByteView(output).last(get_entry_size(entry)));
+  write_entry(writer, entry);
+}
+
+bool read_entry(wire::Reader& reader, Entry& entry) {
+  uint16_t client = 0;
+  uint16_t payload_size = 0;
+  if (!reader.read(entry.kind, client, entry.order_count, payload_size, entry.previous_tag)) {
+    return false;
+  }
+  entry.client = ClientId{client};
+  return reader.read_raw(payload_size, entry.payload) && is_well_formed(entry);
+}
+
+bool has_signature(const Entry& entry) {
+  if (entry.kind == EntryKind::kMove) {
+    const auto move = wire::decode<SessionMove>(entry.payload);
+    return move && move->authorization;
+  }
+  return entry.kind != EntryKind::kOrders;
+}
+
 bool decode_entries(ByteView run, std::vector<Entry>& entries) {
   entries.clear();
-  wire::Reader reader(run);
-  while (!reader.is_at_end()) {
-    Entry& entry = entries.emplace_back();
-    if (!reader.read(entry) || !is_well_formed(entry)) {
+  for (wire::Reader reader(run); !reader.is_at_end();) {
+    if (!read_entry(reader, entries.emplace_back())) {
       entries.clear();
       return false;
     }
   }
   return true;
-}
-
-std::optional<BatchHeader> decode_batch(ByteView batch, std::vector<Entry>& entries) {
-  entries.clear();
-  wire::Reader reader(batch);
-  BatchHeader header;
-  if (!reader.read(header) || header.version != kBatchFormatVersion ||
-      !decode_entries(reader.get_remaining(), entries)) {
-    return std::nullopt;
-  }
-  return header;
 }
 
 }  // namespace fenceline::sequencer

@@ -1,61 +1,45 @@
 #include "session/session_crypto.h"
 
-#include "crypto/digest_pair.h"
-#include "wire/codec.h"
-
 namespace fenceline::sequencer {
 namespace {
 
-constexpr std::string_view kDigestDomain = "fenceline session digest v1";
-constexpr std::string_view kOrderKeyDomain = "fenceline order key v1";
+constexpr std::string_view kMoveDigestDomain = "fenceline move digest v2";
+constexpr std::string_view kSessionSecretDomain = "fenceline order key v1";
+constexpr std::string_view kOrderSecretDomain = "fenceline order key v2";
+constexpr std::string_view kOrderNumberDomain = "fenceline order number v2";
 constexpr std::string_view kMacKeyDomain = "fenceline acknowledgment key v1";
-constexpr std::string_view kEntryDomain = "fenceline entry v1";
-constexpr std::string_view kEscalationDomain = "fenceline escalation v1";
 
-auto make_digest_prefix(const crypto::Digest& previous, const Entry& entry) {
-  std::array<uint8_t, sizeof(AssociatedData) + sizeof(EntryKind)> prefix;
-  wire::Writer(prefix).write(previous, entry.order_count, entry.kind);
-  return prefix;
-}
-
-Bytes encode_entry_statement(const config::ClusterId& cluster, const Entry& entry) {
-  return wire::encode(cluster, entry.kind, entry.client, entry.session, entry.sequence,
-                      entry.order_count, crypto::compute_digest(entry.payload));
-}
-
-Bytes encode_escalation_statement(const config::ClusterId& cluster, ByteView entries) {
-  return wire::encode(cluster, crypto::compute_digest(entries));
+Bytes encode_order_number(EntryKind kind, const OrderNumberStatement& statement) {
+  return wire::encode(kind, statement.previous_digest, statement.order_number);
 }
 
 }  // namespace
 
-crypto::Digest compute_initial_digest(const config::ClusterId& cluster, ClientId client,
-                                      uint64_t session) {
-  return crypto::compute_digest(
-      wire::encode(to_byte_view(kDigestDomain), cluster, client, session));
+crypto::Digest compute_move_digest(const config::ClusterId& cluster, ClientId client,
+                                   uint64_t session, const Nonce& session_nonce,
+                                   uint32_t move_number) {
+  return crypto::compute_digest(wire::encode(to_byte_view(kMoveDigestDomain), cluster, client,
+                                             session, session_nonce, move_number));
 }
 
 crypto::Digest extend_session_digest(const crypto::Digest& previous, const Entry& entry) {
-  return crypto::Hasher()
-      .update(make_digest_prefix(previous, entry))
-      .update(entry.payload)
-      .finish();
-}
-
-std::array<crypto::Digest, 2> extend_session_digests(const crypto::Digest& first_previous,
-                                                     const Entry& first,
-                                                     const crypto::Digest& second_previous,
-                                                     const Entry& second) {
-  return crypto::compute_digest_pair(
-      {{{make_digest_prefix(first_previous, first), first.payload},
-        {make_digest_prefix(second_previous, second), second.payload}}});
+  std::array<uint8_t, sizeof(AssociatedData) + sizeof(EntryKind)> prefix;
+  wire::Writer(prefix).write(previous, entry.order_count, entry.kind);
+  return crypto::Hasher().update(prefix).update(entry.payload).finish();
 }
 
 crypto::Secret derive_session_secret(const crypto::Secret& stream_secret,
                                      const config::ClusterId& cluster, ClientId client,
                                      uint64_t session, const Nonce& session_nonce) {
-  return crypto::derive_secret(stream_secret, kOrderKeyDomain,
+  return crypto::derive_secret(stream_secret, kSessionSecretDomain,
                                wire::encode(cluster, client, session, session_nonce));
+}
+
+crypto::Secret derive_order_secret(const crypto::Secret& session_secret, uint32_t move_number) {
+  const bool is_version1 = move_number == 0;
+  return is_version1
+             ? session_secret
+             : crypto::derive_secret(session_secret, kOrderSecretDomain, wire::encode(move_number));
 }
 
 AssociatedData make_associated_data(const crypto::Digest& previous_digest, uint16_t order_count) {
@@ -64,27 +48,18 @@ AssociatedData make_associated_data(const crypto::Digest& previous_digest, uint1
   return data;
 }
 
-crypto::Signature sign_entry(const crypto::PrivateKey& client_key, const config::ClusterId& cluster,
-                             const Entry& entry) {
-  return client_key.sign(kEntryDomain, encode_entry_statement(cluster, entry));
+OrderNumberStatement sign_order_number(const crypto::PrivateKey& client_key, EntryKind kind,
+                                       const crypto::Digest& previous_digest,
+                                       std::optional<uint64_t> order_number) {
+  OrderNumberStatement statement{previous_digest, order_number};
+  statement.signature = client_key.sign(kOrderNumberDomain, encode_order_number(kind, statement));
+  return statement;
 }
 
-bool verify_entry_signature(const crypto::PublicKey& client_key, const config::ClusterId& cluster,
-                            const Entry& entry) {
-  return entry.signature &&
-         crypto::verify_signature(client_key, kEntryDomain, encode_entry_statement(cluster, entry),
-                                  *entry.signature);
-}
-
-crypto::Signature sign_escalation(const crypto::PrivateKey& client_key,
-                                  const config::ClusterId& cluster, ByteView entries) {
-  return client_key.sign(kEscalationDomain, encode_escalation_statement(cluster, entries));
-}
-
-bool verify_escalation(const crypto::PublicKey& client_key, const config::ClusterId& cluster,
-                       ByteView entries, const crypto::Signature& signature) {
-  return crypto::verify_signature(client_key, kEscalationDomain,
-                                  encode_escalation_statement(cluster, entries), signature);
+bool verify_order_number(const crypto::PublicKey& client_key, EntryKind kind,
+                         const OrderNumberStatement& statement) {
+  return crypto::verify_signature(client_key, kOrderNumberDomain,
+                                  encode_order_number(kind, statement), statement.signature);
 }
 
 std::optional<crypto::MacKey> derive_mac_key(const crypto::PrivateKey& own_key,
@@ -102,6 +77,12 @@ MacInput make_mac_input(const Attestation& attestation) {
   MacInput input;
   wire::Writer(input).write(attestation);
   return input;
+}
+
+// No encoded query is a prefix of another, so the concatenation is unambiguous.
+crypto::Digest compute_answer_digest(ByteView encoded_query, ByteView encoded_answer) {
+  static_assert(sizeof(crypto::Digest) != sizeof(MacInput));
+  return crypto::Hasher().update(encoded_query).update(encoded_answer).finish();
 }
 
 }  // namespace fenceline::sequencer

@@ -1,267 +1,220 @@
 #include "session/state_machine.h"
 
-#include <algorithm>
-
-#include "base/overloaded.h"
 #include "base/prefetch.h"
+#include "session/move_tokens.h"
 #include "session/session_crypto.h"
+#include "session/version1.h"
 
 namespace fenceline::sequencer {
 namespace {
 
-// Returns nullptr unless `change` replaces `node`.
-const config::NodeConfig* find_replacement(const config::SignedRegistryChange& change,
-                                           Principal node) {
-  const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action);
-  return action != nullptr && action->node == node ? &action->replacement : nullptr;
+constexpr size_t kPrefetchDistance = 3;
+
+void select_series(ClientState& client, Numbering numbering) {
+  if (numbering == Numbering::kRestart) {
+    if (!client.suspended_series && client.series.bound.max_value > 0) {
+      client.suspended_series = client.series;
+    }
+    client.series = {};
+  } else if (numbering == Numbering::kPermanent && client.suspended_series) {
+    client.series = *client.suspended_series;
+    client.suspended_series.reset();
+  }
+}
+
+std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config, ByteView bytes) {
+  if (bytes.empty()) {
+    return make_initial_state(config);
+  }
+  return version1::has_version(bytes) ? version1::decode_checkpoint(config, bytes)
+                                      : wire::decode<LogState>(bytes);
 }
 
 }  // namespace
 
-WallTime clamp_timestamp(WallTime current, WallTime proposed) {
-  if (proposed <= current) {
-    return current;
-  }
-  return current == WallTime{} ? proposed
-                               : current + std::min(proposed - current, kMaxTimestampStep);
-}
-
-bool ClientState::is_next_entry(const Entry& entry) const {
-  if (entry.kind == EntryKind::kOpenSession) {
-    return is_registered && entry.session == last_entry.session + 1;
-  }
-  return has_open_session(entry.session) && entry.sequence == last_entry.sequence + 1;
-}
-
-bool ClientState::requires_signature(EntryKind kind, uint64_t term) const {
-  return kind == EntryKind::kOpenSession || kind == EntryKind::kCloseSession ||
-         (signed_through_term && term <= *signed_through_term);
-}
-
 StateMachine::StateMachine(const config::ClusterConfig& config)
-    : config_(config), state_(make_initial_state()) {}
-
-StateMachine::State StateMachine::make_initial_state() const {
-  State state;
-  for (const crypto::PublicKey& key : config_.initial_client_keys) {
-    ClientState& client = state.clients.emplace_back();
-    client.is_registered = true;
-    client.key = key;
-  }
-  return state;
-}
+    : config_(config), state_(make_initial_state(config)) {}
 
 Bytes StateMachine::encode_checkpoint() const { return wire::encode(state_); }
 
 bool StateMachine::restore_checkpoint(ByteView checkpoint) {
-  std::optional<State> state =
-      checkpoint.empty() ? make_initial_state() : wire::decode<State>(checkpoint);
-  if (!state || state->version != kCheckpointFormatVersion || state->timestamp < WallTime{} ||
-      state->clients.size() > config::kMaxClientCount) {
+  std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
+  if (!state || state->version != kCheckpointFormatVersion || state->clock.time < WallTime{} ||
+      state->clients.size() > config::kMaxClientCount ||
+      state->signing_terms.size() != config_.get_replica_count()) {
     return false;
   }
   state_ = std::move(*state);
   return true;
 }
 
-std::optional<BatchHeader> StateMachine::apply_batch(uint64_t term, ByteView batch,
-                                                     StateObserver& observer) {
-  const std::optional<BatchHeader> header = decode_batch(batch, decoded_entries_);
-  if (!header) {
-    return std::nullopt;
-  }
-  state_.timestamp = clamp_timestamp(state_.timestamp, header->timestamp);
-  BatchContext context{term, observer};
-  constexpr size_t kPrefetchDistance = 3;
-  for (size_t index = 0; index < kPrefetchDistance; ++index) {
-    prefetch_entry(index, observer);
-  }
-  for (size_t index = 0; index < decoded_entries_.size(); ++index) {
-    prefetch_entry(index + kPrefetchDistance, observer);
-    skipped_entry_count_ += apply_entry(decoded_entries_[index], context) ? 0 : 1;
-  }
-  return header;
+bool StateMachine::matches_checkpoint(ByteView checkpoint) const {
+  const std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
+  return state && wire::encode(*state) == encode_checkpoint();
 }
 
-void StateMachine::prefetch_entry(size_t index, StateObserver& observer) const {
-  if (index >= decoded_entries_.size()) {
-    return;
-  }
-  const ClientId client = decoded_entries_[index].client;
-  if (const ClientState* state = find_client(client)) {
-    prefetch_object(*state);
-  }
-  observer.on_upcoming_entry(client);
-}
-
-template <typename Verify>
-bool StateMachine::check_signature(BatchContext& context, const Verify& verify) {
-  if (state_.invalid_signature_term == context.term ||
-      context.signature_count == kMaxSignaturesPerBatch) {
-    return false;
-  }
-  ++context.signature_count;
-  if (verify()) {
+bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& observer) {
+  if (batch.empty()) {
     return true;
   }
-  state_.invalid_signature_term = context.term;
-  context.observer.on_invalid_signature(context.term);
-  return false;
-}
-
-bool StateMachine::apply_entry(const Entry& entry, BatchContext& context) {
-  if (entry.kind == EntryKind::kRegistryChange) {
-    return apply_registry_change(entry.payload, context);
-  }
-  if (find_client(entry.client) == nullptr) {
-    return false;
-  }
-  if (entry.kind == EntryKind::kReadBarrier) {
-    context.observer.on_read_barrier(entry.client,
-                                     wire::decode<Nonce>(entry.payload).value_or(Nonce{}));
+  if (version1::has_version(batch) && !state_.clock.is_bounded) {
+    version1::apply_batch(config_, term, batch, state_, observer);
     return true;
   }
-  return apply_session_entry(entry, context);
-}
-
-bool StateMachine::apply_session_entry(const Entry& entry, BatchContext& context) {
-  ClientState& client = state_.clients[entry.client.value];
-  if (!client.is_next_entry(entry)) {
+  if (!decoder_.decode_batch(batch, config_.get_replica_count())) {
     return false;
   }
-  const auto verify = [&] { return verify_entry_signature(client.key, config_.id, entry); };
-  if (client.requires_signature(entry.kind, context.term) && !check_signature(context, verify)) {
-    return false;
+  apply_header(decoder_.get_header());
+  const std::span<const Bundle> bundles = decoder_.get_bundles();
+  if (!has_clock_quorum()) {
+    return bundles.empty();
   }
-  if (entry.kind == EntryKind::kOpenSession) {
-    open_session(entry, context);
-  }
-  client.order_number_bound.apply_entry(entry);
-
-  state_.last_slot += entry.order_count;
-  ++state_.entry_count;
-  const EntryRecord record{.attestation = {.entry = {entry.session, entry.sequence,
-                                                     state_.entry_count, state_.last_slot},
-                                           .term = context.term,
-                                           .digest = compute_session_digest(entry, context)},
-                           .client = entry.client,
-                           .kind = entry.kind,
-                           .order_count = entry.order_count,
-                           .timestamp = state_.timestamp,
-                           .previous = client.last_entry,
-                           .previous_digest = client.digest,
-                           .session_nonce = client.session_nonce,
-                           .key_number = client.key_number,
-                           .order_number_bound = client.order_number_bound,
-                           .payload = entry.payload};
-  client.last_entry = record.attestation.entry;
-  client.digest = record.attestation.digest;
-  context.observer.on_entry(record);
-
-  if (entry.kind == EntryKind::kCloseSession) {
-    close_session(entry.client, CloseCause::kClosedByClient, context.observer);
-  }
-  return true;
-}
-
-crypto::Digest StateMachine::compute_session_digest(const Entry& entry,
-                                                    BatchContext& context) const {
-  if (&entry == context.hashed_entry) {
-    return context.hashed_entry_digest;
-  }
-  const crypto::Digest& previous = state_.clients[entry.client.value].digest;
-  const Entry* next = &entry + 1;
-  // Only then is the digest that `next` extends already known.
-  const bool is_independent = &entry != &decoded_entries_.back() &&
-                              next->kind == EntryKind::kOrders && next->client != entry.client;
-  const ClientState* next_client = is_independent ? find_client(next->client) : nullptr;
-  if (next_client == nullptr) {
-    return extend_session_digest(previous, entry);
-  }
-  const auto digests = extend_session_digests(previous, entry, next_client->digest, *next);
-  context.hashed_entry = next;
-  context.hashed_entry_digest = digests[1];
-  return digests[0];
-}
-
-void StateMachine::open_session(const Entry& entry, BatchContext& context) {
-  close_session(entry.client, CloseCause::kSuperseded, context.observer);
-  // is_well_formed has checked the payload.
-  const auto opening = wire::decode<SessionOpening>(entry.payload).value_or(SessionOpening{});
-  ClientState& client = state_.clients[entry.client.value];
-  client.is_session_open = true;
-  client.previous_session_end = client.last_entry;
-  client.session_nonce = opening.nonce;
-  client.digest = compute_initial_digest(config_.id, entry.client, entry.session);
-  client.signed_through_term = std::min(opening.signed_through_term, std::optional(context.term));
-}
-
-void StateMachine::close_session(ClientId client, CloseCause cause, StateObserver& observer) {
-  ClientState& state = state_.clients[client.value];
-  if (std::exchange(state.is_session_open, false)) {
-    observer.on_session_closed(client, state.last_entry.session, cause);
-  }
-}
-
-bool StateMachine::apply_registry_change(ByteView payload, BatchContext& context) {
-  const auto change = wire::decode<config::SignedRegistryChange>(payload);
-  if (!change || change->statement.number != state_.registry_number + 1 ||
-      !check_signature(context, [&] { return change->is_authentic(config_); })) {
-    return false;
-  }
-  state_.registry_number = change->statement.number;
-  state_.last_change_signature = change->signature;
-  std::visit(
-      Overloaded{[&](const config::AddClient& action) { add_client(action, context.observer); },
-                 [&](const config::RevokeClient& action) {
-                   revoke_client(action.client, context.observer);
-                 },
-                 [&](const config::ReplaceNode& /*action*/) { record_replacement(*change); }},
-      change->statement.action);
-  context.observer.on_registry_change(*change);
-  return true;
-}
-
-void StateMachine::add_client(const config::AddClient& action, StateObserver& observer) {
-  if (action.client.value >= config::kMaxClientCount) {
-    return;
-  }
-  state_.clients.resize(std::max<size_t>(state_.clients.size(), action.client.value + 1));
-  ClientState& client = state_.clients[action.client.value];
-  if (client.key != action.key) {
-    revoke_client(action.client, observer);
-    client.key = action.key;
-    client.key_number = state_.registry_number;
-  }
-  client.is_registered = true;
-}
-
-void StateMachine::revoke_client(ClientId client, StateObserver& observer) {
-  if (client.value < state_.clients.size()) {
-    state_.clients[client.value].is_registered = false;
-    close_session(client, CloseCause::kRevoked, observer);
-  }
-}
-
-void StateMachine::record_replacement(const config::SignedRegistryChange& change) {
-  const auto& action = std::get<config::ReplaceNode>(change.statement.action);
-  const config::NodeConfig* current = find_replaced_node(action.node);
-  if (current != nullptr && current->key_version >= action.replacement.key_version) {
-    return;
-  }
-  std::erase_if(state_.node_replacements, [&](const config::SignedRegistryChange& earlier) {
-    return find_replacement(earlier, action.node) != nullptr;
-  });
-  state_.node_replacements.push_back(change);
-}
-
-const config::NodeConfig* StateMachine::find_replaced_node(Principal node) const {
-  for (const config::SignedRegistryChange& change : state_.node_replacements) {
-    if (const config::NodeConfig* replacement = find_replacement(change, node)) {
-      return replacement;
+  for (size_t index = 0; index < bundles.size(); ++index) {
+    if (authenticate_bundle(term, bundles[index])) {
+      observer.on_bundle_begin(bundles[index]);
+      apply_entries(bundles[index].ingress, decoder_.get_entries(index), observer);
+      observer.on_bundle_end(bundles[index]);
+    } else {
+      skipped_entry_count_ += decoder_.get_entries(index).size();
     }
   }
-  return nullptr;
+  return true;
+}
+
+void StateMachine::apply_header(const BatchHeader& header) {
+  for (const ClockStatement& statement : header.clocks) {
+    if (!state_.replica_keys.verify_clock(config_, statement)) {
+      continue;
+    }
+    state_.record_node_key(to_principal(statement.replica), statement.signature.key);
+    if (state_.clock.is_new_statement(statement)) {
+      state_.clock.record_statement(statement);
+    }
+  }
+  state_.clock.advance_time(header.timestamp, config_.get_quorums().witness);
+}
+
+bool StateMachine::authenticate_bundle(uint64_t term, const Bundle& bundle) {
+  if (!bundle.signature) {
+    return !requires_signed_bundles(bundle.ingress, term);
+  }
+  if (!state_.replica_keys.verify_bundle(config_, bundle)) {
+    return false;
+  }
+  state_.record_node_key(to_principal(bundle.ingress), bundle.signature->signature.key);
+  if (bundle.signature->signing_term == term) {
+    state_.signing_terms[bundle.ingress.value] = term;
+  }
+  return true;
+}
+
+void StateMachine::apply_entries(ReplicaId ingress, std::span<const Entry> entries,
+                                 StateObserver& observer) {
+  for (size_t index = 0; index < entries.size() + kPrefetchDistance; ++index) {
+    if (index < entries.size()) {
+      prefetch_entry(entries[index], observer);
+    }
+    if (index >= kPrefetchDistance &&
+        !apply_entry(ingress, entries[index - kPrefetchDistance], observer)) {
+      ++skipped_entry_count_;
+    }
+  }
+}
+
+void StateMachine::prefetch_entry(const Entry& entry, StateObserver& observer) const {
+  if (const ClientState* state = find_client(entry.client)) {
+    prefetch_object(*state);
+  }
+  observer.on_upcoming_entry(entry.client);
+}
+
+bool StateMachine::apply_entry(ReplicaId ingress, const Entry& entry, StateObserver& observer) {
+  if (entry.kind == EntryKind::kRegistryChange) {
+    return apply_registry_change(entry, observer);
+  }
+  const ClientState* client = find_client(entry.client);
+  if (client == nullptr) {
+    return false;
+  }
+  if (entry.kind == EntryKind::kMove) {
+    return apply_move(ingress, entry, observer);
+  }
+  if (client->ingress != ingress || entry.previous_tag != get_digest_tag(client->digest)) {
+    return false;
+  }
+  if (entry.kind != EntryKind::kOrders) {
+    return apply_order_number(entry, observer);
+  }
+  append_session_entry(entry, observer);
+  return true;
+}
+
+bool StateMachine::apply_registry_change(const Entry& entry, StateObserver& observer) {
+  const auto change = state_.decode_next_change(entry.payload);
+  if (!change || !change->is_authentic(config_)) {
+    return false;
+  }
+  state_.apply_registry_change(*change, observer);
+  return true;
+}
+
+bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer) {
+  ClientState& client = state_.clients[entry.client.value];
+  const auto move = wire::decode<SessionMove>(entry.payload);
+  if (!move || move->number == 0 || move->tokens.size() != config_.get_replica_count()) {
+    return false;
+  }
+  const SessionAuthorization authorization =
+      move->authorization.value_or(SessionAuthorization{client.binding.session_nonce});
+  const bool is_opening = client.can_open_session(move->session);
+  const bool is_later_move = client.has_open_session(move->session) &&
+                             authorization.nonce == client.binding.session_nonce &&
+                             move->number > client.binding.move_number;
+  if (!is_opening && !is_later_move) {
+    return false;
+  }
+  const crypto::Digest token_root = compute_token_root(*move, ingress);
+  if ((is_opening || token_root != client.token_root) &&
+      !verify_authorization(client.key, config_.id, entry.client, *move, token_root)) {
+    return false;
+  }
+
+  if (is_opening) {
+    state_.open_session(entry.client, observer);
+    select_series(client, authorization.numbering);
+  }
+  client.token_root = token_root;
+  client.ingress = ingress;
+  client.binding = {authorization.nonce, move->number, client.series.last_entry};
+  state_.append_entry(entry, move->session,
+                      compute_move_digest(config_.id, entry.client, move->session,
+                                          authorization.nonce, move->number),
+                      observer);
+  return true;
+}
+
+bool StateMachine::apply_order_number(const Entry& entry, StateObserver& observer) {
+  ClientState& client = state_.clients[entry.client.value];
+  const auto statement = wire::decode<OrderNumberStatement>(entry.payload);
+  if (!statement || statement->previous_digest != client.digest ||
+      !verify_order_number(client.key, entry.kind, *statement)) {
+    return false;
+  }
+  append_session_entry(entry, observer);
+  const bool is_close = entry.kind == EntryKind::kCloseSession;
+  if (statement->order_number) {
+    client.series.bound = {*statement->order_number, /*is_exact=*/is_close};
+  }
+  if (is_close) {
+    state_.close_session(entry.client, CloseCause::kClosedByClient, observer);
+  }
+  return true;
+}
+
+void StateMachine::append_session_entry(const Entry& entry, StateObserver& observer) {
+  const ClientState& client = state_.clients[entry.client.value];
+  state_.append_entry(entry, client.last_entry.session, extend_session_digest(client.digest, entry),
+                      observer);
 }
 
 }  // namespace fenceline::sequencer

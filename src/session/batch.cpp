@@ -1,0 +1,55 @@
+#include "session/batch.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+// Like count_signatures, and passes each entry to `on_entry`.
+template <typename OnEntry>
+std::optional<size_t> scan_bundle(const Bundle& bundle, uint32_t replica_count,
+                                  const OnEntry& on_entry) {
+  size_t signed_entry_count = 0;
+  for (wire::Reader reader(bundle.entries); !reader.is_at_end();) {
+    Entry entry;
+    if (!read_entry(reader, entry)) {
+      return std::nullopt;
+    }
+    signed_entry_count += has_signature(entry) ? 1 : 0;
+    on_entry(entry);
+  }
+  if (bundle.ingress.value >= replica_count || signed_entry_count > kMaxSignedEntriesPerBundle) {
+    return std::nullopt;
+  }
+  return signed_entry_count + (bundle.signature ? 1 : 0);
+}
+
+}  // namespace
+
+std::optional<size_t> count_signatures(const Bundle& bundle, uint32_t replica_count) {
+  return scan_bundle(bundle, replica_count, [](const Entry& /*entry*/) {});
+}
+
+bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
+  bundles_.clear();
+  entries_.clear();
+  entry_offsets_.assign(1, 0);
+  wire::Reader reader(batch);
+  if (!reader.read(header_) || header_.version != kBatchFormatVersion) {
+    return false;
+  }
+  size_t signature_count = header_.clocks.size();
+  while (!reader.is_at_end()) {
+    if (!reader.read(bundles_.emplace_back())) {
+      return false;
+    }
+    const std::optional<size_t> count = scan_bundle(
+        bundles_.back(), replica_count, [this](const Entry& entry) { entries_.push_back(entry); });
+    if (!count) {
+      return false;
+    }
+    signature_count += *count;
+    entry_offsets_.push_back(entries_.size());
+  }
+  return signature_count <= kMaxSignaturesPerBatch;
+}
+
+}  // namespace fenceline::sequencer

@@ -1,0 +1,48 @@
+// One client's part of the replicated state. Value types, usable on any thread.
+#pragma once
+
+#include "session/entry_record.h"
+
+namespace fenceline::sequencer {
+
+struct ClientState {
+  // Its session field is the client's latest session number.
+  EntryReference last_entry;
+  crypto::Digest digest{};
+  // The series of the latest session.
+  SeriesEnd series;
+  SessionBinding binding;
+  // The only replica whose bundles extend the session. Empty unless the session is open.
+  std::optional<ReplicaId> ingress;
+  crypto::PublicKey key{};
+  // The number of the registry change that set `key`; 0 for an initial key.
+  uint64_t key_number = 0;
+
+  // An entry of orders needs none of the fields below.
+  bool is_session_open = false;
+  bool is_registered = false;
+  // The last entry of the session before the latest one.
+  EntryReference previous_session_end;
+  crypto::Digest token_root{};
+  // The permanent series, while `series` is another one.
+  std::optional<SeriesEnd> suspended_series;
+  // Version 1 only: every entry of the session needs a signature up to this term.
+  std::optional<uint64_t> signed_through_term;
+  FENCELINE_FIELDS(last_entry, digest, series, binding, ingress, key, key_number, is_session_open,
+                   is_registered, previous_session_end, token_root, suspended_series,
+                   signed_through_term)
+
+  [[nodiscard]] bool has_open_session(uint64_t session) const {
+    return is_session_open && last_entry.session == session;
+  }
+  [[nodiscard]] bool can_open_session(uint64_t session) const {
+    return is_registered && session == last_entry.session + 1;
+  }
+  // Whether the outcome at `sequence` of `session` is final: consumed, or the session has ended.
+  [[nodiscard]] bool has_passed(uint64_t session, uint64_t sequence) const {
+    return has_open_session(session) ? sequence <= last_entry.sequence
+                                     : session <= last_entry.session;
+  }
+};
+
+}  // namespace fenceline::sequencer

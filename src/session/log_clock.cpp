@@ -1,0 +1,45 @@
+#include "session/log_clock.h"
+
+#include <algorithm>
+
+namespace fenceline::sequencer {
+
+bool LogClock::is_new_statement(const ClockStatement& statement) const {
+  const auto recorded = std::ranges::find(clocks, statement.replica, &StatedClock::replica);
+  return recorded == clocks.end() || statement.batch_count > recorded->batch_count;
+}
+
+void LogClock::record_statement(const ClockStatement& statement) {
+  std::erase_if(clocks,
+                [&](const StatedClock& clock) { return clock.replica == statement.replica; });
+  const WallTime stated_time = std::min(statement.time, WallTime::max() - kMaxClockLead);
+  const auto is_earlier = [&](const StatedClock& clock) { return clock.time < stated_time; };
+  clocks.insert(std::ranges::find_if(clocks, is_earlier),
+                {statement.replica, statement.batch_count, stated_time, ++statement_count});
+}
+
+void LogClock::reset_batch_count(ReplicaId replica) {
+  if (const auto recorded = std::ranges::find(clocks, replica, &StatedClock::replica);
+      recorded != clocks.end()) {
+    recorded->batch_count = 0;
+  }
+}
+
+void LogClock::advance_time(WallTime proposed_time, uint32_t witness_quorum) {
+  if (!has_quorum(witness_quorum)) {
+    return;
+  }
+  // A witness quorum is a single replica if f = 0, and its clock can still be wrong. So the time
+  // also needs a majority of the running replicas: those in the last two rounds of statements.
+  const size_t running_count = std::ranges::count_if(clocks, [&](const StatedClock& clock) {
+    return statement_count - clock.statement_number < 2 * clocks.size();
+  });
+  const size_t quorum = std::max<size_t>(witness_quorum, running_count / 2 + 1);
+  const WallTime quorum_time = clocks[quorum - 1].time;
+  const WallTime min_time = is_bounded ? std::max(time, quorum_time) : quorum_time;
+  time = std::max(
+      {WallTime{}, min_time, std::min(std::max(time, proposed_time), quorum_time + kMaxClockLead)});
+  is_bounded = true;
+}
+
+}  // namespace fenceline::sequencer

@@ -1,0 +1,140 @@
+#include "session/log_state.h"
+
+#include "base/overloaded.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+// Returns nullptr unless `change` replaces `node`.
+const config::NodeConfig* find_replacement(const config::SignedRegistryChange& change,
+                                           Principal node) {
+  const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action);
+  return action != nullptr && action->node == node ? &action->replacement : nullptr;
+}
+
+void revoke_client(LogState& state, ClientId client, StateObserver& observer) {
+  if (client.value < state.clients.size()) {
+    state.clients[client.value].is_registered = false;
+    state.close_session(client, CloseCause::kRevoked, observer);
+  }
+}
+
+void add_client(LogState& state, const config::AddClient& action, StateObserver& observer) {
+  if (action.client.value >= config::kMaxClientCount) {
+    return;
+  }
+  state.clients.resize(std::max<size_t>(state.clients.size(), action.client.value + 1));
+  ClientState& client = state.clients[action.client.value];
+  if (client.key != action.key) {
+    revoke_client(state, action.client, observer);
+    client.key = action.key;
+    client.key_number = state.registry_number;
+  }
+  client.is_registered = true;
+}
+
+void record_replacement(LogState& state, const config::SignedRegistryChange& change) {
+  const auto& action = std::get<config::ReplaceNode>(change.statement.action);
+  const config::NodeConfig* current = state.find_replaced_node(action.node);
+  if (current != nullptr && current->key_version >= action.replacement.key_version) {
+    return;
+  }
+  std::erase_if(state.node_replacements, [&](const config::SignedRegistryChange& earlier) {
+    return find_replacement(earlier, action.node) != nullptr;
+  });
+  state.node_replacements.push_back(change);
+  state.record_node_key(action.node, action.replacement.get_certified_key());
+}
+
+}  // namespace
+
+void LogState::open_session(ClientId client, StateObserver& observer) {
+  close_session(client, CloseCause::kSuperseded, observer);
+  ClientState& state = clients[client.value];
+  state.is_session_open = true;
+  state.previous_session_end = state.last_entry;
+}
+
+void LogState::append_entry(const Entry& entry, uint64_t session, const crypto::Digest& digest,
+                            StateObserver& observer) {
+  ClientState& client = clients[entry.client.value];
+  last_entry = {last_entry.number + 1, last_entry.last_slot + entry.order_count};
+  const bool is_opening = session != client.last_entry.session;
+  const EntryRecord record{
+      .entry = {session, is_opening ? 0 : client.last_entry.sequence + 1, last_entry},
+      .client = entry.client,
+      .kind = entry.kind,
+      .order_count = entry.order_count,
+      .timestamp = clock.time,
+      .previous_digest = client.digest,
+      .digest = digest,
+      .previous = client.last_entry,
+      .series = client.series,
+      .binding = client.binding,
+      .client_key = client.key,
+      .payload = entry.payload};
+  client.last_entry = record.entry;
+  client.digest = digest;
+  if (entry.kind == EntryKind::kOrders) {
+    client.series = {last_entry, {client.series.bound.max_value + entry.order_count, false}};
+  }
+  observer.on_entry(record);
+}
+
+void LogState::close_session(ClientId client, CloseCause cause, StateObserver& observer) {
+  ClientState& state = clients[client.value];
+  state.ingress.reset();
+  if (std::exchange(state.is_session_open, false)) {
+    observer.on_session_closed(client, state.last_entry.session, cause);
+  }
+}
+
+std::optional<config::SignedRegistryChange> LogState::decode_next_change(ByteView payload) const {
+  auto change = wire::decode<config::SignedRegistryChange>(payload);
+  if (change && change->statement.number != registry_number + 1) {
+    change.reset();
+  }
+  return change;
+}
+
+void LogState::apply_registry_change(const config::SignedRegistryChange& change,
+                                     StateObserver& observer) {
+  registry_number = change.statement.number;
+  last_change_signature = change.signature;
+  std::visit(
+      Overloaded{[&](const config::AddClient& action) { add_client(*this, action, observer); },
+                 [&](const config::RevokeClient& action) {
+                   revoke_client(*this, action.client, observer);
+                 },
+                 [&](const config::ReplaceNode& /*action*/) { record_replacement(*this, change); }},
+      change.statement.action);
+  observer.on_registry_change(change);
+}
+
+void LogState::record_node_key(Principal node, const wire::CertifiedKey& key) {
+  const ReplicaId replica{node.index};
+  if (node.role == Role::kReplica && node.index < kMaxNodeCount &&
+      replica_keys.record_key(replica, key)) {
+    clock.reset_batch_count(replica);
+  }
+}
+
+const config::NodeConfig* LogState::find_replaced_node(Principal node) const {
+  for (const config::SignedRegistryChange& change : node_replacements) {
+    if (const config::NodeConfig* replacement = find_replacement(change, node)) {
+      return replacement;
+    }
+  }
+  return nullptr;
+}
+
+LogState make_initial_state(const config::ClusterConfig& config) {
+  LogState state;
+  state.signing_terms.resize(config.get_replica_count());
+  for (const crypto::PublicKey& key : config.initial_client_keys) {
+    state.clients.push_back({.key = key, .is_registered = true});
+  }
+  return state;
+}
+
+}  // namespace fenceline::sequencer

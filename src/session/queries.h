@@ -1,0 +1,87 @@
+// What a client can ask of the replicas, and their answers. A query puts nothing in the log.
+//
+// Invariant: correct replicas give equal answers to every query but a StatusQuery, unless retention
+// separates them. A replica that has not applied what a query names waits, and never denies it.
+#pragma once
+
+#include <variant>
+
+#include "session/entry_record.h"
+
+namespace fenceline::sequencer {
+
+// The limit on AttestationQuery::count, and so on a client's unacknowledged entries.
+inline constexpr uint32_t kMaxAttestationCount = 256;
+// A SeriesRecords answer ends with the record that takes its encoding past this size.
+inline constexpr size_t kSeriesAnswerBytes = 64 * kKiB;
+
+// Answered by ClientStatus, after a read of the memory nodes that began after the query arrived.
+struct StatusQuery {
+  // Random, and newer than the read that the query serves.
+  Nonce nonce{};
+  FENCELINE_FIELDS(nonce)
+};
+
+// Answered by the EntryRecord that holds `slot`, with its payload only if it is the client's own.
+struct SlotQuery {
+  uint64_t slot = 0;
+  FENCELINE_FIELDS(slot)
+};
+
+// Answered by Attestations, for `count` applied entries of the client from `first_sequence` on.
+struct AttestationQuery {
+  uint64_t session = 0;
+  uint64_t first_sequence = 0;
+  uint32_t count = 0;
+  FENCELINE_FIELDS(session, first_sequence, count)
+};
+
+// Answered by the client's EntryRecord at `sequence` of `session`, without its payload. If the
+// session has ended before `sequence`, it is the session's last record.
+struct EntryQuery {
+  uint64_t session = 0;
+  uint64_t sequence = 0;
+  FENCELINE_FIELDS(session, sequence)
+};
+
+// Answered by SeriesRecords. The replica starts at the client's entry `start` and follows
+// EntryRecord::series. It omits the entries that end above `max_slot`, so that a client can bisect
+// the void entries of a liar.
+struct SeriesQuery {
+  EntryPosition start;
+  uint64_t max_slot = 0;
+  uint32_t max_count = 0;
+  FENCELINE_FIELDS(start, max_slot, max_count)
+};
+
+using Query = std::variant<StatusQuery, SlotQuery, AttestationQuery, EntryQuery, SeriesQuery>;
+
+struct ClientStatus {
+  // Of the whole log. A slot that is no lower than those of a witness quorum is not stale.
+  uint64_t last_slot = 0;
+  uint64_t latest_session = 0;
+  Nonce session_nonce{};
+  bool is_session_open = false;
+  // Whether the key of the asking process is revoked or replaced.
+  bool is_key_revoked = false;
+  FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked)
+};
+
+struct Attestations {
+  // In ascending sequence.
+  std::vector<Attestation> values;
+  FENCELINE_FIELDS(values)
+};
+
+struct SeriesRecords {
+  // Newest first, with payloads.
+  std::vector<EntryRecord> values;
+  FENCELINE_FIELDS(values)
+};
+
+// Retention has removed an entry that the answer needs.
+struct OutOfRetention {};
+
+using Answer = std::variant<ClientStatus, EntryRecord, Attestations, SeriesRecords, OutOfRetention>;
+
+}  // namespace fenceline::sequencer

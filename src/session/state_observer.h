@@ -1,0 +1,36 @@
+// The effects of a batch, as the state machine reports them.
+#pragma once
+
+#include "config/operator_statements.h"
+#include "session/batch.h"
+#include "session/entry_record.h"
+
+namespace fenceline::sequencer {
+
+enum class CloseCause : uint8_t {
+  kClosedByClient,
+  // The client opened its next session.
+  kSuperseded,
+  // The operator revoked or replaced the client's key.
+  kRevoked
+};
+
+// Receives the effects in log order. It may read the state machine, but not change it.
+class StateObserver {
+ public:
+  virtual ~StateObserver() = default;
+
+  // These two enclose the effects of each bundle, except one that is skipped whole because its
+  // signature is invalid, or missing in its ingress's signing term.
+  virtual void on_bundle_begin(const Bundle& /*bundle*/) {}
+  virtual void on_bundle_end(const Bundle& /*bundle*/) {}
+  // A hint that an entry of `client` follows shortly, for prefetching. `client` is untrusted.
+  virtual void on_upcoming_entry(ClientId /*client*/) {}
+  // An entry of a session. `record.payload` points into the batch.
+  virtual void on_entry(const EntryRecord& /*record*/) {}
+  // Follows the on_entry of a kCloseSession, and precedes that of a superseding opening.
+  virtual void on_session_closed(ClientId /*client*/, uint64_t /*session*/, CloseCause /*cause*/) {}
+  virtual void on_registry_change(const config::SignedRegistryChange& /*change*/) {}
+};
+
+}  // namespace fenceline::sequencer
