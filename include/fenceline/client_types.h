@@ -79,12 +79,12 @@ struct ClientOptions {
 
   // Continues the order numbers of this client's previous process. The client closes that process's
   // session, so no order of it can commit later, and passes the number of its last delivered order
-  // to on_ready. Until then, submit fails with kUnavailable. A key that was replaced during a
-  // session starts again at 0.
+  // to on_ready. Until then, submit fails with kUnavailable.
   bool should_resume = false;
-  // Lets `should_resume` succeed even if that process did not close its session and retention has
-  // removed its last order. on_ready then gets an upper bound: no delivered order has a higher
-  // number, but orders up to it may be undelivered. If false, on_closed reports kOutOfRetention.
+  // Lets `should_resume` succeed even if that process did not close its session and its last order
+  // is unreadable. on_ready then gets an upper bound: no delivered order has a higher number, but
+  // orders up to it may be undelivered. If false, on_closed reports kOutOfRetention if retention
+  // has removed the order, and kUnauthorized if it needs a replaced key that the directory lacks.
   bool can_skip_order_numbers = false;
   // Opens no session, so a trading process with the same identifier is not disturbed. The client
   // offers only read_slot and read_latest_slot, which need not wait: on_ready never runs.
@@ -94,9 +94,12 @@ struct ClientOptions {
   // Limits on the orders without a final outcome. Beyond them, submit fails with kBackPressure.
   size_t max_pending_orders = 65536;
   size_t max_pending_bytes = size_t{16} << 20;
-  // Keeps a connection to every replica, so that a failover needs no TLS handshake. If false, the
-  // client dials replicas other than the leader only while it needs them, which saves descriptors.
+  // Keeps a connection to a second replica, so that a failover needs no TLS handshake. If false,
+  // the client normally holds one descriptor.
   bool has_standby_connections = true;
+  // Like `should_resume`, but continues the client's permanent series of order numbers, which never
+  // decreases, even if processes without `should_resume` have used the identifier in between.
+  bool has_permanent_order_numbers = false;
 };
 
 }  // namespace fenceline

@@ -1,6 +1,8 @@
 // What all parts of one ClientCore share: its host, identity and counters.
 #pragma once
 
+#include <functional>
+
 #include "config/cluster_config.h"
 #include "wire/endpoint.h"
 
@@ -8,25 +10,44 @@ namespace fenceline::client {
 
 struct ClientCounters {
   uint64_t opened_sessions = 0;
-  uint64_t tampered_sessions = 0;
   uint64_t session_number_conflicts = 0;
   uint64_t bounded_resumptions = 0;
-  uint64_t resent_pipelines = 0;
-  uint64_t escalations = 0;
-  uint64_t direct_confirmations = 0;
+  // Acknowledged moves, without the one that opened the session.
+  uint64_t session_moves = 0;
+  uint64_t ingress_timeouts = 0;
+  uint64_t rejected_ingresses = 0;
+  uint64_t slow_ingresses = 0;
+  uint64_t followed_hints = 0;
+  uint64_t silent_links = 0;
+  uint64_t retransmissions = 0;
+  // Entries that an AttestationQuery confirmed.
+  uint64_t attested_entries = 0;
+  uint64_t altered_digests = 0;
   uint64_t invalid_macs = 0;
-  uint64_t complaints = 0;
   uint64_t rejected_frames = 0;
+  uint64_t answered_queries = 0;
 };
+
+// Returns the secret that `client_key`, a replaced key of the client, shares with the stream key,
+// or nullopt if the process holds neither private key.
+using StreamSecretLoader =
+    std::function<std::optional<crypto::Secret>(const crypto::PublicKey& client_key)>;
 
 struct ClientContext {
   wire::Host& host;
   const config::ClusterConfig& config;
   ClientId id;
   crypto::PrivateKey key;
-  // Shared by `key` and the stream key. Session keys derive from it.
+  // Can be empty.
+  StreamSecretLoader load_stream_secret;
+  // Shared by `key` and the stream key. Order keys derive from it.
   crypto::Secret stream_secret;
   ClientCounters counters;
+
+  // A random duration from `minimum` to twice that, which keeps clients from acting in unison.
+  [[nodiscard]] Duration add_jitter(Duration minimum) const {
+    return minimum + minimum * host.generate_random<uint8_t>() / UINT8_MAX;
+  }
 };
 
 }  // namespace fenceline::client

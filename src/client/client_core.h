@@ -1,24 +1,20 @@
-// The protocol core of fenceline::Client, whose header documents the operations. It feeds orders
-// and barriers into the current session, and decides what follows when a session fails.
+// The protocol core of fenceline::Client, whose header documents the operations. It connects the
+// client's parts to the host and to each other, and reports when the client is ready or closed.
 //
-// Invariants: an order is in at most one session that can still deliver it. The core signs the
-// opening of session n + 1 only with proof that number n is used, so no opening that it leaves in
-// flight can supersede the session of a later process.
 // Thread: the host's. The host must poll the core after each operation.
 #pragma once
 
-#include "client/order_queue.h"
 #include "client/read_service.h"
 #include "client/session.h"
-#include "client/sessionless_barrier.h"
 
 namespace fenceline::client {
 
-class ClientCore final : public wire::Endpoint {
+class ClientCore final : public wire::Endpoint, SessionObserver {
  public:
   // `host` and `config` must outlive the core.
   ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
-             const crypto::PrivateKey& key, ClientOptions options);
+             const crypto::PrivateKey& key, ClientOptions options,
+             StreamSecretLoader load_stream_secret = {});
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 
@@ -34,12 +30,16 @@ class ClientCore final : public wire::Endpoint {
     reads_.read_order_history(first_order_number, std::move(callback));
   }
   void close_session();
-  void reconnect() { replicas_.close_links(); }
+  void reconnect();
 
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
   [[nodiscard]] size_t get_pending_count() const { return orders_.get_pending_count(); }
   [[nodiscard]] std::optional<Error> get_connection_error() const {
-    return replicas_.get_connection_error();
+    return links_.get_connection_error();
+  }
+  [[nodiscard]] std::optional<ReplicaId> get_ingress() const {
+    const std::optional<Ingress>& ingress = selector_.get_ingress();
+    return ingress ? std::optional(ingress->replica) : std::nullopt;
   }
 
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
@@ -52,41 +52,36 @@ class ClientCore final : public wire::Endpoint {
 
  private:
   enum class State : uint8_t {
-    // No session of this process has opened yet.
-    kOpening,
-    // The client is looking for the last delivered order of its previous process.
-    kResuming,
+    // The session is not open, or the last order of the previous process is not yet known.
+    kStarting,
     kReady,
     kClosed
   };
 
-  void open_session(uint64_t number, std::optional<uint64_t> signed_through_term = std::nullopt);
-  TimePoint poll_session();
-  void collect_session_results();
-  void handle_confirmed_entry(const ConfirmedEntry& entry);
-  void handle_first_opening(const sequencer::EntryReference& opening);
-  void handle_session_failure(const SessionFailure& failure);
+  void on_session_opened() override;
+  void on_session_ended(const Error& cause) override { enter_closed_state(cause); }
+
+  [[nodiscard]] TimePoint get_oldest_request_time() const;
+  void finish_resumption(const Result<const SeriesWalk*>& walk);
   void enter_ready_state();
   void enter_closed_state(const Error& error);
 
   ClientOptions options_;
   ClientContext context_;
-  State state_ = State::kOpening;
+  State state_ = State::kStarting;
   bool is_close_requested_ = false;
-  // The resumed order number if it may be only an upper bound, which a close entry must not state.
-  uint64_t uncertain_order_number_ = 0;
-  ReplicaSet replicas_;
-  LeaderMonitor monitor_;
-  OrderQueue orders_;
-  ReadService reads_;
-  // Null in a read-only client.
-  std::unique_ptr<Session> session_;
-  SessionlessBarrier sessionless_barrier_;
-  // From each replica's latest SessionEnd.
-  std::array<uint64_t, kMaxNodeCount> latest_session_claims_{};
-  sequencer::ReplicaMask revocation_reporters_ = 0;
   // Why the state is kClosed, or becomes so at the next poll.
   std::optional<Error> close_error_;
+  // The resumed order number, if it is only an upper bound.
+  std::optional<uint64_t> uncertain_order_number_;
+  ReplicaSet replicas_;
+  ReplicaLinks links_;
+  IngressSelector selector_;
+  QueryChannel queries_;
+  OrderQueue orders_;
+  ReadService reads_;
+  // Empty in a read-only client.
+  std::optional<Session> session_;
 };
 
 }  // namespace fenceline::client

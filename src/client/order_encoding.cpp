@@ -30,7 +30,7 @@ bool OrderDecryptor::decrypt_entry(const crypto::AeadKey& key,
   }
   buffer_.resize(std::max(buffer_.size(), record.payload.size()));
   const MutableByteView plaintext(buffer_.data(), record.payload.size() - crypto::kAeadTagBytes);
-  return key.decrypt(record.attestation.entry.sequence,
+  return key.decrypt(record.entry.sequence,
                      sequencer::make_associated_data(record.previous_digest, record.order_count),
                      record.payload, plaintext) &&
          parse_plaintext(plaintext, record.order_count);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "crypto/aead.h"
-#include "session/entry.h"
+#include "session/entry_record.h"
 
 namespace fenceline::client {
 

@@ -1,12 +1,18 @@
 #include "client/order_queue.h"
 
 #include "base/error.h"
+#include "client/deadline.h"
 
 namespace fenceline::client {
 namespace {
 
 // expire_orders scans every order, so it runs at most this often.
 constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(1);
+
+constexpr size_t kMaxRunBytes = 32 * kKiB;
+static_assert(get_encoded_order_size(kMaxOrderBytes) <= kMaxRunBytes);
+static_assert(sizeof(uint64_t) + kMaxRunBytes + crypto::kAeadTagBytes <=
+              sequencer::kMaxEntryPayloadBytes);
 
 }  // namespace
 
@@ -18,7 +24,7 @@ void OrderQueue::set_last_committed_number(uint64_t order_number) {
   orders_ = FifoBuffer<Order>(first_unsealed_);
 }
 
-Result<uint64_t> OrderQueue::add_order(std::string_view payload, TimePoint deadline) {
+Result<uint64_t> OrderQueue::add_order(std::string_view payload, TimePoint now, Duration timeout) {
   if (payload.empty() || payload.size() > kMaxOrderBytes) {
     return make_error(ErrorCode::kInvalidArgument, "payload has {} bytes; an order has 1 to {}",
                       payload.size(), kMaxOrderBytes);
@@ -31,34 +37,21 @@ Result<uint64_t> OrderQueue::add_order(std::string_view payload, TimePoint deadl
         "max_pending_orders or max_pending_bytes is reached; poll, then submit again");
   }
   const uint64_t order_number = orders_.get_end_index();
-  orders_.push_back({deadline, encoded_orders_.get_end_index(), static_cast<uint16_t>(size)});
+  const TimePoint deadline = compute_deadline(now, timeout);
+  orders_.push_back({now, deadline, encoded_orders_.get_end_index(), static_cast<uint16_t>(size)});
   encode_order(payload, encoded_orders_.append_elements(size));
   ++pending_count_;
   expiry_time_ = std::min(expiry_time_, deadline);
   return order_number;
 }
 
-uint32_t OrderQueue::take_gap() {
-  const uint32_t number_count =
-      has_unsealed_orders()
-          ? std::min<uint64_t>(first_unsealed_ - last_sealed_number_ - 1, UINT32_MAX)
-          : 0;
-  last_sealed_number_ += number_count;
-  return number_count;
-}
-
-size_t OrderQueue::get_unsealed_bytes() const {
-  return has_unsealed_orders() ? encoded_orders_.get_end_index() - orders_[first_unsealed_].offset
-                               : 0;
-}
-
-OrderRun OrderQueue::take_run(size_t max_bytes) {
+OrderRun OrderQueue::take_run() {
   OrderRun run{.first_order_number = first_unsealed_};
   size_t run_bytes = 0;
   for (; has_unsealed_orders() && run.order_count < sequencer::kMaxOrdersPerEntry;
        ++first_unsealed_, ++run.order_count) {
     const Order& order = orders_[first_unsealed_];
-    if (order.state == State::kRefused || (run_bytes > 0 && run_bytes + order.size > max_bytes)) {
+    if (order.state == State::kRefused || run_bytes + order.size > kMaxRunBytes) {
       break;
     }
     run_bytes += order.size;

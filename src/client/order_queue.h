@@ -1,5 +1,5 @@
-// A client's orders from submission to final outcome. It keeps their plaintext, so that a new
-// session can encrypt them again.
+// A client's orders from submission to final outcome. It keeps their plaintext, so that it can
+// encrypt them again after a move.
 //
 // Invariants: each order gets at most one final outcome, after at most one kUnknown. An order is
 // *sealed* once take_run has returned it; only an unsealed order is refused on a timeout.
@@ -22,15 +22,18 @@ class OrderQueue {
 
   // Must precede the first order.
   void set_last_committed_number(uint64_t order_number);
-  [[nodiscard]] Result<uint64_t> add_order(std::string_view payload, TimePoint deadline);
+  [[nodiscard]] Result<uint64_t> add_order(std::string_view payload, TimePoint now,
+                                           Duration timeout);
 
   [[nodiscard]] bool has_unsealed_orders() const { return orders_.contains_index(first_unsealed_); }
-  [[nodiscard]] size_t get_unsealed_bytes() const;
-  // Seals the oldest unsealed orders, which must exist: one, or as many as fit in `max_bytes`. The
-  // run is valid until the next call.
-  [[nodiscard]] OrderRun take_run(size_t max_bytes);
-  // Counts the refused numbers before the next run that no earlier call has counted.
-  [[nodiscard]] uint32_t take_gap();
+  // Seals the oldest unsealed orders, which must exist: as many as fit in one entry. The run is
+  // valid until the next call.
+  [[nodiscard]] OrderRun take_run();
+  // The last refused number between the sealed orders and the next run, if there is one.
+  [[nodiscard]] std::optional<uint64_t> find_gap_end() const {
+    return first_unsealed_ - 1 > last_sealed_number_ ? std::optional(first_unsealed_ - 1)
+                                                     : std::nullopt;
+  }
   // The caller has proof that no sealed order is or will be delivered from its current entry.
   void unseal_orders();
 
@@ -44,12 +47,21 @@ class OrderQueue {
   // When expire_orders should next run.
   [[nodiscard]] TimePoint get_expiry_time() const { return expiry_time_; }
   [[nodiscard]] uint64_t get_last_committed_number() const { return last_committed_number_; }
+  // All orders below this number have their final outcome.
+  [[nodiscard]] uint64_t get_oldest_number() const { return orders_.get_begin_index(); }
+  [[nodiscard]] uint64_t get_next_number() const { return orders_.get_end_index(); }
+  // When add_order took the order at `index` from the oldest, or kNoDeadline if there is none.
+  [[nodiscard]] TimePoint get_acceptance_time(size_t index) const {
+    return index < orders_.get_size() ? orders_[get_oldest_number() + index].acceptance_time
+                                      : kNoDeadline;
+  }
   [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
 
  private:
   enum class State : uint8_t { kPending, kUnknown, kRefused };
 
   struct Order {
+    TimePoint acceptance_time;
     TimePoint deadline;
     // Its encoding in encoded_orders_.
     uint64_t offset = 0;

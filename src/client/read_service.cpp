@@ -2,38 +2,30 @@
 
 #include "base/error.h"
 #include "client/deadline.h"
-#include "client/session_log.h"
 
 namespace fenceline::client {
 namespace {
 
 using sequencer::EntryRecord;
-using sequencer::EntryReference;
 
-// Removes the orders below `first_order_number`, which only the first range can hold.
-std::vector<OrderRange> trim_ranges(std::vector<OrderRange> ranges, uint64_t first_order_number) {
-  if (ranges.empty() || ranges.front().first_order_number >= first_order_number) {
-    return ranges;
-  }
-  OrderRange& range = ranges.front();
-  const uint64_t excess_count = first_order_number - range.first_order_number;
-  if (excess_count >= range.order_count) {
-    ranges.erase(ranges.begin());
-  } else {
-    range = {first_order_number, range.first_slot + excess_count,
-             static_cast<uint32_t>(range.order_count - excess_count)};
-  }
-  return ranges;
+template <typename Read>
+Read take_oldest_read(std::deque<Read>& reads) {
+  Read read = std::move(reads.front());
+  reads.pop_front();
+  return read;
 }
 
 }  // namespace
 
-ReadService::ReadService(ClientContext& context, ReplicaSet& replicas, const ClientOptions& options)
+ReadService::ReadService(ClientContext& context, IngressSelector& selector, QueryChannel& queries,
+                         const OrderQueue& orders, const ClientOptions& options)
     : context_(context),
-      replicas_(replicas),
+      selector_(selector),
+      queries_(queries),
+      orders_(orders),
       timeout_(options.timeout),
       is_read_only_(options.is_read_only),
-      record_reader_(context, replicas) {}
+      decryptor_(context) {}
 
 template <typename T>
 bool ReadService::admit_read(std::function<void(const Result<T>&)>& callback) {
@@ -54,7 +46,7 @@ bool ReadService::admit_read(std::function<void(const Result<T>&)>& callback) {
 
 template <typename T>
 void ReadService::reject_read(std::function<void(const Result<T>&)> callback, Error error) {
-  rejections_.emplace_back([callback = std::move(callback), error = std::move(error)] {
+  deferred_callbacks_.emplace_back([callback = std::move(callback), error = std::move(error)] {
     callback(tl::make_unexpected(error));
   });
 }
@@ -63,52 +55,45 @@ TimePoint ReadService::get_deadline() const {
   return compute_deadline(context_.host.get_time(), timeout_);
 }
 
-void ReadService::await_barrier(LatestSlotCallback callback) {
-  // The two kinds of barrier can be answered out of log order, and the result must not decrease.
-  auto report_slot = [this, callback = std::move(callback)](const Result<EntryReference>& barrier) {
-    callback(barrier.map([this](const EntryReference& entry) {
-      record_assigned_slot(entry.last_slot);
-      return last_assigned_slot_;
-    }));
-  };
-  barriers_.add_request({std::move(report_slot), context_.host.get_time(), get_deadline()});
-}
-
 void ReadService::read_slot(uint64_t slot, SlotCallback callback) {
   if (!admit_read(callback)) {
     return;
   }
   const TimePoint deadline = get_deadline();
-  if (slot != 0 && slot <= last_assigned_slot_) {
+  if (slot != 0 && slot <= queries_.get_assigned_slot()) {
     read_assigned_slot(slot, deadline, std::move(callback));
     return;
   }
-  await_barrier(
-      [this, slot, deadline, callback = std::move(callback)](const Result<uint64_t>& last_slot) {
-        if (!last_slot) {
-          callback(tl::make_unexpected(last_slot.error()));
-        } else if (slot == 0 || slot > *last_slot) {
-          callback(make_error(ErrorCode::kNotFound,
-                              "slot {} is not assigned; slots start at 1 and {} are assigned", slot,
-                              *last_slot));
-        } else {
-          read_assigned_slot(slot, deadline, callback);
-        }
-      });
+  auto continue_read = [this, slot, deadline,
+                        callback = std::move(callback)](const Result<uint64_t>& last_slot) {
+    if (!last_slot) {
+      callback(tl::make_unexpected(last_slot.error()));
+    } else if (slot == 0 || slot > *last_slot) {
+      callback(make_error(ErrorCode::kNotFound,
+                          "slot {} is not assigned; slots start at 1 and {} are assigned", slot,
+                          *last_slot));
+    } else {
+      read_assigned_slot(slot, deadline, callback);
+    }
+  };
+  latest_slot_reads_.push_back({deadline, std::move(continue_read), query_count_});
 }
 
 void ReadService::read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCallback callback) {
   const auto make_content = [this, slot](const EntryRecord& record) {
     SlotContent content{slot, record.timestamp.time_since_epoch().count(), record.client.value};
-    if (record.client == context_.id && record.contains_slot(slot) && decrypt_own_entry(record)) {
+    const OrderDecryptor* orders = record.client == context_.id && record.contains_slot(slot)
+                                       ? decryptor_.decrypt_entry(record).value_or(nullptr)
+                                       : nullptr;
+    if (orders != nullptr) {
       const size_t index = slot - record.get_first_slot();
-      content.own_order = OwnOrder{decryptor_.get_first_order_number() + index,
-                                   std::string(decryptor_.get_payload(index))};
+      content.own_order = OwnOrder{orders->get_first_order_number() + index,
+                                   std::string(orders->get_payload(index))};
     }
     return content;
   };
-  record_reader_.read_record(
-      slot, deadline,
+  queries_.start_query<EntryRecord>(
+      sequencer::SlotQuery{slot}, deadline,
       [make_content, callback = std::move(callback)](const Result<EntryRecord>& record) {
         callback(record.map(make_content));
       });
@@ -116,120 +101,120 @@ void ReadService::read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCall
 
 void ReadService::read_latest_slot(LatestSlotCallback callback) {
   if (admit_read(callback)) {
-    await_barrier(std::move(callback));
+    latest_slot_reads_.push_back({get_deadline(), std::move(callback), query_count_});
   }
+}
+
+void ReadService::query_latest_slot() {
+  is_querying_ = true;
+  queries_.start_latest_slot_query([this, query_index = query_count_++,
+                                    start_time = context_.host.get_time()](const auto& status) {
+    is_querying_ = false;
+    if (status && is_read_only_) {
+      selector_.record_latency(start_time, context_.host.get_time());
+    }
+    while (!latest_slot_reads_.empty() && latest_slot_reads_.front().query_index <= query_index) {
+      // An acknowledgment can have shown a later slot, and results must not decrease.
+      take_oldest_read(latest_slot_reads_).callback(status.map([this](const auto& value) {
+        return std::max(value.last_slot, queries_.get_assigned_slot());
+      }));
+    }
+  });
 }
 
 void ReadService::read_order_history(uint64_t first_order_number, OrderHistoryCallback callback) {
   if (is_read_only_) {
     reject_read(std::move(callback), {ErrorCode::kInvalidArgument,
                                       "read_order_history needs a client without is_read_only"});
+  } else if (admit_read(callback)) {
+    history_reads_.push_back({get_deadline(), std::move(callback),
+                              std::max<uint64_t>(first_order_number, 1),
+                              orders_.get_next_number()});
+  }
+}
+
+void ReadService::start_history_read(HistoryRead read, const sequencer::EntryQuery& last_entry) {
+  if (read.first_order_number > orders_.get_last_committed_number()) {
+    deferred_callbacks_.emplace_back(
+        [callback = std::move(read.callback)] { callback(std::vector<OrderRange>()); });
     return;
   }
-  if (!admit_read(callback)) {
+  walk_series(last_entry, read.first_order_number, timeout_,
+              [callback = std::move(read.callback)](const Result<const SeriesWalk*>& walk) {
+                callback(walk.and_then(&SeriesWalk::get_ranges));
+              });
+}
+
+void ReadService::walk_series(const sequencer::EntryQuery& last_entry, uint64_t first_order_number,
+                              Duration step_timeout, WalkCallback callback) {
+  queries_.start_query<EntryRecord>(
+      last_entry, compute_deadline(context_.host.get_time(), step_timeout),
+      [=, this, callback = std::move(callback)](const Result<EntryRecord>& record) {
+        if (record) {
+          continue_walk(std::make_shared<SeriesWalk>(decryptor_, *record, first_order_number),
+                        step_timeout, callback);
+        } else {
+          callback(tl::make_unexpected(record.error()));
+        }
+      });
+}
+
+void ReadService::continue_walk(const std::shared_ptr<SeriesWalk>& walk, Duration step_timeout,
+                                const WalkCallback& callback) {
+  const std::optional<sequencer::SeriesQuery> next_query = walk->make_query();
+  if (!next_query) {
+    callback(walk.get());
     return;
   }
-  auto report_ranges = [first_order_number, callback = std::move(callback)](const auto& result) {
-    callback(result.map([&](const OrderHistory& history) {
-      return trim_ranges({history.ranges.rbegin(), history.ranges.rend()}, first_order_number);
-    }));
-  };
-  const auto walk = std::make_shared<HistoryWalk>(
-      HistoryWalk{std::max<uint64_t>(first_order_number, 1), timeout_, std::move(report_ranges)});
-  const auto start_walk = [this, walk](const Result<EntryReference>& barrier) {
-    if (barrier) {
-      continue_walk(walk, *barrier);
-    } else {
-      walk->callback(tl::make_unexpected(barrier.error()));
-    }
-  };
-  barriers_.add_request(
-      {start_walk, context_.host.get_time(), get_deadline(), /*needs_session_entry=*/true});
-}
-
-void ReadService::read_last_order_number(const EntryReference& entry, bool accepts_bound,
-                                         std::function<void(const Result<uint64_t>&)> callback) {
-  if (!admit_read(callback)) {
-    return;
-  }
-  auto report_number = [callback = std::move(callback)](const Result<OrderHistory>& result) {
-    callback(result.map([](const OrderHistory& history) { return history.last_order_number; }));
-  };
-  continue_walk(std::make_shared<HistoryWalk>(HistoryWalk{UINT64_MAX, Duration::max(),
-                                                          std::move(report_number), accepts_bound}),
-                entry);
-}
-
-void ReadService::continue_walk(const std::shared_ptr<HistoryWalk>& walk,
-                                const EntryReference& entry) {
-  const TimePoint deadline = compute_deadline(context_.host.get_time(), walk->step_timeout);
-  record_reader_.read_record(entry, deadline, [this, walk](const Result<EntryRecord>& result) {
-    if (!result && result.error().code == ErrorCode::kOutOfRetention && walk->accepts_bound &&
-        walk->max_order_number) {
-      ++context_.counters.bounded_resumptions;
-      walk->callback(OrderHistory{*walk->max_order_number});
-    } else if (!result) {
-      walk->callback(tl::make_unexpected(result.error()));
-    } else if (visit_record(*walk, *result) || result->previous.number == 0) {
-      walk->callback(std::move(walk->history));
-    } else {
-      continue_walk(walk, result->previous);
-    }
-  });
-}
-
-bool ReadService::visit_record(HistoryWalk& walk, const EntryRecord& record) {
-  walk.key_number = walk.key_number.value_or(record.key_number);
-  // A new key starts a new numbering: the client cannot decrypt what its previous key encrypted.
-  if (record.key_number != walk.key_number) {
-    return true;
-  }
-  OrderHistory& history = walk.history;
-  const sequencer::OrderNumberBound& bound = record.order_number_bound;
-  walk.max_order_number = bound.max_value - record.order_count;
-  if (bound.is_exact && bound.max_value < walk.first_order_number) {
-    history.last_order_number = std::max(history.last_order_number, bound.max_value);
-    return true;
-  }
-  if (record.kind != sequencer::EntryKind::kOrders || !decrypt_own_entry(record)) {
-    return false;
-  }
-  const uint64_t first_number = decryptor_.get_first_order_number();
-  // Numbers that do not ascend belong to a process that the next one did not resume.
-  if (!history.ranges.empty() &&
-      first_number + record.order_count > history.ranges.back().first_order_number) {
-    return true;
-  }
-  history.ranges.push_back({first_number, record.get_first_slot(), record.order_count});
-  history.last_order_number =
-      std::max(history.last_order_number, first_number + record.order_count - 1);
-  return first_number <= walk.first_order_number;
-}
-
-bool ReadService::decrypt_own_entry(const EntryRecord& record) {
-  return decryptor_.decrypt_entry(
-      derive_session_key(context_, record.attestation.entry.session, record.session_nonce), record);
+  queries_.start_query<sequencer::SeriesRecords>(
+      *next_query, compute_deadline(context_.host.get_time(), step_timeout),
+      [=, this, query = *next_query](const Result<sequencer::SeriesRecords>& answer) {
+        walk->apply_answer(query, answer);
+        if (close_error_) {
+          callback(tl::make_unexpected(*close_error_));
+        } else {
+          continue_walk(walk, step_timeout, callback);
+        }
+      });
 }
 
 void ReadService::fail_reads(const Error& error) {
   close_error_ = error;
-  barriers_.expire_requests(kNoDeadline, error);
-  record_reader_.fail_reads(error);
+  expire_reads(kNoDeadline, error);
 }
 
-TimePoint ReadService::poll() {
-  if (pending_count_ == 0 && rejections_.empty()) {
-    return kNoDeadline;
-  }
+TimePoint ReadService::get_expiry_time() const {
+  return std::min(latest_slot_reads_.empty() ? kNoDeadline : latest_slot_reads_.front().deadline,
+                  history_reads_.empty() ? kNoDeadline : history_reads_.front().deadline);
+}
+
+void ReadService::expire_reads(TimePoint time, const Error& error) {
+  const auto expire_queue = [&](auto& reads) {
+    // A read that a callback adds waits for the next poll.
+    for (size_t count = reads.size(); count > 0 && reads.front().deadline <= time; --count) {
+      take_oldest_read(reads).callback(tl::make_unexpected(error));
+    }
+  };
+  expire_queue(latest_slot_reads_);
+  expire_queue(history_reads_);
+}
+
+TimePoint ReadService::poll(const std::optional<sequencer::EntryQuery>& last_entry) {
   const TimePoint now = context_.host.get_time();
-  for (const auto& report_rejection : std::exchange(rejections_, {})) {
-    report_rejection();
+  for (const auto& report_result : std::exchange(deferred_callbacks_, {})) {
+    report_result();
   }
-  if (now >= barriers_.get_expiry_time()) {
-    barriers_.expire_requests(now, replicas_.describe_timeout());
+  if (now >= get_expiry_time()) {
+    expire_reads(now, selector_.describe_timeout());
   }
-  const TimePoint next_time = record_reader_.poll();
-  return rejections_.empty() ? std::min(next_time, barriers_.get_expiry_time()) : now;
+  while (last_entry && !history_reads_.empty() &&
+         history_reads_.front().end_order_number <= orders_.get_oldest_number()) {
+    start_history_read(take_oldest_read(history_reads_), *last_entry);
+  }
+  if (!latest_slot_reads_.empty() && !is_querying_) {
+    query_latest_slot();
+  }
+  return deferred_callbacks_.empty() ? get_expiry_time() : now;
 }
 
 }  // namespace fenceline::client

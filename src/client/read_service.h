@@ -1,5 +1,5 @@
-// A client's reads, composed of barriers and record reads. A slot counts as missing only after a
-// barrier, never on a replica's word.
+// A client's reads, composed of queries. A slot counts as missing only after a StatusQuery that
+// began after the read.
 //
 // Limit: kMaxPendingReads; a further read fails with kBackPressure. Thread: the core's. A callback
 // never runs inside the call that takes it.
@@ -7,10 +7,9 @@
 
 #include <memory>
 
-#include "client/barrier_queue.h"
-#include "client/order_encoding.h"
-#include "client/record_reader.h"
-#include "fenceline/client_types.h"
+#include "client/order_queue.h"
+#include "client/query_channel.h"
+#include "client/series_walk.h"
 
 namespace fenceline::client {
 
@@ -18,45 +17,40 @@ class ReadService {
  public:
   static constexpr size_t kMaxPendingReads = 16384;
 
-  // ClientOptions::timeout applies to each read, and to each step of a history walk.
-  ReadService(ClientContext& context, ReplicaSet& replicas, const ClientOptions& options);
+  // Gets a walk that has ended, or the reason that none could start.
+  using WalkCallback = std::function<void(const Result<const SeriesWalk*>&)>;
+
+  // ClientOptions::timeout applies to each read, and to each step of a walk.
+  ReadService(ClientContext& context, IngressSelector& selector, QueryChannel& queries,
+              const OrderQueue& orders, const ClientOptions& options);
 
   void read_slot(uint64_t slot, SlotCallback callback);
   void read_latest_slot(LatestSlotCallback callback);
   void read_order_history(uint64_t first_order_number, OrderHistoryCallback callback);
-  // Reports the number of the client's last delivered order before `entry`, or 0. If retention
-  // has removed that order, it reports an upper bound if `accepts_bound`, and otherwise fails.
-  void read_last_order_number(const sequencer::EntryReference& entry, bool accepts_bound,
-                              std::function<void(const Result<uint64_t>&)> callback);
-  // Fails all present and future reads.
+  // Walks the series of the client's entry `last_entry`, from that entry back.
+  void walk_series(const sequencer::EntryQuery& last_entry, uint64_t first_order_number,
+                   Duration step_timeout, WalkCallback callback);
+  // Fails all future reads, and the present ones that wait for no query.
   void fail_reads(const Error& error);
 
-  // A quorum has attested that `slot` is assigned.
-  void record_assigned_slot(uint64_t slot) {
-    last_assigned_slot_ = std::max(last_assigned_slot_, slot);
-  }
-  [[nodiscard]] BarrierQueue& get_barriers() { return barriers_; }
-  [[nodiscard]] RecordReader& get_record_reader() { return record_reader_; }
-  TimePoint poll();
+  [[nodiscard]] bool is_idle() const { return pending_count_ == 0 && deferred_callbacks_.empty(); }
+  // `last_entry` is the session's latest confirmed entry, once the client is ready.
+  TimePoint poll(const std::optional<sequencer::EntryQuery>& last_entry);
 
  private:
-  struct OrderHistory {
-    uint64_t last_order_number = 0;
-    // Descending.
-    std::vector<OrderRange> ranges;
+  struct LatestSlotRead {
+    TimePoint deadline;
+    LatestSlotCallback callback;
+    // The number of status queries that began before the read.
+    uint64_t query_index = 0;
   };
 
-  // A walk along EntryRecord::previous, from the newest entry to the oldest needed.
-  struct HistoryWalk {
+  struct HistoryRead {
+    TimePoint deadline;
+    OrderHistoryCallback callback;
     uint64_t first_order_number = 0;
-    Duration step_timeout{};
-    std::function<void(const Result<OrderHistory>&)> callback;
-    bool accepts_bound = false;
-    OrderHistory history;
-    // No order before the visited entries has a higher number.
-    std::optional<uint64_t> max_order_number;
-    // That of the newest entry, which the client's current key wrote.
-    std::optional<uint64_t> key_number;
+    // The read starts when the orders below this number have their final outcome.
+    uint64_t end_order_number = 0;
   };
 
   // Counts the read until `callback` runs. Otherwise schedules its failure and returns false.
@@ -66,25 +60,29 @@ class ReadService {
   template <typename T>
   void reject_read(std::function<void(const Result<T>&)> callback, Error error);
   [[nodiscard]] TimePoint get_deadline() const;
-  // Reports the highest slot that is known to be assigned once a new barrier has passed.
-  void await_barrier(LatestSlotCallback callback);
+  [[nodiscard]] TimePoint get_expiry_time() const;
+  void expire_reads(TimePoint time, const Error& error);
+  void query_latest_slot();
   void read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCallback callback);
-  void continue_walk(const std::shared_ptr<HistoryWalk>& walk,
-                     const sequencer::EntryReference& entry);
-  // Returns whether the walk is complete.
-  [[nodiscard]] bool visit_record(HistoryWalk& walk, const sequencer::EntryRecord& record);
-  [[nodiscard]] bool decrypt_own_entry(const sequencer::EntryRecord& record);
+  void start_history_read(HistoryRead read, const sequencer::EntryQuery& last_entry);
+  void continue_walk(const std::shared_ptr<SeriesWalk>& walk, Duration step_timeout,
+                     const WalkCallback& callback);
 
+  size_t pending_count_ = 0;
+  std::vector<std::function<void()>> deferred_callbacks_;
   ClientContext& context_;
-  ReplicaSet& replicas_;
+  IngressSelector& selector_;
+  QueryChannel& queries_;
+  const OrderQueue& orders_;
   Duration timeout_;
   bool is_read_only_;
-  uint64_t last_assigned_slot_ = 0;
-  size_t pending_count_ = 0;
-  std::vector<std::function<void()>> rejections_;
-  BarrierQueue barriers_;
-  RecordReader record_reader_;
-  OrderDecryptor decryptor_;
+  // One StatusQuery runs at a time, and all reads that began during it share the next.
+  bool is_querying_ = false;
+  uint64_t query_count_ = 0;
+  // These two ascend in deadline.
+  std::deque<LatestSlotRead> latest_slot_reads_;
+  std::deque<HistoryRead> history_reads_;
+  OwnEntryDecryptor decryptor_;
   std::optional<Error> close_error_;
 };
 

@@ -1,274 +1,350 @@
 #include "client/session.h"
 
+#include <fmt/format.h>
+
 #include "session/session_crypto.h"
 
 namespace fenceline::client {
 namespace {
 
-// The client stops sending while the leader's link has this much queued.
-constexpr size_t kMaxBacklogBytes = 64 * kKiB;
+using sequencer::EntryKind;
 
-// An escalation carries a full run once the oldest entry is this old. Otherwise a leader could
-// ration a deep pipeline by sequencing just one entry beyond each escalation.
-constexpr Duration kFullEscalationAge = std::chrono::seconds(2);
-
-static_assert(Session::kMaxPendingEntries < sequencer::kMaxAttestationCount);
+Error make_lost_evidence_error() {
+  return {ErrorCode::kOutOfRetention,
+          "the retention rule removed entries before they were acknowledged; look up the unknown "
+          "orders in a backup, and connect again"};
+}
 
 }  // namespace
 
-Session::Session(ClientContext& context, ReplicaSet& replicas, LeaderMonitor& monitor,
-                 uint64_t number, std::optional<uint64_t> signed_through_term)
+Error make_session_closed_error() {
+  return {ErrorCode::kUnavailable, "close_session ended the session; connect again"};
+}
+
+Session::Session(ClientContext& context, const ReplicaSet& replicas, IngressSelector& selector,
+                 QueryChannel& queries, OrderQueue& orders, SessionObserver& observer,
+                 sequencer::Numbering numbering)
     : context_(context),
       replicas_(replicas),
-      monitor_(monitor),
-      pacer_(context.config.tuning.escalation_timeout),
-      admission_(replicas.get_admission()),
-      log_(context, number, signed_through_term) {}
+      selector_(selector),
+      queries_(queries),
+      orders_(orders),
+      observer_(observer),
+      move_start_time_(context.host.get_time()),
+      numbering_(numbering) {
+  query_status();
+}
 
-void Session::on_link_up(wire::LinkId link) {
-  if (requested_end_ > log_.get_first_sequence()) {
-    context_.host.send(link, make_attestation_request());
+// ---- Opening and ending ----
+
+void Session::on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint) {
+  if (hint.session == number_ && selector_.is_ingress(sender) && !end_cause_) {
+    query_status();
   }
 }
 
-void Session::on_message(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment) {
-  if (acknowledgment.entry.session != get_number()) {
+void Session::query_status() {
+  if (std::exchange(is_querying_status_, true)) {
     return;
   }
-  const uint64_t sequence = acknowledgment.entry.sequence;
-  PendingEntry* entry = log_.find_entry(sequence);
-  sequencer::ReplicaMask invalid_replicas = 0;
-  if (entry != nullptr && !entry->confirmation) {
-    const sequencer::ReplicaMask valid_replicas =
-        replicas_.verify_macs(acknowledgment, entry->digest);
-    invalid_replicas = acknowledgment.replicas & ~valid_replicas;
-    if (replicas_.is_quorum(valid_replicas)) {
-      entry->confirmation = Confirmation{acknowledgment.entry, acknowledgment.path};
-      replicas_.raise_term(acknowledgment.term);
-    }
-  }
-  // Valid MACs count whoever relays them, but a follower must not be able to discredit the leader.
-  if (!is_leader(sender)) {
-    return;
-  }
-  monitor_.record_acknowledgment(acknowledgment.entry, invalid_replicas);
-  if (entry == nullptr) {
-    return;
-  }
-  entry->is_relayed = true;
-  const PendingEntry* previous_entry = log_.find_entry(sequence - 1);
-  if (!entry->confirmation && sequence >= requested_end_) {
-    // The later entries were sent without the new exclusions, so their MACs will fail too.
-    request_attestations(log_.get_end_sequence());
-  } else if (previous_entry != nullptr && !previous_entry->confirmation) {
-    require_attestations(sequence);
-  }
+  queries_.start_query<sequencer::ClientStatus>(queries_.make_status_query(), kNoDeadline,
+                                                [this](const auto& status) {
+                                                  is_querying_status_ = false;
+                                                  if (status) {
+                                                    handle_status(*status);
+                                                  }
+                                                });
 }
 
-void Session::on_message(ReplicaId sender, const sequencer::AlreadyDecided& notice) {
-  if (notice.session == get_number() && is_leader(sender) && log_.get_entry_count() > 0) {
-    require_attestations(
-        std::clamp(notice.next_sequence, log_.get_first_sequence() + 1, log_.get_end_sequence()));
-  }
-}
-
-void Session::on_message(ReplicaId sender, const sequencer::DirectAttestation& message) {
-  const sequencer::Attestation& attestation = message.attestation;
-  const uint64_t sequence = attestation.entry.sequence;
-  PendingEntry* entry = log_.find_entry(sequence);
-  if (attestation.entry.session != get_number() || entry == nullptr || entry->confirmation ||
-      !replicas_.is_quorum(attestation_votes_[sequence].add_vote(sender, attestation))) {
+void Session::handle_status(const sequencer::ClientStatus& status) {
+  const bool is_own_session = status.latest_session == number_ && status.session_nonce == nonce_;
+  if (status.is_key_revoked) {
+    end_session({ErrorCode::kUnauthorized,
+                 fmt::format("the key of client {} is revoked; ask the operator for a new one",
+                             context_.id.value)});
+  } else if (status.latest_session < number_ || (is_own_session && status.is_session_open)) {
     return;
-  }
-  replicas_.raise_term(attestation.term);
-  if (attestation.digest == entry->digest) {
-    entry->confirmation = Confirmation{attestation.entry, message.path};
-    monitor_.record_direct_confirmation(attestation, entry->is_relayed);
-    // The entry was decided before its escalation arrived, so later ones may be decided too.
-    if (sequence < escalated_end_ && message.path.message_delays == 0) {
-      require_attestations(log_.get_end_sequence());
-    }
+  } else if (!is_open_) {
+    context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
+    open_session(status.latest_session + 1);
   } else {
-    record_failure({sequence, attestation.term});
+    end_session({ErrorCode::kUnavailable,
+                 fmt::format("another process opened a session as client {}; give each process its "
+                             "own client identifier",
+                             context_.id.value)});
   }
 }
 
-void Session::on_message(ReplicaId sender, const sequencer::SessionEnd& message) {
-  if (message.session == get_number() &&
-      replicas_.is_quorum(end_sequence_votes_.add_vote(sender, message.end_sequence))) {
-    record_failure({message.end_sequence, std::nullopt});
-    if (log_.find_entry(message.end_sequence - 1) != nullptr) {
-      require_attestations(message.end_sequence);
+void Session::open_session(uint64_t number) {
+  number_ = number;
+  nonce_ = context_.host.generate_random<sequencer::Nonce>();
+  issuer_.emplace(context_.config, context_.key, context_.id, number_, nonce_, numbering_,
+                  context_.host.generate_random<crypto::Secret>());
+  move_.reset();
+  move_session();
+}
+
+void Session::end_session(const Error& cause) {
+  end_cause_ = cause;
+  move_.reset();
+  if (!has_pending_entries()) {
+    finish_resolution();
+    return;
+  }
+  queries_.start_query<sequencer::EntryRecord>(
+      sequencer::EntryQuery{number_, UINT64_MAX}, kNoDeadline, [this](const auto& last_record) {
+        if (last_record) {
+          resolve_entries(last_record->entry.sequence + 1);
+        } else {
+          observer_.on_session_ended(make_lost_evidence_error());
+        }
+      });
+}
+
+void Session::request_close(std::optional<uint64_t> uncertain_order_number) {
+  is_close_requested_ = true;
+  uncertain_order_number_ = uncertain_order_number;
+}
+
+// ---- Moves ----
+
+void Session::move_session() {
+  const std::optional<Ingress>& ingress = selector_.get_ingress();
+  if (!issuer_ || !ingress || end_cause_) {
+    return;
+  }
+  const TimePoint now = context_.host.get_time();
+  const sequencer::SessionMove payload = issuer_->issue_move(ingress->replica);
+  Move move{.number = payload.number,
+            .digest = sequencer::compute_move_digest(context_.config.id, context_.id, number_,
+                                                     nonce_, payload.number),
+            .send_time = now};
+  sequencer::append_entry(
+      move.encoded_entry,
+      {.kind = EntryKind::kMove, .client = context_.id, .payload = wire::encode(payload)});
+  send_entries(move.number, 0, move.encoded_entry);
+  move_ = std::move(move);
+  move_start_time_ = std::min(move_start_time_, now);
+  retransmission_timer_.start_timer(context_, now, latency_);
+}
+
+void Session::resolve_entries(uint64_t fence_sequence) {
+  // An earlier fence gives the same outcomes.
+  if (is_resolving_) {
+    return;
+  }
+  const uint64_t first_sequence = log_ ? log_->get_first_sequence() : 0;
+  const uint64_t end_sequence = log_ ? std::min(fence_sequence, log_->get_end_sequence()) : 0;
+  if (end_sequence <= first_sequence) {
+    finish_resolution();
+    return;
+  }
+  is_resolving_ = true;
+  queries_.start_query<sequencer::Attestations>(
+      sequencer::AttestationQuery{number_, first_sequence,
+                                  static_cast<uint32_t>(end_sequence - first_sequence)},
+      kNoDeadline, [this](const auto& attestations) { handle_attestations(attestations); });
+}
+
+void Session::handle_attestations(const Result<sequencer::Attestations>& attestations) {
+  if (!attestations) {
+    observer_.on_session_ended(make_lost_evidence_error());
+    return;
+  }
+  for (const sequencer::Attestation& attestation : attestations->values) {
+    PendingEntry* entry = log_ ? log_->find_entry(attestation.sequence) : nullptr;
+    if (entry != nullptr && entry->digest == attestation.digest) {
+      ++context_.counters.attested_entries;
+      entry->confirmation = Confirmation{attestation.last_slot};
+    }
+  }
+  is_resolving_ = false;
+  commit_confirmed_entries();
+  finish_resolution();
+}
+
+void Session::finish_resolution() {
+  log_.reset();
+  orders_.unseal_orders();
+  if (end_cause_) {
+    observer_.on_session_ended(*end_cause_);
+  } else if (move_ && move_->attestation) {
+    const crypto::Secret session_secret = sequencer::derive_session_secret(
+        context_.stream_secret, context_.config.id, context_.id, number_, nonce_);
+    log_move_number_ = move_->number;
+    last_confirmed_sequence_ = move_->attestation->sequence;
+    log_.emplace(context_, *move_->attestation,
+                 sequencer::derive_order_secret(session_secret, log_move_number_));
+    move_.reset();
+    move_start_time_ = kNoDeadline;
+    if (std::exchange(is_open_, true)) {
+      ++context_.counters.session_moves;
+    } else {
+      ++context_.counters.opened_sessions;
+      observer_.on_session_opened();
     }
   }
 }
 
-void Session::on_message(ReplicaId sender, const sequencer::AttestationsExpired& message) {
-  if (message.session == get_number() &&
-      replicas_.is_quorum(expired_sequence_votes_.add_vote(sender, message.first_sequence))) {
-    expired_sequence_ = message.first_sequence;
+// ---- Acknowledgments ----
+
+void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment) {
+  const TimePoint now = context_.host.get_time();
+  if (log_ && acknowledgment.move_number == log_move_number_) {
+    PendingEntry* entry = log_->find_entry(acknowledgment.sequence);
+    if (entry == nullptr || entry->confirmation ||
+        !verify_acknowledgment(sender, acknowledgment, entry->digest)) {
+      return;
+    }
+    entry->confirmation = Confirmation{acknowledgment.last_slot, acknowledgment.path};
+    if (!move_ && acknowledgment.sequence == log_->get_first_sequence()) {
+      latency_ = now - entry->append_time;
+      retransmission_timer_.start_timer(context_, now, latency_);
+    }
+    commit_confirmed_entries();
+  } else if (issuer_ && move_ && acknowledgment.move_number == move_->number &&
+             !move_->attestation && verify_acknowledgment(sender, acknowledgment, move_->digest)) {
+    move_->attestation = {acknowledgment.sequence, acknowledgment.last_slot, move_->digest};
+    latency_ = now - move_->send_time;
+    issuer_->confirm_move();
+    queries_.record_assigned_slot(acknowledgment.last_slot);
+    resolve_entries(acknowledgment.sequence);
   }
 }
 
-void Session::record_failure(const SessionFailure& failure) {
-  // A late answer to a request about the opening can name an entry that is confirmed by now.
-  if (failure.sequence >= log_.get_first_sequence() &&
-      (!failure_ || failure.sequence < failure_->sequence)) {
-    failure_ = failure;
+bool Session::verify_acknowledgment(ReplicaId sender,
+                                    const sequencer::Acknowledgment& acknowledgment,
+                                    const crypto::Digest& digest) {
+  if (acknowledgment.digest_tag != sequencer::get_digest_tag(digest)) {
+    ++context_.counters.altered_digests;
+    // A pending move already repairs the session.
+    if (!move_) {
+      selector_.reject_ingress(sender);
+    }
+    return false;
   }
+  const sequencer::MacInput input =
+      sequencer::make_mac_input({acknowledgment.sequence, acknowledgment.last_slot, digest});
+  const sequencer::ReplicaMask valid_replicas =
+      selector_.verify_macs(sender, input, acknowledgment.replicas, acknowledgment.macs);
+  if (!replicas_.is_quorum(valid_replicas)) {
+    return false;
+  }
+  selector_.get_timer().record_completion();
+  if (selector_.is_ingress(sender)) {
+    // An order that waits for the interval must still meet the timeout.
+    submission_interval_ =
+        std::min<Duration>(std::chrono::microseconds(acknowledgment.submission_interval_us),
+                           selector_.get_timer().get_timeout() / 2);
+  }
+  return true;
 }
 
-void Session::send_entries() {
-  if (admission_ != replicas_.get_admission()) {
-    admission_ = replicas_.get_admission();
-    context_.counters.resent_pipelines += sent_end_ > log_.get_first_sequence() ? 1 : 0;
-    sent_end_ = 0;
-    monitor_.record_leader_change();
-    if (requested_end_ > log_.get_end_sequence()) {
-      request_attestations(log_.get_end_sequence());
+void Session::commit_confirmed_entries() {
+  const TimePoint now = context_.host.get_time();
+  while (log_) {
+    const PendingEntry* entry = log_->find_entry(log_->get_first_sequence());
+    if (entry == nullptr || !entry->confirmation) {
+      return;
+    }
+    const auto [last_slot, path] = *entry->confirmation;
+    const EntryKind kind = entry->kind;
+    const size_t order_count = entry->order_count;
+    last_confirmed_sequence_ = log_->get_first_sequence();
+    log_->remove_oldest_entry();
+    queries_.record_assigned_slot(last_slot);
+    for (size_t index = 0; index < order_count; ++index) {
+      selector_.record_latency(orders_.get_acceptance_time(index), now);
+    }
+    orders_.commit_run(order_count, last_slot - order_count + 1, path);
+    if (kind == EntryKind::kCloseSession) {
+      end_cause_ = make_session_closed_error();
+      finish_resolution();
     }
   }
-  sent_end_ = std::max(sent_end_, log_.get_first_sequence());
-  while (sent_end_ < log_.get_end_sequence() && can_send_to_leader()) {
-    const EntryRun run = log_.get_run(sent_end_, log_.get_end_sequence());
-    context_.host.send(admission_->link,
-                       sequencer::Submission{.path = wire::CausalPath{}.add_message(),
-                                             .excluded_replicas = monitor_.get_excluded_replicas(),
-                                             .entries = run.bytes});
-    sent_end_ = run.end_sequence;
-  }
 }
 
-bool Session::can_append_entry(bool has_full_run) {
-  const size_t max_entry_count =
-      log_.is_signed_in_term(replicas_.get_term()) ? kMaxPendingSignedEntries : kMaxPendingEntries;
-  const bool is_open = log_.get_first_sequence() > 0 && !has_close_entry_ && !failure_;
-  if (!is_open || log_.get_entry_count() >= max_entry_count || !replicas_.has_links()) {
-    return false;
-  }
-  if (context_.host.get_time() < get_pacing_time(has_full_run)) {
-    return false;
-  }
-  // While no leader takes entries, one entry starts the timeout and the rest wait until it expires.
-  return can_send_to_leader() || log_.get_entry_count() == 0 ||
-         context_.host.get_time() >= get_escalation_deadline();
-}
+// ---- Submissions ----
 
-TimePoint Session::get_pacing_time(bool has_full_run) {
-  const TimePoint newest_time = log_.get_last_append_time();
-  // The entries of one poll leave together.
-  if (newest_time == context_.host.get_time()) {
-    return {};
-  }
-  const PendingEntry* oldest = log_.find_entry(log_.get_first_sequence());
-  const Duration age = oldest == nullptr ? Duration{} : newest_time - oldest->append_time;
-  return newest_time + pacer_.get_interval(age, has_full_run);
-}
-
-void Session::append_close(uint64_t last_order_number) {
-  log_.append_close(last_order_number);
-  has_close_entry_ = true;
-}
-
-TimePoint Session::check_timeout() {
-  if (context_.host.get_time() >= get_escalation_deadline()) {
-    escalate_entries();
-  }
-  return get_escalation_deadline();
-}
-
-// The timeout runs on the age of the oldest entry and not on progress, which a leader could ration.
-TimePoint Session::get_escalation_deadline() {
-  const uint64_t sequence = log_.get_first_sequence();
-  const PendingEntry* entry = log_.find_entry(sequence);
-  if (entry == nullptr || !replicas_.has_links()) {
+TimePoint Session::poll() {
+  const std::optional<Ingress>& ingress = selector_.get_ingress();
+  if (!ingress || end_cause_) {
     return kNoDeadline;
   }
-  const Duration timeout = monitor_.get_escalation_timeout();
-  return std::max({entry->append_time + timeout,
-                   escalation_time_ + (depends_on_escalation() ? timeout / 2 : timeout),
-                   replicas_.get_term_start_time() + context_.config.tuning.escalation_timeout});
+  const TimePoint now = context_.host.get_time();
+  const TimePoint append_time = log_ && !move_ ? append_entries(*log_, now) : kNoDeadline;
+  if (move_ ? move_->attestation.has_value() : !has_pending_entries()) {
+    return append_time;
+  }
+  if (retransmission_timer_.take_expiry(context_, now)) {
+    retransmit_entries(ingress->link);
+  }
+  return std::min(append_time, retransmission_timer_.get_deadline());
 }
 
-// Under overload every client times out, so an escalation must add little load. The oldest entry is
-// enough to expose a censor; more are needed only if the leader sequences nothing else.
-void Session::escalate_entries() {
-  const uint64_t first_sequence = log_.get_first_sequence();
-  const Duration age = context_.host.get_time() - log_.find_entry(first_sequence)->append_time;
-  const bool needs_full_run = depends_on_escalation() || age >= kFullEscalationAge;
-  const EntryRun run =
-      log_.get_run(first_sequence, needs_full_run ? log_.get_end_sequence()
-                                                  : std::max(escalated_end_, first_sequence + 1));
-  escalated_end_ = run.end_sequence;
-  escalation_time_ = context_.host.get_time();
-  monitor_.record_escalation();
-  // A request that covers future entries spares them the timeout.
-  request_attestations(monitor_.is_leader_withholding()
-                           ? first_sequence + sequencer::kMaxAttestationCount
-                           : std::clamp(requested_end_, run.end_sequence, log_.get_end_sequence()));
-  if (run.bytes.size() <= sequencer::kMaxUnrequestedEscalationBytes) {
-    send_escalation(run, kAllReplicas);
-  } else {
-    offer_recipients_ = kAllReplicas;
-    replicas_.broadcast_message(sequencer::EscalationOffer{});
+TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
+  // The close entry states the last delivered order, which is certain only once none is pending.
+  const bool should_close =
+      is_close_requested_ && orders_.get_pending_count() == 0 && !log.has_close_entry();
+  if (should_close) {
+    close_time_ = std::min(close_time_, now);
+  }
+  // Orders that stay unsealed while the disks are full end as refused instead of unknown.
+  if ((!orders_.has_unsealed_orders() && !should_close) || selector_.is_storage_full()) {
+    return kNoDeadline;
+  }
+  if (now < last_submission_time_ + submission_interval_) {
+    return last_submission_time_ + submission_interval_;
+  }
+  if (log.get_entry_count() == 0) {
+    retransmission_timer_.start_timer(context_, now, latency_);
+  }
+  uint64_t sequence = log.get_end_sequence();
+  // A run can need two entries.
+  while (orders_.has_unsealed_orders() && log.get_entry_count() + 2 <= kMaxPendingEntries &&
+         log.get_byte_count() < kMaxPendingBytes) {
+    if (const std::optional<uint64_t> gap_end = orders_.find_gap_end()) {
+      log.append_statement(EntryKind::kOrderNumberGap, gap_end);
+    }
+    log.append_orders(orders_.take_run());
+  }
+  if (should_close) {
+    const std::optional<uint64_t> order_number = orders_.get_last_committed_number();
+    log.append_statement(EntryKind::kCloseSession,
+                         order_number == uncertain_order_number_ ? std::nullopt : order_number);
+  }
+  while (sequence < log.get_end_sequence()) {
+    const EntryRun run = log.get_run(sequence);
+    send_entries(log_move_number_, std::exchange(sequence, run.end_sequence), run.bytes);
+    last_submission_time_ = now;
+  }
+  return kNoDeadline;
+}
+
+void Session::retransmit_entries(wire::LinkId link) {
+  // Frames that have not left the process are not lost.
+  if (context_.host.get_backlog_bytes(link) >= sequencer::kMaxEntryRunBytes) {
+    return;
+  }
+  ++context_.counters.retransmissions;
+  if (move_) {
+    send_entries(move_->number, 0, move_->encoded_entry);
+  } else if (log_) {
+    const uint64_t sequence = log_->get_first_sequence();
+    send_entries(log_move_number_, sequence, log_->get_run(sequence).bytes);
   }
 }
 
-void Session::on_message(ReplicaId sender, const sequencer::EscalationRequest& /*request*/) {
-  const sequencer::ReplicaMask recipient = offer_recipients_ & sequencer::to_mask(sender);
-  offer_recipients_ &= ~recipient;
-  if (recipient != 0 && log_.get_first_sequence() < escalated_end_) {
-    send_escalation(log_.get_run(log_.get_first_sequence(), escalated_end_), recipient);
+void Session::send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries) {
+  if (const std::optional<Ingress>& ingress = selector_.get_ingress()) {
+    context_.host.send(ingress->link,
+                       sequencer::Submission{.path = wire::CausalPath{}.add_message(),
+                                             .excluded_replicas = ingress->excluded_replicas,
+                                             .session = number_,
+                                             .move_number = move_number,
+                                             .first_sequence = first_sequence,
+                                             .entries = entries});
   }
-}
-
-void Session::send_escalation(const EntryRun& run, sequencer::ReplicaMask recipients) {
-  const crypto::Signature signature =
-      sequencer::sign_escalation(context_.key, context_.config.id, run.bytes);
-  replicas_.broadcast_message(sequencer::Escalation{run.bytes, signature}, recipients);
-}
-
-void Session::require_attestations(uint64_t end_sequence) {
-  if (end_sequence > requested_end_) {
-    request_attestations(end_sequence);
-  }
-}
-
-void Session::request_attestations(uint64_t end_sequence) {
-  requested_end_ = end_sequence;
-  replicas_.broadcast_message(make_attestation_request());
-}
-
-sequencer::AttestationRequest Session::make_attestation_request() const {
-  return {.session = get_number(),
-          .first_sequence = log_.get_first_sequence(),
-          .count = static_cast<uint32_t>(requested_end_ - log_.get_first_sequence()),
-          .opening_nonce = log_.get_unconfirmed_nonce()};
-}
-
-std::optional<ConfirmedEntry> Session::take_confirmed_entry() {
-  const uint64_t sequence = log_.get_first_sequence();
-  const PendingEntry* entry = log_.find_entry(sequence);
-  if (entry == nullptr || !entry->confirmation) {
-    return std::nullopt;
-  }
-  pacer_.record_confirmation(entry->size, entry->append_time, context_.host.get_time());
-  const ConfirmedEntry confirmed{entry->kind, entry->order_count, *entry->confirmation};
-  log_.remove_oldest_entry();
-  attestation_votes_.erase(sequence);
-  return confirmed;
-}
-
-std::optional<SessionFailure> Session::get_failure() const {
-  return failure_ && failure_->sequence == log_.get_first_sequence() ? failure_ : std::nullopt;
-}
-
-bool Session::is_leader(ReplicaId replica) const {
-  return admission_ && context_.config.get_leader(admission_->term) == replica;
-}
-
-bool Session::can_send_to_leader() const {
-  return admission_ && context_.host.get_backlog_bytes(admission_->link) < kMaxBacklogBytes;
 }
 
 }  // namespace fenceline::client

@@ -1,118 +1,128 @@
-// One session in progress: it sends the entries to the leader, escalates them after a timeout, and
-// collects the evidence that confirms them or ends the session.
+// A client's session: it opens it, moves it to each new ingress, turns queued orders into entries,
+// and reports the orders that a quorum has attested. docs/sessions.md describes the protocol.
 //
 // Invariants: entries are confirmed in sequence, each by a quorum that attests the client's own
-// digest. A failure is reported only for the oldest unconfirmed entry; it then proves that neither
-// that entry nor a later one can deliver an order.
-// Limit: kMaxPendingEntries; beyond it, orders wait unsealed. Thread: the core's.
+// digest. An order is encrypted again only after a *fence*, an acknowledged move or the end of the
+// session, and only with proof that it was not delivered before the fence. Session n + 1 is
+// authorized only with proof that number n is used, so no opening that stays in flight can
+// supersede the session of a later process.
+// Limit: kMaxPendingEntries and kMaxPendingBytes; beyond them, orders wait unsealed.
+// Thread: the core's.
 #pragma once
 
-#include <map>
-
-#include "client/entry_pacer.h"
-#include "client/leader_monitor.h"
+#include "client/order_queue.h"
+#include "client/query_channel.h"
 #include "client/session_log.h"
-#include "client/vote_set.h"
+#include "session/move_tokens.h"
 
 namespace fenceline::client {
 
-struct ConfirmedEntry {
-  sequencer::EntryKind kind = sequencer::EntryKind::kOrders;
-  uint16_t order_count = 0;
-  Confirmation confirmation;
+class SessionObserver {
+ public:
+  virtual ~SessionObserver() = default;
+
+  virtual void on_session_opened() = 0;
+  // Every sealed order that remains is unknown for good.
+  virtual void on_session_ended(const Error& cause) = 0;
 };
 
-struct SessionFailure {
-  uint64_t sequence = 0;
-  // The term in which another entry took `sequence`. Empty if the session ended before `sequence`.
-  std::optional<uint64_t> conflict_term;
-};
+[[nodiscard]] Error make_session_closed_error();
 
 class Session {
  public:
-  // A full window makes a busy client put more orders into each entry, which lowers the cost per
-  // order exactly when the cluster is slow.
-  static constexpr size_t kMaxPendingEntries = 256;
-  // Every learner checks a signature for each entry of a signed session.
-  static constexpr size_t kMaxPendingSignedEntries = 1;
+  // One AttestationQuery covers them all.
+  static constexpr size_t kMaxPendingEntries = sequencer::kMaxAttestationCount;
+  // An ingress queues this much, and one more entry, for each client.
+  static constexpr size_t kMaxPendingBytes = 256 * kKiB;
 
-  Session(ClientContext& context, ReplicaSet& replicas, LeaderMonitor& monitor, uint64_t number,
-          std::optional<uint64_t> signed_through_term);
+  // Starts to open the session.
+  Session(ClientContext& context, const ReplicaSet& replicas, IngressSelector& selector,
+          QueryChannel& queries, OrderQueue& orders, SessionObserver& observer,
+          sequencer::Numbering numbering);
 
-  void on_link_up(wire::LinkId link);
-  void on_message(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment);
-  void on_message(ReplicaId sender, const sequencer::AlreadyDecided& notice);
-  void on_message(ReplicaId sender, const sequencer::DirectAttestation& message);
-  void on_message(ReplicaId sender, const sequencer::SessionEnd& message);
-  void on_message(ReplicaId sender, const sequencer::AttestationsExpired& message);
-  void on_message(ReplicaId sender, const sequencer::EscalationRequest& request);
+  void on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment);
+  void on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint);
+  // Issues a move to the current ingress.
+  void move_session();
+  void request_retransmission() { retransmission_timer_.force_expiry(); }
+  // Closes the session once no order is pending. `uncertain_order_number` is only a bound, which
+  // the close entry must not state as the last delivered order.
+  void request_close(std::optional<uint64_t> uncertain_order_number);
+  TimePoint poll();
 
-  // Sends the entries that the leader lacks, as far as its link has room.
-  void send_entries();
-  // Whether the caller may append a barrier and one other entry; they would be sent at once.
-  [[nodiscard]] bool can_append_entry(bool has_full_run);
-  // Before this time, can_append_entry is false.
-  [[nodiscard]] TimePoint get_pacing_time(bool has_full_run);
-  [[nodiscard]] size_t get_max_run_bytes() const {
-    return pacer_.get_max_run_bytes(context_.host.get_time());
+  // When the oldest pending order, move or close began, or kNoDeadline.
+  [[nodiscard]] TimePoint get_oldest_request_time() const {
+    return std::min({orders_.get_acceptance_time(0), move_start_time_, close_time_});
   }
-  void append_orders(const OrderRun& run) { log_.append_orders(run, replicas_.get_term()); }
-  void append_gap(uint32_t number_count) { log_.append_gap(number_count, replicas_.get_term()); }
-  void append_barrier() { log_.append_barrier(replicas_.get_term()); }
-  // No entry can follow.
-  void append_close(uint64_t last_order_number);
-  // Escalates overdue entries, and returns the time of the next check.
-  TimePoint check_timeout();
-
-  // Removes and returns the oldest entry if it is confirmed.
-  [[nodiscard]] std::optional<ConfirmedEntry> take_confirmed_entry();
-  // Meaningful once take_confirmed_entry has returned nullopt.
-  [[nodiscard]] std::optional<SessionFailure> get_failure() const;
-  // Whether retention has removed the evidence for the oldest entry, which then stays unknown.
-  [[nodiscard]] bool has_lost_evidence() const {
-    return log_.get_entry_count() > 0 && expired_sequence_ == log_.get_first_sequence();
+  // Names the latest confirmed entry or move. Requires on_session_opened.
+  [[nodiscard]] sequencer::EntryQuery make_last_entry_query() const {
+    return {number_, last_confirmed_sequence_};
   }
-  [[nodiscard]] uint64_t get_number() const { return log_.get_number(); }
 
  private:
-  [[nodiscard]] bool is_leader(ReplicaId replica) const;
-  [[nodiscard]] bool can_send_to_leader() const;
-  // Whether all escalated entries are confirmed, and no later one is.
-  [[nodiscard]] bool depends_on_escalation() const {
-    return log_.get_first_sequence() == escalated_end_;
-  }
-  [[nodiscard]] TimePoint get_escalation_deadline();
-  void escalate_entries();
-  void send_escalation(const EntryRun& run, sequencer::ReplicaMask recipients);
-  // Asks all replicas to attest the entries below `end_sequence`, unless it already has.
-  void require_attestations(uint64_t end_sequence);
-  void request_attestations(uint64_t end_sequence);
-  [[nodiscard]] sequencer::AttestationRequest make_attestation_request() const;
-  void record_failure(const SessionFailure& failure);
+  struct Move {
+    uint32_t number = 0;
+    Bytes encoded_entry;
+    crypto::Digest digest{};
+    TimePoint send_time;
+    std::optional<sequencer::Attestation> attestation;
+  };
+
+  void query_status();
+  void handle_status(const sequencer::ClientStatus& status);
+  void open_session(uint64_t number);
+  void end_session(const Error& cause);
+
+  [[nodiscard]] bool verify_acknowledgment(ReplicaId sender,
+                                           const sequencer::Acknowledgment& acknowledgment,
+                                           const crypto::Digest& digest);
+  void commit_confirmed_entries();
+  // Determines the outcome of the pending entries, none of which can be applied at or above
+  // `fence_sequence`.
+  void resolve_entries(uint64_t fence_sequence);
+  void handle_attestations(const Result<sequencer::Attestations>& attestations);
+  void finish_resolution();
+
+  // Returns the time of the next attempt.
+  TimePoint append_entries(SessionLog& log, TimePoint now);
+  void send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries);
+  void retransmit_entries(wire::LinkId link);
+  [[nodiscard]] bool has_pending_entries() const { return log_ && log_->get_entry_count() > 0; }
 
   ClientContext& context_;
-  ReplicaSet& replicas_;
-  LeaderMonitor& monitor_;
-  EntryPacer pacer_;
-  bool has_close_entry_ = false;
-  // The entries below sent_end_ went to the leader under admission_.
-  std::optional<Admission> admission_;
-  uint64_t sent_end_ = 0;
-  // The entries below escalated_end_ were escalated at escalation_time_.
-  uint64_t escalated_end_ = 0;
-  TimePoint escalation_time_;
-  // The replicas that may still request the escalation. Each request costs a signature.
-  sequencer::ReplicaMask offer_recipients_ = 0;
-  // The replicas have been asked to attest the entries below requested_end_.
-  uint64_t requested_end_ = 0;
-  // By sequence number, for pending entries only.
-  std::map<uint64_t, VoteSet<sequencer::Attestation>> attestation_votes_;
-  // The proven failure with the lowest sequence number.
-  std::optional<SessionFailure> failure_;
-  std::optional<uint64_t> expired_sequence_;
-  SessionLog log_;
-  VoteSet<uint64_t> end_sequence_votes_;
-  VoteSet<uint64_t> expired_sequence_votes_;
+  const ReplicaSet& replicas_;
+  IngressSelector& selector_;
+  QueryChannel& queries_;
+  OrderQueue& orders_;
+  SessionObserver& observer_;
+
+  bool is_open_ = false;
+  bool is_querying_status_ = false;
+  bool is_resolving_ = false;
+  // The move that `log_` follows.
+  uint32_t log_move_number_ = 0;
+  std::optional<SessionLog> log_;
+  uint64_t last_confirmed_sequence_ = 0;
+  RetransmissionTimer retransmission_timer_;
+  // Of the last acknowledged entry or move.
+  Duration latency_{};
+  Duration submission_interval_{};
+  TimePoint last_submission_time_;
+  // Since when the session has been unable to take entries, and since when its close is due.
+  TimePoint move_start_time_;
+  TimePoint close_time_ = kNoDeadline;
+  bool is_close_requested_ = false;
+  // The latest move, until it is acknowledged and the entries before it are resolved.
+  std::optional<Move> move_;
+  // Set once a quorum has stated that the session has ended.
+  std::optional<Error> end_cause_;
+
+  std::optional<uint64_t> uncertain_order_number_;
+  sequencer::Numbering numbering_;
+  uint64_t number_ = 0;
+  sequencer::Nonce nonce_{};
+  // Empty until the session has its number.
+  std::optional<sequencer::MoveIssuer> issuer_;
 };
 
 }  // namespace fenceline::client

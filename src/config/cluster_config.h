@@ -52,8 +52,9 @@ struct Tuning {
   Duration leader_timeout = std::chrono::milliseconds(100);
   // Without a fast quorum for this long, the leader aborts to the backup path.
   Duration abort_timeout = std::chrono::milliseconds(40);
-  // Without an acknowledgment for this long, a client escalates to all replicas.
-  Duration escalation_timeout = std::chrono::milliseconds(250);
+  // A client whose oldest request has waited this long at one ingress moves to the next. It exceeds
+  // a leader change, and two lying ingresses and two lying leaders in a row still fit in 3 s.
+  Duration ingress_timeout = std::chrono::milliseconds(500);
   // A thread polls for this long after its last event before it sleeps.
   Duration busy_poll = std::chrono::milliseconds(10);
   // While a batch is undecided, the next partial one follows no sooner than this. It is about the

@@ -41,10 +41,14 @@ Tuning read_tuning(const TomlValue& table) {
   Tuning tuning;
   std::vector<std::string_view> names;
   for (const TuningSetting& setting : kTuningSettings) {
+    for (const std::string_view name : {setting.version1_name, setting.name}) {
+      if (!name.empty() && table.contains(name)) {
+        setting.set_value(tuning, table[name].get_integer(setting.min_value, setting.max_value));
+      }
+    }
     names.push_back(setting.name);
-    if (table.contains(setting.name)) {
-      setting.set_value(tuning,
-                        table[setting.name].get_integer(setting.min_value, setting.max_value));
+    if (!setting.version1_name.empty()) {
+      names.push_back(setting.version1_name);
     }
   }
   table.expect_keys(names);

@@ -20,10 +20,10 @@ OrderSession::OrderSession(const SessionContext& context)
                },
            .on_outcome = [this](const OrderOutcome& outcome) { record_outcome(outcome); },
            .on_closed = [this](const Error& error) { error_ = error; },
-           .should_resume = true,
            // A replay from a skipped number fails, so none is answered as accepted.
            .can_skip_order_numbers = true,
-           .timeout = kOrderTimeout})) {
+           .timeout = kOrderTimeout,
+           .has_permanent_order_numbers = true})) {
   if (!client_) {
     error_ = client_.error();
   }

@@ -51,7 +51,12 @@ struct QueryRequest {
   FENCELINE_FIELDS(request_id, excluded_replicas, query)
 };
 
-using ClientMessage = std::variant<Submission, QueryRequest>;
+// Answered at once by IngressStatus, even in an outage. It tells a silent link from a stalled log.
+struct IngressStatusRequest {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 2;
+};
+
+using ClientMessage = std::variant<Submission, QueryRequest, IngressStatusRequest>;
 
 // ---- Ingress to client ----
 

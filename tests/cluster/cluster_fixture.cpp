@@ -40,7 +40,7 @@ config::Tuning make_stable_tuning() {
   return is_peak_run() ? config::Tuning{}
                        : config::Tuning{.leader_timeout = kTimeout,
                                         .abort_timeout = kTimeout / 2,
-                                        .escalation_timeout = kTimeout};
+                                        .ingress_timeout = kTimeout};
 }
 
 void expect_promises_kept(const bench::LoadResult& result) {

@@ -32,7 +32,7 @@ struct HostedClient {
 class GhostWritesTest : public ClusterTest {
  protected:
   void SetUp() override {
-    config::Tuning tuning{.leader_timeout = 2s, .abort_timeout = 2s, .escalation_timeout = 60s};
+    config::Tuning tuning{.leader_timeout = 2s, .abort_timeout = 2s, .ingress_timeout = 60s};
     tuning.max_batch_entries = 1;
     tuning.max_batches_in_flight = kWriteCount;
     start_cluster({.cluster = {.client_count = kClientCount, .tuning = tuning},

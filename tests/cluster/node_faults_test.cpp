@@ -162,7 +162,7 @@ TEST_F(NodeFaultsTest, TimeoutsHundredTimesTooTightCauseNoElectionLoop) {
   config::Tuning tuning;
   tuning.leader_timeout /= 100;
   tuning.abort_timeout /= 100;
-  tuning.escalation_timeout /= 100;
+  tuning.ingress_timeout /= 100;
   start_cluster({.cluster = {.tuning = tuning}});
   start_load();
   get_cluster().kill_nodes({find_leader()});

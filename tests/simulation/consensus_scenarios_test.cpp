@@ -276,7 +276,7 @@ TEST_F(ConsensusScenario, TimeoutsAHundredTimesTooTightDoNotCollapseThroughput) 
   config::Tuning& tuning = options.cluster.tuning;
   tuning.leader_timeout /= 100;
   tuning.abort_timeout /= 100;
-  tuning.escalation_timeout /= 100;
+  tuning.ingress_timeout /= 100;
   Simulation& simulation = start_cluster(options, {.mean_interval = 1ms});
   simulation.run_for(4s);
   for (int second = 5; second < 15; ++second) {

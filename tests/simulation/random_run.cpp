@@ -27,7 +27,7 @@ void draw_tuning(config::Tuning& tuning, Random& random) {
     const int64_t divisor = random.draw_between(2, 10);
     tuning.leader_timeout /= divisor;
     tuning.abort_timeout /= divisor;
-    tuning.escalation_timeout /= divisor;
+    tuning.ingress_timeout /= divisor;
   }
 }
 

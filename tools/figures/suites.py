@@ -20,7 +20,7 @@ ECHO = ("--target=echo",)
 NATS_PROGRAM = "fenceline-nats-bench"
 # A hundredth of each default timeout.
 TIGHT_TIMEOUTS = ("--tuning", "leader_timeout_us=1000", "abort_timeout_us=400",
-                  "escalation_timeout_us=2500")
+                  "ingress_timeout_us=5000")
 # A quarter of each default size.
 FREQUENT_CHECKPOINTS = ("--tuning", f"checkpoint_interval_bytes={8 * 2**20}",
                         f"segment_bytes={16 * 2**20}")

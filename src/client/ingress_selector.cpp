@@ -1,0 +1,260 @@
+#include "client/ingress_selector.h"
+
+#include <fmt/format.h>
+
+namespace fenceline::client {
+namespace {
+
+using sequencer::ReplicaMask;
+using sequencer::to_mask;
+
+// The difference in latency that is worth a move, and so the most that a lying ingress can add to
+// a client's median. It exceeds a durable write, which an order needs and a probe does not.
+constexpr Duration kLatencyMargin = std::chrono::milliseconds(8);
+
+}  // namespace
+
+IngressSelector::IngressSelector(ClientContext& context, const ReplicaSet& replicas,
+                                 ReplicaLinks& links, bool has_standby_link)
+    : context_(context),
+      replicas_(replicas),
+      links_(links),
+      has_standby_link_(has_standby_link),
+      timer_(replicas, context.config.tuning.ingress_timeout) {
+  links_.request_link();
+}
+
+void IngressSelector::on_link_up(ReplicaId replica) {
+  const auto has_failed = [this](ReplicaId id) { return (failed_replicas_ & to_mask(id)) != 0; };
+  if (!ingress_ || (has_failed(ingress_->replica) && !has_failed(replica))) {
+    enter_ingress(replica);
+  } else if (candidate_ && candidate_->replica == replica) {
+    try_candidate();
+  }
+}
+
+void IngressSelector::on_status(ReplicaId sender, const sequencer::IngressStatus& status) {
+  if (status.preferred_ingress.value >= context_.config.get_replica_count()) {
+    ++context_.counters.rejected_frames;
+    return;
+  }
+  storage_full_reporters_ &= ~to_mask(sender);
+  storage_full_reporters_ |= status.is_storage_full ? to_mask(sender) : 0;
+  hints_[sender.value] = status.preferred_ingress;
+  if (select_hinted_replica(context_.host.get_time())) {
+    schedule_review();
+  }
+}
+
+ReplicaMask IngressSelector::verify_macs(ReplicaId sender, ByteView message, ReplicaMask replicas,
+                                         ByteView macs) {
+  const ReplicaMask valid_replicas = replicas_.verify_macs(message, replicas, macs);
+  if (valid_replicas != replicas && ingress_ && ingress_->replica == sender) {
+    ++context_.counters.invalid_macs;
+    const ReplicaMask excluded = ingress_->excluded_replicas | (replicas & ~valid_replicas);
+    has_new_exclusion_ |= std::exchange(ingress_->excluded_replicas, excluded) != excluded;
+    // A correct replica's MAC has failed, so the ingress has altered it.
+    ingress_->is_rejected |= replicas_.is_quorum(excluded);
+  }
+  return valid_replicas;
+}
+
+void IngressSelector::reject_ingress(ReplicaId sender) {
+  if (ingress_ && ingress_->replica == sender) {
+    ingress_->is_rejected = true;
+  }
+}
+
+void IngressSelector::redial_links() {
+  const std::optional<Ingress> previous = std::exchange(ingress_, std::nullopt);
+  links_.retain_replicas(previous ? to_mask(previous->replica) : 0);
+  links_.redial_replicas(UINT16_MAX);
+  links_.request_link();
+}
+
+TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
+  const TimePoint now = context_.host.get_time();
+  if (const std::optional<Duration> latency = timer_.update_requests(oldest_request_time, now)) {
+    is_recovering_ = false;
+    // The standby's handshake must not compete with the first request.
+    review_time_ = min_latency_ == Duration::max() ? now : review_time_;
+    min_latency_ = std::min(min_latency_, *latency);
+  }
+  if (ingress_ && now >= timer_.get_deadline()) {
+    ++context_.counters.ingress_timeouts;
+    timer_.record_timeout(ingress_->replica);
+    timer_.update_requests(oldest_request_time, now);
+    leave_failed_ingress(ingress_->replica, now);
+  } else if (ingress_ &&
+             (ingress_->is_rejected || links_.find_link(ingress_->replica) != ingress_->link)) {
+    context_.counters.rejected_ingresses += ingress_->is_rejected ? 1 : 0;
+    leave_failed_ingress(ingress_->replica, now);
+  } else if (ingress_ && now >= review_time_) {
+    review_placement(ingress_->replica, now);
+  }
+  const TimePoint link_time = links_.poll();
+  return ingress_ ? std::min({link_time, timer_.get_deadline(), review_time_}) : link_time;
+}
+
+void IngressSelector::leave_failed_ingress(ReplicaId replica, TimePoint now) {
+  ingress_.reset();
+  failed_replicas_ |= to_mask(replica);
+  if (!std::exchange(is_recovering_, true)) {
+    avoidance_.avoid_replica(replica, std::nullopt, now);
+  }
+  links_.demote_replica(replica);
+  const auto next = links_.find_replica([this](ReplicaId id) { return links_.find_link(id); });
+  if (!next || (failed_replicas_ & to_mask(*next)) != 0) {
+    links_.request_link();
+  }
+  if (next) {
+    enter_ingress(*next);
+  }
+}
+
+void IngressSelector::enter_ingress(ReplicaId replica, bool is_hinted) {
+  const TimePoint now = context_.host.get_time();
+  ingress_ = Ingress{replica, links_.find_link(replica).value_or(wire::LinkId{})};
+  has_new_ingress_ = true;
+  is_hint_unverified_ = is_hinted;
+  if (!is_hinted) {
+    timer_.restart_timer(now);
+  }
+  sampler_.restart_window(now);
+  median_latency_ = {};
+  candidate_.reset();
+  // The review replaces the standby, and no handshake should compete with a failover.
+  review_time_ = now + timer_.get_timeout() + context_.add_jitter(LatencySampler::kWindow / 2);
+}
+
+void IngressSelector::record_median(Duration median, TimePoint now) {
+  median_latency_ = median;
+  is_hint_unverified_ = false;
+  if (!candidate_ && select_faster_replica(now)) {
+    review_time_ = now;
+  } else if (select_hinted_replica(now)) {
+    schedule_review();
+  }
+}
+
+void IngressSelector::schedule_review() {
+  if (review_time_ == kNoDeadline) {
+    review_time_ = context_.host.get_time() + context_.add_jitter(LatencySampler::kWindow / 2);
+  }
+}
+
+void IngressSelector::review_placement(ReplicaId ingress, TimePoint now) {
+  review_time_ = kNoDeadline;
+  failed_replicas_ = 0;
+  if (const std::optional<Candidate> overdue = std::exchange(candidate_, std::nullopt)) {
+    avoidance_.avoid_replica(overdue->replica, std::nullopt, now);
+  }
+  if (const std::optional<ReplicaId> faster = select_faster_replica(now)) {
+    candidate_ = Candidate{*faster};
+  } else if (const std::optional<ReplicaId> hinted = select_hinted_replica(now)) {
+    candidate_ = Candidate{*hinted, /*is_hinted=*/true};
+  }
+  const auto standby = links_.find_replica([&](ReplicaId id) {
+    const bool has_failed = avoidance_.is_avoided(id, now) && !avoidance_.find_latency(id, now);
+    return has_standby_link_ && id != ingress && links_.find_link(id) && !has_failed;
+  });
+  links_.retain_replicas(to_mask(ingress) | to_mask(standby.value_or(ingress)) |
+                         to_mask(candidate_ ? candidate_->replica : ingress));
+  if (candidate_) {
+    schedule_review();
+    try_candidate();
+  } else if (has_standby_link_ && !standby) {
+    links_.request_link();
+  }
+}
+
+std::optional<ReplicaId> IngressSelector::select_faster_replica(TimePoint now) const {
+  const Duration target_latency = median_latency_ - kLatencyMargin;
+  if (!ingress_ || target_latency <= Duration::zero()) {
+    return std::nullopt;
+  }
+  ReplicaMask slow_replicas = to_mask(ingress_->replica);
+  ReplicaMask candidates = 0;
+  for (uint32_t index = 0; index < context_.config.get_replica_count(); ++index) {
+    const std::optional<Duration> latency = avoidance_.find_latency({index}, now);
+    if (latency && *latency >= target_latency) {
+      slow_replicas |= to_mask({index});
+    } else if (!is_ingress({index}) && (latency || !avoidance_.is_avoided({index}, now))) {
+      candidates |= to_mask({index});
+    }
+  }
+  // A correct replica is as slow, so the cause is distance or load.
+  if (replicas_.is_quorum(slow_replicas) && !std::has_single_bit(slow_replicas)) {
+    return std::nullopt;
+  }
+  const auto is_candidate = [&](ReplicaId id) { return (candidates & to_mask(id)) != 0; };
+  const auto linked =
+      links_.find_replica([&](ReplicaId id) { return is_candidate(id) && links_.find_link(id); });
+  return linked ? linked : links_.find_replica(is_candidate);
+}
+
+std::optional<ReplicaId> IngressSelector::select_hinted_replica(TimePoint now) const {
+  // A move delays orders by round trips, which costs a distant client more than any hint gains.
+  if (!ingress_ || is_hint_unverified_ || min_latency_ > kLatencyMargin) {
+    return std::nullopt;
+  }
+  const std::optional<ReplicaId> hint = hints_[ingress_->replica.value];
+  return hint && !is_ingress(*hint) && !avoidance_.is_avoided(*hint, now) ? hint : std::nullopt;
+}
+
+void IngressSelector::try_candidate() {
+  FENCELINE_CHECK(candidate_.has_value());
+  const TimePoint now = context_.host.get_time();
+  const std::optional<wire::LinkId> link = links_.find_link(candidate_->replica);
+  if (!link) {
+    links_.dial_replica(candidate_->replica);
+  } else if (!candidate_->is_hinted) {
+    candidate_->probe_time = now;
+    const sequencer::StatusQuery query{context_.host.generate_random<sequencer::Nonce>()};
+    context_.host.send(*link,
+                       sequencer::QueryRequest{.request_id = kProbeRequestId, .query = query});
+  } else if (timer_.get_deadline() - now > timer_.get_timeout() / 2) {
+    ++context_.counters.followed_hints;
+    enter_ingress(candidate_->replica, /*is_hinted=*/true);
+  } else {
+    // The timer keeps running, so the candidate would take the blame for the ingress's delay.
+    candidate_.reset();
+  }
+}
+
+// The MACs need no check: a liar can as well answer probes promptly and delay orders.
+void IngressSelector::on_probe_reply(ReplicaId sender, const sequencer::QueryReply& reply) {
+  if (!ingress_ || !candidate_ || candidate_->replica != sender || !candidate_->probe_time) {
+    return;
+  }
+  const TimePoint now = context_.host.get_time();
+  const Duration latency = now - *candidate_->probe_time;
+  candidate_->probe_repliers |= reply.replicas;
+  if (!replicas_.is_quorum(candidate_->probe_repliers)) {
+    return;
+  }
+  if (latency + kLatencyMargin < median_latency_) {
+    ++context_.counters.slow_ingresses;
+    avoidance_.avoid_replica(ingress_->replica, median_latency_, now);
+    enter_ingress(sender);
+  } else {
+    avoidance_.avoid_replica(sender, latency, now);
+    candidate_.reset();
+  }
+}
+
+Error IngressSelector::describe_timeout() const {
+  if (is_storage_full()) {
+    return {ErrorCode::kNoSpace,
+            "the disks of the memory nodes are full; free space or set a retention rule"};
+  }
+  Error error{ErrorCode::kTimeout,
+              fmt::format("timed out with {} of {} replicas connected; run `fenceline status`",
+                          links_.count_links(), context_.config.get_replica_count())};
+  if (const std::optional<Error> cause = links_.get_connection_error()) {
+    error.message += fmt::format(" (last connection error: {})", cause->message);
+  }
+  return error;
+}
+
+}  // namespace fenceline::client

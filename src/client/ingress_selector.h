@@ -1,0 +1,116 @@
+// Chooses the replica through which a client submits and reads, and keeps a standby link.
+//
+// The client must leave an ingress that times out, loses its link or relays what no correct replica
+// would; it then takes the next replica in the order of ReplicaLinks. A *review* decides on moves
+// by choice: away from a slow ingress, or after a hint. An idle or fast client that needs no move
+// has no timer and sends no probe. See journal/session-moves.md.
+// Invariant: the choice affects only progress. Thread: the core's.
+#pragma once
+
+#include "client/avoidance_list.h"
+#include "client/ingress_timer.h"
+#include "client/latency_sampler.h"
+#include "client/replica_links.h"
+
+namespace fenceline::client {
+
+// The QueryRequest::request_id of the reads that measure another replica's latency.
+inline constexpr uint64_t kProbeRequestId = 0;
+
+// The state of one stay at an ingress.
+struct Ingress {
+  ReplicaId replica;
+  wire::LinkId link;
+  sequencer::ReplicaMask excluded_replicas = 0;
+  bool is_rejected = false;
+};
+
+class IngressSelector {
+ public:
+  IngressSelector(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
+                  bool has_standby_link);
+
+  // These two follow the calls of the same name on ReplicaLinks.
+  void on_link_up(ReplicaId replica);
+  void on_link_down() { schedule_review(); }
+  void on_status(ReplicaId sender, const sequencer::IngressStatus& status);
+  void on_probe_reply(ReplicaId sender, const sequencer::QueryReply& reply);
+  // `oldest_request_time` is when the client accepted its oldest pending request, or kNoDeadline.
+  TimePoint poll(TimePoint oldest_request_time);
+
+  // Returns the replicas whose MAC on `message` is valid. If `sender` is the ingress, the others
+  // join Ingress::excluded_replicas.
+  [[nodiscard]] sequencer::ReplicaMask verify_macs(ReplicaId sender, ByteView message,
+                                                   sequencer::ReplicaMask replicas, ByteView macs);
+  // If `sender` is the ingress, the next poll leaves it.
+  void reject_ingress(ReplicaId sender);
+  // A request that is typical of the client has completed.
+  void record_latency(TimePoint acceptance_time, TimePoint now) {
+    if (const std::optional<Duration> median = sampler_.record_request(acceptance_time, now)) {
+      record_median(*median, now);
+    }
+  }
+  // Replaces all links, and blames no replica.
+  void redial_links();
+
+  [[nodiscard]] IngressTimer& get_timer() { return timer_; }
+  [[nodiscard]] const std::optional<Ingress>& get_ingress() const { return ingress_; }
+  [[nodiscard]] bool is_ingress(ReplicaId id) const { return ingress_ && ingress_->replica == id; }
+  // Whether a new stay has begun since the last call. All pending requests must then be sent again.
+  [[nodiscard]] bool take_ingress_change() { return std::exchange(has_new_ingress_, false); }
+  // The same for a change of Ingress::excluded_replicas.
+  [[nodiscard]] bool take_exclusion_change() { return std::exchange(has_new_exclusion_, false); }
+  [[nodiscard]] bool is_storage_full() const {
+    return ingress_ && (storage_full_reporters_ & sequencer::to_mask(ingress_->replica)) != 0;
+  }
+  // The most likely cause of a timeout at this moment.
+  [[nodiscard]] Error describe_timeout() const;
+
+ private:
+  // A replica that the last review chose. It has until the next one to connect and to answer.
+  struct Candidate {
+    ReplicaId replica;
+    bool is_hinted = false;
+    std::optional<TimePoint> probe_time;
+    sequencer::ReplicaMask probe_repliers = 0;
+  };
+
+  void leave_failed_ingress(ReplicaId replica, TimePoint now);
+  void enter_ingress(ReplicaId replica, bool is_hinted = false);
+  void record_median(Duration median, TimePoint now);
+  void schedule_review();
+  void review_placement(ReplicaId ingress, TimePoint now);
+  [[nodiscard]] std::optional<ReplicaId> select_faster_replica(TimePoint now) const;
+  [[nodiscard]] std::optional<ReplicaId> select_hinted_replica(TimePoint now) const;
+  void try_candidate();
+
+  ClientContext& context_;
+  const ReplicaSet& replicas_;
+  ReplicaLinks& links_;
+  bool has_standby_link_;
+  bool has_new_ingress_ = false;
+  bool has_new_exclusion_ = false;
+  // Whether an ingress has failed since the oldest request last completed. Further failures then
+  // suggest an outage, and earn no avoidance.
+  bool is_recovering_ = false;
+  // Whether a hint led to the ingress, and its latency is still unknown. Following a further hint
+  // would let two liars pass the client back and forth unmeasured.
+  bool is_hint_unverified_ = false;
+  sequencer::ReplicaMask storage_full_reporters_ = 0;
+  // The ingresses that have failed since the last review.
+  sequencer::ReplicaMask failed_replicas_ = 0;
+  std::optional<Ingress> ingress_;
+  TimePoint review_time_ = kNoDeadline;
+  // The lowest latency of any request so far.
+  Duration min_latency_ = Duration::max();
+  IngressTimer timer_;
+  LatencySampler sampler_;
+  // Of the last window at this ingress, or 0.
+  Duration median_latency_{};
+  std::optional<Candidate> candidate_;
+  // Each replica's latest IngressStatus::preferred_ingress.
+  std::array<std::optional<ReplicaId>, kMaxNodeCount> hints_;
+  AvoidanceList avoidance_;
+};
+
+}  // namespace fenceline::client

@@ -1,0 +1,48 @@
+// A client's one timeout. It runs from the acceptance of the oldest pending request, or from the
+// arrival at the current ingress if that is later, so an ingress cannot extend it by answering in
+// part.
+//
+// It doubles only when a witness quorum of ingresses has replied and yet timed out, since a correct
+// one is then slower than the timeout. Neither f liars nor an outage, in which none replies, can
+// therefore delay recovery. Thread: the core's.
+#pragma once
+
+#include "client/replica_set.h"
+
+namespace fenceline::client {
+
+class IngressTimer {
+ public:
+  IngressTimer(const ReplicaSet& replicas, Duration min_timeout)
+      : replicas_(replicas), min_timeout_(min_timeout), timeout_(min_timeout) {}
+
+  // `sender` has sent an acknowledgment or an answer, which may be late or invalid.
+  void record_reply(ReplicaId sender) { replying_replicas_ |= sequencer::to_mask(sender); }
+  // A request has completed. A request that only expires stops no timer.
+  void record_completion() { has_completion_ = true; }
+  // `oldest_request_time` is kNoDeadline if no request is pending. Returns the latency of the
+  // request that was the oldest, if it has completed since the last call.
+  std::optional<Duration> update_requests(TimePoint oldest_request_time, TimePoint now);
+  // The deadline has passed at `ingress`.
+  void record_timeout(ReplicaId ingress);
+  void restart_timer(TimePoint now) { start_time_ = now; }
+
+  [[nodiscard]] Duration get_timeout() const { return timeout_; }
+  [[nodiscard]] TimePoint get_deadline() const {
+    return request_time_ == kNoDeadline ? kNoDeadline
+                                        : std::max(request_time_, start_time_) + timeout_;
+  }
+
+ private:
+  const ReplicaSet& replicas_;
+  Duration min_timeout_;
+  Duration timeout_;
+  TimePoint start_time_;
+  TimePoint request_time_ = kNoDeadline;
+  bool has_completion_ = false;
+  // These two cover the time since the timeout last doubled, or a request last met it.
+  sequencer::ReplicaMask replying_replicas_ = 0;
+  sequencer::ReplicaMask late_replicas_ = 0;
+};
+
+}  // namespace fenceline::client

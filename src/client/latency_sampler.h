@@ -1,0 +1,56 @@
+// The median latency of a client's requests, over consecutive windows. It samples by the time of
+// acceptance, so an ingress cannot lower the median by the way it groups acknowledgments.
+//
+// Thread: the core's.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "base/time.h"
+
+namespace fenceline::client {
+
+class LatencySampler {
+ public:
+  // Long enough that a failover does not shift the median, and short enough that a client leaves
+  // two slow liars in a row within 5 s.
+  static constexpr Duration kWindow = std::chrono::seconds(1);
+
+  // Takes requests in the order of their acceptance. Returns the median if this one ends a window.
+  std::optional<Duration> record_request(TimePoint acceptance_time, TimePoint now) {
+    if (acceptance_time < next_sample_time_) {
+      return std::nullopt;
+    }
+    next_sample_time_ = acceptance_time + kWindow / kIntervalCount;
+    if (sample_count_ == 0) {
+      window_end_ = acceptance_time + kWindow;
+    }
+    samples_.at(sample_count_++) = now - acceptance_time;
+    if (now < window_end_ || sample_count_ < kMinSampleCount) {
+      return std::nullopt;
+    }
+    Duration* median = &samples_[sample_count_ / 2];
+    std::nth_element(samples_.data(), median, samples_.data() + sample_count_);
+    sample_count_ = 0;
+    return *median;
+  }
+
+  // Ignores all requests that were accepted before `now`.
+  void restart_window(TimePoint now) {
+    next_sample_time_ = now;
+    sample_count_ = 0;
+  }
+
+ private:
+  static constexpr int kIntervalCount = 16;
+  static constexpr size_t kMinSampleCount = 3;
+
+  TimePoint next_sample_time_;
+  TimePoint window_end_;
+  size_t sample_count_ = 0;
+  std::array<Duration, kIntervalCount + 1> samples_{};
+};
+
+}  // namespace fenceline::client

@@ -1,0 +1,158 @@
+#include "client/query_channel.h"
+
+#include "session/session_crypto.h"
+
+namespace fenceline::client {
+namespace {
+
+using sequencer::ClientStatus;
+
+bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
+  return left.latest_session == right.latest_session && left.session_nonce == right.session_nonce &&
+         left.is_session_open == right.is_session_open &&
+         left.is_key_revoked == right.is_key_revoked;
+}
+
+}  // namespace
+
+Error QueryChannel::make_retention_error() {
+  return {ErrorCode::kOutOfRetention,
+          "the retention rule has removed the entry; only a backup holds it"};
+}
+
+void QueryChannel::start_latest_slot_query(Callback<ClientStatus> callback) {
+  add_request({make_status_query(), kNoDeadline, wrap_callback(std::move(callback)),
+               /*needs_assigned_slot=*/true});
+}
+
+void QueryChannel::add_request(Request request) {
+  waiting_requests_.push_back(std::move(request));
+  activate_requests();
+}
+
+void QueryChannel::activate_requests() {
+  while (!waiting_requests_.empty() && active_requests_.size() < sequencer::kMaxPendingQueries) {
+    waiting_requests_.front().start_time = context_.host.get_time();
+    active_requests_.emplace(next_request_id_++, std::move(waiting_requests_.front()));
+    waiting_requests_.pop_front();
+  }
+}
+
+void QueryChannel::fail_queries(const Error& error) {
+  while (!is_idle()) {
+    finish_request(active_requests_.begin(), tl::make_unexpected(error));
+  }
+}
+
+void QueryChannel::on_reply(ReplicaId sender, const sequencer::QueryReply& reply) {
+  const auto position = active_requests_.find(reply.request_id);
+  const auto answer = wire::decode<sequencer::Answer>(reply.answer);
+  context_.counters.rejected_frames += answer ? 0 : 1;
+  if (position == active_requests_.end() || !answer) {
+    return;
+  }
+  Request& request = position->second;
+  const sequencer::Query query = request.get_current_query();
+  const auto* status = std::get_if<ClientStatus>(&*answer);
+  // A statement can arrive after the SlotQuery has replaced its query. One that another replica
+  // relays could overstate the last slot, and the ingress would take the blame.
+  if (std::holds_alternative<sequencer::StatusQuery>(query) != (status != nullptr) ||
+      (status != nullptr && !selector_.is_ingress(sender))) {
+    return;
+  }
+  const sequencer::ReplicaMask valid_replicas = selector_.verify_macs(
+      sender, sequencer::compute_answer_digest(wire::encode(query), reply.answer), reply.replicas,
+      reply.macs);
+  if (status != nullptr) {
+    for (uint32_t index = 0; index < kMaxNodeCount; ++index) {
+      if ((valid_replicas & sequencer::to_mask({index})) != 0) {
+        request.statements[{index}] = *status;
+      }
+    }
+    handle_statements(position);
+  } else if (replicas_.is_quorum(valid_replicas)) {
+    record_assigned_slot(request.unconfirmed_status ? request.unconfirmed_status->last_slot : 0);
+    finish_request(position, request.unconfirmed_status ? *request.unconfirmed_status : *answer);
+  }
+}
+
+void QueryChannel::handle_statements(Requests::iterator position) {
+  Request& request = position->second;
+  const uint32_t quorum_size = replicas_.get_quorum_size();
+  std::optional<ClientStatus> status;
+  std::vector<uint64_t> slots;
+  for (const auto& statement : request.statements) {
+    slots.push_back(statement.second.last_slot);
+    const auto is_equal = [&](const auto& other) {
+      return has_equal_session(other.second, statement.second);
+    };
+    if (std::ranges::count_if(request.statements, is_equal) >= quorum_size) {
+      status = statement.second;
+    }
+  }
+  if (!status) {
+    return;
+  }
+  // Any quorum includes a correct replica, whose slot is assigned and not stale.
+  std::sort(slots.begin(), slots.end());
+  record_assigned_slot(slots[slots.size() - quorum_size]);
+  status->last_slot = slots[quorum_size - 1];
+  if (request.needs_assigned_slot && status->last_slot > assigned_slot_) {
+    request.unconfirmed_status = status;
+    request.is_sent = false;
+  } else {
+    finish_request(position, *status);
+  }
+}
+
+void QueryChannel::finish_request(Requests::iterator position,
+                                  const Result<sequencer::Answer>& result) {
+  const Request request = std::move(active_requests_.extract(position).mapped());
+  activate_requests();
+  if (result) {
+    ++context_.counters.answered_queries;
+    latency_ = std::min(context_.host.get_time() - request.start_time,
+                        selector_.get_timer().get_timeout());
+    selector_.get_timer().record_completion();
+  }
+  request.callback(result);
+}
+
+void QueryChannel::restart_queries() {
+  for (auto& [request_id, request] : active_requests_) {
+    request.is_sent = false;
+    request.statements.clear();
+    request.unconfirmed_status.reset();
+  }
+}
+
+TimePoint QueryChannel::poll_requests() {
+  const TimePoint now = context_.host.get_time();
+  const std::optional<Ingress>& ingress = selector_.get_ingress();
+  TimePoint next_time = kNoDeadline;
+  for (auto position = active_requests_.begin(); position != active_requests_.end();) {
+    const uint64_t request_id = position->first;
+    Request& request = position->second;
+    if (now >= request.deadline) {
+      finish_request(position, tl::make_unexpected(selector_.describe_timeout()));
+      position = active_requests_.upper_bound(request_id);
+      continue;
+    }
+    if (ingress && (!request.is_sent || request.timer.take_expiry(context_, now))) {
+      if (std::exchange(request.is_sent, true)) {
+        ++context_.counters.retransmissions;
+      } else {
+        request.timer.start_timer(context_, now, latency_);
+      }
+      context_.host.send(ingress->link,
+                         sequencer::QueryRequest{request_id, ingress->excluded_replicas,
+                                                 request.get_current_query()});
+    }
+    next_time = std::min(
+        {next_time, request.deadline, ingress ? request.timer.get_deadline() : kNoDeadline});
+    ++position;
+  }
+  return next_time;
+}
+
+}  // namespace fenceline::client

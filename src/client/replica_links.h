@@ -1,0 +1,75 @@
+// A client's links to the replicas, and the order in which it tries them.
+//
+// Invariant: a replica that fails or is disconnected goes to the end of the order, so a client
+// reaches a correct replica after at most f others, whatever came before. Thread: the core's.
+#pragma once
+
+#include "client/connection_errors.h"
+#include "client/replica_set.h"
+
+namespace fenceline::client {
+
+class ReplicaLinks {
+ public:
+  ReplicaLinks(ClientContext& context, const ReplicaSet& replicas);
+
+  void on_link_up(wire::LinkId link, ReplicaId replica);
+  // Returns false if the client closed `link` itself.
+  bool on_link_down(wire::LinkId link);
+  void on_connect_failed(ReplicaId replica, const Error& error);
+  // Returns the sender, or nullopt if the client has closed `link`.
+  [[nodiscard]] std::optional<ReplicaId> record_frame(wire::LinkId link);
+  TimePoint poll();
+
+  void dial_replica(ReplicaId replica);
+  // Dials the replicas in order until one more link is up.
+  void request_link();
+  // Replaces the links to `replicas`, and the attempts to dial them.
+  void redial_replicas(sequencer::ReplicaMask replicas);
+  // Disconnects all other replicas, and ends request_link.
+  void retain_replicas(sequencer::ReplicaMask replicas);
+  // Moves `replica` to the end of the order, and closes its link unless that still carries frames.
+  // A working link stays, so that an outage of the cluster causes no stream of handshakes.
+  void demote_replica(ReplicaId replica);
+
+  [[nodiscard]] std::optional<wire::LinkId> find_link(ReplicaId replica) const {
+    return peers_[replica.value].link;
+  }
+  // The first replica in the order that satisfies `predicate`.
+  template <typename Predicate>
+  [[nodiscard]] std::optional<ReplicaId> find_replica(Predicate predicate) const {
+    const auto found = std::find_if(order_.begin(), order_.end(), predicate);
+    return found == order_.end() ? std::nullopt : std::optional(*found);
+  }
+  [[nodiscard]] size_t count_links() const;
+  [[nodiscard]] std::optional<Error> get_connection_error() const {
+    return connection_errors_.get_latest_error();
+  }
+
+ private:
+  struct Peer {
+    std::optional<wire::LinkId> link;
+    TimePoint silence_deadline = kNoDeadline;
+    // request_link does not dial the replica before this time.
+    TimePoint retry_time;
+    bool is_dialed = false;
+  };
+
+  void dial_next_replica(TimePoint now);
+  void close_silent_links(TimePoint now);
+  void record_failure(ReplicaId replica);
+  void disconnect_replica(ReplicaId replica);
+  void move_to_end(ReplicaId replica);
+
+  ClientContext& context_;
+  const ReplicaSet& replicas_;
+  // When request_link dials its next replica.
+  TimePoint dial_time_ = kNoDeadline;
+  // No later than any Peer::silence_deadline.
+  TimePoint silence_check_time_ = kNoDeadline;
+  std::array<Peer, kMaxNodeCount> peers_;
+  std::vector<ReplicaId> order_;
+  ConnectionErrors connection_errors_;
+};
+
+}  // namespace fenceline::client
