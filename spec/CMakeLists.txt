@@ -1,6 +1,7 @@
-# add_model_test(<name> <holds|violated> <parameter>...): one exhaustive search.
+# add_model_test(<name> <holds|violated> <parameter>...): one exhaustive search of ${model}.pml.
 function(add_model_test name expectation)
-  add_test(NAME Model.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-model ${expectation} ${ARGN})
+  add_test(NAME Model.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-model ${model} ${expectation} ${ARGN})
   set_tests_properties(Model.${name} PROPERTIES LABELS model)
 endfunction()
 
@@ -9,6 +10,7 @@ function(add_mutant_test mutant)
 endfunction()
 
 # Each mutant runs with the parameters of a search in which the unchanged protocol holds.
+set(model agreement)
 set(five_nodes_fast NODES=5 EPOCHS=1 CAN_RESTART=1 CAN_TRIM=1)
 set(five_nodes_backup NODES=5 EPOCHS=1 FAST_EPOCHS=0 CAN_RESTART=1)
 set(restart LIARS=0 CAN_RESTART=1)
@@ -38,3 +40,31 @@ add_mutant_test(PARTIAL_TAIL_OPEN ${restart})
 add_mutant_test(CERTIFICATE_TRIMMED ${trim})
 add_mutant_test(CHECKPOINT_AS_FALLBACK ${trim})
 add_mutant_test(SHARED_EPOCH ${two_incarnations})
+
+set(model sessions)
+set(two_processes PROCESSES=2 MOVES=2 FORGERIES=1 LEADER_LIES=1)
+add_model_test(MovesUnderALyingIngress holds)
+add_model_test(MovesUnderALyingLeader holds LEADER_LIES=1)
+add_model_test(MovesOfTwoClientProcesses holds ${two_processes})
+add_mutant_test(STALE_MOVE_APPLIES)
+add_mutant_test(TOKEN_IN_ANY_BUNDLE)
+add_mutant_test(NO_BINDING)
+add_mutant_test(RESEND_WITHOUT_QUERY)
+add_mutant_test(SEQUENCE_PROVES_DELIVERY)
+add_mutant_test(OLD_SESSION_MOVES ${two_processes})
+
+set(model votes)
+add_model_test(CorrectLeaderGetsNoVote holds)
+add_model_test(LyingLeaderIsDeposedOrHarmless holds LEADER_LIES=1)
+add_mutant_test(NO_RELAY LEADER_LIES=1)
+add_mutant_test(NO_SIGNING_TERM LEADER_LIES=1)
+add_mutant_test(RELAY_UNVERIFIED)
+add_mutant_test(LEADER_DROPS_DUPLICATES)
+add_mutant_test(FOREIGN_BYTES_EARN_A_VOTE)
+
+set(model reads)
+add_model_test(LatestSlotIsFreshAndExists holds)
+add_mutant_test(NO_FRESH_READ)
+add_mutant_test(READ_BEFORE_NONCE)
+add_mutant_test(LOWEST_STATEMENT)
+add_mutant_test(NO_CONFIRMATION)

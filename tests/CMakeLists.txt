@@ -22,8 +22,8 @@ function(fenceline_add_test name)
                                   ENVIRONMENT RC_PARAMS=seed=1)
 endfunction()
 
-foreach(module wire crypto config net storage memory broadcast consensus sequencer client gateway
-               bench)
+foreach(module wire crypto config net storage memory broadcast consensus session sequencer client
+               gateway bench)
   add_subdirectory(unit/${module})
 endforeach()
 add_subdirectory(simulation)
