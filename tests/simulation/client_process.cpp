@@ -58,11 +58,15 @@ void ClientProcess::close_session() {
   }
 }
 
-void ClientProcess::restart_with_key(const crypto::PrivateKey& key) {
+void ClientProcess::restart_with_key(const crypto::PrivateKey& key, bool keeps_retired_key) {
   crash();
+  if (keeps_retired_key) {
+    retired_keys_.emplace(get_key().get_public_key(), get_key());
+  } else {
+    options_.can_skip_order_numbers = true;
+  }
   write_trace("new key");
   set_key(key, {});
-  environment_.history.record_key_replacement(get_index(), incarnation_ + 1);
   start();
 }
 
@@ -81,8 +85,13 @@ wire::Endpoint* ClientProcess::create_endpoint() {
     write_trace("closed: " + error.message);
     close_error_ = error;
   };
+  const auto load_stream_secret = [this](const crypto::PublicKey& client_key) {
+    const auto key = retired_keys_.find(client_key);
+    return key == retired_keys_.end() ? std::nullopt
+                                      : key->second.compute_shared_secret(config_.stream_key);
+  };
   core_ = std::make_unique<client::ClientCore>(*this, config_, ClientId{get_index()}, get_key(),
-                                               std::move(options));
+                                               std::move(options), load_stream_secret);
   return core_.get();
 }
 

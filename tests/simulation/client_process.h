@@ -25,7 +25,8 @@ class ClientProcess final : public Process {
   void reconnect();
   void close_session();
 
-  void restart_with_key(const crypto::PrivateKey& key);
+  // Without the retired key, the client resumes from an upper bound.
+  void restart_with_key(const crypto::PrivateKey& key, bool keeps_retired_key);
   void restart_as_read_only() {
     options_.is_read_only = true;
     restart();
@@ -59,6 +60,7 @@ class ClientProcess final : public Process {
   Environment environment_;
   config::ClusterConfig config_;
   ClientOptions options_;
+  std::map<crypto::PublicKey, crypto::PrivateKey> retired_keys_;
   uint32_t incarnation_ = 0;
   bool is_read_only_ = false;
   // From order number to index in the history.

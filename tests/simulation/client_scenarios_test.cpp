@@ -40,7 +40,7 @@ class NewcomerScenario : public testing::TestWithParam<bool> {
   const ProcessGroup liars = simulation.get_replicas({3, 4});
 };
 
-TEST_P(NewcomerScenario, ClientBelievesNoFalseLeaderOrMissingSlot) {
+TEST_P(NewcomerScenario, ClientBelievesNoFalseAnswer) {
   ClientProcess& client = simulation.get_client(0);
   start_lying(faulty::Behavior::kFalseAck, {&client});
   simulation.stop_load();
@@ -54,8 +54,7 @@ TEST_P(NewcomerScenario, ClientBelievesNoFalseLeaderOrMissingSlot) {
   ASSERT_TRUE(simulation.wait_until_ready());
   EXPECT_GT(sum_metric(liars, "lies_told_total"), lie_count);
   EXPECT_GE(simulation.get_history().get_completed_read_count(), read_count + 2);
-  EXPECT_EQ(client.get_metric("term"), simulation.get_epoch().term);
-  EXPECT_EQ(client.get_metric("escalations_total"), 0);
+  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 0);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
@@ -100,7 +99,7 @@ TEST(ClientScenario, ClientWithoutStandbyConnectionsFindsTheSuccessorOfAHungLead
   simulation.get_leader().pause();
   client.submit_orders(10);
   ASSERT_TRUE(simulation.wait_until_ready());
-  EXPECT_GT(client.get_metric("escalations_total"), 0);
+  EXPECT_GT(client.get_metric("ingress_timeouts_total"), 0);
   EXPECT_TRUE(simulation.wait_until([&] { return client.get_sockets().size() == 1; }));
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
@@ -110,6 +109,7 @@ TEST(ClientScenario, ClientThatIsCutOffBeyondRetentionGetsAnError) {
   ClientProcess& client = simulation.get_client(3);
   set_retention_age(simulation, 5s);
   ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.run_for(50ms);  // The client follows its first hint.
   simulation.get_network().cut_one_way(simulation.get_replicas(), {&client});
   client.submit_orders(1);
   simulation.start_load({.max_payload_bytes = 2 * kKiB});
@@ -131,7 +131,8 @@ TEST(ClientScenario, ClientResumesAfterItsClockWasSetBack) {
   client.set_clock_skew(-1h);
   client.restart();
   ASSERT_TRUE(simulation.wait_until([&] { return client.is_ready(); }));
-  EXPECT_GT(client.get_metric("session_number_conflicts_total"), 0);
+  EXPECT_TRUE(
+      simulation.get_leader().get_core().get_state_machine().get_clients()[0].has_open_session(2));
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
@@ -143,9 +144,7 @@ TEST(ClientScenario, DelayedOpeningOfAProcessWithALaterClockDoesNotCloseItsSucce
   Bytes delayed_frame;
   simulation.get_network().set_frame_filter([&](Process& sender, Process&, ByteView frame) {
     const auto submission = faulty::decode_frame<sequencer::Submission>(frame);
-    std::vector<sequencer::Entry> entries;
-    if (&sender != &client || !submission || !decode_entries(submission->entries, entries) ||
-        !state.is_next_entry(entries.front())) {
+    if (&sender != &client || !submission || !state.can_open_session(submission->session)) {
       return FrameAction::kDeliver;
     }
     delayed_frame = copy_bytes(frame);

@@ -61,8 +61,7 @@ void History::record_outcome(size_t order_index, const OrderOutcome& outcome) {
 
 void History::record_resumption(uint32_t client, uint32_t incarnation, uint64_t last_order_number,
                                 bool is_upper_bound) {
-  resumptions_.push_back(
-      {client, incarnation, last_order_number, is_upper_bound, first_key_incarnations_[client]});
+  resumptions_.push_back({client, incarnation, last_order_number, is_upper_bound});
 }
 
 void History::record_delivery(std::string_view subscriber, const DeliveredOrder& order) {
@@ -264,10 +263,6 @@ void History::check_resumptions() {
                  order.delivered_slot != 0;
         });
     const uint64_t expected_number = last_order == orders_.rend() ? 0 : last_order->order_number;
-    if (resumption.last_order_number == 0 && expected_number != 0 &&
-        last_order->incarnation < resumption.first_key_incarnation) {
-      continue;
-    }
     if (resumption.is_upper_bound ? resumption.last_order_number < expected_number
                                   : resumption.last_order_number != expected_number) {
       report_violation("P6: client {} resumed after order number {}, but {} was delivered last",

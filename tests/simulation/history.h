@@ -74,10 +74,6 @@ class History {
   void record_outcome(size_t order_index, const OrderOutcome& outcome);
   void record_resumption(uint32_t client, uint32_t incarnation, uint64_t last_order_number,
                          bool is_upper_bound = false);
-  // `incarnation` is the first with the new key.
-  void record_key_replacement(uint32_t client, uint32_t incarnation) {
-    first_key_incarnations_[client] = incarnation;
-  }
   void record_delivery(std::string_view subscriber, const DeliveredOrder& order);
   // In both reads, `known_slot` is get_known_slot() at the time of the call.
   void record_latest_slot(std::string_view reader, uint64_t known_slot, uint64_t slot);
@@ -105,8 +101,6 @@ class History {
     uint32_t incarnation;
     uint64_t last_order_number;
     bool is_upper_bound;
-    // Earlier incarnations had another key, so this one cannot decrypt their orders.
-    uint32_t first_key_incarnation;
   };
 
   using BatchCounts = std::map<Epoch, uint64_t>;
@@ -130,8 +124,6 @@ class History {
   BatchCounts shortest_bases_;
   std::vector<SlotContent> slot_reads_;
   std::vector<Resumption> resumptions_;
-  // By client.
-  std::map<uint32_t, uint32_t> first_key_incarnations_;
   uint64_t known_slot_ = 0;
   uint64_t max_read_slot_ = 0;
   size_t acknowledged_count_ = 0;

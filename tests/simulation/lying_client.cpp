@@ -10,26 +10,27 @@ void LyingClient::send_random_lie() {
   if (random_.draw_chance(30)) {
     replicas = subtract_group(replicas, {&simulation_.get_leader()});
   }
-  switch (session_ == 0 ? 0 : random_.draw_below(6)) {
+  switch (issuer_ ? random_.draw_below(6) : 0) {
     case 0:
       peer_.write_trace("lie: opens a session");
-      open_session(replicas);
+      open_session();
+      send_moves(replicas);
       break;
     case 1:
       peer_.write_trace("lie: conflicting entries");
-      send_conflicting_entries(replicas, ++last_sequence_);
+      send_conflicting_entries(replicas, 1);
       break;
     case 2:
       peer_.write_trace("lie: sequence gap");
-      send_conflicting_entries(replicas, last_sequence_ + 2);
+      send_conflicting_entries(replicas, draw_field_value());
       break;
     case 3:
-      peer_.write_trace("lie: false complaint");
-      peer_.send_to(replicas, sequencer::Complaint{simulation_.get_epoch().term});
+      peer_.write_trace("lie: competing moves");
+      send_moves(replicas);
       break;
     case 4:
-      peer_.write_trace("lie: random requests");
-      send_random_requests(replicas);
+      peer_.write_trace("lie: random queries");
+      send_random_queries(replicas);
       break;
     default:
       peer_.write_trace("lie: malformed frames");
@@ -37,56 +38,80 @@ void LyingClient::send_random_lie() {
   }
 }
 
-void LyingClient::open_session(const ProcessGroup& replicas) {
-  sequencer::SessionOpening opening;
-  if (random_.draw_chance(50)) {
-    opening.signed_through_term = draw_field_value();
-  }
-  // Only the number after the latest decided one is valid.
+sequencer::ClientState LyingClient::get_state() {
   ReplicaProcess& leader = simulation_.get_leader();
-  session_ = leader.is_running() && random_.draw_chance(80)
-                 ? leader.get_core().get_state_machine().find_client(id_)->last_entry.session + 1
-                 : draw_field_value();
-  last_sequence_ = 0;
-  send_entry(replicas, {.kind = sequencer::EntryKind::kOpenSession,
-                        .client = id_,
-                        .session = session_,
-                        .payload = wire::encode(opening)});
+  return leader.is_running() ? *leader.get_core().get_state_machine().find_client(id_)
+                             : sequencer::ClientState{};
 }
 
-void LyingClient::send_conflicting_entries(const ProcessGroup& replicas, uint64_t sequence) {
-  Bytes payload(64);
+void LyingClient::open_session() {
+  // Only the number after the latest decided one is valid.
+  const uint64_t session =
+      random_.draw_chance(80) ? get_state().last_entry.session + 1 : draw_field_value();
+  issuer_.emplace(simulation_.get_config(), peer_.get_key(), id_, session,
+                  peer_.generate_random<sequencer::Nonce>(),
+                  static_cast<sequencer::Numbering>(random_.draw_below(3)),
+                  peer_.generate_random<crypto::Secret>());
+}
+
+void LyingClient::send_moves(const ProcessGroup& replicas) {
   for (Process* replica : replicas) {
-    random_.fill_bytes(payload);
-    send_entry({replica}, {.client = id_,
-                           .session = session_,
-                           .sequence = sequence,
+    sequencer::SessionMove move = issuer_.value().issue_move({replica->get_index()});
+    if (random_.draw_chance(20)) {
+      random_.fill_bytes(move.tokens.front());
+    }
+    Bytes entries;
+    sequencer::append_entry(
+        entries,
+        {.kind = sequencer::EntryKind::kMove, .client = id_, .payload = wire::encode(move)});
+    peer_.send_to({replica},
+                  sequencer::Submission{
+                      .session = move.session, .move_number = move.number, .entries = entries});
+  }
+}
+
+void LyingClient::send_conflicting_entries(const ProcessGroup& replicas, uint64_t sequence_offset) {
+  const sequencer::ClientState state = get_state();
+  for (Process* replica : replicas) {
+    sequencer::Entry entry{.client = random_.draw_chance(90) ? id_ : ClientId{0},
                            .order_count = 2,
-                           .payload = payload});
+                           .previous_tag = sequencer::get_digest_tag(state.digest)};
+    Bytes payload(64);
+    random_.fill_bytes(payload);
+    if (random_.draw_chance(30)) {
+      entry.kind = random_.draw_chance(80) ? sequencer::EntryKind::kOrderNumberGap
+                                           : sequencer::EntryKind::kCloseSession;
+      entry.order_count = 0;
+      payload = wire::encode(sequencer::sign_order_number(peer_.get_key(), entry.kind, state.digest,
+                                                          draw_field_value()));
+      payload.back() ^= random_.draw_chance(20) ? 1 : 0;
+    }
+    entry.payload = payload;
+    Bytes entries;
+    sequencer::append_entry(entries, entry);
+    peer_.send_to({replica},
+                  sequencer::Submission{
+                      .excluded_replicas = static_cast<sequencer::ReplicaMask>(draw_field_value()),
+                      .session = state.last_entry.session,
+                      .move_number = state.binding.move_number,
+                      .first_sequence = state.last_entry.sequence + sequence_offset,
+                      .entries = entries});
   }
 }
 
-void LyingClient::send_entry(const ProcessGroup& replicas, sequencer::Entry entry) {
-  const config::ClusterId& cluster_id = simulation_.get_config().id;
-  entry.signature = random_.draw_chance(80)
-                        ? sequencer::sign_entry(peer_.get_key(), cluster_id, entry)
-                        : crypto::Signature{};
-  const Bytes entries = wire::encode(entry);
-  if (random_.draw_chance(30)) {
-    peer_.send_to(replicas, sequencer::Submission{.entries = entries});
-  } else {
-    const auto signature = sequencer::sign_escalation(peer_.get_key(), cluster_id, entries);
-    peer_.send_to(replicas, sequencer::Escalation{entries, signature});
+void LyingClient::send_random_queries(const ProcessGroup& replicas) {
+  const auto draw_count = [this] { return static_cast<uint32_t>(draw_field_value()); };
+  const std::vector<sequencer::Query> queries = {
+      sequencer::StatusQuery{}, sequencer::SlotQuery{draw_field_value()},
+      sequencer::AttestationQuery{draw_field_value(), draw_field_value(), draw_count()},
+      sequencer::EntryQuery{draw_field_value(), draw_field_value()},
+      sequencer::SeriesQuery{
+          {draw_field_value(), draw_field_value()}, draw_field_value(), draw_count()}};
+  for (const sequencer::Query& query : queries) {
+    peer_.send_to(replicas, sequencer::QueryRequest{
+                                draw_field_value(),
+                                static_cast<sequencer::ReplicaMask>(draw_field_value()), query});
   }
-}
-
-void LyingClient::send_random_requests(const ProcessGroup& replicas) {
-  peer_.send_to(replicas, sequencer::AttestationRequest{draw_field_value(), draw_field_value(),
-                                                        sequencer::kMaxAttestationCount});
-  peer_.send_to(replicas, sequencer::ReadSlotRequest{1, draw_field_value()});
-  peer_.send_to(replicas, sequencer::ReadEntryRequest{2,
-                                                      {draw_field_value(), draw_field_value(),
-                                                       draw_field_value(), draw_field_value()}});
 }
 
 void LyingClient::send_malformed_frames(const ProcessGroup& replicas) {

@@ -2,7 +2,7 @@
 // harm no other client.
 #pragma once
 
-#include "session/entry.h"
+#include "session/move_tokens.h"
 #include "simulation/simulation.h"
 
 namespace fenceline::simulation {
@@ -19,11 +19,15 @@ class LyingClient {
   void send_random_lie();
 
  private:
-  void open_session(const ProcessGroup& replicas);
-  void send_conflicting_entries(const ProcessGroup& replicas, uint64_t sequence);
-  void send_entry(const ProcessGroup& replicas, sequencer::Entry entry);
-  void send_random_requests(const ProcessGroup& replicas);
+  void open_session();
+  // Sends each of `replicas` a move to itself, so that they compete for the session.
+  void send_moves(const ProcessGroup& replicas);
+  // Sends each of `replicas` another entry, `sequence_offset` after the last decided one.
+  void send_conflicting_entries(const ProcessGroup& replicas, uint64_t sequence_offset);
+  void send_random_queries(const ProcessGroup& replicas);
   void send_malformed_frames(const ProcessGroup& replicas);
+  // The leader's view of this client.
+  [[nodiscard]] sequencer::ClientState get_state();
   // Returns a value that is small, near the maximum, or arbitrary.
   [[nodiscard]] uint64_t draw_field_value();
 
@@ -31,8 +35,7 @@ class LyingClient {
   Random& random_;
   ClientId id_;
   ScriptedPeer& peer_;
-  uint64_t session_ = 0;
-  uint64_t last_sequence_ = 0;
+  std::optional<sequencer::MoveIssuer> issuer_;
 };
 
 }  // namespace fenceline::simulation

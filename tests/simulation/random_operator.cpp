@@ -109,7 +109,9 @@ void RandomOperator::poll_change() {
     simulation_.start_replacement(*replacement, crypto::PrivateKey(new_key_seed_));
     budget_.complete_replacement();
   } else if (rekeyed_client_ != nullptr) {
-    std::exchange(rekeyed_client_, nullptr)->restart_with_key(crypto::PrivateKey(new_key_seed_));
+    std::exchange(rekeyed_client_, nullptr)
+        ->restart_with_key(crypto::PrivateKey(new_key_seed_),
+                           /*keeps_retired_key=*/random_.draw_chance(70));
   }
   pending_change_.reset();
 }

@@ -3,6 +3,7 @@
 
 #include "session/client_protocol.h"
 #include "simulation/promises.h"
+#include "simulation/scripted_ingress.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -10,32 +11,34 @@ namespace {
 using namespace std::chrono_literals;
 using testing::IsEmpty;
 
-// Answers each frame of a client with that client's last acknowledgment, as it was and renumbered.
-class AcknowledgmentReplay final : public faulty::Lie {
+// Answers each query of a client with all the replies that it has relayed before.
+class ReplyReplay final : public faulty::Lie {
  public:
-  AcknowledgmentReplay(faulty::LieContext& context, const bool& is_enabled)
+  ReplyReplay(faulty::LieContext& context, const bool& is_enabled)
       : Lie(context), is_enabled_(is_enabled) {}
 
-  void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    if (faulty::decode_frame<sequencer::Acknowledgment>(frame)) {
-      last_frames_[link] = copy_bytes(frame);
+  void filter_outgoing(wire::LinkId link, Principal peer, ByteView frame) override {
+    if (faulty::decode_frame<sequencer::QueryReply>(frame)) {
+      replies_[peer].push_back(copy_bytes(frame));
     }
     send_frame(link, frame);
   }
 
-  void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    if (auto replayed = faulty::decode_frame<sequencer::Acknowledgment>(last_frames_[link]);
-        replayed && is_enabled_) {
-      send_lie(link, *replayed);
-      ++replayed->entry.sequence;
-      send_lie(link, *replayed);
+  void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
+    if (const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame);
+        request && is_enabled_) {
+      for (const Bytes& reply_frame : replies_[peer]) {
+        auto reply = faulty::decode_frame<sequencer::QueryReply>(reply_frame).value();
+        reply.request_id = request->request_id;
+        send_lie(link, reply);
+      }
     }
     deliver_frame(link, frame);
   }
 
  private:
   const bool& is_enabled_;
-  std::map<wire::LinkId, Bytes> last_frames_;
+  std::map<Principal, std::vector<Bytes>> replies_;
 };
 
 // Discards the incoming frames that hold one of `Messages`.
@@ -51,94 +54,72 @@ class FrameLoss final : public faulty::Lie {
   }
 };
 
-template <typename... Messages>
-void discard_messages(ReplicaProcess& replica) {
-  replica.set_lie([](faulty::LieContext& context) {
-    return std::make_unique<FrameLoss<Messages...>>(context);
-  });
-}
-
-// Discards the read barriers of client 0.
-class BarrierCensorship final : public faulty::Lie {
- public:
-  using Lie::Lie;
-
-  void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
-    const auto barrier = faulty::decode_frame<sequencer::ForwardedReadBarrier>(frame);
-    if (barrier ? barrier->client != ClientId{0} : peer != to_principal(ClientId{0})) {
-      deliver_frame(link, frame);
-    }
-  }
-};
-
-void censor_barriers(ReplicaProcess& leader) {
-  discard_messages<sequencer::ReadBarrierRequest, sequencer::ForwardedReadBarrier>(leader);
-}
-
-TEST(ReadScenario, LaggingFollowerDoesNotAccuseTheLeaderOfIgnoringADecidedBarrier) {
+TEST(ReadScenario, LaggingIngressServesNoStaleReadAndDeposesNoLeader) {
   Simulation simulation;
   ReplicaProcess& follower = simulation.get_replica(3);
   // The follower sees decisions, but cannot fetch the batches that it has missed.
-  discard_messages<memory::ReadReply, memory::HistoryReply>(follower);
-  ClientProcess& reader = simulation.get_client(0);
-  reader.restart_as_read_only();
-  simulation.run_for(200ms);
+  follower.set_lie([](faulty::LieContext& context) {
+    return std::make_unique<FrameLoss<memory::ReadReply, memory::HistoryReply>>(context);
+  });
+  ASSERT_TRUE(simulation.wait_until_ready());
   simulation.get_network().disconnect_groups({&follower}, simulation.get_memory_nodes());
+  simulation.get_client(0).submit_orders(1);
   simulation.run_for(200ms);
   simulation.get_network().heal();
   ASSERT_TRUE(simulation.wait_until([&] { return follower.get_metric("lag_batches") > 0; }));
 
-  simulation.get_network().hold_frames({&reader}, {&simulation.get_leader()});
+  // Its first ingress is the follower.
+  ClientProcess& reader = simulation.get_client(3);
+  reader.restart_as_read_only();
   reader.read_latest_slot();
-  // Beyond the follower's timeout of 0.6 s, but before a checkpoint lets it skip the batches.
   simulation.run_for(1s);
   EXPECT_EQ(reader.get_pending_count(), 0U);
   EXPECT_GT(follower.get_metric("lag_batches"), 0U);
-  EXPECT_EQ(follower.get_metric("lies_detected_total", "censorship"), 0U);
-}
-
-TEST(ReadScenario, FollowersTimeOnlyTheBarriersOfReadOnlyClients) {
-  Simulation simulation;
-  censor_barriers(simulation.get_replica(0));
-  ClientProcess& read_only_client = simulation.get_client(1);
-  read_only_client.restart_as_read_only();
-  ASSERT_TRUE(simulation.wait_until_ready());
-
-  // The session's barrier is decided, but its answer is late, so the client retries the other kind.
-  ClientProcess& trading_client = simulation.get_client(0);
-  simulation.get_network().set_extra_delay(simulation.get_replicas(), {&trading_client}, 1500ms);
-  trading_client.read_latest_slot();
-  ASSERT_TRUE(simulation.wait_until_ready());
+  EXPECT_EQ(follower.get_metric("lies_detected_total"), 0U);
   EXPECT_EQ(simulation.get_epoch().term, 0U);
-
-  read_only_client.read_latest_slot();
-  ASSERT_TRUE(simulation.wait_until_ready());
-  EXPECT_EQ(simulation.get_epoch().term, 1U);
-  EXPECT_GE(sum_metric(simulation.get_replicas(), "lies_detected_total", "censorship"), 3U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-// Scripted clients flood the followers with untimed retries.
-class BarrierFloodScenario : public testing::Test {
- protected:
-  static constexpr uint32_t kMaxFlooderCount = 100;
+TEST(ReadScenario, ReadsPutNothingInTheLog) {
+  Simulation simulation;
+  simulation.run_for(1s);
+  const sequencer::StateMachine& state = simulation.get_leader().get_core().get_state_machine();
+  const uint64_t entry_count = state.get_entry_count();
+  simulation.get_client(0).read_latest_slot();
+  simulation.get_client(1).read_slot(1);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  EXPECT_EQ(simulation.get_history().get_completed_read_count(), 2U);
+  EXPECT_EQ(state.get_entry_count(), entry_count);
+}
 
+// Scripted clients flood all replicas with queries, half of which can never be answered. The
+// parameter is their number.
+class QueryFloodScenario : public testing::TestWithParam<uint32_t> {
+ protected:
   static SimulationOptions make_options() {
-    SimulationOptions options{.scripted_client_count = kMaxFlooderCount};
-    options.cluster.client_count = kMaxFlooderCount + 1;
+    SimulationOptions options{.scripted_client_count = GetParam()};
+    options.cluster.client_count = GetParam() + 1;
     return options;
   }
 
-  void connect_flooders(uint32_t flooder_count) {
-    for (uint32_t id = 1; id <= flooder_count; ++id) {
+  void SetUp() override {
+    for (uint32_t id = 1; id <= GetParam(); ++id) {
       flooders.push_back(&simulation.add_scripted_peer(to_principal(ClientId{id})));
     }
     ASSERT_TRUE(simulation.wait_until_ready());
+    reader.restart_as_read_only();
+    run_flood(400ms);
   }
 
   void run_flood(Duration duration) {
     for (const TimePoint end = simulation.get_time() + duration; simulation.get_time() < end;) {
-      flooders[request_count++ % flooders.size()]->send_to(
-          simulation.get_replicas({1, 2, 3, 4}), sequencer::ReadBarrierRequest{.is_retry = true});
+      ScriptedPeer& flooder = *flooders[++request_count % flooders.size()];
+      sequencer::QueryRequest request{.request_id = request_count,
+                                      .query = sequencer::SlotQuery{UINT32_MAX}};
+      if (simulation.get_random().draw_chance(50)) {
+        request.query = sequencer::StatusQuery{flooder.generate_random<sequencer::Nonce>()};
+      }
+      flooder.send_to(simulation.get_replicas(), request);
       simulation.run_for(100us);
     }
   }
@@ -149,65 +130,30 @@ class BarrierFloodScenario : public testing::Test {
   size_t request_count = 0;
 };
 
-TEST_F(BarrierFloodScenario, ManyClientsCannotKeepAReadOnlyClientFromExposingACensor) {
-  connect_flooders(kMaxFlooderCount);
-  censor_barriers(simulation.get_replica(0));
-  reader.restart_as_read_only();
-  run_flood(400ms);
-  reader.read_latest_slot();
-  run_flood(800ms);
-  EXPECT_EQ(simulation.get_epoch().term, 1U);
-  EXPECT_EQ(reader.get_pending_count(), 0U);
-}
-
-class JitteredBarrierFloodScenario : public BarrierFloodScenario,
-                                     public testing::WithParamInterface<bool> {
- protected:
-  // Without jitter the flooders' rate limits refill in phase, and leave the followers idle periods.
-  void run_jittered_flood(Duration duration) {
-    for (const TimePoint end = simulation.get_time() + duration; simulation.get_time() < end;) {
-      sequencer::ReadBarrierRequest request{.is_retry = true, .should_time = GetParam()};
-      wire::Writer(request.nonce).write(uint64_t{++request_count});
-      flooders[request_count % flooders.size()]->send_to(simulation.get_replicas({1, 2, 3, 4}),
-                                                         request);
-      simulation.run_for(simulation.get_random().draw_duration(500us, 700us));
-    }
-  }
-};
-
-TEST_P(JitteredBarrierFloodScenario, CensorOfOneReadOnlyClientIsDeposed) {
-  connect_flooders(kMaxFlooderCount);
-  simulation.get_replica(0).set_lie(
-      [](faulty::LieContext& context) { return std::make_unique<BarrierCensorship>(context); });
-  reader.restart_as_read_only();
-  run_jittered_flood(1500ms);
-  reader.read_latest_slot();
-  run_jittered_flood(1200ms);
-  EXPECT_EQ(simulation.get_epoch().term, 1U);
-  EXPECT_EQ(reader.get_pending_count(), 0U);
-}
-
-INSTANTIATE_TEST_SUITE_P(ShouldTime, JitteredBarrierFloodScenario, testing::Bool());
-
-TEST_F(BarrierFloodScenario, OneClientCannotStopTheForwardingOfAnothersBarrier) {
-  connect_flooders(1);
-  // Only a forwarded barrier can reach the leader: the session's entries and escalations cannot.
-  simulation.get_network().hold_frames({&reader}, {&simulation.get_leader()});
-  discard_messages<sequencer::ForwardedEntries>(simulation.get_replica(0));
-  run_flood(200ms);
+TEST_P(QueryFloodScenario, ReadOfAnotherClientIsServedPromptly) {
   reader.read_latest_slot();
   run_flood(330ms);
   EXPECT_EQ(reader.get_pending_count(), 0U);
   EXPECT_EQ(simulation.get_epoch().term, 0U);
 }
 
-TEST(ReadScenario, ResumedOldLeaderAnswersNoReadAndReplaysNoBarrier) {
+TEST_P(QueryFloodScenario, ReadOnlyClientLeavesALeaderThatIgnoresIt) {
+  set_ingress_script(simulation.get_leader(), {.reply_delay = Duration::max()});
+  reader.read_latest_slot();
+  run_flood(800ms);
+  EXPECT_EQ(reader.get_pending_count(), 0U);
+  EXPECT_EQ(reader.get_metric("ingress_timeouts_total"), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Flooders, QueryFloodScenario, testing::Values(1, 100));
+
+TEST(ReadScenario, ResumedOldLeaderAnswersNoReadAndReplaysNoAnswer) {
   bool is_replaying = false;
   Simulation simulation;
   ReplicaProcess& old_leader = simulation.get_replica(0);
   ClientProcess& reader = simulation.get_client(0);
   old_leader.set_lie([&](faulty::LieContext& context) {
-    return std::make_unique<AcknowledgmentReplay>(context, is_replaying);
+    return std::make_unique<ReplyReplay>(context, is_replaying);
   });
   ASSERT_TRUE(simulation.wait_until_ready());
   reader.read_latest_slot();
@@ -247,7 +193,7 @@ TEST(ReadScenario, ReadOnlyClientThatRetriesThroughAnOutageAccusesNoLeader) {
     simulation.heal();
     ASSERT_TRUE(simulation.wait_until_ready());
   }
-  EXPECT_EQ(sum_metric(simulation.get_replicas(), "leader_changes_total", "censorship"), 0U);
+  EXPECT_EQ(sum_metric(simulation.get_replicas(), "lies_detected_total"), 0U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
@@ -265,7 +211,7 @@ TEST(ReadScenario, ReadOnlyClientThatCannotReachTheLeaderIsServedThroughTheFollo
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST(ReadScenario, ReadOnlyClientIsServedThoughEachBarrierExceedsItsTimeout) {
+TEST(ReadScenario, ReadOnlyClientIsServedThoughEachAnswerExceedsItsTimeout) {
   Simulation simulation;
   ClientProcess& reader = simulation.get_client(0);
   reader.restart_as_read_only();
@@ -304,7 +250,7 @@ TEST(ReadScenario, ReadsBypassTheBacklogOfTheirClient) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST(ReadScenario, FollowersForwardTheReadsOfManyClientsAtOnce) {
+TEST(ReadScenario, FollowersServeTheReadsOfManyClientsAtOnce) {
   SimulationOptions options;
   options.cluster.client_count = 100;
   Simulation simulation(options);
@@ -317,7 +263,7 @@ TEST(ReadScenario, FollowersForwardTheReadsOfManyClientsAtOnce) {
   for (size_t index = 0; index < options.cluster.client_count; ++index) {
     simulation.get_client(index).read_latest_slot();
   }
-  simulation.run_for(200ms);
+  simulation.run_for(simulation.get_config().tuning.ingress_timeout + 50ms);
   EXPECT_EQ(simulation.get_history().get_completed_read_count(), options.cluster.client_count);
   EXPECT_EQ(simulation.get_epoch().term, 0U);
   simulation.heal();

@@ -14,7 +14,10 @@ constexpr size_t kOrderCount = 5;
 
 class SessionScenario : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(simulation.wait_until_ready()); }
+  void SetUp() override {
+    ASSERT_TRUE(simulation.wait_until_ready());
+    simulation.run_for(50ms);  // The clients follow their first hints.
+  }
 
   // Submits orders whose progress a cut has blocked, and then cuts the leader's power.
   void fail_leader_with_pending_orders(uint64_t expected_follower_slot) {
@@ -60,14 +63,14 @@ TEST_F(SessionScenario, LeaderDiesBeforeTheWrite) {
 TEST_F(SessionScenario, LeaderDiesAfterTheWrite) {
   network.cut_one_way(simulation.get_memory_nodes(), {&simulation.get_leader()});
   fail_leader_with_pending_orders(kOrderCount);
-  EXPECT_GT(simulation.get_leader().get_metric("resent_submissions_total"), 0U);
+  EXPECT_GT(simulation.get_client(0).get_metric("attested_entries_total"), 0U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
 TEST_F(SessionScenario, LeaderDiesBeforeTheAcknowledgment) {
   network.cut_one_way({&simulation.get_leader()}, simulation.get_clients());
   fail_leader_with_pending_orders(kOrderCount);
-  EXPECT_GT(simulation.get_leader().get_metric("resent_submissions_total"), 0U);
+  EXPECT_GT(simulation.get_client(0).get_metric("attested_entries_total"), 0U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
@@ -84,7 +87,7 @@ TEST_F(SessionScenario, ResendAfterATrimAndARestartOfAllReplicasIsAttestedFromHi
   simulation.heal();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
   EXPECT_EQ(simulation.get_history().get_orders()[0].acknowledged_slot, 1U);
-  EXPECT_GT(simulation.get_client(3).get_metric("direct_confirmations_total"), 0U);
+  EXPECT_GT(simulation.get_client(3).get_metric("attested_entries_total"), 0U);
   EXPECT_GE(sum_metric(simulation.get_replicas(), "history_replays_total"), 3U);
 }
 
@@ -108,6 +111,25 @@ TEST_F(SessionScenario, ClientIsAddedAndRevokedWhileAReplicaIsDown) {
               testing::Optional(testing::Field(&Error::code, ErrorCode::kUnauthorized)));
 }
 
+TEST_F(SessionScenario, ReplacedKeyGetsFinalOutcomesAndItsSuccessorContinuesTheNumbers) {
+  ClientProcess& client = simulation.get_client(0);
+  ScriptedPeer& administrator = simulation.add_scripted_peer(kOperatorPrincipal);
+  simulation.start_load({.mean_interval = 100us});
+  for (const uint8_t change_number : {1, 2}) {
+    simulation.run_for(50ms);
+    const crypto::PrivateKey new_key({change_number});
+    change_registry(administrator,
+                    {change_number, config::AddClient{ClientId{0}, new_key.get_public_key()}});
+    ASSERT_TRUE(simulation.wait_until([&] { return client.get_close_error().has_value(); }));
+    EXPECT_EQ(client.get_pending_count(), 0U);
+    const bool keeps_retired_key = change_number == 1;
+    client.restart_with_key(new_key, keeps_retired_key);
+    ASSERT_TRUE(simulation.wait_until([&] { return client.is_ready(); }));
+    EXPECT_EQ(client.get_metric("bounded_resumptions_total"), keeps_retired_key ? 0U : 1U);
+  }
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 TEST_F(SessionScenario, CleanShutdownTransfersLeadershipWithoutATimeout) {
   simulation.start_load({.mean_interval = 1ms});
   simulation.run_for(100ms);
@@ -123,7 +145,7 @@ TEST_F(SessionScenario, CleanShutdownTransfersLeadershipWithoutATimeout) {
             simulation.get_config().tuning.leader_timeout / 2);
 }
 
-TEST(OverloadScenario, BacklogCausesEscalationsButNoLeaderChange) {
+TEST(OverloadScenario, BacklogCausesTimeoutsButNoLeaderChange) {
   SimulationOptions options;
   options.cluster.client_count = 21;
   options.cluster.tuning.max_batch_entries = 8;
@@ -142,7 +164,7 @@ TEST(OverloadScenario, BacklogCausesEscalationsButNoLeaderChange) {
     simulation.run_for(1ms);
   }
   EXPECT_THAT(check_promises(simulation), IsEmpty());
-  EXPECT_GT(simulation.get_leader().get_metric("admitted_escalations_total"), 0U);
+  EXPECT_GT(sum_metric(simulation.get_clients(), "ingress_timeouts_total"), 0U);
   EXPECT_EQ(simulation.get_epoch().term, first_term);
   EXPECT_LT(simulation.get_history().get_max_latency(0, 0), 200ms);
 }

@@ -1,0 +1,211 @@
+// An ingress that alters, invents or replays what it relays for a client.
+#include <gmock/gmock.h>
+
+#include "session/session_crypto.h"
+#include "simulation/promises.h"
+#include "simulation/scripted_ingress.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using sequencer::EntryKind;
+using sequencer::QueryReply;
+using sequencer::Submission;
+using testing::IsEmpty;
+
+constexpr uint32_t kLiar = 3;
+
+bool holds_entries(const Bytes& frame) {
+  const auto submission = faulty::decode_frame<Submission>(frame);
+  return submission && submission->first_sequence > 0;
+}
+
+// Client 0 has committed three orders through the liar.
+class ForgingIngressScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(simulation.wait_until_ready());
+    set_ingress_script(liar, {});
+    ASSERT_TRUE(move_client(simulation, client, kLiar, /*standby=*/1));
+    commit_orders(3);
+  }
+
+  void commit_orders(size_t entry_count) {
+    for (size_t index = 0; index < entry_count; ++index) {
+      ASSERT_EQ(client.submit_orders(1), 1U);
+      ASSERT_TRUE(simulation.wait_until_ready());
+    }
+  }
+
+  const sequencer::ClientState& get_client_state() {
+    return liar.get_core().get_state_machine().get_clients().at(0);
+  }
+
+  // The liar appends `entry_count` copies of `entry` to the session, and the client crashes.
+  void append_forged_entries(sequencer::Entry entry, size_t entry_count) {
+    const sequencer::ClientState state = get_client_state();
+    crypto::Digest digest = state.digest;
+    Bytes run;
+    for (size_t index = 0; index < entry_count; ++index) {
+      entry.previous_tag = sequencer::get_digest_tag(digest);
+      digest = sequencer::extend_session_digest(digest, entry);
+      sequencer::append_entry(run, entry);
+    }
+    const Bytes forged_frame =
+        wire::encode_message(Submission{.session = state.last_entry.session,
+                                        .move_number = state.binding.move_number,
+                                        .first_sequence = state.last_entry.sequence + 1,
+                                        .entries = run});
+    set_ingress_script(liar, {.reply_delay = Duration::max(),
+                              .rewrite_request = [=](Bytes& frame) { frame = forged_frame; }});
+    client.read_latest_slot();
+    simulation.run_for(40ms);
+    client.crash();
+    set_ingress_script(liar, {});
+  }
+
+  uint64_t resume_client() {
+    client.restart();
+    EXPECT_TRUE(simulation.wait_until_ready());
+    commit_orders(1);
+    return simulation.get_history().get_orders().back().order_number - 1;
+  }
+
+  // The liar and replica 4 claim `last_slot`, and the liar relays one correct replica's statement.
+  void claim_last_slot(uint64_t last_slot) {
+    const auto query = std::make_shared<Bytes>();
+    const auto reply_count = std::make_shared<size_t>();
+    const auto record_query = [=](Bytes& frame) {
+      if (const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame)) {
+        *query = wire::encode(request->query);
+      }
+    };
+    const auto forge_statement = [=, this](Bytes& frame) {
+      auto reply = faulty::decode_frame<QueryReply>(frame);
+      auto answer = reply ? wire::decode<sequencer::Answer>(reply->answer) : std::nullopt;
+      if (!reply || !answer || !std::holds_alternative<sequencer::ClientStatus>(*answer)) {
+        return;
+      }
+      const bool is_false = (*reply_count)++ == 0;
+      if (is_false) {
+        std::get<sequencer::ClientStatus>(*answer).last_slot = last_slot;
+      }
+      frame = make_reply(reply->request_id, *query, *answer,
+                         is_false ? std::vector{kLiar, 4U} : std::vector{0U});
+    };
+    set_ingress_script(liar, {.rewrite_request = record_query, .rewrite_reply = forge_statement});
+  }
+
+  Bytes make_reply(uint64_t request_id, ByteView query, const sequencer::Answer& answer,
+                   const std::vector<uint32_t>& replicas) {
+    const Bytes encoded_answer = wire::encode(answer);
+    sequencer::ReplicaMask mask = 0;
+    Bytes macs;
+    for (const uint32_t index : replicas) {
+      const auto key =
+          sequencer::derive_mac_key(simulation.get_replica(index).get_key(),
+                                    client.get_key().get_public_key(), simulation.get_config().id);
+      mask |= sequencer::to_mask({index});
+      append_bytes(
+          macs, key.value().compute_mac(sequencer::compute_answer_digest(query, encoded_answer)));
+    }
+    return wire::encode_message(QueryReply{request_id, encoded_answer, mask, macs});
+  }
+
+  Simulation simulation;
+  ClientProcess& client = simulation.get_client(0);
+  ReplicaProcess& liar = simulation.get_replica(kLiar);
+};
+
+TEST_F(ForgingIngressScenario, AlteredEntryIsRepairedAtOnceAndClosesNoSession) {
+  set_ingress_script(liar, {.rewrite_request = [](Bytes& frame) {
+                       frame.back() ^= holds_entries(frame) ? 1 : 0;
+                     }});
+  client.submit_orders(2);
+  check_waits(simulation, 20ms);
+  EXPECT_TRUE(get_client_state().has_open_session(1));
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_EQ(simulation.get_history().count_void_slots(), 2U);
+}
+
+TEST_F(ForgingIngressScenario, OrdersThatCommittedUnacknowledgedAreNotRepeatedAfterTheMove) {
+  set_ingress_script(liar, {.reply_delay = Duration::max()});
+  client.submit_orders(2);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_EQ(client.get_metric("attested_entries_total"), 1U);
+}
+
+TEST_F(ForgingIngressScenario, TwoLiarsCannotDenyACommittedEntry) {
+  Bytes query;
+  const auto record_query = [&](Bytes& frame) {
+    if (const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame)) {
+      query = wire::encode(request->query);
+    }
+  };
+  const auto deny_entries = [&](Bytes& frame) {
+    if (const auto reply = faulty::decode_frame<QueryReply>(frame)) {
+      frame = make_reply(reply->request_id, query, sequencer::Attestations{}, {1, kLiar});
+    }
+  };
+  set_ingress_script(liar, {.reply_delay = Duration::max()});
+  set_ingress_script(simulation.get_replica(1),
+                     {.rewrite_request = record_query, .rewrite_reply = deny_entries});
+  client.submit_orders(2);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 2U);
+}
+
+TEST_F(ForgingIngressScenario, FalseEndHintEndsNoSession) {
+  set_ingress_script(liar, {.rewrite_reply = [](Bytes& frame) {
+                       if (faulty::decode_frame<sequencer::Acknowledgment>(frame)) {
+                         frame = wire::encode_message(sequencer::SessionEndHint{1});
+                       }
+                     }});
+  const uint64_t query_count = client.get_metric("answered_queries_total");
+  client.submit_orders(1);
+  check_waits(simulation, 600ms);
+  EXPECT_GT(client.get_metric("answered_queries_total"), query_count + 1);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(ForgingIngressScenario, TwoLiarsCannotLowerTheLatestSlot) {
+  simulation.get_client(1).submit_orders(1);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  claim_last_slot(0);
+  client.read_latest_slot();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(ForgingIngressScenario, TwoLiarsCannotRaiseTheLatestSlot) {
+  claim_last_slot(1'000'000);
+  client.read_latest_slot();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 1U);
+}
+
+TEST_F(ForgingIngressScenario, DistantClientResumesInTimeBehindThousandsOfVoidEntries) {
+  constexpr size_t kVoidEntryCount = 2000;
+  commit_orders(100);
+  append_forged_entries({.order_count = 1, .payload = Bytes(crypto::kAeadTagBytes)},
+                        kVoidEntryCount);
+  ASSERT_EQ(liar.get_metric("last_slot"), 103 + kVoidEntryCount);
+  simulation.get_network().set_extra_delay({&client}, simulation.get_replicas(), 100ms);
+  client.start();
+  check_waits(simulation, 3s);
+  EXPECT_EQ(resume_client(), 103U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(ForgingIngressScenario, ForgedGapDoesNotRaiseTheBoundOnOrderNumbers) {
+  const Bytes statement = wire::encode(sequencer::sign_order_number(
+      liar.get_key(), EntryKind::kOrderNumberGap, get_client_state().digest, 1'000'000));
+  append_forged_entries({.kind = EntryKind::kOrderNumberGap, .payload = statement}, 1);
+  EXPECT_GT(liar.get_metric("skipped_entries_total"), 0U);
+  EXPECT_EQ(get_client_state().series.bound.max_value, 3U);
+  EXPECT_EQ(resume_client(), 3U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+}  // namespace
+}  // namespace fenceline::simulation
