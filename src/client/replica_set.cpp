@@ -56,6 +56,9 @@ void ReplicaSet::set_node(ReplicaId id, const config::NodeConfig& node) {
 }
 
 ReplicaMask ReplicaSet::verify_macs(ByteView message, ReplicaMask replicas, ByteView macs) const {
+  if (macs.size() != std::popcount(replicas) * sizeof(crypto::Mac)) {
+    return 0;
+  }
   wire::Reader reader(macs);
   ReplicaMask valid_replicas = 0;
   for (uint32_t index = 0; index < nodes_.size(); ++index) {

@@ -1,5 +1,5 @@
-// Two lying replicas send arbitrary frames to a client with pending orders and reads. The input is
-// a run of (sender, delay in milliseconds, frame). Two replicas must never settle anything.
+// Replicas send arbitrary frames to a client with pending orders and reads. The input is a run of
+// (sender, delay in milliseconds, frame). Frames without valid MACs must never settle anything.
 #include "scripted_cluster.h"
 
 namespace fenceline::client {
@@ -7,11 +7,9 @@ namespace {
 
 void run_input(ByteView input) {
   ScriptedCluster cluster;
-  // The session number becomes 1, which the fuzzer can guess.
-  cluster.wall_time = {};
   ClientCore& client = cluster.start_ready_client({.timeout = Duration::max()});
   FENCELINE_CHECK(client.submit("committed"));
-  cluster.commit_submissions();
+  cluster.serve_requests();
   FENCELINE_CHECK(client.submit("pending"));
   size_t reply_count = 0;
   client.read_slot(1, [&](const auto& /*result*/) { ++reply_count; });
@@ -25,7 +23,8 @@ void run_input(ByteView input) {
   while (reader.read(sender, delay_ms, size) &&
          reader.read_raw(std::min<size_t>(size, reader.get_remaining().size()), frame)) {
     cluster.advance_time(std::chrono::milliseconds(delay_ms));
-    cluster.deliver_frame(sender % 2, frame);
+    cluster.connect_dialed_replicas();
+    cluster.deliver_frame(sender % ScriptedCluster::kReplicaCount, frame);
   }
   FENCELINE_CHECK(client.is_ready() && cluster.outcomes.size() == 1 && reply_count == 0);
 }

@@ -5,7 +5,7 @@ namespace fenceline::client {
 namespace {
 
 using namespace std::chrono_literals;
-using sequencer::DirectAttestation;
+using sequencer::Submission;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -13,131 +13,92 @@ using testing::SizeIs;
 class AcknowledgmentTest : public ClientTest {
  protected:
   void SetUp() override { cluster.start_ready_client(); }
-
-  void present_trust_grant(Principal signer) {
-    const config::TrustGrant grant{.term = 0, .expiry = cluster.wall_time + 10s};
-    cluster.deliver_message(
-        {0}, sequencer::LeaderHint{.admission_id = 1, .trust_grant = sign_as(signer, grant)});
-  }
 };
 
 TEST_F(AcknowledgmentTest, NeedsAWitnessQuorumOfMacs) {
-  const auto attestations = decide_orders({"a"});
-  cluster.send_acknowledgment(attestations[0], {0, 1});
-  cluster.send_acknowledgment(attestations[0], {0, 0, 0});
+  const auto records = decide_orders({"a"});
+  cluster.send_acknowledgment(records[0], {0, 1});
+  cluster.send_acknowledgment(records[0], {0, 0, 0});
   EXPECT_THAT(cluster.outcomes, IsEmpty());
-  cluster.send_acknowledgment(attestations[0], {0, 2, 4});
+  cluster.send_acknowledgment(records[0], {0, 2, 4});
   ASSERT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
   EXPECT_EQ(cluster.outcomes[0].message_delays, 5);
   EXPECT_EQ(cluster.outcomes[0].memory_round_trips, 1);
 }
 
-TEST_F(AcknowledgmentTest, RejectsEveryAlteredByteAfterTheCausalPath) {
-  const Bytes frame = cluster.encode_acknowledgment(decide_orders({"a"})[0], {0, 1, 2});
+TEST_F(AcknowledgmentTest, RejectsEveryAlteredByteOutsideTheHints) {
+  const sequencer::EntryRecord record = decide_orders({"a"})[0];
+  const Bytes frame = cluster.encode_acknowledgment(record, {0, 1, 2});
+  cluster.submission_interval_us = UINT32_MAX;
+  const Bytes frame_with_interval = cluster.encode_acknowledgment(record, {0, 1, 2});
   for (size_t index = sizeof(wire::MessageType) + sizeof(wire::CausalPath); index < frame.size();
        ++index) {
-    Bytes altered_frame = frame;
-    altered_frame[index] ^= 1;
-    cluster.deliver_frame(0, altered_frame);
+    if (frame[index] == frame_with_interval[index]) {
+      Bytes altered_frame = frame;
+      altered_frame[index] ^= 1;
+      cluster.deliver_frame(0, altered_frame);
+    }
   }
   EXPECT_THAT(cluster.outcomes, IsEmpty());
   EXPECT_GT(cluster.get_metric("rejected_frames_total"), 0);
 }
 
-TEST_F(AcknowledgmentTest, ReportsInSequenceAndRequestsTheMissingAttestation) {
+TEST_F(AcknowledgmentTest, ToleratesReorderedAndDuplicatedAcknowledgments) {
+  const auto records = decide_orders({"a", "b"});
+  for (const size_t index : {1, 1, 0, 0, 1}) {
+    cluster.send_acknowledgment(records[index]);
+  }
+  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1), is_committed(2, 2)));
+}
+
+TEST_F(AcknowledgmentTest, ReportsInSequenceAndRetransmitsAfterALostAcknowledgment) {
   cluster.send_acknowledgment(decide_orders({"a", "b"})[1]);
   EXPECT_THAT(cluster.outcomes, IsEmpty());
-  cluster.answer_attestation_requests();
+  cluster.advance_time(100ms);
+  cluster.serve_requests();
   EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1), is_committed(2, 2)));
-  EXPECT_EQ(cluster.get_metric("direct_confirmations_total"), 1);
+  EXPECT_EQ(cluster.get_ingress(), 0);
 }
 
 TEST_F(AcknowledgmentTest, TwoLiarsCannotAttestAnotherSlot) {
-  const sequencer::Attestation attestation = decide_orders({"a"})[0];
-  sequencer::Attestation false_attestation = attestation;
-  false_attestation.entry.last_slot = 9;
-  cluster.deliver_message({0, 1, 0, 1}, DirectAttestation{.attestation = false_attestation});
-  cluster.deliver_message({2, 3}, DirectAttestation{.attestation = attestation});
+  const sequencer::EntryRecord record = decide_orders({"a"})[0];
+  sequencer::EntryRecord false_record = record;
+  false_record.entry.position.last_slot = 9;
+  cluster.send_acknowledgment(false_record, {0, 1});
+  cluster.send_acknowledgment(record, {2, 3});
   EXPECT_THAT(cluster.outcomes, IsEmpty());
-  cluster.deliver_message({4}, DirectAttestation{.attestation = attestation});
+  cluster.send_acknowledgment(record, {2, 3, 4});
   EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
 }
 
-TEST_F(AcknowledgmentTest, ExcludesTheReplicaWhoseMacFailed) {
-  Bytes frame = cluster.encode_acknowledgment(decide_orders({"a"})[0], {0, 1, 4});
-  frame.back() ^= 1;
-  cluster.deliver_frame(0, frame);
-  cluster.answer_attestation_requests({1, 2, 3});
-  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
+TEST_F(AcknowledgmentTest, ExcludesFailedMacsAndLeavesOnceAQuorumHasFailed) {
+  const sequencer::EntryRecord record = decide_orders({"a"})[0];
+  const auto corrupt_mac = [&](uint32_t replica) {
+    Bytes frame = cluster.encode_acknowledgment(record, {0, 1, replica});
+    frame.back() ^= 1;
+    cluster.deliver_frame(0, frame);
+  };
+  corrupt_mac(4);
+  EXPECT_EQ(cluster.take_messages<Submission>(0).at(0).excluded_replicas, 0b10000);
+  corrupt_mac(4);
+  EXPECT_THAT(cluster.take_messages<Submission>(0), IsEmpty());
+  corrupt_mac(3);
+  EXPECT_EQ(cluster.take_messages<Submission>(0).at(0).excluded_replicas, 0b11000);
+  corrupt_mac(2);
+  EXPECT_EQ(cluster.take_messages<Submission>(1).at(0).excluded_replicas, 0);
+}
+
+TEST_F(AcknowledgmentTest, StandbyCannotDiscreditOrThrottleTheIngress) {
+  const sequencer::EntryRecord record = decide_orders({"a"})[0];
+  sequencer::EntryRecord false_record = record;
+  false_record.digest.back() ^= 1;
+  cluster.deliver_frame(1, cluster.encode_acknowledgment(false_record, {0, 1, 2}));
+  false_record.digest.front() ^= 1;
+  cluster.deliver_frame(1, cluster.encode_acknowledgment(false_record, {0, 1, 2}));
+  cluster.submission_interval_us = 100'000;
+  cluster.deliver_frame(1, cluster.encode_acknowledgment(record, {0, 1, 2}));
   submit_orders({"b"});
-  EXPECT_EQ(cluster.take_messages<sequencer::Submission>(0).at(0).excluded_replicas, 1 << 4);
-  EXPECT_EQ(cluster.get_metric("complaints_total"), 0);
-}
-
-TEST_F(AcknowledgmentTest, FollowersInvalidMacDoesNotCountAsWithholding) {
-  Bytes frame = cluster.encode_acknowledgment(decide_orders({"a"})[0], {0, 1, 4});
-  frame.back() ^= 1;
-  cluster.deliver_frame(0, frame);
-  cluster.answer_attestation_requests();
-  cluster.advance_time(2 * LeaderMonitor::kWithholdingTimeout);
-  // The direct attestations of the next entry overtake its acknowledgment.
-  decide_orders({"b"});
-  cluster.advance_time(LeaderMonitor::kMaxEscalationTimeout);
-  cluster.answer_attestation_requests();
-  EXPECT_THAT(cluster.outcomes, SizeIs(2));
-  EXPECT_EQ(cluster.get_metric("complaints_total"), 0);
-}
-
-TEST_F(AcknowledgmentTest, ComplainsOnlyIfTheLeaderCorruptsAQuorumOfMacs) {
-  for (const uint32_t relaying_replica : {1, 0}) {
-    sequencer::Attestation attestation = decide_orders({"a"})[0];
-    attestation.digest = {};
-    cluster.deliver_frame(relaying_replica, cluster.encode_acknowledgment(attestation, {0, 1, 2}));
-    cluster.answer_attestation_requests();
-    EXPECT_EQ(cluster.get_metric("complaints_total"), relaying_replica == 0 ? 1 : 0);
-  }
-}
-
-TEST_F(AcknowledgmentTest, TrustGrantMakesItsHolderAQuorumUntilExpiry) {
-  present_trust_grant(kOperatorPrincipal);
-  const auto attestations = decide_orders({"a", "b"});
-  cluster.send_acknowledgment(attestations[0], {1});
-  EXPECT_THAT(cluster.outcomes, IsEmpty());
-  cluster.send_acknowledgment(attestations[0], {0});
-  EXPECT_THAT(cluster.outcomes, SizeIs(1));
-  cluster.advance_time(10s);
-  cluster.send_acknowledgment(attestations[1], {0});
-  EXPECT_THAT(cluster.outcomes, SizeIs(1));
-}
-
-TEST_F(AcknowledgmentTest, TrustGrantNeedsTheOperatorsSignature) {
-  present_trust_grant(to_principal(ReplicaId{0}));
-  cluster.send_acknowledgment(decide_orders({"a"})[0], {0});
-  EXPECT_THAT(cluster.outcomes, IsEmpty());
-}
-
-TEST_F(AcknowledgmentTest, TrustGrantEndsWithItsTerm) {
-  const auto attestations = decide_orders({"a"});
-  cluster.enter_term(1);
-  present_trust_grant(kOperatorPrincipal);
-  cluster.deliver_frame(0, cluster.encode_acknowledgment(attestations[0], {0}));
-  EXPECT_THAT(cluster.outcomes, IsEmpty());
-}
-
-TEST_F(AcknowledgmentTest, OneReplicaEndsATrustGrantOnlyWithTheOperatorsRevocation) {
-  present_trust_grant(kOperatorPrincipal);
-  const auto attestations = decide_orders({"a", "b"});
-  const config::TrustRevocation revocation{.term = 0};
-  cluster.deliver_message(
-      {3}, sequencer::RevocationNotice{sign_as(to_principal(ReplicaId{3}), revocation)});
-  cluster.send_acknowledgment(attestations[0], {0});
-  EXPECT_THAT(cluster.outcomes, SizeIs(1));
-
-  cluster.deliver_message({3},
-                          sequencer::RevocationNotice{sign_as(kOperatorPrincipal, revocation)});
-  present_trust_grant(kOperatorPrincipal);
-  cluster.send_acknowledgment(attestations[1], {0});
-  EXPECT_THAT(cluster.outcomes, SizeIs(1));
+  EXPECT_EQ(cluster.take_messages<Submission>(0).at(0).excluded_replicas, 0);
 }
 
 }  // namespace

@@ -17,6 +17,11 @@ inline auto is_committed(uint64_t order_number, uint64_t slot) {
   return has_status(order_number, OrderStatus::kCommitted, slot);
 }
 
+template <typename T>
+auto append_to(std::vector<Result<T>>& results) {
+  return [&results](const Result<T>& result) { results.push_back(result); };
+}
+
 class ClientTest : public testing::Test {
  protected:
   // Submits each of `payloads` in an entry of its own.
@@ -27,9 +32,9 @@ class ClientTest : public testing::Test {
     }
   }
 
-  // Submits and decides `payloads`, and acknowledges nothing. The leader alters the entry at
-  // `tampered_index`.
-  std::vector<sequencer::Attestation> decide_orders(
+  // Submits and decides `payloads`, and acknowledges nothing. The ingress alters the entry at
+  // `tampered_index`, and the tags of the later ones so that they apply too.
+  std::vector<sequencer::EntryRecord> decide_orders(
       const std::vector<std::string>& payloads,
       std::optional<size_t> tampered_index = std::nullopt) {
     submit_orders(payloads);
@@ -40,7 +45,14 @@ class ClientTest : public testing::Test {
       altered_payload.front() ^= 1;
       entries[*tampered_index].payload = altered_payload;
     }
-    return cluster.decide_entries(entries);
+    std::vector<sequencer::EntryRecord> records;
+    for (sequencer::Entry& entry : entries) {
+      if (!records.empty()) {
+        entry.previous_tag = sequencer::get_digest_tag(records.back().digest);
+      }
+      std::ranges::copy(cluster.decide_entries({entry}), std::back_inserter(records));
+    }
+    return records;
   }
 
   template <typename Statement>
@@ -49,7 +61,7 @@ class ClientTest : public testing::Test {
   }
 
   ScriptedCluster cluster;
-  const Duration escalation_timeout = cluster.get_config().tuning.escalation_timeout;
+  const Duration ingress_timeout = cluster.get_config().tuning.ingress_timeout;
 };
 
 }  // namespace fenceline::client

@@ -1,11 +1,12 @@
 #include "scripted_cluster.h"
 
+#include "base/overloaded.h"
 #include "session/session_crypto.h"
 
 namespace fenceline::client {
 namespace {
 
-using sequencer::Attestation;
+using sequencer::Answer;
 using sequencer::Entry;
 using sequencer::EntryRecord;
 
@@ -16,21 +17,22 @@ const config::GeneratedCluster& get_generated_cluster() {
   return cluster;
 }
 
-crypto::Mac compute_replica_mac(uint32_t replica, const Attestation& attestation) {
-  static std::array<std::optional<crypto::MacKey>, ScriptedCluster::kReplicaCount> keys;
-  if (!keys[replica]) {
+const crypto::MacKey& get_mac_key(uint32_t replica, const crypto::PublicKey& client_key) {
+  static std::map<std::pair<uint32_t, crypto::PublicKey>, std::optional<crypto::MacKey>> keys;
+  std::optional<crypto::MacKey>& key = keys[{replica, client_key}];
+  if (!key) {
     const config::GeneratedCluster& cluster = get_generated_cluster();
-    keys[replica] = sequencer::derive_mac_key(cluster.keys.at(to_principal(ReplicaId{replica})),
-                                              cluster.config.initial_client_keys[kClient.value],
-                                              cluster.config.id);
+    key = sequencer::derive_mac_key(cluster.keys.at(to_principal(ReplicaId{replica})), client_key,
+                                    cluster.config.id);
   }
-  return keys[replica]->compute_mac(sequencer::make_mac_input(attestation));
+  return key.value();
 }
 
 }  // namespace
 
 ScriptedCluster::ScriptedCluster()
     : cluster_(get_generated_cluster()),
+      client_key_(get_key(to_principal(kClient))),
       state_(get_config()),
       decoder_(get_config(), get_key(kSubscriberPrincipal), subscriber_options_) {
   subscriber_options_.on_order = [this](const DeliveredOrder& order) {
@@ -39,9 +41,20 @@ ScriptedCluster::ScriptedCluster()
   subscriber_options_.on_session_event = [this](const SessionEvent& event) {
     session_events.push_back(event.kind);
   };
+  // The log takes no entry before a quorum has stated its clocks.
+  static const Bytes first_batch = [this] {
+    sequencer::BatchHeader header;
+    for (ReplicaId id; id.value < get_config().get_quorums().witness; ++id.value) {
+      header.clocks.push_back(sequencer::ReplicaSigner(get_config(), id, get_key(to_principal(id)))
+                                  .sign_clock(0, wall_time));
+    }
+    return wire::encode(header);
+  }();
+  apply_batch(first_batch);
 }
 
-ClientCore& ScriptedCluster::start_client(ClientOptions options) {
+ClientCore& ScriptedCluster::start_client(ClientOptions options,
+                                          StreamSecretLoader load_stream_secret) {
   links_.clear();
   inboxes_ = {};
   dialed_keys.clear();
@@ -59,16 +72,17 @@ ClientCore& ScriptedCluster::start_client(ClientOptions options) {
       callback(outcome);
     }
   };
-  client_ = std::make_unique<ClientCore>(*this, get_config(), kClient,
-                                         get_key(to_principal(kClient)), std::move(options));
+  process_key_ = client_key_.get_public_key();
+  client_ = std::make_unique<ClientCore>(*this, get_config(), kClient, client_key_,
+                                         std::move(options), std::move(load_stream_secret));
   connect_dialed_replicas();
   return *client_;
 }
 
 ClientCore& ScriptedCluster::start_ready_client(ClientOptions options) {
   start_client(std::move(options));
-  commit_opening();
-  answer_reads();
+  serve_requests();
+  connect_dialed_replicas();
   FENCELINE_CHECK(client_->is_ready());
   return *client_;
 }
@@ -91,11 +105,11 @@ void ScriptedCluster::advance_time(Duration duration) {
 }
 
 void ScriptedCluster::connect_dialed_replicas() {
+  client_->poll();
   for (uint32_t replica = 0; replica < kReplicaCount; ++replica) {
     if (dialed_keys.contains(replica) && !links_.contains(replica)) {
       links_[replica] = {++link_generation_ * kReplicaCount + replica};
       client_->on_link_up(links_[replica], to_principal(ReplicaId{replica}), /*is_outgoing=*/true);
-      send_hint(replica);
     }
   }
 }
@@ -103,19 +117,8 @@ void ScriptedCluster::connect_dialed_replicas() {
 void ScriptedCluster::close_replica_link(uint32_t replica) {
   if (const auto link = links_.extract(replica)) {
     client_->on_link_down(link.mapped());
+    client_->poll();
   }
-}
-
-void ScriptedCluster::enter_term(uint64_t term) {
-  term_ = term;
-  for (uint32_t replica = 0; replica < kReplicaCount; ++replica) {
-    send_hint(replica);
-  }
-}
-
-void ScriptedCluster::send_hint(uint32_t replica) {
-  deliver_message({replica}, sequencer::LeaderHint{
-                                 .term = term_, .admission_id = replica == get_leader() ? 1U : 0U});
 }
 
 void ScriptedCluster::deliver_frame(uint32_t sender, ByteView frame) {
@@ -126,8 +129,9 @@ void ScriptedCluster::deliver_frame(uint32_t sender, ByteView frame) {
 }
 
 std::vector<Entry> ScriptedCluster::take_submitted_entries() {
+  client_->poll();
   std::vector<Entry> entries;
-  for (const auto& submission : take_messages<sequencer::Submission>(get_leader())) {
+  for (const auto& submission : take_messages<sequencer::Submission>(get_ingress())) {
     std::vector<Entry> run;
     FENCELINE_CHECK(submission.entries.size() <= sequencer::kMaxEntryRunBytes);
     FENCELINE_CHECK(sequencer::decode_entries(submission.entries, run));
@@ -136,120 +140,172 @@ std::vector<Entry> ScriptedCluster::take_submitted_entries() {
   return entries;
 }
 
-std::vector<Attestation> ScriptedCluster::decide_entries(const std::vector<Entry>& entries) {
-  Bytes& batch = batches.emplace_back(wire::encode(sequencer::BatchHeader{.timestamp = wall_time}));
+void ScriptedCluster::apply_batch(Bytes batch) {
+  batches.push_back(std::move(batch));
+  FENCELINE_CHECK(state_.apply_batch(0, batches.back(), *this));
+  decoder_.apply_batch(0, batches.back());
+}
+
+std::vector<EntryRecord> ScriptedCluster::decide_entries(const std::vector<Entry>& entries,
+                                                         std::optional<uint32_t> ingress) {
+  Bytes run;
   for (const Entry& entry : entries) {
-    wire::append_encoded(batch, entry);
+    sequencer::append_entry(run, entry);
   }
   const size_t first_index = records_.size();
-  state_.apply_batch(term_, batch, *this);
-  decoder_.apply_batch(term_, batch);
-  std::vector<Attestation> attestations;
-  for (size_t index = first_index; index < records_.size(); ++index) {
-    attestations.push_back(records_[index].attestation);
-  }
-  return attestations;
+  apply_batch(wire::encode(
+      sequencer::BatchHeader{.timestamp = wall_time},
+      sequencer::Bundle{.ingress = {ingress ? *ingress : get_ingress()}, .entries = run}));
+  return {records_.begin() + first_index, records_.end()};
 }
 
-Bytes ScriptedCluster::encode_acknowledgment(const Attestation& attestation,
-                                             const ReplicaIndexes& witnesses) const {
-  sequencer::Acknowledgment acknowledgment{
-      .path = {5, 1}, .entry = attestation.entry, .term = attestation.term};
+void ScriptedCluster::change_registry(const decltype(config::RegistryChange::action)& action) {
+  const Bytes change = wire::encode(
+      config::sign_statement(config::RegistryChange{state_.get_registry_number() + 1, action},
+                             get_config().id, get_key(kOperatorPrincipal)));
+  decide_entries({{.kind = sequencer::EntryKind::kRegistryChange, .payload = change}}, 0);
+}
+
+void ScriptedCluster::replace_client_key() {
+  client_key_ = crypto::PrivateKey(generate_random<crypto::Secret>());
+  change_registry(config::AddClient{kClient, client_key_.get_public_key()});
+}
+
+void ScriptedCluster::remove_history(uint64_t last_slot) {
+  std::erase_if(records_, [&](const auto& record) { return record.get_last_slot() <= last_slot; });
+}
+
+std::pair<sequencer::ReplicaMask, Bytes> ScriptedCluster::compute_macs(
+    ByteView message, const ReplicaIndexes& witnesses) const {
+  sequencer::ReplicaMask replicas = 0;
   Bytes macs;
   for (const uint32_t witness : witnesses) {
-    acknowledgment.replicas |= sequencer::to_mask({witness});
-    append_bytes(macs, compute_replica_mac(witness, attestation));
+    replicas |= sequencer::to_mask({witness});
+    append_bytes(macs, get_mac_key(witness, process_key_).compute_mac(message));
   }
-  acknowledgment.macs = macs;
-  return wire::encode_message(acknowledgment);
+  return {replicas, macs};
 }
 
-void ScriptedCluster::send_acknowledgment(const Attestation& attestation,
+Bytes ScriptedCluster::encode_acknowledgment(const EntryRecord& record,
+                                             const ReplicaIndexes& witnesses) const {
+  const auto [replicas, macs] =
+      compute_macs(sequencer::make_mac_input(record.get_attestation()), witnesses);
+  return wire::encode_message(
+      sequencer::Acknowledgment{.path = {5, 1},
+                                .move_number = record.binding.move_number,
+                                .sequence = record.entry.sequence,
+                                .last_slot = record.get_last_slot(),
+                                .digest_tag = sequencer::get_digest_tag(record.digest),
+                                .submission_interval_us = submission_interval_us,
+                                .replicas = replicas,
+                                .macs = macs});
+}
+
+void ScriptedCluster::send_acknowledgment(const EntryRecord& record,
                                           const ReplicaIndexes& witnesses) {
-  deliver_frame(get_leader(), encode_acknowledgment(attestation, witnesses));
+  deliver_frame(get_ingress(), encode_acknowledgment(record, witnesses));
 }
 
-void ScriptedCluster::commit_submissions() {
-  for (auto entries = take_submitted_entries(); !entries.empty();
-       entries = take_submitted_entries()) {
-    for (const Attestation& attestation : decide_entries(entries)) {
-      send_acknowledgment(attestation);
-    }
-  }
+Answer ScriptedCluster::find_record(const std::function<bool(const EntryRecord&)>& is_match) const {
+  const auto found = std::find_if(records_.rbegin(), records_.rend(), is_match);
+  return found == records_.rend() ? Answer(sequencer::OutOfRetention{}) : *found;
 }
 
-void ScriptedCluster::commit_opening() {
-  commit_submissions();
-  if (get_metric("opened_sessions_total") == 0) {
-    deliver_message({get_leader()}, sequencer::AlreadyDecided{.session = 1});
-    answer_attestation_requests();
-    commit_submissions();
-  }
-}
-
-void ScriptedCluster::answer_attestation_requests(const ReplicaIndexes& replicas) {
-  for (bool has_answered = true; std::exchange(has_answered, false);) {
-    for (const uint32_t replica : replicas) {
-      for (const auto& request : take_messages<sequencer::AttestationRequest>(replica)) {
-        answer_attestation_request(replica, request);
-        has_answered = true;
-      }
-    }
-  }
-}
-
-void ScriptedCluster::answer_attestation_request(uint32_t replica,
-                                                 const sequencer::AttestationRequest& request) {
-  const sequencer::ClientState& client = *state_.find_client(kClient);
-  if (request.opening_nonce && client.last_entry.session >= request.session &&
-      request.opening_nonce != client.session_nonce) {
-    deliver_message({replica}, sequencer::SessionEnd{.session = request.session,
-                                                     .latest_session = client.last_entry.session});
-    return;
-  }
-  uint64_t end_sequence = 0;
+Answer ScriptedCluster::find_attestations(const sequencer::AttestationQuery& query) const {
+  sequencer::Attestations result;
   for (const EntryRecord& record : records_) {
-    end_sequence += record.attestation.entry.session == request.session ? 1 : 0;
-    if (request.covers_entry(record.attestation.entry)) {
-      deliver_message({replica}, sequencer::DirectAttestation{.attestation = record.attestation});
+    if (record.entry.session == query.session &&
+        record.entry.sequence - query.first_sequence < query.count) {
+      result.values.push_back(record.get_attestation());
     }
   }
-  if (client.last_entry.session >= request.session && !client.has_open_session(request.session)) {
-    deliver_message({replica}, sequencer::SessionEnd{.session = request.session,
-                                                     .end_sequence = end_sequence,
-                                                     .latest_session = client.last_entry.session,
-                                                     .is_key_revoked = !client.is_registered});
-  }
+  return result.values.size() < query.count ? Answer(sequencer::OutOfRetention{}) : result;
 }
 
-void ScriptedCluster::answer_reads(const ReplicaIndexes& replicas) {
-  for (bool has_answered = true; std::exchange(has_answered, false);) {
-    for (const uint32_t replica : replicas) {
-      for (const auto& request : take_messages<sequencer::ReadSlotRequest>(replica)) {
-        send_record(replica, request.request_id,
-                    [&](const auto& record) { return record.contains_slot(request.slot); });
-        has_answered = true;
-      }
-      for (const auto& request : take_messages<sequencer::ReadEntryRequest>(replica)) {
-        send_record(replica, request.request_id,
-                    [&](const auto& record) { return record.attestation.entry == request.entry; });
-        has_answered = true;
-      }
+Answer ScriptedCluster::find_series(const sequencer::SeriesQuery& query) const {
+  sequencer::SeriesRecords result;
+  sequencer::EntryPosition position = query.start;
+  for (auto record = records_.rbegin(); record != records_.rend(); ++record) {
+    if (record->entry.position != position) {
+      continue;
+    }
+    if (position.last_slot <= query.max_slot) {
+      result.values.push_back(*record);
+    }
+    position = record->series.last_entry;
+    if (position.number == 0 || result.values.size() == query.max_count) {
+      return result;
     }
   }
+  return sequencer::OutOfRetention{};
 }
 
-void ScriptedCluster::send_record(uint32_t replica, uint64_t request_id,
-                                  const std::function<bool(const EntryRecord&)>& is_match) {
-  const auto found = std::find_if(records_.begin(), records_.end(), is_match);
-  sequencer::ReadReply reply{.request_id = request_id};
-  if (found == records_.end()) {
-    reply.status = has_removed_history_ ? sequencer::ReadStatus::kOutOfRetention
-                                        : sequencer::ReadStatus::kNotApplied;
-  } else {
-    reply.record = *found;
+Answer ScriptedCluster::compute_answer(const sequencer::Query& query) const {
+  const sequencer::ClientState& client = *state_.find_client(kClient);
+  return std::visit(
+      Overloaded{
+          [&](const sequencer::StatusQuery& /*body*/) -> Answer {
+            return sequencer::ClientStatus{state_.get_last_slot(), client.last_entry.session,
+                                           client.binding.session_nonce, client.is_session_open,
+                                           !client.is_registered || client.key != process_key_};
+          },
+          [&](const sequencer::SlotQuery& body) {
+            return find_record([&](const auto& record) { return record.contains_slot(body.slot); });
+          },
+          [&](const sequencer::EntryQuery& body) {
+            return find_record([&](const auto& record) {
+              return record.entry.session == body.session && record.entry.sequence <= body.sequence;
+            });
+          },
+          [&](const sequencer::AttestationQuery& body) { return find_attestations(body); },
+          [&](const sequencer::SeriesQuery& body) { return find_series(body); }},
+      query);
+}
+
+void ScriptedCluster::send_answer(const sequencer::QueryRequest& request, const Answer& answer,
+                                  const ReplicaIndexes& witnesses) {
+  const Bytes encoded_answer = wire::encode(answer);
+  const auto [replicas, macs] = compute_macs(
+      sequencer::compute_answer_digest(wire::encode(request.query), encoded_answer), witnesses);
+  deliver_message({get_ingress()},
+                  sequencer::QueryReply{request.request_id, encoded_answer, replicas, macs});
+}
+
+bool ScriptedCluster::answer_queries() {
+  client_->poll();
+  const auto requests = take_messages<sequencer::QueryRequest>(get_ingress());
+  for (const sequencer::QueryRequest& request : requests) {
+    send_answer(request, compute_answer(request.query));
   }
-  deliver_message({replica}, reply);
+  return !requests.empty();
+}
+
+bool ScriptedCluster::serve_submissions() {
+  const uint32_t ingress = get_ingress();
+  const auto submissions = take_messages<sequencer::Submission>(ingress);
+  for (const sequencer::Submission& submission : submissions) {
+    std::vector<Entry> entries;
+    FENCELINE_CHECK(sequencer::decode_entries(submission.entries, entries));
+    decide_entries(entries, ingress);
+    for (const EntryRecord& record : records_) {
+      const uint64_t sequence =
+          record.kind == sequencer::EntryKind::kMove ? 0 : record.entry.sequence;
+      if (record.entry.session == submission.session &&
+          record.binding.move_number == submission.move_number &&
+          sequence - submission.first_sequence < entries.size()) {
+        deliver_frame(ingress, encode_acknowledgment(record, {0, 1, 2}));
+      }
+    }
+    if (!state_.find_client(kClient)->has_open_session(submission.session)) {
+      deliver_message({ingress}, sequencer::SessionEndHint{submission.session});
+    }
+  }
+  return !submissions.empty();
+}
+
+void ScriptedCluster::serve_requests() {
+  while (answer_queries() || serve_submissions()) {
+  }
 }
 
 std::vector<std::string> ScriptedCluster::get_delivered_payloads() const {

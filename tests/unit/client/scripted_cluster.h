@@ -26,9 +26,9 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
 
   ScriptedCluster();
 
-  // Replaces the client process, which is client 0, and connects it to the replicas that it dials.
-  ClientCore& start_client(ClientOptions options = {});
-  // Also opens the session.
+  // Replaces the client process, which is client 0, and connects it to the replica that it dials.
+  ClientCore& start_client(ClientOptions options = {}, StreamSecretLoader load_stream_secret = {});
+  // Also opens the session and the standby link.
   ClientCore& start_ready_client(ClientOptions options = {});
   [[nodiscard]] ClientCore& get_client() { return *client_; }
   [[nodiscard]] uint64_t get_metric(std::string_view name) const;
@@ -37,9 +37,7 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
 
   void connect_dialed_replicas();
   void close_replica_link(uint32_t replica);
-  // All connected replicas send their hints.
-  void enter_term(uint64_t term);
-  [[nodiscard]] uint32_t get_leader() const { return get_config().get_leader(term_).value; }
+  [[nodiscard]] uint32_t get_ingress() const { return client_->get_ingress().value().value; }
 
   void deliver_frame(uint32_t sender, ByteView frame);
   template <typename Message>
@@ -64,25 +62,30 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
     return messages;
   }
 
-  // The entries of the submissions to the leader.
+  // The entries of the submissions to the ingress.
   std::vector<sequencer::Entry> take_submitted_entries();
-  // Decides `entries` as one batch and returns the attestations of those that applied.
-  std::vector<sequencer::Attestation> decide_entries(const std::vector<sequencer::Entry>& entries);
-  // As retention does.
-  void remove_history() {
-    records_.clear();
-    has_removed_history_ = true;
-  }
-  [[nodiscard]] Bytes encode_acknowledgment(const sequencer::Attestation& attestation,
+  // Decides `entries` as one bundle, by default of the client's ingress. Returns those that
+  // applied.
+  std::vector<sequencer::EntryRecord> decide_entries(
+      const std::vector<sequencer::Entry>& entries, std::optional<uint32_t> ingress = std::nullopt);
+  void change_registry(const decltype(config::RegistryChange::action)& action);
+  // Later processes use the new key.
+  void replace_client_key();
+  // Removes the entries that end at or below `last_slot`, as retention does.
+  void remove_history(uint64_t last_slot = UINT64_MAX);
+
+  [[nodiscard]] Bytes encode_acknowledgment(const sequencer::EntryRecord& record,
                                             const ReplicaIndexes& witnesses) const;
-  void send_acknowledgment(const sequencer::Attestation& attestation,
+  void send_acknowledgment(const sequencer::EntryRecord& record,
                            const ReplicaIndexes& witnesses = {0, 1, 2});
-  // These three act as correct replicas until the client sends nothing more of the kind.
-  void commit_submissions();
-  // Also rejects the first session number if an earlier process has used it.
-  void commit_opening();
-  void answer_attestation_requests(const ReplicaIndexes& replicas = {2, 3, 4});
-  void answer_reads(const ReplicaIndexes& replicas = {2, 3, 4});
+  // What a correct replica answers.
+  [[nodiscard]] sequencer::Answer compute_answer(const sequencer::Query& query) const;
+  void send_answer(const sequencer::QueryRequest& request, const sequencer::Answer& answer,
+                   const ReplicaIndexes& witnesses = {0, 1, 2});
+  // Returns whether the client had sent any query.
+  bool answer_queries();
+  // Acts as a correct ingress until the client sends nothing more.
+  void serve_requests();
 
   [[nodiscard]] const config::ClusterConfig& get_config() const { return cluster_.config; }
   [[nodiscard]] const crypto::PrivateKey& get_key(Principal principal) const {
@@ -106,6 +109,7 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
 
   WallTime wall_time{std::chrono::hours(1)};
   size_t backlog_bytes = 0;
+  uint32_t submission_interval_us = 0;
   // The key that the client expects of each replica that it dials.
   std::map<uint32_t, crypto::PublicKey> dialed_keys;
 
@@ -122,14 +126,20 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
 
  private:
   void on_entry(const sequencer::EntryRecord& record) override { records_.push_back(record); }
-  void send_hint(uint32_t replica);
-  void answer_attestation_request(uint32_t replica, const sequencer::AttestationRequest& request);
-  void send_record(uint32_t replica, uint64_t request_id,
-                   const std::function<bool(const sequencer::EntryRecord&)>& is_match);
+  [[nodiscard]] std::pair<sequencer::ReplicaMask, Bytes> compute_macs(
+      ByteView message, const ReplicaIndexes& witnesses) const;
+  [[nodiscard]] sequencer::Answer find_record(
+      const std::function<bool(const sequencer::EntryRecord&)>& is_match) const;
+  [[nodiscard]] sequencer::Answer find_attestations(const sequencer::AttestationQuery& query) const;
+  [[nodiscard]] sequencer::Answer find_series(const sequencer::SeriesQuery& query) const;
+  void apply_batch(Bytes batch);
+  bool serve_submissions();
 
   const config::GeneratedCluster& cluster_;
   TimePoint time_{std::chrono::hours(1)};
-  uint64_t term_ = 0;
+  // The key in the registry, and that of the running process.
+  crypto::PrivateKey client_key_;
+  crypto::PublicKey process_key_{};
   uint64_t random_counter_ = 0;
   // A link identifier is congruent to its replica's index modulo kReplicaCount.
   std::map<uint32_t, wire::LinkId> links_;
@@ -138,7 +148,6 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   std::array<std::vector<const Bytes*>, kReplicaCount> inboxes_;
   sequencer::StateMachine state_;
   std::vector<sequencer::EntryRecord> records_;
-  bool has_removed_history_ = false;
   SubscriberOptions subscriber_options_;
   StreamDecoder decoder_;
   std::unique_ptr<ClientCore> client_;

@@ -15,7 +15,7 @@ class StreamDecoderTest : public ClientTest {
     cluster.start_client();
     submit_orders({"a", "b", "c"});
     cluster.get_client().close_session();
-    cluster.commit_submissions();
+    cluster.serve_requests();
   }
 
   void create_decoder(uint64_t from_slot, uint64_t pause_slot = 0) {

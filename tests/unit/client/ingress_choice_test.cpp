@@ -1,0 +1,117 @@
+// The links that a client holds, and its moves between them.
+#include "client_fixture.h"
+
+namespace fenceline::client {
+namespace {
+
+using namespace std::chrono_literals;
+using sequencer::IngressStatus;
+using sequencer::QueryRequest;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Key;
+
+class IngressChoiceTest : public ClientTest {
+ protected:
+  // Commits orders with `latency` for `duration`. Each other replica answers a probe as late as the
+  // next acknowledgment. Returns the replicas that were probed.
+  ReplicaIndexes trade_for(Duration duration, Duration latency) {
+    ReplicaIndexes probed_replicas;
+    for (Duration elapsed{}; elapsed < duration; elapsed += latency) {
+      cluster.connect_dialed_replicas();
+      submit_orders({"a"});
+      const size_t first_index = probed_replicas.size();
+      for (uint32_t replica = 1; replica < ScriptedCluster::kReplicaCount; ++replica) {
+        if (!cluster.take_messages<QueryRequest>(replica).empty()) {
+          probed_replicas.push_back(replica);
+        }
+      }
+      cluster.advance_time(latency);
+      cluster.deliver_message(
+          {probed_replicas.begin() + first_index, probed_replicas.end()},
+          sequencer::QueryReply{.request_id = kProbeRequestId, .replicas = 0b111});
+      cluster.serve_requests();
+    }
+    return probed_replicas;
+  }
+};
+
+TEST_F(IngressChoiceTest, IdleClientHoldsTwoLinksAndNoTimer) {
+  ClientCore& client = cluster.start_ready_client();
+  EXPECT_THAT(cluster.dialed_keys, ElementsAre(Key(0), Key(1)));
+  EXPECT_EQ(client.poll(), kNoDeadline);
+}
+
+TEST_F(IngressChoiceTest, StandbyIsReplacedOnlyAfterTheFailover) {
+  cluster.start_ready_client();
+  cluster.close_replica_link(0);
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.dialed_keys, ElementsAre(Key(1)));
+  for (int step = 0; step < 20; ++step) {
+    cluster.advance_time(100ms);
+    cluster.connect_dialed_replicas();
+  }
+  EXPECT_THAT(cluster.dialed_keys, ElementsAre(Key(1), Key(2)));
+}
+
+TEST_F(IngressChoiceTest, WithoutStandbyConnectionsOnlyTheIngressStaysConnected) {
+  cluster.start_ready_client({.has_standby_connections = false});
+  EXPECT_THAT(cluster.dialed_keys, ElementsAre(Key(0)));
+  cluster.close_replica_link(0);
+  cluster.connect_dialed_replicas();
+  submit_orders({"a"});
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
+  cluster.advance_time(10s);
+  EXPECT_THAT(cluster.dialed_keys, ElementsAre(Key(1)));
+}
+
+TEST_F(IngressChoiceTest, ReplicasThatCloseEveryLinkCauseNoDialLoop) {
+  cluster.start_client();
+  for (uint32_t replica = 0; replica < ScriptedCluster::kReplicaCount; ++replica) {
+    ASSERT_EQ(cluster.get_ingress(), replica);
+    cluster.close_replica_link(replica);
+    cluster.connect_dialed_replicas();
+  }
+  EXPECT_THAT(cluster.dialed_keys, IsEmpty());
+  cluster.advance_time(500ms);
+  EXPECT_THAT(cluster.dialed_keys, ElementsAre(Key(0)));
+}
+
+TEST_F(IngressChoiceTest, IngressCannotExtendTheTimeoutByAcknowledgingSomeEntries) {
+  cluster.start_ready_client();
+  const auto records = decide_orders(std::vector<std::string>(10, "a"));
+  for (size_t index = 0; index < 5; ++index) {
+    ASSERT_EQ(cluster.get_ingress(), 0);
+    cluster.send_acknowledgment(records[index]);
+    cluster.advance_time(ingress_timeout / 5);
+  }
+  EXPECT_EQ(cluster.get_ingress(), 1);
+}
+
+TEST_F(IngressChoiceTest, SecondHintWaitsUntilTheFirstIsMeasured) {
+  cluster.start_ready_client();
+  cluster.deliver_message({0}, IngressStatus{ReplicaId{1}});
+  cluster.deliver_message({1}, IngressStatus{ReplicaId{0}});
+  for (int step = 0; step < 50; ++step) {
+    cluster.advance_time(100ms);
+    cluster.serve_requests();
+  }
+  EXPECT_EQ(cluster.get_ingress(), 1);
+  EXPECT_EQ(cluster.get_metric("followed_hints_total"), 1);
+}
+
+TEST_F(IngressChoiceTest, FastClientSendsNoProbe) {
+  cluster.start_ready_client();
+  EXPECT_THAT(trade_for(3s, 5ms), IsEmpty());
+}
+
+TEST_F(IngressChoiceTest, ProbesStopOnceAQuorumIsEquallySlow) {
+  cluster.start_ready_client();
+  EXPECT_THAT(trade_for(9s, 40ms), ElementsAre(1, 2));
+  EXPECT_EQ(cluster.get_ingress(), 0);
+  EXPECT_THAT(cluster.dialed_keys, testing::SizeIs(2));
+}
+
+}  // namespace
+}  // namespace fenceline::client
