@@ -38,7 +38,7 @@ class Client {
   // Reports the highest assigned slot, or 0.
   void read_latest_slot(LatestSlotCallback callback);
   // Reports the slots of this client's delivered orders from `first_order_number` on, ascending,
-  // including those of the processes that it resumed. It takes one round trip per OrderRange.
+  // including those of the processes that it resumed. It first waits for the pending orders.
   void read_order_history(uint64_t first_order_number, OrderHistoryCallback callback);
 
   // Ends the session after the pending orders, which subscribers see as a session event. Then fails

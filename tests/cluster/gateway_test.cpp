@@ -8,13 +8,18 @@ namespace {
 
 class GatewayTest : public ClusterTest, public testing::WithParamInterface<const char*> {
  protected:
-  void SetUp() override { start_cluster(); }
+  void SetUp() override {
+    start_cluster();
+    require_value(gateway::write_initial_logins(get_cluster().get_directory(), 2));
+  }
   void run_scenario(const char* name);
+
+  // At the start of the last scenario.
+  Principal leader;
 };
 
 void GatewayTest::run_scenario(const char* name) {
-  require_value(gateway::write_initial_logins(get_cluster().get_directory(), 2));
-  const Principal leader = find_leader();
+  leader = find_leader();
   Json description = {{"program", harness::get_program_path("fenceline")},
                       {"directory", get_cluster().get_directory().string()},
                       {"leaderPid", get_cluster().find_process(leader)->get_pid()}};
@@ -28,8 +33,6 @@ void GatewayTest::run_scenario(const char* name) {
       harness::run_command({"node", FENCELINE_SOURCE_DIRECTORY "/tests/gateway/scenarios.js",
                             description.dump(), name}));
   EXPECT_EQ(result.exit_code, 0) << result.error_output;
-  // The fixture reports a process that a scenario killed as a crash.
-  get_cluster().kill_nodes({leader});
 }
 
 TEST_F(GatewayTest, RefusedOrderKeepsItsSequenceNumber) {
@@ -44,7 +47,30 @@ TEST_F(GatewayTest, RefusedOrderKeepsItsSequenceNumber) {
   run_scenario("replayRefusedOrder");
 }
 
-TEST_P(GatewayTest, Passes) { run_scenario(GetParam()); }
+TEST_F(GatewayTest, SequenceNumbersSurviveAKeyReplacement) {
+  run_scenario("sendThreeOrders");
+  const harness::CommandResult result = require_value(
+      get_cluster().run_cli({"admin", "add-client", "--client", "1", "--replace-key"}));
+  ASSERT_EQ(result.exit_code, 0) << result.error_output;
+  run_scenario("continueAfterThreeOrders");
+}
+
+TEST_F(GatewayTest, SequenceNumbersSurviveALibraryClientThatDoesNotResume) {
+  run_scenario("sendThreeOrders");
+  Poller poller = require_value(Poller::create());
+  const Cluster cluster = require_value(Cluster::load(get_cluster().get_directory()));
+  Client client = require_value(Client::connect(poller, cluster, 1, {}));
+  require_value(client.submit("library"));
+  ASSERT_TRUE(
+      poller.poll_until([&] { return client.get_pending_count() == 0; }, harness::kDefaultTimeout));
+  run_scenario("continueAfterThreeOrders");
+}
+
+TEST_P(GatewayTest, Passes) {
+  run_scenario(GetParam());
+  // The fixture reports a process that a scenario killed as a crash.
+  get_cluster().kill_nodes({leader});
+}
 
 INSTANTIATE_TEST_SUITE_P(Scenario, GatewayTest,
                          testing::Values("surviveLeaderKillAndGatewayRestart",

@@ -3,8 +3,8 @@ import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { setTimeout as sleep } from 'node:timers/promises';
 import {
-  connectRaw, directory, formatPacket, getPassword, leaderPid, logIn, memoryPids, startGateway,
-  waitUntil,
+  connectRaw, directory, formatPacket, getPassword, leaderPid, logIn, memoryPids, program,
+  startGateway, waitUntil,
 } from './fixture.js';
 
 const account = 'C00001';
@@ -74,6 +74,24 @@ const scenarios = {
     await waitUntil(() => messages.some((message) => message.at(-1) === 2));
     assert.deepEqual(messages.map((message) => message.toString('latin1')),
       ['A\0\0\0\0\0\0\0\x01', 'J', 'A\0\0\0\0\0\0\0\x02']);
+  },
+
+  // The gateway is killed, so the session stays open.
+  async sendThreeOrders() {
+    const gateway = await startGateway();
+    const session = await logIn(gateway.orderPort, account, 1);
+    sendOrders(session, 1, 3);
+    await waitUntil(() => session.messages.length === 3);
+    await gateway.kill();
+  },
+
+  async continueAfterThreeOrders() {
+    const { orderPort } = await startGateway();
+    assert.equal((await logIn(orderPort, account, 0)).sequenceNumber, 4);
+    const session = await logIn(orderPort, account, 1);
+    sendOrders(session, 4, 4);
+    await waitUntil(() => session.messages.length === 4);
+    assert.deepEqual(session.messages.slice(0, 3).map(getSlot), [1, 2, 3]);
   },
 
   async acceptSplitVersion4LoginAndRareHeartbeats() {

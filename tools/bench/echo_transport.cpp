@@ -118,7 +118,7 @@ class EchoTransport final : public Transport {
     auto dialer = net::Dialer::create(*loop_);
     FENCELINE_RETURN_IF_ERROR(dialer);
     dialer_ = std::move(*dialer);
-    const uint32_t server_count = options.has_standby_connections ? config->get_replica_count() : 1;
+    const uint32_t server_count = options.has_standby_connections ? 2 : 1;
     for (uint32_t index = 0; index < options.client_ids.size(); ++index) {
       const auto key =
           config::load_key(options.cluster_directory, {Role::kClient, options.client_ids[index]});

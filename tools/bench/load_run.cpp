@@ -69,13 +69,12 @@ Result<std::unique_ptr<LoadRun>> LoadRun::connect(Workload workload, LoadOptions
 }
 
 Result<> LoadRun::connect_clients() {
-  // A baseline needs no cluster file; any other transport reports a missing one.
-  const auto config = config::load_config(options_.cluster_directory);
-  const uint32_t server_count = config ? config->get_replica_count() : 1;
+  // The ingress, the standby, and a replica to which the client is about to move.
+  constexpr size_t kLinksPerClient = 3;
   const size_t client_count = workload_.client_count / options_.shard.count;
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(client_count + kReservedDescriptorCount));
   has_standby_connections_ =
-      net::raise_descriptor_limit(client_count * server_count + kReservedDescriptorCount)
+      net::raise_descriptor_limit(client_count * kLinksPerClient + kReservedDescriptorCount)
           .has_value();
 
   for (std::vector<uint32_t>& client_ids : assign_clients(workload_, options_)) {
