@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "storage/posix_store.h"
+#include "storage/runtime_directory.h"
 
 namespace fenceline::history {
 
@@ -20,7 +21,9 @@ Result<BackupWriter> BackupWriter::create(const config::ClusterConfig& config,
   FENCELINE_RETURN_IF_ERROR(store);
   writer.store_ = std::move(*store);
   // A backup needs no mark. The mapping outlives the file's name.
-  ::unlink((directory / storage::kRuntimeFileName).c_str());
+  const Result<std::filesystem::path> mark_path = storage::find_mark_path(directory);
+  FENCELINE_RETURN_IF_ERROR(mark_path);
+  ::unlink(mark_path->c_str());
 
   auto state = memory::NodeState::recover(config, *writer.store_);
   FENCELINE_RETURN_IF_ERROR(state);

@@ -4,6 +4,7 @@
 #include "memory/memory_core.h"
 #include "node/node_process.h"
 #include "storage/posix_store.h"
+#include "storage/runtime_directory.h"
 
 namespace fenceline::node {
 
@@ -19,6 +20,9 @@ Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id
                             const crypto::PrivateKey& /*key*/) -> Result<> {
     const auto disk = storage::open_node_disk(directory, config, id);
     FENCELINE_RETURN_IF_ERROR(disk);
+    const auto runtime_directory_lock = storage::lock_runtime_directory(directory, config, id);
+    FENCELINE_RETURN_IF_ERROR(runtime_directory_lock);
+    storage::remove_orphaned_runtime_directories(config);
     net::DescriptorWatch disk_watch(
         runtime.get_loop(), (*disk)->get_completion_descriptor(),
         [&](uint32_t /*events*/) { runtime.get_host().request_poll(); });

@@ -9,13 +9,15 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/fields.h"
 #include "fenceline/result.h"
 
 namespace fenceline::storage {
 
 // A power cut during a write leaves each sector with either its old or its new contents.
 inline constexpr size_t kSectorBytes = 512;
-// The largest block size. Every file's size is a multiple of it.
+// The unit of every write and file size: the physical sector of 512e and 4Kn drives. Such a drive
+// rewrites the whole of it for a smaller write, so a power cut could destroy the neighbouring data.
 inline constexpr size_t kPageBytes = 4096;
 
 constexpr uint64_t align_down(uint64_t value, uint64_t alignment) {
@@ -27,7 +29,7 @@ constexpr uint64_t align_up(uint64_t value, uint64_t alignment) {
 
 // The effect of an operation is durable when it completes.
 enum class DiskOperation : uint8_t {
-  // Writes `data` at `offset` of an existing file. Both are multiples of the block size.
+  // Writes `data` at `offset` of an existing file. Both are multiples of kPageBytes.
   kWrite,
   // Atomically creates or replaces the file: `data`, then allocated zeros up to `size`.
   kCreate,
@@ -37,6 +39,14 @@ enum class DiskOperation : uint8_t {
   kRemove,
   // Makes durable what an earlier process wrote to the file.
   kSync,
+  // Returns the encoded DiskSpace of the file system that holds the file.
+  kQuerySpace,
+};
+
+struct DiskSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t available_bytes = 0;
+  FENCELINE_FIELDS(capacity_bytes, available_bytes)
 };
 
 struct DiskRequest {
@@ -57,11 +67,11 @@ enum class DiskQueue : uint8_t {
   kManifest,    // Manifest writes.
   kAllocation,  // Segment creation.
   kRemoval,     // Segment removal.
-  kRead,        // Log reads.
+  kRead,        // Log reads and space queries.
 };
 inline constexpr size_t kDiskQueueCount = 5;
 
-// Receives the bytes of a kRead, or no bytes for the other operations.
+// Receives the bytes of a kRead or kQuerySpace, or no bytes for the other operations.
 using DiskCallback = std::function<void(Result<Bytes>)>;
 using FileSizes = std::map<std::string, uint64_t>;
 
@@ -74,8 +84,6 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
-  // The alignment of kWrite: a power of two from kSectorBytes to kPageBytes.
-  [[nodiscard]] virtual size_t get_block_bytes() const = 0;
   [[nodiscard]] virtual Result<FileSizes> list_files() = 0;
   // Maps `size` bytes of the runtime file, extended with zeros if necessary. Ends earlier mappings.
   [[nodiscard]] virtual Result<MutableByteView> map_runtime_file(size_t size) = 0;

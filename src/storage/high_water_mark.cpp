@@ -28,6 +28,12 @@ Result<HighWaterMark> HighWaterMark::open(Disk& disk, size_t ring_bytes) {
       .map([&](MutableByteView file) { return HighWaterMark(file, ring_bytes); });
 }
 
+bool HighWaterMark::has_staged_bytes(Bytes file) {
+  file.resize(kHeaderBytes);
+  const HighWaterMark mark(file, 0);
+  return mark.get_committed_position() > mark.get_durable_position();
+}
+
 uint64_t HighWaterMark::get_identifier() const {
   const bool is_valid =
       load_field(kMagic) == kMagicValue && load_field(kRingBytes) <= kMaxRingBytes;

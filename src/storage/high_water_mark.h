@@ -15,6 +15,8 @@ class HighWaterMark {
  public:
   // Maps the runtime file with room for a ring of `ring_bytes`, and for the ring that it holds.
   [[nodiscard]] static Result<HighWaterMark> open(Disk& disk, size_t ring_bytes);
+  // Whether the runtime file with the contents `file` holds log bytes that were not synced.
+  [[nodiscard]] static bool has_staged_bytes(Bytes file);
 
   // 0 if there is no mark.
   [[nodiscard]] uint64_t get_identifier() const;

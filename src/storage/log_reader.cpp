@@ -12,6 +12,7 @@ void LogReader::poll(Position durable_position) {
       ++request;
       continue;
     }
+    request->begin = manifest_.get_durable().skip_padding(request->begin);
     const size_t range_bytes = request->end - std::min(request->begin, request->end);
     const size_t size = std::max(std::min(range_bytes, request->max_bytes), kSectorBytes);
     submit_read(std::move(*request), size);
@@ -61,7 +62,7 @@ Result<RecordRun> LogReader::decode_run(const Request& request, Result<Bytes> re
   } else if (!is_damage(result.error())) {
     return tl::make_unexpected(result.error());
   }
-  while (run.next_position < request.end) {
+  while (run.next_position < std::min(request.end, request.begin + run.buffer.size())) {
     const std::optional<Record> record =
         decode_record(ByteView(run.buffer).subspan(run.next_position - request.begin),
                       run.next_position, get_layout().salt);
@@ -71,7 +72,7 @@ Result<RecordRun> LogReader::decode_run(const Request& request, Result<Bytes> re
     if (record->kind == RecordKind::kData) {
       run.records.push_back(*record);
     }
-    run.next_position = record->get_end();
+    run.next_position = manifest_.get_durable().skip_padding(record->get_end());
   }
   if (run.next_position == request.begin) {
     ++corrupt_read_count_;

@@ -74,8 +74,8 @@ Result<LogTail> LogScanner::inspect_tail(Position begin) {
 Result<> LogScanner::overwrite_bytes(Position begin, ByteView bytes) {
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), manifest_.layout.get_segment_end(begin) - begin);
-    const Position aligned_begin = align_down(begin, disk_.get_block_bytes());
-    const size_t aligned_size = align_up(begin + size, disk_.get_block_bytes()) - aligned_begin;
+    const Position aligned_begin = align_down(begin, kPageBytes);
+    const size_t aligned_size = align_up(begin + size, kPageBytes) - aligned_begin;
     Result<Bytes> blocks = read_bytes(aligned_begin, aligned_size);
     FENCELINE_RETURN_IF_ERROR(blocks);
     blocks->resize(aligned_size);
@@ -113,20 +113,20 @@ Position LogScanner::skip_gaps(Position position) const {
 Result<bool> LogScanner::has_unwritten_part(Position record_position) {
   const Result<Bytes> header = read_bytes(record_position, kRecordHeaderBytes);
   FENCELINE_RETURN_IF_ERROR(header);
-  const Position end = align_up(record_position + peek_record_size(*header), kSectorBytes);
-  const Result<Bytes> sectors = read_bytes(record_position, end - record_position);
-  FENCELINE_RETURN_IF_ERROR(sectors);
-  ByteView remaining = *sectors;
-  size_t size = kSectorBytes - record_position % kSectorBytes;
+  const size_t record_size =
+      align_up(record_position + peek_unpadded_size(*header), kSectorBytes) - record_position;
+  const Result<Bytes> bytes = read_bytes(record_position, record_size + kChunkOverlapBytes);
+  FENCELINE_RETURN_IF_ERROR(bytes);
+  size_t offset = 0;
   do {
-    size = std::min(size, remaining.size());
-    if (is_all_zeros(remaining.first(size))) {
-      // A damaged size field can reach the zeros after the log, but only across a whole trailer.
-      const ByteView written = ByteView(*sectors).first(sectors->size() - remaining.size());
-      return !find_durable_position(written, record_position, manifest_.layout.salt);
+    const size_t size =
+        std::min(kSectorBytes - (record_position + offset) % kSectorBytes, bytes->size() - offset);
+    if (is_all_zeros(ByteView(*bytes).subspan(offset, size))) {
+      // A damaged size field can reach zeros too, but only across the start of a trailer.
+      return !find_durable_position(*bytes, record_position, manifest_.layout.salt, offset);
     }
-    remaining = remaining.subspan(std::exchange(size, kSectorBytes));
-  } while (!remaining.empty());
+    offset += size;
+  } while (offset < std::min(record_size, bytes->size()));
   return false;
 }
 

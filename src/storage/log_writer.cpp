@@ -77,7 +77,7 @@ void LogWriter::request_sync(Position position) {
 }
 
 TimePoint LogWriter::poll(TimePoint now) {
-  stage_groups();
+  stage_groups(now);
   if (retry_.update_delay(now)) {
     return retry_.get_retry_time();
   }
@@ -86,13 +86,14 @@ TimePoint LogWriter::poll(TimePoint now) {
   if (!open_group_.bytes.empty() && closed_groups_.empty()) {
     if (is_sync_due(now)) {
       close_group(get_trailer_end());
-      stage_groups();
+      stage_groups(now);
       next_background_sync_time_ = now + background_sync_interval_;
     } else {
       deadline = next_background_sync_time_;
     }
   }
   if (!is_write_in_flight_ && !closed_groups_.empty()) {
+    retry_.record_submission(now);
     submit_oldest_group();
   }
   return deadline;
@@ -112,7 +113,7 @@ void LogWriter::collect_metrics(Metrics& metrics) const {
 }
 
 Position LogWriter::get_trailer_end() const {
-  return align_up(get_append_position() + kMinTrailerBytes, disk_.get_block_bytes());
+  return align_up(get_append_position() + kMinTrailerBytes, kPageBytes);
 }
 
 void LogWriter::close_group(Position end) {
@@ -182,7 +183,11 @@ void LogWriter::complete_write(const Result<Bytes>& result) {
 
 // Records that do not fit in the ring are committed when it drains or when they are synced. With
 // Durability::kDisk the ring has size 0.
-void LogWriter::stage_groups() {
+void LogWriter::stage_groups(TimePoint now) {
+  // Under a light load the ring would hide a failed disk for hours.
+  if (retry_.get_error() || retry_.is_hung(now)) {
+    return;
+  }
   for (const Group& group : closed_groups_) {
     if (!stage_group(group)) {
       return;

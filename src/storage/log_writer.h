@@ -1,5 +1,5 @@
-// Group commit. Appended records collect in an open group; a trailer closes the group at a block
-// boundary, and one synced write stores it. Groups share no block, and one is in flight at a time.
+// Group commit. Appended records collect in an open group; a trailer closes the group at a page
+// boundary, and one synced write stores it. Groups share no page, and one is in flight at a time.
 //
 // With Durability::kDisk, a write that reaches unwritten blocks also *prewrites* the next ones with
 // zeros. The syncs that follow then update no file-system metadata (journal/disk-writes.md).
@@ -23,7 +23,7 @@ class LogWriter {
   // Appends below AppendPriority::kReserved are refused while this many bytes wait for the disk.
   static constexpr uint64_t kMaxUnsyncedBytes = 128 * kMiB;
 
-  // The log continues at `end`, a block boundary after which the segments hold only zeros.
+  // The log continues at `end`, a page boundary after which the segments hold only zeros.
   LogWriter(Disk& disk, HighWaterMark& mark, const LogLayout& layout, const StoreOptions& options,
             Position end);
 
@@ -60,7 +60,7 @@ class LogWriter {
   [[nodiscard]] bool is_sync_due(TimePoint now) const;
   void submit_oldest_group();
   void complete_write(const Result<Bytes>& result);
-  void stage_groups();
+  void stage_groups(TimePoint now);
   // Returns whether all of `group` is committed.
   bool stage_group(const Group& group);
 

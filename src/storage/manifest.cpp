@@ -29,6 +29,11 @@ bool is_consistent(const Manifest& manifest) {
 
 }  // namespace
 
+Position Manifest::skip_padding(Position position) const {
+  const auto gap = std::ranges::lower_bound(gaps, position, {}, &LogGap::begin);
+  return gap != gaps.end() && gap->begin == position && gap->is_padding() ? gap->end : position;
+}
+
 Bytes encode_manifest(const Manifest& manifest) {
   return encode_envelope(kEnvelopeName, wire::encode(manifest));
 }

@@ -13,11 +13,14 @@
 
 namespace fenceline::storage {
 
-// A part of the log that a recovery abandoned because it was damaged. Replay skips it.
+// A part of the log that a recovery abandoned: damage, or the rest of the page in which the log
+// ended. Replay skips both; a read skips only the latter.
 struct LogGap {
   Position begin = 0;
   Position end = 0;
   FENCELINE_FIELDS(begin, end)
+
+  [[nodiscard]] bool is_padding() const { return end - begin < kPageBytes; }
 };
 
 struct Manifest {
@@ -43,6 +46,8 @@ struct Manifest {
 
   [[nodiscard]] Position get_first_position() const { return first_segment * layout.segment_bytes; }
   [[nodiscard]] Position get_allocated_end() const { return end_segment * layout.segment_bytes; }
+  // The end of the padding that starts at `position`, or `position` if there is none.
+  [[nodiscard]] Position skip_padding(Position position) const;
   // The size with which each copy is created. Updates that fit need no free space.
   [[nodiscard]] uint64_t get_reserved_bytes() const {
     return layout.get_scaled_size(64, SIZE_MAX) + kPageBytes;

@@ -26,6 +26,7 @@ TimePoint ManifestWriter::poll(TimePoint now, Position durable_position) {
   }
   if (update_ && !update_->is_in_flight) {
     update_->is_in_flight = true;
+    retry_.record_submission(now);
     disk_.submit(DiskQueue::kManifest,
                  {.operation = DiskOperation::kWrite,
                   .file_name = get_manifest_file_name(update_->written_copy_count),

@@ -4,14 +4,16 @@
 
 #include "base/error.h"
 #include "base/files.h"
-#include "storage/posix_disk.h"
+#include "storage/runtime_directory.h"
+#include "wire/codec.h"
 
 namespace fenceline::storage {
 
 Result<std::unique_ptr<OverlayDisk>> OverlayDisk::open(
     const std::filesystem::path& data_directory, const std::filesystem::path& runtime_directory) {
-  const std::string runtime_file =
-      read_file(runtime_directory / kRuntimeFileName, FileAccess::kOwnerOnly).value_or("");
+  const Result<std::filesystem::path> mark_path = find_mark_path(runtime_directory);
+  FENCELINE_RETURN_IF_ERROR(mark_path);
+  const std::string runtime_file = read_file(*mark_path, FileAccess::kOwnerOnly).value_or("");
   Result<PosixDirectory> directory = PosixDirectory::open_read_only(data_directory);
   FENCELINE_RETURN_IF_ERROR(directory);
   const Result<FileSizes> files = directory->list_files();
@@ -41,6 +43,9 @@ Result<MutableByteView> OverlayDisk::map_runtime_file(size_t size) {
 }
 
 Result<Bytes> OverlayDisk::execute(const DiskRequest& request) {
+  if (request.operation == DiskOperation::kQuerySpace) {
+    return wire::encode(DiskSpace{});
+  }
   if (request.operation == DiskOperation::kRemove) {
     files_.erase(request.file_name);
     return Bytes();

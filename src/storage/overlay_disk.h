@@ -21,7 +21,6 @@ class OverlayDisk final : public Disk {
 
   [[nodiscard]] bool has_pending_requests() const { return !pending_.empty(); }
 
-  [[nodiscard]] size_t get_block_bytes() const override { return kSectorBytes; }
   Result<FileSizes> list_files() override;
   Result<MutableByteView> map_runtime_file(size_t size) override;
   Result<Bytes> execute(const DiskRequest& request) override;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -10,6 +11,7 @@
 
 #include "base/error.h"
 #include "storage/transfer_buffer.h"
+#include "wire/codec.h"
 
 namespace fenceline::storage {
 namespace {
@@ -82,7 +84,6 @@ Result<PosixDirectory> PosixDirectory::open_exclusive(const std::filesystem::pat
       FENCELINE_RETURN_IF_ERROR(directory->remove_file(file_name));
     }
   }
-  directory->detect_block_bytes();
   return directory;
 }
 
@@ -115,6 +116,8 @@ Result<Bytes> PosixDirectory::execute(const DiskRequest& request) const {
   switch (request.operation) {
     case DiskOperation::kRead:
       return read_file(request);
+    case DiskOperation::kQuerySpace:
+      return query_space(request.file_name);
     case DiskOperation::kWrite:
       result = write_file(request);
       break;
@@ -145,14 +148,14 @@ Result<> PosixDirectory::acquire_lock() const {
                     "another process is using {}; stop that memory node first", path_.string());
 }
 
-// Kernels before 6.1 do not report the alignment of direct I/O; a page suits every device.
-void PosixDirectory::detect_block_bytes() {
-  const FileDescriptor file = open_file(".", O_TMPFILE | O_WRONLY);
-  struct statx status {};
-  if (file.is_open() && ::statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
-      (status.stx_mask & STATX_DIOALIGN) != 0) {
-    block_bytes_ = std::clamp<size_t>(status.stx_dio_offset_align, kSectorBytes, kPageBytes);
+Result<Bytes> PosixDirectory::query_space(const std::string& file_name) const {
+  const FileDescriptor file = open_file(file_name, O_RDONLY);
+  struct statvfs status {};
+  if (!file.is_open() || ::fstatvfs(file.get(), &status) != 0) {
+    return make_file_error("query the file system of", file_name);
   }
+  return wire::encode(DiskSpace{.capacity_bytes = status.f_blocks * status.f_frsize,
+                                .available_bytes = status.f_bavail * status.f_frsize});
 }
 
 FileDescriptor PosixDirectory::open_file(const std::string& file_name, int flags) const {

@@ -19,7 +19,6 @@ class PosixDirectory {
   // Changes and locks nothing; only kRead requests are allowed.
   [[nodiscard]] static Result<PosixDirectory> open_read_only(const std::filesystem::path& path);
 
-  [[nodiscard]] size_t get_block_bytes() const { return block_bytes_; }
   [[nodiscard]] Result<FileSizes> list_files() const;
   [[nodiscard]] Result<Bytes> execute(const DiskRequest& request) const;
   [[nodiscard]] FileDescriptor open_file(const std::string& file_name, int flags) const;
@@ -29,7 +28,7 @@ class PosixDirectory {
       : path_(std::move(path)), descriptor_(std::move(descriptor)) {}
 
   [[nodiscard]] Result<> acquire_lock() const;
-  void detect_block_bytes();
+  [[nodiscard]] Result<Bytes> query_space(const std::string& file_name) const;
   [[nodiscard]] Result<Bytes> read_file(const DiskRequest& request) const;
   [[nodiscard]] Result<> write_file(const DiskRequest& request) const;
   [[nodiscard]] Result<> create_file(const DiskRequest& request) const;
@@ -40,7 +39,6 @@ class PosixDirectory {
 
   std::filesystem::path path_;
   FileDescriptor descriptor_;
-  size_t block_bytes_ = kPageBytes;
 };
 
 }  // namespace fenceline::storage

@@ -3,34 +3,13 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <cerrno>
 
 #include "base/error.h"
+#include "storage/runtime_directory.h"
 
 namespace fenceline::storage {
-namespace {
-
-// The parent is usually world-writable, and whoever can write the mark can forge log records.
-Result<> create_private_directory(const std::filesystem::path& path) {
-  std::error_code reported_by_mkdir;
-  std::filesystem::create_directories(path.parent_path(), reported_by_mkdir);
-  struct stat status {};
-  if ((::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) ||
-      ::lstat(path.c_str(), &status) != 0) {
-    return make_system_error(
-        fmt::format("create {} (runtime_directory in cluster.toml)", path.string()));
-  }
-  if (!S_ISDIR(status.st_mode) || status.st_uid != ::geteuid()) {
-    return make_error(ErrorCode::kUnauthorized,
-                      "{} is not a directory of this user; remove it or change its owner",
-                      path.string());
-  }
-  return {};
-}
-
-}  // namespace
 
 Result<std::unique_ptr<PosixDisk>> PosixDisk::open(const std::filesystem::path& data_directory,
                                                    std::filesystem::path runtime_directory) {
@@ -60,22 +39,22 @@ PosixDisk::~PosixDisk() { unmap_runtime_file(); }
 
 Result<MutableByteView> PosixDisk::map_runtime_file(size_t size) {
   unmap_runtime_file();
-  FENCELINE_RETURN_IF_ERROR(create_private_directory(runtime_directory_));
-  const std::filesystem::path path = runtime_directory_ / kRuntimeFileName;
-  const FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  const Result<std::filesystem::path> path = prepare_mark_path(runtime_directory_);
+  FENCELINE_RETURN_IF_ERROR(path);
+  const FileDescriptor file(::open(path->c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!file.is_open()) {
-    return make_system_error("open " + path.string());
+    return make_system_error("open " + path->string());
   }
   // Allocating now turns a full file system into an error instead of a later SIGBUS.
   errno = ::posix_fallocate(file.get(), 0, size);
   if (errno != 0) {
     return make_system_error(fmt::format(
-        "allocate {} bytes for {} (runtime_directory in cluster.toml)", size, path.string()));
+        "allocate {} bytes for {} (runtime_directory in cluster.toml)", size, path->string()));
   }
   void* address =
       ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, file.get(), 0);
   if (address == MAP_FAILED) {
-    return make_system_error("map " + path.string());
+    return make_system_error("map " + path->string());
   }
   runtime_file_ = {static_cast<uint8_t*>(address), size};
   return runtime_file_;

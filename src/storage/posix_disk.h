@@ -12,9 +12,6 @@
 
 namespace fenceline::storage {
 
-// The file in the runtime directory.
-inline constexpr std::string_view kRuntimeFileName = "mark";
-
 class PosixDisk final : public Disk {
  public:
   // Creates both directories if necessary.
@@ -25,7 +22,6 @@ class PosixDisk final : public Disk {
             FileDescriptor completion_event);
   ~PosixDisk() override;
 
-  [[nodiscard]] size_t get_block_bytes() const override { return directory_.get_block_bytes(); }
   Result<FileSizes> list_files() override { return directory_.list_files(); }
   Result<MutableByteView> map_runtime_file(size_t size) override;
   Result<Bytes> execute(const DiskRequest& request) override { return directory_.execute(request); }

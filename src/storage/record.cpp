@@ -58,6 +58,12 @@ size_t peek_record_size(ByteView input) {
   return kRecordHeaderBytes + (size_and_kind & kSizeMask);
 }
 
+size_t peek_unpadded_size(ByteView input) {
+  const bool is_data = input.size() > kKindOffset &&
+                       static_cast<RecordKind>(input[kKindOffset]) == RecordKind::kData;
+  return is_data ? peek_record_size(input) : kMinTrailerBytes;
+}
+
 std::optional<Record> decode_record(ByteView input, Position position, uint64_t salt) {
   const size_t size = peek_record_size(input);
   if (size > input.size()) {
@@ -73,11 +79,13 @@ std::optional<Record> decode_record(ByteView input, Position position, uint64_t 
   return Record{position, encoded.subspan(kRecordHeaderBytes), kind};
 }
 
-std::optional<Position> find_durable_position(ByteView input, Position position, uint64_t salt) {
+std::optional<Position> find_durable_position(ByteView input, Position position, uint64_t salt,
+                                              size_t offset_limit) {
   constexpr auto kKindByte = static_cast<char>(RecordKind::kTrailer);
   const std::string_view text = to_string_view(input);
   std::optional<Position> highest;
-  for (size_t index = text.find(kKindByte, kKindOffset); index != std::string_view::npos;
+  for (size_t index = text.find(kKindByte, kKindOffset);
+       index != std::string_view::npos && index - kKindOffset < offset_limit;
        index = text.find(kKindByte, index + 1)) {
     const size_t offset = index - kKindOffset;
     const size_t size = peek_record_size(input.subspan(offset));

@@ -21,8 +21,8 @@ inline constexpr size_t kMaxPayloadBytes = 8 * kMiB;
 
 enum class RecordKind : uint8_t {
   kData = 1,
-  // Ends a group commit: the durable position at that time, then zeros up to the end of a block
-  // or of the segment.
+  // Ends a group commit: the durable position at that time, then zeros up to the end of a page
+  // (of a sector in format version 1) or of the segment.
   kTrailer = 2,
 };
 
@@ -45,13 +45,17 @@ void append_trailer(Bytes& output, Position durable_position, Position position,
 // The encoded size that the header at the start of `input` declares, without verifying it;
 // kRecordHeaderBytes if `input` is shorter than a header.
 [[nodiscard]] size_t peek_record_size(ByteView input);
+// The same without the zeros with which a trailer ends.
+[[nodiscard]] size_t peek_unpadded_size(ByteView input);
 
 // Decodes the record at the start of `input`. Returns nullopt if it is incomplete or invalid.
 [[nodiscard]] std::optional<Record> decode_record(ByteView input, Position position, uint64_t salt);
 
 // Searches `input`, which starts at `position` but not necessarily at a record, for valid trailers.
-// Returns the highest durable position that they state, or nullopt if there is no trailer.
+// Returns the highest durable position that those starting below `offset_limit` state, or nullopt
+// if there is none.
 [[nodiscard]] std::optional<Position> find_durable_position(ByteView input, Position position,
-                                                            uint64_t salt);
+                                                            uint64_t salt,
+                                                            size_t offset_limit = SIZE_MAX);
 
 }  // namespace fenceline::storage

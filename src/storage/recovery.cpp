@@ -101,21 +101,33 @@ Result<> sync_recent_segments(Disk& disk, const RecoveredStore& store) {
   return {};
 }
 
-// Erases the remains of interrupted writes, which could otherwise reappear behind new records, and
-// pads the log to a block boundary.
-Result<> erase_tail(LogScanner& scanner, RecoveredStore& store, Position written_end,
-                    size_t block_bytes) {
-  const Position end = store.log_end;
-  store.has_erased_torn_write = written_end > end;
-  FENCELINE_RETURN_IF_ERROR(scanner.overwrite_bytes(end, Bytes(written_end - end)));
-  if (end % block_bytes == 0) {
+Result<> save_manifest(Disk& disk, RecoveredStore& store, size_t copy_index) {
+  ++store.manifest.sequence;
+  return store_manifest(disk, store.files, {store.manifest, copy_index});
+}
+
+// Continues the log at `end`.
+void add_gap(RecoveredStore& store, Position end) {
+  std::vector<LogGap>& gaps = store.manifest.gaps;
+  std::erase_if(gaps, [&](const LogGap& gap) { return gap.begin >= store.log_end; });
+  gaps.push_back({std::exchange(store.log_end, end), end});
+}
+
+// Erases the remains of interrupted writes, which could otherwise reappear behind new records. The
+// page in which the log ends can hold committed records, so its rest is skipped and not written.
+Result<> erase_tail(Disk& disk, RecoveredStore& store, Position written_end,
+                    size_t manifest_copy_index) {
+  store.has_erased_torn_write = written_end > store.log_end;
+  const Position page_end = align_up(store.log_end, kPageBytes);
+  const Bytes zeros(align_up(written_end, kPageBytes) - page_end);
+  FENCELINE_RETURN_IF_ERROR(LogScanner(disk, store.manifest).overwrite_bytes(page_end, zeros));
+  if (store.log_end == page_end) {
     return {};
   }
-  store.log_end = align_up(end + kMinTrailerBytes, block_bytes);
-  Bytes trailer;
-  append_trailer(trailer, store.manifest.durable_position, end, store.log_end,
-                 store.manifest.layout.salt);
-  return scanner.overwrite_bytes(end, trailer);
+  add_gap(store, page_end);
+  // No trailer states that the last records are durable.
+  store.manifest.durable_position = page_end;
+  return save_manifest(disk, store, manifest_copy_index);
 }
 
 Result<> remove_released_segments(Disk& disk, const RecoveredStore& store) {
@@ -159,8 +171,7 @@ Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_ind
   }
   const bool is_tail_reusable = found != DiskCondition::kDamaged && tail->is_readable;
   if (!is_tail_reusable) {
-    manifest.gaps.push_back({store.log_end, manifest.get_allocated_end()});
-    store.log_end = manifest.get_allocated_end();
+    add_gap(store, manifest.get_allocated_end());
   }
   if (store.log_end == manifest.get_allocated_end()) {
     // On a full disk the store opens without a free segment, and SegmentAllocator keeps trying.
@@ -170,9 +181,8 @@ Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_ind
     }
   }
   // The condition is stored before the evidence for it is erased.
-  ++manifest.sequence;
-  FENCELINE_RETURN_IF_ERROR(store_manifest(disk, store.files, {manifest, manifest_copy_index}));
-  return is_tail_reusable ? erase_tail(scanner, store, tail->written_end, disk.get_block_bytes())
+  FENCELINE_RETURN_IF_ERROR(save_manifest(disk, store, manifest_copy_index));
+  return is_tail_reusable ? erase_tail(disk, store, tail->written_end, manifest_copy_index)
                           : Result<>();
 }
 

@@ -16,7 +16,7 @@ struct RecoveredStore {
   // Active if the condition is kCurrent.
   HighWaterMark mark;
   FileSizes files;
-  // A block boundary after which the segments hold only zeros.
+  // A page boundary after which the segments hold only zeros.
   Position log_end = 0;
   bool has_erased_torn_write = false;
   // Committed log bytes that only the runtime file held.

@@ -25,18 +25,19 @@ void SegmentAllocator::remove_before(Position position) {
 TimePoint SegmentAllocator::poll(TimePoint now, Position append_position) {
   remove_next_segment();
   if (!retry_.update_delay(now)) {
-    create_next_segment(append_position);
+    create_next_segment(now, append_position);
   }
   return retry_.get_retry_time();
 }
 
-void SegmentAllocator::create_next_segment(Position append_position) {
+void SegmentAllocator::create_next_segment(TimePoint now, Position append_position) {
   const Manifest& latest = manifest_.get_latest();
   if (is_creating_ ||
       latest.get_allocated_end() - append_position >= get_headroom_bytes(latest.layout)) {
     return;
   }
   is_creating_ = true;
+  retry_.record_submission(now);
   disk_.submit(DiskQueue::kAllocation, latest.layout.make_create_request(latest.end_segment),
                [this](const Result<Bytes>& result) {
                  is_creating_ = false;

@@ -18,7 +18,7 @@ class SegmentAllocator {
   [[nodiscard]] const RetryState& get_retry_state() const { return retry_; }
 
  private:
-  void create_next_segment(Position append_position);
+  void create_next_segment(TimePoint now, Position append_position);
   void remove_next_segment();
 
   Disk& disk_;

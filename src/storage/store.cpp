@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "storage/disk_probe.h"
 #include "storage/log_reader.h"
 #include "storage/log_scanner.h"
 #include "storage/log_writer.h"
@@ -24,6 +25,7 @@ class SegmentStore final : public Store {
         allocator_(disk, manifest_),
         writer_(disk, mark_, recovered.manifest.layout, options, recovered.log_end),
         reader_(disk, manifest_),
+        probe_(disk),
         has_erased_torn_write_(recovered.has_erased_torn_write),
         restored_bytes_(recovered.restored_bytes) {}
 
@@ -60,12 +62,14 @@ class SegmentStore final : public Store {
   }
 
   TimePoint poll(TimePoint now) override {
+    poll_time_ = now;
     disk_.run_callbacks();
     const TimePoint writer_deadline = writer_.poll(now);
     apply_pending_updates();
     const TimePoint allocator_deadline = allocator_.poll(now, get_append_position());
     const TimePoint manifest_deadline = manifest_.poll(now, get_durable_position());
     reader_.poll(get_durable_position());
+    probe_.poll(now);
     return std::min({writer_deadline, allocator_deadline, manifest_deadline});
   }
 
@@ -108,11 +112,28 @@ class SegmentStore final : public Store {
     return writer_.get_retry_state().get_error();
   }
 
+  DiskFault get_fault() const override {
+    DiskFault fault = DiskFault::kNone;
+    for (const RetryState* state : get_retry_states()) {
+      if (state->is_hung(poll_time_)) {
+        fault = std::max(fault, DiskFault::kHung);
+      } else if (const std::optional<Error>& error = state->get_error()) {
+        fault = std::max(
+            fault, error->code == ErrorCode::kNoSpace ? DiskFault::kFull : DiskFault::kFailed);
+      }
+    }
+    return fault;
+  }
+
   void collect_metrics(Metrics& metrics) const override {
     const Manifest& manifest = manifest_.get_durable();
     metrics.add_gauge("disk_bytes", manifest.get_allocated_end() - manifest.get_first_position() +
                                         kManifestCopyCount * manifest.get_reserved_bytes());
-    metrics.add_gauge("disk_full", get_error() && get_error()->code == ErrorCode::kNoSpace ? 1 : 0);
+    metrics.add_gauge("disk_capacity_bytes", probe_.get_space().capacity_bytes);
+    metrics.add_gauge("disk_available_bytes", probe_.get_space().available_bytes);
+    metrics.add_gauge("disk_full", get_fault() == DiskFault::kFull);
+    metrics.add_gauge("disk_hung", get_fault() == DiskFault::kHung);
+    metrics.add_gauge("disk_failed", get_fault() == DiskFault::kFailed);
     uint64_t failure_count = 0;
     for (const RetryState* state : get_retry_states()) {
       failure_count += state->get_failure_count();
@@ -137,9 +158,9 @@ class SegmentStore final : public Store {
   // Further calls merge into the last update. The first keeps its position, so it cannot starve.
   static constexpr size_t kMaxPendingUpdateCount = 2;
 
-  std::array<const RetryState*, 3> get_retry_states() const {
-    return {&writer_.get_retry_state(), &manifest_.get_retry_state(),
-            &allocator_.get_retry_state()};
+  std::array<const RetryState*, 4> get_retry_states() const {
+    return {&writer_.get_retry_state(), &manifest_.get_retry_state(), &allocator_.get_retry_state(),
+            &probe_.get_retry_state()};
   }
 
   PendingUpdate& add_pending_update() {
@@ -161,8 +182,10 @@ class SegmentStore final : public Store {
       if (update.metadata) {
         manifest.metadata = std::move(*update.metadata);
         manifest.replay_position = std::max(manifest.replay_position, update.replay_position);
-        std::erase_if(manifest.gaps,
-                      [&](const LogGap& gap) { return gap.end <= manifest.replay_position; });
+        std::erase_if(manifest.gaps, [&](const LogGap& gap) {
+          return gap.end <=
+                 (gap.is_padding() ? manifest.get_first_position() : manifest.replay_position);
+        });
       }
       if (update.mark_identifier && manifest.condition != DiskCondition::kCurrent) {
         mark_.set_next_identifier(*update.mark_identifier);
@@ -189,6 +212,8 @@ class SegmentStore final : public Store {
   SegmentAllocator allocator_;
   LogWriter writer_;
   LogReader reader_;
+  DiskProbe probe_;
+  TimePoint poll_time_;
   std::deque<PendingUpdate> pending_updates_;
   MetadataVersion latest_version_ = 0;
   MetadataVersion durable_version_ = 0;

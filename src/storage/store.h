@@ -43,6 +43,14 @@ enum class DiskCondition : uint8_t {
 // "current", "formatted", "mark_missing", "old", "damaged" or "empty".
 [[nodiscard]] std::string_view to_string(DiskCondition condition);
 
+// Why a running store cannot use its disk, in ascending order of severity.
+enum class DiskFault : uint8_t {
+  kNone,
+  kFull,    // The file system has no room for the next segment.
+  kHung,    // A request has been in flight for RetryState::kRequestTimeout.
+  kFailed,  // A request fails for another reason, such as an I/O error or a deleted directory.
+};
+
 struct StoreOptions {
   // open_store refuses the disk of another cluster or node.
   config::ClusterId cluster_id{};
@@ -135,9 +143,11 @@ class Store {
 
   // Status.
 
-  // The failure of an allocation or write that the store is retrying; kNoSpace on a full disk.
+  // The failure of a request that the store is retrying; kNoSpace on a full disk.
   [[nodiscard]] virtual const std::optional<Error>& get_error() const = 0;
-  // Adds disk_bytes, disk_full and the metrics whose names start with "storage_".
+  // As of the last poll.
+  [[nodiscard]] virtual DiskFault get_fault() const = 0;
+  // Adds the metrics whose names start with "disk_" or "storage_".
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };
 

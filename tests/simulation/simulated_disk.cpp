@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "wire/codec.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -105,6 +106,13 @@ Result<MutableByteView> SimulatedDisk::map_runtime_file(size_t size) {
 }
 
 Result<Bytes> SimulatedDisk::execute(const DiskRequest& request) {
+  FENCELINE_CHECK(request.operation != DiskOperation::kWrite ||
+                  (request.offset % storage::kPageBytes == 0 &&
+                   request.data.size() % storage::kPageBytes == 0));
+  return apply_request(request);
+}
+
+Result<Bytes> SimulatedDisk::apply_request(const DiskRequest& request) {
   if (request.operation == DiskOperation::kCreate) {
     FENCELINE_RETURN_IF_ERROR(check_capacity(request.size));
     files_[request.file_name] = {.size = request.size};
@@ -115,6 +123,10 @@ Result<Bytes> SimulatedDisk::execute(const DiskRequest& request) {
   const auto found = files_.find(request.file_name);
   if (found == files_.end()) {
     return make_error(ErrorCode::kNotFound, "{} does not exist", request.file_name);
+  }
+  if (request.operation == DiskOperation::kQuerySpace) {
+    return wire::encode(storage::DiskSpace{
+        capacity_bytes_, capacity_bytes_ - std::min(capacity_bytes_, get_used_bytes())});
   }
   File& file = found->second;
   if (request.operation == DiskOperation::kRead) {
@@ -191,7 +203,7 @@ void SimulatedDisk::apply_random_sectors(const DiskRequest& request) {
     if (draw_below(3) != 0) {
       sector.offset = request.offset + offset;
       sector.data = request.data.subspan(offset, kSectorBytes);
-      std::ignore = execute(sector);
+      std::ignore = apply_request(sector);
     }
   }
 }

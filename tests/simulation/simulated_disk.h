@@ -49,7 +49,6 @@ class SimulatedDisk final : public storage::Disk {
   // For damage at a chosen offset.
   [[nodiscard]] Snapshot& get_files() { return files_; }
 
-  [[nodiscard]] size_t get_block_bytes() const override { return storage::kSectorBytes; }
   Result<storage::FileSizes> list_files() override;
   Result<MutableByteView> map_runtime_file(size_t size) override;
   Result<Bytes> execute(const storage::DiskRequest& request) override;
@@ -66,6 +65,7 @@ class SimulatedDisk final : public storage::Disk {
     Bytes data;
   };
 
+  Result<Bytes> apply_request(const storage::DiskRequest& request);
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
   File* choose_written_file();
   [[nodiscard]] Result<> check_capacity(uint64_t added_bytes) const;

@@ -4,6 +4,8 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -74,6 +76,21 @@ TEST_F(PosixDiskTest, CommittedRecordsSurviveARestartWithMemoryDurability) {
   options.durability = config::Durability::kMemory;
   ASSERT_NO_FATAL_FAILURE(write_store());
   expect_current_store(*open_disk().value());
+}
+
+TEST_F(PosixDiskTest, MarkThatSurvivesARebootProvesNothing) {
+  options.durability = config::Durability::kMemory;
+  ASSERT_NO_FATAL_FAILURE(write_store());
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  const std::string path = std::filesystem::directory_iterator(root / "runtime")->path();
+  const std::string earlier_path =
+      path.ends_with(boot_id) ? path.substr(0, path.rfind(boot_id)) + "earlier-boot" : path;
+  std::filesystem::rename(path, earlier_path);
+
+  const auto disk = open_disk().value();
+  EXPECT_EQ(open_store(*disk, options).value()->get_condition(), DiskCondition::kMarkMissing);
+  EXPECT_FALSE(std::filesystem::exists(earlier_path));
 }
 
 TEST_F(PosixDiskTest, ReadsAreUnalignedAndStopAtTheEndOfTheFile) {

@@ -105,7 +105,7 @@ TEST_F(RecoveryTest, RecordsBehindATornWriteNeverReappear) {
   // Segment allocation finishes here, so no later manifest states that the next writes are durable.
   append_and_sync("first");
   const Position torn_position = store->get_append_position();
-  ASSERT_TRUE(append_text(std::string(kSectorBytes - kRecordHeaderBytes, 'x')));
+  ASSERT_TRUE(append_text(std::string(kPageBytes - kRecordHeaderBytes, 'x')));
   ASSERT_TRUE(append_text("intact, in the same write"));
   wait_until_idle();
   cut_power();

@@ -138,6 +138,34 @@ TEST_F(StoreTest, FailedLogWriteIsRetriedAndNeverCommitted) {
   EXPECT_FALSE(store->get_error());
 }
 
+TEST_F(StoreTest, IdleStoreFindsItsDirectoryDeleted) {
+  wait_until_idle();
+  EXPECT_EQ(store->get_fault(), DiskFault::kNone);
+  disk.wipe();
+  now += std::chrono::seconds(1);
+  wait_until_idle();
+  EXPECT_EQ(store->get_fault(), DiskFault::kFailed);
+}
+
+TEST_F(StoreTest, HungWriteIsAFaultAndStopsCommitsWithMemoryDurability) {
+  options.durability = config::Durability::kMemory;
+  ASSERT_EQ(open_disk(), DiskCondition::kCurrent);
+  wait_until_idle();
+  disk.set_latency(std::chrono::seconds(4), std::chrono::seconds(4));
+  ASSERT_TRUE(append_text("first"));
+  store->poll(now);
+  EXPECT_EQ(store->get_fault(), DiskFault::kNone);
+
+  disk.set_latency({}, {});
+  now += std::chrono::seconds(3);
+  const Position position = append_text("second").value();
+  store->poll(now);
+  EXPECT_EQ(store->get_fault(), DiskFault::kHung);
+  EXPECT_LE(store->get_committed_position(), position);
+  wait_until_idle();
+  EXPECT_EQ(store->get_fault(), DiskFault::kNone);
+}
+
 TEST_F(StoreTest, MetadataBecomesDurableUnderContinuousUpdates) {
   for (uint8_t index = 0; index < 50; ++index) {
     ASSERT_TRUE(append_text("order"));
