@@ -26,8 +26,8 @@ include(GNUInstallDirs)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-foreach(module base crypto wire config net memory_protocol broadcast learner session client gateway
-               storage memory consensus sequencer node history cli)
+foreach(module base crypto wire config net monitoring memory_protocol broadcast learner session
+               client gateway storage memory consensus sequencer node history cli)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tools/faulty)

@@ -23,7 +23,7 @@ function(fenceline_add_test name)
 endfunction()
 
 foreach(module wire crypto config net storage memory broadcast consensus sequencer client gateway
-               bench)
+               monitoring bench)
   add_subdirectory(unit/${module})
 endforeach()
 add_subdirectory(simulation)

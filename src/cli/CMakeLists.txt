@@ -5,5 +5,4 @@ fenceline_add_module(cli
           CLI11::CLI11 nlohmann_json::nlohmann_json utf8cpp)
 
 add_executable(fenceline main.cpp)
-target_compile_definitions(fenceline PRIVATE FENCELINE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(fenceline PRIVATE fenceline_cli)

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "monitoring/node_health.h"
 #include "net/status_query.h"
 
 namespace fenceline::cli {
@@ -42,22 +43,7 @@ uint32_t compute_surplus(uint32_t node_count, uint32_t quorum_size) {
 }  // namespace
 
 std::string_view NodeStatus::get_state() const {
-  if (!metrics) {
-    return "down";
-  }
-  if (node.role == Role::kReplica) {
-    if (metrics->get_value("is_leader") != 0) {
-      return "leader";
-    }
-    return metrics->get_value("catching_up") != 0 ? "catching_up" : "follower";
-  }
-  if (metrics->get_value("disk_full") != 0) {
-    return "disk_full";
-  }
-  if (metrics->get_value("healthy") != 0) {
-    return "healthy";
-  }
-  return metrics->get_value("voting") != 0 ? "mirroring" : "waiting";
+  return metrics ? monitoring::assess_node_health(node.role, *metrics).state : "down";
 }
 
 std::vector<Principal> ClusterStatus::list_reachable_nodes(Role role) const {

@@ -15,8 +15,7 @@ struct NodeStatus {
   // The error says why the node is down.
   Result<Metrics> metrics;
 
-  // "down"; "leader", "follower" or "catching_up"; "healthy", "mirroring", "waiting" or
-  // "disk_full".
+  // "down", or monitoring::NodeHealth::state.
   [[nodiscard]] std::string_view get_state() const;
 };
 

@@ -1,9 +1,10 @@
+#include "base/version.h"
 #include "cli/command.h"
 
 int main(int argc, char** argv) {
   using namespace fenceline::cli;
   CLI::App app("A Byzantine-tolerant order sequencer", "fenceline");
-  app.set_version_flag("--version", FENCELINE_VERSION);
+  app.set_version_flag("--version", fenceline::get_version());
   app.require_subcommand(1);
   for (const auto register_command :
        {add_init_command, add_dev_command, add_memory_command, add_replica_command,

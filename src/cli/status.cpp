@@ -3,11 +3,13 @@
 
 #include <thread>
 
+#include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "monitoring/node_health.h"
 
 namespace fenceline::cli {
 namespace {
@@ -22,6 +24,15 @@ struct StatusOptions {
 
 std::string_view get_path_name(Epoch epoch) { return epoch.is_fast() ? "fast" : "backup"; }
 
+std::string get_node_version(const Metrics& metrics) {
+  constexpr size_t kMaxVersionLength = 32;
+  const auto sample = std::ranges::find(metrics.samples, "build_info", &MetricSample::name);
+  // A lying replica chooses this text.
+  return sample == metrics.samples.end()
+             ? "unknown"
+             : absl::CHexEscape(sample->label.value.substr(0, kMaxVersionLength));
+}
+
 Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus& node) {
   Json json = {{"id", node.node.index},
                {"address", to_string(config.get_node(node.node).get_address())},
@@ -30,8 +41,14 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
     json["error"] = node.metrics.error().message;
     return json;
   }
+  json["version"] = get_node_version(*node.metrics);
+  if (node.node.role == Role::kMemoryNode) {
+    json["disk_space_low"] =
+        monitoring::assess_node_health(node.node.role, *node.metrics).is_disk_space_low;
+  }
   for (const char* name : {"term", "round", "last_slot", "lag_batches", "trim_slot", "disk_bytes",
-                           "mirror_remaining_bytes", "fenced_writes_total"}) {
+                           "disk_available_bytes", "disk_capacity_bytes", "mirror_remaining_bytes",
+                           "fenced_writes_total"}) {
     if (node.metrics->contains(name)) {
       json[name] = node.metrics->get_value(name);
     }
@@ -71,11 +88,15 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
                : fmt::format("slot {}", last_slot);
   }
   const uint64_t disk_bytes = metrics.get_value("disk_bytes");
-  std::string text = fmt::format("{} MiB on disk, checkpoint at slot {}", disk_bytes / kMiB,
-                                 metrics.get_value("trim_slot"));
+  std::string text =
+      fmt::format("{} MiB on disk, {} MiB free, checkpoint at slot {}", disk_bytes / kMiB,
+                  metrics.get_value("disk_available_bytes") / kMiB, metrics.get_value("trim_slot"));
   if (const uint64_t remaining_bytes = metrics.get_value("mirror_remaining_bytes")) {
     text += fmt::format(", {} MiB to mirror ({}% done)", remaining_bytes / kMiB,
                         100 * disk_bytes / (disk_bytes + remaining_bytes));
+  }
+  if (monitoring::assess_node_health(node.node.role, metrics).is_disk_space_low) {
+    text += ", DISK SPACE LOW";
   }
   return text;
 }
@@ -95,9 +116,10 @@ std::string format_table(const config::ClusterConfig& config, const ClusterStatu
   text += fmt::format("Further failures tolerated: {} of the replicas, {} of the memory nodes\n\n",
                       status.tolerable_replica_failures, status.tolerable_memory_node_failures);
   for (const NodeStatus& node : status.nodes) {
-    text += fmt::format("{:<10} {:<21} {:<12} {}\n", to_string(node.node),
+    text += fmt::format("{:<10} {:<21} {:<12} {}{}\n", to_string(node.node),
                         to_string(config.get_node(node.node).get_address()), node.get_state(),
-                        describe_node(node, status.last_slot));
+                        describe_node(node, status.last_slot),
+                        node.metrics ? ", version " + get_node_version(*node.metrics) : "");
   }
   return text;
 }

@@ -4,11 +4,11 @@
 
 #include <fmt/core.h>
 
+#include "consensus/health_metrics.h"
+
 namespace fenceline::consensus {
 namespace {
 
-// The replica reports that it is committing for this long after a decision.
-constexpr Duration kCommittingPeriod = std::chrono::seconds(2);
 constexpr Duration kReadmissionTimeout = std::chrono::seconds(3);
 // A memory node keeps one request per replica, which a second process with this key can overwrite.
 constexpr Duration kRequestRepeatInterval = std::chrono::milliseconds(500);
@@ -77,9 +77,7 @@ bool Election::request_transfer(uint64_t term) {
 }
 
 void Election::collect_metrics(Metrics& metrics) const {
-  const std::optional<TimePoint> decision_time = detector_.get_last_decision_time();
-  metrics.add_gauge("committing",
-                    decision_time && context_.host.get_time() - *decision_time < kCommittingPeriod);
+  collect_health_metrics(context_, detector_.get_last_decision_time(), metrics);
   metrics.add_gauge("leader_timeout_microseconds",
                     context_.timeouts.get_leader_timeout() / std::chrono::microseconds(1));
   for (size_t cause = 0; cause < kSuspicionNames.size(); ++cause) {

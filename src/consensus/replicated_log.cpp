@@ -2,17 +2,11 @@
 
 #include <algorithm>
 
+#include <fmt/core.h>
+
 #include "base/overloaded.h"
 
 namespace fenceline::consensus {
-namespace {
-
-void add_tolerable_failures(Metrics& metrics, std::string role, NodeSet available, size_t quorum) {
-  metrics.add_gauge("tolerable_failures", std::max(available.count(), quorum) - quorum,
-                    {"role", std::move(role)});
-}
-
-}  // namespace
 
 ReplicatedLog::ReplicatedLog(wire::Host& host, const config::ClusterConfig& config, ReplicaId self,
                              const crypto::PrivateKey& key, ReplicaListener& listener)
@@ -105,10 +99,6 @@ void ReplicatedLog::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("catching_up", is_catching_up());
   metrics.add_counter("signed_checkpoints_total", checkpointer_.get_signed_count());
   metrics.add_counter("rejected_frames_total", rejected_frame_count_, {"layer", "consensus"});
-  add_tolerable_failures(metrics, "replica", context_.links.get_available_replicas(),
-                         context_.get_quorums().witness);
-  add_tolerable_failures(metrics, "memory", context_.remote.select_nodes(&NodeView::is_healthy),
-                         context_.get_quorums().memory_majority);
   context_.memory.collect_metrics(metrics);
   learner_.collect_metrics(metrics);
   election_.collect_metrics(metrics);
@@ -138,6 +128,13 @@ bool ReplicatedLog::apply_message(wire::LinkId link, Principal peer, const PeerM
                  [&](const Resignation& /*message*/) { context_.links.set_resigned(sender); },
                  [&](const TransferLeadership& command) {
                    const bool is_accepted = election_.request_transfer(command.term);
+                   context_.host.write_log(
+                       wire::LogLevel::kInfo,
+                       fmt::format(
+                           "operator command {}: transfer-leadership to {} in term {}",
+                           is_accepted ? "accepted" : "refused",
+                           to_string(to_principal(context_.config.get_leader(command.term))),
+                           command.term));
                    context_.host.send(link, TransferLeadershipReply{is_accepted, get_epoch().term});
                  }},
       message);

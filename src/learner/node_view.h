@@ -62,7 +62,6 @@ class NodeView {
     return table_.voting_state != memory::VotingState::kWaiting;
   }
   [[nodiscard]] bool is_rejoining() const { return table_.restart_epoch.has_value(); }
-  [[nodiscard]] bool is_healthy() const { return is_active() && !is_rejoining(); }
   // Whether the node takes the writes of `incarnation` in `epoch`.
   [[nodiscard]] bool is_writable(Epoch epoch, memory::Incarnation incarnation) const {
     return is_active() && table_.epoch == epoch && table_.grant_holder == incarnation &&

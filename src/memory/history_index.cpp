@@ -219,14 +219,15 @@ std::optional<BatchRange> HistoryIndex::find_gap(BatchRange batches) const {
   return std::nullopt;
 }
 
-uint64_t HistoryIndex::estimate_missing_bytes() const {
-  uint64_t missing_count = 0;
-  for (const BatchRange gap : gaps_) {
-    missing_count += gap.get_count();
+uint64_t HistoryIndex::measure_disk_bytes(BatchRange batches) const {
+  uint64_t bytes = 0;
+  for (size_t index = std::max<size_t>(find_interval(batches.first), 1);
+       index < intervals_.size() && intervals_[index - 1].batch_count < batches.end; ++index) {
+    const BatchRange interval{intervals_[index - 1].batch_count, intervals_[index].batch_count};
+    bytes += intervals_[index].disk_bytes / interval.get_count() *
+             interval.intersect(batches).get_count();
   }
-  const uint64_t present_count =
-      intervals_.back().batch_count - get_origin().batch_count - missing_count;
-  return missing_count * (present_count == 0 ? kKiB : disk_bytes_ / present_count + 1);
+  return bytes;
 }
 
 storage::Position HistoryIndex::get_lowest_position() const {

@@ -59,8 +59,8 @@ class HistoryIndex {
     return lost_checkpoints_;
   }
   [[nodiscard]] bool is_complete() const { return gaps_.empty() && lost_checkpoints_.empty(); }
-  // Extrapolated from the batches that are present; not 0 while there is a gap.
-  [[nodiscard]] uint64_t estimate_missing_bytes() const;
+  // The disk space of the retained batches within `batches`. Part of an interval counts pro rata.
+  [[nodiscard]] uint64_t measure_disk_bytes(BatchRange batches) const;
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
   [[nodiscard]] storage::Position get_lowest_position() const;
   // Rises with every change.

@@ -128,6 +128,7 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
   scrubber_.collect_metrics(metrics);
   state_->get_store().collect_metrics(metrics);
   const HistoryIndex& history = state_->get_history();
+  metrics.add_gauge("healthy", is_healthy());
   metrics.add_gauge("ram_bytes", state_->get_regions().get_ram_bytes());
   metrics.add_gauge("retired_logs", state_->get_resolver().get_retired_log_count());
   metrics.add_gauge("history_bytes", history.get_disk_bytes());
@@ -190,6 +191,23 @@ void MemoryCore::run_maintenance() {
   }
   if (history.get_gaps().empty() || exchange_.is_history_replicated()) {
     state_->get_resolver().release_logs();
+  }
+  report_health();
+}
+
+bool MemoryCore::is_healthy() const {
+  const ControlState& control = state_->get_published_control();
+  return !control.is_waiting && !control.restart_epoch && state_->get_history().is_complete() &&
+         state_->get_store().get_fault() == storage::DiskFault::kNone;
+}
+
+void MemoryCore::report_health() {
+  permissions_.publish_health({is_healthy(), writes_.get_active_replicas()});
+  const storage::Store& store = state_->get_store();
+  if (std::exchange(logged_fault_, store.get_fault()) != store.get_fault() && store.get_error()) {
+    context_.host.write_log(
+        wire::LogLevel::kError,
+        fmt::format("a disk request failed and is being retried: {}", store.get_error()->message));
   }
   const uint64_t damage_count = context_.reader.get_damage_count();
   if (std::exchange(logged_damage_count_, damage_count) != damage_count) {

@@ -53,6 +53,8 @@ class MemoryCore final : public wire::Endpoint {
 
   // The work that is not tied to one request. It also retries whatever a full disk refused.
   void run_maintenance();
+  [[nodiscard]] bool is_healthy() const;
+  void report_health();
   void apply_node_changes();
   // Locks the previous key of `node` out.
   void replace_node(Principal node, const config::NodeConfig& replacement);
@@ -79,6 +81,7 @@ class MemoryCore final : public wire::Endpoint {
   std::map<wire::LinkId, Link> links_;
   TimePoint maintenance_time_;
   size_t applied_change_count_ = 0;
+  storage::DiskFault logged_fault_ = storage::DiskFault::kNone;
   uint64_t logged_damage_count_ = 0;
   uint64_t excess_link_count_ = 0;
   uint64_t rejected_frame_count_ = 0;

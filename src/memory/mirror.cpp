@@ -71,8 +71,12 @@ TimePoint Mirror::poll() {
 }
 
 void Mirror::collect_metrics(Metrics& metrics) const {
+  uint64_t remaining_bytes = 0;
+  for (const auto& [id, peer] : peers_) {
+    remaining_bytes = std::max(remaining_bytes, peer.status.receiver_missing_bytes);
+  }
   metrics.add_gauge("mirror_remaining_bytes",
-                    context_.state.get_history().estimate_missing_bytes());
+                    context_.state.get_history().get_gaps().empty() ? 0 : remaining_bytes);
   metrics.add_counter("mirrored_bytes_total", copied_bytes_);
   metrics.add_counter("repairs_total", repair_count_);
   metrics.add_counter("mirrored_trims_total", fetched_trim_count_);

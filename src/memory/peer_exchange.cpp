@@ -66,6 +66,9 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
   if (const auto peer = peers_.find(recipient); peer != peers_.end()) {
     status.acknowledged_sequence = peer->second.status.sequence;
     status.acknowledged_incarnation = peer->second.status.incarnation;
+    for (const BatchRange gap : peer->second.status.missing_batches) {
+      status.receiver_missing_bytes += state.get_history().measure_disk_bytes(gap);
+    }
   }
   status.incarnation = incarnation_;
   status.control = state.get_published_control();
@@ -73,6 +76,7 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
   status.trim_point = state.get_trim_point();
   status.has_all_batches = state.get_history().get_gaps().empty() && state.is_history_saved();
   status.unresolved_ranges = state.get_resolver().get_unresolved_ranges();
+  status.missing_batches = state.get_history().get_gaps();
   return status;
 }
 

@@ -73,7 +73,8 @@ PermissionTable Permissions::make_table() const {
           .trust_grant = control.trust_grant,
           .trust_revocation = control.trust_revocation,
           .is_disk_full = context_.state.is_disk_full(),
-          .retained_seek_key = context_.state.get_history().get_origin().seek_key};
+          .retained_seek_key = context_.state.get_history().get_origin().seek_key,
+          .health = health_};
 }
 
 void Permissions::collect_metrics(Metrics& metrics) const {

@@ -26,12 +26,15 @@ class Permissions {
   void apply_requests();
   // Follows a peer into or out of a term under a trust grant, where w replicas may not exist.
   void follow_trust_grant(const ControlState& peer);
+  void publish_health(const PublishedHealth& health) {
+    health_version_ += std::exchange(health_, health) != health ? 1 : 0;
+  }
 
   [[nodiscard]] PermissionTable make_table() const;
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
   // Positive. Rises whenever make_table's result may have changed.
   [[nodiscard]] uint64_t get_table_version() const {
-    return 1 + context_.state.get_published_control_version() +
+    return 1 + health_version_ + context_.state.get_published_control_version() +
            context_.state.get_disk_full_version() + context_.state.get_history().get_version();
   }
   void collect_metrics(Metrics& metrics) const;
@@ -55,6 +58,8 @@ class Permissions {
   std::vector<uint64_t> requested_terms_;
   std::vector<std::optional<FenceRequest>> fences_;
   RoundBudget round_budget_;
+  PublishedHealth health_;
+  uint64_t health_version_ = 0;
   uint64_t limited_round_count_ = 0;
 };
 

@@ -1,9 +1,10 @@
 #include "memory/write_service.h"
 
+#include <bit>
+
 namespace fenceline::memory {
 namespace {
 
-constexpr Duration kCommittingWindow = std::chrono::seconds(2);
 // Indexed by RefusalCause.
 constexpr std::array kCauseNames{"fenced",      "no_permission", "abstaining", "gap",    "conflict",
                                  "window_full", "too_large",     "disk_full",  "bad_tag"};
@@ -38,7 +39,8 @@ bool WriteService::handle_write(wire::LinkId link, ReplicaId writer, const Write
     return true;
   }
   for (const ByteView value : request.registers) {
-    if (const Refusal refusal = write_register({request.epoch, index, value}, request.path)) {
+    if (const Refusal refusal =
+            write_register(writer, {request.epoch, index, value}, request.path)) {
       const LogRegion* log = context_.state.get_regions().find_log(request.epoch);
       refuse_rest(*refusal, log == nullptr ? 0 : log->get_length());
       break;
@@ -54,11 +56,23 @@ void WriteService::handle_echo(ReplicaId writer, const EchoRequest& request) {
   }
 }
 
+uint16_t WriteService::get_active_replicas() const {
+  uint16_t replicas = 0;
+  for (size_t index = 0; index < last_write_times_.size(); ++index) {
+    if (last_write_times_[index] > context_.host.get_time() - kActivityWindow) {
+      replicas |= 1U << index;
+    }
+  }
+  return replicas;
+}
+
 void WriteService::collect_metrics(Metrics& metrics) const {
   static_assert(kCauseNames.size() == std::tuple_size_v<RefusalCounts>);
-  const bool is_committing =
-      last_write_time_ && context_.host.get_time() - *last_write_time_ < kCommittingWindow;
-  metrics.add_gauge("committing", is_committing ? 1 : 0);
+  const uint32_t active_count = std::popcount(get_active_replicas());
+  const bool has_trust_grant = context_.state.get_control().trust_grant.has_value();
+  metrics.add_gauge("committing",
+                    active_count >= context_.config.get_quorums(has_trust_grant).witness &&
+                        context_.state.get_store().get_fault() < storage::DiskFault::kHung);
   metrics.add_counter("stored_writes_total", stored_count_);
   metrics.add_counter("fenced_writes_total",
                       refused_writes_[static_cast<size_t>(RefusalCause::kFenced)]);
@@ -115,7 +129,7 @@ WriteService::Refusal WriteService::check_limits(const RegisterRecord& record,
   return std::nullopt;
 }
 
-WriteService::Refusal WriteService::write_register(const RegisterRecord& record,
+WriteService::Refusal WriteService::write_register(ReplicaId writer, const RegisterRecord& record,
                                                    wire::CausalPath path) {
   const LogRegion* log = context_.state.get_regions().find_log(record.epoch);
   if (log != nullptr && record.index < log->get_length()) {
@@ -134,7 +148,7 @@ WriteService::Refusal WriteService::write_register(const RegisterRecord& record,
     return RefusalCause::kDiskFull;
   }
   ++stored_count_;
-  last_write_time_ = context_.host.get_time();
+  last_write_times_[writer.value] = context_.host.get_time();
   return std::nullopt;
 }
 
@@ -155,6 +169,7 @@ WriteService::Refusal WriteService::write_echo(ReplicaId writer, const EchoReque
   if (!context_.state.write_echo({writer, prefix}, request.path.add_memory_reply())) {
     return RefusalCause::kDiskFull;
   }
+  last_write_times_[writer.value] = context_.host.get_time();
   return std::nullopt;
 }
 

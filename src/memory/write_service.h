@@ -22,6 +22,8 @@ class WriteService {
   [[nodiscard]] bool handle_write(wire::LinkId link, ReplicaId writer, const WriteRequest& request);
   void handle_echo(ReplicaId writer, const EchoRequest& request);
 
+  // The value of PublishedHealth::active_replicas.
+  [[nodiscard]] uint16_t get_active_replicas() const;
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -31,7 +33,8 @@ class WriteService {
   [[nodiscard]] Refusal check_epoch(Epoch epoch) const;
   [[nodiscard]] Refusal check_grant(ReplicaId writer, const WriteRequest& request) const;
   [[nodiscard]] Refusal check_limits(const RegisterRecord& record, const LogRegion* log) const;
-  [[nodiscard]] Refusal write_register(const RegisterRecord& record, wire::CausalPath path);
+  [[nodiscard]] Refusal write_register(ReplicaId writer, const RegisterRecord& record,
+                                       wire::CausalPath path);
   [[nodiscard]] Refusal write_echo(ReplicaId writer, const EchoRequest& request);
 
   NodeContext& context_;
@@ -39,7 +42,8 @@ class WriteService {
   uint64_t stored_count_ = 0;
   RefusalCounts refused_writes_{};
   RefusalCounts refused_echoes_{};
-  std::optional<TimePoint> last_write_time_;
+  // Of a register or an echo. Indexed by replica.
+  std::array<std::optional<TimePoint>, kMaxNodeCount> last_write_times_;
 };
 
 }  // namespace fenceline::memory

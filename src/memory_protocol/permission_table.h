@@ -25,6 +25,20 @@ enum class VotingState : uint8_t {
   kMaxValue = kVoting
 };
 
+// A replica counts as active, and a node as committing, for this long after a write.
+inline constexpr Duration kActivityWindow = std::chrono::seconds(2);
+
+// For monitoring only: no decision of the protocol depends on it.
+struct PublishedHealth {
+  // The node votes, holds the whole retained history, and has no storage::DiskFault.
+  bool is_healthy = false;
+  // Bit N is set if replica N stored a register or an echo within kActivityWindow.
+  uint16_t active_replicas = 0;
+  FENCELINE_FIELDS(is_healthy, active_replicas)
+
+  friend bool operator==(const PublishedHealth&, const PublishedHealth&) = default;
+};
+
 struct PermissionTable {
   // Constant for the lifetime of a link.
   Incarnation node_incarnation;
@@ -46,8 +60,10 @@ struct PermissionTable {
   bool is_disk_full = false;
   // The seek key at which the retained history starts; 0 if nothing was removed.
   uint64_t retained_seek_key = 0;
+  PublishedHealth health;
   FENCELINE_FIELDS(node_incarnation, epoch, grant_holder, voting_state, restart_epoch,
-                   abstention_epoch, trust_grant, trust_revocation, is_disk_full, retained_seek_key)
+                   abstention_epoch, trust_grant, trust_revocation, is_disk_full, retained_seek_key,
+                   health)
 
   // Whether the node refuses writes in `other` because it restarted. The leader of `other` raises
   // the round to readmit it.

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/bytes.h"
+#include "base/version.h"
 
 namespace fenceline::net {
 namespace {
@@ -14,6 +15,7 @@ uint64_t to_microseconds(timeval time) { return time.tv_sec * 1'000'000 + time.t
 }  // namespace
 
 void collect_process_metrics(Metrics& metrics) {
+  metrics.add_gauge("build_info", 1, {"version", get_version()});
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
   metrics.add_counter("cpu_microseconds_total",

@@ -7,7 +7,8 @@
 
 namespace fenceline::net {
 
-// Adds cpu_microseconds_total, page_faults_total, resident_bytes and peak_resident_bytes.
+// Adds build_info, cpu_microseconds_total, page_faults_total, resident_bytes and
+// peak_resident_bytes.
 void collect_process_metrics(Metrics& metrics);
 
 }  // namespace fenceline::net

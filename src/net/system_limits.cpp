@@ -61,19 +61,34 @@ tl::unexpected<Error> make_descriptor_error(std::string_view operation) {
   return error;
 }
 
+size_t read_cpu_quota_cores(const std::filesystem::path& root) {
+  constexpr std::string_view kGroupPrefix = "0::/";
+  std::filesystem::path group = "cgroup";
+  std::ifstream memberships(root / "proc/self/cgroup");
+  for (std::string line; std::getline(memberships, line);) {
+    if (line.starts_with(kGroupPrefix)) {
+      group /= line.substr(kGroupPrefix.size());
+    }
+  }
+  size_t core_count = SIZE_MAX;
+  for (; !group.empty(); group = group.parent_path()) {
+    // The file holds "<quota> <period>", or "max <period>" without a quota.
+    std::ifstream cpu_limit(root / "sys/fs" / group / "cpu.max");
+    size_t quota = 0;
+    size_t period = 0;
+    if (cpu_limit >> quota >> period && period > 0) {
+      core_count = std::min(core_count, quota / period);
+    }
+  }
+  return core_count;
+}
+
 size_t get_usable_core_count() {
   cpu_set_t affinity;
-  size_t core_count = ::sched_getaffinity(0, sizeof(affinity), &affinity) == 0
-                          ? CPU_COUNT(&affinity)
-                          : std::thread::hardware_concurrency();
-  // The file holds "<quota> <period>", or "max <period>" without a quota.
-  std::ifstream cpu_limit("/sys/fs/cgroup/cpu.max");
-  size_t quota = 0;
-  size_t period = 0;
-  if (cpu_limit >> quota >> period && period > 0) {
-    core_count = std::min(core_count, quota / period);
-  }
-  return std::max<size_t>(core_count, 1);
+  const size_t core_count = ::sched_getaffinity(0, sizeof(affinity), &affinity) == 0
+                                ? CPU_COUNT(&affinity)
+                                : std::thread::hardware_concurrency();
+  return std::max<size_t>(std::min(core_count, read_cpu_quota_cores("/")), 1);
 }
 
 }  // namespace fenceline::net

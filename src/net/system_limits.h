@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -21,6 +22,10 @@ namespace fenceline::net {
 
 // Like make_system_error, and names the remedy if errno says that no descriptor is left.
 [[nodiscard]] tl::unexpected<Error> make_descriptor_error(std::string_view operation);
+
+// The lowest CPU quota, in whole cores, of this process's control group (version 2) and its
+// ancestors; SIZE_MAX if there is none. `root` is the directory that holds proc and sys.
+[[nodiscard]] size_t read_cpu_quota_cores(const std::filesystem::path& root);
 
 // The cores in the affinity mask, or the control group's CPU quota if that is lower.
 [[nodiscard]] size_t get_usable_core_count();

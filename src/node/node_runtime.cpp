@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "base/version.h"
 #include "net/system_limits.h"
 
 namespace fenceline::node {
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
 constexpr Duration kMetricsTimeout = std::chrono::seconds(1);
+constexpr Duration kHealthLogInterval = std::chrono::seconds(1);
 // For node links, event loops and files.
 constexpr size_t kBaseDescriptorCount = 128;
 
@@ -73,7 +75,8 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
 NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<net::Dialer> dialer,
                          const config::ClusterConfig& config, Principal self,
                          const crypto::PrivateKey& key)
-    : log_(self),
+    : role_(self.role),
+      log_(self),
       loop_(std::move(loop)),
       heap_(*loop_, estimate_heap_bytes(config.tuning, self.role)),
       dialer_(std::move(dialer)),
@@ -82,7 +85,7 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
              .write_log = std::bind_front(&NodeLog::write, &log_),
              .certified_key = config.get_node(self).get_certified_key()}),
       metrics_requests_(*loop_),
-      metrics_server_([this] { return fetch_metrics(); }),
+      metrics_server_([this] { return fetch_report(); }),
       signal_notifier_(*loop_, [this] {
         has_received_signal_ = true;
         stop();
@@ -97,6 +100,11 @@ NodeRuntime::~NodeRuntime() { active_signal_notifier = nullptr; }
 
 void NodeRuntime::run(wire::Endpoint& endpoint, const ShutdownHooks& hooks) {
   host_.start(endpoint);
+  net::Timer health_timer(*loop_, [&] {
+    log_health_change(endpoint);
+    health_timer.set_deadline(loop_->get_time() + kHealthLogInterval);
+  });
+  health_timer.set_deadline(loop_->get_time() + kHealthLogInterval);
   loop_->run();
   log_.write(wire::LogLevel::kInfo, "shutting down");
   if (!has_received_signal_ || !hooks.begin_shutdown) {
@@ -124,19 +132,28 @@ Result<> NodeRuntime::open_ports(const config::NodeConfig& node, const config::T
   const wire::Address metrics_address{node.host, node.metrics_port};
   FENCELINE_RETURN_IF_ERROR(metrics_server_.start(metrics_address));
   log_.write(wire::LogLevel::kInfo,
-             fmt::format("listening on {}; metrics at http://{}/metrics",
-                         to_string(node.get_address()), to_string(metrics_address)));
+             fmt::format("fenceline {} listening on {}; metrics at http://{}/metrics",
+                         get_version(), to_string(node.get_address()), to_string(metrics_address)));
   return {};
 }
 
-std::optional<Metrics> NodeRuntime::fetch_metrics() {
+std::optional<monitoring::HealthReport> NodeRuntime::fetch_report() {
   const auto promise = std::make_shared<std::promise<Metrics>>();
   std::future<Metrics> future = promise->get_future();
   metrics_requests_.post([this, promise] { promise->set_value(host_.collect_metrics()); });
   if (future.wait_for(kMetricsTimeout) != std::future_status::ready) {
     return std::nullopt;
   }
-  return future.get();
+  return monitoring::make_node_report(role_, future.get());
+}
+
+void NodeRuntime::log_health_change(const wire::Endpoint& endpoint) {
+  Metrics metrics;
+  endpoint.collect_metrics(metrics);
+  const monitoring::NodeHealth health = monitoring::assess_node_health(role_, metrics);
+  if (std::exchange(logged_health_, health) != health) {
+    log_.write(health.get_log_level(), to_string(health));
+  }
 }
 
 }  // namespace fenceline::node

@@ -8,10 +8,10 @@
 #include <memory>
 
 #include "config/cluster_config.h"
+#include "monitoring/node_health.h"
 #include "net/event_loop.h"
 #include "net/tls_host.h"
 #include "node/heap.h"
-#include "node/metrics_server.h"
 #include "node/node_log.h"
 
 namespace fenceline::node {
@@ -47,15 +47,18 @@ class NodeRuntime : net::Immovable {
 
   [[nodiscard]] Result<> open_ports(const config::NodeConfig& node, const config::Tuning& tuning);
   // Runs on a thread of the metrics server.
-  [[nodiscard]] std::optional<Metrics> fetch_metrics();
+  [[nodiscard]] std::optional<monitoring::HealthReport> fetch_report();
+  void log_health_change(const wire::Endpoint& endpoint);
 
+  Role role_;
   NodeLog log_;
   std::unique_ptr<net::EventLoop> loop_;
   Heap heap_;
   std::unique_ptr<net::Dialer> dialer_;
   net::TlsHost host_;
   net::CallQueue metrics_requests_;
-  MetricsServer metrics_server_;
+  monitoring::MetricsServer metrics_server_;
+  monitoring::NodeHealth logged_health_;
   bool has_received_signal_ = false;
   net::Notifier signal_notifier_;
 };

@@ -129,8 +129,9 @@ struct BacklogCase {
 };
 
 TEST(OverloadScenario, NeedsManyWaitingClientsAndALeaderThatServesThem) {
+  // A follower forwards for 32 clients at a time, so 63 leave one too few in its queue.
   for (const BacklogCase& backlog :
-       {BacklogCase{70, 200ms, 100'000}, {200, 1h, 100'000}, {200, 200ms, 400'000}}) {
+       {BacklogCase{63, 200ms, 100'000}, {200, 1h, 100'000}, {200, 200ms, 400'000}}) {
     Simulation simulation(make_options(backlog.client_count));
     ASSERT_TRUE(simulation.wait_until_ready());
     sequence_only_forwarded(simulation.get_replica(0), backlog.delay);

@@ -1,13 +1,13 @@
 #include "node/node_runtime.h"
 
 #include <fcntl.h>
-#include <httplib.h>
 
 #include <csignal>
 #include <future>
 
 #include <gmock/gmock.h>
 
+#include "harness/http.h"
 #include "harness/port_range.h"
 #include "net/socket.h"
 
@@ -55,9 +55,7 @@ class NodeRuntimeTest : public testing::Test {
 TEST_F(NodeRuntimeTest, HealthMeansCommitting) {
   const std::unique_ptr<NodeRuntime> runtime = create_runtime();
   const auto fetch_page = [&](const char* path) {
-    const httplib::Result result =
-        httplib::Client(metrics_address.host, metrics_address.port).Get(path);
-    return result ? *result : httplib::Response();
+    return harness::fetch_page(metrics_address, path);
   };
   const std::future<void> scraper = std::async(std::launch::async, [&] {
     EXPECT_EQ(fetch_page("/health").status, 503);
@@ -106,24 +104,6 @@ void write_log_to_unread_pipe() {
 
 TEST(NodeLogDeathTest, UnreadStandardErrorBlocksNeitherWritingNorExit) {
   EXPECT_EXIT((write_log_to_unread_pipe(), ::_exit(0)), testing::ExitedWithCode(0), "");
-}
-
-TEST(PrometheusTextTest, GroupsLabelsAndHistogramBuckets) {
-  Metrics metrics;
-  metrics.add_counter("aborts_total", 3, {"cause", "timeout"});
-  metrics.samples.push_back({"latency", MetricKind::kHistogramBucket, {"le", "100"}, 4});
-  metrics.samples.push_back({"latency", MetricKind::kHistogramBucket, {"le", "+Inf"}, 5});
-  metrics.samples.push_back({"latency", MetricKind::kHistogramSum, {}, 900});
-  metrics.add_counter("aborts_total", 1, {"cause", "link"});
-  EXPECT_EQ(format_prometheus_text(metrics),
-            "# TYPE fenceline_aborts_total counter\n"
-            "fenceline_aborts_total{cause=\"timeout\"} 3\n"
-            "fenceline_aborts_total{cause=\"link\"} 1\n"
-            "# TYPE fenceline_latency histogram\n"
-            "fenceline_latency_count 5\n"
-            "fenceline_latency_sum 900\n"
-            "fenceline_latency_bucket{le=\"100\"} 4\n"
-            "fenceline_latency_bucket{le=\"+Inf\"} 5\n");
 }
 
 }  // namespace

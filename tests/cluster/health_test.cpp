@@ -1,0 +1,163 @@
+// What an operator sees through `status`, /health, /metrics and the nodes' logs.
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <gmock/gmock.h>
+
+#include "base/version.h"
+#include "command_fixture.h"
+#include "config/cluster_directory.h"
+#include "harness/http.h"
+#include "net/socket.h"
+
+namespace fenceline {
+namespace {
+
+using harness::wait_until;
+using testing::HasSubstr;
+
+constexpr Principal kMemoryNode{Role::kMemoryNode, 0};
+constexpr Principal kReplica{Role::kReplica, 0};
+
+class HealthTest : public CommandTest {
+ protected:
+  wire::Address get_metrics_address(Principal node) {
+    const config::NodeConfig& config = get_cluster().get_config().get_node(node);
+    return {config.host, config.metrics_port};
+  }
+
+  harness::HttpResponse fetch_page(Principal node, const std::string& path) {
+    return harness::fetch_page(get_metrics_address(node), path);
+  }
+
+  FileDescriptor connect_to_metrics_port() {
+    return require_value(
+        net::start_connect(get_metrics_address(kMemoryNode), net::LinkClass::kClient));
+  }
+
+  bool wait_for_log(Principal node, std::string_view text) {
+    return wait_until([&] { return get_cluster().read_log(node).find(text) != std::string::npos; });
+  }
+
+  bool wait_for_sample(Principal node, const std::string& sample) {
+    return wait_until([&] {
+      return fetch_page(node, "/metrics").body.find("\nfenceline_" + sample + "\n") !=
+             std::string::npos;
+    });
+  }
+
+  std::filesystem::path get_data_directory() {
+    return config::get_data_directory(get_cluster().get_directory(), {kMemoryNode.index});
+  }
+
+  void expect_disk_fault(const std::string& state) {
+    ASSERT_TRUE(wait_until([&] { return read_status()["memory_nodes"][0]["state"] == state; }));
+    EXPECT_EQ(read_status()["tolerable_failures"]["memory_nodes"], 1);
+    EXPECT_EQ(fetch_page(kMemoryNode, "/health").status, 503);
+    EXPECT_TRUE(wait_for_sample(kMemoryNode, "healthy 0"));
+    EXPECT_TRUE(wait_for_sample(kReplica, "tolerable_failures{role=\"memory\"} 1"));
+    EXPECT_TRUE(wait_for_log(kMemoryNode, "error: not committing, state " + state));
+  }
+
+  void expect_not_committing(const std::vector<Principal>& nodes) {
+    for (const Principal node : nodes) {
+      ASSERT_TRUE(wait_for_sample(node, "committing 0")) << to_string(node);
+      EXPECT_EQ(fetch_page(node, "/health").status, 503);
+      EXPECT_TRUE(wait_for_log(node, "warning: not committing"));
+    }
+    EXPECT_EQ(read_status()["committing"], false);
+  }
+};
+
+TEST_F(HealthTest, DeletedDataDirectoryIsAFaultEverywhere) {
+  start_cluster();
+  std::filesystem::remove_all(get_data_directory());
+  ASSERT_NO_FATAL_FAILURE(expect_disk_fault("disk_failed"));
+  EXPECT_TRUE(wait_for_log(kMemoryNode, "No such file or directory"));
+}
+
+TEST_F(HealthTest, HungDiskIsAFaultEverywhere) {
+  start_cluster({.cluster = {.durability = config::Durability::kMemory}});
+  // Opening a FIFO blocks until its other end is opened.
+  const std::filesystem::path fifo_path = get_data_directory() / "fifo";
+  ASSERT_EQ(::mkfifo(fifo_path.c_str(), 0600), 0);
+  std::filesystem::rename(fifo_path, get_data_directory() / "0000000000.seg");
+  expect_disk_fault("disk_hung");
+}
+
+TEST_F(HealthTest, NoNodeCommitsWithThreeFollowersKilled) {
+  start_cluster({.cluster = {.tuning = make_stable_tuning()}});
+  const std::vector<Principal> survivors = {find_leader(), find_follower(4), kMemoryNode};
+  get_cluster().kill_nodes({find_follower(1), find_follower(2), find_follower(3)});
+  ASSERT_NO_FATAL_FAILURE(expect_not_committing(survivors));
+
+  require_value(get_cluster().start_all_nodes());
+  for (const Principal node : survivors) {
+    EXPECT_TRUE(wait_until([&] { return fetch_page(node, "/health").status == 200; }));
+  }
+}
+
+TEST_F(HealthTest, PausedFollowersCountAsFailedThoughTheirLinksStayOpen) {
+  start_cluster({.cluster = {.tuning = make_stable_tuning()}});
+  const Principal leader = find_leader();
+  const std::array followers = {find_follower(1), find_follower(2), find_follower(3)};
+  get_cluster().pause_node(followers[0]);
+  ASSERT_TRUE(wait_for_sample(leader, "tolerable_failures{role=\"replica\"} 1"));
+  get_cluster().pause_node(followers[1]);
+  get_cluster().pause_node(followers[2]);
+  expect_not_committing({leader, kMemoryNode});
+}
+
+TEST_F(HealthTest, MetricsPassPromtool) {
+  start_cluster();
+  for (const Principal node : {find_leader(), find_follower(), kMemoryNode}) {
+    const harness::HttpResponse response = fetch_page(node, "/metrics");
+    ASSERT_EQ(response.status, 200);
+    const harness::CommandResult result =
+        require_value(harness::run_command({"promtool", "check", "metrics"}, response.body));
+    EXPECT_EQ(result.exit_code, 0) << result.error_output;
+  }
+}
+
+TEST_F(HealthTest, VersionAndDiskSpaceAreReported) {
+  start_cluster();
+  const Json status = read_status();
+  ASSERT_EQ(status["replicas"][0].value("version", ""), get_version());
+  EXPECT_THAT(run_successfully({"status"}), HasSubstr(get_version()));
+  EXPECT_TRUE(wait_for_log(kReplica, "fenceline " + get_version()));
+  EXPECT_TRUE(wait_for_sample(kMemoryNode, "build_info{version=\"" + get_version() + "\"} 1"));
+  EXPECT_EQ(status["memory_nodes"][0]["disk_capacity_bytes"],
+            std::filesystem::space(get_data_directory()).capacity);
+}
+
+TEST_F(HealthTest, EndlessRequestLineIsCutOff) {
+  start_cluster();
+  const FileDescriptor socket = connect_to_metrics_port();
+  ASSERT_EQ(::fcntl(socket.get(), F_SETFL, 0), 0);
+  const std::string chunk = "GET /" + std::string(kMiB, 'a');
+  size_t chunk_count = 0;
+  while (chunk_count < 64 && ::send(socket.get(), chunk.data(), chunk.size(), MSG_NOSIGNAL) > 0) {
+    ++chunk_count;
+  }
+  EXPECT_LT(chunk_count, 64);
+  EXPECT_EQ(fetch_page(kMemoryNode, "/metrics").status, 200);
+  EXPECT_EQ(fetch_page(kMemoryNode, "/cluster.toml").status, 404);
+}
+
+TEST_F(HealthTest, IdleConnectionsHoldFewDescriptors) {
+  start_cluster();
+  const harness::Process& process = *get_cluster().find_process(kMemoryNode);
+  const size_t descriptor_limit = process.count_descriptors() + 32;
+  std::vector<FileDescriptor> sockets;
+  EXPECT_TRUE(wait_until([&] {
+    sockets.push_back(connect_to_metrics_port());
+    return sockets.size() == 200;
+  }));
+  ASSERT_LT(process.count_descriptors(), descriptor_limit);
+  sockets.clear();
+  EXPECT_EQ(fetch_page(kMemoryNode, "/metrics").status, 200);
+}
+
+}  // namespace
+}  // namespace fenceline

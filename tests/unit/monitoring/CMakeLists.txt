@@ -1,0 +1,5 @@
+fenceline_add_test(monitoring_test LABEL unit DEPENDS fenceline_monitoring)
+
+add_test(NAME Alerts.FireDespiteLiarsAndNotForARollingRestart
+         COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
+set_tests_properties(Alerts.FireDespiteLiarsAndNotForARollingRestart PROPERTIES LABELS unit)
