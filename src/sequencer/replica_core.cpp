@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "config/change_description.h"
 #include "sequencer/entry_run.h"
 
 namespace fenceline::sequencer {
@@ -309,7 +310,7 @@ void ReplicaCore::on_read_barrier(ClientId client, const Nonce& nonce) {
 
 void ReplicaCore::on_registry_change(const config::SignedRegistryChange& change) {
   context_.host.write_log(wire::LogLevel::kInfo,
-                          fmt::format("applied registry change {}", change.statement.number));
+                          "operator command applied: " + config::describe_change(change.statement));
   client_service_.synchronize_registry();
   registry_requests_.reply_to_finished();
 }

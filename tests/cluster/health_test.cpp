@@ -131,6 +131,27 @@ TEST_F(HealthTest, VersionAndDiskSpaceAreReported) {
             std::filesystem::space(get_data_directory()).capacity);
 }
 
+TEST_F(HealthTest, OperatorCommandsAreLogged) {
+  start_cluster();
+  run_successfully({"admin", "revoke-client", "--client", "3"});
+  ASSERT_TRUE(wait_for_log(kReplica, "operator command applied: revoke-client client-3"));
+  const Principal follower = find_follower();
+  run_successfully({"admin", "transfer-leadership", "--to", std::to_string(follower.index)});
+  EXPECT_TRUE(wait_for_log(follower, "transfer-leadership to " + to_string(follower)));
+}
+
+TEST_F(HealthTest, RollingRestartCountsAsTransfers) {
+  start_cluster({.cluster = {.tuning = make_stable_tuning()}});
+  const Principal observer = find_follower(4);
+  const uint64_t initial_count = query_metric(observer, "leader_changes_total");
+  for (uint64_t count = 1; count <= 3; ++count) {
+    require_value(get_cluster().stop_node(find_leader()));
+    wait_for_metric(observer, "leader_changes_total", initial_count + count);
+    require_value(get_cluster().start_all_nodes());
+  }
+  EXPECT_EQ(query_metric(observer, "leader_changes_total", "transfer"), 3);
+}
+
 TEST_F(HealthTest, EndlessRequestLineIsCutOff) {
   start_cluster();
   const FileDescriptor socket = connect_to_metrics_port();

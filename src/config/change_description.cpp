@@ -1,0 +1,28 @@
+#include "config/change_description.h"
+
+#include <fmt/format.h>
+
+#include "base/overloaded.h"
+#include "crypto/text_encoding.h"
+
+namespace fenceline::config {
+
+std::string describe_change(const RegistryChange& change) {
+  const Overloaded describe_action{
+      [](const AddClient& action) {
+        return fmt::format("add-client client-{} with key {}", action.client.value,
+                           crypto::encode_hex(action.key));
+      },
+      [](const RevokeClient& action) {
+        return fmt::format("revoke-client client-{}", action.client.value);
+      },
+      [](const ReplaceNode& action) {
+        return fmt::format("replace {} with key {} at {:?}", to_string(action.node),
+                           crypto::encode_hex(action.replacement.key),
+                           to_string(action.replacement.get_address()));
+      }};
+  return fmt::format("{} (registry change {})", std::visit(describe_action, change.action),
+                     change.number);
+}
+
+}  // namespace fenceline::config

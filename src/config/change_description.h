@@ -1,0 +1,13 @@
+// The text of a registry change in a node's log.
+//
+// Thread: any; the function is pure.
+#pragma once
+
+#include "config/operator_statements.h"
+
+namespace fenceline::config {
+
+// Such as "revoke-client client-7 (registry change 3)".
+[[nodiscard]] std::string describe_change(const RegistryChange& change);
+
+}  // namespace fenceline::config
