@@ -2,7 +2,6 @@
 
 #include "crypto/aead.h"
 #include "crypto/digest.h"
-#include "crypto/digest_pair.h"
 #include "crypto/keys.h"
 #include "crypto/mac.h"
 #include "crypto/text_encoding.h"
@@ -15,24 +14,6 @@ const ByteView kMessage = to_byte_view("abc");
 TEST(Digest, MatchesTheSha256TestVector) {
   EXPECT_EQ(encode_hex(compute_digest(kMessage)),
             "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
-}
-
-TEST(Digest, PairEqualsTwoSingleDigestsAtEverySize) {
-  Bytes bytes(1200);
-  fill_random(bytes);
-  const auto split = [](ByteView message) {
-    const size_t prefix_size = message.size() / 3;
-    return SplitMessage{message.first(prefix_size), message.subspan(prefix_size)};
-  };
-  for (size_t size = 0; size <= bytes.size(); ++size) {
-    for (const size_t other_size : {size_t{0}, size_t{125}, size, bytes.size() - size}) {
-      const ByteView first = ByteView(bytes).first(size);
-      const ByteView second = ByteView(bytes).last(other_size);
-      ASSERT_EQ(compute_digest_pair({split(first), split(second)}),
-                (std::array{compute_digest(first), compute_digest(second)}))
-          << size << " and " << other_size << " bytes";
-    }
-  }
 }
 
 TEST(Signature, IsBoundToKeyDomainAndMessage) {

@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include "crypto/text_encoding.h"
 #include "host_fixture.h"
 
 namespace fenceline::net {
@@ -73,6 +74,22 @@ TEST_F(ResumptionTest, TicketIsVoidUnderAnotherServerKeyOrCluster) {
 
   restart_server(server_key, {.cluster_id = {1}});
   EXPECT_THAT(dial_server().error().message, HasSubstr("another cluster"));
+}
+
+// tests/unit/crypto/compute_known_answers.py computes the ticket.
+TEST_F(ResumptionTest, KnownAnswerTicketIsAccepted) {
+  Bytes ticket(sizeof(Ticket));
+  ASSERT_TRUE(
+      crypto::decode_hex("090a00000000000000000000000000006df23252bc804fdcaa84c46d02b443ab"
+                         "542af987868940dfd2df0cea06b1c01a6f9820bb57ff0eb3008ab5ea9f118575"
+                         "d6b1eee50f4d21d6c6003ab23ad3e803efe050c4c64266c93121ef8d1009f690",
+                         ticket));
+  server_key = crypto::PrivateKey(crypto::Secret{1, 2, 3});
+  restart_server(server_key);
+  identity->get_ticket_store().store_ticket(server_key.get_public_key(),
+                                            wire::decode<Ticket>(ticket).value());
+  EXPECT_TRUE(connect_and_check_resumed());
+  EXPECT_EQ(server->identified_key, crypto::PrivateKey(crypto::Secret{4, 5, 6}).get_public_key());
 }
 
 TEST_F(ResumptionTest, NodePortRequiresCertificates) {
