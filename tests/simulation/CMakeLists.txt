@@ -3,6 +3,14 @@ file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 fenceline_add_module(simulation
   DEPENDS fenceline_faulty fenceline_client_core fenceline_memory fenceline_storage)
 
+# The mangled name of crypto::AeadKey::encrypt, which nonce_monitor.cpp wraps.
+set(encrypt_symbol
+    _ZNK9fenceline6crypto7AeadKey7encryptEmSt4spanIKhLm18446744073709551615EES4_S2_IhLm18446744073709551615EE)
+set_source_files_properties(nonce_monitor.cpp PROPERTIES
+                            COMPILE_DEFINITIONS FENCELINE_ENCRYPT_SYMBOL="${encrypt_symbol}")
+target_link_options(fenceline_simulation INTERFACE LINKER:--wrap=${encrypt_symbol}
+                    LINKER:--undefined=__wrap_${encrypt_symbol})
+
 add_executable(fenceline-simulator simulator_main.cpp)
 target_link_libraries(fenceline-simulator PRIVATE fenceline_simulation CLI11::CLI11)
 

@@ -17,6 +17,7 @@
 #include "config/config_signatures.h"
 #include "simulation/client_process.h"
 #include "simulation/memory_process.h"
+#include "simulation/nonce_monitor.h"
 #include "simulation/replica_process.h"
 #include "simulation/scripted_peer.h"
 #include "simulation/subscriber_process.h"
@@ -127,6 +128,7 @@ class Simulation {
   Random random_;
   Network network_;
   History history_;
+  NonceMonitor nonce_monitor_{history_};
   config::GeneratedCluster cluster_;
   faulty::SharedKeys liar_keys_;
   Environment environment_{network_, history_, cluster_.config, liar_keys_};
