@@ -3,6 +3,10 @@
 //
 // Thread: one thread at a time uses a Poller and everything attached to it. Only wake_up is
 // thread-safe.
+//
+// After fork(), the child's copies of a Poller and of its Clients and Subscribers only report the
+// error of validate_process. The child may destroy them and create its own; the parent is
+// unaffected.
 #pragma once
 
 #include <chrono>
@@ -32,13 +36,16 @@ class Poller {
   ~Poller();
 
   // Sends what was submitted, waits at most `timeout` for events, and handles one round of them. It
-  // can return early. A zero `timeout` never sleeps. A callback must not call poll or throw.
-  void poll(std::chrono::nanoseconds timeout);
-  // Polls until `condition` holds. Returns false if `timeout` passes first.
+  // can return early. A zero `timeout` never sleeps. A callback must not throw. Fails if a callback
+  // calls it, or if validate_process fails.
+  Result<> poll(std::chrono::nanoseconds timeout);
+  // Polls until `condition` holds. Returns false if `timeout` passes first or poll fails.
   [[nodiscard]] bool poll_until(const std::function<bool()>& condition,
                                 std::chrono::nanoseconds timeout);
   // Makes the current or next poll return without sleeping.
   void wake_up();
+  // Fails with kInvalidArgument if this process inherited the Poller through fork().
+  [[nodiscard]] Result<> validate_process() const;
 
   // Calls `callback` in each poll while the caller's `descriptor` is ready for `interest`.
   [[nodiscard]] Result<> watch_descriptor(int descriptor, DescriptorEvents interest,

@@ -9,6 +9,7 @@
 #include <sodium/crypto_verify_16.h>
 
 #include "base/check.h"
+#include "base/error.h"
 #include "base/prefetch.h"
 
 namespace fenceline::crypto {
@@ -22,14 +23,18 @@ Nonce expand_nonce(uint64_t counter) {
   return nonce;
 }
 
+bool has_required_features(const IMB_MGR& manager) {
+  return (manager.features & IMB_CPUFLAGS_SSE) == IMB_CPUFLAGS_SSE;
+}
+
 // The functions for this CPU. The GCM calls only read the manager, so all threads share one.
 const IMB_MGR* get_manager() {
   static const IMB_MGR* const manager = [] {
     IMB_MGR* created = alloc_mb_mgr(0);
     FENCELINE_CHECK(created != nullptr);
-    IMB_ARCH architecture = IMB_ARCH_NONE;
-    init_mb_mgr_auto(created, &architecture);
-    FENCELINE_CHECK(architecture != IMB_ARCH_NONE);
+    if (has_required_features(*created)) {
+      init_mb_mgr_auto(created, nullptr);
+    }
     return created;
   }();
   return manager;
@@ -37,9 +42,19 @@ const IMB_MGR* get_manager() {
 
 }  // namespace
 
+Result<> validate_aead_support() {
+  if (!has_required_features(*get_manager())) {
+    return make_error(ErrorCode::kSystem,
+                      "this processor lacks AES-NI, PCLMULQDQ or SSE4.2; in a virtual machine, "
+                      "select a CPU model that has them");
+  }
+  return {};
+}
+
 struct alignas(64) AeadKey::Schedule : gcm_key_data {};
 
 AeadKey::AeadKey(const Secret& secret) : schedule_(std::make_unique<Schedule>()) {
+  FENCELINE_CHECK(has_required_features(*get_manager()));
   IMB_AES256_GCM_PRE(get_manager(), secret.data(), schedule_.get());
 }
 

@@ -6,10 +6,14 @@
 
 #include "base/bytes.h"
 #include "crypto/keys.h"
+#include "fenceline/result.h"
 
 namespace fenceline::crypto {
 
 inline constexpr size_t kAeadTagBytes = 16;
+
+// Fails on a processor without the instructions that AeadKey requires.
+[[nodiscard]] Result<> validate_aead_support();
 
 class AeadKey {
  public:

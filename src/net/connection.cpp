@@ -10,11 +10,13 @@ Connection::Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup 
       watch_(loop, setup_.stream->get_descriptor(),
              [this](uint32_t events) { handle_events(events); }),
       // Frames that arrived together with the Admission byte are already in the stream.
-      start_task_(loop, [this] { handle_events(EPOLLIN); }) {
+      start_task_(loop, [this] { handle_events(EPOLLIN); }),
+      heartbeat_timer_(loop, [this, &loop] { check_heartbeats(loop.get_time()); }) {
   if (setup_.should_send_admission) {
     setup_.stream->send(wire::encode(Admission::kAccepted));
   }
   start_task_.schedule();
+  heartbeat_timer_.set_deadline(setup_.heartbeats->get_check_time());
 }
 
 Connection::~Connection() {
@@ -27,6 +29,7 @@ MutableByteView Connection::allocate_frame(size_t size) { return append_frame(ou
 void Connection::flush() {
   if (!output_.empty() && !has_failed_) {
     setup_.stream->send(output_);
+    setup_.heartbeats->record_output();
     update_state();
   }
   recycle_buffer(output_, get_link_limits(setup_.link_class).max_retained_bytes);
@@ -56,10 +59,13 @@ void Connection::receive_frames() {
     return;
   }
   const LinkLimits limits = get_link_limits(setup_.link_class);
-  setup_.stream->receive([&](ByteView input) {
+  bool has_heartbeat = false;
+  const bool has_input = setup_.stream->receive([&](ByteView input) {
     const std::optional<size_t> consumed_size =
         split_frames(input, limits.max_frame_bytes, [&](ByteView frame) {
-          if (!has_failed_) {
+          if (frame.empty()) {
+            has_heartbeat = true;
+          } else if (!has_failed_) {
             observer_.on_frame(setup_.id, frame);
           }
         });
@@ -69,6 +75,39 @@ void Connection::receive_frames() {
     return consumed_size.value_or(input.size());
   });
   setup_.stream->trim_input(limits.max_retained_bytes);
+  if (has_input) {
+    setup_.heartbeats->record_input();
+  }
+  if (has_heartbeat && setup_.heartbeats->should_answer()) {
+    send_heartbeat();
+    setup_.heartbeats->record_output();
+  }
+}
+
+void Connection::check_heartbeats(TimePoint now) {
+  HeartbeatMonitor& heartbeats = *setup_.heartbeats;
+  // An overloaded loop can leave a readable socket unserved for several rounds.
+  if (is_reading_ && heartbeats.is_expiring()) {
+    receive_frames();
+  }
+  const HeartbeatMonitor::Action action = heartbeats.finish_interval(now, is_reading_);
+  if (action == HeartbeatMonitor::Action::kCloseLink) {
+    fail(CloseCause::kTimeout);
+    return;
+  }
+  if (action == HeartbeatMonitor::Action::kSendHeartbeat) {
+    send_heartbeat();
+  }
+  heartbeat_timer_.set_deadline(heartbeats.get_check_time());
+  update_state();
+}
+
+void Connection::send_heartbeat() const {
+  constexpr std::array<uint8_t, sizeof(uint32_t)> kEmptyFrame{};
+  // A backlog reaches the peer first, and proves as much.
+  if (!has_failed_ && setup_.stream->get_backlog_bytes() == 0) {
+    setup_.stream->send(kEmptyFrame);
+  }
 }
 
 void Connection::update_state() {

@@ -3,6 +3,7 @@
 // Thread: the loop's.
 #pragma once
 
+#include "net/heartbeat_monitor.h"
 #include "net/link.h"
 #include "net/loop_thread.h"
 #include "net/tls_stream.h"
@@ -16,6 +17,8 @@ struct ConnectionSetup {
   bool should_send_admission = false;
   // Its handshake is complete. One connection uses it at a time.
   std::shared_ptr<TlsStream> stream;
+  // Like the stream, it passes from one connection to the next when the link changes threads.
+  std::shared_ptr<HeartbeatMonitor> heartbeats;
   // Releases the stream, so that thousands of links can close without delaying the others.
   CallQueue* cleanup_queue = nullptr;
 };
@@ -34,6 +37,8 @@ class Connection final : public Link {
  private:
   void handle_events(uint32_t events);
   void receive_frames();
+  void check_heartbeats(TimePoint now);
+  void send_heartbeat() const;
   // Reports a failure or a new backlog, and selects the events to wait for.
   void update_state();
   void fail(CloseCause cause);
@@ -46,6 +51,7 @@ class Connection final : public Link {
   bool has_failed_ = false;
   DescriptorWatch watch_;
   Task start_task_;
+  Timer heartbeat_timer_;
 };
 
 }  // namespace fenceline::net

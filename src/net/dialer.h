@@ -1,5 +1,6 @@
 // Opens outgoing connections for all the hosts of one event loop. Name resolution, connect and the
-// TLS handshake run on the dialer's own thread, so they never delay the loop.
+// TLS handshake run on the dialer's own thread, so they never delay the loop. None of them blocks,
+// so no address delays another.
 //
 // Thread: the loop's. It must outlive its hosts.
 #pragma once
@@ -10,6 +11,7 @@
 
 #include "net/handshake.h"
 #include "net/loop_thread.h"
+#include "net/name_lookup.h"
 
 namespace fenceline::net {
 
@@ -26,7 +28,9 @@ struct DialRequest {
 
 class Dialer : Immovable {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<Dialer>> create(EventLoop& loop);
+  // `name_servers` is the argument of NameLookup.
+  [[nodiscard]] static Result<std::unique_ptr<Dialer>> create(EventLoop& loop,
+                                                              std::string name_servers = {});
   ~Dialer();
 
   void dial(DialRequest request);
@@ -36,17 +40,24 @@ class Dialer : Immovable {
   // Each address has its own limit of handshakes, so a silent node delays no other. Further
   // requests wait; a host has one per peer at most.
   struct Destination {
+    // These share the one running lookup, and then join waiting_requests.
+    std::vector<DialRequest> unresolved_requests;
+    std::optional<NameLookup> lookup;
+    std::string numeric_host;
     std::map<uint64_t, Handshake> handshakes;
     std::deque<DialRequest> waiting_requests;
   };
 
-  Dialer(EventLoop& loop, std::unique_ptr<EventLoop> thread_loop);
+  Dialer(EventLoop& loop, std::unique_ptr<EventLoop> thread_loop, std::string name_servers);
 
   // These run on the dialer's thread.
+  void add_request(DialRequest request);
+  void finish_lookup(Destination& destination, const Result<std::string>& numeric_host);
   void start_waiting_requests(Destination& destination);
   void start_handshake(Destination& destination, const DialRequest& request);
   void complete_request(const DialRequest& request, Result<AuthenticatedStream> result);
 
+  std::string name_servers_;
   CallQueue results_;
   LoopThread thread_;
   std::map<std::string, Destination> destinations_;

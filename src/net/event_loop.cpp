@@ -23,7 +23,7 @@ Result<> DescriptorWatch::set_events(uint32_t events) {
   if (events == 0) {
     clear_events();
   }
-  if (events == events_) {
+  if (events == events_ || loop_.is_inherited()) {
     return {};
   }
   epoll_event event{.events = events, .data = {.ptr = this}};
@@ -39,7 +39,9 @@ void DescriptorWatch::clear_events() {
   if (std::exchange(events_, 0) == 0) {
     return;
   }
-  ::epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  if (!loop_.is_inherited()) {
+    ::epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  }
   for (epoll_event& event : loop_.ready_events_) {
     if (event.data.ptr == this) {
       event.data.ptr = nullptr;
@@ -113,8 +115,9 @@ EventLoop::EventLoop(FileDescriptor epoll, FileDescriptor wake_event, PollOption
       poll_policy_(options),
       wake_notifier_(*this, [] {}),
       wake_watch_(*this, wake_event_.get(), [this](uint32_t /*events*/) {
-        eventfd_t count = 0;
-        ::eventfd_read(wake_event_.get(), &count);
+        if (eventfd_t count = 0; !is_inherited()) {
+          ::eventfd_read(wake_event_.get(), &count);
+        }
       }) {}
 
 bool EventLoop::run_once(TimePoint deadline) {
@@ -150,8 +153,20 @@ void EventLoop::run() {
   is_stop_requested_ = false;
 }
 
+void EventLoop::run_in_background() {
+  while (!is_stop_requested_) {
+    sleep_until(prepare_to_sleep());
+    if (!run_background_round([this] { run_once(TimePoint{}); })) {
+      // The end of the thread would run OpenSSL's thread cleanup, concurrently with its global one.
+      is_stop_requested_.wait(false);
+    }
+  }
+  is_stop_requested_ = false;
+}
+
 void EventLoop::stop() {
   is_stop_requested_ = true;
+  is_stop_requested_.notify_one();
   wake();
 }
 
@@ -178,7 +193,7 @@ TimePoint EventLoop::get_next_deadline() const {
 }
 
 void EventLoop::interrupt_sleep() {
-  if (is_sleeping_ && is_sleeping_.exchange(false)) {
+  if (is_sleeping_ && is_sleeping_.exchange(false) && !is_inherited()) {
     ::eventfd_write(wake_event_.get(), 1);
   }
 }

@@ -5,6 +5,9 @@
 // A source must not outlive its loop. A callback may create and destroy sources; if it destroys its
 // own, it must not use its captures afterwards.
 //
+// After fork(), the child may finish the current round and destroy the loop and its sources.
+// Neither affects the parent.
+//
 // Thread: one at a time, except for the methods that are marked thread-safe.
 #pragma once
 
@@ -24,6 +27,7 @@
 #include "base/time.h"
 #include "fenceline/result.h"
 #include "net/poll_policy.h"
+#include "net/process_lifecycle.h"
 
 namespace fenceline::net {
 
@@ -119,7 +123,9 @@ class EventLoop : Immovable {
   bool run_once(TimePoint deadline);
   // Runs rounds until stop is called.
   void run();
-  // Thread-safe. Makes the current or next call of run return.
+  // Like run, but no round overlaps fork() or follows exit(); see net/process_lifecycle.h.
+  void run_in_background();
+  // Thread-safe. Makes the current or next call of run or run_in_background return.
   void stop();
   // Thread-safe. Makes the current or next call of run_once return.
   void wake();
@@ -140,6 +146,9 @@ class EventLoop : Immovable {
   // notifiers, new tasks and earlier timers make the descriptor readable too.
   [[nodiscard]] TimePoint prepare_to_sleep();
   [[nodiscard]] int get_descriptor() const { return epoll_.get(); }
+
+  // Thread-safe. Whether this process got the loop through fork().
+  [[nodiscard]] bool is_inherited() const { return process_.is_inherited(); }
 
  private:
   friend class DescriptorWatch;
@@ -162,6 +171,7 @@ class EventLoop : Immovable {
   void run_timers();
   void run_tasks();
 
+  ProcessToken process_;
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
   PollPolicy poll_policy_;

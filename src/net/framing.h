@@ -1,6 +1,6 @@
 // The plaintext of a link. The accepting side first sends one Admission byte, possibly after
 // kTicketFollows and a Ticket. After it, both directions carry frames: a little-endian uint32
-// length, then that many bytes.
+// length, then that many bytes. An empty frame is a heartbeat, which no endpoint receives.
 //
 // Thread: any.
 #pragma once

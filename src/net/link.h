@@ -22,16 +22,15 @@ struct LinkLimits {
   size_t max_backlog_bytes;
   // An empty buffer with a larger capacity is freed.
   size_t max_retained_bytes;
-  // The idle time before the first TCP keepalive probe. It is long for clients, which are many and
-  // which detect a dead link by sending.
-  std::chrono::seconds keepalive_idle_time;
+  // It is long for clients, which are many and which time their own requests.
+  Duration heartbeat_interval;
 };
 
 [[nodiscard]] constexpr LinkLimits get_link_limits(LinkClass link_class) {
-  return link_class == LinkClass::kNode
-             ? LinkLimits{wire::kMaxFrameBytes, 256 * kMiB, 4 * kMiB, std::chrono::seconds(1)}
-             : LinkLimits{wire::kMaxClientFrameBytes, 16 * kMiB, 64 * kKiB,
-                          std::chrono::seconds(60)};
+  return link_class == LinkClass::kNode ? LinkLimits{wire::kMaxFrameBytes, 256 * kMiB, 4 * kMiB,
+                                                     std::chrono::milliseconds(400)}
+                                        : LinkLimits{wire::kMaxClientFrameBytes, 16 * kMiB,
+                                                     64 * kKiB, std::chrono::seconds(10)};
 }
 
 enum class CloseCause : uint8_t {

@@ -2,6 +2,10 @@
 
 #include <pthread.h>
 
+#include <csignal>
+
+#include <absl/cleanup/cleanup.h>
+
 namespace fenceline::net {
 
 CallQueue::CallQueue(EventLoop& loop) : notifier_(loop, [this] { run_calls(); }) {}
@@ -30,18 +34,31 @@ LoopThread::LoopThread(std::unique_ptr<EventLoop> loop) : loop_(std::move(loop))
 LoopThread::~LoopThread() { stop(); }
 
 void LoopThread::start(std::string name, ThreadPriority priority) {
+  // The new thread inherits the mask.
+  sigset_t all_signals{};
+  sigset_t original_mask{};
+  ::sigfillset(&all_signals);
+  ::pthread_sigmask(SIG_SETMASK, &all_signals, &original_mask);
+  const absl::Cleanup restore_mask = [&] {
+    ::pthread_sigmask(SIG_SETMASK, &original_mask, nullptr);
+  };
   thread_ = std::thread([this, name = std::move(name), priority] {
     ::pthread_setname_np(::pthread_self(), name.c_str());
     if (priority == ThreadPriority::kBackground) {
       const sched_param parameters{};
       ::pthread_setschedparam(::pthread_self(), SCHED_BATCH, &parameters);
+      loop_->run_in_background();
+    } else {
+      loop_->run();
     }
-    loop_->run();
   });
 }
 
 void LoopThread::stop() {
-  if (thread_.joinable()) {
+  if (loop_->is_inherited()) {
+    // The thread does not exist in this process, so its handle can be neither joined nor detached.
+    std::construct_at(&thread_);
+  } else if (thread_.joinable()) {
     loop_->stop();
     thread_.join();
   }

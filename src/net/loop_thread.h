@@ -34,7 +34,9 @@ class CallQueue : Immovable {
 
 enum class ThreadPriority {
   kNormal,
-  kBackground,  // Gets a normal share of a core, but preempts no thread when it wakes.
+  // Gets a normal share of a core, but preempts no thread when it wakes. fork() and exit() wait for
+  // its current round.
+  kBackground,
 };
 
 // The owner may use the loop and its sources only before start and after stop.
@@ -43,7 +45,8 @@ class LoopThread : Immovable {
   explicit LoopThread(std::unique_ptr<EventLoop> loop);
   ~LoopThread();
 
-  // `name` has at most 15 characters.
+  // `name` has at most 15 characters. The thread receives none of the process's signals. Throws
+  // std::system_error at the thread limit.
   void start(std::string name, ThreadPriority priority);
   // Waits for the thread to end.
   void stop();

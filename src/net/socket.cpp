@@ -1,15 +1,14 @@
 #include "net/socket.h"
 
-#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
 #include <cerrno>
-#include <cstring>
 #include <system_error>
 
+#include "net/socket_address.h"
 #include "net/system_limits.h"
 
 namespace fenceline::net {
@@ -19,36 +18,7 @@ namespace {
 // replaces TCP's exponential backoff, which would delay recovery by as long as a partition lasted.
 constexpr std::chrono::milliseconds kDeadPeerTimeout(4000);
 
-struct ResolvedAddress {
-  sockaddr_storage storage{};
-  socklen_t size = 0;
-
-  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
-};
-
-// Prefers IPv4, so that a listener and its peers choose the same address for one name.
-Result<ResolvedAddress> resolve_address(const wire::Address& address) {
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* results = nullptr;
-  const int status =
-      ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &results);
-  if (status != 0) {
-    return make_error(ErrorCode::kUnavailable,
-                      "cannot resolve host \"{}\": {}; check the host in cluster.toml",
-                      address.host, ::gai_strerror(status));
-  }
-  const addrinfo* selected = results;
-  while (selected != nullptr && selected->ai_family != AF_INET) {
-    selected = selected->ai_next;
-  }
-  selected = selected != nullptr ? selected : results;
-  ResolvedAddress resolved{.size = selected->ai_addrlen};
-  std::memcpy(&resolved.storage, selected->ai_addr, selected->ai_addrlen);
-  ::freeaddrinfo(results);
-  return resolved;
-}
-
-Result<FileDescriptor> create_socket(const ResolvedAddress& address, LinkClass link_class) {
+Result<FileDescriptor> create_socket(const SocketAddress& address, LinkClass link_class) {
   FileDescriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) {
@@ -57,11 +27,13 @@ Result<FileDescriptor> create_socket(const ResolvedAddress& address, LinkClass l
   const auto set_option = [&](int level, int name, int value) {
     return ::setsockopt(socket.get(), level, name, &value, sizeof(value)) == 0;
   };
+  // Keepalive finds a dead host for the accepting side. It sends nothing while heartbeats flow.
+  const auto keepalive_idle_time =
+      std::chrono::ceil<std::chrono::seconds>(6 * get_link_limits(link_class).heartbeat_interval);
   // On an outgoing socket, SO_REUSEADDR lets a restarting node bind the same ephemeral port.
   if (!set_option(SOL_SOCKET, SO_REUSEADDR, 1) || !set_option(IPPROTO_TCP, TCP_NODELAY, 1) ||
       !set_option(SOL_SOCKET, SO_KEEPALIVE, 1) ||
-      !set_option(IPPROTO_TCP, TCP_KEEPIDLE,
-                  get_link_limits(link_class).keepalive_idle_time.count()) ||
+      !set_option(IPPROTO_TCP, TCP_KEEPIDLE, keepalive_idle_time.count()) ||
       !set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1) ||
       !set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadPeerTimeout.count())) {
     return make_system_error("cannot set TCP socket options");
@@ -85,7 +57,7 @@ tl::unexpected<Error> make_connect_error(int error_number) {
 }  // namespace
 
 Result<FileDescriptor> open_listener(const wire::Address& address, LinkClass link_class) {
-  const Result<ResolvedAddress> resolved = resolve_address(address);
+  const Result<SocketAddress> resolved = resolve_address(address);
   FENCELINE_RETURN_IF_ERROR(resolved);
   Result<FileDescriptor> socket = create_socket(*resolved, link_class);
   if (socket && (::bind(socket->get(), resolved->get(), resolved->size) != 0 ||
@@ -96,7 +68,7 @@ Result<FileDescriptor> open_listener(const wire::Address& address, LinkClass lin
 }
 
 Result<FileDescriptor> start_connect(const wire::Address& address, LinkClass link_class) {
-  const Result<ResolvedAddress> resolved = resolve_address(address);
+  const Result<SocketAddress> resolved = parse_address(address);
   FENCELINE_RETURN_IF_ERROR(resolved);
   Result<FileDescriptor> socket = create_socket(*resolved, link_class);
   if (socket && ::connect(socket->get(), resolved->get(), resolved->size) != 0 &&

@@ -1,6 +1,6 @@
 // Non-blocking TCP sockets, configured for low latency and for the detection of dead peers.
 //
-// Thread: any. Resolving a host name blocks.
+// Thread: any.
 #pragma once
 
 #include "base/file_descriptor.h"
@@ -8,10 +8,11 @@
 
 namespace fenceline::net {
 
-// Accepted sockets inherit the listener's options.
+// Accepted sockets inherit the listener's options. It blocks while it resolves a host name.
 [[nodiscard]] Result<FileDescriptor> open_listener(const wire::Address& address,
                                                    LinkClass link_class);
-// Starts to connect. The socket becomes writable when the attempt has ended, either way.
+// Starts to connect to a numeric `address`. The socket becomes writable when the attempt has ended,
+// either way.
 [[nodiscard]] Result<FileDescriptor> start_connect(const wire::Address& address,
                                                    LinkClass link_class);
 [[nodiscard]] bool has_connect_result(int socket);

@@ -234,6 +234,8 @@ void TlsHost::record_refusal(std::string_view reason) {
 void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal peer,
                        bool is_outgoing) {
   const wire::LinkId id = setup.id;
+  setup.heartbeats = std::make_shared<HeartbeatMonitor>(
+      is_outgoing, get_link_limits(setup.link_class).heartbeat_interval, get_time());
   LinkOffloader* offloader =
       shared_threads_ && io_thread == nullptr ? &shared_threads_->offloader : nullptr;
   LinkObserver& observer = *this;

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "crypto/text_encoding.h"
+#include "net/process_lifecycle.h"
 
 namespace fenceline::net {
 namespace {
@@ -25,15 +26,45 @@ int select_protocol(SSL* session, const uint8_t** selected, uint8_t* selected_si
   return SSL_TLSEXT_ERR_OK;
 }
 
-SSL_CTX* create_context() {
-  // Without this flag, exit would free OpenSSL's state under a running handshake thread.
+// The protocol fixes its algorithms, so the providers and properties that openssl.cnf or the
+// application select for the default context do not apply.
+OSSL_LIB_CTX* get_library_context() {
+  static OSSL_LIB_CTX* const context = OSSL_LIB_CTX_new();
+  return context;
+}
+
+// Replaces the values that every new `context` takes from the system_default of openssl.cnf.
+bool set_protocol_parameters(SSL_CTX* context) {
+  constexpr int kSecurityLevelOf128Bits = 3;
+  SSL_CTX_set_security_level(context, kSecurityLevelOf128Bits);
+  // Options can disable TLS 1.3, or allow resumption without forward secrecy.
+  SSL_CTX_clear_options(context, SSL_CTX_get_options(context));
+  return SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
+         SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+         SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
+         SSL_CTX_set1_client_sigalgs_list(context, "ed25519") == 1 &&
+         SSL_CTX_set_block_padding(context, 0) == 1;
+}
+
+Result<SSL_CTX*> create_context() {
+  // Tickets use crypto::AeadKey.
+  FENCELINE_RETURN_IF_ERROR(crypto::validate_aead_support());
+  // Protects application threads that poll during exit. It has no effect if the application has
+  // already used OpenSSL.
   OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  SSL_CTX* context = SSL_CTX_new(TLS_method());
-  FENCELINE_CHECK(context != nullptr);
-  FENCELINE_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
-  FENCELINE_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
-  FENCELINE_CHECK(SSL_CTX_set1_groups_list(context, "X25519") == 1);
-  FENCELINE_CHECK(SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1);
+  SSL_CTX* context = SSL_CTX_new_ex(get_library_context(), nullptr, TLS_method());
+  if (context == nullptr || !set_protocol_parameters(context)) {
+    const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+    ERR_clear_error();
+    SSL_CTX_free(context);
+    return make_error(ErrorCode::kSystem,
+                      "cannot initialize OpenSSL: {}; check openssl.cnf and OPENSSL_CONF",
+                      reason != nullptr ? reason : "its configuration did not load");
+  }
+  // After OpenSSL has registered its own exit handler, so that this one runs first.
+  stop_background_rounds_at_exit();
   // The callback replaces chain validation only; OpenSSL still checks the CertificateVerify
   // message.
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
@@ -43,10 +74,14 @@ SSL_CTX* create_context() {
   SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // The system's openssl.cnf could otherwise allow resumption without forward secrecy.
-  SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX | SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   return context;
+}
+
+const Result<SSL_CTX*>& get_context() {
+  // Never destroyed, because a static destructor of the application may need it.
+  static const auto* const context = new Result<SSL_CTX*>(create_context());
+  return *context;
 }
 
 // Returns an empty string if the attribute `nid` is absent.
@@ -62,6 +97,11 @@ void add_attribute(X509_NAME& name, int nid, const std::string& text) {
 }
 
 }  // namespace
+
+Result<> initialize_tls() {
+  FENCELINE_RETURN_IF_ERROR(get_context());
+  return {};
+}
 
 std::optional<wire::CertifiedKey> find_certified_key(const SSL& session) {
   const std::string text =
@@ -84,9 +124,8 @@ TlsIdentity::TlsIdentity(const crypto::PrivateKey& key, const config::ClusterId&
 }
 
 OpenSslPointer<SSL> TlsIdentity::create_session(TlsRole role) {
-  static SSL_CTX* const context = create_context();
   std::call_once(certificate_flag_, [this] { build_certificate(); });
-  OpenSslPointer<SSL> session(SSL_new(context));
+  OpenSslPointer<SSL> session(SSL_new(get_context().value()));
   FENCELINE_CHECK(session != nullptr);
   FENCELINE_CHECK(
       SSL_use_cert_and_key(session.get(), certificate_.get(), signing_key_.get(), nullptr, 1) == 1);
@@ -152,9 +191,9 @@ tl::unexpected<Error> TlsIdentity::make_version_error() const {
 
 void TlsIdentity::build_certificate() {
   const crypto::Secret seed = key_.get_seed();
-  signing_key_.reset(
-      EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()));
-  certificate_.reset(X509_new());
+  signing_key_.reset(EVP_PKEY_new_raw_private_key_ex(get_library_context(), "ED25519", nullptr,
+                                                     seed.data(), seed.size()));
+  certificate_.reset(X509_new_ex(get_library_context(), nullptr));
   FENCELINE_CHECK(signing_key_ != nullptr && certificate_ != nullptr);
   X509* certificate = certificate_.get();
   X509_NAME* name = X509_get_subject_name(certificate);

@@ -27,6 +27,10 @@ using OpenSslPointer = std::unique_ptr<T, OpenSslDeleter>;
 
 enum class TlsRole { kClient, kServer };
 
+// Prepares the process's TLS state on the first call. It must succeed before any session is
+// created.
+[[nodiscard]] Result<> initialize_tls();
+
 // What the certificate of an authenticated peer claims about its key. Nothing in it is verified.
 [[nodiscard]] std::optional<wire::CertifiedKey> find_certified_key(const SSL& session);
 

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <pthread.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -22,9 +23,21 @@ struct ScratchBuffers {
   Bytes outgoing_records;
 };
 
+// exit() destroys thread_local objects before static ones, whose destructors may still use a
+// stream. The value of a pthread key lasts until its thread ends.
 ScratchBuffers& get_scratch_buffers() {
-  thread_local ScratchBuffers buffers;
-  return buffers;
+  static const pthread_key_t key = [] {
+    pthread_key_t created{};
+    const auto delete_buffers = [](void* buffers) { delete static_cast<ScratchBuffers*>(buffers); };
+    FENCELINE_CHECK(::pthread_key_create(&created, delete_buffers) == 0);
+    return created;
+  }();
+  auto* buffers = static_cast<ScratchBuffers*>(::pthread_getspecific(key));
+  if (buffers == nullptr) {
+    buffers = new ScratchBuffers;
+    FENCELINE_CHECK(::pthread_setspecific(key, buffers) == 0);
+  }
+  return *buffers;
 }
 
 }  // namespace
@@ -64,6 +77,13 @@ TlsStream::TlsStream(FileDescriptor socket, OpenSslPointer<SSL> session)
   SSL_set_bio(session_.get(), bio, bio);
 }
 
+TlsStream::~TlsStream() {
+  // Closing does not end a connection while a forked child holds a copy of the descriptor.
+  if (!process_.is_inherited()) {
+    ::shutdown(socket_.get(), SHUT_RDWR);
+  }
+}
+
 bool TlsStream::advance_handshake() {
   ERR_clear_error();
   read_socket();
@@ -78,11 +98,12 @@ bool TlsStream::advance_handshake() {
   return is_complete && !failure_;
 }
 
-void TlsStream::receive(Consumer consumer) {
+bool TlsStream::receive(Consumer consumer) {
   // The buffer leaves its slot during the call, because `consumer` may run another event loop.
   Bytes buffer = std::exchange(get_scratch_buffers().plaintext, {});
   buffer.resize(kMaxPlaintextBytes);
   read_socket();
+  const bool has_input = !incoming_records_.empty();
   const ByteView plaintext = ByteView(buffer).first(decrypt_records(buffer));
   if (!unconsumed_input_.empty()) {
     append_bytes(unconsumed_input_, plaintext);
@@ -92,6 +113,7 @@ void TlsStream::receive(Consumer consumer) {
     append_bytes(unconsumed_input_, plaintext.subspan(consumer(plaintext)));
   }
   get_scratch_buffers().plaintext = std::move(buffer);
+  return has_input;
 }
 
 void TlsStream::send(ByteView plaintext) {
@@ -133,6 +155,10 @@ void TlsStream::trim_input(size_t max_bytes) {
 }
 
 void TlsStream::read_socket() {
+  if (process_.is_inherited()) {
+    failure_ = CloseCause::kLocal;
+    return;
+  }
   Bytes& buffer = get_scratch_buffers().incoming_records;
   const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
   if (size > 0) {
@@ -184,6 +210,10 @@ void TlsStream::send_records() {
 }
 
 size_t TlsStream::write_socket(ByteView bytes) {
+  if (process_.is_inherited()) {
+    failure_ = CloseCause::kLocal;
+    return 0;
+  }
   const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (size < 0) {
     record_socket_error();

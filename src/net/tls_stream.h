@@ -2,6 +2,8 @@
 // system calls, so one recv or send carries any number of records. Each receive decrypts all
 // complete records, so the socket's readiness is the only signal that a caller needs.
 //
+// The copy of a stream in a forked child fails without using the socket, so no nonce repeats.
+//
 // Thread: one at a time.
 #pragma once
 
@@ -26,12 +28,14 @@ class TlsStream : Immovable {
   static constexpr size_t kMaxBytesPerKey = 256 * kMiB;
 
   TlsStream(FileDescriptor socket, OpenSslPointer<SSL> session);
+  ~TlsStream();
 
   // Reads the socket once and answers. Returns whether the handshake is complete. After a failure,
   // this thread's OpenSSL error queue holds the reason.
   [[nodiscard]] bool advance_handshake();
-  // Reads the socket once, and calls `consumer` if there is any plaintext.
-  void receive(Consumer consumer);
+  // Reads the socket once, and calls `consumer` if there is any plaintext. Returns whether the
+  // socket had any bytes.
+  bool receive(Consumer consumer);
   // Encrypts and sends `plaintext`. What the socket does not accept joins the backlog.
   void send(ByteView plaintext);
   void send_backlog();
@@ -53,6 +57,7 @@ class TlsStream : Immovable {
   [[nodiscard]] size_t write_socket(ByteView bytes);
   void record_socket_error();
 
+  ProcessToken process_;
   FileDescriptor socket_;
   std::optional<CloseCause> failure_;
   OpenSslPointer<SSL> session_;

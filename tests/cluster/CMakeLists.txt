@@ -19,3 +19,10 @@ target_compile_options(full_disk_shim PRIVATE -fno-sanitize=all)
 add_dependencies(cluster_disk_faults_test full_disk_shim)
 target_compile_definitions(cluster_disk_faults_test
                            PRIVATE FENCELINE_FULL_DISK_SHIM="$<TARGET_FILE:full_disk_shim>")
+
+add_executable(library-host library_host.cpp)
+target_link_libraries(library-host PRIVATE fenceline_client OpenSSL::SSL)
+add_dependencies(cluster_library_host_test library-host)
+if(FENCELINE_SANITIZERS)
+  target_compile_definitions(cluster_library_host_test PRIVATE FENCELINE_HAS_SANITIZERS)
+endif()

@@ -1,6 +1,7 @@
 """The part of Client and AsyncClient that does not wait."""
 
 import itertools
+import weakref
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable
@@ -51,6 +52,8 @@ class ClientBase(ABC):
             timeout,
             max_pending_orders,
         )
+        # The driver owns the poller, so that close can release it.
+        self._poller = weakref.proxy(poller)
         self._on_outcome = on_outcome
         self._is_read_only = is_read_only
         self._timeout = timeout
@@ -74,6 +77,7 @@ class ClientBase(ABC):
     def _get_native(self) -> _native.Client:
         if self._native_client is None:
             raise FencelineError(ErrorCode.INVALID_ARGUMENT, "the client is closed")
+        self._poller.validate_process()
         return self._native_client
 
     def _has_session_ended(self) -> bool:

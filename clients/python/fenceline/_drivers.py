@@ -5,8 +5,10 @@ import math
 import select
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from fenceline import _native
+from fenceline.errors import FencelineError
 
 # Keeps an infinite timeout within the range of the system's wait calls.
 MAX_SLEEP_SECONDS = 60.0
@@ -74,7 +76,10 @@ class AsyncDriver:
     def close(self) -> None:
         """Stops polling and wakes all waiters."""
         if self._poller is not None:
-            self._loop.remove_reader(self._poller.get_descriptor())
+            # A forked child shares the event loop's epoll instance with its parent.
+            with suppress(FencelineError):
+                self._poller.validate_process()
+                self._loop.remove_reader(self._poller.get_descriptor())
             self._next_poll.cancel()
             self._poller = None
             self._polled.set()

@@ -1,5 +1,6 @@
 """Subscribers to the decrypted total order, blocking and asyncio."""
 
+import weakref
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import AsyncIterator, Iterator
@@ -32,6 +33,8 @@ class _SubscriberBase(ABC):
         self._native_subscriber: _native.Subscriber | None = _native.Subscriber(
             poller, cluster_directory, from_slot, should_follow
         )
+        # The driver owns the poller, so that close can release it.
+        self._poller = weakref.proxy(poller)
         self._timeout = timeout
         self._events: deque[DeliveredOrder | SessionEvent] = deque()
         self._start_driver(poller)
@@ -43,7 +46,13 @@ class _SubscriberBase(ABC):
     def _get_native(self) -> _native.Subscriber:
         if self._native_subscriber is None:
             raise FencelineError(ErrorCode.INVALID_ARGUMENT, "the subscriber is closed")
+        self._poller.validate_process()
         return self._native_subscriber
+
+    def _take_event(self) -> DeliveredOrder | SessionEvent:
+        if self._native_subscriber is not None:
+            self._poller.validate_process()
+        return self._events.popleft()
 
     def _can_refill(self) -> bool:
         native = self._get_native()
@@ -76,7 +85,7 @@ class Subscriber(_SubscriberBase):
         """Yields every slot and every session event, in order."""
         while True:
             while self._events:
-                yield self._events.popleft()
+                yield self._take_event()
             self._driver.wait_until(self._can_refill, self._timeout)
             if not self._refill_events():
                 return
@@ -106,7 +115,7 @@ class AsyncSubscriber(_SubscriberBase):
         """Yields every slot and every session event, in order."""
         while True:
             while self._events:
-                yield self._events.popleft()
+                yield self._take_event()
             await self._driver.wait_until(self._can_refill, self._timeout)
             if not self._refill_events():
                 return

@@ -26,7 +26,9 @@ T get_value_or_raise(Result<T> result) {
     PyErr_SetObject(py::type::of(exception).ptr(), exception.ptr());
     throw py::error_already_set();
   }
-  return *std::move(result);
+  if constexpr (!std::is_void_v<T>) {
+    return *std::move(result);
+  }
 }
 
 // Saturates, so that an infinite timeout is valid.
@@ -182,7 +184,9 @@ struct BoundSubscriber {
 void define_module(py::module_& module) {
   py::class_<Poller>(module, "Poller")
       .def(py::init([] { return get_value_or_raise(Poller::create()); }))
-      .def("poll", [](Poller& poller) { poller.poll({}); })
+      .def("poll", [](Poller& poller) { get_value_or_raise(poller.poll({})); })
+      .def("validate_process",
+           [](const Poller& poller) { get_value_or_raise(poller.validate_process()); })
       .def("get_descriptor", &Poller::get_descriptor)
       .def("get_timeout", [](const Poller& poller) {
         return std::chrono::duration<double>(poller.get_timeout()).count();

@@ -27,8 +27,21 @@ class Client::Impl final : public client::Attachment {
     return core_;
   }
 
+  // Calls the core's method `read` with `arguments` and `callback`.
+  template <typename Read, typename Callback, typename... Arguments>
+  void start_read(Read read, Callback callback, Arguments... arguments) {
+    if (!is_inherited()) {
+      (begin_operation().*read)(arguments..., guard_callback(std::move(callback)));
+    } else if (callback) {
+      add_fork_handler([callback = std::move(callback)](const Error& error) {
+        callback(tl::make_unexpected(error));
+      });
+    }
+  }
+
  private:
   [[nodiscard]] ClientOptions guard_callbacks(ClientOptions options) const {
+    add_fork_handler(options.on_closed);
     options.on_ready = guard_callback(std::move(options.on_ready));
     options.on_outcome = guard_callback(std::move(options.on_outcome));
     options.on_closed = guard_callback(std::move(options.on_closed));
@@ -41,6 +54,7 @@ class Client::Impl final : public client::Attachment {
 
 Result<Client> Client::connect(Poller& poller, const Cluster& cluster, uint32_t client_id,
                                ClientOptions options) {
+  FENCELINE_RETURN_IF_ERROR(poller.validate_process());
   const ClientId id{client_id};
   const auto key = config::load_key(cluster.impl_->directory, to_principal(id));
   FENCELINE_RETURN_IF_ERROR(key);
@@ -59,31 +73,37 @@ Client::~Client() { Impl::retire_attachment(std::move(impl_)); }
 
 Result<uint64_t> Client::submit(std::string_view payload,
                                 std::optional<std::chrono::nanoseconds> timeout) {
+  FENCELINE_RETURN_IF_ERROR(impl_->validate_process());
   return impl_->begin_operation().submit(payload, timeout);
 }
 
 void Client::read_slot(uint64_t slot, SlotCallback callback) {
-  impl_->begin_operation().read_slot(slot, impl_->guard_callback(std::move(callback)));
+  impl_->start_read(&client::ClientCore::read_slot, std::move(callback), slot);
 }
 
 void Client::read_latest_slot(LatestSlotCallback callback) {
-  impl_->begin_operation().read_latest_slot(impl_->guard_callback(std::move(callback)));
+  impl_->start_read(&client::ClientCore::read_latest_slot, std::move(callback));
 }
 
 void Client::read_order_history(uint64_t first_order_number, OrderHistoryCallback callback) {
-  impl_->begin_operation().read_order_history(first_order_number,
-                                              impl_->guard_callback(std::move(callback)));
+  impl_->start_read(&client::ClientCore::read_order_history, std::move(callback),
+                    first_order_number);
 }
 
 void Client::close_session() { impl_->begin_operation().close_session(); }
 
 void Client::reconnect() { impl_->begin_operation().reconnect(); }
 
-bool Client::is_ready() const { return impl_->get_core().is_ready(); }
+bool Client::is_ready() const { return !impl_->is_inherited() && impl_->get_core().is_ready(); }
 
-size_t Client::get_pending_count() const { return impl_->get_core().get_pending_count(); }
+size_t Client::get_pending_count() const {
+  return impl_->is_inherited() ? 0 : impl_->get_core().get_pending_count();
+}
 
 std::optional<Error> Client::get_connection_error() const {
+  if (const Result<> validity = impl_->validate_process(); !validity) {
+    return validity.error();
+  }
   return impl_->get_core().get_connection_error();
 }
 

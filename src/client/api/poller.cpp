@@ -17,12 +17,38 @@ DescriptorEvents from_epoll_events(uint32_t events) {
 
 }  // namespace
 
-void Poller::Impl::run_round(TimePoint deadline) {
-  FENCELINE_CHECK(!is_polling_);
-  is_polling_ = true;
-  loop_->run_once(deadline);
+Result<> Poller::Impl::validate_process() const {
+  if (loop_->is_inherited()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this object was created before fork() and belongs to the parent process; "
+                      "create a new one in the child");
+  }
+  return {};
+}
+
+Result<> Poller::Impl::run_round(TimePoint deadline) {
+  if (std::exchange(is_polling_, true)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an earlier poll has not returned; a callback must not call poll or throw");
+  }
+  if (const Result<> validity = validate_process()) {
+    loop_->run_once(deadline);
+  } else {
+    run_fork_handlers(validity.error());
+  }
   is_polling_ = false;
   retired_objects_.clear();
+  return validate_process();
+}
+
+void Poller::Impl::add_fork_handler(const void* owner, ForkHandler handler) {
+  fork_handlers_.emplace(owner, std::move(handler));
+}
+
+void Poller::Impl::run_fork_handlers(const Error& error) {
+  for (const auto& [owner, handler] : std::exchange(fork_handlers_, {})) {
+    handler(error);
+  }
 }
 
 void Poller::Impl::retire_object(std::shared_ptr<void> object) {
@@ -33,6 +59,7 @@ void Poller::Impl::retire_object(std::shared_ptr<void> object) {
 
 Result<> Poller::Impl::watch_descriptor(int descriptor, DescriptorEvents interest,
                                         DescriptorCallback callback) {
+  FENCELINE_RETURN_IF_ERROR(validate_process());
   unwatch_descriptor(descriptor);
   auto watch = std::make_unique<net::DescriptorWatch>(
       *loop_, descriptor,
@@ -43,6 +70,7 @@ Result<> Poller::Impl::watch_descriptor(int descriptor, DescriptorEvents interes
 }
 
 Result<> Poller::Impl::set_interest(int descriptor, DescriptorEvents interest) {
+  FENCELINE_RETURN_IF_ERROR(validate_process());
   const auto found = watches_.find(descriptor);
   if (found == watches_.end()) {
     return make_error(ErrorCode::kNotFound, "descriptor {} is not watched; call watch_descriptor",
@@ -62,8 +90,17 @@ void client::Attachment::retire_attachment(std::unique_ptr<Attachment> attachmen
   if (attachment) {
     attachment->is_retired_ = true;
     const std::shared_ptr<Poller::Impl> poller = attachment->poller_;
+    poller->remove_fork_handlers(attachment.get());
     poller->retire_object(std::move(attachment));
   }
+}
+
+void client::Attachment::add_fork_handler(Poller::Impl::ForkHandler handler) const {
+  poller_->add_fork_handler(this, [this, handler = std::move(handler)](const Error& error) {
+    if (handler && !is_retired_) {
+      handler(error);
+    }
+  });
 }
 
 Result<Poller> Poller::create(std::chrono::nanoseconds busy_poll) {
@@ -79,10 +116,10 @@ Poller::Poller(Poller&&) noexcept = default;
 Poller& Poller::operator=(Poller&&) noexcept = default;
 Poller::~Poller() = default;
 
-void Poller::poll(std::chrono::nanoseconds timeout) {
-  impl_->run_round(timeout > Duration::zero()
-                       ? client::compute_deadline(impl_->get_loop().get_time(), timeout)
-                       : TimePoint{});
+Result<> Poller::poll(std::chrono::nanoseconds timeout) {
+  return impl_->run_round(timeout > Duration::zero()
+                              ? client::compute_deadline(impl_->get_loop().get_time(), timeout)
+                              : TimePoint{});
 }
 
 bool Poller::poll_until(const std::function<bool()>& condition, std::chrono::nanoseconds timeout) {
@@ -92,12 +129,16 @@ bool Poller::poll_until(const std::function<bool()>& condition, std::chrono::nan
     if (loop.get_time() >= deadline) {
       return false;
     }
-    impl_->run_round(deadline);
+    if (!impl_->run_round(deadline)) {
+      return condition();
+    }
   }
   return true;
 }
 
 void Poller::wake_up() { impl_->get_loop().wake(); }
+
+Result<> Poller::validate_process() const { return impl_->validate_process(); }
 
 Result<> Poller::watch_descriptor(int descriptor, DescriptorEvents interest,
                                   DescriptorCallback callback) {

@@ -15,13 +15,19 @@ namespace fenceline {
 
 class Poller::Impl {
  public:
+  using ForkHandler = std::function<void(const Error&)>;
+
   Impl(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<net::Dialer> dialer)
       : loop_(std::move(loop)), dialer_(std::move(dialer)) {}
 
   [[nodiscard]] net::EventLoop& get_loop() { return *loop_; }
   [[nodiscard]] net::Dialer& get_dialer() { return *dialer_; }
 
-  void run_round(TimePoint deadline);
+  [[nodiscard]] Result<> validate_process() const;
+  [[nodiscard]] Result<> run_round(TimePoint deadline);
+  // `handler` runs once, in the next round of a process that inherited this poller.
+  void add_fork_handler(const void* owner, ForkHandler handler);
+  void remove_fork_handlers(const void* owner) { fork_handlers_.erase(owner); }
   // Destroys `object` at once, or after the current round.
   void retire_object(std::shared_ptr<void> object);
 
@@ -31,9 +37,12 @@ class Poller::Impl {
   void unwatch_descriptor(int descriptor);
 
  private:
+  void run_fork_handlers(const Error& error);
+
   std::unique_ptr<net::EventLoop> loop_;
   std::unique_ptr<net::Dialer> dialer_;
   std::map<int, std::unique_ptr<net::DescriptorWatch>> watches_;
+  std::multimap<const void*, ForkHandler> fork_handlers_;
   bool is_polling_ = false;
   std::vector<std::shared_ptr<void>> retired_objects_;
 };
@@ -54,12 +63,19 @@ class Attachment {
 
   [[nodiscard]] net::TlsHost& get_host() { return host_; }
 
-  // Returns a callback that calls `callback` unless it is empty or the attachment is retired.
+  [[nodiscard]] bool is_inherited() const { return poller_->get_loop().is_inherited(); }
+  [[nodiscard]] Result<> validate_process() const { return poller_->validate_process(); }
+  // `handler`, unless it is empty, gets the error of validate_process in a forked child's next
+  // poll.
+  void add_fork_handler(Poller::Impl::ForkHandler handler) const;
+
+  // Returns a callback that calls `callback` unless it is empty or the attachment is retired or
+  // inherited.
   template <typename Argument>
   [[nodiscard]] std::function<void(Argument)> guard_callback(
       std::function<void(Argument)> callback) const {
     return [this, callback = std::move(callback)](Argument argument) {
-      if (callback && !is_retired_) {
+      if (callback && !is_retired_ && !is_inherited()) {
         callback(argument);
       }
     };

@@ -27,6 +27,7 @@ class Subscriber::Impl final : public client::Attachment {
 
  private:
   [[nodiscard]] SubscriberOptions guard_callbacks(SubscriberOptions options) const {
+    add_fork_handler(options.on_error);
     options.on_order = guard_callback(std::move(options.on_order));
     options.on_session_event = guard_callback(std::move(options.on_session_event));
     options.on_error = guard_callback(std::move(options.on_error));
@@ -39,6 +40,7 @@ class Subscriber::Impl final : public client::Attachment {
 
 Result<Subscriber> Subscriber::connect(Poller& poller, const Cluster& cluster,
                                        SubscriberOptions options) {
+  FENCELINE_RETURN_IF_ERROR(poller.validate_process());
   if (options.from_slot == 0) {
     return make_error(ErrorCode::kInvalidArgument, "from_slot is 0; slots start at 1");
   }
@@ -68,6 +70,9 @@ void Subscriber::catch_up(CatchUpCallback callback) {
 uint64_t Subscriber::get_next_slot() const { return impl_->get_core().get_next_slot(); }
 
 std::optional<Error> Subscriber::get_connection_error() const {
+  if (const Result<> validity = impl_->validate_process(); !validity) {
+    return validity.error();
+  }
   return impl_->get_core().get_connection_error();
 }
 

@@ -3,6 +3,8 @@
 namespace fenceline::net {
 namespace {
 
+const Bytes kFillerFrame{10};
+
 class LinkOffloaderTest : public HostTest {
  protected:
   void SetUp() override {
@@ -19,7 +21,7 @@ class LinkOffloaderTest : public HostTest {
   [[nodiscard]] bool run_until_offloaded(bool is_expected, const std::function<void()>& step) {
     return run_until([&] {
       for (size_t count = 0; is_expected && count < LinkOffloader::kOffloadFrameCount; ++count) {
-        client->send_frame({});
+        client->send_frame(kFillerFrame);
       }
       step();
       return (leader->host.collect_metrics().get_value("node_links_offloaded") != 0) == is_expected;
@@ -46,7 +48,7 @@ TEST_F(LinkOffloaderTest, MovesKeepEveryFrameInOrder) {
     ASSERT_TRUE(run_until_offloaded(false, exchange_frames));
   }
   ASSERT_TRUE(run_until([&] {
-    std::erase(leader->frames, Bytes());
+    std::erase(leader->frames, kFillerFrame);
     return leader->frames.size() == expected.size() && peer->frames.size() == expected.size();
   }));
   EXPECT_TRUE(leader->frames == expected);
@@ -66,12 +68,12 @@ TEST_F(LinkOffloaderTest, BusyClientLeavesTheThreadOfABusyNodeLinkWithEveryFrame
       const Bytes& frame = expected.emplace_back(wire::encode(expected.size()));
       busy_client->send_frame(frame);
       leader->send_frame(frame);
-      peer->send_frame({});
+      peer->send_frame(kFillerFrame);
     }
     return leader->host.collect_metrics().get_value("moved_client_links_total") > 0;
   }));
   ASSERT_TRUE(run_until([&] {
-    std::erase(leader->frames, Bytes());
+    std::erase(leader->frames, kFillerFrame);
     return leader->frames.size() == expected.size() &&
            busy_client->frames.size() == expected.size();
   }));

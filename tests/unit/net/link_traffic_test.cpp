@@ -12,9 +12,11 @@ namespace {
 
 std::vector<Bytes> generate_frames(size_t frame_count, size_t max_size) {
   std::mt19937 random(1);
-  std::vector<Bytes> frames{Bytes(), Bytes(max_size, 1)};
+  std::vector<Bytes> frames{Bytes{10}, Bytes(max_size, 1)};
   while (frames.size() < frame_count) {
-    Bytes& frame = frames.emplace_back(random() % (frames.size() % 10 == 0 ? max_size : 200));
+    // A random frame of one byte could be a status request.
+    Bytes& frame = frames.emplace_back(
+        std::max<size_t>(2, random() % (frames.size() % 10 == 0 ? max_size : 200)));
     std::generate(frame.begin(), frame.end(), std::ref(random));
   }
   return frames;

@@ -1,0 +1,18 @@
+#include "net/heartbeat_monitor.h"
+
+namespace fenceline::net {
+
+HeartbeatMonitor::Action HeartbeatMonitor::finish_interval(TimePoint now, bool is_reading) {
+  if (is_reading && is_expiring()) {
+    return Action::kCloseLink;
+  }
+  const bool is_silent = is_reading && !has_input_;
+  const bool should_send = is_dialer_ ? is_silent || !has_output_ : !is_silent && !has_output_;
+  silent_interval_count_ = is_silent ? silent_interval_count_ + 1 : 0;
+  has_input_ = false;
+  has_output_ = false;
+  check_time_ = now + interval_;
+  return should_send ? Action::kSendHeartbeat : Action::kNone;
+}
+
+}  // namespace fenceline::net
