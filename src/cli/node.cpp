@@ -9,6 +9,7 @@ namespace {
 struct NodeOptions {
   std::filesystem::path directory;
   uint32_t id = 0;
+  std::string listen_host;
 };
 
 void add_node_command(CLI::App& app, const std::string& name, const std::string& description,
@@ -17,19 +18,21 @@ void add_node_command(CLI::App& app, const std::string& name, const std::string&
   add_cluster_option(parser, options.directory);
   add_integer_option(parser, "--id", options.id, 0, kMaxNodeCount - 1, "Node identifier, from 0")
       ->required();
+  parser.add_option("--listen-host", options.listen_host,
+                    "IP address to listen on, if it differs from the node's host in cluster.toml");
 }
 
 }  // namespace
 
 void add_memory_command(CLI::App& app) {
   add_node_command(app, "memory", "Run one memory node", [](const NodeOptions& options) {
-    return node::run_memory_node(options.directory, MemoryNodeId{options.id});
+    return node::run_memory_node(options.directory, MemoryNodeId{options.id}, options.listen_host);
   });
 }
 
 void add_replica_command(CLI::App& app) {
   add_node_command(app, "replica", "Run one replica", [](const NodeOptions& options) {
-    return node::run_replica(options.directory, ReplicaId{options.id});
+    return node::run_replica(options.directory, ReplicaId{options.id}, options.listen_host);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "client/stream_decoder.h"
+#include "crypto/aead.h"
 #include "learner/formats.h"
 
 namespace fenceline::history {
@@ -9,6 +10,7 @@ namespace fenceline::history {
 Result<InspectionSummary> inspect_orders(
     ClusterSnapshot& snapshot, const crypto::PrivateKey& stream_key, uint64_t from_slot,
     const std::function<void(const DeliveredOrder&, bool is_decided)>& on_order) {
+  FENCELINE_RETURN_IF_ERROR(crypto::validate_aead_support());
   const Result<LoadedCheckpoint> start = snapshot.read_checkpoint(
       memory::CheckpointSelector::kSeekKeyAtMost, std::max<uint64_t>(from_slot, 1) - 1);
   FENCELINE_RETURN_IF_ERROR(start);

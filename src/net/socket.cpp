@@ -107,7 +107,7 @@ tl::unexpected<Error> make_listen_error(const wire::Address& address) {
                     std::generic_category().message(error_number),
                     error_number == EADDRINUSE
                         ? "stop the process that uses the port, or change the port in cluster.toml"
-                        : "check this node's host and ports in cluster.toml");
+                        : "check --listen-host, and this node's host and ports in cluster.toml");
 }
 
 }  // namespace fenceline::net

@@ -15,7 +15,8 @@ Result<> format_memory_node(const std::filesystem::path& directory,
   return storage::format_store(**disk, storage::make_salted_options(config, id));
 }
 
-Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id) {
+Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id,
+                         const std::string& listen_host) {
   const auto run_core = [&](NodeRuntime& runtime, const config::ClusterConfig& config,
                             const crypto::PrivateKey& /*key*/) -> Result<> {
     const auto disk = storage::open_node_disk(directory, config, id);
@@ -34,7 +35,7 @@ Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id
     runtime.run(**core);
     return storage::sync_store(**store);
   };
-  return run_node(directory, to_principal(id), run_core);
+  return run_node(directory, to_principal(id), listen_host, run_core);
 }
 
 }  // namespace fenceline::node

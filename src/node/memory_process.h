@@ -14,6 +14,7 @@ namespace fenceline::node {
                                           const config::ClusterConfig& config, MemoryNodeId id);
 
 // Runs the node until SIGTERM or SIGINT, then syncs what it has committed.
-[[nodiscard]] Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id);
+[[nodiscard]] Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id,
+                                       const std::string& listen_host);
 
 }  // namespace fenceline::node

@@ -6,13 +6,13 @@
 namespace fenceline::node {
 
 Result<> run_node(const std::filesystem::path& directory, Principal self,
-                  const NodeMain& run_core) {
+                  const std::string& listen_host, const NodeMain& run_core) {
   const Result<config::ClusterConfig> config = config::load_config(directory);
   FENCELINE_RETURN_IF_ERROR(config);
   FENCELINE_RETURN_IF_ERROR(config->validate_node(self));
   const Result<crypto::PrivateKey> key = config::load_key(directory, self);
   FENCELINE_RETURN_IF_ERROR(key);
-  const auto runtime = NodeRuntime::create(*config, self, *key);
+  const auto runtime = NodeRuntime::create(*config, self, *key, listen_host);
   FENCELINE_RETURN_IF_ERROR(runtime);
   return run_core(**runtime, *config, *key);
 }

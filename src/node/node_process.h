@@ -13,7 +13,8 @@ using NodeMain =
     std::function<Result<>(NodeRuntime&, const config::ClusterConfig&, const crypto::PrivateKey&)>;
 
 // Loads the configuration and the key of `self`, binds its ports, and calls `run_core`.
+// `listen_host` is the argument of NodeRuntime::create.
 [[nodiscard]] Result<> run_node(const std::filesystem::path& directory, Principal self,
-                                const NodeMain& run_core);
+                                const std::string& listen_host, const NodeMain& run_core);
 
 }  // namespace fenceline::node

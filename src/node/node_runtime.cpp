@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/version.h"
+#include "net/listen_host.h"
 #include "net/system_limits.h"
 
 namespace fenceline::node {
@@ -51,7 +52,8 @@ size_t choose_client_thread_count(const config::Tuning& tuning) {
 
 Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterConfig& config,
                                                          Principal self,
-                                                         const crypto::PrivateKey& key) {
+                                                         const crypto::PrivateKey& key,
+                                                         const std::string& listen_host) {
   const bool is_replica = self.role == Role::kReplica;
   const config::NodeConfig& node = config.get_node(self);
   if (node.key != key.get_public_key()) {
@@ -68,7 +70,9 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
   FENCELINE_RETURN_IF_ERROR(dialer);
   std::unique_ptr<NodeRuntime> runtime(
       new NodeRuntime(std::move(*loop), std::move(*dialer), config, self, key));
-  FENCELINE_RETURN_IF_ERROR(runtime->open_ports(node, config.tuning));
+  const Result<std::string> numeric_host = runtime->resolve_listen_host(node.host, listen_host);
+  FENCELINE_RETURN_IF_ERROR(numeric_host);
+  FENCELINE_RETURN_IF_ERROR(runtime->open_ports(*numeric_host, node, config.tuning));
   return runtime;
 }
 
@@ -120,20 +124,45 @@ void NodeRuntime::run(wire::Endpoint& endpoint, const ShutdownHooks& hooks) {
 
 void NodeRuntime::stop() { loop_->stop(); }
 
-Result<> NodeRuntime::open_ports(const config::NodeConfig& node, const config::Tuning& tuning) {
-  FENCELINE_RETURN_IF_ERROR(host_.listen({.address = node.get_address()}));
+Result<std::string> NodeRuntime::resolve_listen_host(const std::string& advertised_host,
+                                                     const std::string& listen_host) {
+  if (!listen_host.empty()) {
+    const Result<net::SocketAddress> address = net::parse_address({listen_host, 0});
+    if (!address) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "--listen-host is {:?}; give an IP address of this machine, or 0.0.0.0, without a port",
+          listen_host);
+    }
+    return address->format_host();
+  }
+  const Result<net::SocketAddress> address = net::resolve_address({advertised_host, 0});
+  FENCELINE_RETURN_IF_ERROR(address);
+  const net::ListenHost choice = net::choose_listen_host(advertised_host, *address);
+  if (!choice.wildcard_reason.empty()) {
+    log_.write(wire::LogLevel::kWarning,
+               fmt::format("listening on all interfaces, because {}; --listen-host selects one",
+                           choice.wildcard_reason));
+  }
+  return choice.numeric_host;
+}
+
+Result<> NodeRuntime::open_ports(const std::string& numeric_host, const config::NodeConfig& node,
+                                 const config::Tuning& tuning) {
+  const wire::Address node_address{numeric_host, node.port};
+  FENCELINE_RETURN_IF_ERROR(host_.listen({.address = node_address}));
   if (node.client_port != 0) {
     FENCELINE_RETURN_IF_ERROR(
-        host_.listen({.address = node.get_client_address(),
+        host_.listen({.address = {numeric_host, node.client_port},
                       .link_class = net::LinkClass::kClient,
                       .io_threads = {choose_client_thread_count(tuning), tuning.busy_poll},
                       .handshake_thread_count = choose_handshake_thread_count()}));
   }
-  const wire::Address metrics_address{node.host, node.metrics_port};
+  const wire::Address metrics_address{numeric_host, node.metrics_port};
   FENCELINE_RETURN_IF_ERROR(metrics_server_.start(metrics_address));
   log_.write(wire::LogLevel::kInfo,
              fmt::format("fenceline {} listening on {}; metrics at http://{}/metrics",
-                         get_version(), to_string(node.get_address()), to_string(metrics_address)));
+                         get_version(), to_string(node_address), to_string(metrics_address)));
   return {};
 }
 

@@ -26,9 +26,11 @@ struct ShutdownHooks {
 
 class NodeRuntime : net::Immovable {
  public:
-  // Binds the ports of the node `self`. Nothing is served before run.
+  // Binds the ports of the node `self`. Nothing is served before run. If `listen_host` is empty,
+  // net::choose_listen_host derives it from the node's host.
   [[nodiscard]] static Result<std::unique_ptr<NodeRuntime>> create(
-      const config::ClusterConfig& config, Principal self, const crypto::PrivateKey& key);
+      const config::ClusterConfig& config, Principal self, const crypto::PrivateKey& key,
+      const std::string& listen_host = {});
   ~NodeRuntime();
 
   // Another thread reaches the core through a net::Notifier on this loop whose callback calls
@@ -45,7 +47,10 @@ class NodeRuntime : net::Immovable {
   NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<net::Dialer> dialer,
               const config::ClusterConfig& config, Principal self, const crypto::PrivateKey& key);
 
-  [[nodiscard]] Result<> open_ports(const config::NodeConfig& node, const config::Tuning& tuning);
+  [[nodiscard]] Result<std::string> resolve_listen_host(const std::string& advertised_host,
+                                                        const std::string& listen_host);
+  [[nodiscard]] Result<> open_ports(const std::string& numeric_host, const config::NodeConfig& node,
+                                    const config::Tuning& tuning);
   // Runs on a thread of the metrics server.
   [[nodiscard]] std::optional<monitoring::HealthReport> fetch_report();
   void log_health_change(const wire::Endpoint& endpoint);

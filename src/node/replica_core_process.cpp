@@ -3,14 +3,16 @@
 
 namespace fenceline::node {
 
-Result<> run_replica(const std::filesystem::path& directory, ReplicaId id) {
-  return run_replica(directory, id, [](const ReplicaContext& context) {
+Result<> run_replica(const std::filesystem::path& directory, ReplicaId id,
+                     const std::string& listen_host) {
+  const auto create_endpoint = [](const ReplicaContext& context) {
     auto core = std::make_unique<sequencer::ReplicaCore>(context.host, context.config, context.id,
                                                          context.key);
     ShutdownHooks hooks{std::bind_front(&sequencer::ReplicaCore::begin_shutdown, core.get()),
                         std::bind_front(&sequencer::ReplicaCore::is_shutdown_complete, core.get())};
     return ReplicaEndpoint{std::move(core), std::move(hooks)};
-  });
+  };
+  return run_replica(directory, id, create_endpoint, listen_host);
 }
 
 }  // namespace fenceline::node

@@ -5,7 +5,7 @@
 namespace fenceline::node {
 
 Result<> run_replica(const std::filesystem::path& directory, ReplicaId id,
-                     const EndpointFactory& create_endpoint) {
+                     const EndpointFactory& create_endpoint, const std::string& listen_host) {
   const auto run_core = [&](NodeRuntime& runtime, const config::ClusterConfig& config,
                             const crypto::PrivateKey& key) -> Result<> {
     const ReplicaEndpoint replica =
@@ -13,7 +13,7 @@ Result<> run_replica(const std::filesystem::path& directory, ReplicaId id,
     runtime.run(*replica.endpoint, replica.shutdown_hooks);
     return {};
   };
-  return run_node(directory, to_principal(id), run_core);
+  return run_node(directory, to_principal(id), listen_host, run_core);
 }
 
 }  // namespace fenceline::node

@@ -28,10 +28,12 @@ struct ReplicaEndpoint {
 using EndpointFactory = std::function<ReplicaEndpoint(const ReplicaContext&)>;
 
 // Runs replica `id` of the cluster in `directory`.
-[[nodiscard]] Result<> run_replica(const std::filesystem::path& directory, ReplicaId id);
+[[nodiscard]] Result<> run_replica(const std::filesystem::path& directory, ReplicaId id,
+                                   const std::string& listen_host);
 
 // Runs another endpoint with that replica's key, ports and threads.
 [[nodiscard]] Result<> run_replica(const std::filesystem::path& directory, ReplicaId id,
-                                   const EndpointFactory& create_endpoint);
+                                   const EndpointFactory& create_endpoint,
+                                   const std::string& listen_host = {});
 
 }  // namespace fenceline::node
