@@ -4,6 +4,7 @@
 #include "memory/memory_core.h"
 #include "node/node_process.h"
 #include "storage/posix_store.h"
+#include "storage/runtime_directory.h"
 
 namespace fenceline::node {
 
@@ -14,11 +15,15 @@ Result<> format_memory_node(const std::filesystem::path& directory,
   return storage::format_store(**disk, storage::make_salted_options(config, id));
 }
 
-Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id) {
+Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id,
+                         const std::string& listen_host) {
   const auto run_core = [&](NodeRuntime& runtime, const config::ClusterConfig& config,
                             const crypto::PrivateKey& /*key*/) -> Result<> {
     const auto disk = storage::open_node_disk(directory, config, id);
     FENCELINE_RETURN_IF_ERROR(disk);
+    const auto runtime_directory_lock = storage::lock_runtime_directory(directory, config, id);
+    FENCELINE_RETURN_IF_ERROR(runtime_directory_lock);
+    storage::remove_orphaned_runtime_directories(config);
     net::DescriptorWatch disk_watch(
         runtime.get_loop(), (*disk)->get_completion_descriptor(),
         [&](uint32_t /*events*/) { runtime.get_host().request_poll(); });
@@ -30,7 +35,7 @@ Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id
     runtime.run(**core);
     return storage::sync_store(**store);
   };
-  return run_node(directory, to_principal(id), run_core);
+  return run_node(directory, to_principal(id), listen_host, run_core);
 }
 
 }  // namespace fenceline::node

@@ -6,6 +6,8 @@
 #include <future>
 
 #include "base/error.h"
+#include "base/version.h"
+#include "net/listen_host.h"
 #include "net/system_limits.h"
 
 namespace fenceline::node {
@@ -13,6 +15,7 @@ namespace {
 
 constexpr Duration kShutdownTimeout = std::chrono::seconds(1);
 constexpr Duration kMetricsTimeout = std::chrono::seconds(1);
+constexpr Duration kHealthLogInterval = std::chrono::seconds(1);
 // For node links, event loops and files.
 constexpr size_t kBaseDescriptorCount = 128;
 
@@ -49,7 +52,8 @@ size_t choose_client_thread_count(const config::Tuning& tuning) {
 
 Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterConfig& config,
                                                          Principal self,
-                                                         const crypto::PrivateKey& key) {
+                                                         const crypto::PrivateKey& key,
+                                                         const std::string& listen_host) {
   const bool is_replica = self.role == Role::kReplica;
   const config::NodeConfig& node = config.get_node(self);
   if (node.key != key.get_public_key()) {
@@ -66,14 +70,17 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
   FENCELINE_RETURN_IF_ERROR(dialer);
   std::unique_ptr<NodeRuntime> runtime(
       new NodeRuntime(std::move(*loop), std::move(*dialer), config, self, key));
-  FENCELINE_RETURN_IF_ERROR(runtime->open_ports(node, config.tuning));
+  const Result<std::string> numeric_host = runtime->resolve_listen_host(node.host, listen_host);
+  FENCELINE_RETURN_IF_ERROR(numeric_host);
+  FENCELINE_RETURN_IF_ERROR(runtime->open_ports(*numeric_host, node, config.tuning));
   return runtime;
 }
 
 NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<net::Dialer> dialer,
                          const config::ClusterConfig& config, Principal self,
                          const crypto::PrivateKey& key)
-    : log_(self),
+    : role_(self.role),
+      log_(self),
       loop_(std::move(loop)),
       heap_(*loop_, estimate_heap_bytes(config.tuning, self.role)),
       dialer_(std::move(dialer)),
@@ -82,7 +89,7 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
              .write_log = std::bind_front(&NodeLog::write, &log_),
              .certified_key = config.get_node(self).get_certified_key()}),
       metrics_requests_(*loop_),
-      metrics_server_([this] { return fetch_metrics(); }),
+      metrics_server_([this] { return fetch_report(); }),
       signal_notifier_(*loop_, [this] {
         has_received_signal_ = true;
         stop();
@@ -97,6 +104,11 @@ NodeRuntime::~NodeRuntime() { active_signal_notifier = nullptr; }
 
 void NodeRuntime::run(wire::Endpoint& endpoint, const ShutdownHooks& hooks) {
   host_.start(endpoint);
+  net::Timer health_timer(*loop_, [&] {
+    log_health_change(endpoint);
+    health_timer.set_deadline(loop_->get_time() + kHealthLogInterval);
+  });
+  health_timer.set_deadline(loop_->get_time() + kHealthLogInterval);
   loop_->run();
   log_.write(wire::LogLevel::kInfo, "shutting down");
   if (!has_received_signal_ || !hooks.begin_shutdown) {
@@ -112,31 +124,65 @@ void NodeRuntime::run(wire::Endpoint& endpoint, const ShutdownHooks& hooks) {
 
 void NodeRuntime::stop() { loop_->stop(); }
 
-Result<> NodeRuntime::open_ports(const config::NodeConfig& node, const config::Tuning& tuning) {
-  FENCELINE_RETURN_IF_ERROR(host_.listen({.address = node.get_address()}));
+Result<std::string> NodeRuntime::resolve_listen_host(const std::string& advertised_host,
+                                                     const std::string& listen_host) {
+  if (!listen_host.empty()) {
+    const Result<net::SocketAddress> address = net::parse_address({listen_host, 0});
+    if (!address) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "--listen-host is {:?}; give an IP address of this machine, or 0.0.0.0, without a port",
+          listen_host);
+    }
+    return address->format_host();
+  }
+  const Result<net::SocketAddress> address = net::resolve_address({advertised_host, 0});
+  FENCELINE_RETURN_IF_ERROR(address);
+  const net::ListenHost choice = net::choose_listen_host(advertised_host, *address);
+  if (!choice.wildcard_reason.empty()) {
+    log_.write(wire::LogLevel::kWarning,
+               fmt::format("listening on all interfaces, because {}; --listen-host selects one",
+                           choice.wildcard_reason));
+  }
+  return choice.numeric_host;
+}
+
+Result<> NodeRuntime::open_ports(const std::string& numeric_host, const config::NodeConfig& node,
+                                 const config::Tuning& tuning) {
+  const wire::Address node_address{numeric_host, node.port};
+  FENCELINE_RETURN_IF_ERROR(host_.listen({.address = node_address}));
   if (node.client_port != 0) {
     FENCELINE_RETURN_IF_ERROR(
-        host_.listen({.address = node.get_client_address(),
+        host_.listen({.address = {numeric_host, node.client_port},
                       .link_class = net::LinkClass::kClient,
                       .io_threads = {choose_client_thread_count(tuning), tuning.busy_poll},
                       .handshake_thread_count = choose_handshake_thread_count()}));
   }
-  const wire::Address metrics_address{node.host, node.metrics_port};
+  const wire::Address metrics_address{numeric_host, node.metrics_port};
   FENCELINE_RETURN_IF_ERROR(metrics_server_.start(metrics_address));
   log_.write(wire::LogLevel::kInfo,
-             fmt::format("listening on {}; metrics at http://{}/metrics",
-                         to_string(node.get_address()), to_string(metrics_address)));
+             fmt::format("fenceline {} listening on {}; metrics at http://{}/metrics",
+                         get_version(), to_string(node_address), to_string(metrics_address)));
   return {};
 }
 
-std::optional<Metrics> NodeRuntime::fetch_metrics() {
+std::optional<monitoring::HealthReport> NodeRuntime::fetch_report() {
   const auto promise = std::make_shared<std::promise<Metrics>>();
   std::future<Metrics> future = promise->get_future();
   metrics_requests_.post([this, promise] { promise->set_value(host_.collect_metrics()); });
   if (future.wait_for(kMetricsTimeout) != std::future_status::ready) {
     return std::nullopt;
   }
-  return future.get();
+  return monitoring::make_node_report(role_, future.get());
+}
+
+void NodeRuntime::log_health_change(const wire::Endpoint& endpoint) {
+  Metrics metrics;
+  endpoint.collect_metrics(metrics);
+  const monitoring::NodeHealth health = monitoring::assess_node_health(role_, metrics);
+  if (std::exchange(logged_health_, health) != health) {
+    log_.write(health.get_log_level(), to_string(health));
+  }
 }
 
 }  // namespace fenceline::node

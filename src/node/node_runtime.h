@@ -8,10 +8,10 @@
 #include <memory>
 
 #include "config/cluster_config.h"
+#include "monitoring/node_health.h"
 #include "net/event_loop.h"
 #include "net/tls_host.h"
 #include "node/heap.h"
-#include "node/metrics_server.h"
 #include "node/node_log.h"
 
 namespace fenceline::node {
@@ -26,9 +26,11 @@ struct ShutdownHooks {
 
 class NodeRuntime : net::Immovable {
  public:
-  // Binds the ports of the node `self`. Nothing is served before run.
+  // Binds the ports of the node `self`. Nothing is served before run. If `listen_host` is empty,
+  // net::choose_listen_host derives it from the node's host.
   [[nodiscard]] static Result<std::unique_ptr<NodeRuntime>> create(
-      const config::ClusterConfig& config, Principal self, const crypto::PrivateKey& key);
+      const config::ClusterConfig& config, Principal self, const crypto::PrivateKey& key,
+      const std::string& listen_host = {});
   ~NodeRuntime();
 
   // Another thread reaches the core through a net::Notifier on this loop whose callback calls
@@ -45,17 +47,23 @@ class NodeRuntime : net::Immovable {
   NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<net::Dialer> dialer,
               const config::ClusterConfig& config, Principal self, const crypto::PrivateKey& key);
 
-  [[nodiscard]] Result<> open_ports(const config::NodeConfig& node, const config::Tuning& tuning);
+  [[nodiscard]] Result<std::string> resolve_listen_host(const std::string& advertised_host,
+                                                        const std::string& listen_host);
+  [[nodiscard]] Result<> open_ports(const std::string& numeric_host, const config::NodeConfig& node,
+                                    const config::Tuning& tuning);
   // Runs on a thread of the metrics server.
-  [[nodiscard]] std::optional<Metrics> fetch_metrics();
+  [[nodiscard]] std::optional<monitoring::HealthReport> fetch_report();
+  void log_health_change(const wire::Endpoint& endpoint);
 
+  Role role_;
   NodeLog log_;
   std::unique_ptr<net::EventLoop> loop_;
   Heap heap_;
   std::unique_ptr<net::Dialer> dialer_;
   net::TlsHost host_;
   net::CallQueue metrics_requests_;
-  MetricsServer metrics_server_;
+  monitoring::MetricsServer metrics_server_;
+  monitoring::NodeHealth logged_health_;
   bool has_received_signal_ = false;
   net::Notifier signal_notifier_;
 };
