@@ -86,27 +86,39 @@ def compute_primitive_answers() -> dict[str, bytes]:
     }
 
 
+def compute_token(replica: int, chain_index: int) -> bytes:
+    """A token of the first block, whose chains have 32 tokens and the anchor at index 0."""
+    token = derive_secret(SECOND_SECRET, "fenceline move tokens v2", struct.pack("<II", 0, replica))
+    for index in range(32, chain_index, -1):
+        token = compute_digest(struct.pack("<I", index) + token[:16])
+    return token[:16]
+
+
 def compute_session_answers() -> dict[str, bytes]:
-    session = CLUSTER_ID + CLIENT_AND_SESSION
-    domain = b"fenceline session digest v1"
-    digest = compute_digest(struct.pack("<I", len(domain)) + domain + session)
+    session = CLUSTER_ID + CLIENT_AND_SESSION + NONCE
+    move_number = struct.pack("<I", 1)
+    domain = b"fenceline move digest v2"
+    digest = compute_digest(struct.pack("<I", len(domain)) + domain + session + move_number)
     associated_data = digest + struct.pack("<H", ORDER_COUNT)
-    order_key = derive_secret(FIRST_SECRET, "fenceline order key v1", session + NONCE)
+    session_secret = derive_secret(FIRST_SECRET, "fenceline order key v1", session)
+    order_key = derive_secret(session_secret, "fenceline order key v2", move_number)
     mac_key = derive_secret(compute_shared_secret(), "fenceline acknowledgment key v1", CLUSTER_ID)
-    entry_header = b"\0" + CLIENT_AND_SESSION + struct.pack("<QH", SEQUENCE, ORDER_COUNT)
-    payload_digest = compute_digest(b"abc")
+    anchors = b"".join(compute_token(replica, 0) for replica in range(3))
+    token_root = compute_digest(struct.pack("<II", 0, 3) + anchors)
     return {
-        "initial digest": digest,
+        "move digest": digest,
         "extended digest": compute_digest(associated_data + b"\0abc"),
+        "version 1 order key": session_secret,
         "order key": order_key,
         "order ciphertext": encrypt_message(order_key, SEQUENCE, associated_data, b"abc"),
-        "entry signature": sign_message(
-            "fenceline entry v1", CLUSTER_ID + entry_header + payload_digest
+        "move token": compute_token(2, 1),
+        "authorization": sign_message(
+            "fenceline session authorization v2", session + b"\2" + token_root
         ),
-        "escalation signature": sign_message(
-            "fenceline escalation v1", CLUSTER_ID + payload_digest
+        "close signature": sign_message(
+            "fenceline order number v2", b"\3" + digest + struct.pack("<BQ", 1, 14)
         ),
-        "acknowledgment MAC": compute_mac(mac_key, struct.pack("<5Q", 1, 2, 3, 4, 5) + digest),
+        "acknowledgment MAC": compute_mac(mac_key, struct.pack("<2Q", 1, 2) + digest),
     }
 
 
