@@ -7,6 +7,25 @@
 #include "config/cluster_directory.h"
 
 namespace fenceline {
+namespace {
+
+// The secret that `client_key`, a replaced key of `client`, shares with the stream key.
+std::optional<crypto::Secret> load_stream_secret(const std::filesystem::path& directory,
+                                                 const crypto::PublicKey& stream_key,
+                                                 ClientId client,
+                                                 const crypto::PublicKey& client_key) {
+  const auto retired_key = config::load_key(directory / "retired", to_principal(client));
+  if (retired_key && retired_key->get_public_key() == client_key) {
+    return retired_key->compute_shared_secret(stream_key);
+  }
+  const auto subscriber_key = config::load_key(directory, kSubscriberPrincipal);
+  if (subscriber_key && subscriber_key->get_public_key() == stream_key) {
+    return subscriber_key->compute_shared_secret(client_key);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 class Client::Impl final : public client::Attachment {
  public:
@@ -16,7 +35,9 @@ class Client::Impl final : public client::Attachment {
                    {.cluster_id = cluster.impl_->config.id,
                     .outgoing_link_class = net::LinkClass::kClient}),
         cluster_(cluster),
-        core_(get_host(), cluster_.impl_->config, id, key, guard_callbacks(std::move(options))) {
+        core_(get_host(), cluster_.impl_->config, id, key, guard_callbacks(std::move(options)),
+              std::bind_front(load_stream_secret, cluster.impl_->directory,
+                              cluster.impl_->config.stream_key, id)) {
     get_host().start(core_);
   }
 
