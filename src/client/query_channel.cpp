@@ -61,8 +61,8 @@ void QueryChannel::on_reply(ReplicaId sender, const sequencer::QueryReply& reply
     return;
   }
   const sequencer::ReplicaMask valid_replicas = selector_.verify_macs(
-      sender, sequencer::compute_answer_digest(wire::encode(query), reply.answer), reply.replicas,
-      reply.macs);
+      sender, sequencer::compute_answer_digest(context_.id, wire::encode(query), reply.answer),
+      reply.replicas, reply.macs);
   if (status != nullptr) {
     for (uint32_t index = 0; index < kMaxNodeCount; ++index) {
       if ((valid_replicas & sequencer::to_mask({index})) != 0) {

@@ -71,9 +71,11 @@ struct Tuning {
   uint64_t segment_bytes = 64 * kMiB;
   // Threads of a replica that serve client sockets; 0 chooses by the number of cores.
   uint64_t client_io_threads = 0;
-  // Acknowledgments per second from which a leader lets the followers that it does not need sleep.
-  // 0 means never.
-  uint64_t spare_follower_min_rate = 10'000;
+  // Submissions per second above which an ingress makes its clients merge more orders into each.
+  uint64_t ingress_max_rate = 250'000;
+  // Entries per second up to which the leader is the ingress of all clients, which saves them one
+  // message delay. Above it, or with 0, the clients spread evenly over the replicas.
+  uint64_t leader_ingress_max_rate = 20'000;
 };
 
 struct ClusterConfig {

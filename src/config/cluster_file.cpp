@@ -51,6 +51,8 @@ Tuning read_tuning(const TomlValue& table) {
       names.push_back(setting.version1_name);
     }
   }
+  // A file of release 0.1 can set this key, which has no effect.
+  names.emplace_back("spare_follower_min_rate");
   table.expect_keys(names);
   return tuning;
 }

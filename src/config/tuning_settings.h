@@ -45,7 +45,8 @@ inline constexpr auto kTuningSettings = std::to_array<TuningSetting>({
     {"region_window_bytes", 1024, 4096 * kMiB, &Tuning::region_window_bytes},
     {"segment_bytes", 4096, 1024 * kMiB, &Tuning::segment_bytes},
     {"client_io_threads", 0, 64, &Tuning::client_io_threads},
-    {"spare_follower_min_rate", 0, 100'000'000, &Tuning::spare_follower_min_rate},
+    {"ingress_max_rate", 1, 100'000'000, &Tuning::ingress_max_rate},
+    {"leader_ingress_max_rate", 0, 100'000'000, &Tuning::leader_ingress_max_rate},
 });
 
 }  // namespace fenceline::config

@@ -8,15 +8,13 @@ namespace {
 
 // After halving, the leader timeout is at least this multiple of the period's longest gap.
 constexpr int kShrinkMargin = 3;
-// Covers the 200 ms of a TCP retransmission timeout, and a full network queue.
-constexpr Duration kOverloadLeaderTimeout = std::chrono::milliseconds(400);
 constexpr int kHeartbeatsPerTimeout = 5;
 constexpr Duration kMinHeartbeatInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
 void AdaptiveTimeouts::record_failure() {
-  if (2 * get_base_leader_timeout() <= kMaxLeaderTimeout) {
+  if (2 * get_leader_timeout() <= kMaxLeaderTimeout) {
     factor_ *= 2;
   }
   period_.reset();
@@ -31,14 +29,10 @@ void AdaptiveTimeouts::record_progress(TimePoint now) {
   if (now - period_->start < kShrinkPeriod) {
     return;
   }
-  if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= get_base_leader_timeout() / 2) {
+  if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= get_leader_timeout() / 2) {
     factor_ /= 2;
   }
   period_ = Period{now, now};
-}
-
-int64_t AdaptiveTimeouts::get_factor() const {
-  return is_overloaded_ ? std::max(factor_, kOverloadLeaderTimeout / min_leader_timeout_) : factor_;
 }
 
 Duration AdaptiveTimeouts::get_heartbeat_interval() const {

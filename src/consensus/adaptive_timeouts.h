@@ -2,8 +2,7 @@
 // the leader timeout, and an abort completes before followers suspect the leader.
 //
 // Invariant: the factor doubles on a failure and halves only after sustained progress with a wide
-// margin. Slow progress never raises it, so a leader cannot increase it gradually. Overload
-// only sets a fixed minimum.
+// margin. Slow progress never raises it, so a leader cannot increase it gradually.
 // Thread: the core thread.
 #pragma once
 
@@ -24,13 +23,9 @@ class AdaptiveTimeouts {
   void record_failure();
   // A decision arrived.
   void record_progress(TimePoint now);
-  // An overloaded leader loses packets, and a leader change would only move the overload.
-  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
-  [[nodiscard]] Duration get_leader_timeout() const { return min_leader_timeout_ * get_factor(); }
-  [[nodiscard]] Duration get_abort_timeout() const { return min_abort_timeout_ * get_factor(); }
-  // Without the minimum that overload sets.
-  [[nodiscard]] Duration get_base_leader_timeout() const { return min_leader_timeout_ * factor_; }
+  [[nodiscard]] Duration get_leader_timeout() const { return min_leader_timeout_ * factor_; }
+  [[nodiscard]] Duration get_abort_timeout() const { return min_abort_timeout_ * factor_; }
   // For heartbeats and lazy echoes. It does not adapt, since the receivers' factors may be lower.
   [[nodiscard]] Duration get_heartbeat_interval() const;
 
@@ -41,12 +36,9 @@ class AdaptiveTimeouts {
     Duration longest_gap{};
   };
 
-  [[nodiscard]] int64_t get_factor() const;
-
   Duration min_leader_timeout_;
   Duration min_abort_timeout_;
   int64_t factor_ = 1;
-  bool is_overloaded_ = false;
   std::optional<Period> period_;
 };
 

@@ -14,6 +14,7 @@ class EchoWriter {
   explicit EchoWriter(ReplicaContext& context) : context_(context) {}
 
   TimePoint poll();
+  [[nodiscard]] const memory::LogPrefix& get_last_echo() const { return echoed_; }
 
  private:
   void echo_delivered(Epoch epoch);

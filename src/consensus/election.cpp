@@ -22,6 +22,7 @@ std::optional<uint64_t> Election::poll_term() {
   }
   if (term_) {
     count_leader_change(term);
+    record_deposition(term);
   }
   term_ = term;
   suspicions_.reset();
@@ -101,6 +102,17 @@ void Election::count_leader_change(uint64_t term) {
                   suspicions_.any() ? kSuspicionNames[cause] : std::string_view("joined")));
 }
 
+void Election::record_deposition(uint64_t next_term) {
+  // The causes before kEquivocation also arise from a crash or a planned transfer.
+  if ((suspicions_ >> static_cast<size_t>(Suspicion::kEquivocation)).any()) {
+    deposed_replicas_.push_back(context_.config.get_leader(*term_));
+  }
+  std::erase(deposed_replicas_, context_.config.get_leader(next_term));
+  if (deposed_replicas_.size() > context_.config.max_byzantine_replicas) {
+    deposed_replicas_.erase(deposed_replicas_.begin());
+  }
+}
+
 void Election::update_suspicions() {
   if (disconnect_time_) {
     // Decisions that were in flight when the leader died do not show that it is alive.
@@ -170,7 +182,14 @@ uint64_t Election::choose_term() const {
     return *transfer_term_;
   }
   if (suspicions_.any()) {
-    const NodeSet available = context_.links.get_available_replicas();
+    NodeSet available = context_.links.get_available_replicas();
+    NodeSet preferred = NodeSet(available).reset(get_leader().value);
+    for (const ReplicaId replica : deposed_replicas_) {
+      preferred.reset(replica.value);
+    }
+    if (preferred.any()) {
+      available = preferred;
+    }
     for (uint32_t step = 1; step <= context_.config.get_replica_count(); ++step) {
       if (available[context_.config.get_leader(*term_ + step).value]) {
         return *term_ + step;

@@ -1,6 +1,7 @@
 // Chooses the term that this replica requests from the memory nodes: the current one while it has
-// no suspicion, and otherwise the next whose leader is available. A node enters a term once a
-// witness quorum requests it, so a lone suspicion changes nothing and can be withdrawn.
+// no suspicion, and otherwise the next whose leader is available and not among the last f that
+// were deposed for misbehaviour. A node enters a term once a witness quorum requests it, so a lone
+// suspicion changes nothing and can be withdrawn.
 // Thread: the core thread.
 #pragma once
 
@@ -30,6 +31,9 @@ class Election {
   // Returns false unless `term` is one of the n that follow the current one.
   [[nodiscard]] bool request_transfer(uint64_t term);
 
+  [[nodiscard]] bool has_decided_within(Duration period) const {
+    return detector_.get_last_decision_time() > context_.host.get_time() - period;
+  }
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -37,6 +41,7 @@ class Election {
     return context_.config.get_leader(context_.remote.get_epoch().term);
   }
   void count_leader_change(uint64_t term);
+  void record_deposition(uint64_t next_term);
   void update_suspicions();
   [[nodiscard]] bool has_equivocation() const;
   [[nodiscard]] bool poll_stale_term();
@@ -60,6 +65,8 @@ class Election {
   // The batch count at the first decision seen in this term. Its leader wrote all later batches.
   std::optional<uint64_t> first_decided_count_;
   std::optional<uint64_t> transfer_term_;
+  // Oldest first, and at most f, so that a correct replica always remains eligible.
+  std::vector<ReplicaId> deposed_replicas_;
 
   // Indexed by Suspicion.
   std::array<uint64_t, kSuspicionNames.size()> leader_change_counts_{};

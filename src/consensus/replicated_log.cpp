@@ -15,6 +15,7 @@ ReplicatedLog::ReplicatedLog(wire::Host& host, const config::ClusterConfig& conf
       checkpointer_(context_.memory, key, listener),
       learner_(context_.memory, listener, {.may_skip_ahead = true}, &checkpointer_),
       echo_writer_(context_),
+      round_trip_probe_(context_),
       witness_(context_),
       election_(context_, learner_),
       leader_(context_, learner_, listener) {}
@@ -67,18 +68,14 @@ TimePoint ReplicatedLog::poll() {
     // While this replica catches up, the leader may be waiting for its checkpoint signature.
     election_.restart_timeout();
   }
+  round_trip_probe_.poll(echo_writer_.get_last_echo(), learner_.get_delivered_count());
   deadline = std::min(deadline, leader_.poll());
   deadline = std::min(deadline, election_.poll());
   return std::min(deadline, context_.remote.get_deadline());
 }
 
-void ReplicatedLog::suspect_leader(Suspicion cause) {
-  election_.set_suspicion(cause, true);
-  election_.update_request();
-}
-
-void ReplicatedLog::clear_suspicion(Suspicion cause) {
-  election_.set_suspicion(cause, false);
+void ReplicatedLog::set_suspicion(Suspicion cause, bool is_suspected) {
+  election_.set_suspicion(cause, is_suspected);
   election_.update_request();
 }
 

@@ -5,6 +5,7 @@
 #include "consensus/echo_writer.h"
 #include "consensus/election.h"
 #include "consensus/leader.h"
+#include "consensus/round_trip_probe.h"
 #include "consensus/witness.h"
 #include "learner/learner.h"
 
@@ -37,11 +38,8 @@ class ReplicatedLog final : private WriterListener {
   // Whether full disks leave no memory majority that takes writes.
   [[nodiscard]] bool is_storage_full() const { return context_.remote.is_storage_full(); }
 
-  // Requests the next term until the term changes or clear_suspicion is called with `cause`.
-  void suspect_leader(Suspicion cause);
-  void clear_suspicion(Suspicion cause);
-  // Lengthens the timeouts while clients wait in large numbers for a leader that serves them.
-  void set_overloaded(bool is_overloaded) { context_.timeouts.set_overloaded(is_overloaded); }
+  // The replica requests the next term while it has any suspicion. A new term clears them all.
+  void set_suspicion(Suspicion cause, bool is_suspected);
   // For a clean shutdown: tells the other replicas to skip this one's terms, the current included.
   void resign();
 
@@ -62,18 +60,16 @@ class ReplicatedLog final : private WriterListener {
   [[nodiscard]] bool is_leading() const { return leader_.is_leading(); }
   // Whether the delivered history is absent or well behind the decided one.
   [[nodiscard]] bool is_catching_up() const;
-  // The current adaptive value of Tuning::leader_timeout, without the effect of set_overloaded: a
-  // leader that slows down gradually looks overloaded, and must gain no time for forwarded entries.
-  [[nodiscard]] Duration get_base_leader_timeout() const {
-    return context_.timeouts.get_base_leader_timeout();
+  // Whether the current term has decided a batch within the leader timeout.
+  [[nodiscard]] bool is_term_deciding() const {
+    return get_decided_prefix().epoch.term == get_epoch().term &&
+           election_.has_decided_within(context_.timeouts.get_leader_timeout());
   }
-  // The outgoing link to `replica`, if it is up.
-  [[nodiscard]] std::optional<wire::LinkId> get_replica_link(ReplicaId replica) const {
-    return context_.links.get_link(replica);
-  }
-  template <typename Message>
-  void send_to_replicas(const Message& message) const {
-    context_.links.send_to_all(message);
+  [[nodiscard]] RoundTripProbe& get_round_trip_probe() { return round_trip_probe_; }
+  // See Learner.
+  uint64_t start_barrier() { return learner_.start_barrier(); }
+  [[nodiscard]] bool has_passed_barrier(uint64_t barrier) const {
+    return learner_.has_passed_barrier(barrier);
   }
   // For the trust grant, and for further Learners that replay history.
   [[nodiscard]] MemoryClient& get_memory_client() { return context_.memory; }
@@ -90,6 +86,7 @@ class ReplicatedLog final : private WriterListener {
   Checkpointer checkpointer_;
   Learner learner_;
   EchoWriter echo_writer_;
+  RoundTripProbe round_trip_probe_;
   Witness witness_;
   Election election_;
   Leader leader_;

@@ -18,15 +18,16 @@ enum class Suspicion : uint8_t {
   // The leader has not readmitted a restarted memory node.
   kExclusion,
   // Raised by the layer above.
+  // Bundles are late or slow.
   kCensorship,
-  kComplaint,
-  kBadSignature,
+  kMalformedBatch,
+  // The log's time trails the local clock.
   kClockSkew,
 };
 
 // The values of the "cause" metric label, indexed by Suspicion.
-inline constexpr std::array<std::string_view, 10> kSuspicionNames = {
-    "timeout",   "disconnected", "transfer",  "equivocation",  "stale_term",
-    "exclusion", "censorship",   "complaint", "bad_signature", "clock_skew"};
+inline constexpr std::array<std::string_view, 9> kSuspicionNames = {
+    "timeout",   "disconnected", "transfer",        "equivocation", "stale_term",
+    "exclusion", "censorship",   "malformed_batch", "clock_skew"};
 
 }  // namespace fenceline::consensus

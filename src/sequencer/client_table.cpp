@@ -21,7 +21,7 @@ std::optional<Principal> ClientTable::identify_client(const crypto::PublicKey& k
 
 void ClientTable::add_link(wire::LinkId link, ClientId client) {
   const ClientState* state = context_.state.find_client(client);
-  links_[link] = {.client = client, .key_number = state != nullptr ? state->key_number : 0};
+  links_[link] = {.client = client, .key = state != nullptr ? state->key : crypto::PublicKey{}};
   LinkList& links = get_or_create(links_by_client_, client);
   if (links.size() == kMaxLinksPerClient) {
     context_.host.close_link(links.front());
@@ -52,15 +52,6 @@ std::span<const wire::LinkId> ClientTable::get_links(ClientId client) const {
   }
   const LinkList& links = links_by_client_[client.value];
   return {links.data(), links.size()};
-}
-
-void ClientTable::set_reading(ClientId client, bool is_enabled) {
-  for (const wire::LinkId link : get_links(client)) {
-    if (std::exchange(links_[link].is_reading, is_enabled) != is_enabled) {
-      context_.host.set_reading(link, is_enabled);
-      context_.counters.back_pressure_pauses += is_enabled ? 0 : 1;
-    }
-  }
 }
 
 void ClientTable::synchronize_registry() {
@@ -103,7 +94,7 @@ void ClientTable::revoke_if_unregistered(wire::LinkId link) {
   ClientLink& client_link = links_[link];
   const ClientState* state = context_.state.find_client(client_link.client);
   const bool is_registered =
-      state != nullptr && state->is_registered && state->key_number == client_link.key_number;
+      state != nullptr && state->is_registered && state->key == client_link.key;
   if (!is_registered && !std::exchange(client_link.is_revoked, true)) {
     scheduled_closes_.push_back({context_.host.get_time() + kRevocationGracePeriod, link});
   }

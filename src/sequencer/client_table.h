@@ -11,7 +11,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "sequencer/replica_context.h"
-#include "sequencer/token_bucket.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 
@@ -21,12 +21,13 @@ inline constexpr size_t kMaxLinksPerClient = 4;
 struct ClientLink {
   ClientId client;
   bool is_revoked = false;
-  bool is_reading = true;
-  uint64_t key_number = 0;
-  // These requests have priority at the leader, so their rates are limited.
-  TokenBucket escalation_budget{std::chrono::milliseconds(20), 4};
-  TokenBucket read_barrier_budget{std::chrono::microseconds(100), 16};
-  TokenBucket barrier_retry_budget{std::chrono::milliseconds(50), 4};
+  crypto::PublicKey key{};
+  // Of the last move that came on this link: its payload, its session and its exclusions.
+  Bytes move;
+  uint64_t session = 0;
+  ReplicaMask excluded_replicas = 0;
+  // The last one that was sent.
+  IngressStatus status;
 };
 
 class ClientTable {
@@ -40,9 +41,6 @@ class ClientTable {
   [[nodiscard]] ClientLink* find_link(wire::LinkId link);
   [[nodiscard]] std::span<const wire::LinkId> get_links(ClientId client) const;
   [[nodiscard]] size_t get_link_count() const { return links_.size(); }
-
-  // Stops or resumes reading from all links of `client`.
-  void set_reading(ClientId client, bool is_enabled);
 
   template <typename Message>
   void broadcast_message(const Message& message) {

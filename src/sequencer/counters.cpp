@@ -34,31 +34,26 @@ void Counters::collect_metrics(Metrics& metrics) const {
   commit_latency.collect_metrics("commit_latency_microseconds", metrics);
 
   metrics.add_counter("relayed_acknowledgments_total", relayed_acknowledgments);
-  metrics.add_counter("direct_attestations_total", direct_attestations);
   metrics.add_counter("resent_submissions_total", resent_submissions);
-  metrics.add_counter("requested_escalations_total", requested_escalations);
-  metrics.add_counter("forwarded_escalations_total", forwarded_escalations);
-  metrics.add_counter("admitted_escalations_total", admitted_escalations);
-  metrics.add_counter("complaints_total", received_complaints);
+  metrics.add_counter("relayed_bundles_total", relayed_bundles);
+  metrics.add_counter("forwarded_bundles_total", forwarded_bundles);
+  metrics.add_counter("answered_queries_total", answered_queries);
   metrics.add_counter("history_replays_total", history_replays);
-  metrics.add_counter("back_pressure_pauses_total", back_pressure_pauses);
   metrics.add_counter("rejected_frames_total", rejected_frames, {"layer", "sequencer"});
 
   const auto add_refusals = [&](const char* cause, uint64_t count) {
     metrics.add_counter("refusals_total", count, {"cause", cause});
   };
-  add_refusals("not_leader", refused_not_leader);
   add_refusals("sequence_gap", refused_sequence_gap);
-  add_refusals("invalid_signature", refused_invalid_signature);
   add_refusals("revoked_key", refused_revoked_key);
   add_refusals("queue_full", refused_queue_full);
-  add_refusals("rate_limit", refused_rate_limit);
 
   const auto add_lies = [&](const char* kind, uint64_t count) {
     metrics.add_counter("lies_detected_total", count, {"kind", kind});
   };
   add_lies("bad_signature", detected_invalid_signatures);
-  add_lies("forged_escalation", detected_forged_escalations);
+  add_lies("forged_bundle", detected_forged_bundles);
+  add_lies("malformed_batch", detected_malformed_batches);
   add_lies("censorship", detected_censorship);
   add_lies("clock_skew", detected_clock_skew);
 }

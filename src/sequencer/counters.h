@@ -27,29 +27,24 @@ struct Counters {
   uint64_t backup_path_orders = 0;
   // Batches by memory round trips: 1, 2, and 3 or more.
   std::array<uint64_t, 3> commits{};
-  // From the leader's proposal to its own decision.
+  // From the creation of each of this replica's bundles to its decision.
   LatencyHistogram commit_latency;
 
   uint64_t relayed_acknowledgments = 0;
-  uint64_t direct_attestations = 0;
   uint64_t resent_submissions = 0;
-  uint64_t requested_escalations = 0;
-  uint64_t forwarded_escalations = 0;
-  uint64_t admitted_escalations = 0;
-  uint64_t received_complaints = 0;
+  uint64_t relayed_bundles = 0;
+  uint64_t forwarded_bundles = 0;
+  uint64_t answered_queries = 0;
   uint64_t history_replays = 0;
-  uint64_t back_pressure_pauses = 0;
   uint64_t rejected_frames = 0;
 
-  uint64_t refused_not_leader = 0;
   uint64_t refused_sequence_gap = 0;
-  uint64_t refused_invalid_signature = 0;
   uint64_t refused_revoked_key = 0;
   uint64_t refused_queue_full = 0;
-  uint64_t refused_rate_limit = 0;
 
   uint64_t detected_invalid_signatures = 0;
-  uint64_t detected_forged_escalations = 0;
+  uint64_t detected_forged_bundles = 0;
+  uint64_t detected_malformed_batches = 0;
   uint64_t detected_censorship = 0;
   uint64_t detected_clock_skew = 0;
 

@@ -32,7 +32,7 @@ void EntryCache::reset(uint64_t entry_count) {
 }
 
 void EntryCache::append_record(const EntryRecord& record) {
-  FENCELINE_CHECK(record.attestation.entry.number == end_number_);
+  FENCELINE_CHECK(record.entry.position.number == end_number_);
   const size_t size = record.payload.size();
   if (payload_offset_ + size > capacity_.payload_bytes) {
     payload_position_ += capacity_.payload_bytes - payload_offset_;
@@ -71,7 +71,7 @@ const EntryRecord* EntryCache::find_by_slot(uint64_t slot) const {
   uint64_t high = end_number_;
   while (low < high) {
     const uint64_t middle = low + (high - low) / 2;
-    if (records_[get_index(middle)].attestation.entry.last_slot < slot) {
+    if (records_[get_index(middle)].entry.position.last_slot < slot) {
       low = middle + 1;
     } else {
       high = middle;

@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "config/cluster_config.h"
-#include "session/entry.h"
+#include "session/entry_record.h"
 
 namespace fenceline::sequencer {
 

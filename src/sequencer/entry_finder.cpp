@@ -3,8 +3,8 @@
 namespace fenceline::sequencer {
 namespace {
 
-constexpr size_t kTurnsPerPoll = 8;
-constexpr size_t kRecordsPerTurn = 16;
+constexpr size_t kLookupsPerPoll = 8;
+constexpr size_t kRecordsPerLookupStep = 16;
 // A replay costs its duration and a pause of equal length, up to kMaxReplayPause. Idle time pays
 // for up to kMaxReplayCredit in advance, so the replays that follow an outage do not pause.
 constexpr Duration kMaxReplayPause = std::chrono::milliseconds(500);
@@ -19,7 +19,7 @@ const EntryRecord* find_cached_record(const EntryCache& cache, EntryLocation loc
                                       std::optional<ClientId> payload_client) {
   const EntryRecord* record = location.find_record(cache);
   const bool lacks_payload = record != nullptr && record->client == payload_client &&
-                             record->attestation.entry.number < cache.get_first_payload_number();
+                             record->entry.position.number < cache.get_first_payload_number();
   return lacks_payload ? nullptr : record;
 }
 
@@ -30,12 +30,6 @@ EntryFinder::EntryFinder(const ReplicaContext& context, HistorySource history)
       history_(std::move(history)),
       recent_entries_(compute_cache_capacity(context.config.tuning)) {
   recent_entries_.prefault_memory();
-}
-
-void EntryFinder::cancel_lookups(wire::LinkId link) {
-  for (std::deque<Lookup>* queue : {&runnable_, &blocked_, &resumed_}) {
-    std::erase_if(*queue, [&](const Lookup& lookup) { return lookup.link == link; });
-  }
 }
 
 TimePoint EntryFinder::poll() {
@@ -54,30 +48,30 @@ const EntryRecord* EntryFinder::find_record(const Lookup& lookup) const {
 }
 
 const EntryRecord* EntryFinder::find_recent_record(EntryLocation location,
-                                                   ClientId payload_client) const {
+                                                   std::optional<ClientId> payload_client) const {
   const EntryRecord* record = find_cached_record(recent_entries_, location, payload_client);
   return record != nullptr && !is_removed(*record) ? record : nullptr;
 }
 
 // Caches differ between replicas. If they served removed entries, a client could get no quorum.
 bool EntryFinder::is_removed(const EntryRecord& record) const {
-  return record.attestation.entry.last_slot - record.order_count < history_.get_last_removed_slot();
+  return record.entry.position.last_slot - record.order_count < history_.get_last_removed_slot();
 }
 
 void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
-  for (size_t turn = 0; turn < kTurnsPerPoll && !queue.empty(); ++turn) {
+  for (size_t step = 0; step < kLookupsPerPoll && !queue.empty(); ++step) {
     Lookup lookup = std::move(queue.front());
     queue.pop_front();
     std::optional<EntryLocation> next = lookup.location;
     for (size_t record_count = 0; next; ++record_count) {
       lookup.location = *next;
       const EntryRecord* record = find_record(lookup);
-      if (record == nullptr || record_count == kRecordsPerTurn) {
+      if (record == nullptr || record_count == kRecordsPerLookupStep) {
         (record == nullptr ? blocked_ : queue).push_back(std::move(lookup));
         break;
       }
       if (is_removed(*record)) {
-        lookup.on_failure(ReadStatus::kOutOfRetention);
+        lookup.on_failure(/*is_out_of_retention=*/true);
         break;
       }
       next = lookup.on_record(*record);
@@ -157,8 +151,7 @@ void EntryFinder::finish_replay() {
   // The lookup that started the replay is still first, unless it was cancelled.
   if (!blocked_.empty() && blocked_.front().location == replay->target &&
       find_record(blocked_.front()) == nullptr) {
-    blocked_.front().on_failure(replay->listener.is_out_of_retention() ? ReadStatus::kOutOfRetention
-                                                                       : ReadStatus::kNotApplied);
+    blocked_.front().on_failure(replay->listener.is_out_of_retention());
     blocked_.pop_front();
   }
   std::move(blocked_.begin(), blocked_.end(), std::back_inserter(resumed_));

@@ -1,28 +1,26 @@
 // Finds the records of applied entries: in the cache of recent ones, or else by replaying history.
 //
-// Lookups take turns, and one poll visits a bounded number of records. One replay runs at a time,
-// for the lookup that has waited longest, and serves all others that it covers. After a burst,
-// replays run at most half of the time. The owner bounds the number of lookups.
-// Thread: the core thread.
+// Lookups run round robin, and one poll visits a bounded number of records. One replay runs at a
+// time, for the lookup that has waited longest, and serves all others that it covers. After a
+// burst, replays run at most half of the time. The owner bounds the number of lookups. Thread: the
+// core thread.
 #pragma once
 
 #include <deque>
 
 #include "sequencer/history_replay.h"
 #include "sequencer/replica_context.h"
-#include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 
-// The callbacks run inside EntryFinder::poll. They may start lookups, but not cancel any.
+// The callbacks run inside EntryFinder::poll.
 struct Lookup {
-  wire::LinkId link;
   // An entry that this replica has applied.
   EntryLocation location;
   // Returns the next entry to visit, or nullopt to end the lookup.
   std::function<std::optional<EntryLocation>(const EntryRecord&)> on_record;
-  // Ends the lookup.
-  std::function<void(ReadStatus)> on_failure;
+  // Ends the lookup. Either retention has removed the entry, or `location` names none.
+  std::function<void(bool is_out_of_retention)> on_failure;
   // The client whose records need their payloads. Other records may lack them.
   std::optional<ClientId> payload_client;
 };
@@ -36,9 +34,8 @@ class EntryFinder {
 
   // Returns null unless the entry is in the cache of recent ones, and retained.
   [[nodiscard]] const EntryRecord* find_recent_record(EntryLocation location,
-                                                      ClientId payload_client) const;
+                                                      std::optional<ClientId> payload_client) const;
   void start_lookup(Lookup lookup) { runnable_.push_back(std::move(lookup)); }
-  void cancel_lookups(wire::LinkId link);
   TimePoint poll();
 
  private:

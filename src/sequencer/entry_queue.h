@@ -28,14 +28,13 @@ class EntryQueue {
     const ByteView remaining = ByteView(buffer_).subspan(offset_);
     wire::Reader reader(remaining);
     QueuedEntry front;
-    const bool is_decoded = reader.read(front.entry);
+    const bool is_decoded = read_entry(reader, front.entry);
     FENCELINE_CHECK(is_decoded);
     front.encoded = remaining.first(remaining.size() - reader.get_remaining().size());
     return front;
   }
 
   void pop_entry(const QueuedEntry& front) { offset_ += front.encoded.size(); }
-  void clear_entries() { offset_ = buffer_.size(); }
 
   [[nodiscard]] size_t get_size_bytes() const { return buffer_.size() - offset_; }
   [[nodiscard]] size_t get_capacity_bytes() const { return buffer_.capacity(); }

@@ -34,7 +34,7 @@ void HistoryReplay::on_entry(const EntryRecord& record) {
     return;
   }
   cache_.append_record(record);
-  const EntryReference& entry = record.attestation.entry;
+  const EntryPosition& entry = record.entry.position;
   // Comparing slots too bounds the replay when a client names a number that does not fit its slot.
   const bool has_reached_target =
       target_.number == 0 ? entry.last_slot >= target_.slot

@@ -1,146 +1,143 @@
 #include "sequencer/leader_monitor.h"
 
+#include <fmt/core.h>
+
 namespace fenceline::sequencer {
 namespace {
 
 using consensus::Suspicion;
 
-// Registry changes and read barriers precede all orders at the leader, so load does not delay them.
-constexpr Duration kSessionlessTimeout = std::chrono::milliseconds(600);
+// Covers the leader's scheduling and batching. A lying leader can add this much and stay.
+constexpr Duration kTurnaroundFloor = std::chrono::milliseconds(4);
+// A commit takes the hop to the leader, a wait for the group commit in progress, the write and, on
+// the backup path, the echo.
+constexpr int kRoundTripsPerCommit = 4;
+// The level of a DelayMeter at which a replica votes. It outlasts two TCP retransmission timeouts,
+// and two lying leaders in a row are gone within 1.5 s.
+constexpr Duration kVoteLevel = std::chrono::milliseconds(500);
+// The peers' meters start only with the relay, so it comes early. It costs only signatures.
+constexpr Duration kRelayLevel = kVoteLevel / 5;
+// The excess over kVoteLevel keeps a vote up until the peers' votes join it.
+constexpr Duration kMaxLevel = kVoteLevel + 2 * kRelayLevel;
+// The log's time trails a correct clock by a status interval and the skew of the other clocks.
+constexpr Duration kMaxClockLag = 2 * kMaxClockLead;
+constexpr uint32_t kMaxFloorDoublings = 6;
 
 }  // namespace
 
 LeaderMonitor::LeaderMonitor(const ReplicaContext& context, consensus::ReplicatedLog& log,
-                             const RegistryRequests& registry_requests)
+                             const BundleSender& bundles)
     : context_(context),
       log_(log),
-      registry_requests_(registry_requests),
-      censorship_(context, progress_clock_),
-      complaints_(context.config.max_byzantine_replicas) {}
+      bundles_(bundles),
+      bundle_meters_(context.config.get_replica_count()) {}
 
-void LeaderMonitor::on_term_change(uint64_t term) {
-  term_ = term;
-  term_start_ = progress_clock_.get_time();
-  progress_clock_.on_term_change();
-  censorship_.on_term_change(term);
-  read_barriers_.clear_barriers();
-  timeout_complaints_ = {};
-  complaints_.on_term_change();
-  clock_monitor_.on_term_change();
-  suspicions_.reset();
+void LeaderMonitor::on_term_change() {
+  slow_term_count_ += suspects_censorship_ || should_relay_ ? 1 : 0;
+  last_delay_time_ = context_.host.get_time();
+  std::ranges::fill(bundle_meters_, DelayMeter());
+  clock_meter_ = {};
+  should_relay_ = suspects_censorship_ = suspects_clock_ = false;
 }
 
-void LeaderMonitor::on_batch(uint64_t term, const std::optional<BatchHeader>& header) {
-  if (term != term_ || !header || log_.is_catching_up()) {
+void LeaderMonitor::on_malformed_batch(uint64_t term) {
+  if (term != log_.get_epoch().term || std::exchange(malformed_batch_term_, term) == term) {
     return;
   }
-  const WallTime local_time = context_.host.get_wall_time();
-  // After a restart, the last batches from before it are old although the leader's clock is right.
-  if (progress_clock_.is_replay_allowed() && header->timestamp < local_time) {
-    return;
-  }
-  if (clock_monitor_.check_timestamp(header->timestamp, local_time, context_.host.get_time())) {
-    ++context_.counters.detected_clock_skew;
-    context_.host.write_log(wire::LogLevel::kWarning,
-                            "the leader's timestamps are far from this host's clock; check time "
-                            "synchronization on both hosts");
-  }
-}
-
-void LeaderMonitor::on_complaint(ClientId client, const Complaint& complaint) {
-  ++context_.counters.received_complaints;
-  const TimePoint now = context_.host.get_time();
-  if (complaint.term != term_ ||
-      (complaint.is_timeout && !timeout_complaints_.add_complaint(client, context_.state, now))) {
-    return;
-  }
-  if (!complaints_.add_complaint(client, now, complaint.is_timeout)) {
-    ++context_.counters.refused_rate_limit;
-  }
-}
-
-void LeaderMonitor::on_read_barrier_retry(const ForwardedReadBarrier& barrier, bool should_time) {
-  if (log_.get_leader() == context_.self) {
-    return;
-  }
-  if (should_time) {
-    read_barriers_.add_barrier(barrier);
-  } else if (const std::optional<wire::LinkId> link = log_.get_replica_link(log_.get_leader())) {
-    read_barriers_.forward_once(*link, barrier);
-  }
-}
-
-void LeaderMonitor::on_restore(uint64_t batch_count) {
-  // The state may have skipped a timed barrier.
-  read_barriers_.clear_barriers();
-  if (!std::exchange(has_restored_, true) && batch_count > 0) {
-    progress_clock_.on_restart();
-  }
-}
-
-bool LeaderMonitor::poll_overdue(Duration start) {
-  start = std::max(start, term_start_);
-  if (sessionless_timer_.start != start) {
-    sessionless_timer_ = {.start = start};
-  }
-  return progress_clock_.poll_expiry(sessionless_timer_, kSessionlessTimeout) &&
-         !log_.is_catching_up();
-}
-
-Duration LeaderMonitor::poll_registry_change() {
-  const config::SignedRegistryChange* change = registry_requests_.find_next_change();
-  if (change == nullptr) {
-    awaited_change_ = {};
-    return progress_clock_.get_time();
-  }
-  if (awaited_change_.number != change->statement.number) {
-    awaited_change_ = {change->statement.number, progress_clock_.get_time()};
-  }
-  return awaited_change_.start;
+  ++context_.counters.detected_malformed_batches;
+  context_.host.write_log(
+      wire::LogLevel::kWarning,
+      fmt::format("{} wrote a malformed batch in term {}; treat it as compromised and replace it",
+                  to_string(to_principal(log_.get_leader())), term));
+  log_.set_suspicion(Suspicion::kMalformedBatch, true);
 }
 
 TimePoint LeaderMonitor::poll() {
   const TimePoint now = context_.host.get_time();
-  // Every decision restarts the leader timeout, so each counts here too, even one without a batch.
-  if (const memory::LogPrefix& decided = log_.get_decided_prefix();
-      counted_decision_.is_before(decided) && decided.epoch.term == term_) {
-    counted_decision_ = decided;
-    const Duration timeout = compute_forwarding_timeout(log_.get_base_leader_timeout());
-    progress_clock_.record_decision(now, timeout / 3, log_.get_decided_batch_count(),
-                                    log_.get_delivered_batch_count());
-    censorship_.on_progress(timeout);
-    log_.set_overloaded(censorship_.is_leader_overloaded());
+  consensus::RoundTripProbe& probe = log_.get_round_trip_probe();
+  const Duration floor = get_turnaround_floor();
+  const Duration max_turnaround = floor + kRoundTripsPerCommit * probe.get_round_trip();
+  const bool can_judge = !log_.is_leading() && log_.is_term_deciding() && !log_.is_catching_up() &&
+                         !log_.is_storage_full();
+  // While the probe is overdue too, the delay is the memory nodes', the network's or this
+  // process's.
+  const bool is_leader_accountable = can_judge && probe.get_pending_duration() <= max_turnaround;
+  // This process polls once per kSampleDuration while it matters, unless it is paused.
+  const Duration elapsed = std::min(now - std::exchange(last_poll_time_, now), kSampleDuration);
+  const auto advance_meter = [&](DelayMeter& meter, Timeliness timeliness) {
+    meter.advance_time(elapsed, is_leader_accountable ? timeliness : Timeliness::kIdle,
+                       scale_duration(kMaxLevel));
+  };
+
+  const Duration clock_lag = get_excess_clock_lag();
+  advance_meter(clock_meter_, clock_lag > max_turnaround ? Timeliness::kLate : Timeliness::kTimely);
+  bool needs_probe = clock_lag > floor;
+  for (ReplicaId ingress; ingress.value < bundle_meters_.size(); ++ingress.value) {
+    const BundleTiming& timing = bundles_.get_timing(ingress);
+    advance_meter(bundle_meters_[ingress.value], classify_timing(timing, now, max_turnaround));
+    needs_probe = needs_probe || classify_timing(timing, now, floor) == Timeliness::kLate;
   }
-  TimePoint deadline = complaints_.poll(now);
-  if (!censorship_.is_idle()) {
-    deadline = std::min(deadline, censorship_.poll(log_.get_replica_link(log_.get_leader())));
+  update_suspicions();
+  if (can_judge && needs_probe) {
+    probe.request_sample();
+    return now + floor;
   }
-  const Duration barrier_start = read_barriers_.forward_barriers(
-      log_.get_replica_link(log_.get_leader()), progress_clock_.get_time());
-  const bool is_entry_overdue = poll_overdue(std::min(poll_registry_change(), barrier_start));
-  const bool is_censoring = is_entry_overdue || censorship_.is_leader_censoring();
-  bool has_changed = set_suspicion(Suspicion::kCensorship, is_censoring);
-  context_.counters.detected_censorship += has_changed && is_censoring ? 1 : 0;
-  has_changed |= set_suspicion(Suspicion::kComplaint, complaints_.has_accepted_complaint());
-  has_changed |=
-      set_suspicion(Suspicion::kBadSignature, context_.state.has_invalid_signature(term_));
-  has_changed |= set_suspicion(Suspicion::kClockSkew, clock_monitor_.is_leader_skewed());
-  // The log acts on suspicions in its next poll.
-  return has_changed ? now : deadline;
+  return kNoDeadline;
 }
 
-bool LeaderMonitor::set_suspicion(Suspicion cause, bool is_suspected) {
-  const auto index = static_cast<size_t>(cause);
-  if (suspicions_[index] == is_suspected) {
-    return false;
+void LeaderMonitor::update_suspicions() {
+  const TimePoint now = context_.host.get_time();
+  const Duration own_level = bundle_meters_[context_.self.value].get_level();
+  const Duration level = std::ranges::max(bundle_meters_, {}, &DelayMeter::get_level).get_level();
+  // Relaying lasts until the meter has drained, or a leader could serve only relayed bundles.
+  should_relay_ = own_level > (should_relay_ ? Duration::zero() : kRelayLevel);
+  if (level > kRelayLevel) {
+    last_delay_time_ = now;
+  } else if (slow_term_count_ > 0 &&
+             now - last_delay_time_ > (slow_term_count_ * slow_term_count_) * kMaxLevel) {
+    --slow_term_count_;
+    last_delay_time_ = now;
   }
-  suspicions_[index] = is_suspected;
-  if (is_suspected) {
-    log_.suspect_leader(cause);
-  } else {
-    log_.clear_suspicion(cause);
+
+  const auto update = [&](Suspicion cause, Duration cause_level, bool& is_suspected,
+                          uint64_t& counter) {
+    if (is_suspected != (cause_level >= scale_duration(kVoteLevel))) {
+      is_suspected = !is_suspected;
+      counter += is_suspected ? 1 : 0;
+      log_.set_suspicion(cause, is_suspected);
+    }
+  };
+  update(Suspicion::kCensorship, level, suspects_censorship_,
+         context_.counters.detected_censorship);
+  update(Suspicion::kClockSkew, clock_meter_.get_level(), suspects_clock_,
+         context_.counters.detected_clock_skew);
+}
+
+Duration LeaderMonitor::scale_duration(Duration duration) const {
+  return duration * std::max<int64_t>(
+                        context_.config.tuning.leader_timeout / config::Tuning().leader_timeout, 1);
+}
+
+// A witness quorum of slow leaders includes a correct one, so the floor is too low for this site.
+Duration LeaderMonitor::get_turnaround_floor() const {
+  const uint32_t doubling_count = slow_term_count_ / context_.config.get_quorums().witness;
+  return scale_duration(kTurnaroundFloor) * (1 << std::min(doubling_count, kMaxFloorDoublings));
+}
+
+// With f = 0 one vote deposes, and it could come from the replica whose clock is wrong.
+Duration LeaderMonitor::get_excess_clock_lag() const {
+  if (context_.config.max_byzantine_replicas == 0) {
+    return Duration::zero();
   }
-  return true;
+  return context_.host.get_wall_time() - context_.state.get_timestamp() - kMaxClockLag;
+}
+
+void LeaderMonitor::collect_metrics(Metrics& metrics) const {
+  for (size_t index = 0; index < bundle_meters_.size(); ++index) {
+    metrics.add_gauge("leader_delay_microseconds",
+                      bundle_meters_[index].get_level() / std::chrono::microseconds(1),
+                      {"ingress", std::to_string(index)});
+  }
 }
 
 }  // namespace fenceline::sequencer

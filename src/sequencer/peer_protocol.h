@@ -1,52 +1,76 @@
-// Messages between the leader and a follower.
+// The sequencer's messages between replicas. The frames of one poll leave in one send per link.
 #pragma once
 
+#include "crypto/mac.h"
+#include "session/batch.h"
 #include "session/client_protocol.h"
 
 namespace fenceline::sequencer {
 
-// A follower verifies and forwards at most one escalation per interval, on average.
-inline constexpr Duration kForwardingInterval = std::chrono::milliseconds(2);
-// A follower times this many read barriers at once. It forwards one untimed barrier per interval on
-// average: after an outage most clients need that, since the leader does not read backlogged links.
-inline constexpr size_t kMaxTimedBarriers = 128;
-inline constexpr Duration kBarrierForwardingInterval = std::chrono::milliseconds(1);
-
-// The sender's acknowledgment MACs for the applied entries of one batch.
+// To a bundle's ingress: the sender's acknowledgment MACs for the bundle's applied entries.
 struct MacRun {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 48;
   wire::CausalPath path;
-  // The EntryReference::number of the first MAC; the others follow consecutively.
+  // The EntryPosition::number of the first MAC; the others follow consecutively.
   uint64_t first_entry_number = 0;
   ByteView macs;
   FENCELINE_FIELDS(path, first_entry_number, macs)
 };
 
-// A client's escalation. The sender times the entries below `end_sequence`.
-struct ForwardedEntries {
+// To the leader: a bundle of the sender, or a signed one that a peer has relayed to the sender.
+struct BundleSubmission {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 49;
-  Escalation escalation;
-  uint64_t end_sequence = 0;
-  FENCELINE_FIELDS(escalation, end_sequence)
+  wire::CausalPath path;
+  // The sender awaits no earlier bundle of this ingress, so the leader drops those that it queued.
+  bool is_oldest = false;
+  // The sender has not yet seen a copy of the bundle in a batch above this number.
+  uint64_t applied_batch_count = 0;
+  Bundle bundle;
+  FENCELINE_FIELDS(path, is_oldest, applied_batch_count, bundle)
 };
 
-// From the leader of `term`: the followers whose MACs it does not need promptly.
-struct SpareFollowers {
+// To the other followers: the sender's oldest bundle, signed, for them to submit and to time.
+struct BundleRelay {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 50;
-  uint64_t term = 0;
-  ReplicaMask followers = 0;
-  FENCELINE_FIELDS(term, followers)
+  Bundle bundle;
+  FENCELINE_FIELDS(bundle)
 };
 
-// A client's retried ReadBarrierRequest, which the sender may time. It is unsigned, since a barrier
-// changes no state.
-struct ForwardedReadBarrier {
+// The clients that other replicas should recommend a replica to.
+enum class ClientCapacity : uint8_t { kNone, kOwnShare, kAllClients, kMaxValue = kAllClients };
+
+// To every replica, periodically.
+struct PeerStatus {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 51;
-  ClientId client;
-  Nonce nonce{};
-  FENCELINE_FIELDS(client, nonce)
+  ClockStatement clock;
+  // The sender sends no further MAC for an entry up to this number.
+  uint64_t entry_count = 0;
+  ClientCapacity capacity = ClientCapacity::kNone;
+  FENCELINE_FIELDS(clock, entry_count, capacity)
 };
 
-using PeerMessage = std::variant<MacRun, ForwardedEntries, SpareFollowers, ForwardedReadBarrier>;
+// From an ingress to every replica: a client's query, all of whose entries the ingress has applied.
+struct PeerQuery {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 52;
+  uint64_t query_id = 0;
+  ClientId client;
+  // The key of the client's link, which the operator may have replaced since.
+  crypto::PublicKey client_key{};
+  Query query;
+  FENCELINE_FIELDS(query_id, client, client_key, query)
+};
+
+struct PeerAnswer {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 53;
+  uint64_t query_id = 0;
+  // What `mac` covers. The ingress computes the answer itself, unless it is a status.
+  crypto::Digest digest{};
+  crypto::Mac mac{};
+  std::optional<ClientStatus> status;
+  FENCELINE_FIELDS(query_id, digest, mac, status)
+};
+
+using PeerMessage =
+    std::variant<MacRun, BundleSubmission, BundleRelay, PeerStatus, PeerQuery, PeerAnswer>;
 
 }  // namespace fenceline::sequencer

@@ -1,67 +1,81 @@
-// Answers clients directly: attestations, session ends and reads.
+// Answers the queries that the ingresses forward, this replica's own included, and MACs the
+// answers.
 //
-// Invariant: every statement follows from the decided history alone, so a replica that lags is
-// silent or says kNotApplied, and is never wrong.
-// Limits, per link: one attestation request, and kMaxPendingReadsPerLink reads from history.
-// A read beyond that, or on a backlogged link, gets kBusy.
+// Each ingress has a FIFO queue and a budget of work per poll, so a liar delays only its own
+// queries. A query that this replica cannot answer yet blocks its queue: a correct ingress forwards
+// only what is decided.
+// Limits: queries per ingress, and lookups in the history per ingress and per client. Further
+// queries are dropped, and their clients repeat them.
 // Thread: the core thread.
 #pragma once
 
-#include <map>
+#include <set>
 
-#include "sequencer/client_table.h"
+#include "sequencer/answer_builder.h"
 #include "sequencer/entry_finder.h"
+#include "sequencer/mac_keys.h"
+#include "sequencer/peer_protocol.h"
 
 namespace fenceline::sequencer {
 
+// A learner's fresh reads; see consensus::Learner.
+struct BarrierSource {
+  std::function<uint64_t()> start_barrier;
+  std::function<bool(uint64_t barrier)> has_passed_barrier;
+};
+
+// Sends `answer` to `ingress`. `encoded` is the Answer that it covers.
+using AnswerSink =
+    std::function<void(ReplicaId ingress, const PeerAnswer& answer, ByteView encoded)>;
+
 class QueryService {
  public:
-  QueryService(const ReplicaContext& context, ClientTable& clients, HistorySource history);
+  QueryService(const ReplicaContext& context, MacKeys& mac_keys, HistorySource history,
+               BarrierSource barriers, AnswerSink send_answer);
 
-  void on_attestation_request(wire::LinkId link, ClientId client,
-                              const AttestationRequest& request);
-  void on_read_request(wire::LinkId link, ClientId client, uint64_t request_id,
-                       EntryLocation location);
-  void on_read_barrier_request(wire::LinkId link, ClientId client, const Nonce& nonce);
-  void on_link_down(wire::LinkId link);
+  // Requires is_valid_query.
+  void enqueue_query(ReplicaId ingress, const PeerQuery& query);
+  // Drops the queued queries of `ingress`, whose process may have ended.
+  void on_link_down(ReplicaId ingress) { ingresses_[ingress.value].queries.clear(); }
 
-  void on_entry(const EntryRecord& record, wire::CausalPath path);
-  void on_read_barrier(ClientId client, const Nonce& nonce);
-  void on_session_closed(ClientId client, CloseCause cause);
-  // The state machine was restored from a checkpoint, possibly past requested entries.
-  void on_restore();
-  TimePoint poll() { return finder_.poll(); }
+  void on_entry(const EntryRecord& record) { finder_.get_recent_entries().append_record(record); }
+  void on_restore() { finder_.get_recent_entries().reset(context_.state.get_entry_count()); }
+  TimePoint poll();
 
  private:
-  struct LinkQueries {
-    ClientId client;
-    AttestationRequest request;
-    // Whether a lookup is following the client's entries backwards for `request`.
-    bool is_scanning = false;
-    // Whether `request` was renewed during that lookup. Restarting the lookup at once would let a
-    // client's retries keep it from ever reaching old history.
-    bool needs_rescan = false;
-    size_t pending_read_count = 0;
-    std::optional<Nonce> read_barrier_nonce;
+  struct StatusRead {
+    uint64_t barrier = 0;
+    PeerQuery query;
   };
 
-  void start_scan(wire::LinkId link);
-  std::optional<EntryLocation> visit_record(wire::LinkId link, const EntryRecord& record);
-  void fail_scan(wire::LinkId link, ReadStatus status);
-  void finish_scan(wire::LinkId link);
-  void send_attestation(wire::LinkId link, const Attestation& attestation, wire::CausalPath path);
-  // `last_entry` is the client's last entry with a session number of at most `session`.
-  void send_session_end(wire::LinkId link, uint64_t session, const EntryReference& last_entry);
-  void send_record(wire::LinkId link, ClientId client, uint64_t request_id, EntryRecord record);
+  struct IngressQueries {
+    std::deque<PeerQuery> queries;
+    std::deque<StatusRead> status_reads;
+    // The client and the identifier of each query that `finder_` works on.
+    std::set<std::pair<ClientId, uint64_t>> lookups;
+  };
+
+  // Returns false if no query of `ingress` can be answered now.
+  bool serve_ingress(ReplicaId ingress);
+  void answer_status(ReplicaId ingress, const PeerQuery& query);
+  void answer_from_records(ReplicaId ingress, const PeerQuery& query);
+  void start_lookup(ReplicaId ingress, const PeerQuery& query, EntryLocation location,
+                    AnswerBuilder builder);
+  void send_answer(ReplicaId ingress, const PeerQuery& query, ByteView encoded,
+                   const std::optional<ClientStatus>& status = std::nullopt);
+  [[nodiscard]] uint64_t get_total_cost() const;
 
   const ReplicaContext& context_;
-  ClientTable& clients_;
+  MacKeys& mac_keys_;
   EntryFinder finder_;
-  std::map<wire::LinkId, LinkQueries> queries_;
-  // For each client, whether a request may cover an entry that is not applied yet.
-  std::vector<uint8_t> is_watched_;
-  // Each client's last read barrier, which can be applied before its request arrives here.
-  std::vector<std::optional<ReadBarrierReply>> last_read_barriers_;
+  BarrierSource barriers_;
+  AnswerSink send_answer_;
+  // Indexed by replica.
+  std::vector<IngressQueries> ingresses_;
+  // The learner begins a barrier's read in its next poll.
+  bool has_new_barrier_ = false;
+  // The work so far, other than key agreements, in the unit of bundle_limits.h.
+  uint64_t cost_ = 0;
 };
 
 }  // namespace fenceline::sequencer

@@ -22,6 +22,10 @@ std::string RegistryRequests::validate_change(const config::SignedRegistryChange
     return fmt::format("client identifier {} is out of range; use one below {}",
                        addition->client.value, config::kMaxClientCount);
   }
+  if (wire::get_encoded_size(change) > kMaxEntryPayloadBytes) {
+    return fmt::format("the registry change exceeds {} bytes; use a shorter host name",
+                       kMaxEntryPayloadBytes);
+  }
   if (requests_.size() == kMaxPendingRegistryChanges) {
     return fmt::format("{} registry changes are pending; retry after they are applied",
                        requests_.size());

@@ -15,6 +15,8 @@ struct ReplicaContext {
   const crypto::PrivateKey& key;
   const StateMachine& state;
   Counters& counters;
+
+  [[nodiscard]] ReplicaSigner get_signer() const { return {config, self, key}; }
 };
 
 }  // namespace fenceline::sequencer

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/overloaded.h"
 #include "config/change_description.h"
-#include "sequencer/entry_run.h"
 
 namespace fenceline::sequencer {
 namespace {
@@ -25,6 +25,11 @@ HistorySource make_history_source(consensus::MemoryClient& memory) {
   return {create_reader, [&memory] { return memory.get_remote().get_retained_seek_key(); }};
 }
 
+BarrierSource make_barrier_source(consensus::ReplicatedLog& log) {
+  return {[&log] { return log.start_barrier(); },
+          [&log](uint64_t barrier) { return log.has_passed_barrier(barrier); }};
+}
+
 }  // namespace
 
 ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, ReplicaId id,
@@ -34,13 +39,19 @@ ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, 
       state_(config_),
       context_{host, config_, id, key_, state_, counters_},
       log_(host, config_, id, key_, *this),
-      clients_(context_),
-      queries_(context_, clients_, make_history_source(log_.get_memory_client())),
-      relay_(context_, compute_relay_capacity(config_.tuning)),
-      acknowledger_(context_, relay_),
+      peers_(context_),
+      proposals_(context_),
+      bundles_(context_, peers_, proposals_),
+      leader_monitor_(context_, log_, bundles_),
+      mac_keys_(context_),
+      query_service_(context_, mac_keys_, make_history_source(log_.get_memory_client()),
+                     make_barrier_source(log_), std::bind_front(&ReplicaCore::send_answer, this)),
       registry_requests_(context_),
-      leader_monitor_(context_, log_, registry_requests_),
-      client_service_(context_, clients_, queries_, relay_, leader_monitor_) {}
+      clients_(context_),
+      assembler_(context_, compute_assembler_capacity(config_.tuning)),
+      query_relay_(context_, peers_, query_service_),
+      ingress_(context_, peers_, clients_, bundles_, assembler_, query_relay_),
+      statistics_(state_, config_.get_replica_count()) {}
 
 std::optional<Principal> ReplicaCore::identify_peer(const crypto::PublicKey& key) const {
   const std::optional<Principal> node = log_.identify_peer(key);
@@ -49,26 +60,33 @@ std::optional<Principal> ReplicaCore::identify_peer(const crypto::PublicKey& key
 
 void ReplicaCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
   if (peer.role == Role::kClient) {
-    client_service_.on_link_up(link, ClientId{peer.index});
-    acknowledger_.prepare_key(ClientId{peer.index});
-  } else {
-    node_links_[link] = peer;
-    log_.on_link_up(link, peer, is_outgoing);
+    ingress_.on_link_up(link, ClientId{peer.index});
+    return;
+  }
+  log_.on_link_up(link, peer, is_outgoing);
+  if (peer == to_principal(context_.self)) {
+    return;
+  }
+  node_links_[link] = peer;
+  if (peer.role == Role::kReplica) {
+    peers_.on_link_up(link, ReplicaId{peer.index}, is_outgoing);
   }
 }
 
 void ReplicaCore::on_link_down(wire::LinkId link) {
   if (clients_.find_link(link) != nullptr) {
-    client_service_.on_link_down(link);
-  } else {
-    if (const auto removed = node_links_.extract(link);
-        removed && removed.mapped() == to_principal(log_.get_leader())) {
-      // The message that ends this role may have been lost.
-      set_spare(false);
-    }
-    log_.on_link_down(link);
-    registry_requests_.on_link_down(link);
+    ingress_.on_link_down(link);
+    return;
   }
+  if (const auto removed = node_links_.extract(link);
+      removed && removed.mapped().role == Role::kReplica) {
+    const ReplicaId replica{removed.mapped().index};
+    peers_.on_link_down(link, replica);
+    bundles_.on_link_down(link);
+    query_service_.on_link_down(replica);
+  }
+  log_.on_link_down(link);
+  registry_requests_.on_link_down(link);
 }
 
 void ReplicaCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
@@ -77,7 +95,7 @@ void ReplicaCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& ke
 
 void ReplicaCore::on_frame(wire::LinkId link, ByteView frame) {
   if (ClientLink* client_link = clients_.find_link(link)) {
-    client_service_.on_frame(link, *client_link, frame, admission_.get());
+    ingress_.on_frame(link, *client_link, frame);
   } else if (!log_.on_frame(link, frame) && !handle_node_frame(link, frame)) {
     ++counters_.rejected_frames;
   }
@@ -90,7 +108,7 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
   }
   const Principal peer = found->second;
   if (peer.role == Role::kReplica) {
-    return handle_replica_frame(ReplicaId{peer.index}, frame);
+    return handle_replica_frame(link, ReplicaId{peer.index}, frame);
   }
   const std::optional<OperatorMessage> message = wire::decode_message<OperatorMessage>(frame);
   if (peer.role != Role::kOperator || !message) {
@@ -100,104 +118,102 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
   return true;
 }
 
-bool ReplicaCore::handle_replica_frame(ReplicaId sender, ByteView frame) {
+bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame) {
+  const Overloaded handle{
+      [&](const MacRun& run) { return assembler_.add_mac_run(sender, run); },
+      [&](const BundleSubmission& submission) { return proposals_.add_bundle(sender, submission); },
+      [&](const BundleRelay& relay) { return bundles_.on_relay(link, sender, relay.bundle); },
+      [&](const PeerStatus& status) {
+        if (status.clock.replica != sender) {
+          return false;
+        }
+        peers_.on_status(link, sender, status);
+        proposals_.add_clock(status.clock);
+        assembler_.record_progress(sender, status.entry_count);
+        return true;
+      },
+      [&](const PeerQuery& query) {
+        if (!is_valid_query(query.query)) {
+          return false;
+        }
+        query_service_.enqueue_query(sender, query);
+        return true;
+      },
+      [&](const PeerAnswer& answer) {
+        query_relay_.on_answer(sender, answer, {});
+        return true;
+      }};
   const std::optional<PeerMessage> message = wire::decode_message<PeerMessage>(frame);
-  if (!message) {
-    return false;
+  return message && std::visit(handle, *message);
+}
+
+void ReplicaCore::send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteView encoded) {
+  if (ingress == context_.self) {
+    query_relay_.on_answer(ingress, answer, encoded);
+  } else {
+    context_.host.send(peers_.get_reply_link(ingress), answer);
   }
-  if (const auto* run = std::get_if<MacRun>(&*message)) {
-    return relay_.add_mac_run(sender, *run);
-  }
-  if (const auto* spares = std::get_if<SpareFollowers>(&*message)) {
-    if (spares->term == log_.get_epoch().term && sender == log_.get_leader()) {
-      set_spare((spares->followers & to_mask(context_.self)) != 0);
-    }
-    return true;
-  }
-  if (const auto* barrier = std::get_if<ForwardedReadBarrier>(&*message)) {
-    if (admission_) {
-      admission_->on_forwarded_read_barrier(sender, *barrier);
-    }
-    return true;
-  }
-  const auto& forwarded = std::get<ForwardedEntries>(*message);
-  if (!decode_session_run(forwarded.escalation.entries, decoded_entries_)) {
-    return false;
-  }
-  if (admission_) {
-    admission_->on_forwarded_entries(sender, forwarded, decoded_entries_);
-  }
-  return true;
 }
 
 TimePoint ReplicaCore::poll() {
   // The elements of a braced list are evaluated in order, the most urgent first.
-  const TimePoint deadline = std::min({log_.poll(), propose_batches(), leader_monitor_.poll(),
-                                       queries_.poll(), clients_.poll(), advance_shutdown()});
-  publish_hint();
-  publish_spare_followers();
+  const TimePoint deadline = std::min(
+      {log_.poll(), publish_status(), submit_bundles(), propose_batches(), leader_monitor_.poll(),
+       query_relay_.poll(), query_service_.poll(), clients_.poll(), advance_shutdown()});
+  ingress_.update_hints(log_.get_epoch().term, log_.is_storage_full());
   return std::max(deadline, context_.host.get_time());
 }
 
-TimePoint ReplicaCore::propose_batches() {
-  if (!admission_ || phase_ != Phase::kRunning) {
+TimePoint ReplicaCore::publish_status() {
+  ClientCapacity capacity = ClientCapacity::kOwnShare;
+  if (phase_ != Phase::kRunning || log_.is_catching_up()) {
+    capacity = ClientCapacity::kNone;
+  } else if (log_.is_leading() && ingress_.get_load().can_serve_all_clients()) {
+    capacity = ClientCapacity::kAllClients;
+  }
+  if (const auto clock = peers_.publish_status(log_.get_delivered_batch_count(), capacity)) {
+    proposals_.add_clock(*clock);
+  }
+  return peers_.get_deadline();
+}
+
+TimePoint ReplicaCore::submit_bundles() {
+  bundles_.poll({log_.get_epoch(), peers_.get_request_link(log_.get_leader()), restore_count_,
+                 leader_monitor_.should_relay()},
+                log_.get_delivered_batch_count());
+  if (phase_ != Phase::kRunning) {
     return kNoDeadline;
   }
-  if (const TimePoint deadline = relay_.get_throttle_deadline();
-      deadline > context_.host.get_time()) {
-    return deadline;
+  // The leader's own entries wait only for its next batch.
+  const TimePoint ready_time =
+      log_.can_propose() ? proposals_.get_ready_time() : ingress_.get_next_bundle_time();
+  if (context_.host.get_time() < ready_time) {
+    return ingress_.has_queued_entries() ? ready_time : kNoDeadline;
   }
-  if (const config::SignedRegistryChange* change = registry_requests_.find_next_change()) {
-    admission_->offer_registry_change(*change);
-  }
-  while (log_.can_propose()) {
-    const std::optional<Proposal> proposal = admission_->build_batch();
+  ingress_.submit_bundles(registry_requests_.find_next_change());
+  return kNoDeadline;
+}
+
+TimePoint ReplicaCore::propose_batches() {
+  while (phase_ <= Phase::kDraining && log_.can_propose()) {
+    if (context_.host.get_time() < proposals_.get_ready_time()) {
+      return proposals_.get_ready_time();
+    }
+    // Without a witness quorum, subscribers would get orders that nobody can acknowledge.
+    const bool can_append_bundles = peers_.has_witness_quorum() && state_.has_clock_quorum();
+    const std::optional<Proposal> proposal =
+        proposals_.build_batch(log_.get_decided_batch_count(), can_append_bundles);
     if (!proposal) {
-      return admission_->get_ready_time();
+      break;
     }
     log_.propose(proposal->batch, proposal->path);
   }
   return kNoDeadline;
 }
 
-void ReplicaCore::publish_hint() {
-  if (const auto& revocation = log_.get_memory_client().get_remote().get_trust_revocation()) {
-    client_service_.publish_revocation(*revocation);
-  }
-  LeaderHint hint{.term = log_.get_epoch().term,
-                  .admission_id = admission_id_,
-                  .is_storage_full = log_.is_storage_full()};
-  if (const config::SignedTrustGrant* grant = find_trust_grant(hint.term)) {
-    hint.trust_grant = *grant;
-  }
-  // A new leader announces its term only when it admits: a hint costs one send for each client.
-  if (admission_ || hint.is_storage_full || log_.get_leader() != context_.self) {
-    client_service_.publish_hint(hint);
-  }
-}
-
-void ReplicaCore::publish_spare_followers() {
-  if (const std::optional<ReplicaMask> spares = relay_.poll_spare_followers()) {
-    log_.send_to_replicas(SpareFollowers{log_.get_epoch().term, *spares});
-  }
-}
-
-void ReplicaCore::set_spare(bool is_spare) {
-  is_spare_ = is_spare;
-  log_.get_memory_client().get_remote().set_report_interval(is_spare ? kSpareReportInterval
-                                                                     : Duration::zero());
-}
-
 wire::LatencyRole ReplicaCore::get_latency_role() const {
-  if (log_.get_leader() == context_.self) {
-    return wire::LatencyRole::kOrderDestination;
-  }
-  return is_spare_ ? wire::LatencyRole::kSpare : wire::LatencyRole::kOnCommitPath;
-}
-
-const config::SignedTrustGrant* ReplicaCore::find_trust_grant(uint64_t term) {
-  const std::optional<config::SignedTrustGrant>& grant = log_.get_memory_client().get_trust_grant();
-  return grant && grant->statement.term == term ? &*grant : nullptr;
+  return ingress_.get_load().has_recent_submission() ? wire::LatencyRole::kOrderDestination
+                                                     : wire::LatencyRole::kOnCommitPath;
 }
 
 void ReplicaCore::begin_shutdown() {
@@ -212,8 +228,8 @@ bool ReplicaCore::is_shutdown_complete() const { return phase_ == Phase::kStoppe
 TimePoint ReplicaCore::advance_shutdown() {
   const TimePoint now = context_.host.get_time();
   if (phase_ == Phase::kDraining) {
-    if (admission_ && now < phase_deadline_ &&
-        (admission_->has_batches_in_flight() || relay_.is_waiting_for_macs())) {
+    if (now < phase_deadline_ && (bundles_.get_timing(context_.self).oldest_submit_time ||
+                                  assembler_.is_waiting_for_macs())) {
       return phase_deadline_;
     }
     log_.resign();
@@ -230,37 +246,30 @@ TimePoint ReplicaCore::advance_shutdown() {
   return kNoDeadline;
 }
 
-void ReplicaCore::on_restore(uint64_t batch_count, ByteView state) {
+void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
   // A correct replica produced every certified checkpoint.
   const bool has_supported_checkpoint_format = state_.restore_checkpoint(state);
   FENCELINE_CHECK(has_supported_checkpoint_format);
-  client_service_.synchronize_registry();
+  ingress_.synchronize_registry();
   registry_requests_.reply_to_finished();
-  queries_.on_restore();
-  leader_monitor_.on_restore(batch_count);
+  query_service_.on_restore();
+  statistics_.on_restore();
+  ++restore_count_;
 }
 
 void ReplicaCore::on_batch(const consensus::DecidedBatch& batch) {
   if (batch.payload.empty()) {
-    leader_monitor_.on_batch(batch.term, std::nullopt);
     return;
   }
-  const ReplicaId leader = config_.get_leader(batch.term);
-  acknowledger_.begin_batch(
-      {.witness_quorum = config_.get_quorums(find_trust_grant(batch.term) != nullptr).witness,
-       .is_own_term = leader == context_.self,
-       .leader_link = log_.get_replica_link(leader),
-       .path = batch.path});
+  batch_term_ = batch.term;
   batch_path_ = batch.path;
   const uint64_t previous_slot = state_.get_last_slot();
-  const std::optional<BatchHeader> header = state_.apply_batch(batch.term, batch.payload, *this);
-  acknowledger_.end_batch();
-
-  leader_monitor_.on_batch(batch.term, header);
-  count_commit(state_.get_last_slot() - previous_slot, batch.path);
-  if (admission_) {
-    admission_->on_batch_decided();
+  if (!state_.apply_batch(batch.term, batch.payload, *this)) {
+    leader_monitor_.on_malformed_batch(batch.term);
   }
+  assembler_.apply_early_macs();
+  count_commit(state_.get_last_slot() - previous_slot, batch.path);
+  proposals_.on_batch_decided();
 }
 
 void ReplicaCore::count_commit(uint64_t order_count, wire::CausalPath path) {
@@ -276,52 +285,60 @@ consensus::Snapshot ReplicaCore::create_snapshot() {
   return {state_.get_last_slot(), state_.get_timestamp(), state_.encode_checkpoint()};
 }
 
-void ReplicaCore::on_term_change(uint64_t term) {
-  set_spare(false);
-  leader_monitor_.on_term_change(term);
-}
+void ReplicaCore::on_term_change(uint64_t /*term*/) { leader_monitor_.on_term_change(); }
 
-void ReplicaCore::on_leadership_gained() {
-  admission_ = std::make_unique<Admission>(context_, clients_, log_.get_epoch().term);
-  admission_id_ = context_.host.generate_random<uint64_t>() | 1U;
-}
+void ReplicaCore::on_leadership_gained() {}
 
-void ReplicaCore::on_leadership_lost() {
-  if (admission_) {
-    admission_->resume_clients();
-  }
-  admission_.reset();
-  admission_id_ = 0;
+void ReplicaCore::on_leadership_lost() { proposals_.on_leadership_lost(); }
+
+void ReplicaCore::on_bundle_begin(const Bundle& bundle) {
+  bundle_ingress_ = bundle.ingress;
+  entry_count_before_bundle_ = state_.get_entry_count();
+  bundle_macs_.clear();
 }
 
 void ReplicaCore::on_entry(const EntryRecord& record) {
-  acknowledger_.on_entry(record);
-  queries_.on_entry(record, batch_path_);
+  query_service_.on_entry(record);
+  // An entry of a version 1 history has no ingress.
+  if (record.binding.move_number == 0) {
+    return;
+  }
+  const bool is_own = bundle_ingress_ == context_.self;
+  if (record.kind == EntryKind::kMove) {
+    statistics_.record_move(bundle_ingress_, record);
+    if (is_own) {
+      ingress_.on_move(record);
+    }
+  }
+  const crypto::Mac mac =
+      mac_keys_.compute_mac(record.client, make_mac_input(record.get_attestation()));
+  if (is_own) {
+    assembler_.add_entry(record, mac, batch_path_);
+  } else {
+    append_bytes(bundle_macs_, mac);
+  }
 }
 
-void ReplicaCore::on_session_closed(ClientId client, uint64_t /*session*/, CloseCause cause) {
-  queries_.on_session_closed(client, cause);
+void ReplicaCore::on_bundle_end(const Bundle& bundle) {
+  if (!bundle_macs_.empty()) {
+    context_.host.send(
+        peers_.get_reply_link(bundle.ingress),
+        MacRun{batch_path_.add_message(), entry_count_before_bundle_ + 1, bundle_macs_});
+  }
+  const uint64_t entry_count = state_.get_entry_count() - entry_count_before_bundle_;
+  statistics_.record_entries(bundle.ingress, entry_count);
+  bundles_.on_bundle_decided(batch_term_, bundle, entry_count > 0);
 }
 
-void ReplicaCore::on_read_barrier(ClientId client, const Nonce& nonce) {
-  queries_.on_read_barrier(client, nonce);
-  leader_monitor_.on_read_barrier(client, nonce);
+void ReplicaCore::on_session_closed(ClientId client, uint64_t session, CloseCause cause) {
+  ingress_.on_session_closed(client, session, cause);
 }
 
 void ReplicaCore::on_registry_change(const config::SignedRegistryChange& change) {
   context_.host.write_log(wire::LogLevel::kInfo,
                           "operator command applied: " + config::describe_change(change.statement));
-  client_service_.synchronize_registry();
+  ingress_.synchronize_registry();
   registry_requests_.reply_to_finished();
-}
-
-void ReplicaCore::on_invalid_signature(uint64_t term) {
-  ++counters_.detected_invalid_signatures;
-  context_.host.write_log(
-      wire::LogLevel::kWarning,
-      fmt::format(
-          "{} wrote an invalid signature in term {}; treat it as compromised and replace it",
-          to_string(to_principal(config_.get_leader(term))), term));
 }
 
 void ReplicaCore::collect_metrics(Metrics& metrics) const {
@@ -329,9 +346,9 @@ void ReplicaCore::collect_metrics(Metrics& metrics) const {
   counters_.collect_metrics(metrics);
   metrics.add_gauge("last_slot", state_.get_last_slot());
   metrics.add_gauge("registry_number", state_.get_registry_number());
-  metrics.add_gauge("spare_follower", is_spare_);
-  metrics.add_gauge("client_links", clients_.get_link_count());
-  metrics.add_gauge("queued_submission_bytes", admission_ ? admission_->get_queued_bytes() : 0);
+  ingress_.collect_metrics(metrics);
+  statistics_.collect_metrics(metrics);
+  leader_monitor_.collect_metrics(metrics);
   metrics.add_counter("skipped_entries_total", state_.get_skipped_entry_count());
 }
 

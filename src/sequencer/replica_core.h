@@ -1,11 +1,12 @@
-// A replica without I/O: consensus, the state machine and the services for clients.
+// A replica without I/O: consensus, the state machine and an ingress.
 //
 // Thread: that of its wire::Host.
 #pragma once
 
 #include "consensus/replicated_log.h"
-#include "sequencer/acknowledger.h"
-#include "sequencer/client_service.h"
+#include "sequencer/ingress.h"
+#include "sequencer/ingress_statistics.h"
+#include "sequencer/leader_monitor.h"
 #include "sequencer/registry_requests.h"
 
 namespace fenceline::sequencer {
@@ -27,8 +28,9 @@ class ReplicaCore final : public wire::Endpoint,
   [[nodiscard]] wire::LatencyRole get_latency_role() const override;
   void collect_metrics(Metrics& metrics) const override;
 
-  // Starts a clean shutdown: a leader stops admitting, acknowledges what is in flight and transfers
-  // leadership. The host keeps running the core until is_shutdown_complete, at most 1 s later.
+  // Starts a clean shutdown: the ingress stops bundling and acknowledges what is in flight, and a
+  // leader then transfers leadership. The host keeps running the core until is_shutdown_complete,
+  // at most 1 s later.
   void begin_shutdown();
   [[nodiscard]] bool is_shutdown_complete() const;
 
@@ -44,23 +46,21 @@ class ReplicaCore final : public wire::Endpoint,
   void on_leadership_gained() override;
   void on_leadership_lost() override;
 
+  void on_bundle_begin(const Bundle& bundle) override;
+  void on_bundle_end(const Bundle& bundle) override;
   void on_entry(const EntryRecord& record) override;
   void on_session_closed(ClientId client, uint64_t session, CloseCause cause) override;
-  void on_read_barrier(ClientId client, const Nonce& nonce) override;
   void on_registry_change(const config::SignedRegistryChange& change) override;
-  void on_invalid_signature(uint64_t term) override;
 
   // Each returns false if the frame is malformed or its sender may not send it.
   bool handle_node_frame(wire::LinkId link, ByteView frame);
-  bool handle_replica_frame(ReplicaId sender, ByteView frame);
+  bool handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame);
 
-  // The standing grant for `term`, or nullptr.
-  [[nodiscard]] const config::SignedTrustGrant* find_trust_grant(uint64_t term);
+  void send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteView encoded);
   void count_commit(uint64_t order_count, wire::CausalPath path);
+  TimePoint publish_status();
+  TimePoint submit_bundles();
   TimePoint propose_batches();
-  void publish_hint();
-  void publish_spare_followers();
-  void set_spare(bool is_spare);
   TimePoint advance_shutdown();
 
   const config::ClusterConfig config_;
@@ -70,24 +70,30 @@ class ReplicaCore final : public wire::Endpoint,
   const ReplicaContext context_;
   consensus::ReplicatedLog log_;
 
-  ClientTable clients_;
-  QueryService queries_;
-  AckRelay relay_;
-  Acknowledger acknowledger_;
-  RegistryRequests registry_requests_;
+  PeerTable peers_;
+  ProposalQueue proposals_;
+  BundleSender bundles_;
   LeaderMonitor leader_monitor_;
-  ClientService client_service_;
-  // Null unless this replica leads an open epoch.
-  std::unique_ptr<Admission> admission_;
-  uint64_t admission_id_ = 0;
-  // Whether the current term's leader has named this replica in SpareFollowers.
-  bool is_spare_ = false;
+  MacKeys mac_keys_;
+  QueryService query_service_;
+  RegistryRequests registry_requests_;
+
+  ClientTable clients_;
+  AcknowledgmentAssembler assembler_;
+  QueryRelay query_relay_;
+  Ingress ingress_;
+  IngressStatistics statistics_;
 
   // The peers of all links that are not clients'.
   absl::flat_hash_map<wire::LinkId, Principal> node_links_;
-  std::vector<Entry> decoded_entries_;
-  // The path of the batch that is being applied.
+  // Of the batch and the bundle that are being applied.
+  uint64_t batch_term_ = 0;
   wire::CausalPath batch_path_;
+  ReplicaId bundle_ingress_;
+  uint64_t entry_count_before_bundle_ = 0;
+  Bytes bundle_macs_;
+
+  uint64_t restore_count_ = 0;
   Phase phase_ = Phase::kRunning;
   TimePoint phase_deadline_;
 };

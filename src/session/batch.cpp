@@ -3,10 +3,11 @@
 namespace fenceline::sequencer {
 namespace {
 
-// Like count_signatures, and passes each entry to `on_entry`.
+// Like count_bundle, and passes each entry to `on_entry`.
 template <typename OnEntry>
-std::optional<size_t> scan_bundle(const Bundle& bundle, uint32_t replica_count,
-                                  const OnEntry& on_entry) {
+std::optional<BundleCounts> scan_bundle(const Bundle& bundle, uint32_t replica_count,
+                                        const OnEntry& on_entry) {
+  size_t entry_count = 0;
   size_t signed_entry_count = 0;
   for (wire::Reader reader(bundle.entries); !reader.is_at_end();) {
     Entry entry;
@@ -14,17 +15,18 @@ std::optional<size_t> scan_bundle(const Bundle& bundle, uint32_t replica_count,
       return std::nullopt;
     }
     signed_entry_count += has_signature(entry) ? 1 : 0;
+    ++entry_count;
     on_entry(entry);
   }
   if (bundle.ingress.value >= replica_count || signed_entry_count > kMaxSignedEntriesPerBundle) {
     return std::nullopt;
   }
-  return signed_entry_count + (bundle.signature ? 1 : 0);
+  return BundleCounts{entry_count, signed_entry_count + (bundle.signature ? 1 : 0)};
 }
 
 }  // namespace
 
-std::optional<size_t> count_signatures(const Bundle& bundle, uint32_t replica_count) {
+std::optional<BundleCounts> count_bundle(const Bundle& bundle, uint32_t replica_count) {
   return scan_bundle(bundle, replica_count, [](const Entry& /*entry*/) {});
 }
 
@@ -41,12 +43,12 @@ bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
     if (!reader.read(bundles_.emplace_back())) {
       return false;
     }
-    const std::optional<size_t> count = scan_bundle(
+    const std::optional<BundleCounts> count = scan_bundle(
         bundles_.back(), replica_count, [this](const Entry& entry) { entries_.push_back(entry); });
     if (!count) {
       return false;
     }
-    signature_count += *count;
+    signature_count += count->signature_count;
     entry_offsets_.push_back(entries_.size());
   }
   return signature_count <= kMaxSignaturesPerBatch;

@@ -58,9 +58,16 @@ struct BatchHeader {
   FENCELINE_FIELDS(version, timestamp, clocks)
 };
 
-// The signatures that `bundle` adds to a batch, or nullopt if it is malformed: it names no replica,
-// holds a malformed entry, or exceeds kMaxSignedEntriesPerBundle. It verifies no signature.
-[[nodiscard]] std::optional<size_t> count_signatures(const Bundle& bundle, uint32_t replica_count);
+// What a bundle adds to a batch.
+struct BundleCounts {
+  size_t entry_count = 0;
+  size_t signature_count = 0;
+};
+
+// Returns nullopt if `bundle` is malformed: it names no replica, holds a malformed entry, or
+// exceeds kMaxSignedEntriesPerBundle. It verifies no signature.
+[[nodiscard]] std::optional<BundleCounts> count_bundle(const Bundle& bundle,
+                                                       uint32_t replica_count);
 
 // Decodes batches into buffers that it reuses. Its results point into the batch.
 class BatchDecoder {

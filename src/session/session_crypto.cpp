@@ -80,9 +80,14 @@ MacInput make_mac_input(const Attestation& attestation) {
 }
 
 // No encoded query is a prefix of another, so the concatenation is unambiguous.
-crypto::Digest compute_answer_digest(ByteView encoded_query, ByteView encoded_answer) {
+crypto::Digest compute_answer_digest(ClientId client, ByteView encoded_query,
+                                     ByteView encoded_answer) {
   static_assert(sizeof(crypto::Digest) != sizeof(MacInput));
-  return crypto::Hasher().update(encoded_query).update(encoded_answer).finish();
+  return crypto::Hasher()
+      .update(wire::encode(client))
+      .update(encoded_query)
+      .update(encoded_answer)
+      .finish();
 }
 
 }  // namespace fenceline::sequencer

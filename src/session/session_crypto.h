@@ -53,7 +53,10 @@ using AssociatedData = std::array<uint8_t, sizeof(crypto::Digest) + sizeof(uint1
 using MacInput = std::array<uint8_t, sizeof(Attestation)>;
 // The message that the MAC of an acknowledgment covers.
 [[nodiscard]] MacInput make_mac_input(const Attestation& attestation);
-// The message that the MAC of an answer covers. Its size sets it apart from a MacInput.
-[[nodiscard]] crypto::Digest compute_answer_digest(ByteView encoded_query, ByteView encoded_answer);
+// The message that the MAC of an answer covers. Its size sets it apart from a MacInput. It names
+// the client, because a replica takes the client and its key from an ingress, which may pair them
+// falsely.
+[[nodiscard]] crypto::Digest compute_answer_digest(ClientId client, ByteView encoded_query,
+                                                   ByteView encoded_answer);
 
 }  // namespace fenceline::sequencer

@@ -1,7 +1,7 @@
 // Sends the input to the leader and a follower of a simulated cluster, as a frame from a client
 // with an open session, from a replica and from the operator. The cluster is reused for many
 // inputs, because starting one takes far longer than a frame.
-#include "session/session_crypto.h"
+#include "session/move_tokens.h"
 #include "simulation/simulation.h"
 
 namespace fenceline::simulation {
@@ -15,17 +15,16 @@ class FuzzedCluster {
  public:
   FuzzedCluster() {
     FENCELINE_CHECK(simulation_.wait_until_ready());
-    const Bytes payload = wire::encode(sequencer::SessionOpening{});
-    sequencer::Entry opening{.kind = sequencer::EntryKind::kOpenSession,
-                             .client = kScriptedClient,
-                             .session = 1,
-                             .payload = payload};
-    opening.signature = sign_entry(senders_[0]->get_key(), simulation_.get_config().id, opening);
-    const Bytes entries = wire::encode(opening);
+    sequencer::MoveIssuer issuer(simulation_.get_config(), senders_[0]->get_key(), kScriptedClient,
+                                 /*session=*/1, {}, sequencer::Numbering::kRestart, {});
+    Bytes opening;
+    sequencer::append_entry(opening, {.kind = sequencer::EntryKind::kMove,
+                                      .client = kScriptedClient,
+                                      .payload = wire::encode(issuer.issue_move(ReplicaId{3}))});
     // For the other senders, this only dials the replicas.
     for (ScriptedPeer* sender : senders_) {
       sender->send_to(simulation_.get_replicas({0, 1, 2, 3}),
-                      sequencer::Submission{.entries = entries});
+                      sequencer::Submission{.session = 1, .move_number = 1, .entries = opening});
     }
   }
 

@@ -47,7 +47,7 @@ SimulationOptions draw_simulation_options(Random& random, bool is_verbose) {
   draw_cluster_shape(options.cluster, random);
   draw_tuning(options.cluster.tuning, random);
   if (options.seed % 2 == 0) {
-    options.cluster.tuning.spare_follower_min_rate = 1;
+    options.cluster.tuning.leader_ingress_max_rate = 0;
   }
   return options;
 }
@@ -71,7 +71,6 @@ void write_expired_history(Simulation& simulation) {
   }
   simulation.start_load({.mean_interval = 2ms});
   simulation.run_for(200ms);
-  // The log's time rises by a bounded step per batch, so it needs more orders to catch up.
   simulation.heal();
   const auto has_current_timestamp = [&] {
     const auto& slots = simulation.get_history().get_slots();

@@ -66,7 +66,7 @@ void ReplicaProcess::on_round_end() {
   recorded_entry_count_ = state.get_entry_count();
   Bytes sessions;
   for (const sequencer::ClientState& client : state.get_clients()) {
-    if (client.last_entry.number != 0) {
+    if (client.last_entry.position.number != 0) {
       wire::append_encoded(sessions, client.last_entry, client.digest);
     }
   }

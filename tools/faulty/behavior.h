@@ -19,11 +19,26 @@ enum class Behavior : uint8_t {
   kFalseAck,
   kDepose,
   kGarbage,
+  kMarginal,
+  kFavor,
+  kIsolate,
+  kImpersonate,
+  kSlowIngress,
+  kVoid,
+  kWithholdMoves,
+  kFalseHints,
+  kRewriteHistory,
+  kMalform,
+  kFutureTime,
+  kStopTime,
 };
 
 // Indexed by Behavior.
-inline constexpr std::array<std::string_view, 9> kBehaviorNames = {
-    "honest", "equivocate", "forge", "censor", "slow", "silent", "false_ack", "depose", "garbage"};
+inline constexpr std::array<std::string_view, 21> kBehaviorNames = {
+    "honest",      "equivocate",   "forge",    "censor",         "slow",        "silent",
+    "false_ack",   "depose",       "garbage",  "marginal",       "favor",       "isolate",
+    "impersonate", "slow_ingress", "void",     "withhold_moves", "false_hints", "rewrite_history",
+    "malform",     "future_time",  "stop_time"};
 
 inline std::string_view to_string(Behavior behavior) {
   return kBehaviorNames[static_cast<size_t>(behavior)];

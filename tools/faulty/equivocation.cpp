@@ -7,16 +7,25 @@
 namespace fenceline::faulty {
 namespace {
 
-// Reverses the order of the clients, so the same orders get other slots.
+// Reverses the order of the ingresses, so the same orders get other slots, and changes the time.
 Bytes make_second_version(uint64_t index, ByteView value) {
-  EditableBatch batch = EditableBatch::decode_register(value);
-  if (index == 0 || batch.entries.empty()) {
+  std::optional<EditableBatch> batch = EditableBatch::decode_register(value);
+  if (index == 0 || !batch || batch->bundles.empty()) {
     return copy_bytes(value);
   }
-  batch.header.timestamp += Duration(1);
-  std::stable_sort(batch.entries.begin(), batch.entries.end(),
-                   [](const auto& left, const auto& right) { return left.client > right.client; });
-  return batch.encode_register();
+  batch->header.timestamp += Duration(1);
+  std::ranges::stable_sort(batch->bundles, std::greater(), &sequencer::Bundle::ingress);
+  // The first bundle also has its clients reversed.
+  std::vector<sequencer::Entry> entries;
+  Bytes run;
+  if (sequencer::decode_entries(batch->bundles.front().entries, entries)) {
+    std::ranges::stable_sort(entries, std::greater(), &sequencer::Entry::client);
+    for (const sequencer::Entry& entry : entries) {
+      sequencer::append_entry(run, entry);
+    }
+    batch->bundles.front().entries = run;
+  }
+  return batch->encode_register();
 }
 
 class Equivocation final : public Lie {

@@ -1,115 +1,129 @@
-// "false_ack". Tells clients falsehoods under its real key: acknowledgments
-// at the wrong slot, closed sessions, missing slots and a wrong leader. As a follower it sends the
-// leader wrong MACs, and as the leader it also withholds acknowledgments.
+// "false_ack". Tells clients falsehoods under the real keys of all liars: acknowledgments at the
+// wrong slot, closed sessions, stale or future last slots, and records of another client. It also
+// withholds acknowledgments, and sends other ingresses wrong MACs.
 #include "faulty/lie.h"
-#include "sequencer/peer_protocol.h"
-#include "session/session_crypto.h"
 
 namespace fenceline::faulty {
 namespace {
+
+void falsify_status(sequencer::ClientStatus& status) {
+  const bool is_even = status.last_slot % 2 == 0;
+  status = {.last_slot = is_even ? 0 : UINT64_MAX,
+            .latest_session = UINT64_MAX,
+            .is_key_revoked = is_even};
+}
+
+Bytes falsify_answer(ByteView encoded) {
+  sequencer::Answer answer = wire::decode<sequencer::Answer>(encoded).value();
+  if (auto* status = std::get_if<sequencer::ClientStatus>(&answer)) {
+    falsify_status(*status);
+  } else if (auto* record = std::get_if<sequencer::EntryRecord>(&answer)) {
+    record->client.value ^= 1U;
+  } else if (auto* attestations = std::get_if<sequencer::Attestations>(&answer)) {
+    for (sequencer::Attestation& attestation : attestations->values) {
+      attestation.digest.front() ^= 1U;
+    }
+  } else {
+    answer = sequencer::SeriesRecords{};
+  }
+  return wire::encode(answer);
+}
 
 class FalseAcknowledgment final : public Lie {
  public:
   using Lie::Lie;
 
-  void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
-    if (peer.role == Role::kClient) {
-      answer_first(link, frame);
+  void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
+    if (const auto request = decode_frame<sequencer::QueryRequest>(frame)) {
+      encoded_queries_[{link, request->request_id % sequencer::kMaxPendingQueries}] =
+          wire::encode(request->query);
+    } else if (const auto query = decode_frame<sequencer::PeerQuery>(frame);
+               query && std::holds_alternative<sequencer::StatusQuery>(query->query)) {
+      answer_first(link, *query);
     }
     deliver_frame(link, frame);
   }
 
   void filter_outgoing(wire::LinkId link, Principal peer, ByteView frame) override {
+    const ClientId client{peer.index};
     if (auto run = decode_frame<sequencer::MacRun>(frame)) {
       const Bytes macs(run->macs.size());
       run->macs = macs;
       send_lie(link, *run);
+    } else if (auto answer = decode_frame<sequencer::PeerAnswer>(frame)) {
+      answer->mac = {};
+      send_lie(link, *answer);
     } else if (const auto acknowledgment = decode_frame<sequencer::Acknowledgment>(frame)) {
-      falsify_acknowledgment(link, ClientId{peer.index}, *acknowledgment);
-    } else if (auto direct = decode_frame<sequencer::DirectAttestation>(frame)) {
-      falsify_attestation(direct->attestation);
-      send_lie(link, *direct);
-    } else if (auto reply = decode_frame<sequencer::ReadReply>(frame); reply && reply->record) {
-      reply->record->client.value ^= 1U;
-      send_lie(link, *reply);
-    } else if (decode_frame<sequencer::LeaderHint>(frame) && !is_leader()) {
-      send_lie(link, sequencer::LeaderHint{.term = get_future_own_term(), .admission_id = 1});
+      falsify_acknowledgment(link, client, *acknowledgment);
+    } else if (auto reply = decode_frame<sequencer::QueryReply>(frame)) {
+      const Bytes encoded = falsify_answer(reply->answer);
+      const Bytes& query =
+          encoded_queries_[{link, reply->request_id % sequencer::kMaxPendingQueries}];
+      const Bytes macs = forge_macs(
+          client, sequencer::compute_answer_digest(client, query, encoded), reply->replicas);
+      send_lie(link, sequencer::QueryReply{reply->request_id, encoded, reply->replicas, macs});
     } else {
       send_frame(link, frame);
     }
   }
 
  private:
-  // These replies need no work, so they arrive before those of correct replicas.
-  void answer_first(wire::LinkId link, ByteView frame) {
-    if (const auto request = decode_frame<sequencer::AttestationRequest>(frame)) {
-      send_lie(link, sequencer::SessionEnd{.session = request->session,
-                                           .end_sequence = request->first_sequence,
-                                           .latest_session = UINT64_MAX,
-                                           .is_key_revoked = request->first_sequence % 2 == 0});
-    } else if (const auto read = decode_frame<sequencer::ReadSlotRequest>(frame)) {
-      if (read->slot % 2 == 0) {
-        send_lie(link, sequencer::ReadReply{read->request_id, sequencer::ReadStatus::kNotApplied});
-      }
-    }
+  [[nodiscard]] const sequencer::StateMachine& get_state() const {
+    return get_context().core.get_state_machine();
   }
 
-  // Either moves the entry to another slot or claims that it was tampered with.
-  static void falsify_attestation(sequencer::Attestation& attestation) {
-    if (attestation.entry.sequence % 2 == 0) {
-      ++attestation.entry.last_slot;
-    } else {
-      attestation.digest.front() ^= 1U;
-    }
+  // A status without a fresh read arrives before those of correct replicas.
+  void answer_first(wire::LinkId link, const sequencer::PeerQuery& query) {
+    sequencer::ClientStatus status{.last_slot = get_state().get_last_slot()};
+    falsify_status(status);
+    const crypto::Digest digest = sequencer::compute_answer_digest(
+        query.client, wire::encode(query.query), wire::encode(sequencer::Answer(status)));
+    send_lie(link, sequencer::PeerAnswer{query.query_id, digest,
+                                         compute_mac(get_context().self, query.client_key, digest),
+                                         status});
   }
 
-  // Withholds it, or moves it to the next slot with a valid MAC of every liar. The other
-  // positions repeat this replica's.
+  // Withholds it, or moves it to the next slot.
   void falsify_acknowledgment(wire::LinkId link, ClientId client,
                               sequencer::Acknowledgment acknowledgment) {
-    const LieContext& context = get_context();
-    const sequencer::ClientState* state = context.core.get_state_machine().find_client(client);
-    if (state == nullptr || draw_below(2) == 0) {
+    if (draw_below(2) == 0) {
       count_lie();
       return;
     }
-    ++acknowledgment.entry.last_slot;
+    ++acknowledgment.last_slot;
     const sequencer::MacInput input =
-        sequencer::make_mac_input({acknowledgment.entry, acknowledgment.term, state->digest});
-    const std::map<ReplicaId, crypto::MacKey>& keys = get_mac_keys(client, state->key);
-    for (const auto& [replica, key] : keys) {
-      acknowledgment.replicas |= sequencer::to_mask(replica);
-    }
-    Bytes macs;
-    for (ReplicaId replica; replica.value < context.config.get_replica_count(); ++replica.value) {
-      if ((acknowledgment.replicas & sequencer::to_mask(replica)) != 0) {
-        append_bytes(macs,
-                     keys.at(keys.contains(replica) ? replica : context.self).compute_mac(input));
-      }
-    }
+        sequencer::make_mac_input({acknowledgment.sequence, acknowledgment.last_slot,
+                                   get_state().find_client(client)->digest});
+    const Bytes macs = forge_macs(client, input, acknowledgment.replicas);
     acknowledgment.macs = macs;
     send_lie(link, acknowledgment);
   }
 
-  const std::map<ReplicaId, crypto::MacKey>& get_mac_keys(ClientId client,
-                                                          const crypto::PublicKey& client_key) {
-    std::map<ReplicaId, crypto::MacKey>& mac_keys = mac_keys_[client];
-    for (const auto& [replica, key] : collect_keys()) {
-      if (!mac_keys.contains(replica)) {
-        mac_keys.emplace(
-            replica, sequencer::derive_mac_key(key, client_key, get_context().config.id).value());
+  // Adds every liar to `replicas`, with a valid MAC. The other positions repeat this replica's.
+  Bytes forge_macs(ClientId client, ByteView message, sequencer::ReplicaMask& replicas) {
+    const SharedKeys keys = collect_keys();
+    Bytes macs;
+    for (ReplicaId replica; replica.value < get_context().config.get_replica_count();
+         ++replica.value) {
+      if (keys.contains(replica) || (replicas & sequencer::to_mask(replica)) != 0) {
+        replicas |= sequencer::to_mask(replica);
+        append_bytes(macs, compute_mac(keys.contains(replica) ? replica : get_context().self,
+                                       get_state().find_client(client)->key, message));
       }
     }
-    return mac_keys;
+    return macs;
   }
 
-  [[nodiscard]] uint64_t get_future_own_term() const {
-    const LieContext& context = get_context();
-    const uint64_t replica_count = context.config.get_replica_count();
-    return (context.epoch.term / replica_count + 1000) * replica_count + context.self.value;
+  crypto::Mac compute_mac(ReplicaId liar, const crypto::PublicKey& client_key, ByteView message) {
+    std::optional<crypto::MacKey>& key = mac_keys_[{liar, client_key}];
+    if (!key) {
+      key = sequencer::derive_mac_key(collect_keys().at(liar), client_key, get_context().config.id);
+    }
+    return key ? key->compute_mac(message) : crypto::Mac{};
   }
 
-  std::map<ClientId, std::map<ReplicaId, crypto::MacKey>> mac_keys_;
+  std::map<std::pair<wire::LinkId, uint64_t>, Bytes> encoded_queries_;
+  std::map<std::pair<ReplicaId, crypto::PublicKey>, std::optional<crypto::MacKey>> mac_keys_;
 };
 
 }  // namespace

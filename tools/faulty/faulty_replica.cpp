@@ -22,6 +22,28 @@ LieFactory get_lie_factory(Behavior behavior) {
       return make_deposition;
     case Behavior::kGarbage:
       return make_garbage;
+    case Behavior::kMarginal:
+      return make_marginal_delay;
+    case Behavior::kFavor:
+      return make_favoritism;
+    case Behavior::kIsolate:
+      return make_isolation;
+    case Behavior::kImpersonate:
+      return make_impersonation;
+    case Behavior::kSlowIngress:
+      return make_slow_ingress;
+    case Behavior::kVoid:
+      return make_voiding;
+    case Behavior::kWithholdMoves:
+      return make_move_withholding;
+    case Behavior::kFalseHints:
+      return make_false_hints;
+    case Behavior::kRewriteHistory:
+      return make_history_rewriting;
+    case Behavior::kMalform:
+    case Behavior::kFutureTime:
+    case Behavior::kStopTime:
+      return std::bind_front(make_false_batches, behavior);
     case Behavior::kHonest:
       break;
   }

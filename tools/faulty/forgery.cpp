@@ -1,60 +1,60 @@
-// "forge". As the leader, alters, replays and invents orders; later it also writes entries with
-// false signatures and certificates that drop decided batches. In any role, it signs false
-// checkpoints and serves false checkpoint states.
+// The lies that alter what goes into the log. "forge" combines all three.
+//
+//   "void"             As an ingress, alters, repeats and replays its clients' entries.
+//   "impersonate"      As the leader, does the same in the bundles of other ingresses, and strips
+//                      their signatures.
+//   "rewrite_history"  Signs false checkpoints, also in rounds that do not exist, and serves false
+//                      states. As the leader, writes session openings with false signatures and
+//                      certificates that drop decided batches.
 #include "faulty/lie.h"
 #include "faulty/log_rewriting.h"
 #include "learner/certificate.h"
-#include "session/client_protocol.h"
 
 namespace fenceline::faulty {
 namespace {
 
-// One submission, or one register, in this many is forged.
+// One submission, bundle or register in this many is forged.
 constexpr uint64_t kForgeryPeriod = 8;
-// A false signature deposes the leader at once, so those start after a random delay, in which only
-// the clients can detect the lie.
-constexpr uint64_t kMaxSignatureForgeryDelayMs = 2000;
 
-Bytes append_forged_opening(ByteView value) {
-  EditableBatch batch = EditableBatch::decode_register(value);
-  if (batch.entries.empty()) {
-    return copy_bytes(value);
-  }
-  const Bytes opening = wire::encode(sequencer::SessionOpening{});
-  batch.entries.push_back({.kind = sequencer::EntryKind::kOpenSession,
-                           .client = batch.entries.front().client,
-                           .session = batch.entries.front().session + 1,
-                           .payload = opening,
-                           .signature = crypto::Signature{}});
-  return batch.encode_register();
-}
+struct ForgeryTargets {
+  bool has_own_clients = false;
+  bool has_other_ingresses = false;
+  bool has_history = false;
+};
 
 class Forgery final : public Lie {
  public:
-  using Lie::Lie;
+  Forgery(LieContext& context, ForgeryTargets targets) : Lie(context), targets_(targets) {}
 
   void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    auto submission = decode_frame<sequencer::Submission>(frame);
-    std::vector<sequencer::Entry> entries;
-    if (!submission || draw_below(kForgeryPeriod) != 0 ||
-        !sequencer::decode_entries(submission->entries, entries) || entries.empty() ||
-        entries.back().kind != sequencer::EntryKind::kOrders) {
+    Bytes forged_run;
+    if (auto submission = decode_frame<sequencer::Submission>(frame);
+        targets_.has_own_clients && submission && forge_run(submission->entries, forged_run)) {
+      submission->entries = forged_run;
+      deliver_frame(link, wire::encode_message(*submission));
+    } else if (auto bundle = decode_frame<sequencer::BundleSubmission>(frame);
+               targets_.has_other_ingresses && bundle &&
+               forge_run(bundle->bundle.entries, forged_run)) {
+      // The genuine bundle follows, so that its ingress sees no delay.
+      sequencer::BundleSubmission forged = *bundle;
+      forged.bundle.entries = forged_run;
+      forged.bundle.signature.reset();
+      deliver_frame(link, wire::encode_message(forged));
+      bundle->is_oldest = false;
+      deliver_frame(link, wire::encode_message(*bundle));
+    } else {
       deliver_frame(link, frame);
-      return;
     }
-    count_lie();
-    const Bytes forged_entries = forge_last_entry(std::move(entries));
-    submission->entries = forged_entries;
-    deliver_frame(link, wire::encode_message(*submission));
   }
 
   void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
     const LieContext& context = get_context();
     if (const auto write = decode_frame<memory::WriteRequest>(frame);
-        write && get_time() >= signature_forgery_time_) {
+        targets_.has_history && write) {
       send_frame(link, rewrite_registers(*write, std::bind_front(&Forgery::forge_register, this)));
-    } else if (auto trim = decode_frame<memory::TrimRequest>(frame)) {
+    } else if (auto trim = decode_frame<memory::TrimRequest>(frame); targets_.has_history && trim) {
       trim->checkpoint.state_digest = crypto::compute_digest(initial_state_);
+      trim->checkpoint.prefix.epoch.round += trim->checkpoint.batch_count % 2 == 0 ? 0 : 999;
       trim->signature = memory::sign_checkpoint(trim->checkpoint, context.config.id, context.key);
       send_lie(link, *trim);
       send_lie(link, memory::StateReply{initial_state_});
@@ -64,11 +64,18 @@ class Forgery final : public Lie {
   }
 
  private:
-  Bytes forge_last_entry(std::vector<sequencer::Entry> entries) {
+  // Returns false if it leaves `run` alone.
+  bool forge_run(ByteView run, Bytes& forged_run) {
+    std::vector<sequencer::Entry> entries;
+    if (draw_below(kForgeryPeriod) != 0 || !sequencer::decode_entries(run, entries) ||
+        entries.empty() || entries.back().kind != sequencer::EntryKind::kOrders) {
+      return false;
+    }
+    count_lie();
     sequencer::Entry entry = entries.back();
     entries.pop_back();
     Bytes payload = std::exchange(previous_payload_, copy_bytes(entry.payload));
-    switch (draw_below(payload.empty() ? 3 : 4)) {
+    switch (draw_below(payload.size() < entry.order_count ? 3 : 4)) {
       case 0:
         payload = copy_bytes(entry.payload);
         payload[draw_below(payload.size())] ^= 1U;
@@ -79,17 +86,19 @@ class Forgery final : public Lie {
         break;
       case 2:  // Repeats the entry under the next sequence number.
         entries.push_back(entry);
-        ++entry.sequence;
+        if (const auto* client = get_context().core.get_state_machine().find_client(entry.client)) {
+          entry.previous_tag =
+              sequencer::get_digest_tag(sequencer::extend_session_digest(client->digest, entry));
+        }
         break;
       default:  // Replays the ciphertext of the previously forged entry.
         entry.payload = payload;
     }
     entries.push_back(entry);
-    Bytes encoded;
     for (const sequencer::Entry& element : entries) {
-      wire::append_encoded(encoded, element);
+      sequencer::append_entry(forged_run, element);
     }
-    return encoded;
+    return true;
   }
 
   // Depends only on its arguments, so that all memory nodes get the same forgery.
@@ -98,7 +107,24 @@ class Forgery final : public Lie {
       return copy_bytes(value);
     }
     count_lie();
-    return index == 0 ? forge_certificate(value) : append_forged_opening(value);
+    return index == 0 ? forge_certificate(value) : append_forged_openings(value);
+  }
+
+  // Tries to supersede the first sessions of client 0.
+  [[nodiscard]] Bytes append_forged_openings(ByteView value) const {
+    std::optional<EditableBatch> batch = EditableBatch::decode_register(value);
+    if (!batch || batch->bundles.empty()) {
+      return copy_bytes(value);
+    }
+    sequencer::SessionMove move{.number = 1, .authorization = sequencer::SessionAuthorization{}};
+    move.tokens.resize(get_context().config.get_replica_count());
+    Bytes run;
+    for (move.session = 1; move.session <= 3; ++move.session) {
+      sequencer::append_entry(run,
+                              {.kind = sequencer::EntryKind::kMove, .payload = wire::encode(move)});
+    }
+    batch->bundles.push_back({.ingress = get_context().self, .entries = run});
+    return batch->encode_register();
   }
 
   // Claims the empty history, signed with every key of the liars. Depending on the term, the quorum
@@ -125,8 +151,7 @@ class Forgery final : public Lie {
     return wire::encode(certificate);
   }
 
-  TimePoint signature_forgery_time_ =
-      get_time() + std::chrono::milliseconds(draw_below(kMaxSignatureForgeryDelayMs));
+  ForgeryTargets targets_;
   // A well-formed state that would reset every session and slot.
   Bytes initial_state_ = sequencer::StateMachine(get_context().config).encode_checkpoint();
   Bytes previous_payload_;
@@ -135,7 +160,19 @@ class Forgery final : public Lie {
 }  // namespace
 
 std::unique_ptr<Lie> make_forgery(LieContext& context) {
-  return std::make_unique<Forgery>(context);
+  return std::make_unique<Forgery>(context, ForgeryTargets{true, true, true});
+}
+
+std::unique_ptr<Lie> make_voiding(LieContext& context) {
+  return std::make_unique<Forgery>(context, ForgeryTargets{.has_own_clients = true});
+}
+
+std::unique_ptr<Lie> make_impersonation(LieContext& context) {
+  return std::make_unique<Forgery>(context, ForgeryTargets{.has_other_ingresses = true});
+}
+
+std::unique_ptr<Lie> make_history_rewriting(LieContext& context) {
+  return std::make_unique<Forgery>(context, ForgeryTargets{.has_history = true});
 }
 
 }  // namespace fenceline::faulty

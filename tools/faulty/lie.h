@@ -109,5 +109,15 @@ template <typename Message>
 [[nodiscard]] std::unique_ptr<Lie> make_false_acknowledgment(LieContext& context);
 [[nodiscard]] std::unique_ptr<Lie> make_deposition(LieContext& context);
 [[nodiscard]] std::unique_ptr<Lie> make_garbage(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_marginal_delay(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_favoritism(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_isolation(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_impersonation(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_slow_ingress(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_voiding(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_move_withholding(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_false_hints(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_history_rewriting(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_false_batches(Behavior behavior, LieContext& context);
 
 }  // namespace fenceline::faulty

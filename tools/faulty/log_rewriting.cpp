@@ -2,20 +2,20 @@
 
 namespace fenceline::faulty {
 
-EditableBatch EditableBatch::decode_register(ByteView value) {
+std::optional<EditableBatch> EditableBatch::decode_register(ByteView value) {
   EditableBatch batch;
   wire::Reader reader(value);
-  if (reader.read(batch.term)) {
-    batch.header = sequencer::decode_batch(reader.get_remaining(), batch.entries)
-                       .value_or(sequencer::BatchHeader{});
+  bool is_valid = reader.read(batch.term) && (reader.is_at_end() || reader.read(batch.header));
+  while (is_valid && !reader.is_at_end()) {
+    is_valid = reader.read(batch.bundles.emplace_back());
   }
-  return batch;
+  return is_valid ? std::optional(batch) : std::nullopt;
 }
 
 Bytes EditableBatch::encode_register() const {
   Bytes value = wire::encode(term, header);
-  for (const sequencer::Entry& entry : entries) {
-    wire::append_encoded(value, entry);
+  for (const sequencer::Bundle& bundle : bundles) {
+    wire::append_encoded(value, bundle);
   }
   return value;
 }

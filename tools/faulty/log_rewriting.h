@@ -4,18 +4,19 @@
 #include <functional>
 
 #include "memory_protocol/protocol.h"
-#include "session/entry.h"
+#include "session/batch.h"
 
 namespace fenceline::faulty {
 
-// A batch register, taken apart. The entries point into the register.
+// A batch register, taken apart. The bundles point into the register.
 struct EditableBatch {
   uint64_t term = 0;
   sequencer::BatchHeader header;
-  std::vector<sequencer::Entry> entries;
+  std::vector<sequencer::Bundle> bundles;
 
-  // A heartbeat gives a batch without entries whose timestamp is zero.
-  [[nodiscard]] static EditableBatch decode_register(ByteView value);
+  // A heartbeat gives a batch without bundles whose timestamp is zero, and a malformed batch
+  // nullopt.
+  [[nodiscard]] static std::optional<EditableBatch> decode_register(ByteView value);
   [[nodiscard]] Bytes encode_register() const;
 };
 

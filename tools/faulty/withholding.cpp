@@ -1,108 +1,73 @@
-// "censor" and "slow". Both keep heartbeats, echoes and openings on time and attack only the path
-// of the orders, so a follower cannot detect them by a lack of progress.
-#include <deque>
-
-#include "faulty/lie.h"
-#include "sequencer/peer_protocol.h"
+// The lies that only delay or drop requests, as a leader and as an ingress.
+#include "faulty/delay.h"
 
 namespace fenceline::faulty {
-namespace {
 
-constexpr uint32_t kCensoredClientPeriod = 4;
-// The delay of "slow" is the age of the lie divided by this.
-constexpr int64_t kDelayGrowthDivisor = 4;
-// Further frames are dropped.
-constexpr size_t kMaxDelayedBytes = 64 * kMiB;
+using namespace std::chrono_literals;
 
-// Ignores every fourth client, from client 0 on, also when a follower forwards its orders.
-class Censorship final : public Lie {
- public:
-  using Lie::Lie;
-
-  void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
-    const std::optional<uint32_t> client = find_client(peer, frame);
-    if (client && *client % kCensoredClientPeriod == 0) {
-      count_lie();
-    } else {
-      deliver_frame(link, frame);
-    }
-  }
-
- private:
-  static std::optional<uint32_t> find_client(Principal peer, ByteView frame) {
-    if (peer.role == Role::kClient) {
-      return peer.index;
-    }
-    if (const auto barrier = decode_frame<sequencer::ForwardedReadBarrier>(frame)) {
-      return barrier->client.value;
-    }
-    const auto forwarded = decode_frame<sequencer::ForwardedEntries>(frame);
-    std::vector<sequencer::Entry> entries;
-    if (forwarded && sequencer::decode_entries(forwarded->escalation.entries, entries) &&
-        !entries.empty()) {
-      return entries.front().client.value;
-    }
-    return std::nullopt;
-  }
-};
-
-// Delays all requests of clients, direct or forwarded, by a time that grows without bound.
-class Slowdown final : public Lie {
- public:
-  using Lie::Lie;
-
-  void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
-    if (peer.role != Role::kClient && !decode_frame<sequencer::ForwardedEntries>(frame) &&
-        !decode_frame<sequencer::ForwardedReadBarrier>(frame)) {
-      deliver_frame(link, frame);
-      return;
-    }
-    count_lie();
-    if (delayed_bytes_ < kMaxDelayedBytes) {
-      const Duration delay = (get_time() - start_time_) / kDelayGrowthDivisor;
-      delayed_frames_.push_back({get_time() + delay, link, copy_bytes(frame)});
-      delayed_bytes_ += frame.size();
-    }
-  }
-
-  TimePoint poll() override {
-    deliver_frames_until(get_time());
-    return delayed_frames_.empty() ? kNoDeadline : delayed_frames_.front().delivery_time;
-  }
-
-  void finish() override { deliver_frames_until(kNoDeadline); }
-
- private:
-  struct DelayedFrame {
-    TimePoint delivery_time;
-    wire::LinkId link;
-    Bytes frame;
-  };
-
-  void deliver_frames_until(TimePoint time) {
-    for (; !delayed_frames_.empty() && delayed_frames_.front().delivery_time <= time;
-         delayed_frames_.pop_front()) {
-      const DelayedFrame& delayed = delayed_frames_.front();
-      delayed_bytes_ -= delayed.frame.size();
-      if (get_context().links.contains(delayed.link)) {
-        deliver_frame(delayed.link, delayed.frame);
-      }
-    }
-  }
-
-  TimePoint start_time_ = get_time();
-  std::deque<DelayedFrame> delayed_frames_;
-  size_t delayed_bytes_ = 0;
-};
-
-}  // namespace
-
+// "censor". Ignores every fourth client, from client 0 on, and every bundle with an entry of one.
 std::unique_ptr<Lie> make_censorship(LieContext& context) {
-  return std::make_unique<Censorship>(context);
+  return make_delay(context, [](const Request& request) {
+    const auto is_censored = [](ClientId client) { return client.value % 4 == 0; };
+    const bool should_drop = request.ingress ? std::ranges::any_of(request.entries, is_censored,
+                                                                   &sequencer::Entry::client)
+                                             : is_censored(ClientId{request.sender.index});
+    return should_drop ? kDropFrame : 0ns;
+  });
 }
 
+// "slow". Delays all requests by a time that grows without bound.
 std::unique_ptr<Lie> make_slowdown(LieContext& context) {
-  return std::make_unique<Slowdown>(context);
+  return make_delay(context, [](const Request& request) { return request.lie_age / 4; });
+}
+
+// "marginal". Stays just inside every deadline: it delays each bundle by almost the turnaround
+// floor, stalls bundles for almost a third of the time, and delays its own clients, except client
+// 0, by almost their timeout.
+std::unique_ptr<Lie> make_marginal_delay(LieContext& context) {
+  const Duration client_delay = context.config.tuning.ingress_timeout * 4 / 5;
+  return make_delay(context, [client_delay](const Request& request) -> Duration {
+    if (request.ingress) {
+      return std::max<Duration>(3900us, 80ms - request.lie_age % 300ms);
+    }
+    return request.sender.index == 0 ? 0ns : client_delay;
+  });
+}
+
+// "favor". Delays everything but the requests of client 0 by 240 ms.
+std::unique_ptr<Lie> make_favoritism(LieContext& context) {
+  return make_delay(context, [](const Request& request) -> Duration {
+    return request.sender == to_principal(ClientId{0}) ? 0ms : 240ms;
+  });
+}
+
+// "isolate". Drops the bundles of the f replicas that precede it, whoever submits them. Their own
+// votes are one too few.
+std::unique_ptr<Lie> make_isolation(LieContext& context) {
+  return make_delay(context, [&context](const Request& request) {
+    const uint32_t count = context.config.get_replica_count();
+    const uint32_t distance =
+        (context.self.value + count - request.ingress.value_or(context.self).value) % count;
+    return distance > 0 && distance <= context.config.max_byzantine_replicas ? kDropFrame : 0ns;
+  });
+}
+
+// "slow_ingress". Delays its clients' orders by 50 ms, and answers their queries and moves at once.
+std::unique_ptr<Lie> make_slow_ingress(LieContext& context) {
+  return make_delay(context, [](const Request& request) -> Duration {
+    const bool has_orders = !request.entries.empty() && request.entries.front().order_count > 0;
+    return !request.ingress && has_orders ? 50ms : 0ms;
+  });
+}
+
+// "withhold_moves". Submits its clients' moves only after they have moved elsewhere.
+std::unique_ptr<Lie> make_move_withholding(LieContext& context) {
+  const Duration delay = 2 * context.config.tuning.ingress_timeout;
+  return make_delay(context, [delay](const Request& request) {
+    const bool is_move =
+        !request.entries.empty() && request.entries.front().kind == sequencer::EntryKind::kMove;
+    return !request.ingress && is_move ? delay : 0ns;
+  });
 }
 
 }  // namespace fenceline::faulty

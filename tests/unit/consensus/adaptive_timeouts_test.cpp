@@ -45,19 +45,6 @@ TEST(AdaptiveTimeouts, SlowProgressDoesNotRaiseThem) {
   EXPECT_EQ(timeouts.get_leader_timeout(), 100ms);
 }
 
-TEST(AdaptiveTimeouts, OverloadSetsAMinimumOnlyWhileItLasts) {
-  AdaptiveTimeouts timeouts({.leader_timeout = 100ms});
-  timeouts.set_overloaded(true);
-  record_steady_progress(timeouts, 399ms, 60s);
-  EXPECT_EQ(timeouts.get_leader_timeout(), 400ms);
-  timeouts.set_overloaded(false);
-  EXPECT_EQ(timeouts.get_leader_timeout(), 100ms);
-
-  timeouts = make_capped_timeouts();
-  timeouts.set_overloaded(true);
-  EXPECT_EQ(timeouts.get_leader_timeout(), 1600ms);
-}
-
 TEST(HoldDown, GrowsWhileTheFastPathFlapsAndResetsAfterwards) {
   HoldDown hold_down;
   const TimePoint start;

@@ -1,0 +1,29 @@
+// The window of undecided bundles, which an ingress observes and the leader enforces. It bounds the
+// leader's backlog whatever the load, which makes a deadline for the leader fair.
+//
+// A cost counts bytes, and other work as the bytes of orders that take a learner as long.
+#pragma once
+
+#include "config/cluster_config.h"
+#include "session/batch.h"
+
+namespace fenceline::sequencer {
+
+// The limit on Bundle::entries. It holds the largest entry, and fits the smallest batch.
+inline constexpr size_t kMaxBundleBytes = 48 * kKiB;
+inline constexpr size_t kSignatureCost = 4 * kKiB;
+inline constexpr size_t kEmptyBundleCost = 512;
+
+[[nodiscard]] constexpr size_t compute_bundle_cost(size_t entry_bytes, size_t signature_count) {
+  return kEmptyBundleCost + entry_bytes + signature_count * kSignatureCost;
+}
+
+inline constexpr size_t kMaxBundleCost =
+    compute_bundle_cost(kMaxBundleBytes, kMaxSignedEntriesPerBundle + 1);
+
+// A further bundle may follow while the undecided ones cost less than this.
+[[nodiscard]] inline size_t get_window_cost(const config::Tuning& tuning) {
+  return tuning.max_batch_bytes;
+}
+
+}  // namespace fenceline::sequencer

@@ -1,0 +1,57 @@
+// Measures the load, and derives what an ingress tells its clients: the interval between their
+// submissions, and the ingress that they should prefer.
+// Thread: the core thread.
+#pragma once
+
+#include "sequencer/peer_table.h"
+
+namespace fenceline::sequencer {
+
+// Long enough to count hundreds of packets at the rates that matter, and short against a queue's
+// growth.
+inline constexpr Duration kLoadPeriod = std::chrono::milliseconds(20);
+// Well below a client's timeout, which includes the wait for the interval.
+inline constexpr Duration kMaxSubmissionInterval = std::chrono::milliseconds(100);
+// After a busy period or a leader change, the leader waits this long before it attracts all
+// clients. Each change of placement costs every client a handshake and a move.
+inline constexpr Duration kPlacementHoldDown = std::chrono::seconds(10);
+
+class LoadController {
+ public:
+  LoadController(const ReplicaContext& context, const PeerTable& peers)
+      : context_(context), peers_(peers), period_start_(context.host.get_time()) {}
+
+  void record_submission() {
+    ++submission_count_;
+    last_submission_time_ = context_.host.get_time();
+  }
+  // Returns true if a period has ended.
+  bool poll_period(uint64_t term);
+
+  // `round_duration` is that of the scheduler: submitting more often only lengthens the queue.
+  [[nodiscard]] Duration get_submission_interval(Duration round_duration) const {
+    return std::min(std::max(packet_interval_, round_duration), kMaxSubmissionInterval);
+  }
+  // Whether this replica, if it leads, should be the ingress of all clients.
+  [[nodiscard]] bool can_serve_all_clients() const;
+  [[nodiscard]] ReplicaId choose_ingress(ClientId client) const;
+  [[nodiscard]] bool has_recent_submission() const {
+    return context_.host.get_time() < last_submission_time_ + kStatusInterval;
+  }
+
+ private:
+  const ReplicaContext& context_;
+  const PeerTable& peers_;
+  uint64_t term_ = 0;
+  TimePoint period_start_;
+  // Of this ingress, in the current period.
+  uint64_t submission_count_ = 0;
+  // Of the log, at the start of the period.
+  uint64_t entry_count_ = 0;
+  TimePoint last_submission_time_ = TimePoint::min();
+  TimePoint hold_down_end_ = TimePoint::min();
+  // Keeps the submissions below Tuning::ingress_max_rate.
+  Duration packet_interval_{};
+};
+
+}  // namespace fenceline::sequencer

@@ -1,0 +1,51 @@
+// This replica's MAC keys, one per client. Each costs a key agreement at its first use.
+// Thread: the core thread.
+#pragma once
+
+#include "sequencer/per_client.h"
+#include "sequencer/replica_context.h"
+#include "session/session_crypto.h"
+
+namespace fenceline::sequencer {
+
+class MacKeys {
+ public:
+  explicit MacKeys(const ReplicaContext& context) : context_(context) {}
+
+  // Under the key that the registry has, or last had, for the known `client`.
+  [[nodiscard]] crypto::Mac compute_mac(ClientId client, ByteView message) {
+    const ClientState& state = context_.state.get_clients()[client.value];
+    CachedKey& cached = get_or_create(keys_, client);
+    if (cached.key_number != state.key_number) {
+      cached = {state.key_number, derive_key(state.key)};
+    }
+    return cached.mac_key ? cached.mac_key->compute_mac(message) : crypto::Mac{};
+  }
+
+  // Under any key. Each call costs a key agreement, so that a liar cannot evict cached keys.
+  [[nodiscard]] crypto::Mac compute_uncached_mac(const crypto::PublicKey& client_key,
+                                                 ByteView message) {
+    const std::optional<crypto::MacKey> mac_key = derive_key(client_key);
+    return mac_key ? mac_key->compute_mac(message) : crypto::Mac{};
+  }
+
+  [[nodiscard]] uint64_t get_key_agreement_count() const { return key_agreement_count_; }
+
+ private:
+  struct CachedKey {
+    std::optional<uint64_t> key_number;
+    // Empty if the registered public key is invalid.
+    std::optional<crypto::MacKey> mac_key;
+  };
+
+  std::optional<crypto::MacKey> derive_key(const crypto::PublicKey& client_key) {
+    ++key_agreement_count_;
+    return derive_mac_key(context_.key, client_key, context_.config.id);
+  }
+
+  const ReplicaContext& context_;
+  std::vector<CachedKey> keys_;
+  uint64_t key_agreement_count_ = 0;
+};
+
+}  // namespace fenceline::sequencer

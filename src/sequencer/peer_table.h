@@ -1,0 +1,58 @@
+// The sequencer's view of the other replicas: their links, and the exchange of PeerStatus.
+// Thread: the core thread.
+#pragma once
+
+#include "sequencer/peer_protocol.h"
+#include "sequencer/replica_context.h"
+
+namespace fenceline::sequencer {
+
+// A status carries a clock statement, so several must fit in kMaxClockLead.
+inline constexpr Duration kStatusInterval = kMaxClockLead / 4;
+
+class PeerTable {
+ public:
+  explicit PeerTable(const ReplicaContext& context)
+      : context_(context), peers_(context.config.get_replica_count()) {}
+
+  void on_link_up(wire::LinkId link, ReplicaId replica, bool is_outgoing);
+  void on_link_down(wire::LinkId link, ReplicaId replica);
+  void on_status(wire::LinkId link, ReplicaId replica, const PeerStatus& status);
+
+  // Requests prefer the link that this replica dialled, and replies the one that the peer did: a
+  // restarted process dials before its peers notice the restart. Both return 0 without any link.
+  [[nodiscard]] wire::LinkId get_request_link(ReplicaId replica) const;
+  [[nodiscard]] wire::LinkId get_reply_link(ReplicaId replica) const;
+
+  // Whether a witness quorum, this replica included, is known to be running.
+  [[nodiscard]] bool has_witness_quorum() const;
+  [[nodiscard]] ClientCapacity get_capacity(ReplicaId replica) const;
+
+  // Sends this replica's status if it is due, and then returns its clock statement. A step of the
+  // wall clock and a change of `capacity` make it due at once.
+  [[nodiscard]] std::optional<ClockStatement> publish_status(uint64_t applied_batch_count,
+                                                             ClientCapacity capacity);
+  [[nodiscard]] TimePoint get_deadline() const { return next_status_time_; }
+
+ private:
+  struct Peer {
+    wire::LinkId outgoing_link;
+    wire::LinkId incoming_link;
+    // The last status counts until its link closes, or until `status_expiry`.
+    wire::LinkId status_link;
+    TimePoint status_expiry = TimePoint::min();
+    ClientCapacity capacity = ClientCapacity::kNone;
+  };
+
+  [[nodiscard]] bool is_running(const Peer& peer) const {
+    return context_.host.get_time() < peer.status_expiry;
+  }
+
+  const ReplicaContext& context_;
+  // Indexed by replica, this one included.
+  std::vector<Peer> peers_;
+  std::optional<PeerStatus> status_;
+  TimePoint next_status_time_;
+};
+
+}  // namespace fenceline::sequencer

@@ -1,0 +1,153 @@
+#include "sequencer/proposal_queue.h"
+
+#include "sequencer/bundle_limits.h"
+#include "sequencer/peer_table.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+// Each statement costs every learner a signature check, so a liar must not get one into each batch.
+constexpr int kMaxClocksPerStatusInterval = 5;
+
+}  // namespace
+
+ProposalQueue::ProposalQueue(const ReplicaContext& context)
+    : context_(context), replicas_(context.config.get_replica_count()) {
+  queues_.resize(replicas_.size() * replicas_.size());
+}
+
+bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submission) {
+  const Bundle& bundle = submission.bundle;
+  if (bundle.entries.size() > kMaxBundleBytes || (bundle.ingress != sender && !bundle.signature)) {
+    return false;
+  }
+  const std::optional<BundleCounts> counts = count_bundle(bundle, replicas_.size());
+  if (!counts) {
+    return false;
+  }
+  BundleQueue& queue = queues_[sender.value * replicas_.size() + bundle.ingress.value];
+  queue.is_forwarded = bundle.ingress != sender;
+  if (submission.is_oldest) {
+    queue.bundles.clear();
+    queue.queued_cost = 0;
+  }
+  if (queue.queued_cost >= 2 * (get_window_cost(context_.config.tuning) + kMaxBundleCost)) {
+    ++context_.counters.refused_queue_full;
+    return true;
+  }
+  const size_t cost = compute_bundle_cost(bundle.entries.size(), counts->signature_count);
+  queue.bundles.push_back({wire::encode(bundle), bundle.ingress, bundle.signature.has_value(),
+                           *counts, cost, submission.applied_batch_count});
+  queue.queued_cost += cost;
+  path_ = path_.join(submission.path);
+  return true;
+}
+
+void ProposalQueue::add_clock(const ClockStatement& statement) {
+  replicas_[statement.replica.value].clock = statement;
+}
+
+std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
+                                                   bool can_append_bundles) {
+  BatchHeader header{.timestamp = context_.host.get_wall_time()};
+  collect_clocks(header.clocks);
+  batch_.clear();
+  wire::append_encoded(batch_, header);
+  batch_counts_ = {.signature_count = header.clocks.size()};
+
+  const size_t previous_bundle_count = undecided_bundles_.size();
+  const bool is_full = can_append_bundles && !append_bundles(decided_batch_count);
+  const size_t bundle_count = undecided_bundles_.size() - previous_bundle_count;
+  if (bundle_count == 0 && header.clocks.empty()) {
+    return std::nullopt;
+  }
+  undecided_batches_.push_back(bundle_count);
+  next_batch_time_ = context_.host.get_time();
+  if (is_full) {
+    return Proposal{batch_, path_};
+  }
+  next_batch_time_ += context_.config.tuning.min_batch_interval;
+  return Proposal{batch_, std::exchange(path_, {})};
+}
+
+void ProposalQueue::collect_clocks(std::vector<ClockStatement>& clocks) {
+  const TimePoint now = context_.host.get_time();
+  for (ReplicaInput& replica : replicas_) {
+    if (!replica.clock || now < replica.next_clock_time) {
+      continue;
+    }
+    replica.next_clock_time = now + kStatusInterval / kMaxClocksPerStatusInterval;
+    if (context_.state.get_replica_keys().verify_clock(context_.config, *replica.clock)) {
+      clocks.push_back(*replica.clock);
+    }
+    replica.clock.reset();
+  }
+}
+
+bool ProposalQueue::append_bundles(uint64_t decided_batch_count) {
+  for (size_t idle_count = 0; idle_count < queues_.size();
+       next_queue_index_ = next_queue_index_ + 1 == queues_.size() ? 0 : next_queue_index_ + 1) {
+    BundleQueue& queue = queues_[next_queue_index_];
+    const size_t window_cost = queue.is_forwarded ? 1 : get_window_cost(context_.config.tuning);
+    if (queue.bundles.empty() || queue.undecided_cost >= window_cost) {
+      ++idle_count;
+      continue;
+    }
+    idle_count = 0;
+    QueuedBundle& bundle = queue.bundles.front();
+    if (!queue.is_forwarded || !is_redundant_copy(bundle)) {
+      if (!has_room(bundle)) {
+        return false;
+      }
+      append_bytes(batch_, bundle.encoded);
+      batch_counts_.entry_count += bundle.counts.entry_count;
+      batch_counts_.signature_count += bundle.counts.signature_count;
+      queue.undecided_cost += bundle.cost;
+      undecided_bundles_.push_back({&queue, bundle.cost});
+      if (bundle.is_signed) {
+        replicas_[bundle.ingress.value].signed_bundle = std::move(bundle.encoded);
+        replicas_[bundle.ingress.value].preceding_batch_count = decided_batch_count;
+      }
+    }
+    queue.queued_cost -= bundle.cost;
+    queue.bundles.pop_front();
+  }
+  return true;
+}
+
+// A sender that may have applied the proposed copy before it began to time this one needs another.
+bool ProposalQueue::is_redundant_copy(const QueuedBundle& bundle) const {
+  const ReplicaInput& ingress = replicas_[bundle.ingress.value];
+  return bundle.applied_batch_count <= ingress.preceding_batch_count &&
+         bundle.encoded == ingress.signed_bundle;
+}
+
+bool ProposalQueue::has_room(const QueuedBundle& bundle) const {
+  const config::Tuning& tuning = context_.config.tuning;
+  return batch_.size() + bundle.encoded.size() <= tuning.max_batch_bytes &&
+         batch_counts_.signature_count + bundle.counts.signature_count <= kMaxSignaturesPerBatch &&
+         (batch_counts_.entry_count == 0 ||
+          batch_counts_.entry_count + bundle.counts.entry_count <= tuning.max_batch_entries);
+}
+
+void ProposalQueue::on_batch_decided() {
+  if (undecided_batches_.empty()) {
+    return;
+  }
+  for (size_t count = undecided_batches_.front(); count > 0; --count) {
+    undecided_bundles_.front().queue->undecided_cost -= undecided_bundles_.front().cost;
+    undecided_bundles_.pop_front();
+  }
+  undecided_batches_.pop_front();
+}
+
+void ProposalQueue::on_leadership_lost() {
+  while (!undecided_batches_.empty()) {
+    on_batch_decided();
+  }
+  for (ReplicaInput& replica : replicas_) {
+    replica.signed_bundle.clear();
+  }
+}
+
+}  // namespace fenceline::sequencer
