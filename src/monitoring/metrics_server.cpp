@@ -1,78 +1,73 @@
 #include "monitoring/metrics_server.h"
 
-#include <civetweb.h>
+#include <fcntl.h>
+#include <microhttpd.h>
 
-#include <fmt/core.h>
-
+#include "base/error.h"
 #include "monitoring/prometheus_text.h"
 #include "net/socket.h"
 
 namespace fenceline::monitoring {
 namespace {
 
-constexpr int kHttpOk = 200;
-constexpr int kHttpNotFound = 404;
-constexpr int kHttpServiceUnavailable = 503;
+// Further connections wait in the kernel, where they need no descriptor.
+constexpr unsigned kMaxConnectionCount = 24;
+// Bounds the request line and the headers. No body is read.
+constexpr size_t kMaxConnectionBytes = 16 * kKiB;
+constexpr unsigned kIdleTimeoutSeconds = 2;
 
-// Connections beyond the threads and the queue wait in the kernel, where they need no descriptor.
-constexpr auto kLimits = std::to_array<std::pair<const char*, const char*>>({
-    {"num_threads", "8"},
-    {"connection_queue", "8"},
-    {"listen_backlog", "32"},
-    {"max_request_size", "8192"},
-    {"request_timeout_ms", "1000"},
-    {"enable_keep_alive", "no"},
-});
-
-int send_response(mg_connection* connection, int status, std::string_view body) {
-  mg_response_header_start(connection, status);
-  mg_response_header_add(connection, "Content-Type", "text/plain; version=0.0.4", -1);
-  mg_response_header_add(connection, "Content-Length", std::to_string(body.size()).c_str(), -1);
-  mg_response_header_send(connection);
-  if (std::string_view(mg_get_request_info(connection)->request_method) != "HEAD") {
-    mg_write(connection, body.data(), body.size());
+MHD_Result send_response(MHD_Connection* connection, unsigned status, std::string body) {
+  const std::unique_ptr<MHD_Response, void (*)(MHD_Response*)> response(
+      MHD_create_response_from_buffer(body.size(), body.data(), MHD_RESPMEM_MUST_COPY),
+      MHD_destroy_response);
+  if (!response) {
+    return MHD_NO;
   }
-  return status;
+  MHD_add_response_header(response.get(), "Content-Type", "text/plain; version=0.0.4");
+  return MHD_queue_response(connection, status, response.get());
+}
+
+MHD_Result handle_request(void* fetch_report, MHD_Connection* connection, const char* url,
+                          const char* /*method*/, const char* /*version*/, const char* /*body*/,
+                          size_t* /*body_size*/, void** /*request_state*/) {
+  const std::string_view path = url;
+  if (path != "/metrics" && path != "/health") {
+    return send_response(connection, MHD_HTTP_NOT_FOUND, "the paths are /metrics and /health\n");
+  }
+  const std::optional<HealthReport> report =
+      (*static_cast<MetricsServer::ReportSource*>(fetch_report))();
+  if (!report) {
+    return send_response(connection, MHD_HTTP_SERVICE_UNAVAILABLE,
+                         "the core thread did not answer\n");
+  }
+  if (path == "/metrics") {
+    return send_response(connection, MHD_HTTP_OK, format_prometheus_text(report->metrics));
+  }
+  return send_response(connection, report->is_healthy ? MHD_HTTP_OK : MHD_HTTP_SERVICE_UNAVAILABLE,
+                       report->summary + "\n");
 }
 
 }  // namespace
 
 MetricsServer::MetricsServer(ReportSource fetch_report)
-    : fetch_report_(std::move(fetch_report)), context_(nullptr, mg_stop) {}
+    : fetch_report_(std::move(fetch_report)), daemon_(nullptr, MHD_stop_daemon) {}
 
 Result<> MetricsServer::start(const wire::Address& address) {
-  const std::string port = address.host.find(':') == std::string::npos
-                               ? fmt::format("{}:{}", address.host, address.port)
-                               : fmt::format("[{}]:{}", address.host, address.port);
-  std::vector<const char*> options = {"listening_ports", port.c_str()};
-  for (const auto& [name, value] : kLimits) {
-    options.insert(options.end(), {name, value});
+  const Result<FileDescriptor> listener = net::open_listener(address, net::LinkClass::kClient);
+  FENCELINE_RETURN_IF_ERROR(listener);
+  // The daemon closes its own descriptor of the socket.
+  const int descriptor = ::fcntl(listener->get(), F_DUPFD_CLOEXEC, 0);
+  if (descriptor >= 0) {
+    daemon_.reset(MHD_start_daemon(
+        MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC, /*port=*/0, nullptr, nullptr, handle_request,
+        &fetch_report_, MHD_OPTION_LISTEN_SOCKET, descriptor, MHD_OPTION_CONNECTION_LIMIT,
+        kMaxConnectionCount, MHD_OPTION_CONNECTION_MEMORY_LIMIT, kMaxConnectionBytes,
+        MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds, MHD_OPTION_END));
   }
-  options.push_back(nullptr);
-  const mg_callbacks callbacks{.begin_request = handle_request};
-  context_.reset(mg_start(&callbacks, this, options.data()));
-  if (!context_) {
-    return net::make_listen_error(address);
+  if (!daemon_) {
+    return make_system_error("cannot serve metrics on " + to_string(address));
   }
   return {};
-}
-
-int MetricsServer::handle_request(mg_connection* connection) {
-  const mg_request_info& request = *mg_get_request_info(connection);
-  const std::string_view path = request.local_uri;
-  if (path != "/metrics" && path != "/health") {
-    return send_response(connection, kHttpNotFound, "the paths are /metrics and /health\n");
-  }
-  const std::optional<HealthReport> report =
-      static_cast<const MetricsServer*>(request.user_data)->fetch_report_();
-  if (!report) {
-    return send_response(connection, kHttpServiceUnavailable, "the core thread did not answer\n");
-  }
-  if (path == "/metrics") {
-    return send_response(connection, kHttpOk, format_prometheus_text(report->metrics));
-  }
-  return send_response(connection, report->is_healthy ? kHttpOk : kHttpServiceUnavailable,
-                       report->summary + "\n");
 }
 
 }  // namespace fenceline::monitoring

@@ -2,7 +2,7 @@
 //
 // Invariant: the port is unauthenticated, so no request or number of connections costs more than a
 // fixed amount of memory, threads and descriptors.
-// Thread: the creator's. Requests are served on the server's own threads.
+// Thread: the creator's. Requests are served on the server's own thread.
 #pragma once
 
 #include <functional>
@@ -11,8 +11,7 @@
 
 #include "wire/endpoint.h"
 
-struct mg_connection;
-struct mg_context;
+struct MHD_Daemon;
 
 namespace fenceline::monitoring {
 
@@ -26,7 +25,7 @@ struct HealthReport {
 
 class MetricsServer {
  public:
-  // Must be thread-safe and return within a few seconds; nullopt if the process does not answer.
+  // Must be thread-safe and return within a second; nullopt if the process does not answer.
   using ReportSource = std::function<std::optional<HealthReport>()>;
 
   explicit MetricsServer(ReportSource fetch_report);
@@ -35,12 +34,9 @@ class MetricsServer {
   [[nodiscard]] Result<> start(const wire::Address& address);
 
  private:
-  // Returns the HTTP status code.
-  static int handle_request(mg_connection* connection);
-
   ReportSource fetch_report_;
-  // Declared last, so that its threads end first.
-  std::unique_ptr<mg_context, void (*)(mg_context*)> context_;
+  // Declared last, so that its thread ends first.
+  std::unique_ptr<MHD_Daemon, void (*)(MHD_Daemon*)> daemon_;
 };
 
 }  // namespace fenceline::monitoring

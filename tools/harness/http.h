@@ -14,9 +14,12 @@ struct HttpResponse {
 
 [[nodiscard]] inline HttpResponse fetch_page(const wire::Address& address,
                                              const std::string& path) {
+  const std::string host =
+      address.host.find(':') == std::string::npos ? address.host : "[" + address.host + "]";
   const CommandResult result =
       run_command({"curl", "--silent", "--noproxy", "*", "--max-time", "30", "--write-out",
-                   "%{stderr}%{http_code}", "http://" + to_string(address) + path})
+                   "%{stderr}%{http_code}",
+                   "http://" + host + ":" + std::to_string(address.port) + path})
           .value();
   return {std::stoi(result.error_output), result.output};
 }

@@ -1,4 +1,4 @@
-fenceline_add_test(monitoring_test LABEL unit DEPENDS fenceline_monitoring)
+fenceline_add_test(monitoring_test LABEL unit DEPENDS fenceline_harness fenceline_monitoring)
 
 add_test(NAME Alerts.FireDespiteLiarsAndNotForARollingRestart
          COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
