@@ -1,6 +1,12 @@
 #include "net/heartbeat_monitor.h"
 
 namespace fenceline::net {
+namespace {
+
+// Checks fall on a grid, so that links share wake-ups, which cost more than the heartbeats do.
+constexpr int kGridStepsPerInterval = 200;
+
+}  // namespace
 
 HeartbeatMonitor::Action HeartbeatMonitor::finish_interval(TimePoint now, bool is_reading) {
   if (is_reading && is_expiring()) {
@@ -11,7 +17,7 @@ HeartbeatMonitor::Action HeartbeatMonitor::finish_interval(TimePoint now, bool i
   silent_interval_count_ = is_silent ? silent_interval_count_ + 1 : 0;
   has_input_ = false;
   has_output_ = false;
-  check_time_ = now + interval_;
+  check_time_ = now + interval_ - now.time_since_epoch() % (interval_ / kGridStepsPerInterval);
   return should_send ? Action::kSendHeartbeat : Action::kNone;
 }
 
