@@ -83,3 +83,25 @@ No single item can close the gap. With several orders per entry the target is me
 starts at a checkpoint could then not tell that an earlier entry was altered.
 
 Not tried: decrypting on a second thread, which the cores' single-thread rule would push into the host.
+
+## Replacing the hand-written hash
+
+A hand-written SHA-256 is a liability in the code that decides what a session contains, and intel-ipsec-mb
+1.3 has a multi-buffer one. The table has the thread's CPU time in nanoseconds per message, as the median of
+15 alternating runs on a shared EPYC machine with SHA-NI and AVX-512. A message of 115 bytes is two blocks,
+and one of 130 bytes is three. The multi-buffer rows include copying the prefix and the payload together.
+
+| Implementation | Messages per flush | 115 bytes | 130 bytes |
+|---|---|---|---|
+| OpenSSL | 1 | 156 | 224 |
+| Hand-written pair | 2 | 108 | 149 |
+| intel-ipsec-mb, automatic choice (AVX-512) | 2 | 482 | 659 |
+| | 16 | 166 | 191 |
+| | 64 | 144 | 167 |
+| intel-ipsec-mb, its SSE manager (SHA-NI) | 2 | 161 | 199 |
+| | 64 | 145 | 184 |
+
+The guess that the library would match the pair was wrong. For two messages it ties with OpenSSL at best, and
+its gain of 12 to 57 ns needs 64 entries of different sessions, which would complicate the state machine. So
+plain OpenSSL was chosen, at a cost of 48 to 75 ns per entry. Keeping the input within 119 bytes saves a
+block, which is worth as much as the pair was.
