@@ -45,7 +45,7 @@ Result<std::optional<Line>> LineReader::read_line() {
     }
     offset_ += has_line_end ? line_end + 1 : input.size();
     ++line_count_;
-    if (!text.empty()) {
+    if (text.find_first_not_of(" \t") != std::string_view::npos) {
       return Line{line_count_, text};
     }
   }

@@ -1,4 +1,4 @@
-// Splits a byte stream into orders, one per non-empty line. It accepts LF and CRLF, a missing final
+// Splits a byte stream into orders, one per non-blank line. It accepts LF and CRLF, a missing final
 // line end and a UTF-8 byte order mark, and buffers at most one order beyond the last chunk.
 #pragma once
 

@@ -159,7 +159,7 @@ Result<> submit_orders(const SubmitOptions& options) {
 
 void add_submit_command(CLI::App& app) {
   auto [parser, options] = add_command(
-      app, "submit", "Submit each non-empty line of standard input as an order", submit_orders);
+      app, "submit", "Submit each non-blank line of standard input as an order", submit_orders);
   add_cluster_option(parser, options.directory);
   add_client_option(parser, options.client_id);
   add_duration_option(parser, "--timeout", options.timeout, "Longest outage to wait for");

@@ -85,6 +85,10 @@ Result<Logins> parse_logins(std::string_view text, const std::filesystem::path& 
   Logins logins;
   FENCELINE_RETURN_IF_ERROR(TomlValue::read_document(
       text, path, [&](const TomlValue& root) { logins = read_logins(root); }));
+  if (logins.accounts.empty() && logins.feeds.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} defines no login; add an [[accounts]] or [[feeds]] table", path.string());
+  }
   return logins;
 }
 

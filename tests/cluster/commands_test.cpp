@@ -66,6 +66,23 @@ TEST_F(CommandTest, ConcurrentSubmittersLoseNothingWhenTheLeaderIsKilled) {
   }
 }
 
+TEST_F(CommandTest, GatewayRefusesAnEmptyLoginFile) {
+  create_cluster();
+  require_value(
+      write_file(get_cluster().get_directory() / "gateway.toml", "", FileAccess::kOwnerOnly));
+  EXPECT_THAT(
+      run_expecting_error(
+          {"gateway", "--order-port", std::to_string(get_cluster().get_config().replicas[0].port),
+           "--feed-port", std::to_string(get_cluster().get_config().replicas[1].port)}),
+      HasSubstr("defines no login"));
+}
+
+TEST_F(CommandTest, SubmitSkipsBlankLinesAndKeepsThePaddingOfOrders) {
+  start_cluster();
+  EXPECT_EQ(submit_lines(3, " \t \r\n padded \n  "), "{\"line\": 2, \"slot\": 1}\n");
+  EXPECT_EQ(read_stream().at(0).at("payload"), " padded ");
+}
+
 TEST_F(CommandTest, SubmitAcceptsFilesAsEditorsSaveThemAndTailKeepsTextIntact) {
   start_cluster();
   EXPECT_EQ(submit_lines(3,
