@@ -26,6 +26,9 @@ Longer padding weakened the test for a torn write, "a sector of the record is st
 whole zero sectors, and a flipped size field reaches them without covering the trailer. The test now ignores a
 trailer's padding, and looks for a trailer that *starts* before the zeros.
 
+The new sizes made a fault test fail 5 of 18 times, which exposed an older fault: `verify` took a stopped node
+whose log was damaged above its checkpoint for one that only lags. It now fails any node whose recovery finds damage.
+
 ### Cost
 
 One run each on a shared 32-vCPU machine, from `storage_synced_bytes_total`:

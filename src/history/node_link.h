@@ -19,6 +19,8 @@ class NodeLink {
   [[nodiscard]] virtual Result<> send_frame(ByteView frame) = 0;
   // Fails if the connection was lost since the last send_frame, or if the node stays silent.
   [[nodiscard]] virtual Result<Bytes> receive_frame() = 0;
+  // Whether the recovery of the disk in this process found damage.
+  [[nodiscard]] virtual bool has_found_damage() const { return false; }
 };
 
 // Connects to the running node `id` with the identity `key`.

@@ -29,7 +29,9 @@ Result<NodeSource> open_offline_source(const config::ClusterConfig& config, Memo
   // disk that is known to be old refuses both, and serves only its history.
   link = open_offline_link(config, id, directory);
   FENCELINE_RETURN_IF_ERROR(link);
-  NodeSource forced{.reader = NodeReader(std::move(*link)), .is_offline = true};
+  const bool is_damaged = (*link)->has_found_damage();
+  NodeSource forced{
+      .reader = NodeReader(std::move(*link)), .is_offline = true, .is_damaged = is_damaged};
   if (!forced.reader.send_operator_request({memory::VoteFromDisk{}})) {
     forced.may_lack_writes = true;
     std::ignore = forced.reader.send_operator_request({memory::AcceptLoss{}});

@@ -51,6 +51,8 @@ class OfflineLink final : public NodeLink, wire::Host {
     return frame;
   }
 
+  bool has_found_damage() const override { return store_->has_found_damage(); }
+
  private:
   TimePoint get_time() const override { return {}; }
   WallTime get_wall_time() const override { return {}; }

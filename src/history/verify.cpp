@@ -28,6 +28,11 @@ Result<> check_claims(const VerifiedHistory& history, const DigestClaims& claims
 
 Result<VerifiedHistory> read_origin(ClusterSnapshot& snapshot, size_t node) {
   FENCELINE_RETURN_IF_ERROR(snapshot.get_sources()[node]);
+  if (snapshot.get_sources()[node]->is_damaged) {
+    return make_error(
+        ErrorCode::kCorrupt,
+        "the data directory is damaged; run the node together with its peers, which repair it");
+  }
   const Result<LoadedCheckpoint> origin = snapshot.read_checkpoint(
       memory::CheckpointSelector::kBatchCountAtMost, 0, consensus::NodeSet().set(node));
   FENCELINE_RETURN_IF_ERROR(origin);

@@ -166,6 +166,10 @@ Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_ind
   FENCELINE_RETURN_IF_ERROR(tail);
 
   const DiskCondition found = classify_disk(store, *tail);
+  // A damaged manifest of sequence 0 was never stored: both copies are lost.
+  store.has_found_damage =
+      found == DiskCondition::kDamaged ||
+      (manifest.sequence == 0 && manifest.condition == DiskCondition::kDamaged);
   if (manifest.condition != DiskCondition::kFormatted || found != DiskCondition::kMarkMissing) {
     manifest.condition = std::max(manifest.condition, found);
   }

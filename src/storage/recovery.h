@@ -18,6 +18,7 @@ struct RecoveredStore {
   FileSizes files;
   // A page boundary after which the segments hold only zeros.
   Position log_end = 0;
+  bool has_found_damage = false;
   bool has_erased_torn_write = false;
   // Committed log bytes that only the runtime file held.
   uint64_t restored_bytes = 0;

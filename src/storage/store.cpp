@@ -26,12 +26,14 @@ class SegmentStore final : public Store {
         writer_(disk, mark_, recovered.manifest.layout, options, recovered.log_end),
         reader_(disk, manifest_),
         probe_(disk),
+        has_found_damage_(recovered.has_found_damage),
         has_erased_torn_write_(recovered.has_erased_torn_write),
         restored_bytes_(recovered.restored_bytes) {}
 
   ~SegmentStore() override { disk_.cancel_requests(); }
 
   DiskCondition get_condition() const override { return manifest_.get_durable().condition; }
+  bool has_found_damage() const override { return has_found_damage_; }
 
   ByteView get_metadata() const override {
     for (auto update = pending_updates_.rbegin(); update != pending_updates_.rend(); ++update) {
@@ -217,6 +219,7 @@ class SegmentStore final : public Store {
   std::deque<PendingUpdate> pending_updates_;
   MetadataVersion latest_version_ = 0;
   MetadataVersion durable_version_ = 0;
+  bool has_found_damage_;
   bool has_erased_torn_write_;
   uint64_t restored_bytes_;
 };

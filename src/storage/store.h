@@ -92,6 +92,8 @@ class Store {
   // Startup.
 
   [[nodiscard]] virtual DiskCondition get_condition() const = 0;
+  // Whether this recovery found damage. The condition of a restored backup is kDamaged without any.
+  [[nodiscard]] virtual bool has_found_damage() const = 0;
   // The value last passed to save_metadata; empty if there is none.
   [[nodiscard]] virtual ByteView get_metadata() const = 0;
   // Visits the records from the saved replay position on, in order. Call it before append. After

@@ -93,6 +93,22 @@ TEST_F(DiskFaultsTest, MemoryDurabilityNeedsAcceptLossAfterAPowerCut) {
   run_cli({"submit", "--client", "1"}, "after\n");
 }
 
+TEST_F(DiskFaultsTest, VerifyDoesNotTakeDamageAboveTheCheckpointForLag) {
+  start_cluster();
+  std::string orders;
+  while (orders.size() < kMiB) {
+    orders += std::string(8000, 'x') + "\n";
+  }
+  const uint64_t damage_offset =
+      query_metric(make_memory_node(1), "storage_synced_bytes_total") + kMiB / 2;
+  run_cli({"submit", "--client", "0"}, orders);
+  wait_for_metric(make_memory_node(1), "storage_synced_bytes_total", damage_offset + 1);
+  get_cluster().kill_nodes({make_memory_node(1)});
+  flip_bit(get_file_path(1, storage::get_segment_file_name(0)), damage_offset);
+  EXPECT_THAT(require_value(get_cluster().run_cli({"verify"})).output,
+              HasSubstr("memory-1: failed"));
+}
+
 TEST_F(DiskFaultsTest, FlippedBitsAndTruncatedFilesAreDetectedAndRepaired) {
   start_cluster(make_options());
   start_load();
