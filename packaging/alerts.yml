@@ -43,10 +43,6 @@ groups:
         for: 30s
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is down." }
-      - alert: FencelineTrustGrantActive
-        expr: max(fenceline_trust_grant_active) == 1
-        labels: { severity: warning }
-        annotations: { summary: "Agreement rests on one replica. Restore replicas, then revoke." }
       - alert: FencelineOnBackupPath
         expr: avg(max by (instance) (fenceline_fast_path) == bool 0) >= 0.5
         for: 2m

@@ -19,7 +19,6 @@ struct AdminOptions {
   bool should_replace_key = false;
   bool are_absent_disks_erased = false;
   memory::RetentionRule retention;
-  Duration trust_duration = std::chrono::hours(8);
 };
 
 using AdminAction = Result<> (*)(const OperatorClient&, const AdminOptions&);
@@ -122,18 +121,6 @@ Result<> set_retention(const OperatorClient& client, const AdminOptions& options
   return client.command_memory_majority({options.retention});
 }
 
-Result<> grant_trust(const OperatorClient& client, const AdminOptions& options) {
-  return client.grant_trust(ReplicaId{options.node_id}, options.trust_duration)
-      .map([&](uint64_t term) {
-        write_output(
-            fmt::format("replica-{} is trusted alone in term {}.\n", options.node_id, term));
-      });
-}
-
-Result<> revoke_trust(const OperatorClient& client, const AdminOptions& /*options*/) {
-  return client.revoke_trust();
-}
-
 Result<> vote_from_disk(const OperatorClient& client, const AdminOptions& /*options*/) {
   return client.command_memory_nodes({memory::VoteFromDisk{}}, 1);
 }
@@ -199,12 +186,6 @@ void add_admin_command(CLI::App& app) {
       ->transform(CLI::AsSizeValue(true));
   add_duration_option(retention, "--max-age", options->retention.max_age,
                       "Age of the oldest history");
-
-  CLI::App& trust = add_action("grant-trust", "Let one replica decide alone", grant_trust);
-  add_integer_option(trust, "--replica", options->node_id, 0, kMaxNodeCount - 1, "Replica to trust")
-      ->required();
-  add_duration_option(trust, "--duration", options->trust_duration, "Time until the grant expires");
-  add_action("revoke-trust", "End the trust grant", revoke_trust);
 
   add_action("vote-from-disk",
              "Let restarted memory nodes with synced disks vote without their peers",

@@ -73,20 +73,15 @@ ClusterStatus StatusReader::read_status() const {
   const std::vector<Principal> nodes = config_.list_nodes();
   std::vector<Result<Metrics>> replies = net::query_status(config_, key_, nodes, kStatusTimeout);
   ClusterStatus status;
-  std::optional<uint64_t> granted_term;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (nodes[index].role == Role::kMemoryNode && replies[index]) {
       const Epoch epoch{replies[index]->get_value("term"),
                         static_cast<uint32_t>(replies[index]->get_value("round"))};
       status.epoch = std::max(status.epoch.value_or(epoch), epoch);
-      if (replies[index]->get_value("trust_grant_active") != 0) {
-        granted_term = std::max(granted_term.value_or(0), epoch.term);
-      }
     }
     status.nodes.push_back({nodes[index], std::move(replies[index])});
   }
-  status.has_trust_grant = status.epoch && status.epoch->term == granted_term;
-  const config::Quorums quorums = config_.get_quorums(status.has_trust_grant);
+  const config::Quorums quorums = config_.get_quorums();
   status.last_slot = get_witnessed_value(status, "last_slot", quorums.witness);
   status.registry_number = get_witnessed_value(status, "registry_number", quorums.witness);
   const std::vector<uint64_t> committing = collect_replica_values(status, "committing");

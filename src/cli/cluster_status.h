@@ -27,7 +27,6 @@ struct ClusterStatus {
   // The number of the last applied config::RegistryChange.
   uint64_t registry_number = 0;
   bool is_committing = false;
-  bool has_trust_grant = false;
   // How many more nodes of each kind can fail while trading continues.
   uint32_t tolerable_replica_failures = 0;
   uint32_t tolerable_memory_node_failures = 0;

@@ -135,24 +135,8 @@ Result<config::SignedRegistryChange> OperatorClient::change_registry(
                              get_config().id, reader_.get_key());
   FENCELINE_RETURN_IF_ERROR(send_command<sequencer::OperatorReply>(
       Role::kReplica, sequencer::RegistryChangeRequest{change},
-      get_config().get_quorums(status_.has_trust_grant).witness));
+      get_config().get_quorums().witness));
   return change;
-}
-
-Result<uint64_t> OperatorClient::grant_trust(ReplicaId replica, Duration duration) const {
-  const Result<uint64_t> term = find_next_term(replica);
-  FENCELINE_RETURN_IF_ERROR(term);
-  const config::TrustGrant grant{*term, std::chrono::system_clock::now() + duration};
-  FENCELINE_RETURN_IF_ERROR(
-      command_memory_majority({config::sign_statement(grant, get_config().id, get_key())}));
-  return grant.term;
-}
-
-Result<> OperatorClient::revoke_trust() const {
-  return get_current_term().and_then([this](uint64_t term) {
-    return command_memory_majority(
-        {config::sign_statement(config::TrustRevocation{term}, get_config().id, get_key())});
-  });
 }
 
 Result<> OperatorClient::command_memory_majority(const memory::OperatorRequest& request) const {

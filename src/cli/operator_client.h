@@ -22,9 +22,6 @@ class OperatorClient {
   // Returns once a witness quorum has applied the change.
   [[nodiscard]] Result<config::SignedRegistryChange> change_registry(
       const RegistryAction& action) const;
-  // Returns the granted term.
-  [[nodiscard]] Result<uint64_t> grant_trust(ReplicaId replica, Duration duration) const;
-  [[nodiscard]] Result<> revoke_trust() const;
 
   // Sends `request` to all reachable memory nodes. Fails unless `required_count` accept it, and
   // warns about the others.

@@ -64,7 +64,6 @@ std::string format_json(const config::ClusterConfig& config, const ClusterStatus
                {"path", epoch ? Json(get_path_name(*epoch)) : Json()},
                {"last_slot", status.last_slot},
                {"committing", status.is_committing},
-               {"trust_grant", status.has_trust_grant},
                {"tolerable_failures",
                 {{"replicas", status.tolerable_replica_failures},
                  {"memory_nodes", status.tolerable_memory_node_failures}}}};
@@ -109,9 +108,6 @@ std::string format_table(const config::ClusterConfig& config, const ClusterStatu
     text += fmt::format("Leader replica-{}, term {}, round {}, {} path\n",
                         config.get_leader(status.epoch->term).value, status.epoch->term,
                         status.epoch->round, get_path_name(*status.epoch));
-  }
-  if (status.has_trust_grant) {
-    text += "TRUST GRANT ACTIVE: agreement rests on the honesty of the leader\n";
   }
   text += fmt::format("Further failures tolerated: {} of the replicas, {} of the memory nodes\n\n",
                       status.tolerable_replica_failures, status.tolerable_memory_node_failures);

@@ -114,9 +114,6 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
       Overloaded{
           [&](const sequencer::LeaderHint& body) { replicas_.on_leader_hint(*sender, body); },
           [&](const sequencer::NodeReplacements& body) { replicas_.on_node_replacements(body); },
-          [&](const sequencer::RevocationNotice& body) {
-            replicas_.on_revocation(body.revocation);
-          },
           [&](const sequencer::ReadReply& body) {
             reads_.get_record_reader().on_reply(*sender, body);
           },

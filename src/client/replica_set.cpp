@@ -79,7 +79,6 @@ void ReplicaSet::on_leader_hint(ReplicaId sender, const sequencer::LeaderHint& h
   replicas_[sender.value].admission_id = sender == leader ? hint.admission_id : 0;
   storage_full_reporters_ &= ~to_mask(sender);
   storage_full_reporters_ |= hint.is_storage_full ? to_mask(sender) : 0;
-  update_trust_grant(sender, hint);
 
   std::array<uint64_t, kMaxNodeCount> terms{};
   std::transform(replicas_.begin(), replicas_.end(), terms.begin(),
@@ -88,38 +87,6 @@ void ReplicaSet::on_leader_hint(ReplicaId sender, const sequencer::LeaderHint& h
   select_leader();
   if (!admission_) {
     dial_replica(replicas_[leader.value]);
-  }
-}
-
-void ReplicaSet::update_trust_grant(ReplicaId sender, const sequencer::LeaderHint& hint) {
-  if (trust_grant_ && context_.config.get_leader(trust_grant_->term) == sender) {
-    trust_grant_.reset();
-  }
-  if (!hint.trust_grant) {
-    return;
-  }
-  const config::TrustGrant& grant = hint.trust_grant->statement;
-  if (context_.config.get_leader(grant.term) != sender ||
-      (trust_grant_ && trust_grant_->term > grant.term)) {
-    return;
-  }
-  if (hint.trust_grant->is_authentic(context_.config)) {
-    trust_grant_ = grant;
-    // Only another replica can report the revocation.
-    dial_all_replicas();
-  } else {
-    ++context_.counters.rejected_frames;
-  }
-}
-
-void ReplicaSet::on_revocation(const config::SignedTrustRevocation& revocation) {
-  if (revokes_term(revocation_, revocation.statement.term)) {
-    return;
-  }
-  if (revocation.is_authentic(context_.config)) {
-    revocation_ = revocation;
-  } else {
-    ++context_.counters.rejected_frames;
   }
 }
 
@@ -158,7 +125,7 @@ void ReplicaSet::replace_replica(ReplicaId id, const config::NodeConfig& node) {
 }
 
 TimePoint ReplicaSet::poll() {
-  if (!admission_ || find_trusted_replica()) {
+  if (!admission_) {
     return kNoDeadline;
   }
   if (context_.host.get_time() >= idle_time_) {
@@ -214,11 +181,7 @@ Error ReplicaSet::describe_timeout() const {
 }
 
 bool ReplicaSet::is_quorum(ReplicaMask replicas) const {
-  if (static_cast<uint32_t>(std::popcount(replicas)) >= context_.config.get_quorums().witness) {
-    return true;
-  }
-  const std::optional<ReplicaId> trusted_replica = find_trusted_replica();
-  return trusted_replica && (replicas & to_mask(*trusted_replica)) != 0;
+  return static_cast<uint32_t>(std::popcount(replicas)) >= context_.config.get_quorums().witness;
 }
 
 uint64_t ReplicaSet::select_credible_maximum(
@@ -232,15 +195,6 @@ uint64_t ReplicaSet::select_credible_maximum(
     maximum = claim > maximum && is_quorum(supporters) ? claim : maximum;
   }
   return maximum;
-}
-
-std::optional<ReplicaId> ReplicaSet::find_trusted_replica() const {
-  if (!trust_grant_ || trust_grant_->term < term_ ||
-      revokes_term(revocation_, trust_grant_->term) ||
-      context_.host.get_wall_time() >= trust_grant_->expiry) {
-    return std::nullopt;
-  }
-  return context_.config.get_leader(trust_grant_->term);
 }
 
 ReplicaMask ReplicaSet::verify_macs(const sequencer::Acknowledgment& acknowledgment,
@@ -273,10 +227,9 @@ void ReplicaSet::raise_term(uint64_t term) {
 // A liar can claim any later term that it would lead, so the lowest claim that is not outdated
 // wins.
 void ReplicaSet::select_leader() {
-  const uint64_t lowest_term = trust_grant_ && find_trusted_replica() ? trust_grant_->term : term_;
   admission_.reset();
   for (const Replica& replica : replicas_) {
-    if (replica.link && replica.admission_id != 0 && replica.term >= lowest_term &&
+    if (replica.link && replica.admission_id != 0 && replica.term >= term_ &&
         (!admission_ || replica.term < admission_->term)) {
       admission_ = Admission{*replica.link, replica.term, replica.admission_id};
     }

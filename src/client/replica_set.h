@@ -35,7 +35,6 @@ class ReplicaSet {
   void on_unexpected_key(Principal peer, const wire::CertifiedKey& key);
   void on_leader_hint(ReplicaId sender, const sequencer::LeaderHint& hint);
   void on_node_replacements(const sequencer::NodeReplacements& replacements);
-  void on_revocation(const config::SignedTrustRevocation& revocation);
   // Without standby connections, drops the links that have become idle.
   TimePoint poll();
   // The host redials the links.
@@ -57,7 +56,6 @@ class ReplicaSet {
   // The most likely cause of a timeout at this moment.
   [[nodiscard]] Error describe_timeout() const;
 
-  // Whether `replicas` is a witness quorum, or includes the holder of a standing trust grant.
   [[nodiscard]] bool is_quorum(sequencer::ReplicaMask replicas) const;
   // The highest value that the `claims` of a quorum reach, so a correct replica's claim does too.
   [[nodiscard]] uint64_t select_credible_maximum(
@@ -98,10 +96,8 @@ class ReplicaSet {
   void dial_all_replicas();
   void disconnect_replica(Replica& replica);
   void remove_link(ReplicaId id);
-  void update_trust_grant(ReplicaId sender, const sequencer::LeaderHint& hint);
   void replace_replica(ReplicaId id, const config::NodeConfig& node);
   void select_leader();
-  [[nodiscard]] std::optional<ReplicaId> find_trusted_replica() const;
 
   ClientContext& context_;
   bool has_standby_connections_;
@@ -112,10 +108,6 @@ class ReplicaSet {
   uint64_t term_ = 0;
   TimePoint term_start_time_;
   std::optional<Admission> admission_;
-  // Authentic, and presented by its holder in its latest hint.
-  std::optional<config::TrustGrant> trust_grant_;
-  // The latest authentic one, from any replica.
-  std::optional<config::SignedTrustRevocation> revocation_;
   sequencer::ReplicaMask storage_full_reporters_ = 0;
   // Without standby connections: when the links to followers become idle.
   TimePoint idle_time_ = kNoDeadline;

@@ -99,9 +99,8 @@ struct ClusterConfig {
   [[nodiscard]] ReplicaId get_leader(uint64_t term) const {
     return {static_cast<uint32_t>(term % replicas.size())};
   }
-  // A term under a trust grant uses the quorums of f = 0.
-  [[nodiscard]] Quorums get_quorums(bool is_trusted_term = false) const {
-    return compute_quorums(get_memory_node_count(), is_trusted_term ? 0 : max_byzantine_replicas);
+  [[nodiscard]] Quorums get_quorums() const {
+    return compute_quorums(get_memory_node_count(), max_byzantine_replicas);
   }
   // Every replica, then every memory node.
   [[nodiscard]] std::vector<Principal> list_nodes() const;

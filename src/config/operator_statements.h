@@ -30,20 +30,9 @@ template <typename Statement>
   return {statement, operator_key.sign(Statement::kDomain, wire::encode(cluster_id, statement))};
 }
 
-// Makes the leader of `term` a whole witness quorum in that term.
-struct TrustGrant {
-  static constexpr std::string_view kDomain = "fenceline trust grant v1";
-  uint64_t term = 0;
-  WallTime expiry;
-  FENCELINE_FIELDS(term, expiry)
-};
-
-// Ends every grant for `term` or an earlier one.
-struct TrustRevocation {
-  static constexpr std::string_view kDomain = "fenceline trust revocation v1";
-  uint64_t term = 0;
-  FENCELINE_FIELDS(term)
-};
+// The encoding of a trust grant, with which format version 1 let one replica sign alone. Stored
+// certificates and checkpoints keep the field, because digests cover it. It authorizes nothing.
+using Version1Grant = std::optional<std::array<uint8_t, 80>>;
 
 // Registers a client, or replaces its key.
 struct AddClient {
@@ -75,13 +64,6 @@ struct RegistryChange {
   FENCELINE_FIELDS(number, action)
 };
 
-using SignedTrustGrant = OperatorSigned<TrustGrant>;
-using SignedTrustRevocation = OperatorSigned<TrustRevocation>;
 using SignedRegistryChange = OperatorSigned<RegistryChange>;
-
-[[nodiscard]] inline bool revokes_term(const std::optional<SignedTrustRevocation>& revocation,
-                                       uint64_t term) {
-  return revocation && revocation->statement.term >= term;
-}
 
 }  // namespace fenceline::config

@@ -140,9 +140,7 @@ std::optional<Certificate> EpochOpener::assemble_certificate(const CertifyReply&
     return std::nullopt;
   }
   std::ranges::sort(signatures, {}, &OpeningSignature::replica);
-  return Certificate{.opening = own.opening,
-                     .signatures = std::move(signatures),
-                     .trust_grant = context_.remote.get_trust_grant()};
+  return Certificate{.opening = own.opening, .signatures = std::move(signatures)};
 }
 
 }  // namespace fenceline::consensus

@@ -21,10 +21,7 @@ struct ReplicaContext {
         timeouts(config.tuning) {}
 
   [[nodiscard]] const Position& get_decided() const { return memory.get_decision().position; }
-  // Of the current term.
-  [[nodiscard]] config::Quorums get_quorums() const {
-    return config.get_quorums(remote.get_trust_grant().has_value());
-  }
+  [[nodiscard]] config::Quorums get_quorums() const { return config.get_quorums(); }
 
   wire::Host& host;
   const config::ClusterConfig& config;

@@ -75,7 +75,7 @@ class ReplicatedLog final : private WriterListener {
   void send_to_replicas(const Message& message) const {
     context_.links.send_to_all(message);
   }
-  // For the trust grant, and for further Learners that replay history.
+  // For further Learners that replay history.
   [[nodiscard]] MemoryClient& get_memory_client() { return context_.memory; }
   void collect_metrics(Metrics& metrics) const;
 

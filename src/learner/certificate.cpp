@@ -9,11 +9,6 @@ constexpr std::string_view kOpeningDomain = "fenceline opening v1";
 
 bool has_witness_quorum(const Certificate& certificate, const config::ClusterConfig& config) {
   const auto& signatures = certificate.signatures;
-  if (const auto& grant = certificate.trust_grant) {
-    const uint64_t term = certificate.opening.epoch.term;
-    return signatures.size() == 1 && signatures.front().replica == config.get_leader(term) &&
-           grant->statement.term == term && grant->is_authentic(config);
-  }
   const auto is_out_of_order = [](const OpeningSignature& left, const OpeningSignature& right) {
     return left.replica >= right.replica;
   };
@@ -42,7 +37,7 @@ bool verify_certificate(const Certificate& certificate, Epoch epoch,
                           entry.signature);
   };
   return certificate.version == Certificate::kVersion && certificate.opening.epoch == epoch &&
-         has_witness_quorum(certificate, config) &&
+         !certificate.version_1_grant && has_witness_quorum(certificate, config) &&
          std::ranges::all_of(certificate.signatures, is_valid);
 }
 

@@ -55,9 +55,8 @@ struct Certificate {
   uint8_t version = kVersion;
   // Exactly a witness quorum, by ascending replica.
   std::vector<OpeningSignature> signatures;
-  // With a grant for its term, the leader signs alone and the epoch uses the quorums of f = 0.
-  std::optional<config::SignedTrustGrant> trust_grant;
-  FENCELINE_FIELDS(opening, version, signatures, trust_grant)
+  config::Version1Grant version_1_grant;
+  FENCELINE_FIELDS(opening, version, signatures, version_1_grant)
 };
 
 [[nodiscard]] crypto::Signature sign_opening(const Opening& opening,
@@ -66,7 +65,7 @@ struct Certificate {
 [[nodiscard]] bool verify_opening(const Opening& opening, const config::ClusterId& cluster_id,
                                   const crypto::PublicKey& key, const crypto::Signature& signature);
 
-// Whether `certificate` opens `epoch`. A grant's expiry does not affect it.
+// Whether `certificate` opens `epoch`.
 [[nodiscard]] bool verify_certificate(const Certificate& certificate, Epoch epoch,
                                       const config::ClusterConfig& config, const ReplicaKeys& keys);
 

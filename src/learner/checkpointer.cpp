@@ -68,8 +68,7 @@ void Checkpointer::request_trim(const memory::LogPrefix& prefix, const Certifica
 
   RemoteMemory& remote = memory_.get_remote();
   remote.set_standing_request(memory::TrimRequest{
-      checkpoint, memory::sign_checkpoint(checkpoint, remote.get_config().id, key_),
-      certificate.trust_grant});
+      checkpoint, memory::sign_checkpoint(checkpoint, remote.get_config().id, key_)});
   ++signed_count_;
 }
 

@@ -36,10 +36,6 @@ class MemoryClient {
 
   [[nodiscard]] RemoteMemory& get_remote() { return remote_; }
   [[nodiscard]] const RemoteMemory& get_remote() const { return remote_; }
-  // The authentic grant for the current term. Its expiry or revocation ends the term.
-  [[nodiscard]] const std::optional<config::SignedTrustGrant>& get_trust_grant() const {
-    return remote_.get_trust_grant();
-  }
   void collect_metrics(Metrics& metrics) const;
 
  private:

@@ -63,15 +63,12 @@ bool is_open(const Scope& scope, const LogView& log) {
 }
 
 // The longest open prefix of log[epoch] that `quorum` nodes support, each up to get_extent(copy).
-// A certificate fixes its epoch's quorums, so only logs that agree with `is_trusted` count.
 template <typename GetExtent>
-Decision find_open_prefix(const Scope& scope, Epoch epoch, bool is_trusted, uint32_t quorum,
-                          GetExtent get_extent) {
+Decision find_open_prefix(const Scope& scope, Epoch epoch, uint32_t quorum, GetExtent get_extent) {
   broadcast::VoteSet votes;
   for (size_t index = 0; index < scope.nodes.size(); ++index) {
     const LogView* log = scope.members[index] ? scope.nodes[index].find_log(epoch) : nullptr;
-    if (log != nullptr && is_open(scope, *log) &&
-        log->certificate.trust_grant.has_value() == is_trusted) {
+    if (log != nullptr && is_open(scope, *log)) {
       votes.add_vote(log->copy, get_extent(log->copy));
     }
   }
@@ -87,24 +84,22 @@ Decision find_open_prefix(const Scope& scope, Epoch epoch, bool is_trusted, uint
   return {{prefix, opening.get_batch_count(prefix.length)}, vote->extent.path};
 }
 
-Decision find_stored_prefix(const Scope& scope, Epoch epoch, bool is_trusted, uint32_t quorum) {
-  return find_open_prefix(scope, epoch, is_trusted, quorum, [](const RegionCopy& copy) {
+Decision find_stored_prefix(const Scope& scope, Epoch epoch, uint32_t quorum) {
+  return find_open_prefix(scope, epoch, quorum, [](const RegionCopy& copy) {
     return Extent{copy.get_length(), {}};
   });
 }
 
-Decision find_confirmed_prefix(const Scope& scope, Epoch epoch, bool is_trusted, uint32_t quorum) {
-  return find_open_prefix(scope, epoch, is_trusted, quorum, [&](const RegionCopy& copy) {
+Decision find_confirmed_prefix(const Scope& scope, Epoch epoch, uint32_t quorum) {
+  return find_open_prefix(scope, epoch, quorum, [&](const RegionCopy& copy) {
     return broadcast::find_confirmed_extent(copy, scope.config.get_leader(epoch.term),
-                                            scope.config.get_quorums(is_trusted));
+                                            scope.config.get_quorums());
   });
 }
 
-// The longest prefix that a witness quorum echoed on any one node. A trust grant extends to the
-// leader only, so the quorum is always the full one.
-Decision find_witnessed_prefix(const Scope& scope, Epoch epoch, bool is_trusted,
-                               uint64_t known_length) {
-  return find_open_prefix(scope, epoch, is_trusted, 1, [&](const RegionCopy& copy) {
+// The longest prefix that a witness quorum echoed on any one node.
+Decision find_witnessed_prefix(const Scope& scope, Epoch epoch, uint64_t known_length) {
+  return find_open_prefix(scope, epoch, 1, [&](const RegionCopy& copy) {
     // Lazy echoes normally trail the fast quorum, and are then not worth sorting.
     const bool is_ahead = std::ranges::any_of(
         copy.get_echoes(), [&](const Extent& echo) { return echo.length > known_length; });
@@ -113,25 +108,22 @@ Decision find_witnessed_prefix(const Scope& scope, Epoch epoch, bool is_trusted,
   });
 }
 
-Decision find_decided_prefix(const Scope& scope, Epoch epoch, bool is_trusted) {
-  const config::Quorums quorums = scope.config.get_quorums(is_trusted);
-  Decision decided = epoch.is_fast()
-                         ? find_stored_prefix(scope, epoch, is_trusted, quorums.fast)
-                         : find_confirmed_prefix(scope, epoch, is_trusted, quorums.memory_majority);
+Decision find_decided_prefix(const Scope& scope, Epoch epoch) {
+  const config::Quorums quorums = scope.config.get_quorums();
+  Decision decided = epoch.is_fast() ? find_stored_prefix(scope, epoch, quorums.fast)
+                                     : find_confirmed_prefix(scope, epoch, quorums.memory_majority);
   // In a fast epoch a correct replica echoes only what it has decided. In a backup epoch it echoes
   // what it has delivered, which a recovery can still drop.
   if (epoch.is_fast()) {
-    raise_decision(decided,
-                   find_witnessed_prefix(scope, epoch, is_trusted, decided.position.prefix.length));
+    raise_decision(decided, find_witnessed_prefix(scope, epoch, decided.position.prefix.length));
   }
   return decided;
 }
 
-Position find_recoverable_prefix(const Scope& scope, Epoch epoch, bool is_trusted) {
-  const config::Quorums quorums = scope.config.get_quorums(is_trusted);
-  return epoch.is_fast()
-             ? find_stored_prefix(scope, epoch, is_trusted, quorums.fast_recovery).position
-             : find_confirmed_prefix(scope, epoch, is_trusted, 1).position;
+Position find_recoverable_prefix(const Scope& scope, Epoch epoch) {
+  const config::Quorums quorums = scope.config.get_quorums();
+  return epoch.is_fast() ? find_stored_prefix(scope, epoch, quorums.fast_recovery).position
+                         : find_confirmed_prefix(scope, epoch, 1).position;
 }
 
 std::optional<Position> choose_base(const Scope& scope, const Position& checkpoint, Epoch limit) {
@@ -145,9 +137,7 @@ std::optional<Position> choose_base(const Scope& scope, const Position& checkpoi
     if (scope.has_member(is_check_pending)) {
       return std::nullopt;
     }
-    for (const bool is_trusted : {false, true}) {
-      base = get_later(base, find_recoverable_prefix(scope, *epoch, is_trusted));
-    }
+    base = get_later(base, find_recoverable_prefix(scope, *epoch));
   }
   const auto abstains = [&](const NodeView& node) {
     return node.get_table().abstains_from(base.prefix.epoch);
@@ -188,9 +178,7 @@ Decision find_decision(const config::ClusterConfig& config, std::span<const Node
   raise_decision(highest, {find_newest_checkpoint(scope), {}});
   for (auto epoch = find_epoch_below(nodes, kMaxEpoch);
        epoch && *epoch >= highest.position.prefix.epoch; epoch = find_epoch_below(nodes, *epoch)) {
-    for (const bool is_trusted : {false, true}) {
-      raise_decision(highest, find_decided_prefix(scope, *epoch, is_trusted));
-    }
+    raise_decision(highest, find_decided_prefix(scope, *epoch));
   }
   return highest;
 }

@@ -130,7 +130,6 @@ uint64_t RemoteMemory::get_retained_seek_key() const {
 
 void RemoteMemory::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("active_memory_nodes", select_nodes(&NodeView::is_active).count());
-  metrics.add_gauge("trust_grant_active", trust_grant_.has_value());
   metrics.add_counter("failed_reads_total", failed_read_count_);
   metrics.add_counter("rejected_frames_total", rejected_frame_count_, {"layer", "memory"});
 }
@@ -160,7 +159,7 @@ void RemoteMemory::send_frame(MemoryNodeId node, ByteView frame) {
 // Takes payloads from just enough nodes that every deciding quorum includes one of them.
 void RemoteMemory::update_watch(MemoryNodeId node) {
   const memory::PermissionTable& table = get_view(node).get_table();
-  const config::Quorums quorums = config_.get_quorums(table.trust_grant.has_value());
+  const config::Quorums quorums = config_.get_quorums();
   const bool is_backup = !table.epoch.is_fast() && table.grant_holder.value != 0;
   const uint32_t quorum = is_backup ? quorums.memory_majority : quorums.fast;
   const size_t rank = std::ranges::find(node_ids_, node) - node_ids_.begin();
@@ -219,20 +218,7 @@ bool RemoteMemory::apply_table(MemoryNodeId node, const memory::PermissionTable&
     return true;
   }
 
-  if (table.epoch.term > epoch_.term) {
-    trust_grant_.reset();
-  }
   epoch_ = std::max(epoch_, table.epoch);
-  if (!trust_grant_ && table.trust_grant && table.trust_grant->statement.term == epoch_.term) {
-    if (!table.trust_grant->is_authentic(config_)) {
-      return false;
-    }
-    trust_grant_ = table.trust_grant;
-  }
-  if (table.trust_revocation &&
-      !revokes_term(trust_revocation_, table.trust_revocation->statement.term)) {
-    trust_revocation_ = table.trust_revocation;
-  }
 
   update_watch(node);
   if (!was_active) {

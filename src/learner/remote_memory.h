@@ -114,14 +114,6 @@ class RemoteMemory {
   void mark_views_changed() { ++version_; }
   // The highest epoch that any node has reported.
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
-  // The authentic grant for that epoch's term.
-  [[nodiscard]] const std::optional<config::SignedTrustGrant>& get_trust_grant() const {
-    return trust_grant_;
-  }
-  // The latest that a memory node has reported.
-  [[nodiscard]] const std::optional<config::SignedTrustRevocation>& get_trust_revocation() const {
-    return trust_revocation_;
-  }
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -156,8 +148,6 @@ class RemoteMemory {
   uint64_t last_request_id_ = 0;
   uint64_t version_ = 0;
   Epoch epoch_;
-  std::optional<config::SignedTrustGrant> trust_grant_;
-  std::optional<config::SignedTrustRevocation> trust_revocation_;
   uint64_t failed_read_count_ = 0;
   uint64_t rejected_frame_count_ = 0;
 };

@@ -23,9 +23,6 @@ enum class DiskTrust : uint8_t {
 struct ControlState {
   Epoch epoch;
   Incarnation grant_holder;
-  std::optional<config::SignedTrustGrant> trust_grant;
-  // The one with the highest term.
-  std::optional<config::SignedTrustRevocation> trust_revocation;
 
   bool is_waiting = true;
   DiskTrust disk_trust = DiskTrust::kOutdated;
@@ -41,34 +38,15 @@ struct ControlState {
   // Rises with each new rule, so that peers adopt the latest.
   uint64_t retention_version = 0;
   std::vector<NodeChange> node_changes;
-  FENCELINE_FIELDS(epoch, grant_holder, trust_grant, trust_revocation, is_waiting, disk_trust,
-                   restart_epoch, abstention_epoch, lost_epoch, met_nodes, retention,
-                   retention_version, node_changes)
+  FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
+                   lost_epoch, met_nodes, retention, retention_version, node_changes)
 
-  // Enters `next` without a grant holder, if it is higher. Keeps `grant` if it names the term.
-  void enter_epoch(Epoch next, const std::optional<config::SignedTrustGrant>& grant = {}) {
-    if (next.term > epoch.term) {
-      trust_grant.reset();
-    }
+  // Enters `next` without a grant holder, if it is higher.
+  void enter_epoch(Epoch next) {
     if (next > epoch) {
       epoch = next;
       grant_holder = {};
     }
-    if (grant && grant->statement.term == epoch.term) {
-      trust_grant = grant;
-    }
-  }
-
-  // Keeps `revocation`, and leaves the term whose grant it ends. Returns false unless it is new.
-  bool add_revocation(const config::SignedTrustRevocation& revocation) {
-    if (revokes_term(trust_revocation, revocation.statement.term)) {
-      return false;
-    }
-    trust_revocation = revocation;
-    if (trust_grant && revokes_term(revocation, epoch.term)) {
-      enter_epoch({epoch.term + 1, 0});
-    }
-    return true;
   }
 
   [[nodiscard]] bool accepts_writes_in(Epoch other) const {

@@ -171,7 +171,6 @@ bool MemoryCore::handle_peer_message(wire::LinkId link, MemoryNodeId peer, ByteV
   }
   std::visit(Overloaded{[&](const PeerStatus& status) {
                           exchange_.handle_status(link, peer, status);
-                          permissions_.follow_trust_grant(status.control);
                           operator_.merge_settings(status.control);
                           maintenance_time_ = context_.host.get_time();
                         },

@@ -14,10 +14,11 @@ constexpr size_t kRecordOverheadBytes = 32;
 constexpr size_t kPooledIntervals = 4;
 
 tl::unexpected<Error> make_format_error(std::string_view subject) {
-  return make_error(ErrorCode::kCorrupt,
-                    "{} is not in state format version {}; run the release that wrote the data "
-                    "directory, or delete the directory so that the node rejoins from its peers",
-                    subject, kStateFormatVersion);
+  return make_error(
+      ErrorCode::kCorrupt,
+      "{} is not in state format version 1 to {}; run the release that wrote the data "
+      "directory, or delete the directory so that the node rejoins from its peers",
+      subject, kStateFormatVersion);
 }
 
 // A log of the snapshot, whose registers replay reloads.
@@ -117,7 +118,7 @@ bool NodeState::install_checkpoint(const StoredCheckpoint& stored) {
   FENCELINE_CHECK(get_trim_point().is_before(checkpoint.prefix));
   if (checkpoint.prefix.epoch > control_.epoch) {
     ControlState control = control_;
-    control.enter_epoch(checkpoint.prefix.epoch, stored.certified.trust_grant);
+    control.enter_epoch(checkpoint.prefix.epoch);
     if (!write_control(control)) {
       return false;
     }

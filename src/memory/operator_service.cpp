@@ -37,8 +37,6 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
   }
   const Overloaded execute{
       [&](const RetentionRule& rule) { return set_retention(rule); },
-      [&](const config::SignedTrustGrant& grant) { return grant_trust(grant); },
-      [&](const config::SignedTrustRevocation& revocation) { return revoke_trust(revocation); },
       [&](VoteFromDisk /*command*/) { return rejoin_.force_vote(false); },
       [&](AcceptLoss /*command*/) { return rejoin_.force_vote(true); },
       [&](const config::SignedRegistryChange& change) { return replace_node(change); }};
@@ -53,9 +51,6 @@ void OperatorService::merge_settings(const ControlState& peer) {
   if (has_changed) {
     control.retention = peer.retention;
     control.retention_version = peer.retention_version;
-  }
-  if (peer.trust_revocation) {
-    has_changed |= control.add_revocation(*peer.trust_revocation);
   }
   for (const NodeChange& entry : peer.node_changes) {
     has_changed |= insert_change(control, entry.change);
@@ -82,46 +77,6 @@ Result<> OperatorService::set_retention(const RetentionRule& rule) {
   ControlState control = context_.state.get_control();
   control.retention = rule;
   ++control.retention_version;
-  return store_control(control);
-}
-
-Result<> OperatorService::grant_trust(const config::SignedTrustGrant& grant) {
-  ControlState control = context_.state.get_control();
-  const uint64_t term = grant.statement.term;
-  if (!grant.is_authentic(context_.config)) {
-    return make_signature_error();
-  }
-  if (control.trust_grant && control.trust_grant->signature == grant.signature) {
-    return {};
-  }
-  if (control.is_waiting) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the node is waiting for its peers; it takes the grant from them when it "
-                      "rejoins");
-  }
-  // Replicas join the term that the first node enters, and can move this node there before the
-  // grant arrives. It would then take the grant from that peer, so it takes it here too.
-  const bool is_grantable =
-      term > control.epoch.term || (term == control.epoch.term && !control.trust_grant);
-  if (!is_grantable || revokes_term(control.trust_revocation, term) || term == UINT64_MAX) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the grant names term {} and the node is in term {}; grant a later term",
-                      term, control.epoch.term);
-  }
-  if (grant.statement.expiry <= context_.host.get_wall_time()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the grant has expired by this node's clock; grant a later expiry");
-  }
-  control.enter_epoch({term, 0}, grant);
-  return store_control(control);
-}
-
-Result<> OperatorService::revoke_trust(const config::SignedTrustRevocation& revocation) {
-  if (!revocation.is_authentic(context_.config)) {
-    return make_signature_error();
-  }
-  ControlState control = context_.state.get_control();
-  control.add_revocation(revocation);
   return store_control(control);
 }
 

@@ -15,8 +15,7 @@ class OperatorService {
   OperatorService(NodeContext& context, Rejoin& rejoin) : context_(context), rejoin_(rejoin) {}
 
   void handle_request(wire::LinkId link, const OperatorRequest& request);
-  // Adopts the peer's retention rule and trust revocation, if they are newer, and its node
-  // replacements.
+  // Adopts the peer's retention rule, if it is newer, and its node replacements.
   void merge_settings(const ControlState& peer);
   void send_replies();
 
@@ -28,8 +27,6 @@ class OperatorService {
   };
 
   [[nodiscard]] Result<> set_retention(const RetentionRule& rule);
-  [[nodiscard]] Result<> grant_trust(const config::SignedTrustGrant& grant);
-  [[nodiscard]] Result<> revoke_trust(const config::SignedTrustRevocation& revocation);
   [[nodiscard]] Result<> replace_node(const config::SignedRegistryChange& change);
   [[nodiscard]] Result<> store_control(const ControlState& control);
 

@@ -49,19 +49,6 @@ void Permissions::apply_requests() {
   }
 }
 
-void Permissions::follow_trust_grant(const ControlState& peer) {
-  const ControlState& current = context_.state.get_control();
-  const bool is_peer_ahead = peer.epoch.term > current.epoch.term;
-  const bool lacks_grant =
-      peer.epoch.term == current.epoch.term && peer.trust_grant && !current.trust_grant;
-  if (!current.is_waiting &&
-      (lacks_grant || (is_peer_ahead && (peer.trust_grant || current.trust_grant)))) {
-    ControlState control = current;
-    control.enter_epoch({peer.epoch.term, 0}, peer.trust_grant);
-    context_.state.write_control(control);
-  }
-}
-
 PermissionTable Permissions::make_table() const {
   const ControlState& control = context_.state.get_published_control();
   return {.node_incarnation = incarnation_,
@@ -70,8 +57,6 @@ PermissionTable Permissions::make_table() const {
           .voting_state = control.get_voting_state(),
           .restart_epoch = control.restart_epoch,
           .abstention_epoch = control.abstention_epoch,
-          .trust_grant = control.trust_grant,
-          .trust_revocation = control.trust_revocation,
           .is_disk_full = context_.state.is_disk_full(),
           .retained_seek_key = context_.state.get_history().get_origin().seek_key,
           .health = health_};
@@ -81,21 +66,13 @@ void Permissions::collect_metrics(Metrics& metrics) const {
   const ControlState& control = context_.state.get_published_control();
   metrics.add_gauge("term", control.epoch.term);
   metrics.add_gauge("round", control.epoch.round);
-  metrics.add_gauge("trust_grant_active", control.trust_grant ? 1 : 0);
   metrics.add_counter("limited_rounds_total", limited_round_count_);
 }
 
 uint64_t Permissions::compute_due_term() const {
   std::vector<uint64_t> terms = requested_terms_;
   std::sort(terms.begin(), terms.end(), std::greater<>());
-  const uint64_t requested_term = terms[context_.config.get_quorums().witness - 1];
-  const ControlState& control = context_.state.get_control();
-  const auto& grant = control.trust_grant;
-  if (grant && (grant->statement.expiry <= context_.host.get_wall_time() ||
-                revokes_term(control.trust_revocation, grant->statement.term))) {
-    return std::max(requested_term, grant->statement.term + 1);
-  }
-  return requested_term;
+  return terms[context_.config.get_quorums().witness - 1];
 }
 
 bool Permissions::grant_round(ControlState& control) {

@@ -1,8 +1,8 @@
 // The legal changes of a node's permission table.
 //
-// Invariants: the term rises only to the w-th highest request or by a trust grant; only the term's
-// leader raises the round; a grant stays with the incarnation that claimed it first. A change that
-// the disk cannot store is not made, and apply_requests retries it.
+// Invariants: the term rises only to the w-th highest request; only the term's leader raises the
+// round; a grant stays with the incarnation that claimed it first. A change that the disk cannot
+// store is not made, and apply_requests retries it.
 // Thread: the memory node's.
 #pragma once
 
@@ -22,10 +22,8 @@ class Permissions {
   [[nodiscard]] bool request_fence(ReplicaId replica, const FenceRequest& request);
   // Forgets the requests made with a key that the operator has replaced.
   void forget_requests(ReplicaId replica);
-  // Makes the changes that are due, the expiry of a trust grant included.
+  // Makes the changes that are due.
   void apply_requests();
-  // Follows a peer into or out of a term under a trust grant, where w replicas may not exist.
-  void follow_trust_grant(const ControlState& peer);
   void publish_health(const PublishedHealth& health) {
     health_version_ += std::exchange(health_, health) != health ? 1 : 0;
   }

@@ -14,7 +14,7 @@
 namespace fenceline::memory {
 
 // The first byte of every record payload and snapshot.
-inline constexpr uint8_t kStateFormatVersion = 1;
+inline constexpr uint8_t kStateFormatVersion = 2;
 
 // The records that start in [begin, end). Records of other kinds and regions are interleaved.
 struct RecordSpan {
@@ -172,13 +172,25 @@ struct NodeSnapshot {
   FENCELINE_FIELDS(position, accounted_position, control, checkpoint, epochs, intervals, resolver)
 };
 
-// Decodes a NodeRecord or NodeSnapshot. Returns nullopt for another format version too.
+// Decodes the fields of a NodeRecord or NodeSnapshot of format version 1 into today's type.
+template <typename T>
+[[nodiscard]] std::optional<T> decode_version_1(ByteView fields);
+template <>
+std::optional<NodeRecord> decode_version_1(ByteView fields);
+template <>
+std::optional<NodeSnapshot> decode_version_1(ByteView fields);
+
+// Decodes a NodeRecord or NodeSnapshot. Returns nullopt for an unknown format version too.
 template <typename T>
 [[nodiscard]] std::optional<T> decode_stored(ByteView bytes) {
-  if (bytes.empty() || bytes[0] != kStateFormatVersion) {
-    return std::nullopt;
+  switch (bytes.empty() ? 0 : bytes[0]) {
+    case kStateFormatVersion:
+      return wire::decode<T>(bytes.subspan(1));
+    case 1:
+      return decode_version_1<T>(bytes.subspan(1));
+    default:
+      return std::nullopt;
   }
-  return wire::decode<T>(bytes.subspan(1));
 }
 
 }  // namespace fenceline::memory

@@ -168,7 +168,7 @@ bool Rejoin::has_recovered() const {
 void Rejoin::start_abstention() {
   ControlState control = context_.state.get_control();
   for (const auto& [id, peer] : peers_) {
-    control.enter_epoch(peer.status.control.epoch, peer.status.control.trust_grant);
+    control.enter_epoch(peer.status.control.epoch);
   }
   control.grant_holder = {};
   control.restart_epoch = control.epoch;

@@ -27,11 +27,6 @@ bool TrimService::handle_trim(wire::LinkId link, ReplicaId replica, const TrimRe
     votes.pop_front();
   }
   votes.push_back({replica, link, request, std::nullopt});
-  const uint64_t term = checkpoint.prefix.epoch.term;
-  if (request.trust_grant && (request.trust_grant->statement.term != term ||
-                              context_.config.get_leader(term) != replica)) {
-    votes.back().request.trust_grant.reset();
-  }
   schedule_selection();
   return true;
 }
@@ -102,10 +97,8 @@ bool TrimService::verify_vote(Vote& vote) {
   if (!vote.is_authentic) {
     const config::ClusterConfig& config = context_.config;
     const TrimRequest& request = vote.request;
-    vote.is_authentic =
-        (!request.trust_grant || request.trust_grant->is_authentic(config)) &&
-        verify_checkpoint(request.checkpoint, config.id, config.replicas[vote.replica.value].key,
-                          request.signature);
+    vote.is_authentic = verify_checkpoint(
+        request.checkpoint, config.id, config.replicas[vote.replica.value].key, request.signature);
     bad_signature_count_ += *vote.is_authentic ? 0 : 1;
   }
   return *vote.is_authentic;
@@ -113,17 +106,12 @@ bool TrimService::verify_vote(Vote& vote) {
 
 std::optional<CertifiedCheckpoint> TrimService::certify_checkpoint(Vote& vote) {
   const TrimRequest& request = vote.request;
-  // Once its term has ended, the holder may lie like any replica. A node that missed one of its
-  // trims copies the checkpoint from a peer.
-  const bool is_trusted = request.trust_grant && request.trust_grant->statement.term >=
-                                                     context_.state.get_control().epoch.term;
-  const std::vector<Vote*> signers =
-      is_trusted ? std::vector{&vote} : find_votes(request.checkpoint);
-  const size_t quorum = context_.config.get_quorums(is_trusted).witness;
+  const std::vector<Vote*> signers = find_votes(request.checkpoint);
+  const size_t quorum = context_.config.get_quorums().witness;
   if (signers.size() < quorum) {
     return std::nullopt;
   }
-  CertifiedCheckpoint certified{request.checkpoint, {}, request.trust_grant};
+  CertifiedCheckpoint certified{.checkpoint = request.checkpoint};
   for (Vote* signer : signers) {
     if (verify_vote(*signer)) {
       certified.signatures.push_back({signer->replica, signer->request.signature});

@@ -69,9 +69,8 @@ uint16_t WriteService::get_active_replicas() const {
 void WriteService::collect_metrics(Metrics& metrics) const {
   static_assert(kCauseNames.size() == std::tuple_size_v<RefusalCounts>);
   const uint32_t active_count = std::popcount(get_active_replicas());
-  const bool has_trust_grant = context_.state.get_control().trust_grant.has_value();
   metrics.add_gauge("committing",
-                    active_count >= context_.config.get_quorums(has_trust_grant).witness &&
+                    active_count >= context_.config.get_quorums().witness &&
                         context_.state.get_store().get_fault() < storage::DiskFault::kHung);
   metrics.add_counter("stored_writes_total", stored_count_);
   metrics.add_counter("fenced_writes_total",

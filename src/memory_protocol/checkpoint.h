@@ -44,12 +44,12 @@ struct CheckpointSignature {
   FENCELINE_FIELDS(replica, signature)
 };
 
-// Signed by w replicas, or by the leader of the term that `trust_grant` names.
+// Signed by w replicas.
 struct CertifiedCheckpoint {
   Checkpoint checkpoint;
   std::vector<CheckpointSignature> signatures;
-  std::optional<config::SignedTrustGrant> trust_grant;
-  FENCELINE_FIELDS(checkpoint, signatures, trust_grant)
+  config::Version1Grant version_1_grant;
+  FENCELINE_FIELDS(checkpoint, signatures, version_1_grant)
 };
 
 [[nodiscard]] crypto::Signature sign_checkpoint(const Checkpoint& checkpoint,

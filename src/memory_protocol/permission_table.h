@@ -52,18 +52,13 @@ struct PermissionTable {
   // Set while kAbstaining. It is below `restart_epoch` if the node voted from disk after its last
   // restart but lost data in an earlier one.
   std::optional<Epoch> abstention_epoch;
-  // Present while epoch.term is the granted term. Expiry or revocation enters the next term.
-  std::optional<config::SignedTrustGrant> trust_grant;
-  // The latest. Replicas relay it to the clients.
-  std::optional<config::SignedTrustRevocation> trust_revocation;
   // Set from a write that is refused for lack of disk space until there is space again.
   bool is_disk_full = false;
   // The seek key at which the retained history starts; 0 if nothing was removed.
   uint64_t retained_seek_key = 0;
   PublishedHealth health;
   FENCELINE_FIELDS(node_incarnation, epoch, grant_holder, voting_state, restart_epoch,
-                   abstention_epoch, trust_grant, trust_revocation, is_disk_full, retained_seek_key,
-                   health)
+                   abstention_epoch, is_disk_full, retained_seek_key, health)
 
   // Whether the node refuses writes in `other` because it restarted. The leader of `other` raises
   // the round to readmit it.

@@ -294,9 +294,7 @@ struct TrimRequest {
   Checkpoint checkpoint;
   // From sign_checkpoint.
   crypto::Signature signature{};
-  // If it names the checkpoint's term, that term's leader suffices until the node leaves the term.
-  std::optional<config::SignedTrustGrant> trust_grant;
-  FENCELINE_FIELDS(checkpoint, signature, trust_grant)
+  FENCELINE_FIELDS(checkpoint, signature)
 };
 
 // From the node, on the link that carried the TrimRequest.
@@ -329,10 +327,8 @@ struct AcceptLoss {};
 
 struct OperatorRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 23;
-  // A trust grant must not name a past term; a registry change must be a ReplaceNode.
-  std::variant<RetentionRule, config::SignedTrustGrant, config::SignedTrustRevocation, VoteFromDisk,
-               AcceptLoss, config::SignedRegistryChange>
-      command;
+  // A registry change must be a ReplaceNode.
+  std::variant<RetentionRule, VoteFromDisk, AcceptLoss, config::SignedRegistryChange> command;
   FENCELINE_FIELDS(command)
 };
 

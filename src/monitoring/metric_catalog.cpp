@@ -30,7 +30,6 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"sent_bytes_total", "Bytes sent on links."},
     {"state", "1, with the state that `fenceline status` shows as a label."},
     {"term", "Term of the current epoch."},
-    {"trust_grant_active", "1 while a trust grant is in force."},
     // Replicas.
     {"aborts_total", "Aborts to the backup path, by cause."},
     {"active_memory_nodes", "Connected memory nodes that are not waiting for their peers."},

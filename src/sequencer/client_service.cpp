@@ -3,17 +3,6 @@
 #include "sequencer/entry_run.h"
 
 namespace fenceline::sequencer {
-namespace {
-
-bool is_same_hint(const LeaderHint& left, const LeaderHint& right) {
-  const bool has_same_grant = left.trust_grant && right.trust_grant
-                                  ? left.trust_grant->signature == right.trust_grant->signature
-                                  : left.trust_grant.has_value() == right.trust_grant.has_value();
-  return left.term == right.term && left.admission_id == right.admission_id &&
-         left.is_storage_full == right.is_storage_full && has_same_grant;
-}
-
-}  // namespace
 
 ClientService::ClientService(const ReplicaContext& context, ClientTable& clients,
                              QueryService& queries, AckRelay& relay, LeaderMonitor& leader_monitor)
@@ -27,9 +16,6 @@ void ClientService::on_link_up(wire::LinkId link, ClientId client) {
   clients_.add_link(link, client);
   if (!context_.state.get_node_replacements().empty()) {
     context_.host.send(link, NodeReplacements{context_.state.get_node_replacements()});
-  }
-  if (revocation_) {
-    context_.host.send(link, RevocationNotice{*revocation_});
   }
   context_.host.send(link, hint_);
 }
@@ -51,16 +37,9 @@ void ClientService::on_frame(wire::LinkId link, ClientLink& client_link, ByteVie
 }
 
 void ClientService::publish_hint(const LeaderHint& hint) {
-  if (!is_same_hint(hint, hint_)) {
+  if (hint != hint_) {
     hint_ = hint;
     clients_.broadcast_message(hint_);
-  }
-}
-
-void ClientService::publish_revocation(const config::SignedTrustRevocation& revocation) {
-  if (!revokes_term(revocation_, revocation.statement.term)) {
-    revocation_ = revocation;
-    clients_.broadcast_message(RevocationNotice{revocation});
   }
 }
 

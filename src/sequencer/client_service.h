@@ -22,7 +22,6 @@ class ClientService {
 
   // Sends `hint` to every client if it differs from the previous one.
   void publish_hint(const LeaderHint& hint);
-  void publish_revocation(const config::SignedTrustRevocation& revocation);
   // Call after the state's registry may have changed.
   void synchronize_registry();
 
@@ -54,7 +53,6 @@ class ClientService {
   AckRelay& relay_;
   LeaderMonitor& leader_monitor_;
   LeaderHint hint_;
-  std::optional<config::SignedTrustRevocation> revocation_;
   // The registry number of the last node replacement that clients were told of.
   uint64_t published_replacement_number_ = 0;
   std::vector<Entry> decoded_entries_;

@@ -161,15 +161,9 @@ TimePoint ReplicaCore::propose_batches() {
 }
 
 void ReplicaCore::publish_hint() {
-  if (const auto& revocation = log_.get_memory_client().get_remote().get_trust_revocation()) {
-    client_service_.publish_revocation(*revocation);
-  }
-  LeaderHint hint{.term = log_.get_epoch().term,
-                  .admission_id = admission_id_,
-                  .is_storage_full = log_.is_storage_full()};
-  if (const config::SignedTrustGrant* grant = find_trust_grant(hint.term)) {
-    hint.trust_grant = *grant;
-  }
+  const LeaderHint hint{.term = log_.get_epoch().term,
+                        .admission_id = admission_id_,
+                        .is_storage_full = log_.is_storage_full()};
   // A new leader announces its term only when it admits: a hint costs one send for each client.
   if (admission_ || hint.is_storage_full || log_.get_leader() != context_.self) {
     client_service_.publish_hint(hint);
@@ -193,11 +187,6 @@ wire::LatencyRole ReplicaCore::get_latency_role() const {
     return wire::LatencyRole::kOrderDestination;
   }
   return is_spare_ ? wire::LatencyRole::kSpare : wire::LatencyRole::kOnCommitPath;
-}
-
-const config::SignedTrustGrant* ReplicaCore::find_trust_grant(uint64_t term) {
-  const std::optional<config::SignedTrustGrant>& grant = log_.get_memory_client().get_trust_grant();
-  return grant && grant->statement.term == term ? &*grant : nullptr;
 }
 
 void ReplicaCore::begin_shutdown() {
@@ -246,11 +235,10 @@ void ReplicaCore::on_batch(const consensus::DecidedBatch& batch) {
     return;
   }
   const ReplicaId leader = config_.get_leader(batch.term);
-  acknowledger_.begin_batch(
-      {.witness_quorum = config_.get_quorums(find_trust_grant(batch.term) != nullptr).witness,
-       .is_own_term = leader == context_.self,
-       .leader_link = log_.get_replica_link(leader),
-       .path = batch.path});
+  acknowledger_.begin_batch({.witness_quorum = config_.get_quorums().witness,
+                             .is_own_term = leader == context_.self,
+                             .leader_link = log_.get_replica_link(leader),
+                             .path = batch.path});
   batch_path_ = batch.path;
   const uint64_t previous_slot = state_.get_last_slot();
   const std::optional<BatchHeader> header = state_.apply_batch(batch.term, batch.payload, *this);

@@ -54,8 +54,6 @@ class ReplicaCore final : public wire::Endpoint,
   bool handle_node_frame(wire::LinkId link, ByteView frame);
   bool handle_replica_frame(ReplicaId sender, ByteView frame);
 
-  // The standing grant for `term`, or nullptr.
-  [[nodiscard]] const config::SignedTrustGrant* find_trust_grant(uint64_t term);
   void count_commit(uint64_t order_count, wire::CausalPath path);
   TimePoint propose_batches();
   void publish_hint();

@@ -164,9 +164,9 @@ struct LeaderHint {
   uint64_t admission_id = 0;
   // Memory nodes refuse the log's writes because their disks are full. For error messages only.
   bool is_storage_full = false;
-  // Present while a grant for `term` stands.
-  std::optional<config::SignedTrustGrant> trust_grant;
-  FENCELINE_FIELDS(term, admission_id, is_storage_full, trust_grant)
+  FENCELINE_FIELDS(term, admission_id, is_storage_full)
+
+  friend bool operator==(const LeaderHint&, const LeaderHint&) = default;
 };
 
 // From the leader: the resent entries below `next_sequence` were applied earlier and get no further
@@ -225,17 +225,9 @@ struct EscalationRequest {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 25;
 };
 
-// The operator's latest revocation. Sent when a link comes up, if there is one, and when it
-// changes.
-struct RevocationNotice {
-  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 26;
-  config::SignedTrustRevocation revocation;
-  FENCELINE_FIELDS(revocation)
-};
-
 using ReplicaMessage = std::variant<Acknowledgment, DirectAttestation, SessionEnd, LeaderHint,
                                     AlreadyDecided, ReadReply, NodeReplacements, ReadBarrierReply,
-                                    AttestationsExpired, EscalationRequest, RevocationNotice>;
+                                    AttestationsExpired, EscalationRequest>;
 
 // ---- Operator and replica, on the node port ----
 

@@ -141,25 +141,6 @@ TEST_F(HistoryCommandsTest, OrdersSurviveFourReplicasAndTwoDisksAndTwoEmptyRepli
   finish_load();
 }
 
-TEST_F(HistoryCommandsTest, OrdersSurviveFourReplicasAndTwoDisksAndATrustGrantResumes) {
-  const Principal survivor = lose_four_replicas_and_two_disks();
-  expect_service(bench::ServiceExpectation::kRequired);
-  run_cli({"admin", "grant-trust", "--replica", std::to_string(survivor.index)});
-  wait_for_progress();
-  EXPECT_EQ(query_metric(survivor, "trust_grant_active"), 1);
-  finish_load();
-}
-
-TEST_F(HistoryCommandsTest, StatusShowsATrustGrantThatNoReplicaReports) {
-  start_cluster(make_small_options());
-  run_cli({"admin", "grant-trust", "--replica", "1"});
-  // The holder is last, so that no follower requests the next term.
-  for (const uint32_t index : {0, 2, 3, 4, 1}) {
-    get_cluster().kill_nodes({{Role::kReplica, index}});
-  }
-  EXPECT_THAT(run_cli({"status"}).output, HasSubstr("TRUST GRANT ACTIVE"));
-}
-
 TEST_F(HistoryCommandsTest, VerifyDetectsADiskFromAnAbandonedHistory) {
   start_cluster(make_small_options());
   submit_orders(10);

@@ -410,7 +410,7 @@ TEST_F(ConsensusScenario, WithoutLiarsReplicasThatCannotReachEachOtherDoNotDuel)
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST_F(ConsensusScenario, TrustGrantResumesOnOneReplicaAndItsHistoryOutlivesIt) {
+TEST_F(ConsensusScenario, OneReplicaDecidesNothingUntilTwoMoreStartWithTheirKeys) {
   Simulation& simulation = start_cluster();
   for (const ProcessGroup& group :
        {simulation.get_replicas({0, 1, 2, 4}), simulation.get_memory_nodes({1, 2})}) {
@@ -419,16 +419,8 @@ TEST_F(ConsensusScenario, TrustGrantResumesOnOneReplicaAndItsHistoryOutlivesIt) 
   simulation.run_for(100ms);
   EXPECT_EQ(count_acknowledgments(1s), 0);
 
-  ReplicaProcess& survivor = simulation.get_replica(3);
-  command_memory_nodes({sign_as_operator(config::TrustGrant{3, survivor.get_wall_time() + 3s})});
+  std::ranges::for_each(simulation.get_replicas({0, 1}), &Process::start);
   EXPECT_GT(count_acknowledgments(2s), 500);
-  EXPECT_EQ(survivor.get_metric("trust_grant_active"), 1);
-
-  simulation.run_for(1100ms);
-  EXPECT_EQ(survivor.get_metric("trust_grant_active"), 0);
-  EXPECT_EQ(count_acknowledgments(1s), 0);
-  survivor.crash();
-  std::ranges::for_each(simulation.get_replicas({0, 1, 2}), &Process::start);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

@@ -48,7 +48,6 @@ FaultInjector::FaultInjector(Simulation& simulation)
       {&FaultInjector::limit_reachable_nodes, 10},
       {&FaultInjector::switch_majority, 10},
       {&FaultInjector::transfer_leadership, 6},
-      {&FaultInjector::change_trust, 2},
       {&FaultInjector::set_retention, 1},
       {&FaultInjector::change_client_registry, 2},
       {&FaultInjector::replace_node, 2},
@@ -360,14 +359,6 @@ void FaultInjector::switch_majority() {
   disconnect_groups(replicas, choose_memory_minority());
   if (random_.draw_chance(30)) {
     wipe_disk();
-  }
-}
-
-void FaultInjector::change_trust() {
-  if (random_.draw_chance(70)) {
-    operator_.grant_trust(*random_.draw_element(get_correct_replicas()));
-  } else {
-    operator_.revoke_trust();
   }
 }
 

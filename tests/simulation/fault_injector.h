@@ -58,7 +58,6 @@ class FaultInjector {
   void limit_reachable_nodes();
   void switch_majority();
   void transfer_leadership() { operator_.transfer_leadership(); }
-  void change_trust();
   void set_retention() { operator_.set_retention(); }
   void change_client_registry() { operator_.change_client_registry(); }
   void replace_node() { operator_.replace_node(); }

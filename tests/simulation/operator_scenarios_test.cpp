@@ -1,4 +1,4 @@
-// Key replacements and trust grants that some processes miss.
+// Key replacements that some processes miss.
 #include <gmock/gmock.h>
 
 #include "simulation/promises.h"
@@ -53,8 +53,7 @@ TEST_F(OperatorScenario, ClientAndSubscriberThatMissedTwoReplacementsOfEveryKeyR
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-// Ignores the memory nodes, so it keeps presenting its grant, and tells clients that their sessions
-// ended.
+// Ignores the memory nodes, and tells clients that their sessions ended.
 class FalseSessionEnd final : public faulty::Lie {
  public:
   using Lie::Lie;
@@ -68,27 +67,19 @@ class FalseSessionEnd final : public faulty::Lie {
   }
 };
 
-TEST_F(OperatorScenario, OneOtherReplicaStopsClientsFromBelievingTheHolderOfARevokedGrant) {
+TEST_F(OperatorScenario, ClientDoesNotBelieveTheOnlyReplicaThatItReaches) {
   ClientProcess& client = simulation.get_client(0);
   client.get_options().has_standby_connections = false;
   client.restart();
-  std::ranges::for_each(simulation.get_replicas({0, 1, 2}), &Process::crash);
-  ReplicaProcess& holder = simulation.get_replica(3);
-  operator_peer.send_to(simulation.get_memory_nodes(),
-                        memory::OperatorRequest{
-                            sign_as_operator(config::TrustGrant{3, holder.get_wall_time() + 1h})});
-  simulation.run_for(5s);
   simulation.stop_load();
   ASSERT_TRUE(simulation.wait_until_ready());
 
-  holder.set_lie([](auto& context) { return std::make_unique<FalseSessionEnd>(context); });
-  operator_peer.send_to(simulation.get_memory_nodes(),
-                        memory::OperatorRequest{sign_as_operator(config::TrustRevocation{3})});
-  simulation.run_for(50ms);
-  simulation.get_network().cut_both_ways({&client}, simulation.get_replicas({4}));
+  std::ranges::for_each(simulation.get_replicas({0, 1, 2, 4}), &Process::crash);
+  ReplicaProcess& liar = simulation.get_replica(3);
+  liar.set_lie([](auto& context) { return std::make_unique<FalseSessionEnd>(context); });
   client.submit_orders(1);
   simulation.run_for(1s);
-  EXPECT_GT(holder.get_metric("lies_told_total"), 0);
+  EXPECT_GT(liar.get_metric("lies_told_total"), 0);
   EXPECT_EQ(client.get_pending_count(), 1);
 
   simulation.heal();

@@ -20,24 +20,6 @@ void RandomOperator::transfer_leadership() {
   peer_.send_to(choose_recipients(simulation_.get_replicas()), consensus::TransferLeadership{term});
 }
 
-void RandomOperator::grant_trust(const Process& replica) {
-  const config::ClusterConfig& config = simulation_.get_config();
-  // The cluster can enter the term, and decide in it, while the grant is in flight.
-  config::TrustGrant grant{simulation_.get_epoch().term + random_.draw_below(2),
-                           peer_.get_wall_time() + random_.draw_log_duration(10ms, 2s)};
-  while (config.get_leader(grant.term).value != replica.get_index()) {
-    ++grant.term;
-  }
-  send_command({config::sign_statement(grant, config.id, peer_.get_key())},
-               fmt::format("grants trust in term {}", grant.term));
-}
-
-void RandomOperator::revoke_trust() {
-  const config::TrustRevocation revocation{simulation_.get_epoch().term};
-  send_command({config::sign_statement(revocation, simulation_.get_config().id, peer_.get_key())},
-               "revokes trust");
-}
-
 void RandomOperator::set_retention() {
   send_command({memory::RetentionRule{.max_age = kRetentionAge}}, "sets retention");
 }

@@ -18,9 +18,6 @@ class RandomOperator {
 
   // These commands are sent once, and sometimes to only a part of the nodes.
   void transfer_leadership();
-  // `replica` must never lie.
-  void grant_trust(const Process& replica);
-  void revoke_trust();
   void set_retention();
 
   // These are repeated until they complete, and do nothing while an earlier one has not.

@@ -13,12 +13,6 @@ using testing::SizeIs;
 class AcknowledgmentTest : public ClientTest {
  protected:
   void SetUp() override { cluster.start_ready_client(); }
-
-  void present_trust_grant(Principal signer) {
-    const config::TrustGrant grant{.term = 0, .expiry = cluster.wall_time + 10s};
-    cluster.deliver_message(
-        {0}, sequencer::LeaderHint{.admission_id = 1, .trust_grant = sign_as(signer, grant)});
-  }
 };
 
 TEST_F(AcknowledgmentTest, NeedsAWitnessQuorumOfMacs) {
@@ -96,48 +90,6 @@ TEST_F(AcknowledgmentTest, ComplainsOnlyIfTheLeaderCorruptsAQuorumOfMacs) {
     cluster.answer_attestation_requests();
     EXPECT_EQ(cluster.get_metric("complaints_total"), relaying_replica == 0 ? 1 : 0);
   }
-}
-
-TEST_F(AcknowledgmentTest, TrustGrantMakesItsHolderAQuorumUntilExpiry) {
-  present_trust_grant(kOperatorPrincipal);
-  const auto attestations = decide_orders({"a", "b"});
-  cluster.send_acknowledgment(attestations[0], {1});
-  EXPECT_THAT(cluster.outcomes, IsEmpty());
-  cluster.send_acknowledgment(attestations[0], {0});
-  EXPECT_THAT(cluster.outcomes, SizeIs(1));
-  cluster.advance_time(10s);
-  cluster.send_acknowledgment(attestations[1], {0});
-  EXPECT_THAT(cluster.outcomes, SizeIs(1));
-}
-
-TEST_F(AcknowledgmentTest, TrustGrantNeedsTheOperatorsSignature) {
-  present_trust_grant(to_principal(ReplicaId{0}));
-  cluster.send_acknowledgment(decide_orders({"a"})[0], {0});
-  EXPECT_THAT(cluster.outcomes, IsEmpty());
-}
-
-TEST_F(AcknowledgmentTest, TrustGrantEndsWithItsTerm) {
-  const auto attestations = decide_orders({"a"});
-  cluster.enter_term(1);
-  present_trust_grant(kOperatorPrincipal);
-  cluster.deliver_frame(0, cluster.encode_acknowledgment(attestations[0], {0}));
-  EXPECT_THAT(cluster.outcomes, IsEmpty());
-}
-
-TEST_F(AcknowledgmentTest, OneReplicaEndsATrustGrantOnlyWithTheOperatorsRevocation) {
-  present_trust_grant(kOperatorPrincipal);
-  const auto attestations = decide_orders({"a", "b"});
-  const config::TrustRevocation revocation{.term = 0};
-  cluster.deliver_message(
-      {3}, sequencer::RevocationNotice{sign_as(to_principal(ReplicaId{3}), revocation)});
-  cluster.send_acknowledgment(attestations[0], {0});
-  EXPECT_THAT(cluster.outcomes, SizeIs(1));
-
-  cluster.deliver_message({3},
-                          sequencer::RevocationNotice{sign_as(kOperatorPrincipal, revocation)});
-  present_trust_grant(kOperatorPrincipal);
-  cluster.send_acknowledgment(attestations[1], {0});
-  EXPECT_THAT(cluster.outcomes, SizeIs(1));
 }
 
 }  // namespace

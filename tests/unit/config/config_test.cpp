@@ -143,14 +143,14 @@ TEST(KeyFile, IsRefusedOnceOthersCanReadIt) {
 
 TEST(OperatorStatement, IsBoundToItsContentsAndCluster) {
   GeneratedCluster cluster = generate_default_cluster();
-  SignedTrustGrant grant =
-      sign_statement(TrustGrant{.term = 7}, cluster.config.id, cluster.keys.at(kOperatorPrincipal));
-  EXPECT_TRUE(grant.is_authentic(cluster.config));
-  grant.statement.term = 8;
-  EXPECT_FALSE(grant.is_authentic(cluster.config));
-  grant.statement.term = 7;
+  SignedRegistryChange change = sign_statement(RegistryChange{.number = 7}, cluster.config.id,
+                                               cluster.keys.at(kOperatorPrincipal));
+  EXPECT_TRUE(change.is_authentic(cluster.config));
+  change.statement.number = 8;
+  EXPECT_FALSE(change.is_authentic(cluster.config));
+  change.statement.number = 7;
   cluster.config.id[0] ^= 1;
-  EXPECT_FALSE(grant.is_authentic(cluster.config));
+  EXPECT_FALSE(change.is_authentic(cluster.config));
 }
 
 }  // namespace

@@ -17,12 +17,6 @@ bool is_valid(const Certificate& certificate, Epoch epoch = kEpoch) {
                             Membership(config).get_signing_keys(epoch, {}));
 }
 
-Certificate make_trusted_certificate(uint32_t signer, uint64_t granted_term) {
-  Certificate certificate = make_certificate(kOpening, {signer});
-  certificate.trust_grant = sign_as_operator(config::TrustGrant{granted_term, {}});
-  return certificate;
-}
-
 TEST(Certificate, NeedsAWitnessQuorumOfDistinctSigners) {
   EXPECT_TRUE(is_valid(make_certificate(kOpening, {0, 2, 4})));
   EXPECT_FALSE(is_valid(make_certificate(kOpening, {0, 2})));
@@ -43,13 +37,11 @@ TEST(Certificate, RejectsASignerOutsideTheCluster) {
   EXPECT_FALSE(is_valid(certificate));
 }
 
-TEST(Certificate, TrustGrantCoversOnlyTheLeaderOfItsTerm) {
-  EXPECT_TRUE(is_valid(make_trusted_certificate(1, 6)));
-  EXPECT_FALSE(is_valid(make_trusted_certificate(2, 6)));
-  EXPECT_FALSE(is_valid(make_trusted_certificate(1, 1)));
-  Certificate forged = make_trusted_certificate(1, 1);
-  forged.trust_grant->statement.term = 6;
-  EXPECT_FALSE(is_valid(forged));
+TEST(Certificate, LeaderAloneOpensNothingEvenWithAVersion1Grant) {
+  Certificate certificate = make_certificate(kOpening, {1});
+  EXPECT_FALSE(is_valid(certificate));
+  certificate.version_1_grant.emplace();
+  EXPECT_FALSE(is_valid(certificate));
 }
 
 TEST(Certificate, StartsWithTheAnchorThatMemoryNodesFollow) {

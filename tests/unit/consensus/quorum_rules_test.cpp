@@ -46,12 +46,12 @@ TEST_F(QuorumRules, BackupEpochDecidesOnlyWhenAMajorityConfirms) {
   EXPECT_EQ(get_decided_count(), 2);
 }
 
-TEST_F(QuorumRules, TrustedEpochUsesTheQuorumsOfNoLiars) {
+TEST_F(QuorumRules, LogThatItsLeaderCertifiedAloneIsNeitherDecidedNorRecovered) {
   Certificate certificate = make_certificate({.epoch = kNextEpoch}, {1});
-  certificate.trust_grant = sign_as_operator(config::TrustGrant{kNextEpoch.term, {}});
-  report_log({0, 1, 2}, ScriptedLog(kNextEpoch, certificate).add_batches("ab"));
-  EXPECT_EQ(get_decided_count(), 2);
-  EXPECT_EQ(make_plan(0b11100).value().base.batch_count, 2);
+  certificate.version_1_grant.emplace();
+  report_log({0, 1, 2, 3, 4}, ScriptedLog(kNextEpoch, certificate).add_batches("ab"));
+  EXPECT_EQ(get_decided_count(), 0);
+  EXPECT_EQ(make_plan(0b11100).value().base.batch_count, 0);
 }
 
 TEST_F(QuorumRules, LogWithoutAValidCertificateIsNeitherDecidedNorRecovered) {

@@ -82,8 +82,7 @@ void MemoryFixture::write_batches(ScriptedLog& log, size_t count, const Nodes& n
 
 TrimRequest MemoryFixture::make_trim(const Checkpoint& checkpoint, uint32_t replica) {
   return {checkpoint,
-          sign_checkpoint(checkpoint, simulation_.get_config().id, get_replica(replica).get_key()),
-          std::nullopt};
+          sign_checkpoint(checkpoint, simulation_.get_config().id, get_replica(replica).get_key())};
 }
 
 void MemoryFixture::trim_log(const ScriptedLog& log, const Nodes& nodes) {

@@ -5,12 +5,7 @@ namespace {
 
 using testing::HasSubstr;
 
-class PermissionsTest : public MemoryFixture {
- protected:
-  config::SignedTrustGrant make_grant(uint64_t term, Duration lifetime) {
-    return sign_statement(config::TrustGrant{term, get_node(0).get_wall_time() + lifetime});
-  }
-};
+using PermissionsTest = MemoryFixture;
 
 TEST_F(PermissionsTest, TermRisesToTheThirdHighestRequestAndNeverFalls) {
   send_message(get_replica(3), TermRequest{UINT64_MAX});
@@ -85,78 +80,9 @@ TEST_F(PermissionsTest, RolesCannotSendEachOthersRequests) {
   EXPECT_TRUE(read_summary(0).epochs.empty());
 }
 
-TEST_F(PermissionsTest, TrustGrantSpreadsToPeersAndEndsAtExpiry) {
-  ASSERT_TRUE(run_command(0, {make_grant(4, 2s)}).is_accepted);
-  run_for(500ms);
-  EXPECT_EQ(read_table(3).epoch.term, 4);
-  EXPECT_TRUE(read_table(3).trust_grant);
-  run_for(2s);
-  EXPECT_EQ(read_table(3).epoch.term, 5);
-  EXPECT_FALSE(read_table(3).trust_grant);
-}
-
-TEST_F(PermissionsTest, RevocationOnOneNodeEndsTheGrantedTermOnAll) {
-  ASSERT_TRUE(run_command(0, {make_grant(4, 1h)}).is_accepted);
-  run_for(500ms);
-  ASSERT_TRUE(run_command(2, {sign_statement(config::TrustRevocation{4})}).is_accepted);
-  run_for(500ms);
-  EXPECT_EQ(sum_metric(get_nodes(), "trust_grant_active"), 0);
-  EXPECT_EQ(read_table(0).epoch.term, 5);
-}
-
-TEST_F(PermissionsTest, ForgedStaleAndExpiredGrantsAreRefused) {
-  config::SignedTrustGrant forged = make_grant(4, 1h);
-  forged.statement.term = 3;
-  EXPECT_THAT(run_command(0, {forged}).message, HasSubstr("signature"));
-  EXPECT_THAT(run_command(0, {make_grant(4, -1s)}).message, HasSubstr("expired"));
-  EXPECT_EQ(read_table(0).epoch.term, 0);
-  ASSERT_TRUE(run_command(0, {make_grant(4, 1h)}).is_accepted);
-  EXPECT_THAT(run_command(0, {make_grant(3, 1h)}).message, HasSubstr("later term"));
-  EXPECT_THAT(run_command(0, {make_grant(4, 2h)}).message, HasSubstr("later term"));
-}
-
-TEST_F(PermissionsTest, GrantIsAcceptedAfterReplicasMovedTheNodeIntoItsTerm) {
-  for (const uint32_t replica : {0, 1, 2}) {
-    send_message(get_replica(replica), TermRequest{4});
-  }
-  ASSERT_EQ(read_table(0).epoch.term, 4);
-  EXPECT_TRUE(run_command(0, {make_grant(4, 1h)}).is_accepted);
-  EXPECT_TRUE(read_table(0).trust_grant);
-}
-
-TEST_F(PermissionsTest, RevocationNeedsTheOperatorsSignatureAndBlocksALateGrant) {
-  const config::SignedTrustRevocation revocation = sign_statement(config::TrustRevocation{4});
-  EXPECT_THAT(run_command(0, {config::SignedTrustRevocation{{5}, revocation.signature}}).message,
-              HasSubstr("signature"));
-  ASSERT_TRUE(run_command(0, {revocation}).is_accepted);
-  EXPECT_FALSE(run_command(0, {make_grant(4, 1h)}).is_accepted);
-  EXPECT_TRUE(run_command(0, {make_grant(5, 1h)}).is_accepted);
-}
-
-TEST_F(PermissionsTest, TrustedLeaderAloneTrimsItsOwnTerm) {
-  const config::SignedTrustGrant grant = make_grant(4, 1h);
-  const auto request_trim = [&](Epoch epoch, uint32_t replica) {
-    const ScriptedLog log(get_simulation().get_config().id, epoch);
-    TrimRequest request = make_trim(log.make_checkpoint(), replica);
-    request.trust_grant = grant;
-    send_message(get_replica(replica), request);
-    run_for(2 * TrimService::kLogTimeout);
-    supply_state(replica, log.make_state());
-    return read_summary(0).checkpoint.has_value();
-  };
-  EXPECT_FALSE(request_trim({4, 1}, 3));
-  EXPECT_FALSE(request_trim({9, 1}, 4));
-  EXPECT_TRUE(request_trim({4, 1}, 4));
-}
-
-TEST_F(PermissionsTest, EndedGrantCertifiesNoCheckpoint) {
-  const config::SignedTrustGrant grant = make_grant(4, 1h);
-  ASSERT_TRUE(run_command(0, {grant}).is_accepted);
-  ASSERT_TRUE(run_command(0, {sign_statement(config::TrustRevocation{4})}).is_accepted);
-  const ScriptedLog log(get_simulation().get_config().id, {4, 1});
-  TrimRequest request = make_trim(log.make_checkpoint(), 4);
-  request.trust_grant = grant;
-  send_message(get_replica(4), request, {0});
+TEST_F(PermissionsTest, LeaderAloneCertifiesNoCheckpoint) {
+  const ScriptedLog log(get_simulation().get_config().id, {4, 999});
+  send_message(get_replica(4), make_trim(log.make_checkpoint(), 4));
   run_for(2 * TrimService::kLogTimeout);
   supply_state(4, log.make_state());
   EXPECT_FALSE(read_summary(0).checkpoint);

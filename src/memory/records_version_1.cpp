@@ -1,0 +1,74 @@
+// The stored types of format version 1 whose layout differs from today's. Records are converted as
+// they are read and never rewritten, so a crash during an upgrade needs no recovery of its own.
+#include "base/overloaded.h"
+#include "memory/records.h"
+
+namespace fenceline::memory {
+namespace {
+
+struct Version1Control {
+  Epoch epoch;
+  Incarnation grant_holder;
+  config::Version1Grant trust_grant;
+  std::optional<std::array<uint8_t, 72>> trust_revocation;
+  bool is_waiting = true;
+  DiskTrust disk_trust = DiskTrust::kOutdated;
+  std::optional<Epoch> restart_epoch;
+  std::optional<Epoch> abstention_epoch;
+  std::optional<Epoch> lost_epoch;
+  uint32_t met_nodes = 0;
+  RetentionRule retention;
+  uint64_t retention_version = 0;
+  std::vector<NodeChange> node_changes;
+  FENCELINE_FIELDS(epoch, grant_holder, trust_grant, trust_revocation, is_waiting, disk_trust,
+                   restart_epoch, abstention_epoch, lost_epoch, met_nodes, retention,
+                   retention_version, node_changes)
+};
+
+using Version1Record = std::variant<RegisterRecord, EchoRecord, Version1Control,
+                                    CheckpointPartRecord, TrimRecord, MirrorRecord>;
+
+ControlState convert_control(const Version1Control& control) {
+  return {.epoch = control.epoch,
+          .grant_holder = control.grant_holder,
+          .is_waiting = control.is_waiting,
+          .disk_trust = control.disk_trust,
+          .restart_epoch = control.restart_epoch,
+          .abstention_epoch = control.abstention_epoch,
+          .lost_epoch = control.lost_epoch,
+          .met_nodes = control.met_nodes,
+          .retention = control.retention,
+          .retention_version = control.retention_version,
+          .node_changes = control.node_changes};
+}
+
+}  // namespace
+
+template <>
+std::optional<NodeRecord> decode_version_1(ByteView fields) {
+  const std::optional<Version1Record> record = wire::decode<Version1Record>(fields);
+  if (!record) {
+    return std::nullopt;
+  }
+  return std::visit(Overloaded{[](const Version1Control& control) {
+                                 return NodeRecord(convert_control(control));
+                               },
+                               [](const auto& unchanged) { return NodeRecord(unchanged); }},
+                    *record);
+}
+
+template <>
+std::optional<NodeSnapshot> decode_version_1(ByteView fields) {
+  NodeSnapshot snapshot;
+  Version1Control control;
+  wire::Reader reader(fields);
+  if (!reader.read(snapshot.position, snapshot.accounted_position, control, snapshot.checkpoint,
+                   snapshot.epochs, snapshot.intervals, snapshot.resolver) ||
+      !reader.is_at_end()) {
+    return std::nullopt;
+  }
+  snapshot.control = convert_control(control);
+  return snapshot;
+}
+
+}  // namespace fenceline::memory
