@@ -71,7 +71,7 @@ class ReplicatedLog final : private WriterListener {
   [[nodiscard]] bool has_passed_barrier(uint64_t barrier) const {
     return learner_.has_passed_barrier(barrier);
   }
-  // For the trust grant, and for further Learners that replay history.
+  // For further Learners that replay history.
   [[nodiscard]] MemoryClient& get_memory_client() { return context_.memory; }
   void collect_metrics(Metrics& metrics) const;
 
