@@ -24,13 +24,19 @@ class Client {
 
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
-  // Drops the connections. No callback runs afterwards, and pending orders may still commit.
+  // Drops the connections. No callback runs afterwards, and pending orders may still commit. A
+  // session with a lease ends: at once if the Poller has another one, otherwise when it expires.
   ~Client();
 
   // Queues a copy of `payload` (1 to kMaxOrderBytes bytes) for the next poll and returns its order
   // number; numbers are consecutive. After an error the order has no number and no outcome.
   [[nodiscard]] Result<uint64_t> submit(
       std::string_view payload, std::optional<std::chrono::nanoseconds> timeout = std::nullopt);
+  // Like submit, for a message to the client `recipient_id`, such as a fill. It takes an order
+  // number and a slot, and has an outcome. Subscribers get it as DeliveredOrder::message.
+  [[nodiscard]] Result<uint64_t> submit_message(
+      uint32_t recipient_id, std::string_view payload,
+      std::optional<std::chrono::nanoseconds> timeout = std::nullopt);
 
   // Every read reflects all acknowledgments that any client received before the call.
   // Reports kNotFound if `slot` is not yet assigned.
@@ -43,8 +49,11 @@ class Client {
 
   // Ends the session after the pending orders, which subscribers see as a session event. Then fails
   // pending reads with kUnavailable, and calls on_closed. Without it, the session stays open until
-  // this client identifier connects again.
+  // its lease ends or this client identifier connects again.
   void close_session();
+  // Like close_session, but refuses every order that is unsent or that a failover leaves
+  // undelivered. Only orders that are already in flight can commit, and only before the close.
+  void abort_session();
   // Closes and redials all connections. The session and the pending orders continue.
   void reconnect();
 

@@ -72,9 +72,10 @@ struct ClientOptions {
   std::function<void(uint64_t last_order_number)> on_ready;
   // Committed outcomes arrive in submission order.
   std::function<void(const OrderOutcome&)> on_outcome;
-  // The client can submit no more: close_session has completed, the operator revoked its key, or
-  // another process opened a session with it. Every order has had its final outcome. The exception
-  // is kOutOfRetention: the history that the client needs is gone, and sent orders stay unknown.
+  // The client can submit no more: close_session has completed, its lease expired (kTimeout), the
+  // operator revoked its key, or another process opened a session with it. Every order has had its
+  // final outcome. The exception is kOutOfRetention: the history that the client needs is gone, and
+  // sent orders stay unknown.
   std::function<void(const Error&)> on_closed;
 
   // Continues the order numbers of this client's previous process. The client closes that process's
@@ -100,6 +101,10 @@ struct ClientOptions {
   // Like `should_resume`, but continues the client's permanent series of order numbers, which never
   // decreases, even if processes without `should_resume` have used the identifier in between.
   bool has_permanent_order_numbers = false;
+  // Cancel-on-disconnect: subscribers see the session close within 15 s after its Poller stops
+  // being polled or loses the cluster. Time in which the cluster commits nothing does not count.
+  // All such sessions of one Poller share a lease, which costs one signature per second.
+  bool has_lease = false;
 };
 
 }  // namespace fenceline

@@ -3,27 +3,64 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string_view>
 
 #include "fenceline/result.h"
 
 namespace fenceline {
 
-struct DeliveredOrder {
-  uint64_t slot = 0;
-  // Unix time of the slot's batch. It never decreases along the stream.
-  int64_t timestamp_ns = 0;
-  uint32_t client_id = 0;
-  // The slot's entry failed authentication. It holds no order: `order_number` is 0 and `payload` is
-  // empty. All subscribers agree on which slots are void.
-  bool is_void = false;
-  // The value that Client::submit returned.
+// What DeliveredOrder::client_id passed to Client::submit_message. Any client can send one, so its
+// reader must check the sender.
+struct AddressedMessage {
+  uint32_t recipient_id = 0;
+  // The value that Client::submit_message returned.
   uint64_t order_number = 0;
   // Valid during the callback.
   std::string_view payload;
 };
 
+struct DeliveredOrder {
+  uint64_t slot = 0;
+  // Unix time of the slot's batch. It never decreases along the stream.
+  int64_t timestamp_ns = 0;
+  uint32_t client_id = 0;
+  // The slot holds no order, because its entry failed authentication or it holds `message`:
+  // `order_number` is 0 and `payload` is empty. All subscribers agree on which slots are void.
+  bool is_void = false;
+  // The value that Client::submit returned.
+  uint64_t order_number = 0;
+  // Valid during the callback.
+  std::string_view payload;
+  std::optional<AddressedMessage> message;
+};
+
 enum class SessionEventKind { kOpened, kClosed };
+
+enum class SessionCloseCause {
+  // Client::close_session or Client::abort_session, or the destruction of a Client with a lease.
+  kClosedByClient,
+  // The client opened its next session.
+  kSuperseded,
+  // The operator revoked or replaced the client's key.
+  kRevoked,
+  // See ClientOptions::has_lease.
+  kLeaseExpired,
+};
+
+[[nodiscard]] constexpr std::string_view to_string(SessionCloseCause cause) {
+  switch (cause) {
+    case SessionCloseCause::kClosedByClient:
+      return "closed_by_client";
+    case SessionCloseCause::kSuperseded:
+      return "superseded";
+    case SessionCloseCause::kRevoked:
+      return "revoked";
+    case SessionCloseCause::kLeaseExpired:
+      return "lease_expired";
+  }
+  return {};
+}
 
 struct SessionEvent {
   SessionEventKind kind = SessionEventKind::kOpened;
@@ -32,6 +69,8 @@ struct SessionEvent {
   // The event takes no slot. It lies between `next_slot` - 1 and `next_slot`.
   uint64_t next_slot = 0;
   int64_t timestamp_ns = 0;
+  // Set if `kind` is kClosed.
+  std::optional<SessionCloseCause> cause;
 };
 
 using CatchUpCallback = std::function<void(uint64_t last_slot)>;

@@ -42,7 +42,8 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
   }
 }
 
-Result<uint64_t> ClientCore::submit(std::string_view payload, std::optional<Duration> timeout) {
+Result<uint64_t> ClientCore::submit_content(const OrderContent& order,
+                                            std::optional<Duration> timeout) {
   if (close_error_) {
     return tl::make_unexpected(*close_error_);
   }
@@ -56,7 +57,7 @@ Result<uint64_t> ClientCore::submit(std::string_view payload, std::optional<Dura
     return make_error(ErrorCode::kUnavailable,
                       "the next order number is not yet known; wait for on_ready");
   }
-  return orders_.add_order(payload, context_.host.get_time(), timeout.value_or(options_.timeout));
+  return orders_.add_order(order, context_.host.get_time(), timeout.value_or(options_.timeout));
 }
 
 void ClientCore::close_session() {
@@ -66,6 +67,11 @@ void ClientCore::close_session() {
   } else if (is_ready()) {
     session_->request_close(uncertain_order_number_);
   }
+}
+
+void ClientCore::abort_session() {
+  is_aborted_ = true;
+  close_session();
 }
 
 void ClientCore::reconnect() {
@@ -163,6 +169,11 @@ TimePoint ClientCore::poll() {
     }
   }
   const TimePoint query_time = queries_.poll();
+  if (is_aborted_) {
+    orders_.refuse_unsealed_orders(
+        {ErrorCode::kUnavailable,
+         "abort_session ended the session before the order was delivered"});
+  }
   const TimePoint session_time = session_ ? session_->poll() : kNoDeadline;
   // A request that has just begun needs its timer.
   if (get_oldest_request_time() < oldest_request_time) {

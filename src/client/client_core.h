@@ -19,7 +19,11 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   ClientCore& operator=(const ClientCore&) = delete;
 
   [[nodiscard]] Result<uint64_t> submit(std::string_view payload,
-                                        std::optional<Duration> timeout = std::nullopt);
+                                        std::optional<Duration> timeout = std::nullopt) {
+    return submit_content({payload}, timeout);
+  }
+  [[nodiscard]] Result<uint64_t> submit_content(const OrderContent& order,
+                                                std::optional<Duration> timeout);
   void read_slot(uint64_t slot, SlotCallback callback) {
     reads_.read_slot(slot, std::move(callback));
   }
@@ -30,6 +34,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     reads_.read_order_history(first_order_number, std::move(callback));
   }
   void close_session();
+  void abort_session();
   void reconnect();
 
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
@@ -70,6 +75,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   ClientContext context_;
   State state_ = State::kStarting;
   bool is_close_requested_ = false;
+  bool is_aborted_ = false;
   // Why the state is kClosed, or becomes so at the next poll.
   std::optional<Error> close_error_;
   // The resumed order number, if it is only an upper bound.

@@ -6,10 +6,14 @@
 
 namespace fenceline::client {
 
-void encode_order(std::string_view payload, MutableByteView output) {
+void encode_order(const OrderContent& order, MutableByteView output) {
   wire::Writer writer(output);
-  writer.write(static_cast<uint16_t>(payload.size()));
-  writer.write_raw(to_byte_view(payload));
+  if (order.recipient) {
+    writer.write(static_cast<uint16_t>(order.payload.size() | kRecipientFlag), *order.recipient);
+  } else {
+    writer.write(static_cast<uint16_t>(order.payload.size()));
+  }
+  writer.write_raw(to_byte_view(order.payload));
 }
 
 void encrypt_orders(const crypto::AeadKey& key, uint64_t sequence,
@@ -33,24 +37,32 @@ bool OrderDecryptor::decrypt_entry(const crypto::AeadKey& key,
   return key.decrypt(record.entry.sequence,
                      sequencer::make_associated_data(record.previous_digest, record.order_count),
                      record.payload, plaintext) &&
-         parse_plaintext(plaintext, record.order_count);
+         parse_plaintext(plaintext, record);
 }
 
-bool OrderDecryptor::parse_plaintext(ByteView plaintext, size_t order_count) {
+bool OrderDecryptor::parse_plaintext(ByteView plaintext, const sequencer::EntryRecord& record) {
   wire::Reader reader(plaintext);
   if (!reader.read(first_order_number_) || first_order_number_ == 0 ||
-      first_order_number_ > UINT64_MAX - order_count) {
+      first_order_number_ > UINT64_MAX - record.order_count) {
     return false;
   }
-  payloads_.clear();
-  while (payloads_.size() < order_count) {
+  // A version 1 entry with the flag was void, and must stay so.
+  const bool can_have_recipient = record.binding.move_number > 0;
+  orders_.clear();
+  while (orders_.size() < record.order_count) {
+    OrderContent& order = orders_.emplace_back();
     uint16_t size = 0;
-    ByteView payload;
-    if (!reader.read(size) || size == 0 || size > kMaxOrderBytes ||
-        !reader.read_raw(size, payload)) {
+    if (!reader.read(size)) {
       return false;
     }
-    payloads_.push_back(to_string_view(payload));
+    if (size >= kRecipientFlag && can_have_recipient && reader.read(order.recipient.emplace())) {
+      size -= kRecipientFlag;
+    }
+    ByteView payload;
+    if (size == 0 || size > kMaxOrderBytes || !reader.read_raw(size, payload)) {
+      return false;
+    }
+    order.payload = to_string_view(payload);
   }
   return reader.is_at_end();
 }

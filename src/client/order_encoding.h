@@ -1,5 +1,6 @@
 // The plaintext of an entry of orders: the uint64 number of its first order, then each order as a
-// uint16 size and its bytes. The format's version is in the domain of the session key.
+// uint16 size and its bytes. An addressed message has kRecipientFlag in its size, and a uint32
+// recipient before its bytes. The format's version is in the domain of the session key.
 #pragma once
 
 #include <string_view>
@@ -18,10 +19,19 @@ struct OrderRun {
   ByteView encoded_orders;
 };
 
-[[nodiscard]] constexpr size_t get_encoded_order_size(size_t payload_size) {
-  return sizeof(uint16_t) + payload_size;
-}
-void encode_order(std::string_view payload, MutableByteView output);
+inline constexpr uint16_t kRecipientFlag = 0x8000;
+
+// An order, or an addressed message if it has a recipient.
+struct OrderContent {
+  std::string_view payload;
+  std::optional<ClientId> recipient;
+
+  [[nodiscard]] size_t get_encoded_size() const {
+    return sizeof(uint16_t) + (recipient ? sizeof(ClientId) : 0) + payload.size();
+  }
+};
+
+void encode_order(const OrderContent& order, MutableByteView output);
 
 // Replaces `payload` with the payload of the entry at `sequence` that follows `previous_digest`.
 void encrypt_orders(const crypto::AeadKey& key, uint64_t sequence,
@@ -37,14 +47,17 @@ class OrderDecryptor {
 
   // These describe the entry of the last call, if it returned true.
   [[nodiscard]] uint64_t get_first_order_number() const { return first_order_number_; }
-  [[nodiscard]] std::string_view get_payload(size_t index) const { return payloads_[index]; }
+  [[nodiscard]] std::string_view get_payload(size_t index) const { return orders_[index].payload; }
+  [[nodiscard]] std::optional<ClientId> get_recipient(size_t index) const {
+    return orders_[index].recipient;
+  }
 
  private:
-  [[nodiscard]] bool parse_plaintext(ByteView plaintext, size_t order_count);
+  [[nodiscard]] bool parse_plaintext(ByteView plaintext, const sequencer::EntryRecord& record);
 
   Bytes buffer_;
   uint64_t first_order_number_ = 0;
-  std::vector<std::string_view> payloads_;
+  std::vector<OrderContent> orders_;
 };
 
 }  // namespace fenceline::client

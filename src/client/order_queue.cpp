@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "client/deadline.h"
+#include "config/cluster_config.h"
 
 namespace fenceline::client {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(1);
 
 constexpr size_t kMaxRunBytes = 32 * kKiB;
-static_assert(get_encoded_order_size(kMaxOrderBytes) <= kMaxRunBytes);
+static_assert(sizeof(uint16_t) + sizeof(ClientId) + kMaxOrderBytes <= kMaxRunBytes);
 static_assert(sizeof(uint64_t) + kMaxRunBytes + crypto::kAeadTagBytes <=
               sequencer::kMaxEntryPayloadBytes);
 
@@ -24,12 +25,18 @@ void OrderQueue::set_last_committed_number(uint64_t order_number) {
   orders_ = FifoBuffer<Order>(first_unsealed_);
 }
 
-Result<uint64_t> OrderQueue::add_order(std::string_view payload, TimePoint now, Duration timeout) {
+Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now, Duration timeout) {
+  const std::string_view payload = order.payload;
   if (payload.empty() || payload.size() > kMaxOrderBytes) {
     return make_error(ErrorCode::kInvalidArgument, "payload has {} bytes; an order has 1 to {}",
                       payload.size(), kMaxOrderBytes);
   }
-  const size_t size = get_encoded_order_size(payload.size());
+  if (order.recipient && order.recipient->value >= config::kMaxClientCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "recipient_id is {}; a client identifier is below {}", order.recipient->value,
+                      config::kMaxClientCount);
+  }
+  const size_t size = order.get_encoded_size();
   if (!orders_.is_empty() && (orders_.get_size() >= options_.max_pending_orders ||
                               encoded_orders_.get_size() + size > options_.max_pending_bytes)) {
     return make_error(
@@ -39,7 +46,7 @@ Result<uint64_t> OrderQueue::add_order(std::string_view payload, TimePoint now, 
   const uint64_t order_number = orders_.get_end_index();
   const TimePoint deadline = compute_deadline(now, timeout);
   orders_.push_back({now, deadline, encoded_orders_.get_end_index(), static_cast<uint16_t>(size)});
-  encode_order(payload, encoded_orders_.append_elements(size));
+  encode_order(order, encoded_orders_.append_elements(size));
   ++pending_count_;
   expiry_time_ = std::min(expiry_time_, deadline);
   return order_number;
@@ -103,6 +110,12 @@ void OrderQueue::expire_orders(TimePoint now, const Error& error) {
     }
   }
   skip_refused_orders();
+}
+
+void OrderQueue::refuse_unsealed_orders(const Error& error) {
+  for (skip_refused_orders(); has_unsealed_orders(); skip_refused_orders()) {
+    refuse_order(first_unsealed_, error);
+  }
 }
 
 void OrderQueue::abandon_orders(const Error& error) {

@@ -22,7 +22,7 @@ class OrderQueue {
 
   // Must precede the first order.
   void set_last_committed_number(uint64_t order_number);
-  [[nodiscard]] Result<uint64_t> add_order(std::string_view payload, TimePoint now,
+  [[nodiscard]] Result<uint64_t> add_order(const OrderContent& order, TimePoint now,
                                            Duration timeout);
 
   [[nodiscard]] bool has_unsealed_orders() const { return orders_.contains_index(first_unsealed_); }
@@ -41,6 +41,7 @@ class OrderQueue {
   void commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path);
   // Reports each order whose deadline has passed, as unknown if it is sealed and else as refused.
   void expire_orders(TimePoint now, const Error& error);
+  void refuse_unsealed_orders(const Error& error);
   // Removes all orders. The unsealed ones are refused, and the sealed ones stay unknown for ever.
   void abandon_orders(const Error& error);
 

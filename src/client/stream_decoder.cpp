@@ -4,6 +4,13 @@
 #include "base/overloaded.h"
 
 namespace fenceline::client {
+namespace {
+
+std::string_view& get_payload(DeliveredOrder& order) {
+  return order.message ? order.message->payload : order.payload;
+}
+
+}  // namespace
 
 StreamDecoder::StreamDecoder(const config::ClusterConfig& config,
                              const crypto::PrivateKey& stream_key, const SubscriberOptions& options)
@@ -28,7 +35,7 @@ Result<> StreamDecoder::restore_checkpoint(ByteView checkpoint) {
 void StreamDecoder::deliver_buffered_events() {
   for (; !is_paused_ && !buffered_events_.empty(); buffered_events_.pop_front()) {
     std::visit(Overloaded{[&](BufferedOrder& buffered) {
-                            buffered.order.payload = buffered.payload;
+                            get_payload(buffered.order) = buffered.payload;
                             deliver_order(buffered.order);
                           },
                           [&](const SessionEvent& event) { options_.on_session_event(event); }},
@@ -43,48 +50,57 @@ void StreamDecoder::on_entry(const sequencer::EntryRecord& record) {
   } else if (record.is_opening() && last_slot + 1 >= options_.from_slot) {
     // Keeps the key agreement out of the latency of the session's first order.
     std::ignore = keys_.load_key(record);
-    emit_session_event(SessionEventKind::kOpened, record.client, record.entry.session);
+    emit_session_event(record.client, record.entry.session, std::nullopt);
   }
 }
 
 void StreamDecoder::on_session_closed(ClientId client, uint64_t session,
-                                      sequencer::CloseCause /*cause*/) {
+                                      sequencer::CloseCause cause) {
   if (state_.get_last_slot() + 1 >= options_.from_slot) {
-    emit_session_event(SessionEventKind::kClosed, client, session);
+    emit_session_event(client, session, cause);
   }
 }
 
 void StreamDecoder::emit_orders(const sequencer::EntryRecord& record) {
   const crypto::AeadKey* key = keys_.load_key(record);
   const uint64_t first_slot = record.get_first_slot();
-  DeliveredOrder order{.slot = std::max(first_slot, options_.from_slot),
-                       .timestamp_ns = record.timestamp.time_since_epoch().count(),
-                       .client_id = record.client.value,
-                       .is_void = key == nullptr || !decryptor_.decrypt_entry(*key, record)};
-  for (; record.contains_slot(order.slot); ++order.slot) {
-    if (order.is_void) {
+  const bool is_authentic = key != nullptr && decryptor_.decrypt_entry(*key, record);
+  for (uint64_t slot = std::max(first_slot, options_.from_slot); record.contains_slot(slot);
+       ++slot) {
+    DeliveredOrder order{.slot = slot,
+                         .timestamp_ns = record.timestamp.time_since_epoch().count(),
+                         .client_id = record.client.value,
+                         .is_void = true};
+    const size_t index = slot - first_slot;
+    const uint64_t order_number = decryptor_.get_first_order_number() + index;
+    if (!is_authentic) {
       ++void_slot_count_;
+    } else if (const std::optional<ClientId> recipient = decryptor_.get_recipient(index)) {
+      order.message = {recipient->value, order_number, decryptor_.get_payload(index)};
     } else {
-      order.order_number = decryptor_.get_first_order_number() + (order.slot - first_slot);
-      order.payload = decryptor_.get_payload(order.slot - first_slot);
+      order.is_void = false;
+      order.order_number = order_number;
+      order.payload = decryptor_.get_payload(index);
     }
     if (is_blocked()) {
-      buffered_events_.emplace_back(BufferedOrder{order, std::string(order.payload)});
+      buffered_events_.emplace_back(BufferedOrder{order, std::string(get_payload(order))});
     } else {
       deliver_order(order);
     }
   }
 }
 
-void StreamDecoder::emit_session_event(SessionEventKind kind, ClientId client, uint64_t session) {
+void StreamDecoder::emit_session_event(ClientId client, uint64_t session,
+                                       std::optional<SessionCloseCause> cause) {
   if (!options_.on_session_event) {
     return;
   }
-  const SessionEvent event{.kind = kind,
+  const SessionEvent event{.kind = cause ? SessionEventKind::kClosed : SessionEventKind::kOpened,
                            .client_id = client.value,
                            .session_number = session,
                            .next_slot = state_.get_last_slot() + 1,
-                           .timestamp_ns = state_.get_timestamp().time_since_epoch().count()};
+                           .timestamp_ns = state_.get_timestamp().time_since_epoch().count(),
+                           .cause = cause};
   if (is_blocked()) {
     buffered_events_.emplace_back(event);
   } else {

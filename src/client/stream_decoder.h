@@ -45,7 +45,8 @@ class StreamDecoder final : private sequencer::StateObserver {
   void on_entry(const sequencer::EntryRecord& record) override;
   void on_session_closed(ClientId client, uint64_t session, sequencer::CloseCause cause) override;
   void emit_orders(const sequencer::EntryRecord& record);
-  void emit_session_event(SessionEventKind kind, ClientId client, uint64_t session);
+  void emit_session_event(ClientId client, uint64_t session,
+                          std::optional<SessionCloseCause> cause);
   void deliver_order(const DeliveredOrder& order);
 
   const SubscriberOptions& options_;

@@ -2,18 +2,13 @@
 #pragma once
 
 #include "config/operator_statements.h"
+#include "fenceline/subscriber_types.h"
 #include "session/batch.h"
 #include "session/entry_record.h"
 
 namespace fenceline::sequencer {
 
-enum class CloseCause : uint8_t {
-  kClosedByClient,
-  // The client opened its next session.
-  kSuperseded,
-  // The operator revoked or replaced the client's key.
-  kRevoked
-};
+using CloseCause = SessionCloseCause;
 
 // Receives the effects in log order. It may read the state machine, but not change it.
 class StateObserver {

@@ -24,8 +24,9 @@ void run_input(ByteView input) {
   }
   Bytes encoded_orders;
   for (size_t index = 0; index < order_count; ++index) {
-    Bytes encoded_order(get_encoded_order_size(decryptor.get_payload(index).size()));
-    encode_order(decryptor.get_payload(index), encoded_order);
+    const OrderContent order{decryptor.get_payload(index), decryptor.get_recipient(index)};
+    Bytes encoded_order(order.get_encoded_size());
+    encode_order(order, encoded_order);
     append_bytes(encoded_orders, encoded_order);
   }
   FENCELINE_CHECK(encoded_orders == copy_bytes(reader.get_remaining()));

@@ -98,6 +98,12 @@ Result<uint64_t> Client::submit(std::string_view payload,
   return impl_->begin_operation().submit(payload, timeout);
 }
 
+Result<uint64_t> Client::submit_message(uint32_t recipient_id, std::string_view payload,
+                                        std::optional<std::chrono::nanoseconds> timeout) {
+  FENCELINE_RETURN_IF_ERROR(impl_->validate_process());
+  return impl_->begin_operation().submit_content({payload, ClientId{recipient_id}}, timeout);
+}
+
 void Client::read_slot(uint64_t slot, SlotCallback callback) {
   impl_->start_read(&client::ClientCore::read_slot, std::move(callback), slot);
 }
@@ -112,6 +118,8 @@ void Client::read_order_history(uint64_t first_order_number, OrderHistoryCallbac
 }
 
 void Client::close_session() { impl_->begin_operation().close_session(); }
+
+void Client::abort_session() { impl_->begin_operation().abort_session(); }
 
 void Client::reconnect() { impl_->begin_operation().reconnect(); }
 
