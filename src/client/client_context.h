@@ -14,6 +14,7 @@ struct ClientCounters {
   uint64_t bounded_resumptions = 0;
   // Acknowledged moves, without the one that opened the session.
   uint64_t session_moves = 0;
+  uint64_t lease_renewals = 0;
   uint64_t ingress_timeouts = 0;
   uint64_t rejected_ingresses = 0;
   uint64_t slow_ingresses = 0;

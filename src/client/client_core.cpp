@@ -19,7 +19,7 @@ Numbering select_numbering(const ClientOptions& options) {
 
 ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
                        const crypto::PrivateKey& key, ClientOptions options,
-                       StreamSecretLoader load_stream_secret)
+                       StreamSecretLoader load_stream_secret, LeaseBinding lease_binding)
     : options_(std::move(options)),
       context_{host, config, id, key, std::move(load_stream_secret)},
       replicas_(context_),
@@ -38,7 +38,7 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
   if (!options_.is_read_only) {
     SessionObserver& observer = *this;
     session_.emplace(context_, replicas_, selector_, queries_, orders_, observer,
-                     select_numbering(options_));
+                     select_numbering(options_), std::move(lease_binding));
   }
 }
 
@@ -228,6 +228,9 @@ void ClientCore::enter_closed_state(const Error& error) {
     return;
   }
   close_error_ = error;
+  if (session_) {
+    session_->release_lease();
+  }
   links_.retain_replicas(0);
   orders_.abandon_orders(error);
   reads_.fail_reads(error);
@@ -245,6 +248,7 @@ void ClientCore::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("session_number_conflicts_total", counters.session_number_conflicts);
   metrics.add_counter("bounded_resumptions_total", counters.bounded_resumptions);
   metrics.add_counter("session_moves_total", counters.session_moves);
+  metrics.add_counter("lease_renewals_total", counters.lease_renewals);
   metrics.add_counter("ingress_timeouts_total", counters.ingress_timeouts);
   metrics.add_counter("rejected_ingresses_total", counters.rejected_ingresses);
   metrics.add_counter("slow_ingresses_total", counters.slow_ingresses);

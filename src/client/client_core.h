@@ -11,10 +11,10 @@ namespace fenceline::client {
 
 class ClientCore final : public wire::Endpoint, SessionObserver {
  public:
-  // `host` and `config` must outlive the core.
+  // `host` and `config` must outlive the core. `lease_binding` implements `options.has_lease`.
   ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
              const crypto::PrivateKey& key, ClientOptions options,
-             StreamSecretLoader load_stream_secret = {});
+             StreamSecretLoader load_stream_secret = {}, LeaseBinding lease_binding = {});
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 

@@ -10,7 +10,8 @@ using sequencer::ClientStatus;
 bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
   return left.latest_session == right.latest_session && left.session_nonce == right.session_nonce &&
          left.is_session_open == right.is_session_open &&
-         left.is_key_revoked == right.is_key_revoked;
+         left.is_key_revoked == right.is_key_revoked &&
+         left.is_lease_expired == right.is_lease_expired;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "session/lease_table.h"
 #include "session/session_crypto.h"
 
 namespace fenceline::client {
@@ -23,7 +24,7 @@ Error make_session_closed_error() {
 
 Session::Session(ClientContext& context, const ReplicaSet& replicas, IngressSelector& selector,
                  QueryChannel& queries, OrderQueue& orders, SessionObserver& observer,
-                 sequencer::Numbering numbering)
+                 sequencer::Numbering numbering, LeaseBinding lease_binding)
     : context_(context),
       replicas_(replicas),
       selector_(selector),
@@ -31,7 +32,8 @@ Session::Session(ClientContext& context, const ReplicaSet& replicas, IngressSele
       orders_(orders),
       observer_(observer),
       move_start_time_(context.host.get_time()),
-      numbering_(numbering) {
+      numbering_(numbering),
+      lease_binding_(std::move(lease_binding)) {
   query_status();
 }
 
@@ -67,6 +69,12 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
   } else if (!is_open_) {
     context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
     open_session(status.latest_session + 1);
+  } else if (is_own_session && status.is_lease_expired) {
+    end_session(
+        {ErrorCode::kTimeout,
+         fmt::format("the lease of client {} expired: its Poller was not polled or could not "
+                     "reach the cluster for {} s; connect again",
+                     context_.id.value, sequencer::kLeaseDuration / std::chrono::seconds(1))});
   } else {
     end_session({ErrorCode::kUnavailable,
                  fmt::format("another process opened a session as client {}; give each process its "
@@ -78,14 +86,25 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
 void Session::open_session(uint64_t number) {
   number_ = number;
   nonce_ = context_.host.generate_random<sequencer::Nonce>();
+  if (lease_) {
+    lease_->record_close(/*was_requested=*/false);
+  }
+  if (lease_binding_.lease) {
+    lease_ = std::make_unique<LeaseMember>(lease_binding_,
+                                           sequencer::SessionIdentity{context_.id, nonce_});
+  }
   issuer_.emplace(context_.config, context_.key, context_.id, number_, nonce_, numbering_,
-                  context_.host.generate_random<crypto::Secret>());
+                  context_.host.generate_random<crypto::Secret>(),
+                  lease_ ? std::optional(lease_->get_key()) : std::nullopt);
   move_.reset();
   move_session();
 }
 
 void Session::end_session(const Error& cause) {
   end_cause_ = cause;
+  if (lease_) {
+    lease_->record_close(/*was_requested=*/false);
+  }
   move_.reset();
   if (!has_pending_entries()) {
     finish_resolution();
@@ -166,6 +185,9 @@ void Session::handle_attestations(const Result<sequencer::Attestations>& attesta
 void Session::finish_resolution() {
   log_.reset();
   orders_.unseal_orders();
+  if (lease_) {
+    lease_->discard_renewal();
+  }
   if (end_cause_) {
     observer_.on_session_ended(*end_cause_);
   } else if (move_ && move_->attestation) {
@@ -181,6 +203,9 @@ void Session::finish_resolution() {
       ++context_.counters.session_moves;
     } else {
       ++context_.counters.opened_sessions;
+      if (lease_) {
+        lease_->record_opening(context_.host.get_time());
+      }
       observer_.on_session_opened();
     }
   }
@@ -257,7 +282,14 @@ void Session::commit_confirmed_entries() {
       selector_.record_latency(orders_.get_acceptance_time(index), now);
     }
     orders_.commit_run(order_count, last_slot - order_count + 1, path);
-    if (kind == EntryKind::kCloseSession) {
+    if (kind == EntryKind::kLeaseRenewal && lease_) {
+      ++context_.counters.lease_renewals;
+      renewal_start_time_ = kNoDeadline;
+      lease_->confirm_renewal(now);
+    } else if (kind == EntryKind::kCloseSession) {
+      if (lease_) {
+        lease_->record_close(/*was_requested=*/true);
+      }
       end_cause_ = make_session_closed_error();
       finish_resolution();
     }
@@ -272,7 +304,11 @@ TimePoint Session::poll() {
     return kNoDeadline;
   }
   const TimePoint now = context_.host.get_time();
-  const TimePoint append_time = log_ && !move_ ? append_entries(*log_, now) : kNoDeadline;
+  TimePoint append_time = kNoDeadline;
+  if (log_ && !move_) {
+    const TimePoint renewal_time = lease_ ? renew_lease(*log_, *lease_, now) : kNoDeadline;
+    append_time = std::min(renewal_time, append_entries(*log_, now));
+  }
   if (move_ ? move_->attestation.has_value() : !has_pending_entries()) {
     return append_time;
   }
@@ -280,6 +316,24 @@ TimePoint Session::poll() {
     retransmit_entries(ingress->link);
   }
   return std::min(append_time, retransmission_timer_.get_deadline());
+}
+
+TimePoint Session::renew_lease(SessionLog& log, LeaseMember& lease, TimePoint now) {
+  if (now < lease.get_renewal_time()) {
+    return lease.get_renewal_time();
+  }
+  if (log.has_close_entry() || log.get_entry_count() == kMaxPendingEntries ||
+      log.get_byte_count() >= kMaxPendingBytes) {
+    return kNoDeadline;
+  }
+  if (log.get_entry_count() == 0) {
+    retransmission_timer_.start_timer(context_, now, latency_);
+  }
+  renewal_start_time_ = std::min(renewal_start_time_, now);
+  const uint64_t sequence = log.get_end_sequence();
+  log.append_renewal(lease);
+  send_entries(log_move_number_, sequence, log.get_run(sequence).bytes);
+  return kNoDeadline;
 }
 
 TimePoint Session::append_entries(SessionLog& log, TimePoint now) {

@@ -38,7 +38,7 @@ class Session {
   // Starts to open the session.
   Session(ClientContext& context, const ReplicaSet& replicas, IngressSelector& selector,
           QueryChannel& queries, OrderQueue& orders, SessionObserver& observer,
-          sequencer::Numbering numbering);
+          sequencer::Numbering numbering, LeaseBinding lease_binding);
 
   void on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment);
   void on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint);
@@ -48,11 +48,14 @@ class Session {
   // Closes the session once no order is pending. `uncertain_order_number` is only a bound, which
   // the close entry must not state as the last delivered order.
   void request_close(std::optional<uint64_t> uncertain_order_number);
+  // The session will get no further poll. If it is open, another member of its lease closes it.
+  void release_lease() { lease_.reset(); }
   TimePoint poll();
 
-  // When the oldest pending order, move or close began, or kNoDeadline.
+  // When the oldest pending order, move, renewal or close began, or kNoDeadline.
   [[nodiscard]] TimePoint get_oldest_request_time() const {
-    return std::min({orders_.get_acceptance_time(0), move_start_time_, close_time_});
+    return std::min(
+        {orders_.get_acceptance_time(0), move_start_time_, renewal_start_time_, close_time_});
   }
   // Names the latest confirmed entry or move. Requires on_session_opened.
   [[nodiscard]] sequencer::EntryQuery make_last_entry_query() const {
@@ -85,6 +88,8 @@ class Session {
 
   // Returns the time of the next attempt.
   TimePoint append_entries(SessionLog& log, TimePoint now);
+  // Returns the time at which the next renewal is due.
+  TimePoint renew_lease(SessionLog& log, LeaseMember& lease, TimePoint now);
   void send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries);
   void retransmit_entries(wire::LinkId link);
   [[nodiscard]] bool has_pending_entries() const { return log_ && log_->get_entry_count() > 0; }
@@ -111,6 +116,8 @@ class Session {
   // Since when the session has been unable to take entries, and since when its close is due.
   TimePoint move_start_time_;
   TimePoint close_time_ = kNoDeadline;
+  // When the oldest renewal since the last confirmed one was appended.
+  TimePoint renewal_start_time_ = kNoDeadline;
   bool is_close_requested_ = false;
   // The latest move, until it is acknowledged and the entries before it are resolved.
   std::optional<Move> move_;
@@ -123,6 +130,9 @@ class Session {
   sequencer::Nonce nonce_{};
   // Empty until the session has its number.
   std::optional<sequencer::MoveIssuer> issuer_;
+  LeaseBinding lease_binding_;
+  // Null unless the session has a lease and its number.
+  std::unique_ptr<LeaseMember> lease_;
 };
 
 }  // namespace fenceline::client

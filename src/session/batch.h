@@ -28,8 +28,10 @@ struct ClockStatement {
   // The batches that the replica had applied. A statement replaces only one with a lower count.
   uint64_t batch_count = 0;
   WallTime time;
+  // How long the replica has seen the log commit; see LogClock::lease_time.
+  Duration lease_time{};
   ReplicaSignature signature;
-  FENCELINE_FIELDS(replica, batch_count, time, signature)
+  FENCELINE_FIELDS(replica, batch_count, time, lease_time, signature)
 };
 
 struct BundleSignature {

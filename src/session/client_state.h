@@ -5,6 +5,16 @@
 
 namespace fenceline::sequencer {
 
+// The lease of an open session. Its times are values of LogClock::lease_time.
+struct SessionLease {
+  crypto::PublicKey key{};
+  Duration opening_time{};
+  // When the session's latest move or renewal was applied. The client signs a renewal only after
+  // that entry's acknowledgment, so the next renewal proves that it was alive at this time.
+  Duration anchor_time{};
+  FENCELINE_FIELDS(key, opening_time, anchor_time)
+};
+
 struct ClientState {
   // Its session field is the client's latest session number.
   EntryReference last_entry;
@@ -26,11 +36,14 @@ struct ClientState {
   crypto::Digest token_root{};
   // The permanent series, while `series` is another one.
   std::optional<SeriesEnd> suspended_series;
+  std::optional<SessionLease> lease;
+  // Whether the latest session ended with its lease.
+  bool is_lease_expired = false;
   // Version 1 only: every entry of the session needs a signature up to this term.
   std::optional<uint64_t> signed_through_term;
   FENCELINE_FIELDS(last_entry, digest, series, binding, ingress, key, key_number, is_session_open,
-                   is_registered, previous_session_end, token_root, suspended_series,
-                   signed_through_term)
+                   is_registered, previous_session_end, token_root, suspended_series, lease,
+                   is_lease_expired, signed_through_term)
 
   [[nodiscard]] bool has_open_session(uint64_t session) const {
     return is_session_open && last_entry.session == session;

@@ -21,6 +21,8 @@ bool is_well_formed(const Entry& entry) {
     case EntryKind::kOrderNumberGap:
     case EntryKind::kCloseSession:
       return wire::decode<OrderNumberStatement>(entry.payload).has_value();
+    case EntryKind::kLeaseRenewal:
+      return wire::decode<LeaseRenewal>(entry.payload).has_value();
     case EntryKind::kRegistryChange:
       return true;
   }

@@ -43,7 +43,9 @@ enum class EntryKind : uint8_t {
   kCloseSession,
   // `payload` is a config::SignedRegistryChange. It belongs to no client.
   kRegistryChange,
-  kMaxValue = kRegistryChange
+  // `payload` is a LeaseRenewal.
+  kLeaseRenewal,
+  kMaxValue = kLeaseRenewal
 };
 
 struct Entry {
@@ -73,8 +75,10 @@ struct SessionAuthorization {
   // Random, and the same in all authorizations of a session.
   Nonce nonce{};
   Numbering numbering = Numbering::kRestart;
+  // Names the session's lease, and verifies its renewals; see LeaseTable.
+  std::optional<crypto::PublicKey> lease_key;
   crypto::Signature signature{};
-  FENCELINE_FIELDS(nonce, numbering, signature)
+  FENCELINE_FIELDS(nonce, numbering, lease_key, signature)
 };
 
 // Binds a session to the ingress whose bundle holds this entry, and starts a new digest and a new
@@ -99,6 +103,24 @@ struct OrderNumberStatement {
   std::optional<uint64_t> order_number;
   crypto::Signature signature{};
   FENCELINE_FIELDS(previous_digest, order_number, signature)
+};
+
+// Unlike a session number, which two processes can both try to open, it identifies one session.
+struct SessionIdentity {
+  ClientId client;
+  Nonce nonce{};
+  FENCELINE_FIELDS(client, nonce)
+
+  friend auto operator<=>(const SessionIdentity&, const SessionIdentity&) = default;
+};
+
+// Extends the lease of the entry's session, and so of all sessions that share it.
+struct LeaseRenewal {
+  // Sessions of the lease that close with this entry.
+  std::vector<SessionIdentity> released_sessions;
+  // By the lease key. It covers the session digest before the entry.
+  crypto::Signature signature{};
+  FENCELINE_FIELDS(released_sessions, signature)
 };
 
 [[nodiscard]] inline size_t get_entry_size(const Entry& entry) {

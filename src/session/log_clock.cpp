@@ -15,13 +15,25 @@ void LogClock::record_statement(const ClockStatement& statement) {
   const WallTime stated_time = std::min(statement.time, WallTime::max() - kMaxClockLead);
   const auto is_earlier = [&](const StatedClock& clock) { return clock.time < stated_time; };
   clocks.insert(std::ranges::find_if(clocks, is_earlier),
-                {statement.replica, statement.batch_count, stated_time, ++statement_count});
+                {statement.replica, statement.batch_count, stated_time, statement.lease_time,
+                 ++statement_count});
 }
 
 void LogClock::reset_batch_count(ReplicaId replica) {
   if (const auto recorded = std::ranges::find(clocks, replica, &StatedClock::replica);
       recorded != clocks.end()) {
     recorded->batch_count = 0;
+  }
+}
+
+void LogClock::advance_lease_time(uint32_t witness_quorum) {
+  for (const StatedClock& candidate : clocks) {
+    const auto has_reached = [&](const StatedClock& clock) {
+      return clock.lease_time >= candidate.lease_time;
+    };
+    if (std::ranges::count_if(clocks, has_reached) >= witness_quorum) {
+      lease_time = std::max(lease_time, candidate.lease_time);
+    }
   }
 }
 

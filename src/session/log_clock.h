@@ -3,6 +3,7 @@
 // Invariant: the time lies at most kMaxClockLead above a clock that a correct replica has stated,
 // and at or above the lowest of the correct replicas' latest clocks. It never decreases, except
 // once at the upgrade from version 1, if that history ran ahead of the clocks.
+// The lease time never decreases, and never exceeds one that a correct replica has stated.
 // Thread: that of its owner.
 #pragma once
 
@@ -18,18 +19,22 @@ struct LogClock {
     ReplicaId replica;
     uint64_t batch_count = 0;
     WallTime time;
+    Duration lease_time{};
     // The value of `statement_count` after this statement.
     uint64_t statement_number = 0;
-    FENCELINE_FIELDS(replica, batch_count, time, statement_number)
+    FENCELINE_FIELDS(replica, batch_count, time, lease_time, statement_number)
   };
 
   WallTime time;
+  // The clock of leases: the time for which a witness quorum of replicas has seen the log commit.
+  // It stops in an outage, and no wall clock affects it.
+  Duration lease_time{};
   // Whether stated clocks have bounded `time`.
   bool is_bounded = false;
   uint64_t statement_count = 0;
   // The latest of each replica that has stated one, in descending time.
   std::vector<StatedClock> clocks;
-  FENCELINE_FIELDS(time, is_bounded, statement_count, clocks)
+  FENCELINE_FIELDS(time, lease_time, is_bounded, statement_count, clocks)
 
   [[nodiscard]] bool has_quorum(uint32_t witness_quorum) const {
     return clocks.size() >= witness_quorum;
@@ -40,6 +45,8 @@ struct LogClock {
   void record_statement(const ClockStatement& statement);
   // Lets the holder of a new key replace the statement of the previous one.
   void reset_batch_count(ReplicaId replica);
+  // Applies the recorded statements.
+  void advance_lease_time(uint32_t witness_quorum);
   // Applies the timestamp of a batch.
   void advance_time(WallTime proposed_time, uint32_t witness_quorum);
 };

@@ -52,6 +52,7 @@ void LogState::open_session(ClientId client, StateObserver& observer) {
   close_session(client, CloseCause::kSuperseded, observer);
   ClientState& state = clients[client.value];
   state.is_session_open = true;
+  state.is_lease_expired = false;
   state.previous_session_end = state.last_entry;
 }
 
@@ -84,7 +85,11 @@ void LogState::append_entry(const Entry& entry, uint64_t session, const crypto::
 void LogState::close_session(ClientId client, CloseCause cause, StateObserver& observer) {
   ClientState& state = clients[client.value];
   state.ingress.reset();
+  if (const std::optional<SessionLease> lease = std::exchange(state.lease, std::nullopt)) {
+    leases.remove_session(lease->key, client);
+  }
   if (std::exchange(state.is_session_open, false)) {
+    state.is_lease_expired = cause == CloseCause::kLeaseExpired;
     observer.on_session_closed(client, state.last_entry.session, cause);
   }
 }

@@ -4,7 +4,7 @@
 // Thread: that of its owner.
 #pragma once
 
-#include "session/client_state.h"
+#include "session/lease_table.h"
 #include "session/log_clock.h"
 #include "session/replica_signatures.h"
 #include "session/state_observer.h"
@@ -24,10 +24,12 @@ struct LogState {
   crypto::Signature last_change_signature{};
   std::vector<config::SignedRegistryChange> node_replacements;
   std::vector<ClientState> clients;
+  LeaseTable leases;
   // Version 1 only: the latest term with an invalid signature.
   std::optional<uint64_t> invalid_signature_term;
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
-                   last_change_signature, node_replacements, clients, invalid_signature_term)
+                   last_change_signature, node_replacements, clients, leases,
+                   invalid_signature_term)
 
   // Closes the previous session of `client`. The opening's own entry must follow.
   void open_session(ClientId client, StateObserver& observer);

@@ -37,21 +37,23 @@ Bytes encode_authorization(const config::ClusterId& cluster, ClientId client, ui
                            const SessionAuthorization& authorization,
                            const crypto::Digest& token_root) {
   return wire::encode(cluster, client, session, authorization.nonce, authorization.numbering,
-                      token_root);
+                      authorization.lease_key, token_root);
 }
 
 }  // namespace
 
 MoveIssuer::MoveIssuer(const config::ClusterConfig& config, const crypto::PrivateKey& client_key,
                        ClientId client, uint64_t session, const Nonce& nonce, Numbering numbering,
-                       const crypto::Secret& seed)
+                       const crypto::Secret& seed,
+                       const std::optional<crypto::PublicKey>& lease_key)
     : config_(config),
       client_key_(client_key),
       client_(client),
       session_(session),
       nonce_(nonce),
       numbering_(numbering),
-      seed_(seed) {}
+      seed_(seed),
+      lease_key_(lease_key) {}
 
 SessionMove MoveIssuer::issue_move(ReplicaId ingress) {
   const uint32_t chain_index = get_chain_index(++move_number_);
@@ -74,7 +76,7 @@ void MoveIssuer::authorize_block() {
   for (uint32_t index = 0; index < config_.get_replica_count(); ++index) {
     anchors_.push_back(derive_token(ReplicaId{index}, 0));
   }
-  SessionAuthorization authorization{nonce_, numbering_};
+  SessionAuthorization authorization{nonce_, numbering_, lease_key_};
   authorization.signature = client_key_.sign(
       kAuthorizationDomain, encode_authorization(config_.id, client_, session_, authorization,
                                                  hash_anchors(move_number_, anchors_)));

@@ -20,7 +20,8 @@ class MoveIssuer {
   // `config` and `client_key` must outlive the issuer. `nonce` and `seed` are random.
   MoveIssuer(const config::ClusterConfig& config, const crypto::PrivateKey& client_key,
              ClientId client, uint64_t session, const Nonce& nonce, Numbering numbering,
-             const crypto::Secret& seed);
+             const crypto::Secret& seed,
+             const std::optional<crypto::PublicKey>& lease_key = std::nullopt);
 
   // The next move. Its ingress can apply it at any time until a later one is applied, so the client
   // must append no further entry to the current binding.
@@ -39,6 +40,7 @@ class MoveIssuer {
   Nonce nonce_;
   Numbering numbering_;
   crypto::Secret seed_;
+  std::optional<crypto::PublicKey> lease_key_;
   uint32_t move_number_ = 0;
   // Those of the block of `move_number_`.
   std::vector<MoveToken> anchors_;

@@ -64,7 +64,10 @@ struct ClientStatus {
   bool is_session_open = false;
   // Whether the key of the asking process is revoked or replaced.
   bool is_key_revoked = false;
-  FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked)
+  // Whether the latest session ended with its lease.
+  bool is_lease_expired = false;
+  FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
+                   is_lease_expired)
 };
 
 struct Attestations {

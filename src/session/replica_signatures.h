@@ -12,7 +12,8 @@ class ReplicaSigner {
   ReplicaSigner(const config::ClusterConfig& config, ReplicaId self, const crypto::PrivateKey& key)
       : config_(config), self_(self), key_(key) {}
 
-  [[nodiscard]] ClockStatement sign_clock(uint64_t batch_count, WallTime time) const;
+  [[nodiscard]] ClockStatement sign_clock(uint64_t batch_count, WallTime time,
+                                          Duration lease_time = {}) const;
   // The value for `bundle.signature`.
   [[nodiscard]] BundleSignature sign_bundle(const Bundle& bundle,
                                             std::optional<uint64_t> signing_term) const;

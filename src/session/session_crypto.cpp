@@ -7,6 +7,7 @@ constexpr std::string_view kMoveDigestDomain = "fenceline move digest v2";
 constexpr std::string_view kSessionSecretDomain = "fenceline order key v1";
 constexpr std::string_view kOrderSecretDomain = "fenceline order key v2";
 constexpr std::string_view kOrderNumberDomain = "fenceline order number v2";
+constexpr std::string_view kRenewalDomain = "fenceline lease renewal v2";
 constexpr std::string_view kMacKeyDomain = "fenceline acknowledgment key v1";
 
 Bytes encode_order_number(EntryKind kind, const OrderNumberStatement& statement) {
@@ -60,6 +61,20 @@ bool verify_order_number(const crypto::PublicKey& client_key, EntryKind kind,
                          const OrderNumberStatement& statement) {
   return crypto::verify_signature(client_key, kOrderNumberDomain,
                                   encode_order_number(kind, statement), statement.signature);
+}
+
+LeaseRenewal sign_renewal(const crypto::PrivateKey& lease_key,
+                          const crypto::Digest& previous_digest,
+                          std::vector<SessionIdentity> released_sessions) {
+  const Bytes message = wire::encode(previous_digest, released_sessions);
+  return {std::move(released_sessions), lease_key.sign(kRenewalDomain, message)};
+}
+
+bool verify_renewal(const crypto::PublicKey& lease_key, const crypto::Digest& previous_digest,
+                    const LeaseRenewal& renewal) {
+  return crypto::verify_signature(lease_key, kRenewalDomain,
+                                  wire::encode(previous_digest, renewal.released_sessions),
+                                  renewal.signature);
 }
 
 std::optional<crypto::MacKey> derive_mac_key(const crypto::PrivateKey& own_key,

@@ -44,6 +44,14 @@ using AssociatedData = std::array<uint8_t, sizeof(crypto::Digest) + sizeof(uint1
 [[nodiscard]] bool verify_order_number(const crypto::PublicKey& client_key, EntryKind kind,
                                        const OrderNumberStatement& statement);
 
+// The payload of a kLeaseRenewal entry that follows `previous_digest`.
+[[nodiscard]] LeaseRenewal sign_renewal(const crypto::PrivateKey& lease_key,
+                                        const crypto::Digest& previous_digest,
+                                        std::vector<SessionIdentity> released_sessions);
+[[nodiscard]] bool verify_renewal(const crypto::PublicKey& lease_key,
+                                  const crypto::Digest& previous_digest,
+                                  const LeaseRenewal& renewal);
+
 // The MAC key of one client and one replica; either passes its own key and the other's. It costs a
 // key agreement. Returns nullopt if `peer_key` is not a valid key.
 [[nodiscard]] std::optional<crypto::MacKey> derive_mac_key(const crypto::PrivateKey& own_key,

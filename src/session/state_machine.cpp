@@ -40,6 +40,7 @@ Bytes StateMachine::encode_checkpoint() const { return wire::encode(state_); }
 bool StateMachine::restore_checkpoint(ByteView checkpoint) {
   std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
   if (!state || state->version != kCheckpointFormatVersion || state->clock.time < WallTime{} ||
+      state->clock.lease_time < Duration::zero() ||
       state->clients.size() > config::kMaxClientCount ||
       state->signing_terms.size() != config_.get_replica_count()) {
     return false;
@@ -64,7 +65,7 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   if (!decoder_.decode_batch(batch, config_.get_replica_count())) {
     return false;
   }
-  apply_header(decoder_.get_header());
+  apply_header(decoder_.get_header(), observer);
   const std::span<const Bundle> bundles = decoder_.get_bundles();
   if (!has_clock_quorum()) {
     return bundles.empty();
@@ -81,7 +82,7 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   return true;
 }
 
-void StateMachine::apply_header(const BatchHeader& header) {
+void StateMachine::apply_header(const BatchHeader& header, StateObserver& observer) {
   for (const ClockStatement& statement : header.clocks) {
     if (!state_.replica_keys.verify_clock(config_, statement)) {
       continue;
@@ -92,6 +93,13 @@ void StateMachine::apply_header(const BatchHeader& header) {
     }
   }
   state_.clock.advance_time(header.timestamp, config_.get_quorums().witness);
+  if (!header.clocks.empty()) {
+    state_.clock.advance_lease_time(config_.get_quorums().witness);
+    for (const ClientId client :
+         state_.leases.find_expired_sessions(get_lease_time(), state_.clients)) {
+      state_.close_session(client, CloseCause::kLeaseExpired, observer);
+    }
+  }
 }
 
 bool StateMachine::authenticate_bundle(uint64_t term, const Bundle& bundle) {
@@ -142,6 +150,9 @@ bool StateMachine::apply_entry(ReplicaId ingress, const Entry& entry, StateObser
   if (client->ingress != ingress || entry.previous_tag != get_digest_tag(client->digest)) {
     return false;
   }
+  if (entry.kind == EntryKind::kLeaseRenewal) {
+    return apply_renewal(entry, observer);
+  }
   if (entry.kind != EntryKind::kOrders) {
     return apply_order_number(entry, observer);
   }
@@ -182,6 +193,13 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
   if (is_opening) {
     state_.open_session(entry.client, observer);
     select_series(client, authorization.numbering);
+    if (authorization.lease_key) {
+      client.lease = {.key = *authorization.lease_key, .opening_time = get_lease_time()};
+      state_.leases.add_session(*authorization.lease_key, entry.client);
+    }
+  }
+  if (client.lease) {
+    client.lease->anchor_time = get_lease_time();
   }
   client.token_root = token_root;
   client.ingress = ingress;
@@ -207,6 +225,26 @@ bool StateMachine::apply_order_number(const Entry& entry, StateObserver& observe
   }
   if (is_close) {
     state_.close_session(entry.client, CloseCause::kClosedByClient, observer);
+  }
+  return true;
+}
+
+bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
+  ClientState& client = state_.clients[entry.client.value];
+  const auto renewal = wire::decode<LeaseRenewal>(entry.payload);
+  if (!renewal || !client.lease || !verify_renewal(client.lease->key, client.digest, *renewal)) {
+    return false;
+  }
+  const SessionLease lease = *client.lease;
+  client.lease->anchor_time = get_lease_time();
+  state_.leases.renew_lease(lease);
+  append_session_entry(entry, observer);
+  for (const SessionIdentity& session : renewal->released_sessions) {
+    const ClientState* released = find_client(session.client);
+    if (released != nullptr && released->lease && released->lease->key == lease.key &&
+        released->binding.session_nonce == session.nonce) {
+      state_.close_session(session.client, CloseCause::kClosedByClient, observer);
+    }
   }
   return true;
 }

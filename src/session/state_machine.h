@@ -37,6 +37,7 @@ class StateMachine {
   [[nodiscard]] uint64_t get_last_slot() const { return state_.last_entry.last_slot; }
   [[nodiscard]] uint64_t get_entry_count() const { return state_.last_entry.number; }
   [[nodiscard]] WallTime get_timestamp() const { return state_.clock.time; }
+  [[nodiscard]] Duration get_lease_time() const { return state_.clock.lease_time; }
   // Whether a witness quorum of replicas has ever stated its clocks.
   [[nodiscard]] bool has_clock_quorum() const {
     return state_.clock.has_quorum(config_.get_quorums().witness);
@@ -63,7 +64,7 @@ class StateMachine {
   [[nodiscard]] uint64_t get_skipped_entry_count() const { return skipped_entry_count_; }
 
  private:
-  void apply_header(const BatchHeader& header);
+  void apply_header(const BatchHeader& header, StateObserver& observer);
   [[nodiscard]] bool authenticate_bundle(uint64_t term, const Bundle& bundle);
   void apply_entries(ReplicaId ingress, std::span<const Entry> entries, StateObserver& observer);
   void prefetch_entry(const Entry& entry, StateObserver& observer) const;
@@ -72,6 +73,7 @@ class StateMachine {
   bool apply_registry_change(const Entry& entry, StateObserver& observer);
   bool apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer);
   bool apply_order_number(const Entry& entry, StateObserver& observer);
+  bool apply_renewal(const Entry& entry, StateObserver& observer);
   void append_session_entry(const Entry& entry, StateObserver& observer);
 
   const config::ClusterConfig& config_;

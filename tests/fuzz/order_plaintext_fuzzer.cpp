@@ -19,7 +19,8 @@ void run_input(ByteView input) {
   Bytes payload;
   encrypt_orders(key, 0, {}, {first_order_number, order_count, reader.get_remaining()}, payload);
   OrderDecryptor decryptor;
-  if (!decryptor.decrypt_entry(key, {.order_count = order_count, .payload = payload})) {
+  if (!decryptor.decrypt_entry(
+          key, {.order_count = order_count, .binding = {.move_number = 1}, .payload = payload})) {
     return;
   }
   Bytes encoded_orders;

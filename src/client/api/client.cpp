@@ -30,14 +30,15 @@ std::optional<crypto::Secret> load_stream_secret(const std::filesystem::path& di
 class Client::Impl final : public client::Attachment {
  public:
   Impl(const Poller& poller, const Cluster& cluster, ClientId id, const crypto::PrivateKey& key,
-       ClientOptions options)
+       ClientOptions options, std::shared_ptr<client::Lease> lease)
       : Attachment(poller.impl_, key,
                    {.cluster_id = cluster.impl_->config.id,
                     .outgoing_link_class = net::LinkClass::kClient}),
         cluster_(cluster),
         core_(get_host(), cluster_.impl_->config, id, key, guard_callbacks(std::move(options)),
               std::bind_front(load_stream_secret, cluster.impl_->directory,
-                              cluster.impl_->config.stream_key, id)) {
+                              cluster.impl_->config.stream_key, id),
+              {std::move(lease), [this] { get_host().request_poll(); }}) {
     get_host().start(core_);
   }
 
@@ -79,7 +80,9 @@ Result<Client> Client::connect(Poller& poller, const Cluster& cluster, uint32_t 
   const ClientId id{client_id};
   const auto key = config::load_key(cluster.impl_->directory, to_principal(id));
   FENCELINE_RETURN_IF_ERROR(key);
-  return Client(std::make_unique<Impl>(poller, cluster, id, *key, std::move(options)));
+  auto lease = options.has_lease ? poller.impl_->get_lease() : nullptr;
+  return Client(
+      std::make_unique<Impl>(poller, cluster, id, *key, std::move(options), std::move(lease)));
 }
 
 Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/lease.h"
 #include "fenceline/poller.h"
 #include "net/tls_host.h"
 
@@ -22,6 +23,8 @@ class Poller::Impl {
 
   [[nodiscard]] net::EventLoop& get_loop() { return *loop_; }
   [[nodiscard]] net::Dialer& get_dialer() { return *dialer_; }
+  // Shared by all clients with ClientOptions::has_lease.
+  [[nodiscard]] const std::shared_ptr<client::Lease>& get_lease() const { return lease_; }
 
   [[nodiscard]] Result<> validate_process() const;
   [[nodiscard]] Result<> run_round(TimePoint deadline);
@@ -41,6 +44,8 @@ class Poller::Impl {
 
   std::unique_ptr<net::EventLoop> loop_;
   std::unique_ptr<net::Dialer> dialer_;
+  std::shared_ptr<client::Lease> lease_ =
+      std::make_shared<client::Lease>(crypto::PrivateKey::generate());
   std::map<int, std::unique_ptr<net::DescriptorWatch>> watches_;
   std::multimap<const void*, ForkHandler> fork_handlers_;
   bool is_polling_ = false;

@@ -113,11 +113,12 @@ def compute_session_answers() -> dict[str, bytes]:
         "order ciphertext": encrypt_message(order_key, SEQUENCE, associated_data, b"abc"),
         "move token": compute_token(2, 1),
         "authorization": sign_message(
-            "fenceline session authorization v2", session + b"\2" + token_root
+            "fenceline session authorization v2", session + b"\2\0" + token_root
         ),
         "close signature": sign_message(
             "fenceline order number v2", b"\3" + digest + struct.pack("<BQ", 1, 14)
         ),
+        "renewal signature": sign_message("fenceline lease renewal v2", digest + bytes(4)),
         "acknowledgment MAC": compute_mac(mac_key, struct.pack("<2Q", 1, 2) + digest),
     }
 

@@ -63,12 +63,13 @@ inline Bytes make_registry_entry(
 class SessionWriter {
  public:
   SessionWriter(ClientId client, uint64_t session, Numbering numbering = Numbering::kContinue,
-                uint8_t random_byte = 1)
+                uint8_t random_byte = 1,
+                const std::optional<crypto::PublicKey>& lease_key = std::nullopt)
       : client_(client),
         session_(session),
         nonce_{random_byte},
         issuer_(get_cluster().config, get_key(client), client, session, nonce_, numbering,
-                crypto::Secret{random_byte}) {}
+                crypto::Secret{random_byte}, lease_key) {}
 
   Bytes make_move(ReplicaId ingress = kIngress) {
     const SessionMove move = issuer_.issue_move(ingress);
@@ -84,6 +85,12 @@ class SessionWriter {
     return make_entry(
         kind, 0, wire::encode(sign_order_number(get_key(client_), kind, digest_, order_number)));
   }
+  Bytes make_renewal(const crypto::PrivateKey& lease_key,
+                     std::vector<SessionIdentity> released_sessions = {}) {
+    return make_entry(EntryKind::kLeaseRenewal, 0,
+                      wire::encode(sign_renewal(lease_key, digest_, std::move(released_sessions))));
+  }
+  [[nodiscard]] SessionIdentity get_identity() const { return {client_, nonce_}; }
   [[nodiscard]] const crypto::Digest& get_digest() const { return digest_; }
 
  private:

@@ -58,8 +58,8 @@ TEST_F(SessionKnownAnswer, Move) {
   const SessionMove move = issuer.issue_move(ReplicaId{2});
   EXPECT_EQ(encode_hex(move.tokens.at(2)), "e01eee77f5dba327a8e95fb9927fa656");
   EXPECT_EQ(encode_hex(move.authorization.value().signature),
-            "2df34a395d7c5974bd53f8d0a881d0e6deca0e5a2999288de6818fe353e2b756"
-            "26fc649b6bfb822b6ea29de227b92466b9803802b9017f96964580059ae66100");
+            "09f6ec56890ece90de06c60d43072656d6f27b50ab86346308ddcd7c0777ca96"
+            "f34c84516545d6871bdd3f3f365684237f28ef880b307e859cc75b339097a206");
 }
 
 TEST_F(SessionKnownAnswer, CloseSignature) {
@@ -67,6 +67,12 @@ TEST_F(SessionKnownAnswer, CloseSignature) {
                 sign_order_number(client_key, EntryKind::kCloseSession, move_digest, 14).signature),
             "d2cc4a9787c455866f63d9d976792d3e604e58574f3db74470c7f69e9b0034bd"
             "06df85714fca1cbf4957ec2b313269a13b0248264d41c2817eb9f506ed48b308");
+}
+
+TEST_F(SessionKnownAnswer, RenewalSignature) {
+  EXPECT_EQ(encode_hex(sign_renewal(client_key, move_digest, {}).signature),
+            "103be5a48baedeecf155b5932f25ef70893f7cbfd42865c61e4c3e1147cdb91e"
+            "5cf8241b2cac63262bdc4d329d0b21d18981ad97b6bacb83b95c6b8b23c57a0d");
 }
 
 TEST_F(SessionKnownAnswer, AcknowledgmentMac) {

@@ -1,0 +1,52 @@
+#include "session/lease_table.h"
+
+#include <algorithm>
+
+namespace fenceline::sequencer {
+namespace {
+
+using Leases = std::vector<LeaseTable::Lease>;
+
+Leases::iterator find_or_insert_lease(Leases& leases, const crypto::PublicKey& key) {
+  const auto lease = std::ranges::lower_bound(leases, key, {}, &LeaseTable::Lease::key);
+  return lease != leases.end() && lease->key == key ? lease
+                                                    : leases.insert(lease, LeaseTable::Lease{key});
+}
+
+}  // namespace
+
+void LeaseTable::add_session(const crypto::PublicKey& key, ClientId client) {
+  find_or_insert_lease(leases, key)->clients.push_back(client);
+}
+
+void LeaseTable::remove_session(const crypto::PublicKey& key, ClientId client) {
+  const auto lease = find_or_insert_lease(leases, key);
+  std::erase(lease->clients, client);
+  if (lease->clients.empty()) {
+    leases.erase(lease);
+  }
+}
+
+void LeaseTable::renew_lease(const SessionLease& session_lease) {
+  Duration& proven_time = find_or_insert_lease(leases, session_lease.key)->proven_time;
+  proven_time = std::max(proven_time, session_lease.anchor_time);
+}
+
+std::vector<ClientId> LeaseTable::find_expired_sessions(
+    Duration lease_time, const std::vector<ClientState>& clients) const {
+  const Duration cutoff_time = lease_time - kLeaseDuration;
+  const auto was_opened_before_cutoff = [&](ClientId client) {
+    return client.value < clients.size() &&
+           clients[client.value].lease.value_or(SessionLease{}).opening_time <= cutoff_time;
+  };
+  std::vector<ClientId> expired_clients;
+  for (const Lease& lease : leases) {
+    if (lease.proven_time <= cutoff_time) {
+      std::ranges::copy_if(lease.clients, std::back_inserter(expired_clients),
+                           was_opened_before_cutoff);
+    }
+  }
+  return expired_clients;
+}
+
+}  // namespace fenceline::sequencer
