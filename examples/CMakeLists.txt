@@ -7,5 +7,5 @@ target_link_libraries(example_order_book
   PUBLIC fenceline_client nlohmann_json::nlohmann_json
   PRIVATE fmt::fmt OpenSSL::Crypto)
 
-add_executable(matching-engine matching_engine/main.cpp)
-target_link_libraries(matching-engine PRIVATE example_order_book CLI11::CLI11)
+add_executable(matching-engine matching_engine/main.cpp matching_engine/report_publisher.cpp)
+target_link_libraries(matching-engine PRIVATE example_order_book CLI11::CLI11 fmt::fmt)

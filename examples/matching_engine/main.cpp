@@ -1,17 +1,19 @@
 // A matching engine on fenceline::Subscriber. It prints each trade as JSON, cancels the orders of a
-// client whose session closes, and resumes after the last slot of its snapshot file.
+// client whose session closes, and resumes after the last slot of its snapshot file. With --client
+// it sends each member "FILL <order number> <quantity> <price>" and "CANCELLED <order number>".
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
-#include <iterator>
 
+#include <fmt/core.h>
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
 #include "fenceline/subscriber.h"
 #include "order_book.h"
+#include "report_publisher.h"
 
 namespace matching_engine {
 namespace {
@@ -23,36 +25,39 @@ struct Options {
   std::filesystem::path snapshot_path;
   uint64_t snapshot_interval = 100'000;
   uint64_t last_slot = UINT64_MAX;
+  std::optional<uint32_t> client_id;
 };
 
 volatile std::sig_atomic_t is_stop_requested = 0;
 
-Result<OrderBook> load_snapshot(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  if (!file) {
-    return OrderBook();
-  }
-  return OrderBook::deserialize({std::istreambuf_iterator<char>(file), {}});
-}
-
-// The snapshot is not synced: the stream is durable, and a lost snapshot only costs a replay.
-Result<> save_snapshot(const OrderBook& book, const std::filesystem::path& path) {
-  if (path.empty()) {
-    return {};
-  }
-  const std::string temporary_path = path.string() + ".tmp";
-  const bool is_written = (std::ofstream(temporary_path) << book.serialize() << std::flush).good();
-  if (!is_written || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return tl::make_unexpected(fenceline::Error{
-        fenceline::ErrorCode::kSystem,
-        "cannot write " + path.string() + "; check its directory and the free disk space"});
-  }
-  return {};
-}
-
 class Engine {
  public:
-  Engine(Options options, OrderBook book) : options_(std::move(options)), book_(std::move(book)) {}
+  explicit Engine(Options options) : options_(std::move(options)) {
+    if (options_.client_id) {
+      publisher_.emplace(*options_.client_id, ReportState{});
+    }
+  }
+
+  // A snapshot has one line for the book and, with --client, one for the reports.
+  Result<> load_snapshot() {
+    std::ifstream file(options_.snapshot_path);
+    if (!file) {
+      return {};
+    }
+    std::string book_line;
+    std::getline(file, book_line);
+    try {
+      if (options_.client_id) {
+        publisher_.emplace(*options_.client_id, nlohmann::json::parse(file).get<ReportState>());
+      }
+    } catch (const nlohmann::json::exception&) {
+      return tl::make_unexpected(fenceline::Error{fenceline::ErrorCode::kCorrupt,
+                                                  "the snapshot is invalid or was written without "
+                                                  "--client; delete it to replay from slot 1"});
+    }
+    return OrderBook::deserialize(book_line).map(
+        [this](OrderBook book) { book_ = std::move(book); });
+  }
 
   Result<> run(const fenceline::Cluster& cluster) {
     auto poller = fenceline::Poller::create();
@@ -60,7 +65,7 @@ class Engine {
       return tl::make_unexpected(poller.error());
     }
     const uint64_t first_slot = book_.get_last_slot() + 1;
-    const auto subscriber = fenceline::Subscriber::connect(
+    auto subscriber = fenceline::Subscriber::connect(
         *poller, cluster,
         {.from_slot = first_slot,
          .on_order = [this](const auto& order) { handle_order(order); },
@@ -72,6 +77,12 @@ class Engine {
     while (is_running() && is_stop_requested == 0) {
       poller->poll(std::chrono::milliseconds(100));
       std::cout.flush();
+      if (publisher_ && status_) {
+        status_ = publisher_->publish_reports(*poller, cluster, *subscriber);
+      }
+    }
+    if (publisher_) {
+      publisher_->close_session(*poller);
     }
     std::cout << nlohmann::json{{"first_slot", first_slot},
                                 {"last_slot", book_.get_last_slot()},
@@ -79,7 +90,7 @@ class Engine {
                                 {"resting_count", book_.get_resting_count()},
                                 {"digest", book_.compute_digest()}}
               << std::endl;
-    return status_ ? save_snapshot(book_, options_.snapshot_path) : status_;
+    return status_ ? save_snapshot() : status_;
   }
 
  private:
@@ -87,9 +98,38 @@ class Engine {
     return status_ && book_.get_last_slot() < options_.last_slot;
   }
 
+  // The snapshot is not synced: the stream is durable, and a lost snapshot only costs a replay.
+  [[nodiscard]] Result<> save_snapshot() const {
+    const std::string path = options_.snapshot_path;
+    if (path.empty()) {
+      return {};
+    }
+    const std::string temporary_path = path + ".tmp";
+    std::ofstream file(temporary_path);
+    file << book_.serialize() << '\n';
+    if (publisher_) {
+      file << nlohmann::json(publisher_->get_state()) << '\n';
+    }
+    if (!file.flush() || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+      return tl::make_unexpected(fenceline::Error{
+          fenceline::ErrorCode::kSystem,
+          "cannot write " + path + "; check its directory and the free disk space"});
+    }
+    return {};
+  }
+
+  void send_report(uint32_t recipient_id, std::string text) {
+    if (publisher_) {
+      publisher_->add_report({recipient_id, std::move(text)});
+    }
+  }
+
   void handle_order(const fenceline::DeliveredOrder& order) {
     if (!is_running()) {
       return;
+    }
+    if (publisher_) {
+      publisher_->handle_order(order);
     }
     for (const Trade& trade : book_.apply_order(order)) {
       std::cout << nlohmann::json{{"slot", order.slot},
@@ -98,23 +138,36 @@ class Engine {
                                   {"quantity", trade.quantity},
                                   {"price", trade.price}}
                 << '\n';
+      send_report(trade.buyer_id, fmt::format("FILL {} {} {}", trade.buy_order_number,
+                                              trade.quantity, trade.price));
+      send_report(trade.seller_id, fmt::format("FILL {} {} {}", trade.sell_order_number,
+                                               trade.quantity, trade.price));
     }
     if (order.slot % options_.snapshot_interval == 0) {
       std::cout.flush();
-      status_ = save_snapshot(book_, options_.snapshot_path);
+      status_ = save_snapshot();
     }
   }
 
   // A restart repeats the events that follow the snapshot's last slot. No order lies between the
   // two deliveries of such an event, so the second cancels nothing.
   void handle_session_event(const fenceline::SessionEvent& event) {
-    if (is_running() && event.kind == fenceline::SessionEventKind::kClosed) {
-      book_.cancel_client_orders(event.client_id);
+    if (!is_running()) {
+      return;
+    }
+    if (publisher_) {
+      publisher_->handle_session_event(event);
+    }
+    if (event.kind == fenceline::SessionEventKind::kClosed) {
+      for (const LimitOrder& order : book_.cancel_client_orders(event.client_id)) {
+        send_report(order.client_id, fmt::format("CANCELLED {}", order.order_number));
+      }
     }
   }
 
   Options options_;
   OrderBook book_;
+  std::optional<ReportPublisher> publisher_;
   Result<> status_;
 };
 
@@ -126,9 +179,8 @@ Result<> run_engine(const Options& options) {
   if (!cluster) {
     return tl::make_unexpected(cluster.error());
   }
-  return load_snapshot(options.snapshot_path).and_then([&](OrderBook book) {
-    return Engine(options, std::move(book)).run(*cluster);
-  });
+  Engine engine(options);
+  return engine.load_snapshot().and_then([&] { return engine.run(*cluster); });
 }
 
 }  // namespace
@@ -144,6 +196,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--last-slot", options.last_slot,
                  "Print the book digest and exit after this slot");
+  app.add_option("--client", options.client_id,
+                 "Send execution reports as this client; a further copy with it is a standby");
   CLI11_PARSE(app, argc, argv);
 
   if (const auto result = matching_engine::run_engine(options); !result) {

@@ -49,11 +49,14 @@ std::vector<Trade> OrderBook::apply_order(const fenceline::DeliveredOrder& order
   return {};
 }
 
-void OrderBook::cancel_client_orders(uint32_t client_id) {
+std::vector<LimitOrder> OrderBook::cancel_client_orders(uint32_t client_id) {
+  std::vector<LimitOrder> cancelled_orders;
   auto position = orders_.lower_bound({client_id, 0});
   while (position != orders_.end() && position->second.client_id == client_id) {
+    cancelled_orders.push_back(position->second);
     position = erase_order(position);
   }
+  return cancelled_orders;
 }
 
 std::string OrderBook::serialize() const {
@@ -89,7 +92,8 @@ std::vector<Trade> OrderBook::match_order(LimitOrder incoming) {
       break;
     }
     const int64_t quantity = std::min(incoming.quantity, resting.quantity);
-    trades.push_back({buy.client_id, sell.client_id, quantity, resting.price});
+    trades.push_back({buy.client_id, sell.client_id, quantity, resting.price, buy.order_number,
+                      sell.order_number});
     incoming.quantity -= quantity;
     resting.quantity -= quantity;
     if (resting.quantity == 0) {

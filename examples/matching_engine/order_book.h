@@ -20,6 +20,8 @@ struct Trade {
   uint32_t seller_id = 0;
   int64_t quantity = 0;
   int64_t price = 0;
+  uint64_t buy_order_number = 0;
+  uint64_t sell_order_number = 0;
 
   friend bool operator==(const Trade&, const Trade&) = default;
 };
@@ -40,7 +42,8 @@ class OrderBook {
 
   // Applies the next slot. A void or malformed order changes only the last slot.
   std::vector<Trade> apply_order(const fenceline::DeliveredOrder& order);
-  void cancel_client_orders(uint32_t client_id);
+  // Returns the cancelled orders.
+  std::vector<LimitOrder> cancel_client_orders(uint32_t client_id);
 
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
   [[nodiscard]] uint64_t get_trade_count() const { return trade_count_; }

@@ -23,10 +23,11 @@ TEST(OrderBookTest, MatchesByPriceThenBySlot) {
   apply_payload(book, 2, "SELL 10 100");
   apply_payload(book, 4, "SELL 10 102");
   EXPECT_THAT(apply_payload(book, 9, "BUY 35 101"),
-              ElementsAre(Trade{9, 3, 10, 100}, Trade{9, 2, 10, 100}, Trade{9, 1, 10, 101}));
+              ElementsAre(Trade{9, 3, 10, 100, 5, 2}, Trade{9, 2, 10, 100, 5, 3},
+                          Trade{9, 1, 10, 101, 5, 1}));
   apply_payload(book, 8, "BUY 5 99");
   EXPECT_THAT(apply_payload(book, 5, "SELL 6 1"),
-              ElementsAre(Trade{9, 5, 5, 101}, Trade{8, 5, 1, 99}));
+              ElementsAre(Trade{9, 5, 5, 101, 5, 7}, Trade{8, 5, 1, 99, 6, 7}));
 }
 
 TEST(OrderBookTest, CancelsOnlyTheOrdersOfTheGivenClient) {
@@ -37,7 +38,7 @@ TEST(OrderBookTest, CancelsOnlyTheOrdersOfTheGivenClient) {
   apply_payload(book, 1, "CANCEL 1");
   apply_payload(book, 1, "CANCEL 3");
   book.cancel_client_orders(2);
-  EXPECT_THAT(apply_payload(book, 4, "SELL 3 10"), ElementsAre(Trade{3, 4, 1, 10}));
+  EXPECT_THAT(apply_payload(book, 4, "SELL 3 10"), ElementsAre(Trade{3, 4, 1, 10, 3, 6}));
 }
 
 TEST(OrderBookTest, IgnoresMalformedOrders) {
@@ -54,7 +55,7 @@ TEST(OrderBookTest, SnapshotRestoresPrioritiesAndDigest) {
   apply_payload(book, 1, "BUY 1 10");
   OrderBook restored_book = OrderBook::deserialize(book.serialize()).value();
   EXPECT_EQ(restored_book.compute_digest(), book.compute_digest());
-  EXPECT_THAT(apply_payload(restored_book, 3, "SELL 1 10"), ElementsAre(Trade{2, 3, 1, 10}));
+  EXPECT_THAT(apply_payload(restored_book, 3, "SELL 1 10"), ElementsAre(Trade{2, 3, 1, 10, 1, 3}));
   EXPECT_NE(restored_book.compute_digest(), book.compute_digest());
   EXPECT_FALSE(OrderBook::deserialize("{"));
 }

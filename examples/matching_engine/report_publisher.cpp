@@ -1,0 +1,93 @@
+#include "report_publisher.h"
+
+#include <iostream>
+
+namespace matching_engine {
+
+using fenceline::ErrorCode;
+
+void ReportPublisher::handle_order(const fenceline::DeliveredOrder& order) {
+  if (order.client_id != client_id_ || (order.is_void && !order.message)) {
+    return;
+  }
+  std::deque<Report>& reports = state_.undelivered_reports;
+  if (order.message && order.message->order_number == state_.delivered_count + 1 &&
+      !reports.empty() && order.message->payload == reports.front().text) {
+    reports.pop_front();
+    ++state_.delivered_count;
+  } else {
+    status_ = tl::make_unexpected(
+        fenceline::Error{ErrorCode::kInvalidArgument,
+                         "slot " + std::to_string(order.slot) +
+                             " is not the next report; pass a --client that only the engines use"});
+  }
+}
+
+void ReportPublisher::handle_session_event(const fenceline::SessionEvent& event) {
+  if (event.client_id == client_id_) {
+    state_.is_session_open = event.kind == fenceline::SessionEventKind::kOpened;
+  }
+}
+
+fenceline::Result<> ReportPublisher::publish_reports(fenceline::Poller& poller,
+                                                     const fenceline::Cluster& cluster,
+                                                     fenceline::Subscriber& subscriber) {
+  // A close in the history is no reason to take over.
+  if (!client_ && !state_.is_session_open && !std::exchange(is_catching_up_, true)) {
+    subscriber.catch_up([this, &poller, cluster](uint64_t /*last_slot*/) {
+      is_catching_up_ = false;
+      if (status_ && !state_.is_session_open) {
+        connect_client(poller, cluster);
+      }
+    });
+  }
+  // After a takeover by another copy, `delivered_count` can pass `submitted_count_`.
+  while (client_ && client_->is_ready() && submitted_count_ >= state_.delivered_count &&
+         submitted_count_ < state_.delivered_count + state_.undelivered_reports.size()) {
+    const Report& report = state_.undelivered_reports[submitted_count_ - state_.delivered_count];
+    // Back-pressure ends in a later poll, and on_closed reports any other error.
+    if (!client_->submit_message(report.recipient_id, report.text)) {
+      break;
+    }
+    ++submitted_count_;
+  }
+  return status_;
+}
+
+void ReportPublisher::close_session(fenceline::Poller& poller) {
+  if (client_) {
+    client_->close_session();
+    std::ignore = poller.poll_until([this] { return !client_; }, std::chrono::seconds(5));
+  }
+}
+
+void ReportPublisher::connect_client(fenceline::Poller& poller, const fenceline::Cluster& cluster) {
+  const auto start_publishing = [this](uint64_t last_order_number) {
+    submitted_count_ = last_order_number;
+    std::cerr << "publishing after report " << last_order_number << '\n';
+  };
+  // A report that timed out would leave a gap in the numbers.
+  auto client = fenceline::Client::connect(
+      poller, cluster, client_id_,
+      {.on_ready = start_publishing,
+       .on_closed = [this](const fenceline::Error& error) { handle_close(error); },
+       .should_resume = true,
+       .timeout = std::chrono::nanoseconds::max(),
+       .has_lease = true});
+  if (client) {
+    client_ = *std::move(client);
+  } else {
+    status_ = tl::make_unexpected(client.error());
+  }
+}
+
+void ReportPublisher::handle_close(const fenceline::Error& error) {
+  if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout) {
+    std::cerr << "stopped publishing: " << error.message << '\n';
+  } else {
+    status_ = tl::make_unexpected(error);
+  }
+  client_.reset();
+}
+
+}  // namespace matching_engine
