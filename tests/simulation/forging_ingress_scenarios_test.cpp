@@ -108,7 +108,7 @@ class ForgingIngressScenario : public testing::Test {
                                     client.get_key().get_public_key(), simulation.get_config().id);
       mask |= sequencer::to_mask({index});
       append_bytes(
-          macs, key.value().compute_mac(sequencer::compute_answer_digest(query, encoded_answer)));
+          macs, key.value().compute_mac(sequencer::compute_answer_digest({0}, query, encoded_answer)));
     }
     return wire::encode_message(QueryReply{request_id, encoded_answer, mask, macs});
   }

@@ -266,7 +266,7 @@ void ScriptedCluster::send_answer(const sequencer::QueryRequest& request, const 
                                   const ReplicaIndexes& witnesses) {
   const Bytes encoded_answer = wire::encode(answer);
   const auto [replicas, macs] = compute_macs(
-      sequencer::compute_answer_digest(wire::encode(request.query), encoded_answer), witnesses);
+      sequencer::compute_answer_digest(kClient, wire::encode(request.query), encoded_answer), witnesses);
   deliver_message({get_ingress()},
                   sequencer::QueryReply{request.request_id, encoded_answer, replicas, macs});
 }
