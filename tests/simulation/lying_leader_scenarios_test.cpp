@@ -2,8 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "consensus/operator_protocol.h"
+#include "faulty/delay.h"
 #include "faulty/log_rewriting.h"
-#include "simulation/promises.h"
+#include "simulation/ingress_scenario.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -12,19 +13,6 @@ using namespace std::chrono_literals;
 using faulty::Behavior;
 using faulty::decode_frame;
 using testing::IsEmpty;
-
-// Writes heartbeats, and discards every request of clients and of the operator.
-class TotalCensorship final : public faulty::Lie {
- public:
-  using Lie::Lie;
-
-  void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
-    if (peer.role != Role::kClient && peer.role != Role::kOperator &&
-        !decode_frame<sequencer::ForwardedEntries>(frame)) {
-      deliver_frame(link, frame);
-    }
-  }
-};
 
 // Replaces every batch by a heartbeat of term 0.
 class StaleHeartbeats final : public faulty::Lie {
@@ -88,7 +76,7 @@ class HiddenTampering final : public faulty::Lie {
     std::vector<sequencer::Entry> entries;
     const auto submission = decode_frame<sequencer::Submission>(frame);
     if (submission && sequencer::decode_entries(submission->entries, entries) &&
-        entries[0].sequence == 5) {
+        submission->first_sequence == 5) {
       altered_frame[entries[0].payload.data() - frame.data()] ^= 1U;
     }
     deliver_frame(link, altered_frame);
@@ -96,43 +84,22 @@ class HiddenTampering final : public faulty::Lie {
 
   void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
     const auto acknowledgment = decode_frame<sequencer::Acknowledgment>(frame);
-    if (!acknowledgment || acknowledgment->entry.sequence < 3 ||
-        acknowledgment->entry.sequence > 6) {
+    if (!acknowledgment || acknowledgment->sequence < 3 || acknowledgment->sequence > 6) {
       send_frame(link, frame);
     }
   }
 };
 
-// Adds an unsigned opening for client 0 to every batch.
-class UnsignedOpening final : public faulty::Lie {
- public:
-  using Lie::Lie;
-
-  void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    const auto write = decode_frame<memory::WriteRequest>(frame);
-    send_frame(link, write ? faulty::rewrite_registers(*write, append_opening) : copy_bytes(frame));
-  }
-
- private:
-  static Bytes append_opening(uint64_t index, ByteView value) {
-    if (index == 0) {
-      return copy_bytes(value);
-    }
-    const Bytes opening = wire::encode(sequencer::SessionOpening{});
-    faulty::EditableBatch batch = faulty::EditableBatch::decode_register(value);
-    batch.entries.push_back(
-        {.kind = sequencer::EntryKind::kOpenSession, .session = 2, .payload = opening});
-    return batch.encode_register();
-  }
-};
-
+// Replica 0 leads term 0, and is the ingress of all clients.
 class LyingLeaderScenario : public testing::Test {
  protected:
-  void SetUp() override {
-    ASSERT_TRUE(simulation.wait_until_ready());
-    first_term = simulation.get_epoch().term;
-  }
+  void SetUp() override { wait_for_placement(simulation); }
 
+  // The leader writes heartbeats, and discards every request of clients and of other ingresses.
+  void start_total_censorship() {
+    set_delay(simulation.get_leader(), [](const auto& /*request*/) { return faulty::kDropFrame; });
+    simulation.run_for(50ms);
+  }
   template <typename CustomLie>
   void start_lie() {
     simulation.get_leader().set_lie(
@@ -146,8 +113,8 @@ class LyingLeaderScenario : public testing::Test {
   void run_load(Duration duration) {
     simulation.start_load();
     simulation.run_for(duration);
+    check_waits(simulation, kMaxWait);
     EXPECT_THAT(check_promises(simulation), IsEmpty());
-    EXPECT_LT(simulation.get_history().get_max_latency(), kRecoveryTimeout);
   }
   void expect_deposed(std::string_view lie_kind, uint64_t leader_count = 1) {
     EXPECT_EQ(simulation.get_epoch().term, first_term + leader_count);
@@ -160,7 +127,7 @@ class LyingLeaderScenario : public testing::Test {
 };
 
 TEST_F(LyingLeaderScenario, LeaderThatCommitsOnlyHeartbeatsIsDeposed) {
-  start_lie<TotalCensorship>();
+  start_total_censorship();
   run_load(2s);
   expect_deposed("censorship");
 }
@@ -185,41 +152,42 @@ TEST_F(LyingLeaderScenario, LeaderThatDecidesOnlyOpeningsIsDeposed) {
 }
 
 TEST_F(LyingLeaderScenario, LeaderThatCensorsALargeEntryIsDeposed) {
-  start_lie<TotalCensorship>();
+  start_total_censorship();
   ASSERT_EQ(simulation.get_client(0).submit_orders(3, 8 * kKiB), 3U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
   expect_deposed("censorship");
-  EXPECT_GE(sum_metric(simulation.get_replicas(), "requested_escalations_total"), 4U);
 }
 
 TEST_F(LyingLeaderScenario, LeaderThatIgnoresARegistryChangeIsDeposed) {
-  start_lie<TotalCensorship>();
+  start_total_censorship();
   ScriptedPeer& operator_peer = simulation.add_scripted_peer(kOperatorPrincipal);
   const auto change = config::sign_statement(config::RegistryChange{1, config::RevokeClient{{9}}},
                                              simulation.get_config().id, operator_peer.get_key());
-  operator_peer.send_to(simulation.get_replicas(), sequencer::RegistryChangeRequest{change});
+  operator_peer.send_to(simulation.get_replicas({1, 2, 3, 4}),
+                        sequencer::RegistryChangeRequest{change});
   ASSERT_TRUE(simulation.wait_until(
       [&] { return get_later_leader(2).get_metric("registry_number") == 1; }));
   run_load(2s);
   EXPECT_EQ(simulation.get_epoch().term, first_term + 1);
 }
 
-TEST_F(LyingLeaderScenario, TwoLeadersInARowThatIgnoreAReadOnlyClientAreDeposed) {
+TEST_F(LyingLeaderScenario, ReadOnlyClientLeavesTwoReplicasThatIgnoreIt) {
   ClientProcess& reader = simulation.get_client(0);
   reader.restart_as_read_only();
   get_later_leader(0).set_behavior(Behavior::kCensor);
   get_later_leader(1).set_behavior(Behavior::kCensor);
   simulation.run_for(50ms);
   reader.read_latest_slot();
+  check_waits(simulation, kMaxWait);
+  EXPECT_EQ(simulation.get_history().get_completed_read_count(), 1U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
-  EXPECT_EQ(simulation.get_epoch().term, first_term + 2);
 }
 
-TEST_F(LyingLeaderScenario, LeaderThatWithholdsAllAcknowledgmentsIsDeposed) {
+TEST_F(LyingLeaderScenario, LeaderThatWithholdsAllAcknowledgmentsLosesItsClients) {
   start_lie<Withholding>();
   run_load(3s);
-  EXPECT_EQ(simulation.get_epoch().term, first_term + 1);
-  EXPECT_GE(sum_metric(simulation.get_replicas(), "leader_changes_total", "complaint"), 3U);
+  EXPECT_GE(get_later_leader(1).get_metric("ingress_departures_total", "0"), 4U);
+  EXPECT_LT(get_median_latency(simulation, 2s), 5ms);
 }
 
 TEST_F(LyingLeaderScenario, TwoLeadersInARowThatSkipOneClientAreDeposed) {
@@ -235,17 +203,18 @@ TEST_F(LyingLeaderScenario, LeaderThatSlowsGraduallyIsDeposed) {
   expect_deposed("censorship");
 }
 
-TEST_F(LyingLeaderScenario, LeaderThatWritesAnInvalidSignatureIsDeposed) {
-  start_lie<UnsignedOpening>();
+TEST_F(LyingLeaderScenario, OpeningsWithFalseSignaturesEndNoSession) {
+  simulation.get_leader().set_behavior(Behavior::kRewriteHistory);
   run_load(500ms);
-  expect_deposed("bad_signature");
+  EXPECT_GT(get_later_leader(1).get_metric("skipped_entries_total"), 0U);
 }
 
-TEST_F(LyingLeaderScenario, LeadersWithASlowAndAFastClockAreDeposed) {
-  get_later_leader(0).set_clock_skew(-1min);
-  get_later_leader(1).set_clock_skew(1min);
-  run_load(3s);
-  expect_deposed("clock_skew", 2);
+TEST_F(LyingLeaderScenario, LeaderThatWritesAMalformedBatchIsDeposed) {
+  simulation.get_leader().set_behavior(Behavior::kMalform);
+  simulation.run_for(100ms);
+  check_term(simulation, 1);
+  run_load(500ms);
+  expect_deposed("malformed_batch");
 }
 
 TEST_F(LyingLeaderScenario, TamperingBehindWithheldAcknowledgmentsLosesNoOrder) {
@@ -258,9 +227,9 @@ TEST_F(LyingLeaderScenario, TamperingBehindWithheldAcknowledgmentsLosesNoOrder) 
   ASSERT_TRUE(simulation.wait_until_ready());
   EXPECT_EQ(simulation.get_history().get_acknowledged_count(), 10U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
-  EXPECT_EQ(client.get_metric("tampered_sessions_total"), 1U);
-  EXPECT_GE(simulation.get_history().count_void_slots(), 3U);
-  EXPECT_EQ(simulation.get_epoch().term, first_term + 1);
+  EXPECT_EQ(client.get_metric("altered_digests_total"), 1U);
+  EXPECT_GE(simulation.get_history().count_void_slots(), 1U);
+  EXPECT_NE(client.get_core().get_ingress(), ReplicaId{0});
 }
 
 TEST_F(LyingLeaderScenario, MacsUnderBothLiarsKeysMoveNoAcknowledgment) {

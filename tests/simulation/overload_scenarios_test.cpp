@@ -1,195 +1,128 @@
-// Followers give a correct but overloaded or replaying leader more time, and a liar gains little.
-#include <deque>
-
+// More load than the cluster can carry, crowds behind lying leaders, and too few replicas.
 #include <gmock/gmock.h>
 
-#include "sequencer/peer_protocol.h"
-#include "simulation/promises.h"
+#include "simulation/ingress_scenario.h"
 
 namespace fenceline::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using faulty::decode_frame;
 using testing::IsEmpty;
 
-// Discards direct submissions, and delays each forwarded escalation by `delay`.
-class ForwardedOnly final : public faulty::Lie {
- public:
-  ForwardedOnly(faulty::LieContext& context, const Duration& delay) : Lie(context), delay_(delay) {}
-
-  void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    if (decode_frame<sequencer::ForwardedEntries>(frame)) {
-      delayed_frames_.push_back({get_time() + delay_, link, copy_bytes(frame)});
-    } else if (!decode_frame<sequencer::Submission>(frame) &&
-               !decode_frame<sequencer::Escalation>(frame)) {
-      deliver_frame(link, frame);
-    }
-  }
-
-  TimePoint poll() override {
-    for (; !delayed_frames_.empty(); delayed_frames_.pop_front()) {
-      const DelayedFrame& front = delayed_frames_.front();
-      if (front.due_time > get_time()) {
-        return front.due_time;
-      }
-      deliver_frame(front.link, front.bytes);
-    }
-    return kNoDeadline;
-  }
-
- private:
-  struct DelayedFrame {
-    TimePoint due_time;
-    wire::LinkId link;
-    Bytes bytes;
-  };
-
-  const Duration& delay_;
-  std::deque<DelayedFrame> delayed_frames_;
-};
-
-void sequence_only_forwarded(ReplicaProcess& leader, const Duration& delay) {
-  leader.set_lie([&delay](faulty::LieContext& context) {
-    return std::make_unique<ForwardedOnly>(context, delay);
-  });
-}
-
-SimulationOptions make_options(uint32_t client_count) {
-  SimulationOptions options;
-  options.cluster.client_count = client_count;
-  return options;
-}
-
-void submit_from_clients(Simulation& simulation, size_t first_index = 0) {
-  for (size_t index = first_index; index < simulation.get_clients().size(); ++index) {
-    ASSERT_EQ(simulation.get_client(index).submit_orders(1), 1U);
+void submit_from_all_clients(Simulation& simulation, size_t order_count, size_t payload_bytes) {
+  for (size_t index = 0; index < simulation.get_clients().size(); ++index) {
+    ASSERT_EQ(simulation.get_client(index).submit_orders(order_count, payload_bytes), order_count);
   }
 }
 
-TEST(OverloadScenario, RetransmissionDelayDeposesNoOverloadedLeader) {
-  SimulationOptions options = make_options(200);
-  // With the delay below, the cluster sequences about 200 entries a second.
-  options.cluster.tuning.max_batches_in_flight = 1;
-  options.cluster.tuning.max_batch_entries = 1;
+TEST(OverloadScenario, BacklogStaysOutsideTheLeaderAndEarnsNoVote) {
+  Simulation simulation(make_spread_options(100));
+  wait_for_placement(simulation);
+  // Each ingress commits one window of 64 KiB in 20 ms, and has 50 windows to submit.
+  simulation.get_network().set_extra_delay(simulation.get_memory_nodes(), simulation.get_replicas(),
+                                           20ms);
+  submit_from_all_clients(simulation, 160, kKiB);
+  simulation.run_for(500ms);
+  EXPECT_GT(simulation.get_replica(3).get_metric("queued_submission_bytes"), 0U);
+  check_waits(simulation, kMaxWait);
+  EXPECT_EQ(sum_metric(simulation.get_replicas(), "lies_detected_total"), 0U);
+  check_term(simulation, 0);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(OverloadScenario, IngressLimitsItsPacketRateAndWithdrawsTheLimit) {
+  SimulationOptions options = make_spread_options();
+  options.cluster.tuning.ingress_max_rate = 200;
   Simulation simulation(options);
-  ASSERT_TRUE(simulation.wait_until_ready());
-  ReplicaProcess& leader = simulation.get_replica(0);
-  simulation.get_network().set_extra_delay({&leader}, simulation.get_memory_nodes(), 4ms);
-  submit_from_clients(simulation);
-  const auto stall_leader = [&] {
-    simulation.get_network().hold_frames({&leader}, simulation.get_memory_nodes());
-    simulation.run_for(250ms);
-    simulation.get_network().release_frames({&leader}, simulation.get_memory_nodes());
-    simulation.run_for(3s);
-  };
-  simulation.run_for(400ms);
-  stall_leader();
-  EXPECT_EQ(simulation.get_epoch().term, 0U);
-  // The backlog is gone, and the ordinary timeout applies again.
-  stall_leader();
-  EXPECT_EQ(simulation.get_epoch().term, 1U);
-  EXPECT_THAT(check_promises(simulation), IsEmpty());
-}
-
-TEST(OverloadScenario, LeaderThatFeignsOverloadLosesTheLongerTimeout) {
-  constexpr size_t kIdleClientCount = 60;
-  Duration delay = 300ms;
-  Simulation simulation(make_options(300 + kIdleClientCount));
-  ASSERT_TRUE(simulation.wait_until_ready());
-  sequence_only_forwarded(simulation.get_replica(0), delay);
-  submit_from_clients(simulation, kIdleClientCount);
-  simulation.run_for(500ms);
-  delay = 700ms;
-  // These clients have the oldest entries, so their short waits precede the long ones.
-  for (size_t index = 0; index < kIdleClientCount; ++index) {
-    simulation.get_client(index).submit_orders(1);
-    simulation.run_for(120ms);
-  }
-  ASSERT_TRUE(simulation.wait_until_ready(30s));
-  EXPECT_EQ(simulation.get_epoch().term, 1U);
-  EXPECT_LT(simulation.get_history().get_max_latency(), 3s);
-}
-
-TEST(OverloadScenario, LeaderThatSequencesForwardedEntriesJustInTimeIsDeposed) {
-  const Duration delay = 350ms;
-  Simulation simulation(make_options(600));
-  ASSERT_TRUE(simulation.wait_until_ready());
-  sequence_only_forwarded(simulation.get_replica(0), delay);
-  submit_from_clients(simulation);
-  ASSERT_TRUE(simulation.wait_until_ready(30s));
-  EXPECT_EQ(simulation.get_epoch().term, 1U);
-  EXPECT_LT(simulation.get_history().get_max_latency(), 5s);
-}
-
-struct BacklogCase {
-  uint32_t client_count = 0;
-  Duration delay{};
-  uint64_t leader_timeout_microseconds = 0;
-};
-
-TEST(OverloadScenario, NeedsManyWaitingClientsAndALeaderThatServesThem) {
-  // A follower forwards for 32 clients at a time, so 63 leave one too few in its queue.
-  for (const BacklogCase& backlog :
-       {BacklogCase{63, 200ms, 100'000}, {200, 1h, 100'000}, {200, 200ms, 400'000}}) {
-    Simulation simulation(make_options(backlog.client_count));
-    ASSERT_TRUE(simulation.wait_until_ready());
-    sequence_only_forwarded(simulation.get_replica(0), backlog.delay);
-    submit_from_clients(simulation);
-    simulation.run_for(620ms);
-    EXPECT_EQ(simulation.get_replica(3).get_metric("leader_timeout_microseconds"),
-              backlog.leader_timeout_microseconds)
-        << backlog.client_count;
-  }
-}
-
-class RestartScenario : public testing::Test {
- protected:
-  // Leaves a checkpoint, and after it a tail of orders that the followers must replay.
-  void SetUp() override {
-    ASSERT_TRUE(simulation.wait_until_ready());
-    simulation.get_client(0).submit_orders(100, kKiB);
-    ASSERT_TRUE(simulation.wait_until_ready());
-    simulation.run_for(100ms);
-  }
-
-  void restart_followers() {
-    for (const uint32_t index : {1, 2, 3, 4}) {
-      simulation.get_replica(index).restart();
+  wait_for_placement(simulation);
+  ReplicaProcess& ingress = simulation.get_replica(1);
+  const auto submit_orders = [&](int order_count, Duration interval) {
+    const uint64_t entry_count = ingress.get_metric("ingress_entries_total", "1");
+    for (int order = 0; order < order_count; ++order) {
+      simulation.get_client(1).submit_orders(1);
+      simulation.run_for(interval);
     }
+    return ingress.get_metric("ingress_entries_total", "1") - entry_count;
+  };
+  submit_orders(1000, 500us);
+  if (const uint64_t entry_count = submit_orders(2000, 500us); entry_count > 300) {
+    simulation.get_history().report_violation("P5: {} submissions in 1 s", entry_count);
   }
-
-  const Duration delay = 1h;
-  Simulation simulation;
-};
-
-TEST_F(RestartScenario, RestartedFollowersAllowForAReplayAndThenDeposeACensor) {
-  sequence_only_forwarded(simulation.get_replica(0), delay);
-  restart_followers();
-  simulation.get_client(0).submit_orders(1);
-  simulation.run_for(1400ms);
-  EXPECT_EQ(simulation.get_epoch().term, 0U);
-  simulation.run_for(400ms);
-  EXPECT_EQ(simulation.get_epoch().term, 1U);
+  submit_orders(25, 20ms);
+  EXPECT_EQ(ingress.get_metric("submission_interval_microseconds"), 0U);
+  check_waits(simulation, 30ms);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST_F(RestartScenario, RestartedFollowersDetectAFastClockAtOnce) {
-  restart_followers();
-  simulation.get_replica(0).set_clock_skew(1min);
+TEST(OverloadScenario, TwoLeadersInARowThatServeOnlyRelayedBundlesLateDelayNoCrowdForLong) {
+  Simulation simulation(make_spread_options(600));
+  wait_for_placement(simulation);
+  for (const size_t index : {0, 1}) {
+    set_delay(simulation.get_replica(index), [](const faulty::Request& request) {
+      const bool is_forwarded = request.ingress && request.ingress->value != request.sender.index;
+      return is_forwarded ? 350ms : faulty::kDropFrame;
+    });
+  }
+  submit_from_all_clients(simulation, 1, 32);
   simulation.start_load();
-  simulation.run_for(500ms);
-  EXPECT_GT(sum_metric(simulation.get_replicas(), "lies_detected_total", "clock_skew"), 0U);
+  simulation.run_for(1500ms);
+  check_term(simulation, 2);
+  check_waits(simulation, kMaxWait);
+  EXPECT_THAT(simulation.get_history().get_violations(), IsEmpty());
 }
 
-TEST_F(RestartScenario, RestartedFollowersJudgeOldTimestampsOnlyAfterTheReplay) {
-  simulation.get_replica(0).set_clock_skew(-1min);
-  restart_followers();
-  simulation.start_load();
-  simulation.run_for(2800ms);
-  EXPECT_EQ(sum_metric(simulation.get_replicas(), "lies_detected_total", "clock_skew"), 0U);
-  simulation.run_for(1s);
-  EXPECT_GT(sum_metric(simulation.get_replicas(), "lies_detected_total", "clock_skew"), 0U);
+TEST(PlacementScenario, ClientsLeaveABusyLeaderAndReturnAfterTheHoldDown) {
+  SimulationOptions options = make_spread_options();
+  options.cluster.tuning.leader_ingress_max_rate = 1000;
+  Simulation simulation(options);
+  const auto count_sessions = [&] {
+    return simulation.get_replica(1).get_metric("ingress_sessions", "0");
+  };
+  wait_for_placement(simulation);
+  EXPECT_EQ(count_sessions(), 5U);
+  simulation.start_load({.mean_interval = 500us});
+  EXPECT_TRUE(simulation.wait_until([&] { return count_sessions() == 1; }));
+  simulation.start_load({.mean_interval = 50ms});
+  simulation.run_for(sequencer::kPlacementHoldDown - 1s);
+  EXPECT_EQ(count_sessions(), 1U);
+  EXPECT_TRUE(simulation.wait_until([&] { return count_sessions() == 5; }));
+  check_waits(simulation, 20ms);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(WitnessQuorumScenario, LeaderSequencesNothingThatTooFewReplicasCanAcknowledge) {
+  for (const auto stop : {&Process::crash, &Process::pause}) {
+    Simulation simulation;
+    wait_for_placement(simulation);
+    for (Process* follower : simulation.get_replicas({2, 3, 4})) {
+      (follower->*stop)();
+    }
+    simulation.run_for(stop == &Process::crash ? 10ms : 1600ms);
+    ASSERT_EQ(simulation.get_client(0).submit_orders(1), 1U);
+    simulation.run_for(2s);
+    if (!simulation.get_history().get_slots().empty()) {
+      simulation.get_history().report_violation("P5: an order was sequenced without a quorum");
+    }
+    simulation.heal();
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+  }
+}
+
+TEST(RestartScenario, RestartedFollowersDeposeACensor) {
+  Simulation simulation(make_spread_options());
+  wait_for_placement(simulation);
+  // Leaves a checkpoint, and after it a tail of orders that the followers must replay.
+  simulation.get_client(0).submit_orders(100, kKiB);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.get_replica(0).set_behavior(faulty::Behavior::kCensor);
+  simulation.run_for(100ms);
+  for (Process* follower : simulation.get_replicas({1, 2, 3, 4})) {
+    follower->restart();
+  }
+  simulation.get_client(0).submit_orders(1);
+  simulation.run_for(1800ms);
+  check_term(simulation, 1);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
 }  // namespace

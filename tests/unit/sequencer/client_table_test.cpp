@@ -16,7 +16,7 @@ TEST_F(ClientTableTest, ReplacedKeyIsLockedOutAndItsLinkIsClosed) {
   clients.add_link(kAliceLink, kAlice);
   clients.add_link(kBobLink, kBob);
   const crypto::PublicKey new_key = crypto::PrivateKey({9}).get_public_key();
-  apply_entries({make_registry_entry(sign_change({1, config::AddClient{kAlice, new_key}}))});
+  apply_entries({make_registry_entry({1, config::AddClient{kAlice, new_key}})});
   clients.synchronize_registry();
 
   EXPECT_FALSE(clients.identify_client(get_key(kAlice).get_public_key()));
@@ -42,7 +42,7 @@ TEST_F(RegistryRequestsTest, OnlyOneOfTwoChangesWithTheSameNumberSucceeds) {
   requests.on_request({1}, sign_change({1, config::RevokeClient{kAlice}}));
   requests.on_request({2}, sign_change({1, config::RevokeClient{kBob}}));
   EXPECT_TRUE(host.frames.empty());
-  apply_entries({make_registry_entry(*requests.find_next_change())});
+  apply_entries({make_registry_entry(requests.find_next_change()->statement)});
   requests.reply_to_finished();
   EXPECT_EQ(host.get_messages<OperatorReply>({1}).at(0).error, "");
   EXPECT_THAT(host.get_messages<OperatorReply>({2}).at(0).error, HasSubstr("retry with number 2"));

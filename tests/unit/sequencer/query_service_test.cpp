@@ -8,6 +8,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+constexpr ReplicaId kLiar{4};
+
 class QueryServiceTest : public SequencerTest {
  protected:
   struct Checkpoint {
@@ -20,11 +22,16 @@ class QueryServiceTest : public SequencerTest {
     // The caches hold 256 records.
     config.tuning.checkpoint_interval_bytes = 16 * kKiB;
     queries = std::make_unique<QueryService>(
-        context, clients,
+        context, mac_keys,
         HistorySource{std::bind_front(&QueryServiceTest::create_reader, this),
-                      [this] { return last_removed_slot; }});
-    clients.add_link(kAliceLink, kAlice);
-    apply_entries({make_opening(kAlice, 1), make_opening(kBob, 1)});
+                      [this] { return last_removed_slot; }},
+        BarrierSource{[this] { return ++started_barrier; },
+                      [this](uint64_t barrier) { return barrier <= passed_barrier; }},
+        [this](ReplicaId /*ingress*/, const PeerAnswer& answer, ByteView encoded) {
+          last_mac = answer.mac;
+          answers.push_back(copy_bytes(encoded));
+        });
+    apply_entries({alice.make_move(), bob.make_move()});
   }
 
   HistoryReader create_reader(uint64_t slot, consensus::LearnerListener& listener) {
@@ -52,18 +59,12 @@ class QueryServiceTest : public SequencerTest {
 
   void on_entry(const EntryRecord& record) override {
     SequencerTest::on_entry(record);
-    queries->on_entry(record, {});
-  }
-  void on_read_barrier(ClientId client, const Nonce& nonce) override {
-    queries->on_read_barrier(client, nonce);
-  }
-  void on_session_closed(ClientId client, uint64_t /*session*/, CloseCause cause) override {
-    queries->on_session_closed(client, cause);
+    queries->on_entry(record);
   }
 
   // Evicts every earlier record from the cache, and adds a checkpoint.
   void apply_other_traffic() {
-    apply_entries({make_run(kBob, state.find_client(kBob)->last_entry.sequence + 1, 600)});
+    apply_entries({make_run(bob, 600)});
     checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
   }
   void poll_until_idle() {
@@ -71,27 +72,42 @@ class QueryServiceTest : public SequencerTest {
       host.time = std::max(host.time, deadline);
     }
   }
-  void request_attestations(const AttestationRequest& request) {
-    host.frames.clear();
-    queries->on_attestation_request(kAliceLink, kAlice, request);
-    poll_until_idle();
+  void enqueue_query(const Query& query, ReplicaId ingress = kIngress) {
+    queries->enqueue_query(ingress, {++query_id, kAlice, get_key(kAlice).get_public_key(), query});
   }
-  ReadReply read_entry(EntryLocation location) {
-    host.frames.clear();
-    queries->on_read_request(kAliceLink, kAlice, 1, location);
+  // Returns no bytes if Alice gets no answer.
+  Bytes run_query(const Query& query) {
+    answers.clear();
+    enqueue_query(query);
     poll_until_idle();
-    return host.get_messages<ReadReply>(kAliceLink).at(0);
+    return answers.empty() ? Bytes() : answers.front();
   }
-  std::set<uint64_t> get_attested_sequences() {
-    std::set<uint64_t> sequences;
-    for (const DirectAttestation& message : host.get_messages<DirectAttestation>(kAliceLink)) {
-      EXPECT_EQ(message.attestation, records.at(message.attestation.entry.number - 1).attestation);
-      sequences.insert(message.attestation.entry.sequence);
+  void poll_until_answered(size_t answer_count) {
+    for (TimePoint deadline = host.time; answers.size() < answer_count;
+         deadline = queries->poll()) {
+      host.time = deadline;
     }
-    return sequences;
+  }
+  Bytes encode_record(size_t index, bool has_payload) const {
+    EntryRecord record = records.at(index);
+    record.payload = has_payload ? record.payload : ByteView();
+    return wire::encode(Answer(record));
+  }
+  Bytes encode_attestations(const std::vector<size_t>& indexes) const {
+    Attestations attestations;
+    for (const size_t index : indexes) {
+      attestations.values.push_back(records.at(index).get_attestation());
+    }
+    return wire::encode(Answer(attestations));
   }
 
-  ClientTable clients{context};
+  const Bytes out_of_retention = wire::encode(Answer(OutOfRetention{}));
+  MacKeys mac_keys{context};
+  uint64_t query_id = 0;
+  uint64_t started_barrier = 0;
+  uint64_t passed_barrier = 0;
+  std::vector<Bytes> answers;
+  crypto::Mac last_mac{};
   std::vector<Checkpoint> checkpoints{1};
   uint64_t last_removed_slot = 0;
   // The time that a replay waits for each batch.
@@ -101,65 +117,63 @@ class QueryServiceTest : public SequencerTest {
 };
 
 TEST_F(QueryServiceTest, DoesNotServeACachedSlotThatRetentionRemoved) {
-  apply_entries({make_run(kAlice, 1, 3)});
+  apply_entries({make_run(alice, 3)});
   last_removed_slot = 1;
-  queries->on_read_request(kAliceLink, kAlice, 1, {.slot = 3});
-  queries->on_read_request(kAliceLink, kAlice, 2, {.slot = 1});
-  queries->poll();
-  EXPECT_THAT(host.get_messages<ReadReply>(kAliceLink),
-              ElementsAre(testing::Field(&ReadReply::status, ReadStatus::kFound),
-                          testing::Field(&ReadReply::status, ReadStatus::kOutOfRetention)));
+  EXPECT_EQ(run_query(SlotQuery{3}), encode_record(4, true));
+  EXPECT_EQ(run_query(SlotQuery{1}), out_of_retention);
 }
 
-TEST_F(QueryServiceTest, AttestsPastAndFutureEntriesOfTheRange) {
-  apply_entries({make_run(kAlice, 1, 3)});
-  request_attestations({1, 2, 4});
-  EXPECT_THAT(get_attested_sequences(), ElementsAre(2, 3));
-  apply_entries({make_run(kAlice, 4, 5)});
-  EXPECT_THAT(get_attested_sequences(), ElementsAre(2, 3, 4, 5));
-  EXPECT_THAT(host.get_messages<SessionEnd>(kAliceLink), IsEmpty());
+TEST_F(QueryServiceTest, AttestsARangeOnceAllOfItIsApplied) {
+  apply_entries({make_run(alice, 3)});
+  EXPECT_THAT(run_query(AttestationQuery{1, 2, 4}), IsEmpty());
+  apply_entries({make_run(alice, 5)});
+  poll_until_idle();
+  EXPECT_THAT(answers, ElementsAre(encode_attestations({3, 4, 5, 6})));
   EXPECT_EQ(counters.history_replays, 0U);
 }
 
 TEST_F(QueryServiceTest, AttestsFromSeveralIntervalsOfHistoryDespiteRetries) {
-  for (uint64_t sequence = 1; sequence <= 3; ++sequence) {
-    apply_entries({make_orders(kAlice, 1, sequence)});
+  for (int interval = 0; interval < 3; ++interval) {
+    apply_entries({alice.make_orders()});
     apply_other_traffic();
   }
   queries->on_restore();
-  for (int retry = 0; retry < 20; ++retry) {
-    queries->on_attestation_request(kAliceLink, kAlice, {1, 0, 4});
+  for (int retry = 0; retry < 20 && answers.empty(); ++retry) {
+    query_id = 0;
+    enqueue_query(AttestationQuery{1, 0, 4});
     queries->poll();
   }
-  EXPECT_THAT(get_attested_sequences(), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(answers, ElementsAre(encode_attestations({0, 2, 603, 1204})));
   EXPECT_GE(counters.history_replays, 3U);
 }
 
 TEST_F(QueryServiceTest, ReportsWhereEachEarlierSessionEnded) {
-  apply_entries({make_run(kAlice, 1, 2), make_opening(kAlice, 2), make_opening(kAlice, 3),
-                 make_orders(kAlice, 3, 1), make_opening(kAlice, 4), make_opening(kAlice, 5)});
-  apply_other_traffic();
-  const std::vector<std::pair<AttestationRequest, uint64_t>> cases = {
-      {{1, 3, 1}, 3}, {{2, 0, 1}, 0}, {{3, 1, 2}, 2}, {{4, 0, 1}, 0}};
-  for (const auto& [request, expected_end] : cases) {
-    request_attestations(request);
-    const SessionEnd end = host.get_messages<SessionEnd>(kAliceLink).at(0);
-    EXPECT_EQ(end.end_sequence, expected_end) << "session " << request.session;
-    EXPECT_EQ(end.latest_session, 5U);
+  apply_entries({make_run(alice, 2)});
+  for (uint64_t session = 2; session <= 5; ++session) {
+    apply_entries({SessionWriter(kAlice, session).make_move()});
   }
-  request_attestations({6, 0, 1});
-  EXPECT_THAT(host.frames[kAliceLink], IsEmpty());
+  apply_other_traffic();
+  EXPECT_EQ(run_query(EntryQuery{1, 1}), encode_record(2, false));
+  EXPECT_EQ(run_query(EntryQuery{1, 9}), encode_record(3, false));
+  EXPECT_EQ(run_query(EntryQuery{4, 9}), encode_record(6, false));
+  EXPECT_THAT(run_query(EntryQuery{5, 1}), IsEmpty());
+}
+
+TEST_F(QueryServiceTest, FollowsASeriesBelowTheGivenSlot) {
+  apply_entries({make_run(alice, 5)});
+  EXPECT_EQ(run_query(SeriesQuery{records[6].entry.position, 3, 2}),
+            wire::encode(Answer(SeriesRecords{{records[4], records[3]}})));
+  apply_entries({bob.make_orders()});
+  EXPECT_EQ(run_query(SeriesQuery{records[7].entry.position, 9, 2}),
+            wire::encode(Answer(SeriesRecords{})));
 }
 
 TEST_F(QueryServiceTest, ReadsSlotsAndWithholdsOtherClientsPayloads) {
-  apply_entries({make_orders(kAlice, 1, 1, 3)});
+  apply_entries({alice.make_orders(3)});
   apply_other_traffic();
-  EXPECT_EQ(wire::encode(read_entry({.slot = 2}).record), wire::encode(std::optional(records[2])));
-  EntryRecord expected = records.back();
-  expected.payload = {};
-  EXPECT_EQ(wire::encode(read_entry({.slot = 603}).record), wire::encode(std::optional(expected)));
-  EXPECT_EQ(read_entry({.slot = 604}).status, ReadStatus::kNotApplied);
-  EXPECT_EQ(read_entry({.slot = 0}).status, ReadStatus::kNotApplied);
+  EXPECT_EQ(run_query(SlotQuery{2}), encode_record(2, true));
+  EXPECT_EQ(run_query(SlotQuery{603}), encode_record(602, false));
+  EXPECT_THAT(run_query(SlotQuery{604}), IsEmpty());
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
@@ -167,87 +181,93 @@ TEST_F(QueryServiceTest, InconsistentReferenceEndsAfterOneReplay) {
   for (int interval = 0; interval < 3; ++interval) {
     apply_other_traffic();
   }
-  EXPECT_EQ(read_entry({.number = 3, .slot = 1000}).status, ReadStatus::kNotApplied);
-  EXPECT_EQ(read_entry({.number = 1000, .slot = 1}).status, ReadStatus::kNotApplied);
+  EXPECT_THAT(run_query(SeriesQuery{{.number = 3, .last_slot = 1000}}), IsEmpty());
+  EXPECT_THAT(run_query(SeriesQuery{{.number = 1000, .last_slot = 1}}), IsEmpty());
   EXPECT_EQ(counters.history_replays, 2U);
 }
 
-TEST_F(QueryServiceTest, AnswersAReadBarrierBeforeOrAfterItIsApplied) {
-  const auto make_barrier = [](const Nonce& nonce) {
-    return wire::encode(Entry{.kind = EntryKind::kReadBarrier, .client = kAlice, .payload = nonce});
-  };
-  queries->on_read_barrier_request(kAliceLink, kAlice, {2});
-  apply_entries({make_barrier({1}), make_run(kBob, 1, 1), make_barrier({2}), make_run(kBob, 2, 1),
-                 make_barrier({3}), make_run(kBob, 3, 1)});
-  queries->on_read_barrier_request(kAliceLink, kAlice, {3});
-  const std::vector<ReadBarrierReply> replies = host.get_messages<ReadBarrierReply>(kAliceLink);
-  ASSERT_EQ(replies.size(), 2U);
-  EXPECT_EQ(replies[0].last_slot, 1U);
-  EXPECT_EQ(replies[1].last_slot, 2U);
+TEST_F(QueryServiceTest, StatusWaitsForAReadThatBeganAfterTheQuery) {
+  passed_barrier = started_barrier = 7;
+  EXPECT_THAT(run_query(StatusQuery{}), IsEmpty());
+  apply_entries({bob.make_orders(3)});
+  passed_barrier = 8;
+  poll_until_idle();
+  EXPECT_THAT(answers, ElementsAre(wire::encode(Answer(ClientStatus{3, 1, {1}, true, false}))));
 }
 
-TEST_F(QueryServiceTest, ReportsTheFirstCopyOfARepeatedReadBarrier) {
-  const Nonce nonce{1};
-  const Bytes barrier =
-      wire::encode(Entry{.kind = EntryKind::kReadBarrier, .client = kAlice, .payload = nonce});
-  apply_entries({make_run(kBob, 1, 1), barrier, make_run(kBob, 2, 1), barrier});
-  queries->on_read_barrier_request(kAliceLink, kAlice, nonce);
-  EXPECT_EQ(host.get_messages<ReadBarrierReply>(kAliceLink).at(0).last_slot, 1U);
+TEST_F(QueryServiceTest, IngressCannotPassOffOneClientsAnswerAsAnothers) {
+  const Query query = EntryQuery{1, 0};
+  queries->enqueue_query(kLiar, {1, kAlice, get_key(kBob).get_public_key(), query});
+  poll_until_idle();
+  const auto key = derive_mac_key(get_key(kBob), get_key(kIngress).get_public_key(), config.id);
+  const auto is_valid_for = [&](ClientId client) {
+    return key->verify_mac(compute_answer_digest(client, wire::encode(query), answers.at(0)),
+                           last_mac);
+  };
+  EXPECT_TRUE(is_valid_for(kAlice));
+  EXPECT_FALSE(is_valid_for(kBob));
+}
+
+TEST_F(QueryServiceTest, LyingIngressDelaysOnlyItsOwnQueries) {
+  for (uint64_t id = 0; id < 100; ++id) {
+    queries->enqueue_query(kLiar, {id, kAlice, get_key(kBob).get_public_key(), EntryQuery{1, 0}});
+  }
+  enqueue_query(SlotQuery{UINT64_MAX}, kOtherIngress);
+  enqueue_query(AttestationQuery{1, 0, 1});
+  queries->poll();
+  EXPECT_THAT(answers, testing::Contains(encode_attestations({0})));
+  EXPECT_LE(mac_keys.get_key_agreement_count(), 5U);
 }
 
 TEST_F(QueryServiceTest, ReportsRemovedHistory) {
   apply_other_traffic();
   checkpoints.erase(checkpoints.begin());
-  EXPECT_EQ(read_entry({.slot = 1}).status, ReadStatus::kOutOfRetention);
+  EXPECT_EQ(run_query(SlotQuery{1}), out_of_retention);
 }
 
 TEST_F(QueryServiceTest, OneReplayServesABoundedNumberOfReads) {
   apply_other_traffic();
-  for (uint64_t slot = 1; slot <= kMaxPendingReadsPerLink + 1; ++slot) {
-    queries->on_read_request(kAliceLink, kAlice, slot, {.slot = slot});
+  for (uint64_t slot = 1; slot <= kMaxPendingQueries + 1; ++slot) {
+    enqueue_query(SlotQuery{slot});
   }
   poll_until_idle();
-  const std::vector<ReadReply> replies = host.get_messages<ReadReply>(kAliceLink);
-  ASSERT_EQ(replies.size(), kMaxPendingReadsPerLink + 1);
-  EXPECT_EQ(replies.front().status, ReadStatus::kBusy);
-  EXPECT_EQ(replies.back().status, ReadStatus::kFound);
+  EXPECT_EQ(answers.size(), kMaxPendingQueries);
+  EXPECT_EQ(counters.refused_queue_full, 1U);
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
 TEST_F(QueryServiceTest, EvictedPayloadNeedsAReplayOnlyForAReadByItsOwnClient) {
-  apply_entries({make_orders(kAlice, 1, 1)});
-  for (uint64_t sequence = 1; sequence <= 16; ++sequence) {
-    apply_entries({make_orders(kBob, 1, sequence, 8, kMaxEntryPayloadBytes)});
+  apply_entries({alice.make_orders()});
+  for (int index = 0; index < 16; ++index) {
+    apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
   }
-  request_attestations({1, 1, 1});
-  EXPECT_THAT(get_attested_sequences(), ElementsAre(1));
-  EXPECT_EQ(read_entry({.slot = 2}).status, ReadStatus::kFound);
+  EXPECT_EQ(run_query(AttestationQuery{1, 1, 1}), encode_attestations({2}));
+  EXPECT_EQ(run_query(SlotQuery{2}), encode_record(3, false));
   EXPECT_EQ(counters.history_replays, 0U);
-  EXPECT_EQ(wire::encode(read_entry({.slot = 1}).record), wire::encode(std::optional(records[2])));
+  EXPECT_EQ(run_query(SlotQuery{1}), encode_record(2, true));
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
 TEST_F(QueryServiceTest, OneReplayAlsoCoversThePayloadsThatAreEvictedNext) {
   const auto apply_large_entries = [&](int entry_count) {
     for (int index = 0; index < entry_count; ++index) {
-      const uint64_t sequence = state.find_client(kBob)->last_entry.sequence + 1;
-      apply_entries({make_orders(kBob, 1, sequence, 8, kMaxEntryPayloadBytes)});
+      apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
     }
   };
-  apply_entries({make_orders(kAlice, 1, 1)});
+  apply_entries({alice.make_orders()});
   apply_large_entries(2);
-  apply_entries({make_orders(kAlice, 1, 2)});
+  apply_entries({alice.make_orders()});
   const uint64_t second_slot = state.get_last_slot();
   // The cache holds eight such payloads, so this evicts only the first of Alice's.
   apply_large_entries(6);
-  queries->on_read_request(kAliceLink, kAlice, 1, {.slot = 1});
+  enqueue_query(SlotQuery{1});
   // No time passes, so the replay's cache does not expire.
   while (queries->poll() <= host.time) {
   }
-  EXPECT_EQ(host.get_messages<ReadReply>(kAliceLink).at(0).status, ReadStatus::kFound);
+  EXPECT_THAT(answers, ElementsAre(encode_record(2, true)));
   EXPECT_EQ(counters.history_replays, 1U);
   apply_large_entries(8);
-  EXPECT_EQ(read_entry({.slot = second_slot}).status, ReadStatus::kFound);
+  EXPECT_EQ(run_query(SlotQuery{second_slot}), encode_record(5, true));
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
@@ -259,7 +279,7 @@ class SlowReplayTest : public QueryServiceTest {
   // Four checkpoint intervals, with one slot per batch.
   SlowReplayTest() {
     for (uint64_t sequence = 1; sequence <= 4 * kSlotsPerInterval; ++sequence) {
-      apply_entries({make_orders(kAlice, 1, sequence)});
+      apply_entries({alice.make_orders()});
       if (sequence % kSlotsPerInterval == 0) {
         checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
       }
@@ -272,45 +292,25 @@ class SlowReplayTest : public QueryServiceTest {
 TEST_F(SlowReplayTest, ReadsWaitForNoBatchBeyondTheirSlotsAndForNoPause) {
   const TimePoint start_time = host.time;
   for (const uint64_t interval : {2, 1, 0}) {
-    queries->on_read_request(kAliceLink, kAlice, 1, {.slot = interval * kSlotsPerInterval + 10});
+    enqueue_query(SlotQuery{interval * kSlotsPerInterval + 10});
   }
-  for (TimePoint deadline = host.time; host.frames[kAliceLink].size() < 3;
-       deadline = queries->poll()) {
-    host.time = deadline;
-  }
-  // The first interval also holds the batch that opens the sessions.
-  EXPECT_EQ(host.time - start_time, (3 * 10 + 1) * kBatchDelay);
+  poll_until_answered(3);
+  // The first interval also holds the batches with the clocks and the openings.
+  EXPECT_EQ(host.time - start_time, (3 * 10 + 2) * kBatchDelay);
 }
 
 TEST_F(SlowReplayTest, SustainedReplaysRunHalfOfTheTime) {
   const TimePoint start_time = host.time;
-  for (size_t read_count = 1; read_count <= 10000; ++read_count) {
-    // No entry has this location, so each read needs a replay.
-    queries->on_read_request(kAliceLink, kAlice, 1,
-                             {.number = 1, .slot = 4 * kSlotsPerInterval + 1});
-    for (TimePoint deadline = host.time; host.frames[kAliceLink].size() < read_count;
+  // No entry has this position, so each query needs a replay.
+  const SeriesQuery query{{.number = 1, .last_slot = 4 * kSlotsPerInterval + 1}};
+  for (size_t query_count = 1; query_count <= 10000; ++query_count) {
+    enqueue_query(query);
+    for (TimePoint deadline = host.time; counters.history_replays < query_count;
          deadline = queries->poll()) {
-      host.time = deadline;
+      host.time = deadline == kNoDeadline ? host.time : deadline;
     }
   }
   EXPECT_NEAR(1.0 * replayed_batch_count * kBatchDelay / (host.time - start_time), 0.5, 0.01);
-}
-
-TEST_F(QueryServiceTest, SendsNoRecordOnABackloggedLink) {
-  host.backlog_bytes = 2 * kMiB;
-  EXPECT_EQ(read_entry({.number = 1}).status, ReadStatus::kBusy);
-  host.backlog_bytes = 0;
-  EXPECT_EQ(read_entry({.number = 1}).status, ReadStatus::kFound);
-}
-
-TEST_F(QueryServiceTest, ClosedLinkCancelsItsLookups) {
-  apply_other_traffic();
-  queries->on_attestation_request(kAliceLink, kAlice, {1, 0, 1});
-  queries->poll();
-  queries->on_link_down(kAliceLink);
-  clients.remove_link(kAliceLink);
-  poll_until_idle();
-  EXPECT_THAT(host.frames[kAliceLink], IsEmpty());
 }
 
 }  // namespace

@@ -78,8 +78,8 @@ class SessionWriter {
         {.kind = EntryKind::kMove, .client = client_, .payload = wire::encode(move)});
   }
   void confirm_move() { issuer_.confirm_move(); }
-  Bytes make_orders(uint16_t order_count = 1) {
-    return make_entry(EntryKind::kOrders, order_count, Bytes(300, 7));
+  Bytes make_orders(uint16_t order_count = 1, size_t payload_bytes = 300) {
+    return make_entry(EntryKind::kOrders, order_count, Bytes(payload_bytes, 7));
   }
   Bytes make_statement(EntryKind kind, std::optional<uint64_t> order_number = std::nullopt) {
     return make_entry(

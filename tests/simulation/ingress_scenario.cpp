@@ -1,0 +1,43 @@
+#include "simulation/ingress_scenario.h"
+
+namespace fenceline::simulation {
+
+SimulationOptions make_spread_options(uint32_t client_count) {
+  SimulationOptions options;
+  options.cluster.client_count = client_count;
+  options.cluster.tuning.leader_ingress_max_rate = 0;
+  return options;
+}
+
+void wait_for_placement(Simulation& simulation) {
+  check_waits(simulation, kMaxWait);
+  simulation.run_for(std::chrono::milliseconds(500));
+}
+
+void set_delay(ReplicaProcess& replica,
+               const std::function<Duration(const faulty::Request&)>& get_delay) {
+  replica.set_lie(
+      [get_delay](faulty::LieContext& context) { return faulty::make_delay(context, get_delay); });
+}
+
+void check_term(Simulation& simulation, uint64_t expected_term) {
+  if (const uint64_t term = simulation.get_epoch().term; term != expected_term) {
+    simulation.get_history().report_violation("P5: the term is {}, expected {}", term,
+                                              expected_term);
+  }
+}
+
+Duration get_median_latency(Simulation& simulation, Duration period,
+                            std::optional<uint32_t> client) {
+  std::vector<Duration> latencies;
+  for (const OrderRecord& order : simulation.get_history().get_orders()) {
+    if (order.acknowledged_slot != 0 && order.submit_time >= simulation.get_time() - period &&
+        order.client == client.value_or(order.client)) {
+      latencies.push_back(order.latency);
+    }
+  }
+  std::ranges::sort(latencies);
+  return latencies.empty() ? Duration::max() : latencies[latencies.size() / 2];
+}
+
+}  // namespace fenceline::simulation

@@ -1,0 +1,77 @@
+// Two replicas, lying or with wrong clocks, cannot move the log's time far from the others' clocks.
+#include <gmock/gmock.h>
+
+#include "simulation/ingress_scenario.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+class LogTimeScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    wait_for_placement(simulation);
+    simulation.start_load();
+  }
+
+  // Replica 4 is correct in every scenario.
+  void run_and_check_time(Duration duration, Duration max_error) {
+    ReplicaProcess& replica = simulation.get_replica(4);
+    const auto is_time_wrong = [&] {
+      return std::chrono::abs(replica.get_core().get_state_machine().get_timestamp() -
+                              replica.get_wall_time()) > max_error;
+    };
+    if (simulation.wait_until(is_time_wrong, duration)) {
+      simulation.get_history().report_violation("P4: the log's time is off by over {} ms",
+                                                max_error / 1ms);
+    }
+  }
+  void set_two_liars(faulty::Behavior behavior) {
+    simulation.get_replica(0).set_behavior(behavior);
+    simulation.get_replica(1).set_behavior(behavior);
+  }
+
+  Simulation simulation{make_spread_options()};
+};
+
+TEST_F(LogTimeScenario, LeaderWhoseClockStepsADayNeitherFreezesTheTimeNorLosesItsTerm) {
+  for (const Duration skew : {24h, 0h, -24h, 0h}) {
+    simulation.get_replica(0).set_clock_skew(skew);
+    run_and_check_time(1s, sequencer::kMaxClockLead);
+  }
+  run_and_check_time(1s, 100ms);
+  check_term(simulation, 0);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(LogTimeScenario, FutureBatchesAndTwoFalseClocksAdvanceTheTimeByTwoSecondsAtMost) {
+  set_two_liars(faulty::Behavior::kFutureTime);
+  run_and_check_time(3s, sequencer::kMaxClockLead);
+  EXPECT_GT(simulation.get_replica(4).get_core().get_state_machine().get_timestamp(),
+            simulation.get_replica(4).get_wall_time() + 1s);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(LogTimeScenario, TwoLeadersInARowThatWithholdClocksAreDeposed) {
+  set_two_liars(faulty::Behavior::kStopTime);
+  run_and_check_time(7s, 5500ms);
+  check_term(simulation, 2);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(LogTimeScenario, OldTimeAfterALongOutageEarnsNoVote) {
+  for (Process* replica : simulation.get_replicas()) {
+    replica->pause();
+  }
+  simulation.run_for(10s);
+  simulation.heal();
+  simulation.run_for(200ms);
+  run_and_check_time(2s, 1s);
+  EXPECT_EQ(sum_metric(simulation.get_replicas(), "lies_detected_total"), 0U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+}  // namespace
+}  // namespace fenceline::simulation

@@ -1,0 +1,196 @@
+#include "sequencer/ingress.h"
+
+#include "sequencer_fixture.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+constexpr size_t kRingCapacity = 16;
+
+wire::LinkId get_peer_link(uint32_t replica) { return {10 + replica}; }
+
+// Replica 1 leads, and Alice has opened her session here with entry number 1.
+class IngressTest : public SequencerTest {
+ protected:
+  IngressTest() {
+    for (uint32_t replica = 1; replica < config.get_replica_count(); ++replica) {
+      peers.on_link_up(get_peer_link(replica), {replica}, /*is_outgoing=*/true);
+    }
+    bundles.poll({.epoch = {1, 1}, .leader_link = get_peer_link(1)}, 0);
+    ingress.on_link_up(kAliceLink, kAlice);
+    ingress.on_link_up(kBobLink, kBob);
+    submit_entries(0, opening);
+    apply_entries({take_bundled_entries()});
+  }
+
+  void on_entry(const EntryRecord& record) override {
+    service.on_entry(record);
+    if (record.kind == EntryKind::kMove) {
+      ingress.on_move(record);
+    }
+    assembler.add_entry(record, {}, {});
+  }
+
+  template <typename Message>
+  void receive_message(const Message& message, wire::LinkId link = kAliceLink) {
+    ingress.on_frame(link, *clients.find_link(link), wire::encode_message(message));
+  }
+  void submit_entries(uint64_t first_sequence, ByteView run, ReplicaMask excluded_replicas = 0) {
+    receive_message(Submission{{}, excluded_replicas, 1, 1, first_sequence, run});
+  }
+  Bytes take_bundled_entries() {
+    host.frames.erase(get_peer_link(1));
+    ingress.submit_bundles(nullptr);
+    const auto submissions = host.get_messages<BundleSubmission>(get_peer_link(1));
+    return submissions.empty() ? Bytes() : copy_bytes(submissions.front().bundle.entries);
+  }
+  void add_macs(const std::vector<uint32_t>& replicas, uint64_t first_number, size_t mac_count) {
+    for (const uint32_t replica : replicas) {
+      const Bytes macs(mac_count * sizeof(crypto::Mac), replica);
+      ASSERT_TRUE(assembler.add_mac_run({replica}, {{}, first_number, macs}));
+    }
+  }
+  std::vector<uint64_t> take_acknowledged_sequences() {
+    std::vector<uint64_t> sequences;
+    for (const Acknowledgment& acknowledgment : host.get_messages<Acknowledgment>(kAliceLink)) {
+      sequences.push_back(acknowledgment.sequence);
+    }
+    host.frames.erase(kAliceLink);
+    return sequences;
+  }
+  std::vector<PeerQuery> forward_queries() {
+    relay.poll();
+    service.poll();
+    return host.get_messages<PeerQuery>(get_peer_link(2));
+  }
+
+  const Bytes opening = alice.make_move();
+  PeerTable peers{context};
+  ProposalQueue proposals{context};
+  BundleSender bundles{context, peers, proposals};
+  MacKeys mac_keys{context};
+  QueryService service{context,
+                       mac_keys,
+                       {},
+                       {[] { return 1; }, [](uint64_t /*barrier*/) { return true; }},
+                       std::bind_front(&QueryRelay::on_answer, &relay)};
+  ClientTable clients{context};
+  AcknowledgmentAssembler assembler{context, kRingCapacity};
+  QueryRelay relay{context, peers, service};
+  Ingress ingress{context, peers, clients, bundles, assembler, relay};
+};
+
+TEST_F(IngressTest, BundlesEachEntryOnceAndInSequence) {
+  const std::vector<Bytes> entries = {alice.make_orders(), alice.make_orders(),
+                                      alice.make_orders()};
+  submit_entries(1, entries[0]);
+  submit_entries(3, entries[2]);
+  submit_entries(1, entries[0]);
+  submit_entries(1, join_bytes(entries));
+  submit_entries(0, opening);
+  EXPECT_EQ(take_bundled_entries(), join_bytes(entries));
+  EXPECT_EQ(counters.refused_sequence_gap, 1U);
+}
+
+TEST_F(IngressTest, ClosesALinkThatSubmitsForAnotherClientOrTheOperator) {
+  for (const Bytes& entry : {bob.make_orders(), alice.make_move(),
+                             make_registry_entry({1, config::RevokeClient{kBob}})}) {
+    host.closed_links.clear();
+    submit_entries(1, entry);
+    EXPECT_THAT(host.closed_links, ElementsAre(kAliceLink));
+  }
+  EXPECT_THAT(take_bundled_entries(), IsEmpty());
+}
+
+TEST_F(IngressTest, AcknowledgesOnceWithEarlyAndLateMacsOfAWitnessQuorum) {
+  add_macs({1, 1}, 2, 3);
+  apply_entries({make_run(alice, 3)});
+  assembler.apply_early_macs();
+  EXPECT_THAT(take_acknowledged_sequences(), IsEmpty());
+  add_macs({2, 3}, 1, 3);
+  EXPECT_THAT(take_acknowledged_sequences(), ElementsAre(1, 2, 0));
+}
+
+TEST_F(IngressTest, RepeatsAnAcknowledgmentWithoutTheExcludedReplicas) {
+  add_macs({1, 2}, 1, 1);
+  submit_entries(0, opening, to_mask({1}));
+  add_macs({4}, 1, 1);
+  const auto acknowledgments = host.get_messages<Acknowledgment>(kAliceLink);
+  ASSERT_THAT(acknowledgments, ElementsAre(Field(&Acknowledgment::replicas, 0b00111),
+                                           Field(&Acknowledgment::replicas, 0b10101)));
+  EXPECT_EQ(copy_bytes(acknowledgments[1].macs),
+            join_bytes({Bytes(16), Bytes(16, 2), Bytes(16, 4)}));
+}
+
+TEST_F(IngressTest, RepeatsOnlyTheAcknowledgmentsThatItsRingStillHolds) {
+  const Bytes run = make_run(alice, 6);
+  apply_entries({run, make_run(alice, kRingCapacity - 2)});
+  add_macs({1, 2}, 1, kRingCapacity + 5);
+  host.frames.clear();
+  submit_entries(1, run);
+  EXPECT_THAT(take_acknowledged_sequences(), ElementsAre(5, 6));
+}
+
+TEST_F(IngressTest, DoesNotOutrunTheMacsOfAWitnessQuorum) {
+  apply_entries({make_run(alice, kRingCapacity / 4)});
+  const Bytes entry = alice.make_orders();
+  submit_entries(1, entry);
+  add_macs({1}, 1, 2);
+  EXPECT_THAT(take_bundled_entries(), IsEmpty());
+  assembler.record_progress({2}, 2);
+  EXPECT_EQ(take_bundled_entries(), entry);
+}
+
+TEST_F(IngressTest, RelaysAnAnswerOnlyWithAWitnessQuorumOfEqualOnes) {
+  receive_message(QueryRequest{7, 0, SlotQuery{1}});
+  EXPECT_THAT(forward_queries(), IsEmpty());
+  apply_entries({alice.make_orders()});
+  const uint64_t query_id = forward_queries().at(0).query_id;
+  for (const uint32_t replica : {0, 1, 2}) {
+    relay.on_answer({replica}, {query_id, crypto::Digest{replica == 1}}, {});
+  }
+  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink), IsEmpty());
+  relay.on_answer({3}, {query_id}, {});
+  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink),
+              ElementsAre(Field(&QueryReply::replicas, 0b01101)));
+}
+
+TEST_F(IngressTest, RelaysNoStatusAboveItsOwnLastSlot) {
+  receive_message(QueryRequest{7, 0, StatusQuery{}});
+  const uint64_t query_id = forward_queries().at(0).query_id;
+  for (const uint32_t replica : {1, 2, 3}) {
+    relay.on_answer({replica}, {.query_id = query_id, .status = ClientStatus{replica}}, {});
+  }
+  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink), IsEmpty());
+  apply_entries({alice.make_orders(2)});
+  relay.poll();
+  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink),
+              ElementsAre(Field(&QueryReply::replicas, 1), Field(&QueryReply::replicas, 2),
+                          Field(&QueryReply::replicas, 4)));
+}
+
+TEST_F(IngressTest, FloodOfQueriesDelaysNoOtherLinkAndEndsWithItsLink) {
+  for (uint64_t request_id = 0; request_id < 1000; ++request_id) {
+    receive_message(QueryRequest{request_id, 0, StatusQuery{}});
+  }
+  receive_message(QueryRequest{1, 0, StatusQuery{}}, kBobLink);
+  EXPECT_EQ(forward_queries().at(1).client, kBob);
+  host.frames.clear();
+  ingress.on_link_down(kAliceLink);
+  EXPECT_THAT(forward_queries(), IsEmpty());
+}
+
+TEST_F(IngressTest, ForwardsNoQueryOfABackloggedLink) {
+  host.backlog_bytes = 2 * kMiB;
+  receive_message(QueryRequest{1, 0, EntryQuery{1, 0}});
+  EXPECT_THAT(forward_queries(), IsEmpty());
+  host.backlog_bytes = 0;
+  EXPECT_EQ(forward_queries().size(), 1U);
+}
+
+}  // namespace
+}  // namespace fenceline::sequencer

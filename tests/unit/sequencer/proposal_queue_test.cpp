@@ -1,0 +1,93 @@
+#include "sequencer/proposal_queue.h"
+
+#include "sequencer/bundle_limits.h"
+#include "sequencer_fixture.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ProposalQueueTest : public SequencerTest {
+ protected:
+  // Returns the ingresses of the next batch's bundles.
+  std::vector<uint32_t> build_batch(uint64_t decided_batch_count = 0) {
+    std::vector<uint32_t> ingresses;
+    if (const std::optional<Proposal> proposal = queue.build_batch(decided_batch_count, true)) {
+      EXPECT_LE(proposal->batch.size(), config.tuning.max_batch_bytes);
+      EXPECT_TRUE(decoder.decode_batch(proposal->batch, config.get_replica_count()));
+      for (const Bundle& bundle : decoder.get_bundles()) {
+        ingresses.push_back(bundle.ingress.value);
+      }
+    }
+    return ingresses;
+  }
+  void add_bundles(ReplicaId sender, int bundle_count, ByteView entries = {}) {
+    for (int index = 0; index < bundle_count; ++index) {
+      ASSERT_TRUE(queue.add_bundle(sender, {.bundle = {.ingress = sender, .entries = entries}}));
+    }
+  }
+
+  ProposalQueue queue{context};
+  BatchDecoder decoder;
+};
+
+TEST_F(ProposalQueueTest, TakesBundlesRoundRobin) {
+  add_bundles({1}, 3);
+  add_bundles({2}, 2);
+  EXPECT_THAT(build_batch(), ElementsAre(1, 2, 1, 2, 1));
+}
+
+TEST_F(ProposalQueueTest, FloodFillsOnlyItsSendersWindow) {
+  add_bundles({1}, 100, alice.make_orders(1, 32 * kKiB));
+  EXPECT_GT(counters.refused_queue_full, 70U);
+  EXPECT_EQ(build_batch().size() + build_batch().size(),
+            get_window_cost(config.tuning) / (32 * kKiB));
+  add_bundles({2}, 1);
+  EXPECT_THAT(build_batch(), ElementsAre(2));
+  queue.on_batch_decided();
+  EXPECT_THAT(build_batch(), testing::Contains(1));
+}
+
+TEST_F(ProposalQueueTest, NoInputMakesABatchMalformed) {
+  const Bytes statement = alice.make_statement(EntryKind::kCloseSession);
+  const Bytes signed_run = join_bytes(std::vector(kMaxSignedEntriesPerBundle, statement));
+  for (const Bytes& entries :
+       {Bytes{1, 2}, join_bytes({signed_run, statement}), make_run(bob, 200)}) {
+    EXPECT_FALSE(queue.add_bundle({1}, {.bundle = {.ingress = {1}, .entries = entries}}));
+  }
+  add_bundles({1}, 3, signed_run);
+  add_bundles({2}, 3, signed_run);
+  queue.add_clock(make_signer({1}).sign_clock(1, kStartTime));
+  EXPECT_THAT(build_batch(), ElementsAre(1, 2, 1));
+}
+
+TEST_F(ProposalQueueTest, RefusesAnUnsignedBundleUnderAnotherName) {
+  EXPECT_FALSE(queue.add_bundle({1}, {.bundle = {.ingress = {2}}}));
+}
+
+TEST_F(ProposalQueueTest, DropsAForwardedCopyOnlyIfItsSenderWillSeeTheProposedOne) {
+  Bundle bundle{.ingress = {1}};
+  bundle.signature = make_signer({1}).sign_bundle(bundle, std::nullopt);
+  for (const uint32_t sender : {1, 2, 3}) {
+    ASSERT_TRUE(queue.add_bundle({sender}, {.applied_batch_count = 10, .bundle = bundle}));
+  }
+  EXPECT_THAT(build_batch(10), ElementsAre(1));
+  ASSERT_TRUE(queue.add_bundle({4}, {.applied_batch_count = 11, .bundle = bundle}));
+  EXPECT_THAT(build_batch(10), ElementsAre(1));
+}
+
+TEST_F(ProposalQueueTest, ProposesOnlyAuthenticClocksAtALimitedRate) {
+  ClockStatement clock = make_signer({1}).sign_clock(1, kStartTime);
+  queue.add_clock(clock);
+  EXPECT_THAT(build_batch(), IsEmpty());
+  EXPECT_EQ(decoder.get_header().clocks.size(), 1U);
+  queue.add_clock(clock);
+  clock.replica = {2};
+  queue.add_clock(clock);
+  EXPECT_FALSE(queue.build_batch(0, true));
+}
+
+}  // namespace
+}  // namespace fenceline::sequencer
