@@ -74,11 +74,11 @@ class ForgingIngressScenario : public testing::Test {
 
   // The liar and replica 4 claim `last_slot`, and the liar relays one correct replica's statement.
   void claim_last_slot(uint64_t last_slot) {
-    const auto query = std::make_shared<Bytes>();
+    const auto query = std::make_shared<sequencer::QueryRequest>();
     const auto reply_count = std::make_shared<size_t>();
     const auto record_query = [=](Bytes& frame) {
       if (const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame)) {
-        *query = wire::encode(request->query);
+        *query = *request;
       }
     };
     const auto forge_statement = [=, this](Bytes& frame) {
@@ -91,13 +91,12 @@ class ForgingIngressScenario : public testing::Test {
       if (is_false) {
         std::get<sequencer::ClientStatus>(*answer).last_slot = last_slot;
       }
-      frame = make_reply(reply->request_id, *query, *answer,
-                         is_false ? std::vector{kLiar, 4U} : std::vector{0U});
+      frame = make_reply(*query, *answer, is_false ? std::vector{kLiar, 4U} : std::vector{0U});
     };
     set_ingress_script(liar, {.rewrite_request = record_query, .rewrite_reply = forge_statement});
   }
 
-  Bytes make_reply(uint64_t request_id, ByteView query, const sequencer::Answer& answer,
+  Bytes make_reply(const sequencer::QueryRequest& request, const sequencer::Answer& answer,
                    const std::vector<uint32_t>& replicas) {
     const Bytes encoded_answer = wire::encode(answer);
     sequencer::ReplicaMask mask = 0;
@@ -107,10 +106,10 @@ class ForgingIngressScenario : public testing::Test {
           sequencer::derive_mac_key(simulation.get_replica(index).get_key(),
                                     client.get_key().get_public_key(), simulation.get_config().id);
       mask |= sequencer::to_mask({index});
-      append_bytes(
-          macs, key.value().compute_mac(sequencer::compute_answer_digest({0}, query, encoded_answer)));
+      append_bytes(macs, key.value().compute_mac(sequencer::compute_answer_digest(
+                             {0}, wire::encode(request.query), encoded_answer)));
     }
-    return wire::encode_message(QueryReply{request_id, encoded_answer, mask, macs});
+    return wire::encode_message(QueryReply{request.request_id, encoded_answer, mask, macs});
   }
 
   Simulation simulation;
@@ -124,6 +123,7 @@ TEST_F(ForgingIngressScenario, AlteredEntryIsRepairedAtOnceAndClosesNoSession) {
                      }});
   client.submit_orders(2);
   check_waits(simulation, 20ms);
+  set_ingress_script(liar, {});
   EXPECT_TRUE(get_client_state().has_open_session(1));
   EXPECT_THAT(check_promises(simulation), IsEmpty());
   EXPECT_EQ(simulation.get_history().count_void_slots(), 2U);
@@ -137,23 +137,15 @@ TEST_F(ForgingIngressScenario, OrdersThatCommittedUnacknowledgedAreNotRepeatedAf
 }
 
 TEST_F(ForgingIngressScenario, TwoLiarsCannotDenyACommittedEntry) {
-  Bytes query;
-  const auto record_query = [&](Bytes& frame) {
-    if (const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame)) {
-      query = wire::encode(request->query);
-    }
-  };
-  const auto deny_entries = [&](Bytes& frame) {
-    if (const auto reply = faulty::decode_frame<QueryReply>(frame)) {
-      frame = make_reply(reply->request_id, query, sequencer::Attestations{}, {1, kLiar});
-    }
+  const auto deny_entries = [this](ByteView frame) {
+    const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame);
+    return request ? make_reply(*request, sequencer::Attestations{}, {1, kLiar}) : Bytes();
   };
   set_ingress_script(liar, {.reply_delay = Duration::max()});
-  set_ingress_script(simulation.get_replica(1),
-                     {.rewrite_request = record_query, .rewrite_reply = deny_entries});
+  set_ingress_script(simulation.get_replica(1), {.invent_reply = deny_entries});
   client.submit_orders(2);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
-  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 2U);
+  EXPECT_EQ(client.get_metric("attested_entries_total"), 1U);
 }
 
 TEST_F(ForgingIngressScenario, FalseEndHintEndsNoSession) {
@@ -166,6 +158,25 @@ TEST_F(ForgingIngressScenario, FalseEndHintEndsNoSession) {
   client.submit_orders(1);
   check_waits(simulation, 600ms);
   EXPECT_GT(client.get_metric("answered_queries_total"), query_count + 1);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(ForgingIngressScenario, ClientDoesNotBelieveTheOnlyReplicaThatItReaches) {
+  std::ranges::for_each(simulation.get_replicas({0, 1, 2, 4}), &Process::crash);
+  const auto claim_session_end = [this](ByteView frame) {
+    const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame);
+    return request
+               ? make_reply(*request, sequencer::ClientStatus{.is_key_revoked = true}, {kLiar, 4})
+               : wire::encode_message(sequencer::SessionEndHint{1});
+  };
+  set_ingress_script(liar, {.invent_reply = claim_session_end});
+  client.read_latest_slot();
+  simulation.run_for(1s);
+  EXPECT_GT(client.get_metric("ingress_timeouts_total"), 0U);
+  EXPECT_TRUE(client.is_ready());
+  EXPECT_EQ(client.get_pending_count(), 1U);
+
+  simulation.heal();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

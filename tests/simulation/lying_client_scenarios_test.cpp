@@ -123,11 +123,8 @@ TEST_F(LyingClientScenario, ClientThatNeverReadsIsDisconnected) {
   liar.stop_reading();
   const auto count_links = [&] { return simulation.get_leader().get_metric("client_links"); };
   const uint64_t link_count = count_links();
-  uint64_t request_id = 0;
   EXPECT_TRUE(simulation.wait_until([&] {
-    liar.send_to({&simulation.get_leader()},
-                 sequencer::QueryRequest{.request_id = ++request_id,
-                                         .query = sequencer::AttestationQuery{1, 1, 60}});
+    submit_run(1, 60);
     return count_links() < link_count;
   }));
   expect_others_unharmed();

@@ -9,6 +9,11 @@ class ScriptedIngress final : public faulty::Lie {
       : Lie(context), script_(std::move(script)) {}
 
   void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
+    if (peer.role == Role::kClient && script_.invent_reply) {
+      if (const Bytes reply = script_.invent_reply(frame); !reply.empty()) {
+        send_frame(link, reply);
+      }
+    }
     if (peer.role != Role::kClient) {
       deliver_frame(link, frame);
     } else if (const Bytes request = rewrite_frame(script_.rewrite_request, frame);

@@ -14,6 +14,8 @@ struct IngressScript {
   // Each can alter a frame from or to a client, or clear it to discard it.
   std::function<void(Bytes& frame)> rewrite_request;
   std::function<void(Bytes& frame)> rewrite_reply;
+  // Returns a frame that precedes the true reply to `request`, or no bytes.
+  std::function<Bytes(ByteView request)> invent_reply;
 };
 
 void set_ingress_script(ReplicaProcess& replica, const IngressScript& script);

@@ -155,8 +155,8 @@ TEST(OverloadScenario, BacklogCausesTimeoutsButNoLeaderChange) {
   const uint64_t first_term = simulation.get_epoch().term;
   // The window then carries at most 12 MB/s, and 40 MB/s are offered. Small orders would cause no
   // backlog, because delayed clients put more of them into each entry.
-  simulation.get_network().set_extra_delay({&simulation.get_leader()},
-                                           simulation.get_memory_nodes(), 8ms);
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_memory_nodes(),
+                                           8ms);
   for (int step = 0; step < 1000; ++step) {
     for (size_t client = step % 50 == 0 ? 0 : 1; client < options.cluster.client_count; ++client) {
       simulation.get_client(client).submit_orders(1, 2 * kKiB);
