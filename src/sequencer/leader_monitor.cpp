@@ -26,10 +26,13 @@ constexpr uint32_t kMaxFloorDoublings = 6;
 }  // namespace
 
 LeaderMonitor::LeaderMonitor(const ReplicaContext& context, consensus::ReplicatedLog& log,
-                             const BundleSender& bundles)
+                             const BundleSender& bundles, const PeerTable& peers,
+                             const LeaseTimer& lease_timer)
     : context_(context),
       log_(log),
       bundles_(bundles),
+      peers_(peers),
+      lease_timer_(lease_timer),
       bundle_meters_(context.config.get_replica_count()) {}
 
 void LeaderMonitor::on_term_change() {
@@ -124,12 +127,14 @@ Duration LeaderMonitor::get_turnaround_floor() const {
   return scale_duration(kTurnaroundFloor) * (1 << std::min(doubling_count, kMaxFloorDoublings));
 }
 
-// With f = 0 one vote deposes, and it could come from the replica whose clock is wrong.
+// With f = 0 one vote deposes, and it could come from the replica whose clock is wrong. Without a
+// witness quorum, no leader can advance the log's clocks.
 Duration LeaderMonitor::get_excess_clock_lag() const {
-  if (context_.config.max_byzantine_replicas == 0) {
+  if (context_.config.max_byzantine_replicas == 0 || !peers_.has_witness_quorum()) {
     return Duration::zero();
   }
-  return context_.host.get_wall_time() - context_.state.get_timestamp() - kMaxClockLag;
+  return std::max(context_.host.get_wall_time() - context_.state.get_timestamp() - kMaxClockLag,
+                  lease_timer_.get_excess_lead());
 }
 
 void LeaderMonitor::collect_metrics(Metrics& metrics) const {

@@ -8,13 +8,14 @@
 
 #include "consensus/replicated_log.h"
 #include "sequencer/bundle_sender.h"
+#include "sequencer/lease_timer.h"
 
 namespace fenceline::sequencer {
 
 class LeaderMonitor {
  public:
   LeaderMonitor(const ReplicaContext& context, consensus::ReplicatedLog& log,
-                const BundleSender& bundles);
+                const BundleSender& bundles, const PeerTable& peers, const LeaseTimer& lease_timer);
 
   void on_term_change();
   void on_malformed_batch(uint64_t term);
@@ -30,13 +31,15 @@ class LeaderMonitor {
   [[nodiscard]] Duration scale_duration(Duration duration) const;
   // The turnaround that needs no explanation.
   [[nodiscard]] Duration get_turnaround_floor() const;
-  // By how much the log's time trails the local clock, beyond what a correct leader causes.
+  // By how much the log's clocks trail the local ones, beyond what a correct leader causes.
   [[nodiscard]] Duration get_excess_clock_lag() const;
   void update_suspicions();
 
   const ReplicaContext& context_;
   consensus::ReplicatedLog& log_;
   const BundleSender& bundles_;
+  const PeerTable& peers_;
+  const LeaseTimer& lease_timer_;
   // Indexed by ingress. With a common one, a liar's timely bundles would hide a victim's late ones.
   std::vector<DelayMeter> bundle_meters_;
   DelayMeter clock_meter_;

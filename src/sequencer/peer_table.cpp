@@ -60,6 +60,7 @@ ClientCapacity PeerTable::get_capacity(ReplicaId replica) const {
 }
 
 std::optional<ClockStatement> PeerTable::publish_status(uint64_t applied_batch_count,
+                                                        Duration lease_time,
                                                         ClientCapacity capacity) {
   const TimePoint now = context_.host.get_time();
   const WallTime wall_time = context_.host.get_wall_time();
@@ -68,7 +69,7 @@ std::optional<ClockStatement> PeerTable::publish_status(uint64_t applied_batch_c
     return std::nullopt;
   }
   next_status_time_ = now + kStatusInterval;
-  status_ = PeerStatus{context_.get_signer().sign_clock(applied_batch_count, wall_time),
+  status_ = PeerStatus{context_.get_signer().sign_clock(applied_batch_count, wall_time, lease_time),
                        context_.state.get_entry_count(), capacity};
   on_status({}, context_.self, *status_);
   for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {

@@ -31,6 +31,7 @@ class PeerTable {
   // Sends this replica's status if it is due, and then returns its clock statement. A step of the
   // wall clock and a change of `capacity` make it due at once.
   [[nodiscard]] std::optional<ClockStatement> publish_status(uint64_t applied_batch_count,
+                                                             Duration lease_time,
                                                              ClientCapacity capacity);
   [[nodiscard]] TimePoint get_deadline() const { return next_status_time_; }
 

@@ -77,7 +77,8 @@ void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
       .latest_session = client->last_entry.session,
       .session_nonce = client->binding.session_nonce,
       .is_session_open = client->is_session_open,
-      .is_key_revoked = !client->is_registered || client->key != query.client_key};
+      .is_key_revoked = !client->is_registered || client->key != query.client_key,
+      .is_lease_expired = client->is_lease_expired};
   send_answer(ingress, query, wire::encode(Answer(status)), status);
 }
 

@@ -42,7 +42,7 @@ ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, 
       peers_(context_),
       proposals_(context_),
       bundles_(context_, peers_, proposals_),
-      leader_monitor_(context_, log_, bundles_),
+      leader_monitor_(context_, log_, bundles_, peers_, lease_timer_),
       mac_keys_(context_),
       query_service_(context_, mac_keys_, make_history_source(log_.get_memory_client()),
                      make_barrier_source(log_), std::bind_front(&ReplicaCore::send_answer, this)),
@@ -171,7 +171,8 @@ TimePoint ReplicaCore::publish_status() {
   } else if (log_.is_leading() && ingress_.get_load().can_serve_all_clients()) {
     capacity = ClientCapacity::kAllClients;
   }
-  if (const auto clock = peers_.publish_status(log_.get_delivered_batch_count(), capacity)) {
+  if (const auto clock = peers_.publish_status(log_.get_delivered_batch_count(),
+                                               lease_timer_.get_lease_time(), capacity)) {
     proposals_.add_clock(*clock);
   }
   return peers_.get_deadline();
@@ -258,9 +259,16 @@ void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
 }
 
 void ReplicaCore::on_batch(const consensus::DecidedBatch& batch) {
-  if (batch.payload.empty()) {
-    return;
+  if (!batch.payload.empty()) {
+    apply_batch(batch);
   }
+  lease_timer_.record_batch(context_.host.get_time(), state_.get_lease_time());
+  if (!peers_.has_witness_quorum() || log_.is_catching_up()) {
+    lease_timer_.discard_excess_lead();
+  }
+}
+
+void ReplicaCore::apply_batch(const consensus::DecidedBatch& batch) {
   batch_term_ = batch.term;
   batch_path_ = batch.path;
   const uint64_t previous_slot = state_.get_last_slot();
@@ -285,7 +293,10 @@ consensus::Snapshot ReplicaCore::create_snapshot() {
   return {state_.get_last_slot(), state_.get_timestamp(), state_.encode_checkpoint()};
 }
 
-void ReplicaCore::on_term_change(uint64_t /*term*/) { leader_monitor_.on_term_change(); }
+void ReplicaCore::on_term_change(uint64_t /*term*/) {
+  lease_timer_.discard_excess_lead();
+  leader_monitor_.on_term_change();
+}
 
 void ReplicaCore::on_leadership_gained() {}
 

@@ -57,6 +57,7 @@ class ReplicaCore final : public wire::Endpoint,
   bool handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame);
 
   void send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteView encoded);
+  void apply_batch(const consensus::DecidedBatch& batch);
   void count_commit(uint64_t order_count, wire::CausalPath path);
   TimePoint publish_status();
   TimePoint submit_bundles();
@@ -73,6 +74,7 @@ class ReplicaCore final : public wire::Endpoint,
   PeerTable peers_;
   ProposalQueue proposals_;
   BundleSender bundles_;
+  LeaseTimer lease_timer_;
   LeaderMonitor leader_monitor_;
   MacKeys mac_keys_;
   QueryService query_service_;

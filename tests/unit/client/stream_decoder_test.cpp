@@ -6,6 +6,7 @@
 namespace fenceline::client {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::ElementsAre;
 
 class StreamDecoderTest : public ClientTest {
@@ -22,6 +23,11 @@ class StreamDecoderTest : public ClientTest {
     options.from_slot = from_slot;
     options.on_order = [this, pause_slot](const DeliveredOrder& order) {
       events.push_back(fmt::format("{}={}", order.slot, order.payload));
+      if (order.message) {
+        EXPECT_TRUE(order.is_void);
+        events.back() += fmt::format("message {} to {}: {}", order.message->order_number,
+                                     order.message->recipient_id, order.message->payload);
+      }
       decoder->set_paused(order.slot == pause_slot);
     };
     options.on_session_event = [this](const SessionEvent& event) {
@@ -69,6 +75,23 @@ TEST_F(StreamDecoderTest, PausesInsideAnEntry) {
   EXPECT_FALSE(decoder->is_blocked());
 }
 
+TEST_F(StreamDecoderTest, AddressedMessageIsNoOrderAndSurvivesAPause) {
+  ClientCore& client = cluster.start_ready_client();
+  ASSERT_TRUE(client.submit("d") && client.submit_content({"fill", ClientId{7}}, 1s) &&
+              client.submit("e"));
+  EXPECT_EQ(client.submit_content({"fill", ClientId{config::kMaxClientCount}}, 1s).error().code,
+            ErrorCode::kInvalidArgument);
+  cluster.serve_requests();
+  submit_orders({"overwrites the decryptor's buffer"});
+  cluster.serve_requests();
+  create_decoder(/*from_slot=*/4, /*pause_slot=*/4);
+  apply_batches();
+  events.clear();
+  decoder->set_paused(false);
+  decoder->deliver_buffered_events();
+  EXPECT_THAT(events, ElementsAre("5=message 2 to 7: fill", "6=e", testing::StartsWith("7=over")));
+}
+
 TEST_F(StreamDecoderTest, CheckpointBeyondTheNextSlotIsAnErrorAndNotAGap) {
   sequencer::StateMachine state(cluster.get_config());
   sequencer::StateObserver observer;
@@ -93,6 +116,7 @@ TEST(OrderEncodingTest, AuthenticEntryWithMalformedOrdersIsVoid) {
   EXPECT_FALSE(can_decrypt(1, 2, {1, 0, 'a'})) << "missing order";
   EXPECT_FALSE(can_decrypt(1, 1, {2, 0, 'a'})) << "truncated order";
   EXPECT_FALSE(can_decrypt(1, 1, {0, 0})) << "empty order";
+  EXPECT_FALSE(can_decrypt(1, 1, {1, 0x80, 7, 0, 0, 0, 'a'})) << "recipient in version 1";
   EXPECT_FALSE(can_decrypt(0, 1, {1, 0, 'a'})) << "order number 0";
   EXPECT_FALSE(can_decrypt(UINT64_MAX, 1, {1, 0, 'a'})) << "order number overflow";
 }
