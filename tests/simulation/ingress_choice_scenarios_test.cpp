@@ -151,6 +151,11 @@ TEST_F(IngressChoiceScenario, OutageCausesNoStreamOfHandshakesAndNoLongerTimeout
   // The client uses more than one block of move tokens.
   simulation.run_for(20s);
   EXPECT_LE(client.get_sockets().rbegin()->first.value, last_link.value + 3);
+  // The outage ends at the worst moment: just as the client reaches the first liar.
+  for (const bool is_at_liar : {false, true}) {
+    ASSERT_TRUE(simulation.wait_until(
+        [&] { return (client.get_core().get_ingress() == ReplicaId{3}) == is_at_liar; }, 60s));
+  }
   simulation.heal();
   check_waits(simulation, 3s);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
