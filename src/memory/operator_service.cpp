@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "config/change_description.h"
 
 namespace fenceline::memory {
 namespace {
@@ -28,6 +29,18 @@ bool insert_change(ControlState& control, const config::SignedRegistryChange& ch
   return true;
 }
 
+std::string describe_request(const OperatorRequest& request) {
+  const Overloaded describe_command{
+      [](const RetentionRule& rule) {
+        return fmt::format("set-retention --max-bytes {} --max-age {}", rule.max_bytes,
+                           rule.max_age / std::chrono::seconds(1));
+      },
+      [](VoteFromDisk /*command*/) { return std::string("vote-from-disk"); },
+      [](AcceptLoss /*command*/) { return std::string("accept-loss"); },
+      [](const config::SignedRegistryChange& change) { return describe_change(change.statement); }};
+  return std::visit(describe_command, request.command);
+}
+
 }  // namespace
 
 void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& request) {
@@ -42,6 +55,10 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
       [&](const config::SignedRegistryChange& change) { return replace_node(change); }};
   const Result<> result = std::visit(execute, request.command);
   const OperatorReply reply{result.has_value(), result ? "" : result.error().message};
+  context_.host.write_log(result ? wire::LogLevel::kInfo : wire::LogLevel::kWarning,
+                          result ? "operator command applied: " + describe_request(request)
+                                 : fmt::format("operator command refused: {}: {}",
+                                               describe_request(request), reply.message));
   replies_.push_back({link, context_.state.get_control_version(), reply});
 }
 

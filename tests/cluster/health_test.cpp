@@ -135,6 +135,8 @@ TEST_F(HealthTest, OperatorCommandsAreLogged) {
   start_cluster();
   run_successfully({"admin", "revoke-client", "--client", "3"});
   ASSERT_TRUE(wait_for_log(kReplica, "operator command applied: revoke-client client-3"));
+  run_successfully({"admin", "set-retention", "--max-bytes", "500000000000"});
+  EXPECT_TRUE(wait_for_log(kMemoryNode, "applied: set-retention --max-bytes 500000000000"));
   const Principal follower = find_follower();
   run_successfully({"admin", "transfer-leadership", "--to", std::to_string(follower.index)});
   EXPECT_TRUE(wait_for_log(follower, "transfer-leadership to " + to_string(follower)));
