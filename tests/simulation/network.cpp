@@ -30,7 +30,7 @@ void reset_link(Socket& socket) {
   for (Socket* end : {&socket, socket.remote_socket.lock().get()}) {
     if (end != nullptr) {
       end->is_closed = true;
-      end->owner->request_round();
+      end->owner->activate_socket(*end);
     }
   }
 }
@@ -143,6 +143,13 @@ void Network::heal() {
   release_frames(processes_, processes_);
 }
 
+void Network::add_process(Process& process, bool is_listener) {
+  processes_.push_back(&process);
+  if (is_listener) {
+    listeners_.push_back(&process);
+  }
+}
+
 std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
                                               const wire::Address& address,
                                               const crypto::PublicKey& key) {
@@ -173,7 +180,7 @@ std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
   return std::nullopt;
 }
 
-void Network::send_frame(Socket& source, Bytes frame) {
+void Network::send_frame(Socket& source, Bytes frame, TimePoint departure_time) {
   const std::shared_ptr<Socket> destination = source.remote_socket.lock();
   if (!destination) {
     return;
@@ -192,7 +199,7 @@ void Network::send_frame(Socket& source, Bytes frame) {
     return;
   }
   destination->queued_bytes += frame.size();
-  enqueue_packet(*destination, std::move(frame), Duration::zero());
+  enqueue_packet(*destination, std::move(frame), departure_time - scheduler_.get_time());
 }
 
 void Network::send_end_of_stream(Socket& source, Duration extra_delay, bool is_lossy) {
@@ -214,7 +221,7 @@ size_t Network::get_backlog_bytes(const Socket& source) const {
 
 Process* Network::find_listener(const wire::Address& address) {
   ProcessGroup listeners;
-  std::copy_if(processes_.begin(), processes_.end(), std::back_inserter(listeners),
+  std::copy_if(listeners_.begin(), listeners_.end(), std::back_inserter(listeners),
                [&](const Process* process) { return process->is_listening(address); });
   return listeners.empty() ? nullptr : random_.draw_element(listeners);
 }
@@ -224,6 +231,12 @@ Duration Network::draw_delay(const Socket& destination) {
   if (options_.delay_spike_period != 0 && random_.draw_below(options_.delay_spike_period) == 0) {
     delay += random_.draw_log_duration(options_.max_delay, options_.max_delay_spike);
   }
+  for (Duration timeout = options_.retransmission_timeout;
+       options_.loss_period != 0 && timeout < options_.dead_link_timeout &&
+       random_.draw_below(options_.loss_period) == 0;
+       timeout *= 2) {
+    delay += timeout;
+  }
   const auto extra_delay = extra_delays_.find({destination.remote_process, destination.owner});
   return extra_delay == extra_delays_.end() ? delay : delay + extra_delay->second;
 }
@@ -232,7 +245,7 @@ void Network::enqueue_packet(Socket& destination, std::optional<Bytes> frame,
                              Duration extra_delay) {
   destination.packets.push_back(
       {scheduler_.get_time() + draw_delay(destination) + extra_delay, std::move(frame)});
-  destination.owner->request_round(destination.get_ready_time());
+  destination.owner->activate_socket(destination);
 }
 
 void Network::start_dead_link_timer(const std::shared_ptr<Socket>& socket) {

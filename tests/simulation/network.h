@@ -25,6 +25,10 @@ struct NetworkOptions {
   // One frame in `delay_spike_period` takes up to `max_delay_spike` longer; 0 disables spikes.
   uint32_t delay_spike_period = 0;
   Duration max_delay_spike = std::chrono::milliseconds(200);
+  // One transmission in `loss_period` is lost; 0 disables loss. The frame, and all behind it, wait
+  // for `retransmission_timeout`, which doubles with each further loss of that frame.
+  uint32_t loss_period = 0;
+  Duration retransmission_timeout = std::chrono::milliseconds(200);
   Duration dead_link_timeout = std::chrono::seconds(3);
   Duration redial_interval = std::chrono::milliseconds(100);
   // Undelivered bytes beyond this count as the sender's backlog.
@@ -45,6 +49,8 @@ struct Socket {
   Process* remote_process = nullptr;
   std::weak_ptr<Socket> remote_socket;
   Principal peer;
+  // The owner's identifier of the link.
+  wire::LinkId link;
   bool is_outgoing = false;
 
   std::deque<Packet> packets;
@@ -114,12 +120,12 @@ class Network {
 
   // The interface of Process.
 
-  void add_process(Process& process) { processes_.push_back(&process); }
+  void add_process(Process& process, bool is_listener);
   // Links `dialer` to the process at `address`, or returns why that failed.
   [[nodiscard]] std::optional<DialFailure> open_link(Process& dialer, Principal peer,
                                                      const wire::Address& address,
                                                      const crypto::PublicKey& key);
-  void send_frame(Socket& source, Bytes frame);
+  void send_frame(Socket& source, Bytes frame, TimePoint departure_time);
   // Ends the stream from `source`. If `is_lossy`, a random suffix of the frames in flight is lost.
   void send_end_of_stream(Socket& source, Duration extra_delay, bool is_lossy);
   [[nodiscard]] size_t get_backlog_bytes(const Socket& source) const;
@@ -139,6 +145,7 @@ class Network {
   Random& random_;
   NetworkOptions options_;
   ProcessGroup processes_;
+  ProcessGroup listeners_;
   std::set<Route> cut_routes_;
   std::map<Route, Duration> extra_delays_;
   FrameFilter frame_filter_;

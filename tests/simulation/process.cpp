@@ -23,7 +23,7 @@ constexpr size_t kMinBulkBytes = 4 * kKiB;
 
 Process::Process(Network& network, ProcessIdentity identity)
     : network_(network), identity_(std::move(identity)) {
-  network_.add_process(*this);
+  network_.add_process(*this, !identity_.listen_addresses.empty());
 }
 
 void Process::start() {
@@ -133,7 +133,7 @@ void Process::disconnect(Principal peer) {
 void Process::close_link(wire::LinkId link) {
   if (Socket* socket = find_socket(link)) {
     socket->is_closed = true;
-    request_round();
+    activate_socket(*socket);
   }
 }
 
@@ -146,6 +146,7 @@ MutableByteView Process::allocate_frame(wire::LinkId link, size_t size) {
   if (!is_in_round_) {
     request_round();
   }
+  active_sockets_.try_emplace(link, socket);
   socket->unsent_bytes += size;
   return socket->unsent_frames.emplace_back(size);
 }
@@ -179,8 +180,14 @@ void Process::add_socket(std::shared_ptr<Socket> socket) {
     target.link = last_link_;
     target.next_attempt_time = kNoDeadline;
   }
+  socket->link = last_link_;
+  activate_socket(*socket);
   sockets_.emplace(last_link_, std::move(socket));
-  request_round();
+}
+
+void Process::activate_socket(Socket& socket) {
+  active_sockets_.try_emplace(socket.link, &socket);
+  request_round(get_service_time(socket));
 }
 
 void Process::write_trace(std::string_view message) const {
@@ -194,7 +201,9 @@ void Process::stop(Duration detection_delay) {
   for (const auto& [link, socket] : sockets_) {
     network_.send_end_of_stream(*socket, detection_delay, /*is_lossy=*/true);
   }
+  active_sockets_.clear();
   sockets_.clear();
+  machine_.discard_queued_work();
   dial_targets_.clear();
   is_paused_ = false;
   next_round_time_ = kNoDeadline;
@@ -202,23 +211,33 @@ void Process::stop(Duration detection_delay) {
 
 void Process::run_round() {
   Random& random = network_.get_random();
-  is_in_round_ = true;
   next_round_time_ = kNoDeadline;
+  if (machine_.get_core_idle_time() > get_time()) {
+    request_round(machine_.get_core_idle_time());
+    return;
+  }
+  is_in_round_ = true;
   busy_until_ = get_time() + random.draw_duration(kMinRoundSpacing, kMaxRoundSpacing);
   dial_peers();
   std::vector<wire::LinkId> ready_links;
-  for (const auto& [link, socket] : sockets_) {
-    if (socket->get_ready_time() <= get_time()) {
+  for (const auto& [link, socket] : active_sockets_) {
+    if (get_service_time(*socket) <= get_time()) {
       ready_links.push_back(link);
     }
   }
   for (const wire::LinkId link : random.draw_sample(std::move(ready_links), sockets_.size())) {
-    deliver_events(link, *sockets_.at(link));
+    // An earlier link of this round can have saturated the client thread.
+    if (Socket& socket = *sockets_.at(link); get_service_time(socket) <= get_time()) {
+      deliver_events(link, socket);
+    }
   }
   const TimePoint deadline = endpoint_->poll();
-  for (const auto& [link, socket] : sockets_) {
+  for (const auto& [link, socket] : active_sockets_) {
     flush_frames(*socket);
   }
+  std::erase_if(active_sockets_, [](const auto& entry) {
+    return entry.second->packets.empty() && entry.second->get_ready_time() == kNoDeadline;
+  });
   on_round_end();
   is_in_round_ = false;
   request_round(std::min(deadline, get_next_event_time()));
@@ -249,21 +268,29 @@ void Process::dial_peers() {
 void Process::deliver_events(wire::LinkId link, Socket& socket) {
   if (!socket.is_announced) {
     socket.is_announced = true;
+    machine_.charge_handshake(get_time(), socket.peer.role);
     endpoint_->on_link_up(link, socket.peer, socket.is_outgoing);
   }
   if (socket.queued_bytes > network_.get_options().socket_buffer_bytes) {
     socket.remote_process->request_round();  // Its backlog shrinks.
   }
+  size_t frame_count = 0;
+  size_t byte_count = 0;
   while (!socket.is_closed && socket.get_ready_time() <= get_time()) {
     const std::optional<Bytes> frame = std::move(socket.packets.front().frame);
     socket.packets.pop_front();
     if (frame) {
       socket.queued_bytes -= frame->size();
+      ++frame_count;
+      byte_count += frame->size();
       on_frame_received(socket.peer, *frame);
       endpoint_->on_frame(link, *frame);
     } else {
       socket.is_closed = true;
     }
+  }
+  if (frame_count > 0) {
+    machine_.charge_read(get_time(), socket.peer.role, frame_count, byte_count);
   }
   if (socket.is_closed) {
     remove_socket(link, socket);
@@ -277,6 +304,7 @@ void Process::remove_socket(wire::LinkId link, Socket& socket) {
   if (target != dial_targets_.end() && target->second.link == link) {
     target->second.next_attempt_time = draw_dial_time(kMaxHandshakeTime);
   }
+  active_sockets_.erase(link);
   sockets_.erase(link);
   endpoint_->on_link_down(link);
 }
@@ -288,19 +316,27 @@ void Process::flush_frames(Socket& socket) {
   if (socket.unsent_bytes >= kMinBulkBytes) {
     request_round();  // The backlog shrinks.
   }
+  const TimePoint departure_time =
+      machine_.charge_write(get_time(), socket.peer.role, socket.unsent_bytes);
   for (Bytes& frame : socket.unsent_frames) {
     on_frame_sent(frame);
-    network_.send_frame(socket, std::move(frame));
+    network_.send_frame(socket, std::move(frame), departure_time);
   }
   socket.unsent_frames.clear();
   socket.unsent_bytes = 0;
   peak_backlog_bytes_ = std::max(peak_backlog_bytes_, network_.get_backlog_bytes(socket));
 }
 
+TimePoint Process::get_service_time(const Socket& socket) const {
+  const TimePoint ready_time = socket.get_ready_time();
+  return socket.peer.role == Role::kClient ? std::max(ready_time, machine_.get_client_read_time())
+                                           : ready_time;
+}
+
 TimePoint Process::get_next_event_time() const {
   TimePoint time = kNoDeadline;
-  for (const auto& [link, socket] : sockets_) {
-    time = std::min(time, socket->get_ready_time());
+  for (const auto& [link, socket] : active_sockets_) {
+    time = std::min(time, get_service_time(*socket));
   }
   for (const auto& [peer, target] : dial_targets_) {
     time = std::min(time, target.next_attempt_time);

@@ -1,8 +1,10 @@
 // A simulated process: the wire::Host of one production core. The object outlives crashes; each
 // start creates a new core, so nothing but a memory node's disk survives.
 //
-// A round delivers the events that have arrived, polls the core and sends its frames. Rounds take
-// no virtual time but are spaced apart, so events accumulate into batches as on a real machine.
+// A round delivers the events that have arrived, polls the core and sends its frames. Rounds are
+// spaced apart, so events accumulate into batches as on a real machine. With MachineCosts, a
+// round's work also delays its output and the next round, and unread frames stay in their sockets,
+// where those beyond the socket buffer count as the sender's backlog.
 #pragma once
 
 #include <map>
@@ -10,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "simulation/machine.h"
 #include "simulation/network.h"
 
 namespace fenceline::simulation {
@@ -42,6 +45,7 @@ class Process : public wire::Host {
   void pause();
   void resume();
 
+  void set_machine_costs(const MachineCosts& costs) { machine_ = Machine(costs); }
   // Offsets get_wall_time().
   void set_clock_skew(Duration skew) { clock_skew_ = skew; }
   // Gives a stopped process another key, as when a node is replaced.
@@ -89,6 +93,8 @@ class Process : public wire::Host {
     return certified_key_;
   }
   void add_socket(std::shared_ptr<Socket> socket);
+  // Schedules the round that handles the next event of `socket`.
+  void activate_socket(Socket& socket);
 
  protected:
   // Creates the core, which the subclass owns. Returns nullptr if it refuses to start.
@@ -116,6 +122,7 @@ class Process : public wire::Host {
   void deliver_events(wire::LinkId link, Socket& socket);
   void remove_socket(wire::LinkId link, Socket& socket);
   void flush_frames(Socket& socket);
+  [[nodiscard]] TimePoint get_service_time(const Socket& socket) const;
   [[nodiscard]] TimePoint get_next_event_time() const;
   [[nodiscard]] TimePoint draw_dial_time(Duration max_delay) const;
   [[nodiscard]] Socket* find_socket(wire::LinkId link) const;
@@ -133,6 +140,9 @@ class Process : public wire::Host {
   TimePoint busy_until_;
   wire::LinkId last_link_;
   SocketMap sockets_;
+  // The links with an event or a frame pending in either direction. A round visits only these.
+  std::map<wire::LinkId, Socket*> active_sockets_;
+  Machine machine_;
   std::map<Principal, DialTarget> dial_targets_;
   Bytes discarded_frame_;
   size_t peak_backlog_bytes_ = 0;
