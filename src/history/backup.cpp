@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "config/cluster_directory.h"
 #include "history/backup_writer.h"
-#include "history/cluster_snapshot.h"
+#include "history/checkpoints.h"
 #include "storage/overlay_disk.h"
 #include "storage/posix_store.h"
 #include "storage/store_copy.h"
@@ -14,6 +14,7 @@ namespace {
 constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
 // Each pass copies what the cluster trimmed during the previous one.
 constexpr int kMaxPassCount = 100;
+constexpr size_t kMaxSkippedCheckpoints = 256;
 
 struct CopiedLog {
   memory::LogPrefix prefix;
@@ -21,31 +22,15 @@ struct CopiedLog {
   Bytes registers;
 };
 
-// The batch counts of the checkpoints after `start`, ascending. Nodes can only seek backwards.
-Result<std::deque<uint64_t>> list_checkpoints(ClusterSnapshot& snapshot,
-                                              const memory::Checkpoint& start) {
-  std::deque<uint64_t> batch_counts;
-  for (memory::Checkpoint checkpoint = snapshot.get_newest_checkpoint();
-       start.prefix.is_before(checkpoint.prefix);) {
-    batch_counts.push_front(checkpoint.batch_count);
-    if (checkpoint.batch_count == start.batch_count) {
-      break;
-    }
-    const auto previous = snapshot.read_checkpoint(kByBatchCount, checkpoint.batch_count - 1);
-    FENCELINE_RETURN_IF_ERROR(previous);
-    checkpoint = previous->certified.checkpoint;
-    if (checkpoint.batch_count >= batch_counts.front()) {
-      return make_error(ErrorCode::kOutOfRetention, "the retention rule removed batch {}",
-                        start.batch_count);
-    }
-  }
-  return batch_counts;
+Result<std::deque<uint64_t>> list_checkpoints_from(ClusterSnapshot& snapshot,
+                                                   uint64_t first_batch_count) {
+  return list_checkpoints(snapshot, first_batch_count, snapshot.get_newest_checkpoint().batch_count,
+                          consensus::NodeSet().set());
 }
 
-Result<> copy_trimmed_history(ClusterSnapshot& snapshot, BackupWriter& writer) {
-  const auto batch_counts = list_checkpoints(snapshot, writer.get_checkpoint());
-  FENCELINE_RETURN_IF_ERROR(batch_counts);
-  for (const uint64_t batch_count : *batch_counts) {
+Result<> copy_trimmed_history(ClusterSnapshot& snapshot, const std::deque<uint64_t>& batch_counts,
+                              BackupWriter& writer) {
+  for (const uint64_t batch_count : batch_counts) {
     const Result<LoadedCheckpoint> next = snapshot.read_checkpoint(kByBatchCount, batch_count);
     FENCELINE_RETURN_IF_ERROR(next);
     const memory::Checkpoint previous = writer.get_checkpoint();
@@ -95,28 +80,37 @@ memory::ControlState make_control(const ClusterSnapshot& snapshot, Epoch checkpo
 }
 
 Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_slot,
-                                   const std::filesystem::path& directory) {
+                                   size_t skipped_count, const std::filesystem::path& directory) {
   Result<ClusterSnapshot> snapshot = ClusterSnapshot::take(options);
   FENCELINE_RETURN_IF_ERROR(snapshot);
   Result<BackupWriter> writer = BackupWriter::create(snapshot->get_config(), directory);
   FENCELINE_RETURN_IF_ERROR(writer);
   // A subscriber that starts at `from_slot` needs a checkpoint before the preceding slot.
-  const Result<LoadedCheckpoint> origin =
+  Result<LoadedCheckpoint> origin =
       from_slot < 2
           ? snapshot->read_checkpoint(kByBatchCount, 0)
           : snapshot->read_checkpoint(memory::CheckpointSelector::kSeekKeyAtMost, from_slot - 2);
   FENCELINE_RETURN_IF_ERROR(origin);
+  auto batch_counts = list_checkpoints_from(*snapshot, origin->certified.checkpoint.batch_count);
+  FENCELINE_RETURN_IF_ERROR(batch_counts);
+  if (skipped_count > 0) {
+    origin = snapshot->read_checkpoint(
+        kByBatchCount, (*batch_counts)[std::min(skipped_count, batch_counts->size() - 1)]);
+    FENCELINE_RETURN_IF_ERROR(origin);
+  }
   FENCELINE_RETURN_IF_ERROR(writer->write_origin(*origin));
 
   Result<std::vector<CopiedLog>> logs;
   for (int pass_count = 1;; ++pass_count) {
-    FENCELINE_RETURN_IF_ERROR(copy_trimmed_history(*snapshot, *writer));
+    FENCELINE_RETURN_IF_ERROR(copy_trimmed_history(*snapshot, *batch_counts, *writer));
     logs = read_untrimmed_logs(*snapshot, writer->get_checkpoint().prefix);
     if (logs || logs.error().code != ErrorCode::kNotFound || pass_count == kMaxPassCount) {
       break;
     }
     snapshot = ClusterSnapshot::take(options);
     FENCELINE_RETURN_IF_ERROR(snapshot);
+    batch_counts = list_checkpoints_from(*snapshot, writer->get_checkpoint().batch_count);
+    FENCELINE_RETURN_IF_ERROR(batch_counts);
   }
   FENCELINE_RETURN_IF_ERROR(logs);
   for (const CopiedLog& log : *logs) {
@@ -140,6 +134,23 @@ Result<> rename_durably(const std::filesystem::path& source,
   return {};
 }
 
+Result<BackupSummary> attempt_backup(const SourceOptions& options, uint64_t from_slot,
+                                     size_t skipped_count,
+                                     const std::filesystem::path& destination) {
+  std::string partial_directory = destination.string() + ".partial-XXXXXX";
+  if (::mkdtemp(partial_directory.data()) == nullptr) {
+    return make_system_error("create a directory in " + destination.parent_path().string());
+  }
+  Result<BackupSummary> summary =
+      write_backup(options, from_slot, skipped_count, partial_directory)
+          .and_then([&](const BackupSummary& written) {
+            return rename_durably(partial_directory, destination).map([&] { return written; });
+          });
+  std::error_code ignored;
+  std::filesystem::remove_all(partial_directory, ignored);
+  return summary;
+}
+
 }  // namespace
 
 Result<BackupSummary> create_backup(const SourceOptions& options, uint64_t from_slot,
@@ -152,17 +163,17 @@ Result<BackupSummary> create_backup(const SourceOptions& options, uint64_t from_
     return make_error(ErrorCode::kInvalidArgument, "{} exists; name a new output directory",
                       destination.string());
   }
-  std::string partial_directory = destination.string() + ".partial-XXXXXX";
-  if (::mkdtemp(partial_directory.data()) == nullptr) {
-    return make_system_error("create a directory in " + destination.parent_path().string());
+  const auto is_overtaken = [](const Result<BackupSummary>& result) {
+    return !result && result.error().code == ErrorCode::kOutOfRetention;
+  };
+  // Retention removes the oldest history while it is copied, so each attempt starts further on.
+  Result<BackupSummary> summary = attempt_backup(options, from_slot, 0, destination);
+  for (size_t skipped_count = 1;
+       is_overtaken(summary) && from_slot <= 1 && skipped_count <= kMaxSkippedCheckpoints;
+       skipped_count *= 2) {
+    summary = attempt_backup(options, from_slot, skipped_count, destination);
   }
-  Result<BackupSummary> summary =
-      write_backup(options, from_slot, partial_directory)
-          .and_then([&](const BackupSummary& written) {
-            return rename_durably(partial_directory, destination).map([&] { return written; });
-          });
-  std::filesystem::remove_all(partial_directory, ignored);
-  if (!summary && summary.error().code == ErrorCode::kOutOfRetention) {
+  if (is_overtaken(summary)) {
     summary.error().message += " during the backup; pass a later --from, or raise the retention";
   }
   return summary;

@@ -15,8 +15,9 @@ struct BackupSummary {
   bool is_complete = false;
 };
 
-// Copies the retained history from the checkpoint before `from_slot` on.
-// `output_directory` must not exist. It appears only once the backup is whole and synced.
+// Copies the retained history from the checkpoint before `from_slot` on. If `from_slot` is 1, it
+// omits the oldest intervals when retention removes them during the copy. `output_directory` must
+// not exist. It appears only once the backup is whole and synced.
 [[nodiscard]] Result<BackupSummary> create_backup(const SourceOptions& options, uint64_t from_slot,
                                                   const std::filesystem::path& output_directory);
 

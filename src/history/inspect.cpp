@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "client/stream_decoder.h"
 #include "crypto/aead.h"
-#include "learner/formats.h"
+#include "history/checkpoints.h"
 
 namespace fenceline::history {
 
@@ -15,13 +15,8 @@ Result<InspectionSummary> inspect_orders(
       memory::CheckpointSelector::kSeekKeyAtMost, std::max<uint64_t>(from_slot, 1) - 1);
   FENCELINE_RETURN_IF_ERROR(start);
   const memory::Checkpoint& checkpoint = start->certified.checkpoint;
-  const std::optional<consensus::CheckpointState> state =
-      start->state.empty() ? consensus::CheckpointState{}
-                           : consensus::decode_checkpoint_state(start->state);
-  if (!state) {
-    return make_error(ErrorCode::kCorrupt,
-                      "the checkpoint has an unknown format; use the cluster's release");
-  }
+  const Result<consensus::CheckpointState> state = decode_state(*start);
+  FENCELINE_RETURN_IF_ERROR(state);
 
   bool is_decided = true;
   const SubscriberOptions options{

@@ -3,6 +3,8 @@
 #include <future>
 
 #include "base/error.h"
+#include "history/checkpoints.h"
+#include "history/state_replay.h"
 
 namespace fenceline::history {
 namespace {
@@ -26,6 +28,10 @@ Result<> check_claims(const VerifiedHistory& history, const DigestClaims& claims
   return {};
 }
 
+VerifiedHistory make_history(const memory::Checkpoint& origin) {
+  return {origin.seek_key + 1, origin.batch_count, origin.history_digest};
+}
+
 Result<VerifiedHistory> read_origin(ClusterSnapshot& snapshot, size_t node) {
   FENCELINE_RETURN_IF_ERROR(snapshot.get_sources()[node]);
   if (snapshot.get_sources()[node]->is_damaged) {
@@ -36,21 +42,53 @@ Result<VerifiedHistory> read_origin(ClusterSnapshot& snapshot, size_t node) {
   const Result<LoadedCheckpoint> origin = snapshot.read_checkpoint(
       memory::CheckpointSelector::kBatchCountAtMost, 0, consensus::NodeSet().set(node));
   FENCELINE_RETURN_IF_ERROR(origin);
-  const memory::Checkpoint& checkpoint = origin->certified.checkpoint;
-  return VerifiedHistory{checkpoint.seek_key + 1, checkpoint.batch_count,
-                         checkpoint.history_digest};
+  return make_history(origin->certified.checkpoint);
 }
 
-Result<VerifiedHistory> extend_history(ClusterSnapshot& snapshot, size_t node,
-                                       VerifiedHistory history, const DigestClaims& claims) {
-  const auto add_batch = [&](ByteView batch) {
-    ++history.batch_count;
-    history.history_digest = crypto::extend_digest(history.history_digest, batch);
+// Replays the batches of `node` from its oldest checkpoint, and compares each later checkpoint.
+Result<> replay_history(ClusterSnapshot& snapshot, size_t node, const DigestClaims& claims,
+                        VerifiedHistory& history) {
+  constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
+  const consensus::NodeSet nodes = consensus::NodeSet().set(node);
+  const auto batch_counts =
+      list_checkpoints(snapshot, 0, snapshot.get_views()[node].get_checkpoint().batch_count, nodes);
+  FENCELINE_RETURN_IF_ERROR(batch_counts);
+  const Result<LoadedCheckpoint> origin = snapshot.read_checkpoint(kByBatchCount, 0, nodes);
+  FENCELINE_RETURN_IF_ERROR(origin);
+  StateReplay replay(snapshot.get_config());
+  FENCELINE_RETURN_IF_ERROR(replay.restore_checkpoint(*origin));
+  history = make_history(origin->certified.checkpoint);
+
+  const auto apply_batch = [&](ByteView batch) {
+    replay.apply_batch(batch);
+    history = {history.first_slot, replay.get_batch_count(), replay.get_history_digest()};
     return check_claims(history, claims);
   };
-  const Result<> result =
-      snapshot.visit_batches(history.batch_count, snapshot.get_decided_batch_count(), add_batch,
-                             consensus::NodeSet().set(node));
+  for (const uint64_t batch_count : *batch_counts) {
+    FENCELINE_RETURN_IF_ERROR(
+        snapshot.visit_batches(history.batch_count, batch_count, apply_batch, nodes));
+    const auto loaded = snapshot.read_checkpoint(kByBatchCount, batch_count, nodes);
+    FENCELINE_RETURN_IF_ERROR(loaded);
+    // The node may have removed the checkpoint since it was listed.
+    if (loaded->certified.checkpoint.batch_count == history.batch_count) {
+      FENCELINE_RETURN_IF_ERROR(replay.check_checkpoint(*loaded));
+    }
+  }
+  return snapshot.visit_batches(history.batch_count, snapshot.get_decided_batch_count(),
+                                apply_batch, nodes);
+}
+
+Result<VerifiedHistory> verify_node(ClusterSnapshot& snapshot, size_t node,
+                                    const DigestClaims& claims) {
+  VerifiedHistory history;
+  Result<> result;
+  // If retention overtakes the replay, the next one starts further on.
+  for (bool is_overtaken = true; is_overtaken;) {
+    const std::pair previous(history.first_slot, history.batch_count);
+    result = replay_history(snapshot, node, claims, history);
+    is_overtaken = !result && result.error().code == ErrorCode::kOutOfRetention &&
+                   std::pair(history.first_slot, history.batch_count) != previous;
+  }
   // A decision needs only a quorum, so a node may lack registers above its own checkpoint.
   if (!result && result.error().code != ErrorCode::kNotFound) {
     return tl::make_unexpected(result.error());
@@ -90,7 +128,7 @@ std::vector<Result<VerifiedHistory>> verify_histories(ClusterSnapshot& snapshot)
   for (size_t node = 0; node < node_count; ++node) {
     if (histories[node]) {
       readers.push_back(std::async(std::launch::async, [&, node] {
-        histories[node] = extend_history(snapshot, node, *histories[node], claims);
+        histories[node] = verify_node(snapshot, node, claims);
       }));
     }
   }

@@ -1,5 +1,5 @@
 // Reads all retained, decided batches from every memory node, recomputes each node's history
-// digest, and compares it with the certified checkpoints and with the other nodes.
+// digest and state, and compares them with the certified checkpoints and with the other nodes.
 //
 // Thread: that of the snapshot. It reads the nodes in parallel.
 #pragma once

@@ -8,6 +8,10 @@
 namespace fenceline::storage {
 namespace {
 
+// Its presence in a directory without a store permits a first start. A formatted directory holds no
+// other file, so copying it over a directory that is in use overwrites nothing.
+constexpr const char* kFirstStartFileName = "first-start";
+
 bool holds_store(const FileSizes& files) {
   return std::any_of(files.begin(), files.end(), [](const auto& file) {
     return file.first == get_manifest_file_name(0) || file.first == get_manifest_file_name(1) ||
@@ -34,13 +38,26 @@ Manifest make_manifest(const StoreOptions& options, const FileSizes& files,
   return manifest;
 }
 
+// A directory that version 1 formatted holds a manifest, which a copy can put beside later
+// segments.
+bool is_overwritten(const Manifest& manifest, const FileSizes& files) {
+  return manifest.condition == DiskCondition::kFormatted && manifest.sequence == 0 &&
+         std::ranges::any_of(files, [&](const auto& file) {
+           return parse_segment_file_name(file.first) >= manifest.end_segment;
+         });
+}
+
 Result<LoadedManifest> load_or_make_manifest(Disk& disk, const StoreOptions& options,
                                              const FileSizes& files) {
   Result<std::optional<LoadedManifest>> loaded = load_manifest(disk, files);
   FENCELINE_RETURN_IF_ERROR(loaded);
-  if (!*loaded) {
+  if (!holds_store(files)) {
+    const bool is_formatted = files.contains(kFirstStartFileName);
     return LoadedManifest{make_manifest(
-        options, files, holds_store(files) ? DiskCondition::kDamaged : DiskCondition::kEmpty)};
+        options, files, is_formatted ? DiskCondition::kFormatted : DiskCondition::kEmpty)};
+  }
+  if (!*loaded || is_overwritten((*loaded)->manifest, files)) {
+    return LoadedManifest{make_manifest(options, files, DiskCondition::kDamaged)};
   }
   const Manifest& manifest = (*loaded)->manifest;
   if (manifest.cluster_id != options.cluster_id || manifest.node != options.node) {
@@ -195,15 +212,15 @@ Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_ind
 Result<> format_store(Disk& disk, const StoreOptions& options) {
   const Result<FileSizes> files = disk.list_files();
   FENCELINE_RETURN_IF_ERROR(files);
-  if (holds_store(*files)) {
+  if (holds_store(*files) || files->contains(kFirstStartFileName)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the data directory of memory-{} already holds a store; choose another "
                       "directory, or remove it to discard its history",
                       options.node.value);
   }
-  Manifest manifest = make_manifest(options, *files, DiskCondition::kFormatted);
-  FENCELINE_RETURN_IF_ERROR(add_segment(disk, manifest));
-  return store_manifest(disk, *files, {manifest});
+  FENCELINE_RETURN_IF_ERROR(
+      disk.execute({DiskOperation::kCreate, kFirstStartFileName, 0, kPageBytes}));
+  return {};
 }
 
 Result<RecoveredStore> recover_store(Disk& disk, const StoreOptions& options) {
@@ -219,6 +236,9 @@ Result<RecoveredStore> recover_store(Disk& disk, const StoreOptions& options) {
   RecoveredStore store{loaded->manifest, *mark, *files};
   FENCELINE_RETURN_IF_ERROR(recover_log(disk, store, loaded->copy_index));
   FENCELINE_RETURN_IF_ERROR(remove_released_segments(disk, store));
+  if (files->contains(kFirstStartFileName)) {
+    FENCELINE_RETURN_IF_ERROR(disk.execute({DiskOperation::kRemove, kFirstStartFileName}));
+  }
   const Manifest& manifest = store.manifest;
   if (manifest.condition == DiskCondition::kCurrent) {
     store.mark.activate(manifest.mark_identifier, manifest.sequence, store.log_end);

@@ -153,7 +153,7 @@ class Store {
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };
 
-// Creates a store whose first condition is kFormatted. Refuses a disk that already holds one.
+// Lets open_store create a store in the condition kFormatted. Refuses a disk that holds a store.
 [[nodiscard]] Result<> format_store(Disk& disk, const StoreOptions& options);
 
 // Recovers the store on `disk`, which must outlive it. An old, damaged or empty disk is a

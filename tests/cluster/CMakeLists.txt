@@ -26,3 +26,5 @@ add_dependencies(cluster_library_host_test library-host)
 if(FENCELINE_SANITIZERS)
   target_compile_definitions(cluster_library_host_test PRIVATE FENCELINE_HAS_SANITIZERS)
 endif()
+
+target_link_libraries(cluster_stored_history_test PRIVATE fenceline_history)

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "storage/manifest.h"
 #include "store_fixture.h"
 
 namespace fenceline::storage {
@@ -167,10 +168,25 @@ TEST_F(RecoveryTest, MemoryDurabilityRestoresUnsyncedRecordsAfterAProcessCrash) 
 
 TEST_F(RecoveryTest, RefusesTheDiskOfAnotherNodeAndASecondFormat) {
   EXPECT_THAT(format_store(disk, options).error().message, HasSubstr("already holds a store"));
+  open_disk();
+  crash_process();
+  EXPECT_THAT(format_store(disk, options).error().message, HasSubstr("already holds a store"));
   options.node = {3};
   EXPECT_THAT(open_store(disk, options).error().message, HasSubstr("memory-0 of this cluster"));
   options.cluster_id[0] = 1;
   EXPECT_THAT(open_store(disk, options).error().message, HasSubstr("another cluster"));
+}
+
+TEST_F(RecoveryTest, Version1BundleCopiedOverAStoreIsDamageAndNoFirstStart) {
+  open_and_renew_mark();
+  while (append_and_sync(std::string(kKiB, 'x')) < kSegmentBytes) {
+  }
+  cut_power();
+  const Manifest formatted{.layout = {kSegmentBytes, options.salt},
+                           .condition = DiskCondition::kFormatted,
+                           .end_segment = 1};
+  ASSERT_TRUE(store_manifest(disk, disk.list_files().value(), {formatted}));
+  EXPECT_EQ(open_disk(), DiskCondition::kDamaged);
 }
 
 }  // namespace

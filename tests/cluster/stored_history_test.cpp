@@ -1,0 +1,92 @@
+// The stored history under retention, false checkpoints and deployment mistakes.
+#include <gmock/gmock.h>
+
+#include "disk_fixture.h"
+#include "history/backup_writer.h"
+#include "history/cluster_snapshot.h"
+
+namespace fenceline {
+namespace {
+
+using std::filesystem::copy_options;
+using testing::HasSubstr;
+
+class StoredHistoryTest : public DiskTest {
+ protected:
+  std::filesystem::path get_path(const char* name) { return get_cluster().get_directory() / name; }
+
+  // Spans several segments and checkpoints.
+  void submit_orders() {
+    std::string input;
+    for (int line_number = 0; line_number < 20000; ++line_number) {
+      input += fmt::format("order {:0100}\n", line_number);
+    }
+    run_cli({"submit", "--client", "0"}, input);
+  }
+
+  // Writes a backup whose batches are genuine, and whose checkpoint has another key for client 1.
+  void write_backup_with_false_state() {
+    const config::ClusterConfig& config = get_cluster().get_config();
+    auto snapshot = require_value(history::ClusterSnapshot::take({get_cluster().get_directory()}));
+    history::LoadedCheckpoint loaded = require_value(
+        snapshot.read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost, UINT64_MAX));
+    memory::Checkpoint& checkpoint = loaded.certified.checkpoint;
+    const auto key = std::ranges::search(loaded.state, config.initial_client_keys[1]);
+    ASSERT_FALSE(key.empty());
+    key.front() ^= 1U;
+    checkpoint.state_digest = crypto::compute_digest(loaded.state);
+
+    auto writer = require_value(history::BackupWriter::create(config, get_path("backup")));
+    require_value(snapshot.visit_batches(
+        0, checkpoint.batch_count, [&](ByteView batch) { return writer.write_batch(batch); }));
+    require_value(writer.write_checkpoint(loaded));
+    require_value(writer.finish_backup({.epoch = checkpoint.prefix.epoch, .is_waiting = false}));
+  }
+};
+
+TEST_F(StoredHistoryTest, BackupAndVerifySucceedWhileRetentionRemovesHistory) {
+  start_cluster(make_small_options());
+  require_value(get_cluster().set_retention(4 * kMiB));
+  bench::Workload workload = make_background_workload();
+  workload.phases.at(0).orders_per_second = 500;
+  workload.payload_sizes = {{.size = 8 * kKiB}};
+  start_load(workload, /*has_retention=*/true);
+  wait_for_progress(1000);
+  for (int attempt_index = 0; attempt_index < 10; ++attempt_index) {
+    EXPECT_THAT(run_cli({"backup", "--output", get_path("backup")}).output,
+                testing::Not(HasSubstr("from slot 1 ")));
+    std::filesystem::remove_all(get_path("backup"));
+    run_cli({"verify"});
+  }
+}
+
+TEST_F(StoredHistoryTest, VerifyFindsACheckpointThatTheBatchesDoNotYield) {
+  start_cluster(make_small_options());
+  submit_orders();
+  write_backup_with_false_state();
+  get_cluster().kill_nodes({harness::make_memory_node(2)});
+  require_value(get_cluster().erase_disk({2}));
+  run_cli({"restore", "--input", get_path("backup"), "--id", "2"});
+
+  const harness::CommandResult result = require_value(get_cluster().run_cli({"verify"}));
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, testing::ContainsRegex("memory-2: failed: .* result of replaying"));
+  EXPECT_THAT(result.error_output, HasSubstr("1 of 5 memory nodes"));
+}
+
+TEST_F(StoredHistoryTest, DeployingTheBundlesAgainLosesNothing) {
+  create_cluster(make_small_options());
+  std::filesystem::copy(get_path("data"), get_path("bundled-data"), copy_options::recursive);
+  require_value(get_cluster().start_all_nodes());
+  submit_orders();
+  const std::string expected_stream = run_cli({"tail", "--no-follow", "--json"}).output;
+
+  cut_power();
+  std::filesystem::copy(get_path("bundled-data"), get_path("data"),
+                        copy_options::recursive | copy_options::overwrite_existing);
+  require_value(get_cluster().start_all_nodes());
+  EXPECT_TRUE(run_cli({"tail", "--no-follow", "--json"}).output == expected_stream);
+}
+
+}  // namespace
+}  // namespace fenceline
