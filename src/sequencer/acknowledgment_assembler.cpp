@@ -162,11 +162,13 @@ void AcknowledgmentAssembler::send_if_complete(uint64_t index) {
   entry.is_acknowledged = true;
   const MacQuorum quorum(candidates, witness_quorum_,
                          [macs = get_macs(index)](size_t replica) { return macs[replica]; });
+  const uint32_t interval_us =
+      get_submission_interval_(entry.client) / std::chrono::microseconds(1);
   ++context_.counters.relayed_acknowledgments;
   context_.host.send(
       destination.link,
       Acknowledgment{entry.path.add_message(), entry.move_number, entry.reference.sequence,
-                     entry.reference.position.last_slot, entry.digest_tag, submission_interval_us_,
+                     entry.reference.position.last_slot, entry.digest_tag, interval_us,
                      quorum.get_replicas(), quorum.get_macs()});
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "sequencer/peer_protocol.h"
 #include "sequencer/replica_context.h"
@@ -23,8 +24,9 @@ class AcknowledgmentAssembler {
 
   // Sends the client's further acknowledgments on `link`, without the MACs of `excluded_replicas`.
   void set_destination(ClientId client, wire::LinkId link, ReplicaMask excluded_replicas);
-  void set_submission_interval(Duration interval) {
-    submission_interval_us_ = interval / std::chrono::microseconds(1);
+  // `get_interval` gives Acknowledgment::submission_interval_us for a client.
+  void set_interval_source(std::function<Duration(ClientId)> get_interval) {
+    get_submission_interval_ = std::move(get_interval);
   }
 
   void add_entry(const EntryRecord& record, const crypto::Mac& own_mac, wire::CausalPath path);
@@ -99,7 +101,7 @@ class AcknowledgmentAssembler {
   std::vector<crypto::Mac> macs_;
   uint64_t end_index_ = 1;
   std::vector<Destination> destinations_;
-  uint32_t submission_interval_us_ = 0;
+  std::function<Duration(ClientId)> get_submission_interval_;
 };
 
 }  // namespace fenceline::sequencer

@@ -36,8 +36,14 @@ void BundleSender::poll(const BundleRoute& route, uint64_t applied_batch_count) 
 }
 
 bool BundleSender::has_room() const {
-  return route_.should_relay || signing_term_ ? own_bundles_.empty()
-                                              : own_cost_ < get_window_cost(context_.config.tuning);
+  if (route_.should_relay || signing_term_ || own_bundles_.empty()) {
+    return own_bundles_.empty();
+  }
+  // The followers' bundles must fit the leader's pipeline even if each takes a batch.
+  const config::Tuning& tuning = context_.config.tuning;
+  const size_t sender_count = is_own_term() ? 1 : peers_.size() - 1;
+  return own_cost_ < get_window_cost(tuning) &&
+         own_bundles_.size() * sender_count < tuning.max_batches_in_flight;
 }
 
 void BundleSender::submit_bundle(const BundleBuilder& builder) {
@@ -77,7 +83,7 @@ void BundleSender::send_own_bundle(StoredBundle& bundle) {
 void BundleSender::send_to_leader(ReplicaId ingress, const StoredBundle& bundle, bool is_oldest) {
   BundleSubmission submission{bundle.path, is_oldest, applied_batch_count_,
                               bundle.get_bundle(ingress)};
-  if (context_.config.get_leader(route_.epoch.term) == context_.self) {
+  if (is_own_term()) {
     const bool is_well_formed = local_queue_.add_bundle(context_.self, submission);
     FENCELINE_CHECK(is_well_formed);
   } else {

@@ -74,6 +74,9 @@ class BundleSender {
     std::pair<wire::LinkId, uint64_t> last_relay;
   };
 
+  [[nodiscard]] bool is_own_term() const {
+    return context_.config.get_leader(route_.epoch.term) == context_.self;
+  }
   void resend_bundles();
   void send_own_bundle(StoredBundle& bundle);
   void send_to_leader(ReplicaId ingress, const StoredBundle& bundle, bool is_oldest);

@@ -21,7 +21,12 @@ Ingress::Ingress(const ReplicaContext& context, const PeerTable& peers, ClientTa
       queries_(queries),
       scheduler_(context),
       load_(context, peers),
-      builder_{.max_entry_count = context.config.tuning.max_batch_entries} {}
+      builder_{.max_entry_count = context.config.tuning.max_batch_entries} {
+  assembler_.set_interval_source([this](ClientId client) {
+    return load_.get_submission_interval(
+        scheduler_.has_backlog(client) ? scheduler_.get_round_duration() : Duration::zero());
+  });
+}
 
 void Ingress::on_link_up(wire::LinkId link, ClientId client) {
   clients_.add_link(link, client);
@@ -209,9 +214,7 @@ TimePoint Ingress::get_next_bundle_time() const {
 
 void Ingress::update_hints(uint64_t term, bool is_storage_full) {
   is_storage_full_ = is_storage_full;
-  const bool has_period_ended = load_.poll_period(term);
-  assembler_.set_submission_interval(get_submission_interval());
-  if (!has_period_ended) {
+  if (!load_.poll_period(term)) {
     return;
   }
   const size_t client_count = context_.state.get_clients().size();
@@ -236,7 +239,8 @@ void Ingress::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("client_links", clients_.get_link_count());
   metrics.add_gauge("queued_submission_bytes", scheduler_.get_queued_bytes());
   metrics.add_gauge("submission_interval_microseconds",
-                    get_submission_interval() / std::chrono::microseconds(1));
+                    load_.get_submission_interval(scheduler_.get_round_duration()) /
+                        std::chrono::microseconds(1));
 }
 
 }  // namespace fenceline::sequencer

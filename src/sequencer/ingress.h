@@ -53,9 +53,6 @@ class Ingress {
     return {load_.choose_ingress(client), is_storage_full_};
   }
   void send_status(wire::LinkId link, ClientLink& client_link);
-  [[nodiscard]] Duration get_submission_interval() const {
-    return load_.get_submission_interval(scheduler_.get_round_duration());
-  }
 
   const ReplicaContext& context_;
   ClientTable& clients_;

@@ -9,8 +9,7 @@ using consensus::Suspicion;
 
 // Covers the leader's scheduling and batching. A lying leader can add this much and stay.
 constexpr Duration kTurnaroundFloor = std::chrono::milliseconds(4);
-// A commit takes the hop to the leader, a wait for the group commit in progress, the write and, on
-// the backup path, the echo.
+// The write and, on the backup path, the echo each wait for the group commit in progress.
 constexpr int kRoundTripsPerCommit = 4;
 // The level of a DelayMeter at which a replica votes. It outlasts two TCP retransmission timeouts,
 // and two lying leaders in a row are gone within 1.5 s.
@@ -59,9 +58,9 @@ TimePoint LeaderMonitor::poll() {
   const TimePoint now = context_.host.get_time();
   consensus::RoundTripProbe& probe = log_.get_round_trip_probe();
   const Duration floor = get_turnaround_floor();
-  const Duration max_turnaround = floor + kRoundTripsPerCommit * probe.get_round_trip();
-  const bool can_judge = !log_.is_leading() && log_.is_term_deciding() && !log_.is_catching_up() &&
-                         !log_.is_storage_full();
+  const Duration max_turnaround = floor + kRoundTripsPerCommit * probe.get_round_trip() +
+                                  peers_.get_round_trip(log_.get_leader());
+  const bool can_judge = can_judge_leader();
   // While the probe is overdue too, the delay is the memory nodes', the network's or this
   // process's.
   const bool is_leader_accountable = can_judge && probe.get_pending_duration() <= max_turnaround;
@@ -88,6 +87,11 @@ TimePoint LeaderMonitor::poll() {
   return kNoDeadline;
 }
 
+bool LeaderMonitor::can_judge_leader() const {
+  return !log_.is_leading() && log_.is_term_deciding() && !log_.is_catching_up() &&
+         !log_.is_storage_full();
+}
+
 void LeaderMonitor::update_suspicions() {
   const TimePoint now = context_.host.get_time();
   const Duration own_level = bundle_meters_[context_.self.value].get_level();
@@ -110,7 +114,11 @@ void LeaderMonitor::update_suspicions() {
       log_.set_suspicion(cause, is_suspected);
     }
   };
-  update(Suspicion::kCensorship, level, suspects_censorship_,
+  // With f = 0, the two sides of a partition would depose each other for ever. Clients move
+  // instead.
+  const bool can_vote =
+      context_.config.max_byzantine_replicas > 0 || peers_.is_reachable(log_.get_leader());
+  update(Suspicion::kCensorship, can_vote ? level : Duration::zero(), suspects_censorship_,
          context_.counters.detected_censorship);
   update(Suspicion::kClockSkew, clock_meter_.get_level(), suspects_clock_,
          context_.counters.detected_clock_skew);

@@ -2,8 +2,9 @@
 // submitted, and the log's time. No client has a say.
 //
 // Invariant: a delay counts only while the term decides batches, and only beyond what this
-// replica's own round trip to the memory nodes explains. A stalled log is the failure detector's
-// matter. Thread: the core thread.
+// replica's round trips to the memory nodes and to its peers explain. The failure detector handles
+// a stalled log.
+// Thread: the core thread.
 #pragma once
 
 #include "consensus/replicated_log.h"
@@ -33,6 +34,7 @@ class LeaderMonitor {
   [[nodiscard]] Duration get_turnaround_floor() const;
   // By how much the log's clocks trail the local ones, beyond what a correct leader causes.
   [[nodiscard]] Duration get_excess_clock_lag() const;
+  [[nodiscard]] bool can_judge_leader() const;
   void update_suspicions();
 
   const ReplicaContext& context_;
@@ -46,7 +48,7 @@ class LeaderMonitor {
   TimePoint last_poll_time_;
   // When a level was last above the relay threshold, or the term began.
   TimePoint last_delay_time_;
-  // Terms in a row that ended while this replica voted because of late bundles.
+  // Terms in a row that ended while bundles were late. Quiet periods lower it.
   uint32_t slow_term_count_ = 0;
   bool should_relay_ = false;
   bool suspects_censorship_ = false;

@@ -46,7 +46,11 @@ struct PeerStatus {
   // The sender sends no further MAC for an entry up to this number.
   uint64_t entry_count = 0;
   ClientCapacity capacity = ClientCapacity::kNone;
-  FENCELINE_FIELDS(clock, entry_count, capacity)
+  // On the sender's monotonic clock.
+  TimePoint send_time;
+  // The `send_time` of the recipient's last status, plus the time since that arrived.
+  std::optional<TimePoint> echo_time;
+  FENCELINE_FIELDS(clock, entry_count, capacity, send_time, echo_time)
 };
 
 // From an ingress to every replica: a client's query, all of whose entries the ingress has applied.

@@ -4,16 +4,16 @@ namespace fenceline::sequencer {
 namespace {
 
 // One late status must not stop the leader.
-constexpr int kIntervalsPerStatusExpiry = 3;
+constexpr Duration kStatusExpiry = 3 * kStatusInterval;
+
+uint64_t count_nanoseconds(TimePoint time) { return time.time_since_epoch().count(); }
 
 }  // namespace
 
 void PeerTable::on_link_up(wire::LinkId link, ReplicaId replica, bool is_outgoing) {
   Peer& peer = peers_[replica.value];
   (is_outgoing ? peer.outgoing_link : peer.incoming_link) = link;
-  if (status_) {
-    context_.host.send(link, *status_);
-  }
+  send_status(link, peer);
 }
 
 void PeerTable::on_link_down(wire::LinkId link, ReplicaId replica) {
@@ -27,16 +27,21 @@ void PeerTable::on_link_down(wire::LinkId link, ReplicaId replica) {
     }
   }
   // The peer discards a status that came on `link`.
-  if (status_) {
-    context_.host.send(get_request_link(replica), *status_);
-  }
+  send_status(get_request_link(replica), peer);
 }
 
 void PeerTable::on_status(wire::LinkId link, ReplicaId replica, const PeerStatus& status) {
   Peer& peer = peers_[replica.value];
+  const TimePoint now = context_.host.get_time();
   peer.status_link = link;
-  peer.status_expiry = context_.host.get_time() + kIntervalsPerStatusExpiry * kStatusInterval;
+  peer.status_expiry = now + kStatusExpiry;
   peer.capacity = status.capacity;
+  peer.clock_offset_ns = count_nanoseconds(status.send_time) - count_nanoseconds(now);
+  peer.round_trip.reset();
+  if (status.echo_time) {
+    // A longer one measures a pause or a partition.
+    peer.round_trip = now - std::clamp(*status.echo_time, now - kStatusExpiry, now);
+  }
 }
 
 wire::LinkId PeerTable::get_request_link(ReplicaId replica) const {
@@ -59,6 +64,31 @@ ClientCapacity PeerTable::get_capacity(ReplicaId replica) const {
   return is_running(peer) ? peer.capacity : ClientCapacity::kNone;
 }
 
+Duration PeerTable::get_round_trip(ReplicaId leader) const {
+  std::array<Duration, kMaxNodeCount> round_trips{};
+  for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {
+    if (const Peer& peer = peers_[replica.value]; replica != leader && is_running(peer)) {
+      round_trips[replica.value] = peer.round_trip.value_or(Duration::zero());
+    }
+  }
+  const size_t accomplice_count = std::max(context_.config.max_byzantine_replicas, 1U) - 1;
+  std::ranges::sort(round_trips, std::greater());
+  return round_trips[accomplice_count];
+}
+
+void PeerTable::send_status(wire::LinkId link, const Peer& peer) {
+  if (!status_) {
+    return;
+  }
+  PeerStatus status = *status_;
+  status.send_time = context_.host.get_time();
+  if (is_running(peer)) {
+    status.echo_time =
+        TimePoint(Duration(count_nanoseconds(status.send_time) + peer.clock_offset_ns));
+  }
+  context_.host.send(link, status);
+}
+
 std::optional<ClockStatement> PeerTable::publish_status(uint64_t applied_batch_count,
                                                         Duration lease_time,
                                                         ClientCapacity capacity) {
@@ -73,7 +103,7 @@ std::optional<ClockStatement> PeerTable::publish_status(uint64_t applied_batch_c
                        context_.state.get_entry_count(), capacity};
   on_status({}, context_.self, *status_);
   for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {
-    context_.host.send(get_reply_link(replica), *status_);
+    send_status(get_reply_link(replica), peers_[replica.value]);
   }
   return status_->clock;
 }

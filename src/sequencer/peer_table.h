@@ -27,6 +27,12 @@ class PeerTable {
   // Whether a witness quorum, this replica included, is known to be running.
   [[nodiscard]] bool has_witness_quorum() const;
   [[nodiscard]] ClientCapacity get_capacity(ReplicaId replica) const;
+  // Whether statuses pass in both directions.
+  [[nodiscard]] bool is_reachable(ReplicaId replica) const {
+    return is_running(peers_[replica.value]) && peers_[replica.value].round_trip;
+  }
+  // The longest round trip to a follower that a lying `leader` and its accomplices cannot inflate.
+  [[nodiscard]] Duration get_round_trip(ReplicaId leader) const;
 
   // Sends this replica's status if it is due, and then returns its clock statement. A step of the
   // wall clock and a change of `capacity` make it due at once.
@@ -43,8 +49,12 @@ class PeerTable {
     wire::LinkId status_link;
     TimePoint status_expiry = TimePoint::min();
     ClientCapacity capacity = ClientCapacity::kNone;
+    // The peer's monotonic clock minus this one's, less the delay of its last status. It wraps.
+    uint64_t clock_offset_ns = 0;
+    std::optional<Duration> round_trip;
   };
 
+  void send_status(wire::LinkId link, const Peer& peer);
   [[nodiscard]] bool is_running(const Peer& peer) const {
     return context_.host.get_time() < peer.status_expiry;
   }

@@ -30,6 +30,10 @@ class SubmissionScheduler {
   void fill_bundle(BundleBuilder& builder);
 
   [[nodiscard]] bool is_empty() const { return rotation_.empty(); }
+  [[nodiscard]] bool has_backlog(ClientId client) const {
+    return !is_empty() && client.value < queues_.size() &&
+           !queues_[client.value].entries.is_empty();
+  }
   [[nodiscard]] size_t get_queued_bytes() const { return queued_bytes_; }
   // The time between two visits to a backlogged client; 0 without a standing backlog. It is the
   // shorter of the last two rounds, so that a single stall of the log does not count.

@@ -50,11 +50,13 @@ TEST_P(LyingReplicasTest, LeaderAndSuccessorMisleadNobody) {
 std::string get_test_name(const testing::TestParamInfo<std::string>& info) { return info.param; }
 
 INSTANTIATE_TEST_SUITE_P(, LyingLeaderTest,
-                         testing::Values("equivocate", "forge", "censor", "slow", "silent"),
+                         testing::Values("equivocate", "censor", "slow", "silent", "favor",
+                                         "malform"),
                          get_test_name);
 INSTANTIATE_TEST_SUITE_P(, LyingReplicasTest,
                          testing::Values("equivocate", "forge", "censor", "slow", "silent",
-                                         "false_ack", "depose", "garbage"),
+                                         "false_ack", "depose", "garbage", "marginal", "isolate",
+                                         "withhold_moves", "false_hints", "future_time"),
                          get_test_name);
 
 using LyingFollowersTest = ClusterTest;

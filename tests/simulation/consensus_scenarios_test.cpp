@@ -4,6 +4,7 @@
 
 #include "consensus/replica_protocol.h"
 #include "simulation/promises.h"
+#include "simulation/scripted_ingress.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -129,13 +130,14 @@ TEST_F(ConsensusScenario, EachNodeInTurnHangsWithItsSocketsOpen) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST_F(ConsensusScenario, LeaderThatIsCutOffFromOnlyItsClientsIsDeposed) {
+TEST_F(ConsensusScenario, LeaderThatIsCutOffFromOnlyItsClientsServesThemThroughItsPeers) {
   for (const uint32_t max_byzantine_replicas : {2, 0}) {
     SCOPED_TRACE(max_byzantine_replicas);
     Simulation& simulation = start_cluster(make_options(max_byzantine_replicas));
     simulation.get_network().cut_both_ways({&simulation.get_leader()}, simulation.get_clients());
     simulation.run_for(3s);
-    EXPECT_GT(sum_replica_metric("leader_changes_total", "complaint"), 0);
+    check_waits(simulation, 1500ms);
+    EXPECT_EQ(simulation.get_epoch().term, 0);
     simulation.heal();
     EXPECT_THAT(check_promises(simulation), IsEmpty());
   }

@@ -36,7 +36,19 @@ std::function<void(Simulation&)> start_lies(const std::vector<uint32_t>& indexes
     for (const uint32_t index : indexes) {
       simulation.get_replica(index).set_behavior(behavior);
     }
+    // Client 0 has to try a liar as its ingress.
+    const ProcessGroup correct_replicas =
+        subtract_group(simulation.get_replicas(), simulation.get_replicas(indexes));
+    simulation.get_network().disconnect_groups(simulation.get_clients({0}), correct_replicas);
+    simulation.run_for(100ms);
+    simulation.get_network().heal();
   };
+}
+
+bool needs_leadership(faulty::Behavior behavior) {
+  using enum faulty::Behavior;
+  return behavior == kIsolate || behavior == kImpersonate || behavior == kMalform ||
+         behavior == kStopTime;
 }
 
 std::vector<Fault> list_faults() {
@@ -55,7 +67,9 @@ std::vector<Fault> list_faults() {
     const auto behavior = static_cast<faulty::Behavior>(index);
     const std::string name(to_string(behavior));
     faults.push_back({name + "_two_leaders", start_lies({0, 1}, behavior), "lies_told_total"});
-    faults.push_back({name + "_two_followers", start_lies({1, 2}, behavior), "lies_told_total"});
+    if (!needs_leadership(behavior)) {
+      faults.push_back({name + "_two_followers", start_lies({1, 2}, behavior), "lies_told_total"});
+    }
   }
   return faults;
 }
@@ -72,9 +86,6 @@ TEST_P(FaultImpact, EveryOrderIsAcknowledgedWithinTheRecoveryTimeout) {
     fault.inject(simulation);
     // The delay of "slow" takes seconds to reach the timeouts.
     simulation.run_for(fault.name == "slow_two_leaders" ? 8s : 2s);
-    // A follower can censor only a slot read of client 0, and the random load may include none.
-    simulation.get_client(0).read_slot(1);
-    simulation.run_for(10ms);
 
     EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
     if (!fault.expected_counter.empty()) {

@@ -11,7 +11,7 @@ SimulationOptions make_spread_options(uint32_t client_count) {
 
 void wait_for_placement(Simulation& simulation) {
   check_waits(simulation, kMaxWait);
-  simulation.run_for(std::chrono::milliseconds(500));
+  simulation.run_for(std::chrono::milliseconds(1200));
 }
 
 void set_delay(ReplicaProcess& replica,

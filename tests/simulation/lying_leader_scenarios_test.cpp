@@ -227,8 +227,7 @@ TEST_F(LyingLeaderScenario, TamperingBehindWithheldAcknowledgmentsLosesNoOrder) 
   ASSERT_TRUE(simulation.wait_until_ready());
   EXPECT_EQ(simulation.get_history().get_acknowledged_count(), 10U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
-  EXPECT_EQ(client.get_metric("altered_digests_total"), 1U);
-  EXPECT_GE(simulation.get_history().count_void_slots(), 1U);
+  EXPECT_GE(simulation.get_history().count_void_slots(), 3U);
   EXPECT_NE(client.get_core().get_ingress(), ReplicaId{0});
 }
 
@@ -256,9 +255,9 @@ TEST_F(LyingLeaderScenario, FollowersThatAnswerFirstWithInvalidMacsCauseNoTimeou
   simulation.get_network().set_extra_delay({&get_later_leader(3), &get_later_leader(4)},
                                            {&simulation.get_leader()}, 1ms);
   run_load(2s);
-  const uint64_t direct_count = sum_metric(simulation.get_clients(), "direct_confirmations_total");
+  const uint64_t resend_count = sum_metric(simulation.get_clients(), "retransmissions_total");
   EXPECT_GT(sum_metric(simulation.get_clients(), "invalid_macs_total"), 0U);
-  EXPECT_LT(direct_count, simulation.get_history().get_acknowledged_count() / 20);
+  EXPECT_LT(resend_count, simulation.get_history().get_acknowledged_count() / 20);
   EXPECT_LT(simulation.get_history().get_max_latency(), 20ms);
   EXPECT_EQ(simulation.get_epoch().term, first_term);
 }

@@ -18,13 +18,13 @@ void submit_from_all_clients(Simulation& simulation, size_t order_count, size_t 
 TEST(OverloadScenario, BacklogStaysOutsideTheLeaderAndEarnsNoVote) {
   Simulation simulation(make_spread_options(100));
   wait_for_placement(simulation);
-  // Each ingress commits one window of 64 KiB in 20 ms, and has 50 windows to submit.
+  // The leader then waits for trims, and needs over 3 s for these 16 MB.
   simulation.get_network().set_extra_delay(simulation.get_memory_nodes(), simulation.get_replicas(),
                                            20ms);
   submit_from_all_clients(simulation, 160, kKiB);
   simulation.run_for(500ms);
   EXPECT_GT(simulation.get_replica(3).get_metric("queued_submission_bytes"), 0U);
-  check_waits(simulation, kMaxWait);
+  check_waits(simulation, kRecoveryTimeout);
   EXPECT_EQ(sum_metric(simulation.get_replicas(), "lies_detected_total"), 0U);
   check_term(simulation, 0);
   EXPECT_THAT(check_promises(simulation), IsEmpty());

@@ -114,7 +114,8 @@ class SafetyFixture : public testing::Test {
   // Leaves client 0's order on all nodes but `skipped_nodes`, with that client and all replicas
   // down.
   void write_order_and_stop(const Indexes& skipped_nodes) {
-    crash_all(simulation.get_replicas({1, 2, 3, 4}));
+    // A leader that sees its followers crash proposes no more orders.
+    std::ranges::for_each(simulation.get_replicas({1, 2, 3, 4}), &Process::pause);
     simulation.run_for(kStepTime);
     network.cut_one_way({&leader}, simulation.get_memory_nodes(skipped_nodes));
     submit_order(0);
@@ -365,7 +366,9 @@ TEST_F(CrashOnlySafetyScenario, SecondProcessGetsNoGrantInAClaimedEpoch) {
   ASSERT_TRUE(simulation.wait_until_ready());
   twin.crash();
 
-  // The first process tries to leave a longer log on nodes 3 and 4.
+  // The first process tries to leave a longer log on nodes 3 and 4. A higher round would be
+  // legitimate.
+  hold_messages<memory::FenceRequest>();
   leader.resume();
   network.release_frames({&leader}, simulation.get_memory_nodes());
   network.restore_routes({&leader}, simulation.get_clients());

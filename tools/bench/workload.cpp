@@ -30,8 +30,11 @@ constexpr std::array kActionNames = {
     "resume", "partition", "heal",          "reconnect_clients", "lie"};
 constexpr std::array kDynamicTargetNames = {"leader", "follower", "previous"};
 constexpr std::array kDistributionNames = {"uniform", "zipf"};
-constexpr std::array kBehaviorNames = {"equivocate", "forge",     "censor", "slow",
-                                       "silent",     "false_ack", "depose", "garbage"};
+constexpr std::array kBehaviorNames = {
+    "equivocate",  "forge",           "censor",       "slow",        "silent",
+    "false_ack",   "depose",          "garbage",      "marginal",    "favor",
+    "isolate",     "impersonate",     "slow_ingress", "void",        "withhold_moves",
+    "false_hints", "rewrite_history", "malform",      "future_time", "stop_time"};
 
 constexpr double kMaxValue = 1e9;
 constexpr double kMaxSubscriberCount = 256;
