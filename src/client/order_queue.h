@@ -26,6 +26,11 @@ class OrderQueue {
                                            Duration timeout);
 
   [[nodiscard]] bool has_unsealed_orders() const { return orders_.contains_index(first_unsealed_); }
+  // Whether the next run could take no further order.
+  [[nodiscard]] bool has_full_run() const {
+    return get_next_number() - first_unsealed_ >=
+           std::min(sequencer::kMaxOrdersPerEntry, options_.max_pending_orders);
+  }
   // Seals the oldest unsealed orders, which must exist: as many as fit in one entry. The run is
   // valid until the next call.
   [[nodiscard]] OrderRun take_run();

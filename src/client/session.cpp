@@ -347,7 +347,8 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
   if ((!orders_.has_unsealed_orders() && !should_close) || selector_.is_storage_full()) {
     return kNoDeadline;
   }
-  if (now < last_submission_time_ + submission_interval_) {
+  // The interval makes orders share entries, so a full entry would wait in vain.
+  if (now < last_submission_time_ + submission_interval_ && !orders_.has_full_run()) {
     return last_submission_time_ + submission_interval_;
   }
   if (log.get_entry_count() == 0) {

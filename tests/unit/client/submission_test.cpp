@@ -120,6 +120,15 @@ TEST_F(SubmissionTest, OrdersShareOneEntryPerIntervalUntilTheIngressWithdrawsIt)
   EXPECT_THAT(decide_orders({"e", "f"}), SizeIs(2));
 }
 
+TEST_F(SubmissionTest, FullEntryDoesNotWaitForTheInterval) {
+  cluster.start_ready_client();
+  cluster.submission_interval_us = 100'000;
+  cluster.send_acknowledgment(decide_orders({"a"})[0]);
+  EXPECT_EQ(
+      decide_orders(std::vector<std::string>(sequencer::kMaxOrdersPerEntry, "b")).at(0).order_count,
+      sequencer::kMaxOrdersPerEntry);
+}
+
 TEST_F(SubmissionTest, IntervalIsCappedBelowTheTimeout) {
   cluster.start_ready_client();
   cluster.submission_interval_us = UINT32_MAX;
