@@ -8,7 +8,7 @@ namespace {
 using consensus::Suspicion;
 
 // Covers the leader's scheduling and batching. A lying leader can add this much and stay.
-constexpr Duration kTurnaroundFloor = std::chrono::milliseconds(4);
+constexpr Duration kTurnaroundFloor = std::chrono::milliseconds(3);
 // The write and, on the backup path, the echo each wait for the group commit in progress.
 constexpr int kRoundTripsPerCommit = 4;
 // The level of a DelayMeter at which a replica votes. It outlasts two TCP retransmission timeouts,

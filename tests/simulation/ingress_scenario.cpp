@@ -11,6 +11,10 @@ SimulationOptions make_spread_options(uint32_t client_count) {
 
 void wait_for_placement(Simulation& simulation) {
   check_waits(simulation, kMaxWait);
+  // A client follows hints only after a prompt answer, and its opening waited for the cluster.
+  for (size_t index = 0; index < simulation.get_clients().size(); ++index) {
+    simulation.get_client(index).read_latest_slot();
+  }
   simulation.run_for(std::chrono::milliseconds(1200));
 }
 

@@ -177,9 +177,10 @@ TEST_F(LyingLeaderScenario, ReadOnlyClientLeavesTwoReplicasThatIgnoreIt) {
   get_later_leader(0).set_behavior(Behavior::kCensor);
   get_later_leader(1).set_behavior(Behavior::kCensor);
   simulation.run_for(50ms);
+  const size_t read_count = simulation.get_history().get_completed_read_count();
   reader.read_latest_slot();
   check_waits(simulation, kMaxWait);
-  EXPECT_EQ(simulation.get_history().get_completed_read_count(), 1U);
+  EXPECT_EQ(simulation.get_history().get_completed_read_count(), read_count + 1);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
@@ -227,7 +228,8 @@ TEST_F(LyingLeaderScenario, TamperingBehindWithheldAcknowledgmentsLosesNoOrder) 
   ASSERT_TRUE(simulation.wait_until_ready());
   EXPECT_EQ(simulation.get_history().get_acknowledged_count(), 10U);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
-  EXPECT_GE(simulation.get_history().count_void_slots(), 3U);
+  // The entries after the altered one do not apply.
+  EXPECT_EQ(simulation.get_history().count_void_slots(), 1U);
   EXPECT_NE(client.get_core().get_ingress(), ReplicaId{0});
 }
 

@@ -108,6 +108,29 @@ TEST(WitnessQuorumScenario, LeaderSequencesNothingThatTooFewReplicasCanAcknowled
   }
 }
 
+TEST(StaleReplicaScenario, ReplicasThatLagStateNoOldSlot) {
+  Simulation simulation;
+  wait_for_placement(simulation);
+  // A subscriber then delivers the order 50 ms before any replica applies it.
+  simulation.get_network().set_extra_delay(simulation.get_memory_nodes(), simulation.get_replicas(),
+                                           50ms);
+  ASSERT_EQ(simulation.get_client(0).submit_orders(1), 1U);
+  ASSERT_TRUE(simulation.wait_until([&] { return !simulation.get_history().get_slots().empty(); }));
+  size_t status_count = 0;
+  simulation.get_network().set_frame_filter([&](Process& sender, Process& /*receiver*/,
+                                                ByteView frame) {
+    if (const auto answer = faulty::decode_frame<sequencer::PeerAnswer>(frame);
+        answer && answer->status) {
+      ++status_count;
+      simulation.get_history().record_latest_slot(sender.get_name(), 1, answer->status->last_slot);
+    }
+    return FrameAction::kDeliver;
+  });
+  simulation.get_client(1).read_latest_slot();
+  EXPECT_TRUE(simulation.wait_until([&] { return status_count >= 4; }));
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 TEST(RestartScenario, RestartedFollowersDeposeACensor) {
   Simulation simulation(make_spread_options());
   wait_for_placement(simulation);

@@ -17,7 +17,9 @@ using testing::IsEmpty;
 // bundles, and relays signed ones that are new, already decided or invalid.
 class Provocation final : public faulty::Lie {
  public:
-  using Lie::Lie;
+  // Without `has_new_bundles`, it only repeats one bundle.
+  Provocation(faulty::LieContext& context, bool has_new_bundles)
+      : Lie(context), has_new_bundles_(has_new_bundles) {}
 
   TimePoint poll() override {
     if (get_time() < next_time_) {
@@ -25,7 +27,8 @@ class Provocation final : public faulty::Lie {
     }
     const faulty::LieContext& context = get_context();
     broadcast_lie(Role::kMemoryNode, memory::TermRequest{context.epoch.term + 1});
-    sequencer::Bundle bundle{.ingress = context.self, .number = ++step_count_ / 4};
+    step_count_ += has_new_bundles_ ? 1 : 0;
+    sequencer::Bundle bundle{.ingress = context.self, .number = step_count_ / 4};
     for (int copy = 0; copy < 200; ++copy) {
       broadcast_lie(Role::kReplica, sequencer::BundleSubmission{.bundle = bundle});
     }
@@ -37,6 +40,7 @@ class Provocation final : public faulty::Lie {
   }
 
  private:
+  bool has_new_bundles_;
   TimePoint next_time_;
   uint64_t step_count_ = 0;
 };
@@ -56,6 +60,13 @@ class TurnaroundScenario : public testing::Test {
     simulation.get_replica(1).set_behavior(Behavior::kDepose);
     simulation.get_replica(2).set_behavior(Behavior::kDepose);
   }
+  void add_two_provocations(bool has_new_bundles) {
+    for (const size_t index : {1, 2}) {
+      simulation.get_replica(index).set_lie([=](faulty::LieContext& context) {
+        return std::make_unique<Provocation>(context, has_new_bundles);
+      });
+    }
+  }
   void stop_periodically(Process& process, int period_count) {
     for (int period = 0; period < period_count; ++period) {
       process.pause();
@@ -67,9 +78,10 @@ class TurnaroundScenario : public testing::Test {
   void check_equal_latencies() {
     const Duration favored_latency = get_median_latency(simulation, 2s, 0);
     for (uint32_t client = 1; client < 5; ++client) {
-      if (get_median_latency(simulation, 2s, client) - favored_latency > 10ms) {
-        simulation.get_history().report_violation("P5: client {} is over 10 ms behind client 0",
-                                                  client);
+      const Duration excess = get_median_latency(simulation, 2s, client) - favored_latency;
+      if (excess > 10ms) {
+        simulation.get_history().report_violation("P5: client {} is {} us behind client 0", client,
+                                                  excess / 1us);
       }
     }
   }
@@ -130,6 +142,22 @@ TEST_F(TurnaroundScenario, LeaderThatServesOnlyRelayedBundlesIsHarmless) {
   check_equal_latencies();
   expect_term(0);
 }
+
+// The parameter is the delay in milliseconds.
+class DelayedTurnaroundScenario : public TurnaroundScenario,
+                                  public testing::WithParamInterface<int> {};
+
+TEST_P(DelayedTurnaroundScenario, LeaderThatDelaysEveryBundleIsDeposedOrHarmless) {
+  add_silent_accomplice();
+  set_delay(simulation.get_leader(), [](const faulty::Request& request) {
+    return request.ingress ? GetParam() * 1ms : 0ms;
+  });
+  simulation.run_for(5s);
+  check_equal_latencies();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, DelayedTurnaroundScenario, testing::Values(4, 5, 6, 7));
 
 TEST_F(TurnaroundScenario, LeaderCanForgeUnderEachNameOnlyOncePerTerm) {
   simulation.get_leader().set_behavior(Behavior::kImpersonate);
@@ -198,11 +226,14 @@ TEST_F(TurnaroundScenario, FollowerDoesNotBlameTheLeaderForItsOwnLag) {
   expect_term(0);
 }
 
+TEST_F(TurnaroundScenario, RepeatedRelayOfADecidedBundleEarnsNoVote) {
+  add_two_provocations(/*has_new_bundles=*/false);
+  simulation.run_for(1s);
+  expect_term(0);
+}
+
 TEST_F(TurnaroundScenario, FloodsAndFalseRelaysEarnNoVote) {
-  for (const size_t index : {1, 2}) {
-    simulation.get_replica(index).set_lie(
-        [](faulty::LieContext& context) { return std::make_unique<Provocation>(context); });
-  }
+  add_two_provocations(/*has_new_bundles=*/true);
   simulation.run_for(2s);
   EXPECT_GT(simulation.get_replica(3).get_metric("forwarded_bundles_total"), 20U);
   EXPECT_EQ(simulation.get_replica(3).get_metric("lies_detected_total", "bad_signature"), 2U);

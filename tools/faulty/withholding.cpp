@@ -21,9 +21,9 @@ std::unique_ptr<Lie> make_slowdown(LieContext& context) {
   return make_delay(context, [](const Request& request) { return request.lie_age / 4; });
 }
 
-// "marginal". Stays just inside every deadline: it delays each bundle by almost the turnaround
-// floor, stalls bundles for almost a third of the time, and delays its own clients, except client
-// 0, by almost their timeout.
+// "marginal". Stays just inside every deadline: it delays each bundle by almost the allowed
+// turnaround, stalls bundles for almost a third of the time, and delays its own clients, except
+// client 0, by almost their timeout.
 std::unique_ptr<Lie> make_marginal_delay(LieContext& context) {
   const Duration client_delay = context.config.tuning.ingress_timeout * 4 / 5;
   return make_delay(context, [client_delay](const Request& request) -> Duration {
