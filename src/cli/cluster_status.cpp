@@ -40,7 +40,32 @@ uint32_t compute_surplus(uint32_t node_count, uint32_t quorum_size) {
   return std::max(node_count, quorum_size) - quorum_size;
 }
 
+void add_memory_node(ClusterStatus& status, const Metrics& metrics) {
+  const uint64_t first_slot = metrics.get_value("retention_slot") + 1;
+  // A node that rejoins claims the whole history until it has mirrored what is retained.
+  const bool is_whole = metrics.get_value("healthy") != 0;
+  const Epoch epoch{metrics.get_value("term"), static_cast<uint32_t>(metrics.get_value("round"))};
+  if (!status.epoch || (is_whole && (first_slot < status.first_slot ||
+                                     count_nodes_in_state(status, "healthy") == 0))) {
+    status.first_slot = first_slot;
+    status.retention = {
+        metrics.get_value("retention_max_bytes"),
+        std::chrono::microseconds(metrics.get_value("retention_max_age_microseconds"))};
+  }
+  status.epoch = std::max(status.epoch.value_or(epoch), epoch);
+}
+
 }  // namespace
+
+std::string describe_retention(const memory::RetentionRule& rule) {
+  const std::string size = fmt::format("{} bytes", rule.max_bytes);
+  const std::string age =
+      fmt::format("{} seconds", std::chrono::duration<double>(rule.max_age).count());
+  if (rule.max_age == Duration::zero()) {
+    return rule.max_bytes == 0 ? "all history" : size + " of history";
+  }
+  return (rule.max_bytes == 0 ? age : fmt::format("at most {} and {}", size, age)) + " of history";
+}
 
 std::string_view NodeStatus::get_state() const {
   return metrics ? monitoring::assess_node_health(node.role, *metrics).state : "down";
@@ -75,9 +100,7 @@ ClusterStatus StatusReader::read_status() const {
   ClusterStatus status;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (nodes[index].role == Role::kMemoryNode && replies[index]) {
-      const Epoch epoch{replies[index]->get_value("term"),
-                        static_cast<uint32_t>(replies[index]->get_value("round"))};
-      status.epoch = std::max(status.epoch.value_or(epoch), epoch);
+      add_memory_node(status, *replies[index]);
     }
     status.nodes.push_back({nodes[index], std::move(replies[index])});
   }

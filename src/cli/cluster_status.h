@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "memory_protocol/protocol.h"
 
 namespace fenceline::cli {
 
@@ -23,6 +24,9 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   // Empty if no memory node answered.
   std::optional<Epoch> epoch;
+  // The lowest slot that a healthy memory node retains, and the rule of that node.
+  uint64_t first_slot = 1;
+  memory::RetentionRule retention;
   uint64_t last_slot = 0;
   // The number of the last applied config::RegistryChange.
   uint64_t registry_number = 0;
@@ -33,6 +37,9 @@ struct ClusterStatus {
 
   [[nodiscard]] std::vector<Principal> list_reachable_nodes(Role role) const;
 };
+
+// For example "500000000000 bytes of history".
+[[nodiscard]] std::string describe_retention(const memory::RetentionRule& rule);
 
 // Queries a cluster with one key.
 class StatusReader {

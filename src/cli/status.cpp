@@ -58,15 +58,20 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
 
 std::string format_json(const config::ClusterConfig& config, const ClusterStatus& status) {
   const std::optional<Epoch>& epoch = status.epoch;
-  Json json = {{"leader", epoch ? Json(config.get_leader(epoch->term).value) : Json()},
-               {"term", epoch ? Json(epoch->term) : Json()},
-               {"round", epoch ? Json(epoch->round) : Json()},
-               {"path", epoch ? Json(get_path_name(*epoch)) : Json()},
-               {"last_slot", status.last_slot},
-               {"committing", status.is_committing},
-               {"tolerable_failures",
-                {{"replicas", status.tolerable_replica_failures},
-                 {"memory_nodes", status.tolerable_memory_node_failures}}}};
+  Json json = {
+      {"leader", epoch ? Json(config.get_leader(epoch->term).value) : Json()},
+      {"term", epoch ? Json(epoch->term) : Json()},
+      {"round", epoch ? Json(epoch->round) : Json()},
+      {"path", epoch ? Json(get_path_name(*epoch)) : Json()},
+      {"first_slot", status.first_slot},
+      {"last_slot", status.last_slot},
+      {"retention",
+       {{"max_bytes", status.retention.max_bytes},
+        {"max_age_seconds", std::chrono::duration<double>(status.retention.max_age).count()}}},
+      {"committing", status.is_committing},
+      {"tolerable_failures",
+       {{"replicas", status.tolerable_replica_failures},
+        {"memory_nodes", status.tolerable_memory_node_failures}}}};
   for (const NodeStatus& node : status.nodes) {
     json[node.node.role == Role::kReplica ? "replicas" : "memory_nodes"].push_back(
         convert_node_to_json(config, node));
@@ -108,6 +113,8 @@ std::string format_table(const config::ClusterConfig& config, const ClusterStatu
     text += fmt::format("Leader replica-{}, term {}, round {}, {} path\n",
                         config.get_leader(status.epoch->term).value, status.epoch->term,
                         status.epoch->round, get_path_name(*status.epoch));
+    text += fmt::format("Keeping {}, from slot {}\n", describe_retention(status.retention),
+                        status.first_slot);
   }
   text += fmt::format("Further failures tolerated: {} of the replicas, {} of the memory nodes\n\n",
                       status.tolerable_replica_failures, status.tolerable_memory_node_failures);

@@ -1,5 +1,6 @@
 #include "history/verify.h"
 
+#include <algorithm>
 #include <future>
 
 #include "base/error.h"
@@ -111,6 +112,29 @@ void add_claims(const std::vector<Result<VerifiedHistory>>& histories, DigestCla
   }
 }
 
+// Fails each node that starts later than a majority does, unless the retention rule explains it.
+void compare_retained_ranges(const ClusterSnapshot& snapshot,
+                             std::vector<Result<VerifiedHistory>>& histories) {
+  const auto get_table = [&](size_t node) { return snapshot.get_views()[node].get_table(); };
+  std::vector<uint64_t> removed_slot_counts;
+  for (size_t node = 0; node < histories.size(); ++node) {
+    removed_slot_counts.push_back(histories[node] ? get_table(node).retained_seek_key : UINT64_MAX);
+  }
+  std::ranges::sort(removed_slot_counts);
+  const uint64_t majority_count =
+      removed_slot_counts[snapshot.get_config().get_quorums().memory_majority - 1];
+  for (size_t node = 0; node < histories.size(); ++node) {
+    if (const memory::PermissionTable table = get_table(node);
+        histories[node] && table.health.can_retain_more &&
+        table.retained_seek_key > majority_count) {
+      histories[node] = make_error(ErrorCode::kUnavailable,
+                                   "the node lacks the retained slots {} to {}; run it together "
+                                   "with its peers, from which it copies them",
+                                   majority_count + 1, table.retained_seek_key);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Result<VerifiedHistory>> verify_histories(ClusterSnapshot& snapshot) {
@@ -142,6 +166,7 @@ std::vector<Result<VerifiedHistory>> verify_histories(ClusterSnapshot& snapshot)
       history = check_claims(*history, claims).map([&] { return *history; });
     }
   }
+  compare_retained_ranges(snapshot, histories);
   return histories;
 }
 

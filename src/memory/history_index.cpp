@@ -150,19 +150,13 @@ void HistoryIndex::remove_before(uint64_t batch_count) {
 }
 
 void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now) {
-  // A checkpoint before the first timestamped batch has no age; it takes that of the first with
-  // one.
-  const auto first_dated =
-      std::find_if(intervals_.begin(), intervals_.end(),
-                   [](const Interval& interval) { return interval.timestamp != WallTime{}; });
-  const WallTime first_timestamp = first_dated == intervals_.end() ? now : first_dated->timestamp;
+  const WallTime time = std::min(now, intervals_.back().timestamp);
   uint64_t remaining_bytes = disk_bytes_;
   size_t count = 0;
   for (; count + 1 < intervals_.size(); ++count) {
     const Interval& oldest = intervals_[count + 1];
     const bool is_too_large = rule.max_bytes > 0 && remaining_bytes > rule.max_bytes;
-    const bool is_too_old = rule.max_age > Duration::zero() &&
-                            std::max(oldest.timestamp, first_timestamp) < now - rule.max_age;
+    const bool is_too_old = is_expired(oldest, rule, time);
     // The newest interval always stays: learners that are slightly behind the trim read it.
     if ((!is_too_large && !is_too_old) || count + 2 == intervals_.size()) {
       break;
@@ -170,6 +164,33 @@ void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now) {
     remaining_bytes -= oldest.disk_bytes;
   }
   remove_oldest(count);
+}
+
+RetentionEstimate HistoryIndex::estimate_retention(const RetentionRule& rule, WallTime now) const {
+  HistoryIndex copy = *this;
+  copy.apply_retention(rule, now);
+  return {get_origin().seek_key, copy.get_origin().seek_key};
+}
+
+void HistoryIndex::extend_origin(const Interval& origin) {
+  FENCELINE_CHECK(origin.batch_count < get_origin().batch_count);
+  intervals_.insert(intervals_.begin(), Interval{origin.batch_count, origin.history_digest,
+                                                 origin.seek_key, origin.timestamp});
+  update_totals();
+}
+
+bool HistoryIndex::can_retain_more(const RetentionRule& rule) const {
+  return (rule.max_bytes == 0 || disk_bytes_ < rule.max_bytes / 2) &&
+         !is_expired(get_origin(), rule, intervals_.back().timestamp);
+}
+
+bool HistoryIndex::is_expired(const Interval& interval, const RetentionRule& rule,
+                              WallTime time) const {
+  // A checkpoint before the first timestamped batch takes the time of the first that has one.
+  const auto first_dated = std::ranges::find_if(
+      intervals_, [](const Interval& candidate) { return candidate.timestamp != WallTime{}; });
+  return rule.max_age > Duration::zero() && first_dated != intervals_.end() &&
+         std::max(interval.timestamp, first_dated->timestamp) < time - rule.max_age;
 }
 
 size_t HistoryIndex::find_interval(uint64_t batch) const {

@@ -36,7 +36,14 @@ class HistoryIndex {
   void remove_checkpoint(uint64_t batch_count);
   // Makes the newest checkpoint at or below `batch_count` the origin.
   void remove_before(uint64_t batch_count);
+  // An interval is too old only if both `now` and the time of the newest checkpoint say so.
   void apply_retention(const RetentionRule& rule, WallTime now);
+  [[nodiscard]] RetentionEstimate estimate_retention(const RetentionRule& rule, WallTime now) const;
+  // Starts the history at a peer's earlier `origin`. All that this adds is missing.
+  void extend_origin(const Interval& origin);
+  // Whether `rule` clearly keeps the batches before the origin. Nodes need different amounts of
+  // disk space for the same batches, so only a history below half of the size limit counts.
+  [[nodiscard]] bool can_retain_more(const RetentionRule& rule) const;
 
   [[nodiscard]] const std::vector<Interval>& get_intervals() const { return intervals_; }
   [[nodiscard]] const Interval& get_origin() const { return intervals_.front(); }
@@ -72,6 +79,9 @@ class HistoryIndex {
     storage::Position position;
   };
 
+  // Whether the batches up to `interval` are older than `rule` allows at `time`.
+  [[nodiscard]] bool is_expired(const Interval& interval, const RetentionRule& rule,
+                                WallTime time) const;
   void merge_into_next(size_t index);
   void merge_smallest_intervals();
   void remove_oldest(size_t count);

@@ -14,7 +14,7 @@ bool holds_any(const Request& request) {
 }
 
 bool is_permitted(const Request& request, Role role) {
-  if (holds_any<OperatorRequest>(request)) {
+  if (holds_any<OperatorRequest, RetentionQuery>(request)) {
     return role == Role::kOperator;
   }
   if (holds_any<SummaryRequest>(request)) {
@@ -134,6 +134,9 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("history_bytes", history.get_disk_bytes());
   metrics.add_gauge("history_checkpoints", history.get_intervals().size());
   metrics.add_gauge("retention_slot", history.get_origin().seek_key);
+  const RetentionRule& rule = state_->get_control().retention;
+  metrics.add_gauge("retention_max_bytes", rule.max_bytes);
+  metrics.add_gauge("retention_max_age_microseconds", rule.max_age / std::chrono::microseconds(1));
   metrics.add_counter("damaged_ranges_total", context_.reader.get_damage_count());
   metrics.add_counter("excess_links_total", excess_link_count_);
   metrics.add_counter("rejected_frames_total", rejected_frame_count_);
@@ -156,6 +159,10 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
       [&](const OperatorRequest& command) {
         operator_.handle_request(link, command);
         run_maintenance();
+      },
+      [&](const RetentionQuery& query) {
+        context_.host.send(link, state_->get_history().estimate_retention(
+                                     query.rule, context_.host.get_wall_time()));
       },
       [&](const WatchRequest& watch) { watches_.handle_watch(link, sender, watch); },
       [&](const SyncRequest& sync) { watches_.handle_sync(link, sync); },
@@ -183,15 +190,24 @@ void MemoryCore::run_maintenance() {
   apply_node_changes();
   rejoin_.advance_state();
   permissions_.apply_requests();
+  maintain_history();
+  report_health();
+}
+
+void MemoryCore::maintain_history() {
   HistoryIndex& history = state_->get_history();
+  const Interval* replicated_origin = exchange_.find_replicated_origin();
   // An old disk can hold a rule that the operator has since relaxed.
   if (const ControlState& control = state_->get_control(); !control.is_waiting) {
     history.apply_retention(control.retention, context_.host.get_wall_time());
+    if (replicated_origin != nullptr && history.can_retain_more(control.retention) &&
+        replicated_origin->batch_count < history.get_origin().batch_count) {
+      history.extend_origin(*replicated_origin);
+    }
   }
-  if (history.get_gaps().empty() || exchange_.is_history_replicated()) {
+  if (history.get_gaps().empty() || replicated_origin != nullptr) {
     state_->get_resolver().release_logs();
   }
-  report_health();
 }
 
 bool MemoryCore::is_healthy() const {
@@ -201,7 +217,9 @@ bool MemoryCore::is_healthy() const {
 }
 
 void MemoryCore::report_health() {
-  permissions_.publish_health({is_healthy(), writes_.get_active_replicas()});
+  permissions_.publish_health(
+      {is_healthy(), writes_.get_active_replicas(),
+       state_->get_history().can_retain_more(state_->get_control().retention)});
   const storage::Store& store = state_->get_store();
   if (std::exchange(logged_fault_, store.get_fault()) != store.get_fault() && store.get_error()) {
     context_.host.write_log(

@@ -53,6 +53,7 @@ class MemoryCore final : public wire::Endpoint {
 
   // The work that is not tied to one request. It also retries whatever a full disk refused.
   void run_maintenance();
+  void maintain_history();
   [[nodiscard]] bool is_healthy() const;
   void report_health();
   void apply_node_changes();

@@ -263,7 +263,7 @@ void Mirror::fail_request(std::optional<ReadStatus> status) {
   end_request();
   select_next_source();
   task_->refusal_count += status ? 1 : 0;
-  task_->is_out_of_retention |= status == ReadStatus::kOutOfRetention;
+  task_->out_of_retention_count += status == ReadStatus::kOutOfRetention ? 1 : 0;
   if (++task_->failure_count + 1 >= context_.config.get_memory_node_count()) {
     abandon_task(*task_);
   }
@@ -271,11 +271,11 @@ void Mirror::fail_request(std::optional<ReadStatus> status) {
 
 void Mirror::abandon_task(const Task& task) {
   HistoryIndex& history = context_.state.get_history();
-  const bool majority_lacks_data =
-      task.refusal_count + 1 >= context_.config.get_quorums().memory_majority;
+  const uint32_t majority = context_.config.get_quorums().memory_majority;
+  const bool majority_lacks_data = task.refusal_count + 1 >= majority;
   const auto* split = std::get_if<SplitInterval>(&task.goal);
   const auto* repair = std::get_if<RepairCheckpoint>(&task.goal);
-  if (split != nullptr && task.is_out_of_retention) {
+  if (split != nullptr && task.out_of_retention_count >= majority) {
     history.remove_before(split->end_batch);
   } else if (split != nullptr && majority_lacks_data) {
     // Each peer has a gap here too, but together they may hold every batch.

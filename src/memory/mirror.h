@@ -48,7 +48,7 @@ class Mirror {
     // Since the task last made progress: the peers tried, and those that answered without the data.
     uint32_t failure_count = 0;
     uint32_t refusal_count = 0;
-    bool is_out_of_retention = false;
+    uint32_t out_of_retention_count = 0;
   };
   // A peer's trim point that this node has not reached, and when it was first seen.
   struct TrimLag {

@@ -116,6 +116,9 @@ bool NodeState::write_control(const ControlState& control) {
 bool NodeState::install_checkpoint(const StoredCheckpoint& stored) {
   const Checkpoint& checkpoint = stored.certified.checkpoint;
   FENCELINE_CHECK(get_trim_point().is_before(checkpoint.prefix));
+  if (resolver_.is_full()) {
+    return false;
+  }
   if (checkpoint.prefix.epoch > control_.epoch) {
     ControlState control = control_;
     control.enter_epoch(checkpoint.prefix.epoch);

@@ -31,6 +31,7 @@ class NodeState {
   [[nodiscard]] bool write_echo(const EchoRecord& record, wire::CausalPath path);
   bool write_control(const ControlState& control);
   // Trims to a checkpoint that is newer than the installed one, and enters its epoch if need be.
+  // It also fails while RangeResolver::is_full.
   [[nodiscard]] bool install_checkpoint(const StoredCheckpoint& stored);
   // Adds a checkpoint at or below the installed one to the history.
   [[nodiscard]] bool add_mirrored_checkpoint(const StoredCheckpoint& stored);

@@ -50,13 +50,17 @@ TimePoint PeerExchange::send_statuses() {
   return next_status_time_;
 }
 
-bool PeerExchange::is_history_replicated() const {
-  const auto holds_history = [&](const auto& entry) {
-    const PeerStatus& status = entry.second.status;
-    return status.has_all_batches && !status.trim_point.is_before(context_.state.get_trim_point());
-  };
-  return std::count_if(peers_.begin(), peers_.end(), holds_history) >=
-         context_.config.get_quorums().memory_majority;
+const Interval* PeerExchange::find_replicated_origin() const {
+  std::vector<const Interval*> origins;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.status.has_all_batches &&
+        !peer.status.trim_point.is_before(context_.state.get_trim_point())) {
+      origins.push_back(&peer.status.origin);
+    }
+  }
+  std::ranges::sort(origins, {}, &Interval::batch_count);
+  const uint32_t majority = context_.config.get_quorums().memory_majority;
+  return origins.size() < majority ? nullptr : origins[majority - 1];
 }
 
 PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
@@ -75,6 +79,7 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
   status.is_first_start = rejoin_.is_first_start();
   status.trim_point = state.get_trim_point();
   status.has_all_batches = state.get_history().get_gaps().empty() && state.is_history_saved();
+  status.origin = state.get_history().get_origin();
   status.unresolved_ranges = state.get_resolver().get_unresolved_ranges();
   status.missing_batches = state.get_history().get_gaps();
   return status;

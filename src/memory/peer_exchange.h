@@ -24,8 +24,9 @@ class PeerExchange {
 
   // Sends a round of statuses if one is due, and returns the time of the next.
   TimePoint send_statuses();
-  // Whether q peers durably hold all batches below this node's trim point.
-  [[nodiscard]] bool is_history_replicated() const;
+  // The earliest checkpoint from which q peers durably hold all batches up to this node's trim
+  // point, or nullptr. It is valid until the next status arrives.
+  [[nodiscard]] const Interval* find_replicated_origin() const;
 
  private:
   [[nodiscard]] PeerStatus make_status(MemoryNodeId recipient) const;

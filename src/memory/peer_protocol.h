@@ -23,14 +23,16 @@ struct PeerStatus {
   LogPrefix trim_point;
   // The sender durably holds every retained batch below `trim_point`.
   bool has_all_batches = false;
+  // The checkpoint at which its retained history starts.
+  Interval origin;
   std::vector<DecidedRange> unresolved_ranges;
   // The gaps in the sender's history.
   std::vector<BatchRange> missing_batches;
   // The disk space that the receiver's `missing_batches` take on the sender.
   uint64_t receiver_missing_bytes = 0;
   FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation, control,
-                   is_first_start, trim_point, has_all_batches, unresolved_ranges, missing_batches,
-                   receiver_missing_bytes)
+                   is_first_start, trim_point, has_all_batches, origin, unresolved_ranges,
+                   missing_batches, receiver_missing_bytes)
 
   // A node says that it restarted from then until it is healthy.
   [[nodiscard]] bool has_restarted() const {

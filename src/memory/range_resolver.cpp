@@ -45,9 +45,6 @@ void RangeResolver::resolve_trim(const Checkpoint& checkpoint, const LogRegion* 
   if (!history_.find_gap(trimmed)) {
     drop_newest_logs(removed_count);
   }
-  while (retired_logs_.size() > kMaxRetained) {
-    retired_logs_.pop_front();
-  }
   for (LogRegion& log : retired_logs_) {
     log.evict_bytes();
   }
@@ -91,13 +88,9 @@ LogRegion& RangeResolver::restore_log(const LogSnapshot& snapshot) {
 }
 
 void RangeResolver::add_unresolved_range(const DecidedRange& range) {
-  if (std::count(unresolved_ranges_.begin(), unresolved_ranges_.end(), range) > 0) {
-    return;
+  if (std::ranges::count(unresolved_ranges_, range) == 0) {
+    unresolved_ranges_.push_back(range);
   }
-  if (unresolved_ranges_.size() == kMaxRetained) {
-    unresolved_ranges_.erase(unresolved_ranges_.begin());
-  }
-  unresolved_ranges_.push_back(range);
 }
 
 void RangeResolver::index_batches(const DecidedRange& range, const LogRegion& log) {

@@ -17,8 +17,9 @@ namespace fenceline::memory {
 
 class RangeResolver {
  public:
-  // The limit on retired logs and on unresolved ranges; beyond it the oldest is dropped. Only a gap
-  // that outlasts this many further incomplete trims reaches it.
+  // With this many retired logs or unresolved ranges, the node installs no further checkpoint, so
+  // its window fills and it refuses writes. Only a gap that outlasts many incomplete trims reaches
+  // it.
   static constexpr size_t kMaxRetained = 256;
 
   RangeResolver(HistoryIndex& history, ChunkPool& pool) : history_(history), pool_(pool) {}
@@ -35,6 +36,9 @@ class RangeResolver {
 
   [[nodiscard]] const std::vector<DecidedRange>& get_unresolved_ranges() const {
     return unresolved_ranges_;
+  }
+  [[nodiscard]] bool is_full() const {
+    return std::max(retired_logs_.size(), unresolved_ranges_.size()) >= kMaxRetained;
   }
   [[nodiscard]] size_t get_retired_log_count() const { return retired_logs_.size(); }
 

@@ -34,7 +34,9 @@ struct PublishedHealth {
   bool is_healthy = false;
   // Bit N is set if replica N stored a register or an echo within kActivityWindow.
   uint16_t active_replicas = 0;
-  FENCELINE_FIELDS(is_healthy, active_replicas)
+  // The retention rule does not explain the absence of history before the node's oldest checkpoint.
+  bool can_retain_more = false;
+  FENCELINE_FIELDS(is_healthy, active_replicas, can_retain_more)
 
   friend bool operator==(const PublishedHealth&, const PublishedHealth&) = default;
 };

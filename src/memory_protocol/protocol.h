@@ -320,6 +320,23 @@ struct RetentionRule {
   FENCELINE_FIELDS(max_bytes, max_age)
 };
 
+// From the operator: what would `rule` remove now?
+struct RetentionQuery {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 40;
+  RetentionRule rule;
+  FENCELINE_FIELDS(rule)
+};
+
+// The start of the retained history, without and with the rule.
+struct RetentionEstimate {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 41;
+  uint64_t seek_key_before = 0;
+  uint64_t seek_key_after = 0;
+  FENCELINE_FIELDS(seek_key_before, seek_key_after)
+
+  [[nodiscard]] uint64_t get_removed_count() const { return seek_key_after - seek_key_before; }
+};
+
 // A restarted node whose disk was synced votes without waiting for its peers.
 struct VoteFromDisk {};
 // Like VoteFromDisk, also for a disk that was not synced or is damaged.
@@ -348,6 +365,6 @@ using NodeMessage = std::variant<LogReport, TableReport, CheckpointReport, NodeC
 // Everything that they send to one.
 using Request = std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest,
                              SummaryRequest, ReadRequest, CheckpointRequest, HistoryRequest,
-                             TrimRequest, StateReply, OperatorRequest, SyncRequest>;
+                             TrimRequest, StateReply, OperatorRequest, RetentionQuery, SyncRequest>;
 
 }  // namespace fenceline::memory

@@ -385,7 +385,12 @@ void FaultInjector::start_twin() {
 
 void FaultInjector::skew_clock() {
   Process& process = choose_process();
-  const Duration magnitude = random_.draw_log_duration(100ms, 60s);
+  // A step that exceeds kRetentionAge must remove no history, unless a witness quorum takes it.
+  const Principal principal = process.get_principal();
+  const bool is_tolerated = principal.role == Role::kMemoryNode ||
+                            (principal.role == Role::kReplica &&
+                             principal.index < simulation_.get_config().max_byzantine_replicas);
+  const Duration magnitude = random_.draw_log_duration(100ms, is_tolerated ? 100 * 24h : 60s);
   const Duration skew = random_.draw_chance(50) ? magnitude : -magnitude;
   process.write_trace(fmt::format("clock skew {} ms", skew / 1ms));
   process.set_clock_skew(skew);

@@ -78,7 +78,7 @@ TEST(HistoryIndexTest, CheckpointWithoutATimestampExpiresWithTheNextOne) {
   HistoryIndex index;
   add_checkpoint(index, 10);
   add_checkpoint(index, 20, start_time);
-  add_checkpoint(index, 30, start_time);
+  add_checkpoint(index, 30, start_time + 2 * rule.max_age);
   index.apply_retention(rule, start_time + rule.max_age);
   EXPECT_EQ(index.get_origin().batch_count, 0);
   index.apply_retention(rule, start_time + 2 * rule.max_age);
