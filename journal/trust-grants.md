@@ -1,4 +1,4 @@
-# Trust grants: the race and the revocation
+# Trust grants: the race, the revocation and the removal
 
 ## A grant that its own term overtakes
 
@@ -26,3 +26,30 @@ and one replica suffices to convince a client. A client that holds a grant there
 replicas, even without standby connections. The stored revocation also blocks a grant that arrives after it.
 
 A client that reaches only the holder still depends on the expiry.
+
+## Removal
+
+A simulation showed that the revocation did not end a grant. A memory node that was down throughout restarts,
+and the former holder sends it an old checkpoint or certificate, signed alone, as round 999 of its term. The other
+nodes mirror it, and acknowledged slots are reassigned.
+
+| Option | Result |
+|---|---|
+| Check the expiry and the revocation wherever a grant is used | A node that missed the revocation still accepts it, and safety would rest on clocks |
+| Delete the grant | Chosen. Replicas hold no state, so [starting them elsewhere](replica-moves.md) does the same job |
+
+## History that a grant decided
+
+What lies below a checkpoint needs nothing. The batches after it were decided on three nodes, and a normal
+recovery wants two copies in any three.
+
+| Option | Result |
+|---|---|
+| Treat a certificate with a grant as invalid | The first version of the removal. A read set with one copy would drop acknowledged orders |
+| The operator signs the end of the granted log at the upgrade | A command, a statement and its distribution, and an upgrade that skips it loses orders or hangs |
+| Memory nodes refuse every register under such a certificate, and recovery takes the longest stored copy | Chosen. No step for the operator, and it works for backups. The next opening signs the result with w keys |
+
+A node that was in a granted term enters the next one when it converts its control state. Otherwise the holder could
+get an epoch of that term certified again on the nodes without a log, and a read set could not tell which log was decided.
+
+Version 1 records are converted when read and never rewritten, so an interrupted upgrade has no state of its own.

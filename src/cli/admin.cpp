@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "config/cluster_directory.h"
 #include "config/config_signatures.h"
+#include "config/replica_moves.h"
 #include "crypto/text_encoding.h"
 
 namespace fenceline::cli {
@@ -16,6 +17,7 @@ struct AdminOptions {
   uint32_t client_id = 0;
   uint32_t node_id = 0;
   std::string host;
+  std::string durability;
   bool should_replace_key = false;
   bool are_absent_disks_erased = false;
   memory::RetentionRule retention;
@@ -84,6 +86,45 @@ Result<> revoke_client(const OperatorClient& client, const AdminOptions& options
   return {};
 }
 
+// Saves `config` in `directory` and in the bundle of the host of `node`, whose path it returns.
+Result<std::filesystem::path> save_bundle(const std::filesystem::path& directory,
+                                          const config::ClusterConfig& config, Principal node,
+                                          const crypto::PrivateKey& key) {
+  std::filesystem::path bundle_directory = directory / "bundles" / config.get_node(node).host;
+  FENCELINE_RETURN_IF_ERROR(config::save_key(bundle_directory, node, key));
+  FENCELINE_RETURN_IF_ERROR(config::save_config(bundle_directory, config));
+  FENCELINE_RETURN_IF_ERROR(config::save_config(directory, config));
+  return bundle_directory;
+}
+
+Result<> move_replica(const OperatorClient& client, const AdminOptions& options) {
+  const Principal node{Role::kReplica, options.node_id};
+  config::ClusterConfig config = client.get_config();
+  FENCELINE_RETURN_IF_ERROR(config.validate_node(node));
+  const Result<crypto::PrivateKey> key = config::load_key(options.directory, node);
+  FENCELINE_RETURN_IF_ERROR(key);
+  config.get_node(node).host = options.host;
+  FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
+  config::sign_move(config, {options.node_id}, client.get_key());
+  const auto bundle_directory = save_bundle(options.directory, config, node, *key);
+  FENCELINE_RETURN_IF_ERROR(bundle_directory);
+  write_output(fmt::format(
+      "Start {} from {}. Running replicas and clients then learn its address; copy the new "
+      "cluster.toml to them for their next start.\n",
+      to_string(node), bundle_directory->string()));
+  return {};
+}
+
+Result<> set_durability(const OperatorClient& client, const AdminOptions& options) {
+  config::ClusterConfig config = client.get_config();
+  config.durability =
+      options.durability == "disk" ? config::Durability::kDisk : config::Durability::kMemory;
+  config::sign_config(config, client.get_key());
+  FENCELINE_RETURN_IF_ERROR(config::save_config(options.directory, config));
+  write_output("Stop all nodes, copy the new cluster.toml to their hosts, and start them.\n");
+  return {};
+}
+
 template <Role NodeRole>
 Result<> replace_node(const OperatorClient& client, const AdminOptions& options) {
   const Principal node{NodeRole, options.node_id};
@@ -105,15 +146,13 @@ Result<> replace_node(const OperatorClient& client, const AdminOptions& options)
   FENCELINE_RETURN_IF_ERROR(change);
   FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({*change}));
 
-  const std::filesystem::path bundle_directory = options.directory / "bundles" / replacement.host;
-  FENCELINE_RETURN_IF_ERROR(config::save_key(bundle_directory, node, *key));
-  FENCELINE_RETURN_IF_ERROR(config::save_config(bundle_directory, config));
-  FENCELINE_RETURN_IF_ERROR(config::save_config(options.directory, config));
+  const auto bundle_directory = save_bundle(options.directory, config, node, *key);
+  FENCELINE_RETURN_IF_ERROR(bundle_directory);
   FENCELINE_RETURN_IF_ERROR(pending_key.install_key(*key));
   write_output(fmt::format(
       "The old key of {} is locked out. Start the node from {}, and copy the new cluster.toml to "
       "the other hosts and to the clients.\n",
-      to_string(node), bundle_directory.string()));
+      to_string(node), bundle_directory->string()));
   return {};
 }
 
@@ -178,6 +217,17 @@ void add_admin_command(CLI::App& app) {
         ->required();
     parser->add_option("--host", options->host, "New host; without it, only the key changes");
   }
+  CLI::App& move =
+      add_action("move-replica", "Give a replica a new host; needs no running node", move_replica);
+  add_integer_option(move, "--id", options->node_id, 0, kMaxNodeCount - 1, "Replica identifier")
+      ->required();
+  move.add_option("--host", options->host, "New host")->required();
+
+  add_action("set-durability", "Sign another durability into cluster.toml", set_durability)
+      .add_option("durability", options->durability,
+                  "Whether an acknowledgment waits for the disks")
+      ->check(CLI::IsMember({"disk", "memory"}))
+      ->required();
 
   CLI::App& retention =
       add_action("set-retention", "Limit the history; an omitted limit is lifted", set_retention);

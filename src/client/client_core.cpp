@@ -131,6 +131,9 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
                    }
                  },
                  [&](const sequencer::IngressStatus& body) { selector_.on_status(sender, body); },
+                 [&](const config::ReplicaMoves& body) {
+                   links_.redial_replicas(replicas_.apply_moves(body));
+                 },
                  [&](const sequencer::NodeReplacements& body) {
                    links_.redial_replicas(replicas_.apply_replacements(body));
                  }},

@@ -41,6 +41,20 @@ ReplicaMask ReplicaSet::apply_replacements(const sequencer::NodeReplacements& re
   return changed_replicas;
 }
 
+ReplicaMask ReplicaSet::apply_moves(const config::ReplicaMoves& message) {
+  const auto moves = config::select_newer_moves(context_.config, nodes_, message);
+  if (!moves) {
+    ++context_.counters.rejected_frames;
+    return 0;
+  }
+  ReplicaMask changed_replicas = 0;
+  for (const auto& [replica, node] : *moves) {
+    set_node(replica, node);
+    changed_replicas |= to_mask(replica);
+  }
+  return changed_replicas;
+}
+
 ReplicaMask ReplicaSet::apply_presented_key(Principal peer, const wire::CertifiedKey& key) {
   const auto node = config::apply_newer_key(context_.config, peer, nodes_[peer.index], key);
   if (!node) {

@@ -17,8 +17,9 @@ class ReplicaSet {
  public:
   explicit ReplicaSet(ClientContext& context);
 
-  // These two return the replicas that have changed.
+  // These three return the replicas that have changed.
   sequencer::ReplicaMask apply_replacements(const sequencer::NodeReplacements& replacements);
+  sequencer::ReplicaMask apply_moves(const config::ReplicaMoves& message);
   sequencer::ReplicaMask apply_presented_key(Principal peer, const wire::CertifiedKey& key);
 
   [[nodiscard]] const config::NodeConfig& get_node(ReplicaId id) const { return nodes_[id.value]; }

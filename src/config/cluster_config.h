@@ -23,6 +23,10 @@ inline constexpr uint32_t kMaxClientCount = 32768;
 
 enum class Durability : uint8_t { kDisk, kMemory, kMaxValue = kMemory };
 
+[[nodiscard]] constexpr const char* get_durability_name(Durability durability) {
+  return durability == Durability::kDisk ? "disk" : "memory";
+}
+
 struct NodeConfig {
   std::string host;
   // For other nodes, subscribers and the operator.
@@ -36,6 +40,11 @@ struct NodeConfig {
   // The operator's, on the node's identifier, `key` and `key_version`.
   crypto::Signature key_signature{};
   FENCELINE_FIELDS(host, port, client_port, metrics_port, key, key_version, key_signature)
+
+  // The number of moves since the key was installed, and the operator's signature on the last one.
+  // They are not encoded, so a replacement resets them. See replica_moves.h.
+  uint64_t move_count = 0;
+  crypto::Signature move_signature{};
 
   friend bool operator==(const NodeConfig&, const NodeConfig&) = default;
 
@@ -93,7 +102,7 @@ struct ClusterConfig {
   // The client registry at the start of the log, indexed by client identifier. It never changes:
   // additions and revocations are log entries.
   std::vector<crypto::PublicKey> initial_client_keys;
-  // The operator's, on the values that are fixed for the life of the cluster.
+  // The operator's, on the durability and the values that are fixed for the life of the cluster.
   crypto::Signature signature{};
   Tuning tuning;
 

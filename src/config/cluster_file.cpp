@@ -9,7 +9,7 @@
 namespace fenceline::config {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
+constexpr uint64_t kFormatVersion = 2;
 
 std::vector<NodeConfig> read_nodes(const TomlValue& array, Role role) {
   std::vector<NodeConfig> nodes;
@@ -17,7 +17,11 @@ std::vector<NodeConfig> read_nodes(const TomlValue& array, Role role) {
     NodeConfig node;
     if (role == Role::kReplica) {
       table.expect_keys({"id", "host", "port", "client_port", "metrics_port", "key", "key_version",
-                         "key_signature"});
+                         "key_signature", "move_count", "move_signature"});
+      if (table.contains("move_count")) {
+        node.move_count = table["move_count"].get_integer(1, UINT32_MAX);
+        table["move_signature"].get_hex(node.move_signature);
+      }
       node.client_port = table["client_port"].get_integer(1, UINT16_MAX);
     } else {
       table.expect_keys(
@@ -67,9 +71,9 @@ Durability read_durability(const TomlValue& value) {
 
 ClusterConfig read_config(const TomlValue& root) {
   if (const uint64_t version = root["format_version"].get_integer(1, UINT16_MAX);
-      version != kFormatVersion) {
+      version > kFormatVersion) {
     root["format_version"].report_error(fmt::format(
-        "is {}, but this release reads {}; upgrade Fenceline", version, kFormatVersion));
+        "is {}, but this release reads up to {}; upgrade Fenceline", version, kFormatVersion));
   }
   root.expect_keys({"format_version", "cluster_id", "max_byzantine_replicas", "durability",
                     "runtime_directory", "operator_key", "stream_key", "signature", "tuning",
@@ -107,6 +111,10 @@ std::string format_nodes(std::string_view table_name, const std::vector<NodeConf
         fmt::format("metrics_port = {}\nkey = \"{}\"\nkey_version = {}\nkey_signature = \"{}\"\n",
                     node.metrics_port, crypto::encode_hex(node.key), node.key_version,
                     crypto::encode_hex(node.key_signature));
+    if (node.move_count > 0) {
+      text += fmt::format("move_count = {}\nmove_signature = \"{}\"\n", node.move_count,
+                          crypto::encode_hex(node.move_signature));
+    }
   }
   return text;
 }
@@ -130,7 +138,7 @@ std::string format_config(const ClusterConfig& config) {
       R"(# Fenceline cluster. This file holds no secret; every node and client needs a copy.
 format_version = {}
 cluster_id = "{}"
-# Only durability, runtime_directory, tuning, hosts and ports can be edited; the rest is signed.
+# Only runtime_directory, tuning, hosts and ports can be edited; the rest is signed.
 max_byzantine_replicas = {}
 # "disk": acknowledge after a sync. "memory": sync in the background.
 durability = "{}"
@@ -143,9 +151,9 @@ signature = "{}"
 [tuning]
 )",
       kFormatVersion, crypto::encode_hex(config.id), config.max_byzantine_replicas,
-      config.durability == Durability::kDisk ? "disk" : "memory",
-      quote_toml_string(config.runtime_directory), crypto::encode_hex(config.operator_key),
-      crypto::encode_hex(config.stream_key), crypto::encode_hex(config.signature));
+      get_durability_name(config.durability), quote_toml_string(config.runtime_directory),
+      crypto::encode_hex(config.operator_key), crypto::encode_hex(config.stream_key),
+      crypto::encode_hex(config.signature));
   for (const TuningSetting& setting : kTuningSettings) {
     const uint64_t value = setting.get_value(config.tuning);
     text += fmt::format("{}{} = {}\n", value == setting.get_value(Tuning()) ? "# " : "",

@@ -1,6 +1,7 @@
 #include "config/config_signatures.h"
 
 #include "base/error.h"
+#include "config/replica_moves.h"
 
 namespace fenceline::config {
 namespace {
@@ -14,6 +15,14 @@ struct FixedSettings {
   std::vector<crypto::PublicKey> initial_client_keys;
   FENCELINE_FIELDS(max_byzantine_replicas, replica_count, memory_node_count, stream_key,
                    initial_client_keys)
+};
+
+// Release 0.1.0 signed the FixedSettings alone.
+struct Settings {
+  static constexpr std::string_view kDomain = "fenceline settings v2";
+  FixedSettings fixed;
+  Durability durability = Durability::kDisk;
+  FENCELINE_FIELDS(fixed, durability)
 };
 
 struct NodeKey {
@@ -43,20 +52,25 @@ bool is_authentic_key(const ClusterConfig& config, Principal node, const wire::C
 }
 
 void sign_config(ClusterConfig& config, const crypto::PrivateKey& operator_key) {
-  config.signature = sign_statement(get_fixed_settings(config), config.id, operator_key).signature;
+  config.signature = sign_statement(Settings{get_fixed_settings(config), config.durability},
+                                    config.id, operator_key)
+                         .signature;
   for (const Principal node : config.list_nodes()) {
     sign_node_key(config.id, node, config.get_node(node), operator_key);
   }
 }
 
 Result<> verify_config_signatures(const ClusterConfig& config) {
-  const OperatorSigned<FixedSettings> settings{get_fixed_settings(config), config.signature};
-  if (!settings.is_authentic(config)) {
+  const OperatorSigned<FixedSettings> version_1{get_fixed_settings(config), config.signature};
+  const OperatorSigned<Settings> settings{{version_1.statement, config.durability},
+                                          config.signature};
+  if (!settings.is_authentic(config) && !version_1.is_authentic(config)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "signature does not match, so one of cluster_id, max_byzantine_replicas, "
-                      "operator_key, stream_key, initial_clients and the node counts was edited; "
-                      "they are fixed for the life of the cluster, so copy the operator's "
-                      "cluster.toml, or create another cluster with `fenceline init`");
+                      "durability, operator_key, stream_key, initial_clients and the node counts "
+                      "was edited; copy the operator's cluster.toml. `fenceline admin "
+                      "set-durability` changes the durability; the others are fixed for the life "
+                      "of the cluster, so create another with `fenceline init`");
   }
   for (const Principal node : config.list_nodes()) {
     if (!is_authentic_key(config, node, config.get_node(node).get_certified_key())) {
@@ -66,6 +80,15 @@ Result<> verify_config_signatures(const ClusterConfig& config) {
                         "`fenceline admin replace-{} --id {}`",
                         to_string(node), node.role == Role::kReplica ? "replica" : "memory-node",
                         node.index);
+    }
+    const NodeConfig& entry = config.get_node(node);
+    const OperatorSigned<ReplicaMove> move{{{node.index}, entry}, entry.move_signature};
+    if (entry.move_count > 0 && !move.is_authentic(config)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the move_signature of {} does not match, so its host or a port was "
+                        "edited; copy the operator's cluster.toml, and change the host with "
+                        "`fenceline admin move-replica --id {}`",
+                        to_string(node), node.index);
     }
   }
   return {};
@@ -77,6 +100,7 @@ ReplaceNode make_replacement(const ClusterConfig& config, Principal node,
   ReplaceNode action{node, config.get_node(node), config.get_node(node).key};
   action.replacement.key = new_key;
   ++action.replacement.key_version;
+  action.replacement.move_count = 0;
   sign_node_key(config.id, node, action.replacement, operator_key);
   return action;
 }
@@ -89,6 +113,7 @@ std::optional<NodeConfig> apply_newer_key(const ClusterConfig& config, Principal
   current.key = key.key;
   current.key_version = key.version;
   current.key_signature = key.signature;
+  current.move_count = 0;
   return current;
 }
 

@@ -30,9 +30,15 @@ template <typename Statement>
   return {statement, operator_key.sign(Statement::kDomain, wire::encode(cluster_id, statement))};
 }
 
-// The encoding of a trust grant, with which format version 1 let one replica sign alone. Stored
-// certificates and checkpoints keep the field, because digests cover it. It authorizes nothing.
-using Version1Grant = std::optional<std::array<uint8_t, 80>>;
+// Release 0.1.0 let the leader of `term` sign alone. Stored certificates and checkpoints keep the
+// field, because digests cover it. Memory nodes store nothing more under such a certificate.
+struct Version1GrantStatement {
+  static constexpr std::string_view kDomain = "fenceline trust grant v1";
+  uint64_t term = 0;
+  WallTime expiry;
+  FENCELINE_FIELDS(term, expiry)
+};
+using Version1Grant = std::optional<OperatorSigned<Version1GrantStatement>>;
 
 // Registers a client, or replaces its key.
 struct AddClient {

@@ -16,6 +16,9 @@ void ReplicaLinks::on_link_up(wire::LinkId link, Principal peer, bool is_outgoin
   if (is_outgoing) {
     outgoing_links_[peer.index] = link;
     resigned_.reset(peer.index);
+    if (const auto message = memory_.get_membership().list_moves(); !message.moves.empty()) {
+      memory_.get_host().send(link, message);
+    }
   } else {
     close_excess_link(peer);
   }
@@ -44,10 +47,10 @@ std::optional<ReplicaId> ReplicaLinks::on_link_down(wire::LinkId link) {
 
 void ReplicaLinks::poll() {
   const Membership& membership = memory_.get_membership();
-  if (membership_change_count_ == membership.get_change_count()) {
+  if (membership_version_ == membership.get_version()) {
     return;
   }
-  membership_change_count_ = membership.get_change_count();
+  membership_version_ = membership.get_version();
   for (const auto& [link, peer] : peers_) {
     if (peer.principal.role == Role::kReplica &&
         peer.key != membership.get_node(peer.principal).key) {
@@ -55,6 +58,7 @@ void ReplicaLinks::poll() {
     }
   }
   dial_replicas();
+  send_to_all(membership.list_moves());
 }
 
 std::optional<Principal> ReplicaLinks::find_peer(wire::LinkId link) const {

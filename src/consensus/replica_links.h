@@ -1,5 +1,5 @@
 // A replica's links to the other replicas and from the operator. It dials each replica at its
-// current address, and closes the links of a key that the operator has replaced.
+// current address, tells it the known moves, and closes the links of a replaced key.
 // Thread: the core thread.
 #pragma once
 
@@ -54,7 +54,7 @@ class ReplicaLinks {
   std::map<wire::LinkId, Peer> peers_;
   std::array<std::optional<wire::LinkId>, kMaxNodeCount> outgoing_links_;
   NodeSet resigned_;
-  size_t membership_change_count_ = 0;
+  size_t membership_version_ = 0;
 };
 
 }  // namespace fenceline::consensus

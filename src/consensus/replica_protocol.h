@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "config/replica_moves.h"
 #include "consensus/operator_protocol.h"
 #include "learner/certificate.h"
 
@@ -34,6 +35,7 @@ struct Resignation {
 };
 
 // Everything that the consensus layer receives from a replica or the operator.
-using PeerMessage = std::variant<CertifyRequest, CertifyReply, Resignation, TransferLeadership>;
+using PeerMessage = std::variant<CertifyRequest, CertifyReply, Resignation, TransferLeadership,
+                                 config::ReplicaMoves>;
 
 }  // namespace fenceline::consensus

@@ -118,22 +118,23 @@ bool ReplicatedLog::apply_message(wire::LinkId link, Principal peer, const PeerM
   const ReplicaId sender{peer.index};
   bool is_valid = true;
   std::visit(
-      Overloaded{[&](const CertifyRequest& request) {
-                   is_valid = witness_.on_request(sender, link, request);
-                 },
-                 [&](const CertifyReply& reply) { leader_.on_certify_reply(sender, reply); },
-                 [&](const Resignation& /*message*/) { context_.links.set_resigned(sender); },
-                 [&](const TransferLeadership& command) {
-                   const bool is_accepted = election_.request_transfer(command.term);
-                   context_.host.write_log(
-                       wire::LogLevel::kInfo,
-                       fmt::format(
-                           "operator command {}: transfer-leadership to {} in term {}",
-                           is_accepted ? "accepted" : "refused",
-                           to_string(to_principal(context_.config.get_leader(command.term))),
-                           command.term));
-                   context_.host.send(link, TransferLeadershipReply{is_accepted, get_epoch().term});
-                 }},
+      Overloaded{
+          [&](const CertifyRequest& request) {
+            is_valid = witness_.on_request(sender, link, request);
+          },
+          [&](const CertifyReply& reply) { leader_.on_certify_reply(sender, reply); },
+          [&](const Resignation& /*message*/) { context_.links.set_resigned(sender); },
+          [&](const config::ReplicaMoves& moves) { is_valid = context_.remote.add_moves(moves); },
+          [&](const TransferLeadership& command) {
+            const bool is_accepted = election_.request_transfer(command.term);
+            context_.host.write_log(
+                wire::LogLevel::kInfo,
+                fmt::format("operator command {}: transfer-leadership to {} in term {}",
+                            is_accepted ? "accepted" : "refused",
+                            to_string(to_principal(context_.config.get_leader(command.term))),
+                            command.term));
+            context_.host.send(link, TransferLeadershipReply{is_accepted, get_epoch().term});
+          }},
       message);
   return is_valid;
 }

@@ -55,6 +55,7 @@ struct Certificate {
   uint8_t version = kVersion;
   // Exactly a witness quorum, by ascending replica.
   std::vector<OpeningSignature> signatures;
+  // Present only in logs that release 0.1.0 stored, whose leader then signed alone.
   config::Version1Grant version_1_grant;
   FENCELINE_FIELDS(opening, version, signatures, version_1_grant)
 };

@@ -31,6 +31,30 @@ bool Membership::add_key(Principal node, const wire::CertifiedKey& key) {
   return replacement.has_value();
 }
 
+bool Membership::add_moves(const config::ReplicaMoves& message) {
+  std::vector<config::NodeConfig> replicas;
+  for (ReplicaId id; id.value < config_.get_replica_count(); ++id.value) {
+    replicas.push_back(get_node(to_principal(id)));
+  }
+  const auto moves = config::select_newer_moves(config_, std::move(replicas), message);
+  if (!moves) {
+    return false;
+  }
+  for (const auto& [replica, node] : *moves) {
+    replaced_nodes_[to_principal(replica)] = node;
+    ++added_move_count_;
+  }
+  return true;
+}
+
+config::ReplicaMoves Membership::list_moves() const {
+  config::ReplicaMoves message;
+  for (ReplicaId id; id.value < config_.get_replica_count(); ++id.value) {
+    message.add_move(id, get_node(to_principal(id)));
+  }
+  return message;
+}
+
 const config::NodeConfig& Membership::get_node(Principal node) const {
   const auto replaced = replaced_nodes_.find(node);
   return replaced == replaced_nodes_.end() ? config_.get_node(node) : replaced->second;

@@ -1,11 +1,12 @@
 // The nodes' keys and addresses: the cluster file, updated by the operator's replacements as memory
-// nodes report them. The cluster file may or may not already include a replacement.
+// nodes report them, and by its moves. The cluster file may or may not already include either.
 // Thread: the core thread.
 #pragma once
 
 #include <map>
 #include <span>
 
+#include "config/replica_moves.h"
 #include "learner/certificate.h"
 #include "memory_protocol/protocol.h"
 
@@ -21,6 +22,11 @@ class Membership {
   // Returns false unless `key` is authentic and newer than the known key of `node`.
   [[nodiscard]] bool add_key(Principal node, const wire::CertifiedKey& key);
   [[nodiscard]] size_t get_change_count() const { return replacements_.size(); }
+  // Returns false if `message` is malformed or has a new move that is not authentic.
+  [[nodiscard]] bool add_moves(const config::ReplicaMoves& message);
+  [[nodiscard]] config::ReplicaMoves list_moves() const;
+  // Rises with each replacement or move that is added.
+  [[nodiscard]] size_t get_version() const { return get_change_count() + added_move_count_; }
 
   // `node` must be a replica or memory node of the cluster.
   [[nodiscard]] const config::NodeConfig& get_node(Principal node) const;
@@ -38,8 +44,9 @@ class Membership {
   const config::ClusterConfig& config_;
   // By registry number.
   std::map<uint64_t, config::ReplaceNode> replacements_;
-  // The nodes with a later key than the cluster file has.
+  // The nodes with a later key or address than the cluster file has.
   std::map<Principal, config::NodeConfig> replaced_nodes_;
+  size_t added_move_count_ = 0;
 };
 
 }  // namespace fenceline::consensus

@@ -121,6 +121,15 @@ Decision find_decided_prefix(const Scope& scope, Epoch epoch) {
 }
 
 Position find_recoverable_prefix(const Scope& scope, Epoch epoch) {
+  // Under a grant, release 0.1.0 decided on a bare majority without echoes, so one copy in the read
+  // set must suffice. The opening that recovers it puts it beneath a witness quorum's signatures.
+  const auto has_granted_log = [&](const NodeView& node) {
+    const LogView* log = node.find_log(epoch);
+    return log != nullptr && is_open(scope, *log) && log->certificate.version_1_grant;
+  };
+  if (scope.has_member(has_granted_log)) {
+    return find_stored_prefix(scope, epoch, 1).position;
+  }
   const config::Quorums quorums = scope.config.get_quorums();
   return epoch.is_fast() ? find_stored_prefix(scope, epoch, quorums.fast_recovery).position
                          : find_confirmed_prefix(scope, epoch, 1).position;

@@ -84,6 +84,9 @@ class RemoteMemory {
   [[nodiscard]] TimePoint get_time() const { return host_.get_time(); }
   [[nodiscard]] const config::ClusterConfig& get_config() const { return config_; }
   [[nodiscard]] const Membership& get_membership() const { return membership_; }
+  [[nodiscard]] bool add_moves(const config::ReplicaMoves& message) {
+    return membership_.add_moves(message);
+  }
 
   // In this reader's order of preference.
   [[nodiscard]] std::span<const MemoryNodeId> get_node_ids() const { return node_ids_; }

@@ -29,17 +29,22 @@ using Version1Record = std::variant<RegisterRecord, EchoRecord, Version1Control,
                                     CheckpointPartRecord, TrimRecord, MirrorRecord>;
 
 ControlState convert_control(const Version1Control& control) {
-  return {.epoch = control.epoch,
-          .grant_holder = control.grant_holder,
-          .is_waiting = control.is_waiting,
-          .disk_trust = control.disk_trust,
-          .restart_epoch = control.restart_epoch,
-          .abstention_epoch = control.abstention_epoch,
-          .lost_epoch = control.lost_epoch,
-          .met_nodes = control.met_nodes,
-          .retention = control.retention,
-          .retention_version = control.retention_version,
-          .node_changes = control.node_changes};
+  ControlState converted{.epoch = control.epoch,
+                         .grant_holder = control.grant_holder,
+                         .is_waiting = control.is_waiting,
+                         .disk_trust = control.disk_trust,
+                         .restart_epoch = control.restart_epoch,
+                         .abstention_epoch = control.abstention_epoch,
+                         .lost_epoch = control.lost_epoch,
+                         .met_nodes = control.met_nodes,
+                         .retention = control.retention,
+                         .retention_version = control.retention_version,
+                         .node_changes = control.node_changes};
+  // The upgrade ends a granted term, so its leader cannot certify one of its epochs a second time.
+  if (control.trust_grant) {
+    converted.enter_epoch({control.epoch.term + 1, 0});
+  }
+  return converted;
 }
 
 }  // namespace

@@ -137,6 +137,11 @@ WriteService::Refusal WriteService::write_register(ReplicaId writer, const Regis
   if (record.index > (log == nullptr ? 0 : log->get_length())) {
     return RefusalCause::kGap;
   }
+  // Readers rely on this to know that a log under a grant was stored before the upgrade.
+  const ByteView certificate = record.index == 0 ? record.value : ByteView(log->get_certificate());
+  if (certificate.size() == kVersion1GrantCertificateBytes) {
+    return RefusalCause::kNoPermission;
+  }
   if (has_future_term(record)) {
     return RefusalCause::kBadTag;
   }

@@ -82,7 +82,7 @@ Result<std::vector<Result<Bytes>>> run_query(const config::ClusterConfig& config
   FENCELINE_RETURN_IF_ERROR(loop);
   const Result<std::unique_ptr<Dialer>> dialer = Dialer::create(**loop);
   FENCELINE_RETURN_IF_ERROR(dialer);
-  TlsHost host(**loop, **dialer, key, {.cluster_id = config.id});
+  TlsHost host(**loop, **dialer, key, {.cluster_id = config.id, .durability = config.durability});
   QueryEndpoint endpoint(host, config, query);
   host.start(endpoint);
   const TimePoint deadline = host.get_time() + query.timeout;

@@ -21,7 +21,7 @@ TlsHost::TlsHost(EventLoop& loop, Dialer& dialer, const crypto::PrivateKey& key,
       dialer_(dialer),
       options_(std::move(options)),
       identity_(std::make_shared<TlsIdentity>(key, options_.cluster_id, wire::kProtocolVersion,
-                                              options_.certified_key)) {}
+                                              options_.certified_key, options_.durability)) {}
 
 TlsHost::~TlsHost() = default;
 

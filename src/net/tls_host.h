@@ -28,6 +28,8 @@ struct HostOptions {
   std::function<void(wire::LogLevel, std::string_view)> write_log;
   // A node presents this to peers, which may know only an earlier key.
   std::optional<wire::CertifiedKey> certified_key;
+  // Two hosts that both state a durability connect only if it is the same.
+  std::optional<config::Durability> durability;
 };
 
 class TlsHost final : public wire::Host, LinkObserver, Immovable {

@@ -117,8 +117,9 @@ void OpenSslDeleter::operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
 
 TlsIdentity::TlsIdentity(const crypto::PrivateKey& key, const config::ClusterId& cluster_id,
                          uint16_t protocol_version,
-                         const std::optional<wire::CertifiedKey>& certified_key)
-    : key_(key), cluster_id_(cluster_id), certified_key_(certified_key) {
+                         const std::optional<wire::CertifiedKey>& certified_key,
+                         std::optional<config::Durability> durability)
+    : key_(key), cluster_id_(cluster_id), certified_key_(certified_key), durability_(durability) {
   const std::string protocol = fmt::format("fenceline/{}", protocol_version);
   protocol_list_ = static_cast<char>(protocol.size()) + protocol;
 }
@@ -165,6 +166,13 @@ Result<crypto::PublicKey> TlsIdentity::authenticate_peer(const SSL& session) con
         "the peer belongs to another cluster than {}; use the same cluster.toml on both sides",
         crypto::encode_hex(cluster_id_));
   }
+  const std::string durability = get_subject_attribute(*certificate, NID_organizationalUnitName);
+  if (durability_ && !durability.empty() && durability != get_durability_name(*durability_)) {
+    return make_error(ErrorCode::kUnauthorized,
+                      "the peer runs with durability = {:?}, and this process with \"{}\"; use the "
+                      "operator's cluster.toml on both sides",
+                      durability, get_durability_name(*durability_));
+  }
   return key;
 }
 
@@ -201,6 +209,9 @@ void TlsIdentity::build_certificate() {
   FENCELINE_CHECK(X509_set_issuer_name(certificate, name) == 1);
   if (certified_key_ && certified_key_->version > 0) {
     add_attribute(*name, NID_description, crypto::encode_hex(wire::encode(*certified_key_)));
+  }
+  if (durability_) {
+    add_attribute(*name, NID_organizationalUnitName, get_durability_name(*durability_));
   }
   // The encoding requires a validity period; no peer checks it.
   FENCELINE_CHECK(ASN1_TIME_set_string(X509_getm_notBefore(certificate), "700101000000Z") == 1);

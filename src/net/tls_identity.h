@@ -39,14 +39,15 @@ class TlsIdentity {
   // The certificate is built when the first session needs it.
   TlsIdentity(const crypto::PrivateKey& key, const config::ClusterId& cluster_id,
               uint16_t protocol_version = wire::kProtocolVersion,
-              const std::optional<wire::CertifiedKey>& certified_key = std::nullopt);
+              const std::optional<wire::CertifiedKey>& certified_key = std::nullopt,
+              std::optional<config::Durability> durability = std::nullopt);
 
   // The identity must outlive the session's handshake.
   [[nodiscard]] OpenSslPointer<SSL> create_session(TlsRole role);
   [[nodiscard]] TicketIssuer& get_ticket_issuer() { return ticket_issuer_; }
   [[nodiscard]] TicketStore& get_ticket_store() { return ticket_store_; }
   // Returns the key that the peer of a completed handshake proved, if its protocol version and
-  // cluster are this identity's.
+  // cluster are this identity's, and its durability too if both state one.
   [[nodiscard]] Result<crypto::PublicKey> authenticate_peer(const SSL& session) const;
   // Describes a failed handshake from this thread's OpenSSL error queue, and empties the queue.
   [[nodiscard]] tl::unexpected<Error> make_handshake_error() const;
@@ -58,6 +59,7 @@ class TlsIdentity {
   crypto::PrivateKey key_;
   config::ClusterId cluster_id_;
   std::optional<wire::CertifiedKey> certified_key_;
+  std::optional<config::Durability> durability_;
   // An ALPN list with one entry: a length byte, then "fenceline/<version>".
   std::string protocol_list_;
   TicketIssuer ticket_issuer_{key_, cluster_id_};

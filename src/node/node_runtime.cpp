@@ -87,7 +87,8 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
       host_(*loop_, *dialer_, key,
             {.cluster_id = config.id,
              .write_log = std::bind_front(&NodeLog::write, &log_),
-             .certified_key = config.get_node(self).get_certified_key()}),
+             .certified_key = config.get_node(self).get_certified_key(),
+             .durability = config.durability}),
       metrics_requests_(*loop_),
       metrics_server_([this] { return fetch_report(); }),
       signal_notifier_(*loop_, [this] {

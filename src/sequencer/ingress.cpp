@@ -33,6 +33,9 @@ void Ingress::on_link_up(wire::LinkId link, ClientId client) {
   if (!context_.state.get_node_replacements().empty()) {
     context_.host.send(link, NodeReplacements{context_.state.get_node_replacements()});
   }
+  if (!moves_.moves.empty()) {
+    context_.host.send(link, moves_);
+  }
   send_status(link, *clients_.find_link(link));
 }
 
@@ -241,6 +244,13 @@ void Ingress::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("submission_interval_microseconds",
                     load_.get_submission_interval(scheduler_.get_round_duration()) /
                         std::chrono::microseconds(1));
+}
+
+void Ingress::publish_moves(const consensus::Membership& membership) {
+  if (std::exchange(membership_version_, membership.get_version()) != membership.get_version()) {
+    moves_ = membership.list_moves();
+    clients_.broadcast_message(moves_);
+  }
 }
 
 }  // namespace fenceline::sequencer

@@ -6,6 +6,7 @@
 // Thread: the core thread.
 #pragma once
 
+#include "learner/membership.h"
 #include "sequencer/acknowledgment_assembler.h"
 #include "sequencer/bundle_sender.h"
 #include "sequencer/load_controller.h"
@@ -21,6 +22,8 @@ class Ingress {
 
   void on_link_up(wire::LinkId link, ClientId client);
   void on_link_down(wire::LinkId link);
+  // Sends the replicas' moves to every client if `membership` has changed.
+  void publish_moves(const consensus::Membership& membership);
   void on_frame(wire::LinkId link, ClientLink& client_link, ByteView frame);
 
   // A move to this ingress was applied.
@@ -74,6 +77,8 @@ class Ingress {
   bool is_storage_full_ = false;
   // The next client whose links update_hints visits.
   ClientId hint_cursor_;
+  config::ReplicaMoves moves_;
+  std::optional<size_t> membership_version_;
 };
 
 }  // namespace fenceline::sequencer

@@ -156,6 +156,7 @@ void ReplicaCore::send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteV
 }
 
 TimePoint ReplicaCore::poll() {
+  ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
   // The elements of a braced list are evaluated in order, the most urgent first.
   const TimePoint deadline = std::min(
       {log_.poll(), publish_status(), submit_bundles(), propose_batches(), leader_monitor_.poll(),

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "config/operator_statements.h"
+#include "config/replica_moves.h"
 #include "session/queries.h"
 #include "wire/message.h"
 
@@ -117,8 +118,8 @@ struct NodeReplacements {
   FENCELINE_FIELDS(changes)
 };
 
-using ReplicaMessage =
-    std::variant<Acknowledgment, QueryReply, IngressStatus, SessionEndHint, NodeReplacements>;
+using ReplicaMessage = std::variant<Acknowledgment, QueryReply, IngressStatus, SessionEndHint,
+                                    NodeReplacements, config::ReplicaMoves>;
 
 // ---- Operator and replica, on the node port ----
 

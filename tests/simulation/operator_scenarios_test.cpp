@@ -1,6 +1,7 @@
 // Key replacements that some processes miss.
 #include <gmock/gmock.h>
 
+#include "learner/certificate.h"
 #include "simulation/promises.h"
 
 namespace fenceline::simulation {
@@ -50,6 +51,31 @@ TEST_F(OperatorScenario, ClientAndSubscriberThatMissedTwoReplacementsOfEveryKeyR
     }
   }
   simulation.heal();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(OperatorScenario, HolderOfAVersion1GrantCannotReplaceTheHistory) {
+  simulation.run_for(200ms);
+  ReplicaProcess& holder = simulation.get_leader();
+  const Epoch epoch{simulation.get_epoch().term, 999};
+  std::ranges::for_each(simulation.get_replicas(), &Process::crash);
+
+  // The certificate claims the empty history.
+  ScriptedPeer& liar = simulation.add_scripted_peer(holder.get_principal());
+  consensus::Certificate certificate{.opening = {.epoch = epoch}};
+  certificate.signatures = {
+      {{holder.get_index()},
+       sign_opening(certificate.opening, simulation.get_config().id, liar.get_key())}};
+  certificate.version_1_grant = sign_as_operator(config::Version1GrantStatement{epoch.term, {}});
+  Bytes registers;
+  memory::append_register(registers, wire::encode(certificate));
+  liar.send_to(simulation.get_memory_nodes(), memory::FenceRequest{epoch, {7}});
+  simulation.run_for(50ms);
+  liar.send_to(simulation.get_memory_nodes(), memory::WriteRequest{epoch, {7}, 0, {}, {registers}});
+  simulation.run_for(50ms);
+  EXPECT_EQ(liar.get_received<memory::WriteRefusal>().size(), 5);
+
+  std::ranges::for_each(simulation.get_replicas(), &Process::start);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

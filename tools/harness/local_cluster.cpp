@@ -24,6 +24,24 @@ Result<> write_cluster_directory(const std::filesystem::path& directory,
   return {};
 }
 
+Result<> import_cluster(const std::filesystem::path& source_directory,
+                        const std::filesystem::path& directory, config::GeneratedCluster& cluster) {
+  Result<config::ClusterConfig> config = config::load_config(source_directory);
+  FENCELINE_RETURN_IF_ERROR(config);
+  const Result<crypto::PrivateKey> key = config::load_key(source_directory, kOperatorPrincipal);
+  FENCELINE_RETURN_IF_ERROR(key);
+  for (const Principal node : config->list_nodes()) {
+    config->get_node(node).port = cluster.config.get_node(node).port;
+    config->get_node(node).client_port = cluster.config.get_node(node).client_port;
+    config->get_node(node).metrics_port = cluster.config.get_node(node).metrics_port;
+  }
+  // Concurrent imports have the same cluster identifier, so they cannot share a runtime directory.
+  config->runtime_directory = directory;
+  cluster.config = *config;
+  cluster.keys = {{kOperatorPrincipal, *key}};
+  return replace_directory(source_directory / "keys", directory / "keys");
+}
+
 // The shell reads until the end of its input, which comes when this process dies. It then gives the
 // nodes a second to die too.
 Result<Process> start_cleanup_process(const std::filesystem::path& directory,
@@ -46,9 +64,13 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::create(LocalClusterOptions o
   FENCELINE_RETURN_IF_ERROR(ports);
   options.cluster.base_port = ports->get_base_port();
   options.cluster.replica_hosts = options.cluster.memory_hosts = {kLoopbackHost};
-  const auto generated =
+  auto generated =
       config::generate_cluster(options.cluster, crypto::PrivateKey::generate().get_seed());
   FENCELINE_RETURN_IF_ERROR(generated);
+  if (!options.imported_directory.empty()) {
+    FENCELINE_RETURN_IF_ERROR(
+        import_cluster(options.imported_directory, directory->get_path(), *generated));
+  }
 
   std::unique_ptr<LocalCluster> cluster(
       new LocalCluster(options.replica_program, std::move(*directory), std::move(*ports),

@@ -31,6 +31,9 @@ struct LocalClusterOptions {
   ReplicaProgram replica_program = ReplicaProgram::kProduction;
   // LocalCluster::get_network needs a value other than kNone.
   ProxyScope proxy_scope = ProxyScope::kNone;
+  // A cluster directory whose cluster file and keys replace the generated ones, except for the
+  // ports and the runtime directory. Its node counts must be those of `cluster`.
+  std::filesystem::path imported_directory;
 };
 
 class LocalCluster {

@@ -5,6 +5,7 @@
 #include "config/cluster_file.h"
 #include "config/cluster_generator.h"
 #include "config/config_signatures.h"
+#include "config/replica_moves.h"
 #include "crypto/text_encoding.h"
 
 namespace fenceline::config {
@@ -66,7 +67,7 @@ TEST(ClusterFile, ErrorsNameTheLineTheKeyAndTheRemedy) {
   EXPECT_THAT(get_error_after_edit("stream_key", "# stream_key"),
               HasSubstr("stream_key is missing"));
   EXPECT_THAT(get_error_after_edit("replicas = 2", "replicas = 3"), HasSubstr("needs 7 replicas"));
-  EXPECT_THAT(get_error_after_edit("format_version = 1", "format_version = 2"),
+  EXPECT_THAT(get_error_after_edit("format_version = 2", "format_version = 3"),
               HasSubstr("upgrade Fenceline"));
   EXPECT_THAT(get_error_after_edit("[tuning]", "[tuning]\nmax_batch_bytes = 4194304"),
               HasSubstr("max_batch_bytes must be"));
@@ -102,10 +103,10 @@ TEST(ClusterFile, EveryEditThatCanBreakAgreementIsRefused) {
   }
 }
 
-TEST(ClusterFile, AddressesAndDurabilityCanBeEdited) {
+TEST(ClusterFile, AddressesCanBeEditedButNotDurability) {
   EXPECT_EQ(get_error_after_edit("127.0.0.1", "127.0.0.2"), "no error");
   EXPECT_EQ(get_error_after_edit("port = 7401", "port = 8401"), "no error");
-  EXPECT_EQ(get_error_after_edit("= \"disk\"", "= \"memory\""), "no error");
+  EXPECT_THAT(get_error_after_edit("= \"disk\"", "= \"memory\""), HasSubstr("set-durability"));
 }
 
 TEST(CertifiedKey, AppliesOnlyToItsNodeAndOnlyIfNewerAndAuthentic) {
@@ -139,6 +140,30 @@ TEST(KeyFile, IsRefusedOnceOthersCanReadIt) {
   std::filesystem::remove_all(directory);
   ASSERT_FALSE(exposed_key.has_value());
   EXPECT_THAT(exposed_key.error().message, HasSubstr("chmod 600"));
+}
+
+TEST(ReplicaMoves, OnlyLaterAuthenticMovesApply) {
+  GeneratedCluster cluster = generate_default_cluster();
+  const ClusterConfig initial = cluster.config;
+  const auto move_to = [&](const char* host) {
+    cluster.config.replicas[1].host = host;
+    sign_move(cluster.config, {1}, cluster.keys.at(kOperatorPrincipal));
+    ReplicaMoves message;
+    message.add_move({1}, cluster.config.replicas[1]);
+    return wire::decode<ReplicaMoves>(wire::encode(message)).value();
+  };
+  ReplicaMoves first = move_to("first");
+  ReplicaMoves second = move_to("second");
+  EXPECT_EQ(select_newer_moves(initial, initial.replicas, second).value().at(0).node,
+            cluster.config.replicas[1]);
+  EXPECT_TRUE(select_newer_moves(initial, cluster.config.replicas, first).value().empty());
+
+  first.moves[0].statement.node.move_count = 3;
+  EXPECT_FALSE(select_newer_moves(initial, cluster.config.replicas, first));
+  for (const uint32_t index : {2, 77}) {
+    second.moves[0].statement.replica = {index};
+    EXPECT_FALSE(select_newer_moves(initial, initial.replicas, second));
+  }
 }
 
 TEST(OperatorStatement, IsBoundToItsContentsAndCluster) {

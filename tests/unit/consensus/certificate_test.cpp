@@ -37,11 +37,27 @@ TEST(Certificate, RejectsASignerOutsideTheCluster) {
   EXPECT_FALSE(is_valid(certificate));
 }
 
-TEST(Certificate, LeaderAloneOpensNothingEvenWithAVersion1Grant) {
-  Certificate certificate = make_certificate(kOpening, {1});
-  EXPECT_FALSE(is_valid(certificate));
-  certificate.version_1_grant.emplace();
-  EXPECT_FALSE(is_valid(certificate));
+TEST(Certificate, LeaderAloneOpensOnlyALogThatMemoryNodesRefuseToWrite) {
+  const auto make_granted = [](uint32_t signer, uint64_t term) {
+    Certificate certificate = make_certificate(kOpening, {signer});
+    certificate.version_1_grant = sign_as_operator(config::Version1GrantStatement{term, {}});
+    return certificate;
+  };
+  EXPECT_FALSE(is_valid(make_certificate(kOpening, {1})));
+  EXPECT_FALSE(is_valid(make_granted(2, 6)));
+  EXPECT_FALSE(is_valid(make_granted(1, 1)));
+  Certificate granted = make_granted(1, 6);
+  EXPECT_TRUE(is_valid(granted));
+  EXPECT_EQ(wire::get_encoded_size(granted), memory::kVersion1GrantCertificateBytes);
+  granted.signatures = make_certificate(kOpening, {1, 2, 3}).signatures;
+  EXPECT_FALSE(is_valid(granted));
+}
+
+TEST(Certificate, NoWitnessQuorumHasTheSizeThatMemoryNodesRefuse) {
+  for (Certificate certificate; certificate.signatures.size() <= kMaxNodeCount;
+       certificate.signatures.emplace_back()) {
+    EXPECT_NE(wire::get_encoded_size(certificate), memory::kVersion1GrantCertificateBytes);
+  }
 }
 
 TEST(Certificate, StartsWithTheAnchorThatMemoryNodesFollow) {

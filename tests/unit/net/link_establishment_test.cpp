@@ -64,6 +64,12 @@ TEST_F(LinkEstablishmentTest, WrongClusterIsNamed) {
   EXPECT_THAT(server->opened_links, IsEmpty());
 }
 
+TEST_F(LinkEstablishmentTest, PeerOfVersion1IsToldToRunTheSameRelease) {
+  const Result<AuthenticatedStream> result = dial_stream(*server, 1);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("fenceline/1; run the same Fenceline release"));
+}
+
 TEST_F(LinkEstablishmentTest, WrongVersionIsNamed) {
   const Result<AuthenticatedStream> result = dial_stream(*server, wire::kProtocolVersion + 1);
   ASSERT_FALSE(result);

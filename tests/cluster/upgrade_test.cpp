@@ -1,0 +1,102 @@
+// Data that release 0.1.0 wrote. tests/fixtures/write-version-1 describes it.
+#include <gmock/gmock.h>
+
+#include "command_fixture.h"
+
+namespace fenceline {
+namespace {
+
+using testing::HasSubstr;
+
+// The parameter names a stage of the fixture.
+class UpgradeTest : public CommandTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    const std::string archive = FENCELINE_SOURCE_DIRECTORY "/tests/fixtures/version-1.tar.xz";
+    const harness::CommandResult result = require_value(harness::run_command(
+        {"tar", "-xf", archive, "-C", fixture_directory_.get_path(), "cluster", GetParam()}));
+    ASSERT_EQ(result.exit_code, 0) << result.error_output;
+    create_cluster({.imported_directory = fixture_directory_.get_path() / "cluster"});
+  }
+
+  [[nodiscard]] std::filesystem::path get_stage_path(std::string_view name) const {
+    return fixture_directory_.get_path() / GetParam() / name;
+  }
+
+  void expect_whole_history_and_trading() {
+    const std::vector<Json> expected =
+        parse_json_lines(harness::read_file_or_empty(get_stage_path("stream")));
+    ASSERT_GT(expected.size(), 450);
+    ASSERT_EQ(read_stream(), expected);
+
+    // An initial client, a replaced key, an unclosed session and an added client.
+    uint64_t slot = expected.size();
+    for (const uint32_t client_id : {0, 1, 2, 4}) {
+      EXPECT_EQ(Json::parse(submit_lines(client_id, "upgraded\n"))["slot"], ++slot);
+    }
+    EXPECT_THAT(run_expecting_error({"submit", "--client", "3", "--timeout", "2"}, "refused\n"),
+                HasSubstr("revoked"));
+
+    // The data directories now hold both formats.
+    get_cluster().kill_nodes(get_cluster().get_config().list_nodes());
+    require_value(get_cluster().start_all_nodes());
+    std::vector<Json> stream = read_stream();
+    ASSERT_EQ(stream.size(), slot);
+    EXPECT_EQ(stream.back()["payload"], "upgraded");
+    // This subscriber starts from a checkpoint of version 1.
+    EXPECT_EQ(
+        parse_json_lines(run_successfully({"tail", "--from", "301", "--no-follow", "--json"})),
+        std::vector<Json>(stream.begin() + 300, stream.end()));
+    stream.resize(expected.size());
+    EXPECT_EQ(stream, expected);
+    for (const Principal node : list_nodes(Role::kMemoryNode)) {
+      wait_for_metric(node, "healthy", 1);
+    }
+    run_successfully({"verify"});
+  }
+
+ private:
+  harness::TemporaryDirectory fixture_directory_ =
+      require_value(harness::TemporaryDirectory::create());
+};
+
+TEST_P(UpgradeTest, DataDirectoriesOpenWholeAndTradingContinues) {
+  require_value(
+      harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
+  require_value(get_cluster().start_all_nodes());
+  expect_whole_history_and_trading();
+}
+
+// In stage "granted", node 2 is the only one of these that holds the last orders.
+TEST_P(UpgradeTest, AnyMajorityOfDataDirectoriesHoldsTheWholeHistory) {
+  require_value(
+      harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
+  for (const uint32_t index : {2, 3, 4}) {
+    require_value(get_cluster().start_node(harness::make_memory_node(index)));
+    require_value(get_cluster().start_node({Role::kReplica, index}));
+    wait_for_metric(harness::make_memory_node(index), "open_links", 1);
+  }
+  run_successfully({"admin", "vote-from-disk"});
+  wait_for_metric({Role::kReplica, 2}, "committing", 1);
+  require_value(get_cluster().start_all_nodes());
+  expect_whole_history_and_trading();
+}
+
+TEST_P(UpgradeTest, BackupRestoresWholeAndTradingContinues) {
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    require_value(get_cluster().erase_disk({node.index}));
+    run_successfully(
+        {"restore", "--input", get_stage_path("backup"), "--id", std::to_string(node.index)});
+    require_value(get_cluster().start_node(node));
+    wait_for_metric(node, "open_links", 1);
+  }
+  run_successfully({"admin", "accept-loss"});
+  require_value(get_cluster().start_all_nodes());
+  expect_whole_history_and_trading();
+}
+
+INSTANTIATE_TEST_SUITE_P(Version1, UpgradeTest, testing::Values("granted", "revoked"),
+                         [](const auto& stage) { return stage.param; });
+
+}  // namespace
+}  // namespace fenceline
