@@ -111,7 +111,7 @@ struct SessionIdentity {
   Nonce nonce{};
   FENCELINE_FIELDS(client, nonce)
 
-  friend auto operator<=>(const SessionIdentity&, const SessionIdentity&) = default;
+  bool operator<(const SessionIdentity& other) const { return tie_fields() < other.tie_fields(); }
 };
 
 // Extends the lease of the entry's session, and so of all sessions that share it.

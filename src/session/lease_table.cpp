@@ -21,7 +21,10 @@ void LeaseTable::add_session(const crypto::PublicKey& key, ClientId client) {
 
 void LeaseTable::remove_session(const crypto::PublicKey& key, ClientId client) {
   const auto lease = find_or_insert_lease(leases, key);
-  std::erase(lease->clients, client);
+  if (const auto position = std::find(lease->clients.rbegin(), lease->clients.rend(), client);
+      position != lease->clients.rend()) {
+    lease->clients.erase(std::prev(position.base()));
+  }
   if (lease->clients.empty()) {
     leases.erase(lease);
   }
@@ -46,6 +49,8 @@ std::vector<ClientId> LeaseTable::find_expired_sessions(
                            was_opened_before_cutoff);
     }
   }
+  // In this order, remove_session takes constant time.
+  std::reverse(expired_clients.begin(), expired_clients.end());
   return expired_clients;
 }
 
