@@ -1,4 +1,7 @@
 // `fenceline admin`: the commands that need the operator's key.
+#include <absl/strings/ascii.h>
+
+#include "base/files.h"
 #include "cli/command.h"
 #include "cli/operator_client.h"
 #include "cli/output.h"
@@ -18,6 +21,7 @@ struct AdminOptions {
   uint32_t node_id = 0;
   std::string host;
   std::string durability;
+  std::optional<std::string> public_key;
   bool should_replace_key = false;
   bool are_absent_disks_erased = false;
   memory::RetentionRule retention;
@@ -33,11 +37,7 @@ class PendingKey {
       : directory_(directory), pending_directory_(directory / "pending"), principal_(principal) {}
 
   Result<crypto::PrivateKey> load_or_generate() const {
-    if (!std::filesystem::exists(config::get_key_path(pending_directory_, principal_))) {
-      FENCELINE_RETURN_IF_ERROR(
-          config::save_key(pending_directory_, principal_, crypto::PrivateKey::generate()));
-    }
-    return config::load_key(pending_directory_, principal_);
+    return config::load_or_generate_key(pending_directory_, principal_);
   }
 
   Result<> install_key(const crypto::PrivateKey& key) const {
@@ -60,15 +60,37 @@ Result<> transfer_leadership(const OperatorClient& client, const AdminOptions& o
           [](ReplicaId leader) { write_output(fmt::format("replica-{} leads.\n", leader.value)); });
 }
 
+// `record_path` then shows that the client has a key.
+Result<> register_public_key(const OperatorClient& client, ClientId id, std::string text,
+                             const std::filesystem::path& record_path) {
+  absl::StripAsciiWhitespace(&text);
+  crypto::PublicKey key;
+  if (!crypto::decode_hex(text, key) || !client.get_key().compute_shared_secret(key)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--public-key is not an Ed25519 public key; pass the {} hexadecimal digits "
+                      "that `fenceline keygen` prints",
+                      2 * key.size());
+  }
+  FENCELINE_RETURN_IF_ERROR(client.change_registry(config::AddClient{id, key}));
+  FENCELINE_RETURN_IF_ERROR(write_file(record_path, text + "\n", FileAccess::kPublic));
+  write_output(fmt::format("Client {} is registered.\n", id.value));
+  return {};
+}
+
 Result<> add_client(const OperatorClient& client, const AdminOptions& options) {
   const ClientId id{options.client_id};
   const std::filesystem::path key_path = config::get_key_path(options.directory, to_principal(id));
-  if (!options.should_replace_key && (std::filesystem::exists(key_path) ||
-                                      id.value < client.get_config().initial_client_keys.size())) {
+  const auto record_path = std::filesystem::path(key_path).replace_extension(".pub");
+  if (!options.should_replace_key &&
+      (std::filesystem::exists(key_path) || std::filesystem::exists(record_path) ||
+       id.value < client.get_config().initial_client_keys.size())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "client {} already has a key; choose another --client, or pass --replace-key "
                       "to lock the old key out",
                       id.value);
+  }
+  if (options.public_key) {
+    return register_public_key(client, id, *options.public_key, record_path);
   }
   const PendingKey pending_key(options.directory, to_principal(id));
   const Result<crypto::PrivateKey> key = pending_key.load_or_generate();
@@ -201,8 +223,11 @@ void add_admin_command(CLI::App& app) {
                      "--to", options->successor, 0, kMaxNodeCount - 1,
                      "Replica to lead; by default the next running one");
 
-  CLI::App& registration = add_action("add-client", "Create and register a client key", add_client);
+  CLI::App& registration = add_action("add-client", "Register a client key", add_client);
   add_client_option(registration, options->client_id);
+  registration.add_option(
+      "--public-key", options->public_key,
+      "The output of the member's `fenceline keygen`; without it, a key is created here");
   registration.add_flag("--replace-key", options->should_replace_key,
                         "Give an existing or revoked client a new key");
   add_client_option(add_action("revoke-client", "Lock a client out", revoke_client),

@@ -23,6 +23,7 @@ void add_submit_command(CLI::App& app);
 void add_tail_command(CLI::App& app);
 void add_read_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_keygen_command(CLI::App& app);
 void add_admin_command(CLI::App& app);
 void add_inspect_command(CLI::App& app);
 void add_verify_command(CLI::App& app);

@@ -71,6 +71,15 @@ Result<> save_key(const std::filesystem::path& directory, Principal principal,
                     FileAccess::kOwnerOnly);
 }
 
+Result<crypto::PrivateKey> load_or_generate_key(const std::filesystem::path& directory,
+                                                Principal principal) {
+  std::error_code error;
+  if (!std::filesystem::exists(get_key_path(directory, principal), error) && !error) {
+    FENCELINE_RETURN_IF_ERROR(save_key(directory, principal, crypto::PrivateKey::generate()));
+  }
+  return load_key(directory, principal);
+}
+
 Result<> save_keys(const std::filesystem::path& directory,
                    const std::map<Principal, crypto::PrivateKey>& keys) {
   // Concurrent syncs share one commit of the file system's journal.

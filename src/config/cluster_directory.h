@@ -2,6 +2,7 @@
 //
 //   cluster.toml           public configuration
 //   keys/<principal>.key   private keys, readable by their owner only
+//   keys/client-<id>.pub   the public key of a client that created its own
 //   data/memory-<id>/      a memory node's segment files
 #pragma once
 
@@ -32,6 +33,9 @@ namespace fenceline::config {
                                                   Principal principal);
 [[nodiscard]] Result<> save_key(const std::filesystem::path& directory, Principal principal,
                                 const crypto::PrivateKey& key);
+// Creates the key file only if it does not exist.
+[[nodiscard]] Result<crypto::PrivateKey> load_or_generate_key(
+    const std::filesystem::path& directory, Principal principal);
 // Saves many keys at the cost of few disk flushes.
 [[nodiscard]] Result<> save_keys(const std::filesystem::path& directory,
                                  const std::map<Principal, crypto::PrivateKey>& keys);

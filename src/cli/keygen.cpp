@@ -1,0 +1,33 @@
+// `fenceline keygen`: creates a client's key on the member's own machine.
+#include "cli/command.h"
+#include "cli/output.h"
+#include "config/cluster_directory.h"
+#include "crypto/text_encoding.h"
+
+namespace fenceline::cli {
+namespace {
+
+struct KeygenOptions {
+  std::filesystem::path directory;
+  uint32_t client_id = 0;
+};
+
+Result<> generate_key(const KeygenOptions& options) {
+  const Result<crypto::PrivateKey> key =
+      config::load_or_generate_key(options.directory, to_principal(ClientId{options.client_id}));
+  FENCELINE_RETURN_IF_ERROR(key);
+  write_output(crypto::encode_hex(key->get_public_key()) + "\n");
+  return flush_output();
+}
+
+}  // namespace
+
+void add_keygen_command(CLI::App& app) {
+  auto [parser, options] = add_command(
+      app, "keygen", "Create a client's key unless it exists, and print its public half",
+      generate_key);
+  add_cluster_option(parser, options.directory);
+  add_client_option(parser, options.client_id);
+}
+
+}  // namespace fenceline::cli

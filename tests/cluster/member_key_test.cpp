@@ -1,0 +1,46 @@
+// A member creates its own key, and the operator sees only the public half.
+#include <gmock/gmock.h>
+
+#include "command_fixture.h"
+
+namespace fenceline {
+namespace {
+
+using testing::HasSubstr;
+using MemberKeyTest = CommandTest;
+
+TEST_F(MemberKeyTest, MemberTradesWithAKeyThatTheOperatorNeverHolds) {
+  start_cluster();
+  const std::filesystem::path& operator_directory = get_cluster().get_directory();
+  const std::filesystem::path member_directory = operator_directory / "member";
+  const auto run_as_member = [&](const std::string& command, std::string_view input = {}) {
+    return require_value(harness::run_command({harness::get_program_path("fenceline"), command,
+                                               "--cluster", member_directory, "--client", "500"},
+                                              input))
+        .output;
+  };
+  const auto make_registration = [](const std::string& client, const std::string& key) {
+    return Arguments{"admin", "add-client", "--client", client, "--public-key", key};
+  };
+  const std::string public_key = run_as_member("keygen");
+  EXPECT_EQ(run_as_member("keygen"), public_key);
+
+  for (const std::string& invalid_key :
+       {public_key.substr(1), std::string(64, '0'), std::string()}) {
+    EXPECT_THAT(run_expecting_error(make_registration("500", invalid_key)),
+                HasSubstr("--public-key is not"));
+  }
+  run_successfully(make_registration("500", public_key));
+  EXPECT_THAT(run_expecting_error({"admin", "add-client", "--client", "500"}),
+              HasSubstr("--replace-key"));
+  EXPECT_FALSE(std::filesystem::exists(operator_directory / "keys/client-500.key"));
+  // Another member hands in the same public key.
+  run_successfully(make_registration("400", public_key));
+
+  std::filesystem::copy(operator_directory / "cluster.toml", member_directory);
+  EXPECT_THAT(run_as_member("submit", "order\n"), HasSubstr("slot"));
+  EXPECT_EQ(run_successfully({"tail", "--no-follow"}), "1\tclient-500\torder\n");
+}
+
+}  // namespace
+}  // namespace fenceline
