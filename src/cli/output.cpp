@@ -20,6 +20,10 @@ bool is_plain_ascii(std::string_view text) {
   });
 }
 
+std::string escape_payload(std::string_view payload) {
+  return absl::CHexEscape({payload.data(), payload.size()});
+}
+
 }  // namespace
 
 void write_output(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdout); }
@@ -49,14 +53,37 @@ void append_json_line(std::string& line, const DeliveredOrder& order,
                  FMT_COMPILE(R"({{"slot": {}, "timestamp_ns": {}, "client": {}, "void": {}, )"),
                  order.slot, order.timestamp_ns, order.client_id, order.is_void);
   append_payload_member(line, order.payload);
+  if (order.message) {
+    line += fmt::format(R"(, "message": {{"recipient": {}, )", order.message->recipient_id);
+    append_payload_member(line, order.message->payload);
+    line += '}';
+  }
   line += extra_members;
   line += "}\n";
 }
 
 void append_text_line(std::string& line, const DeliveredOrder& order) {
+  if (order.message) {
+    line += fmt::format("{}\tclient-{}>client-{}\t{}\n", order.slot, order.client_id,
+                        order.message->recipient_id, escape_payload(order.message->payload));
+    return;
+  }
   fmt::format_to(std::back_inserter(line), "{}\t{}\t{}\n", order.slot,
                  order.is_void ? "void" : fmt::format("client-{}", order.client_id),
-                 absl::CHexEscape({order.payload.data(), order.payload.size()}));
+                 escape_payload(order.payload));
+}
+
+void append_json_line(std::string& line, const SessionEvent& event) {
+  line += fmt::format(R"({{"event": "{}", "timestamp_ns": {}, "client": {}, "cause": {}}})",
+                      event.cause ? "closed" : "opened", event.timestamp_ns, event.client_id,
+                      event.cause ? fmt::format(R"("{}")", to_string(*event.cause)) : "null");
+  line += '\n';
+}
+
+void append_text_line(std::string& line, const SessionEvent& event) {
+  line += event.cause
+              ? fmt::format("closed\tclient-{}\t{}\n", event.client_id, to_string(*event.cause))
+              : fmt::format("opened\tclient-{}\n", event.client_id);
 }
 
 }  // namespace fenceline::cli

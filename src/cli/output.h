@@ -1,4 +1,4 @@
-// Buffered standard output, and the printed forms of an order.
+// Buffered standard output, and the printed forms of an order and a session event.
 #pragma once
 
 #include <string>
@@ -19,5 +19,7 @@ void append_payload_member(std::string& json, std::string_view payload);
 void append_json_line(std::string& line, const DeliveredOrder& order,
                       std::string_view extra_members = {});
 void append_text_line(std::string& line, const DeliveredOrder& order);
+void append_json_line(std::string& line, const SessionEvent& event);
+void append_text_line(std::string& line, const SessionEvent& event);
 
 }  // namespace fenceline::cli

@@ -12,6 +12,7 @@ struct TailOptions {
   uint64_t from_slot = 1;
   bool should_stop_at_end = false;
   bool is_json = false;
+  bool should_print_events = false;
   Duration timeout = std::chrono::seconds(60);
 };
 
@@ -22,16 +23,22 @@ Result<> print_stream(const TailOptions& options) {
   FENCELINE_RETURN_IF_ERROR(poller);
 
   std::string line;
-  const auto print_order = [&](const DeliveredOrder& order) {
+  const auto print_record = [&](const auto& record) {
     line.clear();
-    options.is_json ? append_json_line(line, order) : append_text_line(line, order);
+    options.is_json ? append_json_line(line, record) : append_text_line(line, record);
     write_output(line);
   };
   std::optional<Result<>> result;
   Result<Subscriber> subscriber = Subscriber::connect(
       *poller, *cluster,
       {.from_slot = options.from_slot,
-       .on_order = print_order,
+       .on_order = print_record,
+       .on_session_event =
+           [&](const SessionEvent& event) {
+             if (options.should_print_events) {
+               print_record(event);
+             }
+           },
        .on_error = [&](const Error& error) { result = tl::make_unexpected(error); }});
   FENCELINE_RETURN_IF_ERROR(subscriber);
   bool is_caught_up = false;
@@ -43,9 +50,9 @@ Result<> print_stream(const TailOptions& options) {
   });
 
   while (!result) {
-    const uint64_t next_slot = subscriber->get_next_slot();
-    const bool has_progressed = poller->poll_until(
-        [&] { return result || subscriber->get_next_slot() != next_slot; }, options.timeout);
+    line.clear();
+    const bool has_progressed =
+        poller->poll_until([&] { return result || !line.empty(); }, options.timeout);
     FENCELINE_RETURN_IF_ERROR(flush_output());
     if (!has_progressed && !is_caught_up) {
       return make_timeout_error("the end of the log was not confirmed", options.timeout,
@@ -65,6 +72,8 @@ void add_tail_command(CLI::App& app) {
   parser.add_flag("--no-follow", options.should_stop_at_end,
                   "Exit after all orders that were acknowledged before the start");
   parser.add_flag("--json", options.is_json, "Print one JSON object per slot");
+  parser.add_flag("--events", options.should_print_events,
+                  "Also print the openings and closes of sessions");
   add_duration_option(parser, "--timeout", options.timeout,
                       "Longest outage to wait for before the end of the log is reached");
 }

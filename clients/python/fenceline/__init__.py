@@ -7,16 +7,19 @@ from fenceline.async_client import AsyncClient
 from fenceline.client import Client
 from fenceline.errors import ErrorCode, FencelineError
 from fenceline.records import (
+    AddressedMessage,
     DeliveredOrder,
     OrderOutcome,
     OrderRange,
     OrderStatus,
+    SessionCloseCause,
     SessionEvent,
     SlotContent,
 )
 from fenceline.subscriber import AsyncSubscriber, Subscriber
 
 __all__ = [
+    "AddressedMessage",
     "AsyncClient",
     "AsyncSubscriber",
     "Client",
@@ -26,6 +29,7 @@ __all__ = [
     "OrderOutcome",
     "OrderRange",
     "OrderStatus",
+    "SessionCloseCause",
     "SessionEvent",
     "SlotContent",
     "Subscriber",

@@ -31,6 +31,7 @@ class ClientBase(ABC):
         is_read_only: bool = False,
         timeout: float = 60.0,
         max_pending_orders: int = 65536,
+        has_lease: bool = False,
     ) -> None:
         """Loads the key of `client_id` from `cluster_directory`, without waiting for the cluster.
 
@@ -40,6 +41,7 @@ class ClientBase(ABC):
         `is_read_only` opens no session, so it does not disturb a process that trades.
         `timeout` applies to connecting, to reads, to back-pressure, and by default to orders.
         A submission waits while `max_pending_orders` orders have no final outcome.
+        `has_lease` ends the session within 15 s after the client stops polling.
         """
         poller = _native.Poller()
         self._native_client: _native.Client | None = _native.Client(
@@ -51,6 +53,7 @@ class ClientBase(ABC):
             is_read_only,
             timeout,
             max_pending_orders,
+            has_lease,
         )
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.proxy(poller)

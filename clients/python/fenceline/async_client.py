@@ -38,14 +38,13 @@ class AsyncClient(ClientBase):
 
     async def submit(self, payload: bytes, timeout: float | None = None) -> int:
         """Queues `payload` and returns its order number. Its outcome goes to `on_outcome`."""
-        # The lock is fair, so tasks that meet back-pressure submit in the order of their calls.
-        async with self._submit_lock:
-            while (order_number := self._get_native().try_submit(payload, timeout)) is None:
-                has_progressed = self._make_progress_condition()
-                if not await self._driver.wait_until(has_progressed, self._timeout):
-                    raise self._create_back_pressure_error()
-        self._driver.request_poll()
-        return order_number
+        return await self._enqueue_order(payload, timeout, None)
+
+    async def submit_message(
+        self, recipient_id: int, payload: bytes, timeout: float | None = None
+    ) -> int:
+        """Like submit, for a message to the client `recipient_id`, such as a fill."""
+        return await self._enqueue_order(payload, timeout, recipient_id)
 
     async def commit(self, payload: bytes, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome. Cancellation does not withdraw the order."""
@@ -101,6 +100,11 @@ class AsyncClient(ClientBase):
         self._get_native().close_session()
         return await self._driver.wait_until(self._has_session_ended, self._timeout)
 
+    async def abort_session(self) -> bool:
+        """Like close_session, but refuses the orders that are not in flight."""
+        self._get_native().abort_session()
+        return await self.close_session()
+
     def close(self) -> None:
         """Drops the connections. Waiting calls raise, and pending orders may still commit."""
         self._driver.close()
@@ -112,6 +116,18 @@ class AsyncClient(ClientBase):
         self._driver = AsyncDriver(poller, self._dispatch_events)
         self._submit_lock = asyncio.Lock()
         self._commit_waiters: set[asyncio.Event] = set()
+
+    async def _enqueue_order(
+        self, payload: bytes, timeout: float | None, recipient_id: int | None
+    ) -> int:
+        # The lock is fair, so tasks that meet back-pressure submit in the order of their calls.
+        async with self._submit_lock:
+            while not (number := self._get_native().try_submit(payload, timeout, recipient_id)):
+                has_progressed = self._make_progress_condition()
+                if not await self._driver.wait_until(has_progressed, self._timeout):
+                    raise self._create_back_pressure_error()
+        self._driver.request_poll()
+        return number
 
     async def _read(self, send_request: Callable[[int], None]) -> Any:
         request_id = self._start_read(send_request)

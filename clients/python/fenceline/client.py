@@ -42,6 +42,14 @@ class Client(ClientBase):
         self._driver.poll()
         return order_number
 
+    def submit_message(
+        self, recipient_id: int, payload: bytes, timeout: float | None = None
+    ) -> int:
+        """Like submit, for a message to the client `recipient_id`, such as a fill."""
+        order_number = self._enqueue_order(payload, timeout, recipient_id)
+        self._driver.poll()
+        return order_number
+
     def commit(self, payload: bytes, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome."""
         return self.commit_all([payload], timeout)[0]
@@ -87,6 +95,11 @@ class Client(ClientBase):
         self._get_native().close_session()
         return self._driver.wait_until(self._has_session_ended, self._timeout)
 
+    def abort_session(self) -> bool:
+        """Like close_session, but refuses the orders that are not in flight."""
+        self._get_native().abort_session()
+        return self.close_session()
+
     def close(self) -> None:
         """Drops the connections. Pending orders get no outcome and may still commit."""
         self._native_client = None
@@ -94,8 +107,10 @@ class Client(ClientBase):
     def _start_driver(self, poller: _native.Poller) -> None:
         self._driver = BlockingDriver(poller, self._dispatch_events)
 
-    def _enqueue_order(self, payload: bytes, timeout: float | None) -> int:
-        while (order_number := self._get_native().try_submit(payload, timeout)) is None:
+    def _enqueue_order(
+        self, payload: bytes, timeout: float | None, recipient_id: int | None = None
+    ) -> int:
+        while not (order_number := self._get_native().try_submit(payload, timeout, recipient_id)):
             if not self._driver.wait_until(self._make_progress_condition(), self._timeout):
                 raise self._create_back_pressure_error()
         return order_number

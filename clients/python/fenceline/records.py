@@ -40,8 +40,16 @@ class OrderRange(NamedTuple):
     order_count: int
 
 
+class AddressedMessage(NamedTuple):
+    """A message to one client. Any client can send one, so its reader must check the sender."""
+
+    recipient_id: int
+    order_number: int
+    payload: bytes
+
+
 class DeliveredOrder(NamedTuple):
-    """A slot of the stream. A void slot failed authentication and holds no order."""
+    """A slot of the stream. A void slot holds no order: it is invalid, or it has `message`."""
 
     slot: int
     timestamp_ns: int
@@ -49,6 +57,16 @@ class DeliveredOrder(NamedTuple):
     is_void: bool
     order_number: int
     payload: bytes
+    message: AddressedMessage | None = None
+
+
+class SessionCloseCause(Enum):
+    """Why a session closed."""
+
+    CLOSED_BY_CLIENT = "closed_by_client"
+    SUPERSEDED = "superseded"
+    REVOKED = "revoked"
+    LEASE_EXPIRED = "lease_expired"
 
 
 class SessionEvent(NamedTuple):
@@ -59,3 +77,4 @@ class SessionEvent(NamedTuple):
     session_number: int
     next_slot: int
     timestamp_ns: int
+    cause: SessionCloseCause | None = None

@@ -75,7 +75,7 @@ std::function<void(const Result<T>&)> make_reply_callback(py::list replies, uint
 struct BoundClient {
   BoundClient(Poller& poller, const std::filesystem::path& cluster_directory, uint32_t client_id,
               bool should_resume, bool can_skip_order_numbers, bool is_read_only, double timeout,
-              size_t max_pending_orders)
+              size_t max_pending_orders, bool has_lease)
       : client(get_value_or_raise(Client::connect(
             poller, get_value_or_raise(Cluster::load(cluster_directory)), client_id,
             {.on_ready = [this](uint64_t order_number) { resumed_order_number = order_number; },
@@ -85,7 +85,8 @@ struct BoundClient {
              .can_skip_order_numbers = can_skip_order_numbers,
              .is_read_only = is_read_only,
              .timeout = to_duration(timeout),
-             .max_pending_orders = max_pending_orders}))) {}
+             .max_pending_orders = max_pending_orders,
+             .has_lease = has_lease}))) {}
 
   void append_outcome(const OrderOutcome& outcome) {
     outcomes.append(py::make_tuple(outcome.order_number, static_cast<int>(outcome.status),
@@ -94,9 +95,12 @@ struct BoundClient {
   }
 
   // Returns nullopt under back-pressure.
-  std::optional<uint64_t> try_submit(const py::bytes& payload, std::optional<double> timeout) {
-    Result<uint64_t> order_number = client.submit(
-        std::string_view(payload), timeout ? std::optional(to_duration(*timeout)) : std::nullopt);
+  std::optional<uint64_t> try_submit(const py::bytes& payload, std::optional<double> timeout,
+                                     std::optional<uint32_t> recipient_id) {
+    const auto duration = timeout ? std::optional(to_duration(*timeout)) : std::nullopt;
+    Result<uint64_t> order_number =
+        recipient_id ? client.submit_message(*recipient_id, std::string_view(payload), duration)
+                     : client.submit(std::string_view(payload), duration);
     if (!order_number && order_number.error().code == ErrorCode::kBackPressure) {
       return std::nullopt;
     }
@@ -148,13 +152,21 @@ struct BoundSubscriber {
   }
 
   void append_order(const DeliveredOrder& order) {
-    append_event(true, py::make_tuple(order.slot, order.timestamp_ns, order.client_id,
-                                      order.is_void, order.order_number, py::bytes(order.payload)));
+    py::object message = py::none();
+    if (order.message) {
+      message = message_type(order.message->recipient_id, order.message->order_number,
+                             py::bytes(order.message->payload));
+    }
+    append_event(true,
+                 py::make_tuple(order.slot, order.timestamp_ns, order.client_id, order.is_void,
+                                order.order_number, py::bytes(order.payload), message));
   }
 
   void append_session_event(const SessionEvent& event) {
-    append_event(false, py::make_tuple(event.kind == SessionEventKind::kOpened, event.client_id,
-                                       event.session_number, event.next_slot, event.timestamp_ns));
+    const py::object cause = event.cause ? cause_type(to_string(*event.cause)) : py::none();
+    append_event(false,
+                 py::make_tuple(event.kind == SessionEventKind::kOpened, event.client_id,
+                                event.session_number, event.next_slot, event.timestamp_ns, cause));
   }
 
   void append_event(bool is_order, const py::tuple& fields) {
@@ -175,6 +187,8 @@ struct BoundSubscriber {
     return subscriber.get_connection_error().value_or(Error{}).message;
   }
 
+  py::object message_type = py::module_::import("fenceline.records").attr("AddressedMessage");
+  py::object cause_type = py::module_::import("fenceline.records").attr("SessionCloseCause");
   py::list events;
   py::object error = py::none();
   bool is_finished = false;
@@ -194,13 +208,14 @@ void define_module(py::module_& module) {
 
   py::class_<BoundClient>(module, "Client")
       .def(py::init<Poller&, const std::filesystem::path&, uint32_t, bool, bool, bool, double,
-                    size_t>())
+                    size_t, bool>())
       .def("try_submit", &BoundClient::try_submit)
       .def("read_slot", &BoundClient::read_slot)
       .def("read_latest_slot", &BoundClient::read_latest_slot)
       .def("read_order_history", &BoundClient::read_order_history)
       .def("describe_connection_error", &BoundClient::describe_connection_error)
       .def("close_session", [](BoundClient& bound) { bound.client.close_session(); })
+      .def("abort_session", [](BoundClient& bound) { bound.client.abort_session(); })
       .def("get_pending_count",
            [](const BoundClient& bound) { return bound.client.get_pending_count(); })
       .def_readonly("outcomes", &BoundClient::outcomes)

@@ -6,11 +6,13 @@ from pathlib import Path
 import pytest
 
 from fenceline import (
+    AddressedMessage,
     Client,
     ErrorCode,
     FencelineError,
     OrderOutcome,
     OrderStatus,
+    SessionCloseCause,
     SessionEvent,
     Subscriber,
 )
@@ -66,6 +68,31 @@ def test_subscriber_sees_a_session_close(running_cluster: Path) -> None:
         (event,) = subscriber.iterate_events()
     assert isinstance(event, SessionEvent)
     assert (event.client_id, event.is_open) == (5, False)
+    assert event.cause is SessionCloseCause.CLOSED_BY_CLIENT
+
+
+def test_addressed_message_is_no_order(running_cluster: Path) -> None:
+    outcomes: list[OrderOutcome] = []
+    with Client(running_cluster, 5, on_outcome=outcomes.append) as client:
+        client.submit_message(3, b"fill")
+        assert client.flush()
+        assert client.abort_session()
+    with Subscriber(running_cluster, outcomes[0].slot, should_follow=False) as subscriber:
+        (order,) = subscriber.iterate_orders()
+    assert (order.is_void, order.payload) == (True, b"")
+    assert order.message == AddressedMessage(recipient_id=3, order_number=1, payload=b"fill")
+
+
+def test_lease_of_a_client_that_stops_polling_expires(running_cluster: Path) -> None:
+    with Client(running_cluster, 5, has_lease=True) as client:
+        slot = client.commit(b"a").slot
+        with Subscriber(running_cluster, slot + 1, timeout=60) as subscriber:
+            event = next(subscriber.iterate_events())
+        assert isinstance(event, SessionEvent)
+        assert (event.client_id, event.cause) == (5, SessionCloseCause.LEASE_EXPIRED)
+        outcome = client.commit(b"late")
+    assert outcome.status is OrderStatus.REFUSED
+    assert "lease of client 5 expired" in outcome.reason
 
 
 def test_exception_from_on_outcome_loses_no_outcome(running_cluster: Path) -> None:
