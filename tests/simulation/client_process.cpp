@@ -90,8 +90,9 @@ wire::Endpoint* ClientProcess::create_endpoint() {
     return key == retired_keys_.end() ? std::nullopt
                                       : key->second.compute_shared_secret(config_.stream_key);
   };
-  core_ = std::make_unique<client::ClientCore>(*this, config_, ClientId{get_index()}, get_key(),
-                                               std::move(options), load_stream_secret);
+  core_ = std::make_unique<client::ClientCore>(
+      *this, config_, ClientId{get_index()}, get_key(), std::move(options), load_stream_secret,
+      client::LeaseBinding{lease_, [this] { request_round(); }});
   return core_.get();
 }
 

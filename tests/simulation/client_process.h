@@ -9,8 +9,13 @@ namespace fenceline::simulation {
 
 class ClientProcess final : public Process {
  public:
-  ClientProcess(const Environment& environment, ProcessIdentity identity)
-      : Process(environment.network, std::move(identity)), environment_(environment) {}
+  // Processes that share `lease` stand for the clients of one Poller, so the crash of one alone is
+  // the destruction of a Client.
+  ClientProcess(const Environment& environment, ProcessIdentity identity,
+                std::shared_ptr<client::Lease> lease)
+      : Process(environment.network, std::move(identity)),
+        environment_(environment),
+        lease_(std::move(lease)) {}
 
   // The options of the next start, except for the callbacks and `should_resume`.
   [[nodiscard]] ClientOptions& get_options() { return options_; }
@@ -58,6 +63,7 @@ class ClientProcess final : public Process {
   void record_outcome(const OrderOutcome& outcome);
 
   Environment environment_;
+  std::shared_ptr<client::Lease> lease_;
   config::ClusterConfig config_;
   ClientOptions options_;
   std::map<crypto::PublicKey, crypto::PrivateKey> retired_keys_;

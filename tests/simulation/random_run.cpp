@@ -1,6 +1,7 @@
 #include "simulation/random_run.h"
 
 #include "simulation/fault_injector.h"
+#include "simulation/lease_promises.h"
 #include "simulation/promises.h"
 
 namespace fenceline::simulation {
@@ -46,6 +47,7 @@ SimulationOptions draw_simulation_options(Random& random, bool is_verbose) {
                             .is_verbose = is_verbose};
   draw_cluster_shape(options.cluster, random);
   draw_tuning(options.cluster.tuning, random);
+  options.clients_per_lease = options.seed % 4;
   if (options.seed % 2 == 0) {
     options.cluster.tuning.leader_ingress_max_rate = 0;
   }
@@ -82,6 +84,15 @@ void write_expired_history(Simulation& simulation) {
   }
 }
 
+// After the faults, leases must last while their clients run, and end once those are dead.
+void check_leases(Simulation& simulation) {
+  const SubscriberProcess& subscriber =
+      simulation.get_subscriber(simulation.get_subscribers().size() - 1);
+  check_leases_last(simulation, subscriber, simulation.get_clients());
+  std::ranges::for_each(simulation.get_clients(), &Process::cut_power);
+  check_leases_end(simulation, subscriber, simulation.get_clients());
+}
+
 }  // namespace
 
 RunResult run_seed(uint64_t seed, bool is_verbose) {
@@ -105,7 +116,12 @@ RunResult run_seed(uint64_t seed, bool is_verbose) {
   promises.closed_client_count = injector.is_replacing_client_key() ? 1 : 0;
   simulation.get_network().get_options().delay_spike_period = 0;
 
-  return {.violations = check_promises(simulation, promises),
+  // The lease checks take several times the virtual time of the rest of the run.
+  if (check_promises(simulation, promises).empty() && options.clients_per_lease > 0 &&
+      random.draw_chance(10)) {
+    check_leases(simulation);
+  }
+  return {.violations = simulation.get_history().get_violations(),
           .acknowledged_count = simulation.get_history().get_acknowledged_count(),
           .traffic_hash = simulation.get_network().get_traffic_hash()};
 }

@@ -48,7 +48,8 @@ Simulation::Simulation(const SimulationOptions& options)
       random_(options.seed),
       network_(scheduler_, random_, options.network),
       history_(scheduler_),
-      cluster_(generate_cluster(options.cluster, random_)) {
+      cluster_(generate_cluster(options.cluster, random_)),
+      clients_per_lease_(options.clients_per_lease) {
   for (MemoryNodeId id; id.value < options.cluster.memory_node_count; ++id.value) {
     add_memory_node(id, get_key(to_principal(id)));
   }
@@ -94,7 +95,21 @@ MemoryProcess& Simulation::add_memory_node(MemoryNodeId id, const crypto::Privat
 }
 
 ClientProcess& Simulation::add_client(ClientId id, const crypto::PrivateKey& key) {
-  return start_process(clients_.emplace_back(environment_, make_identity(to_principal(id), key)));
+  return start_process(
+      clients_.emplace_back(environment_, make_identity(to_principal(id), key), select_lease(id)));
+}
+
+std::shared_ptr<client::Lease> Simulation::select_lease(ClientId id) {
+  if (clients_per_lease_ == 0) {
+    return nullptr;
+  }
+  std::shared_ptr<client::Lease>& lease = leases_[id.value / clients_per_lease_];
+  if (!lease) {
+    crypto::Secret seed{};
+    random_.fill_bytes(seed);
+    lease = std::make_shared<client::Lease>(crypto::PrivateKey(seed));
+  }
+  return lease;
 }
 
 SubscriberProcess& Simulation::add_subscriber(uint64_t from_slot) {

@@ -38,6 +38,8 @@ struct SimulationOptions {
   uint32_t scripted_client_count = 0;
   uint32_t subscriber_count = 1;
   NetworkOptions network;
+  // This many consecutive client identifiers share a lease. With 0, sessions have none.
+  uint32_t clients_per_lease = 0;
   // Prints faults and the cores' logs to standard output.
   bool is_verbose = std::getenv("FENCELINE_TRACE") != nullptr;
 };
@@ -121,6 +123,7 @@ class Simulation {
  private:
   [[nodiscard]] ProcessIdentity make_identity(Principal principal, const crypto::PrivateKey& key,
                                               std::vector<wire::Address> listen_addresses = {});
+  [[nodiscard]] std::shared_ptr<client::Lease> select_lease(ClientId id);
   void schedule_load_step(const LoadOptions& options);
   void run_load_step(const LoadOptions& options);
 
@@ -133,6 +136,8 @@ class Simulation {
   faulty::SharedKeys liar_keys_;
   Environment environment_{network_, history_, cluster_.config, liar_keys_};
   std::map<Principal, uint32_t> process_counts_;
+  uint32_t clients_per_lease_;
+  std::map<uint32_t, std::shared_ptr<client::Lease>> leases_;
   std::deque<MemoryProcess> memory_nodes_;
   std::deque<ReplicaProcess> replicas_;
   std::deque<ClientProcess> clients_;

@@ -24,6 +24,9 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
   config_ = environment_.config;
   SubscriberOptions options{.from_slot = next_slot_};
   options.on_order = [this](const DeliveredOrder& order) { record_delivery(order); };
+  options.on_session_event = [this](const SessionEvent& event) {
+    session_events_[event.client_id] = event;
+  };
   options.on_error = [this](const Error& error) {
     write_trace("error: " + error.message);
     error_ = error;

@@ -22,6 +22,10 @@ class SubscriberProcess final : public Process {
   [[nodiscard]] size_t get_pending_read_count() const { return pending_read_count_; }
   // The argument of on_error, if the running process got one.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
+  // The latest session event of each client.
+  [[nodiscard]] const std::map<uint32_t, SessionEvent>& get_session_events() const {
+    return session_events_;
+  }
   // Requires is_running().
   [[nodiscard]] client::SubscriberCore& get_core() { return *core_; }
 
@@ -36,6 +40,7 @@ class SubscriberProcess final : public Process {
   uint64_t next_slot_;
   size_t pending_read_count_ = 0;
   std::optional<Error> error_;
+  std::map<uint32_t, SessionEvent> session_events_;
   std::unique_ptr<client::SubscriberCore> core_;
 };
 
