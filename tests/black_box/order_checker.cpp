@@ -73,7 +73,9 @@ void OrderChecker::check_outcome(const Event& event) {
         order.submission_time_ms - order.submission_time_ms % Summary::kTimeBucketMs,
         event.time_ms);
   }
-  // A refusal is not progress.
+  // Each order has its own timer, which the outcome of another order does not reset.
+  summary_.add_stall("order", client_id_, order.submission_time_ms, event.time_ms);
+  // The client's timer also covers a series of refusals, which is not progress.
   if (order.state == State::kCommitted || pending_count_ == 0) {
     stop_waiting("order", event.time_ms);
   }
