@@ -1,24 +1,60 @@
-// The replicas to which a client does not move by choice, each for a time that doubles with every
-// repetition. It does not apply to a client whose ingress has failed. Thread: the core's.
+// What a client remembers of the replicas that it has left or found slow. It restricts only moves
+// by choice, and not those of a client whose ingress has failed. Thread: the core's.
 #pragma once
 
-#include <algorithm>
-#include <array>
-#include <optional>
-
 #include "base/ids.h"
-#include "base/time.h"
+#include "client/latency_sampler.h"
 
 namespace fenceline::client {
 
 class AvoidanceList {
  public:
-  // A visit to a slow liar lasts 1 to 2 s, so the liar gets too few orders to shift a median.
+  // A visit to a slow liar lasts 1 to 2 s, so the liar gets too few orders to shift a median. The
+  // duration doubles with each repetition.
   static constexpr Duration kMinDuration = std::chrono::seconds(10);
   static constexpr Duration kMaxDuration = 64 * kMinDuration;
 
-  // `latency` is what the client measured at `replica`, or nullopt if the replica failed.
-  void avoid_replica(ReplicaId replica, std::optional<Duration> latency, TimePoint now) {
+  void record_failure(ReplicaId replica, TimePoint now) {
+    avoid_replica(replica, now).has_failed = true;
+  }
+
+  // A measurement expires soon, since a lying leader or a burst may have caused it. It lasts twice
+  // as long each time that it recurs.
+  void record_latency(ReplicaId replica, Duration latency, TimePoint now) {
+    Record& record = avoid_replica(replica, now);
+    const bool has_recurred =
+        latency <= 2 * record.latency &&
+        now < record.latency_end_time + record.latency_lifetime + kMinDuration;
+    record.latency_lifetime = has_recurred ? std::min(2 * record.latency_lifetime, kMaxDuration)
+                                           : 2 * LatencySampler::kWindow;
+    record.latency_end_time = now + record.latency_lifetime;
+    record.latency = latency;
+    record.has_failed = false;
+  }
+
+  [[nodiscard]] bool is_avoided(ReplicaId replica, TimePoint now) const {
+    return now < records_[replica.value].end_time;
+  }
+  [[nodiscard]] bool has_failed(ReplicaId replica, TimePoint now) const {
+    return is_avoided(replica, now) && records_[replica.value].has_failed;
+  }
+  // The latest measurement, or 0 if it has expired.
+  [[nodiscard]] Duration get_latency(ReplicaId replica, TimePoint now) const {
+    const Record& record = records_[replica.value];
+    return now < record.latency_end_time ? record.latency : Duration::zero();
+  }
+
+ private:
+  struct Record {
+    TimePoint end_time;
+    Duration duration{};
+    TimePoint latency_end_time;
+    Duration latency_lifetime{};
+    Duration latency{};
+    bool has_failed = false;
+  };
+
+  Record& avoid_replica(ReplicaId replica, TimePoint now) {
     Record& record = records_[replica.value];
     if (now >= record.end_time + kMaxDuration) {
       record.duration = kMinDuration;
@@ -26,23 +62,8 @@ class AvoidanceList {
       record.duration = std::clamp(2 * record.duration, kMinDuration, kMaxDuration);
     }
     record.end_time = now + record.duration;
-    record.latency = latency;
+    return record;
   }
-
-  [[nodiscard]] bool is_avoided(ReplicaId replica, TimePoint now) const {
-    return now < records_[replica.value].end_time;
-  }
-  // The latency of `replica`, while it is avoided.
-  [[nodiscard]] std::optional<Duration> find_latency(ReplicaId replica, TimePoint now) const {
-    return is_avoided(replica, now) ? records_[replica.value].latency : std::nullopt;
-  }
-
- private:
-  struct Record {
-    TimePoint end_time;
-    Duration duration{};
-    std::optional<Duration> latency;
-  };
 
   std::array<Record, kMaxNodeCount> records_;
 };

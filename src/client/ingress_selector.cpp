@@ -78,7 +78,11 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
     is_recovering_ = false;
     // The standby's handshake must not compete with the first request.
     review_time_ = min_latency_ == Duration::max() ? now : review_time_;
+    const bool was_distant = min_latency_ > kLatencyMargin;
     min_latency_ = std::min(min_latency_, *latency);
+    if (was_distant && select_hinted_replica(now)) {
+      schedule_review();
+    }
   }
   if (ingress_ && now >= timer_.get_deadline()) {
     ++context_.counters.ingress_timeouts;
@@ -100,7 +104,7 @@ void IngressSelector::leave_failed_ingress(ReplicaId replica, TimePoint now) {
   ingress_.reset();
   failed_replicas_ |= to_mask(replica);
   if (!std::exchange(is_recovering_, true)) {
-    avoidance_.avoid_replica(replica, std::nullopt, now);
+    avoidance_.record_failure(replica, now);
   }
   links_.demote_replica(replica);
   const auto next = links_.find_replica([this](ReplicaId id) { return links_.find_link(id); });
@@ -147,7 +151,7 @@ void IngressSelector::review_placement(ReplicaId ingress, TimePoint now) {
   review_time_ = kNoDeadline;
   failed_replicas_ = 0;
   if (const std::optional<Candidate> overdue = std::exchange(candidate_, std::nullopt)) {
-    avoidance_.avoid_replica(overdue->replica, std::nullopt, now);
+    avoidance_.record_failure(overdue->replica, now);
   }
   if (const std::optional<ReplicaId> faster = select_faster_replica(now)) {
     candidate_ = Candidate{*faster};
@@ -155,8 +159,8 @@ void IngressSelector::review_placement(ReplicaId ingress, TimePoint now) {
     candidate_ = Candidate{*hinted, /*is_hinted=*/true};
   }
   const auto standby = links_.find_replica([&](ReplicaId id) {
-    const bool has_failed = avoidance_.is_avoided(id, now) && !avoidance_.find_latency(id, now);
-    return has_standby_link_ && id != ingress && links_.find_link(id) && !has_failed;
+    return has_standby_link_ && id != ingress && links_.find_link(id) &&
+           !avoidance_.has_failed(id, now);
   });
   links_.retain_replicas(to_mask(ingress) | to_mask(standby.value_or(ingress)) |
                          to_mask(candidate_ ? candidate_->replica : ingress));
@@ -176,10 +180,9 @@ std::optional<ReplicaId> IngressSelector::select_faster_replica(TimePoint now) c
   ReplicaMask slow_replicas = to_mask(ingress_->replica);
   ReplicaMask candidates = 0;
   for (uint32_t index = 0; index < context_.config.get_replica_count(); ++index) {
-    const std::optional<Duration> latency = avoidance_.find_latency({index}, now);
-    if (latency && *latency >= target_latency) {
+    if (avoidance_.get_latency({index}, now) >= target_latency) {
       slow_replicas |= to_mask({index});
-    } else if (!is_ingress({index}) && (latency || !avoidance_.is_avoided({index}, now))) {
+    } else if (!is_ingress({index}) && !avoidance_.has_failed({index}, now)) {
       candidates |= to_mask({index});
     }
   }
@@ -187,10 +190,17 @@ std::optional<ReplicaId> IngressSelector::select_faster_replica(TimePoint now) c
   if (replicas_.is_quorum(slow_replicas) && !std::has_single_bit(slow_replicas)) {
     return std::nullopt;
   }
-  const auto is_candidate = [&](ReplicaId id) { return (candidates & to_mask(id)) != 0; };
-  const auto linked =
-      links_.find_replica([&](ReplicaId id) { return is_candidate(id) && links_.find_link(id); });
-  return linked ? linked : links_.find_replica(is_candidate);
+  // An unmeasured replica comes first, and then one that needs no handshake.
+  std::optional<ReplicaId> best;
+  const auto get_rank = [&](ReplicaId id) {
+    return std::pair(avoidance_.is_avoided(id, now), !links_.find_link(id));
+  };
+  for (const ReplicaId id : links_.get_order()) {
+    if ((candidates & to_mask(id)) != 0 && (!best || get_rank(id) < get_rank(*best))) {
+      best = id;
+    }
+  }
+  return best;
 }
 
 std::optional<ReplicaId> IngressSelector::select_hinted_replica(TimePoint now) const {
@@ -235,10 +245,10 @@ void IngressSelector::on_probe_reply(ReplicaId sender, const sequencer::QueryRep
   }
   if (latency + kLatencyMargin < median_latency_) {
     ++context_.counters.slow_ingresses;
-    avoidance_.avoid_replica(ingress_->replica, median_latency_, now);
+    avoidance_.record_latency(ingress_->replica, median_latency_, now);
     enter_ingress(sender);
   } else {
-    avoidance_.avoid_replica(sender, latency, now);
+    avoidance_.record_latency(sender, latency, now);
     candidate_.reset();
   }
 }

@@ -35,6 +35,7 @@ class ReplicaLinks {
   [[nodiscard]] std::optional<wire::LinkId> find_link(ReplicaId replica) const {
     return peers_[replica.value].link;
   }
+  [[nodiscard]] const std::vector<ReplicaId>& get_order() const { return order_; }
   // The first replica in the order that satisfies `predicate`.
   template <typename Predicate>
   [[nodiscard]] std::optional<ReplicaId> find_replica(Predicate predicate) const {

@@ -106,9 +106,11 @@ TEST_F(IngressChoiceTest, FastClientSendsNoProbe) {
   EXPECT_THAT(trade_for(3s, 5ms), IsEmpty());
 }
 
-TEST_F(IngressChoiceTest, ProbesStopOnceAQuorumIsEquallySlow) {
+TEST_F(IngressChoiceTest, ProbesBecomeRareWhileAQuorumIsEquallySlow) {
   cluster.start_ready_client();
-  EXPECT_THAT(trade_for(9s, 40ms), ElementsAre(1, 2));
+  EXPECT_THAT(trade_for(3s, 100ms), ElementsAre(1, 2));
+  trade_for(57s, 100ms);
+  EXPECT_LE(trade_for(60s, 100ms).size(), 2 * (ScriptedCluster::kReplicaCount - 1));
   EXPECT_EQ(cluster.get_ingress(), 0);
   EXPECT_THAT(cluster.dialed_keys, testing::SizeIs(2));
 }
