@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/operator_client.h"
 #include "cli/output.h"
+#include "cli/retention.h"
 #include "config/cluster_directory.h"
 #include "config/config_signatures.h"
 #include "config/replica_moves.h"
@@ -24,7 +25,7 @@ struct AdminOptions {
   std::optional<std::string> public_key;
   bool should_replace_key = false;
   bool are_absent_disks_erased = false;
-  memory::RetentionRule retention;
+  RetentionOptions retention;
 };
 
 using AdminAction = Result<> (*)(const OperatorClient&, const AdminOptions&);
@@ -178,8 +179,8 @@ Result<> replace_node(const OperatorClient& client, const AdminOptions& options)
   return {};
 }
 
-Result<> set_retention(const OperatorClient& client, const AdminOptions& options) {
-  return client.command_memory_majority({options.retention});
+Result<> limit_history(const OperatorClient& client, const AdminOptions& options) {
+  return set_retention(client, options.retention);
 }
 
 Result<> vote_from_disk(const OperatorClient& client, const AdminOptions& /*options*/) {
@@ -254,13 +255,9 @@ void add_admin_command(CLI::App& app) {
       ->check(CLI::IsMember({"disk", "memory"}))
       ->required();
 
-  CLI::App& retention =
-      add_action("set-retention", "Limit the history; an omitted limit is lifted", set_retention);
-  retention
-      .add_option("--max-bytes", options->retention.max_bytes, "History per node, such as 500GB")
-      ->transform(CLI::AsSizeValue(true));
-  add_duration_option(retention, "--max-age", options->retention.max_age,
-                      "Age of the oldest history");
+  add_retention_options(
+      add_action("set-retention", "Limit the history; an omitted limit is lifted", limit_history),
+      options->retention);
 
   add_action("vote-from-disk",
              "Let restarted memory nodes with synced disks vote without their peers",

@@ -16,6 +16,10 @@ void set_action(CLI::App& command, std::function<Result<>()> action) {
   });
 }
 
+std::string remove_leading_zeros(const std::string& text) {
+  return text.substr(std::min(text.find_first_not_of('0'), text.empty() ? 0 : text.size() - 1));
+}
+
 void add_cluster_option(CLI::App& parser, std::filesystem::path& directory) {
   parser.add_option("--cluster", directory, "Cluster directory")->type_name("DIR")->required();
 }

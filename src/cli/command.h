@@ -58,15 +58,14 @@ void add_client_option(CLI::App& parser, uint32_t& client_id);
 void add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
                          const std::string& description);
 
+// CLI11 would read a leading zero as octal.
+[[nodiscard]] std::string remove_leading_zeros(const std::string& text);
+
 // A decimal option from `min_value` to `max_value`.
 template <typename Integer>
 CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, Integer& value,
                                 int64_t min_value, int64_t max_value,
                                 const std::string& description) {
-  // CLI11 would read a leading zero as octal.
-  const auto remove_leading_zeros = [](const std::string& text) {
-    return text.substr(std::min(text.find_first_not_of('0'), text.empty() ? 0 : text.size() - 1));
-  };
   return parser.add_option(name, value, description)
       ->check(CLI::Range(min_value, max_value).description(""))
       ->transform(remove_leading_zeros);

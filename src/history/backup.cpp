@@ -100,9 +100,18 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   }
   FENCELINE_RETURN_IF_ERROR(writer->write_origin(*origin));
 
+  const uint64_t required_batch_count = snapshot->get_preserved_batch_count();
+  uint64_t batch_count = 0;
   Result<std::vector<CopiedLog>> logs;
   for (int pass_count = 1;; ++pass_count) {
     FENCELINE_RETURN_IF_ERROR(copy_trimmed_history(*snapshot, *batch_counts, *writer));
+    batch_count = writer->get_checkpoint().batch_count;
+    // Under load, trims could overtake the newest log in every pass.
+    if (batch_count > required_batch_count) {
+      logs = std::vector<CopiedLog>();
+      break;
+    }
+    batch_count = snapshot->get_preserved_batch_count();
     logs = read_untrimmed_logs(*snapshot, writer->get_checkpoint().prefix);
     if (logs || logs.error().code != ErrorCode::kNotFound || pass_count == kMaxPassCount) {
       break;
@@ -119,8 +128,7 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   FENCELINE_RETURN_IF_ERROR(
       writer->finish_backup(make_control(*snapshot, writer->get_checkpoint().prefix.epoch)));
   const memory::Checkpoint& start = origin->certified.checkpoint;
-  return BackupSummary{start.seek_key + 1, snapshot->get_preserved_batch_count(),
-                       snapshot->is_complete()};
+  return BackupSummary{start.seek_key + 1, batch_count, snapshot->is_complete()};
 }
 
 Result<> rename_durably(const std::filesystem::path& source,

@@ -74,6 +74,40 @@ TEST_F(StoredHistoryTest, VerifyFindsACheckpointThatTheBatchesDoNotYield) {
   EXPECT_THAT(result.error_output, HasSubstr("1 of 5 memory nodes"));
 }
 
+TEST_F(StoredHistoryTest, VerifyFindsANodeThatLacksRetainedHistoryUntilItHasMirroredIt) {
+  start_cluster(make_small_options());
+  submit_orders();
+  run_cli({"backup", "--output", get_path("backup"), "--from", "15000"});
+  get_cluster().kill_nodes({harness::make_memory_node(2)});
+  require_value(get_cluster().erase_disk({2}));
+  run_cli({"restore", "--input", get_path("backup"), "--id", "2"});
+  EXPECT_THAT(require_value(get_cluster().run_cli({"verify"})).output,
+              HasSubstr("memory-2: failed: the node lacks the retained slots 1 to"));
+
+  start_nodes({harness::make_memory_node(2)});
+  wait_until_healthy();
+  EXPECT_THAT(run_cli({"verify"}).output, HasSubstr("memory-2: ok from slot 1 "));
+}
+
+TEST_F(StoredHistoryTest, MistypedRetentionRuleIsRefusedAndRemovesNothing) {
+  start_cluster(make_small_options());
+  submit_orders();
+  for (const char* argument : {"--max-bytes=500", "--max-bytes=-1", "--max-bytes=0x500GB",
+                               "--max-bytes=1.5TB", "--max-bytes=99999999999GB", "--max-age=30"}) {
+    const auto result = require_value(get_cluster().run_cli({"admin", "set-retention", argument}));
+    EXPECT_NE(result.exit_code, 0) << argument;
+  }
+  EXPECT_EQ(run_cli({"admin", "set-retention", "--max-bytes", "0500GB"}).output,
+            "The rule keeps 500000000000 bytes of history, and removes no slot now.\n");
+  EXPECT_THAT(run_cli({"status"}).output,
+              HasSubstr("500000000000 bytes of history, from slot 1\n"));
+
+  EXPECT_THAT(run_cli({"admin", "set-retention", "--max-bytes", "500", "--force"}).output,
+              HasSubstr("removes slots 1 to "));
+  EXPECT_THAT(run_cli({"status", "--json"}).output,
+              testing::ContainsRegex(R"("first_slot":[0-9]{5})"));
+}
+
 TEST_F(StoredHistoryTest, DeployingTheBundlesAgainLosesNothing) {
   create_cluster(make_small_options());
   std::filesystem::copy(get_path("data"), get_path("bundled-data"), copy_options::recursive);

@@ -1,0 +1,88 @@
+#include "cli/retention.h"
+
+#include <absl/strings/ascii.h>
+
+#include "cli/output.h"
+#include "net/status_query.h"
+
+namespace fenceline::cli {
+namespace {
+
+// A smaller value more likely has the wrong unit.
+constexpr uint64_t kMinPlausibleBytes = 1'000'000'000;
+constexpr std::chrono::seconds kMinPlausibleAge = std::chrono::hours(1);
+
+// CLI11 would read a leading zero as octal or hexadecimal, and wrap a negative number around.
+std::string require_decimal_size(const std::string& text) {
+  std::string size = remove_leading_zeros(text);
+  if (size.empty() || !absl::ascii_isdigit(size[0])) {
+    throw CLI::ValidationError(
+        fmt::format("'{}' is not a whole number with an optional unit, such as 500GB", text));
+  }
+  return size;
+}
+
+// The slots that are gone before and after the rule, on the node from which it removes the most.
+Result<memory::RetentionEstimate> estimate_removal(const OperatorClient& client,
+                                                   const memory::RetentionRule& rule) {
+  const net::NodeQuery query{.nodes = client.get_status().list_reachable_nodes(Role::kMemoryNode),
+                             .request = wire::encode_message(memory::RetentionQuery{rule}),
+                             .reply_type = memory::RetentionEstimate::kType};
+  std::vector<memory::RetentionEstimate> estimates;
+  for (const Result<Bytes>& frame :
+       net::query_nodes(client.get_config(), client.get_key(), query)) {
+    using Reply = std::variant<memory::RetentionEstimate>;
+    if (const auto reply = wire::decode_message<Reply>(frame.value_or(Bytes()))) {
+      estimates.push_back(std::get<0>(*reply));
+    }
+  }
+  const uint32_t majority = client.get_config().get_quorums().memory_majority;
+  if (estimates.size() < majority) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the command was not sent, because {} memory nodes answered and it needs {}; "
+                      "`fenceline status` shows those to start",
+                      estimates.size(), majority);
+  }
+  return std::ranges::max(estimates, {}, &memory::RetentionEstimate::get_removed_count);
+}
+
+}  // namespace
+
+void add_retention_options(CLI::App& parser, RetentionOptions& options) {
+  // The transform that is added last runs first.
+  parser.add_option("--max-bytes", options.rule.max_bytes, "History per node, such as 500GB")
+      ->transform(CLI::AsSizeValue(true))
+      ->transform(require_decimal_size);
+  add_duration_option(parser, "--max-age", options.rule.max_age, "Age of the oldest history");
+  parser.add_flag("--force", options.is_forced,
+                  "Accept a very small limit, or one that removes most of the history");
+}
+
+Result<> set_retention(const OperatorClient& client, const RetentionOptions& options) {
+  const memory::RetentionRule& rule = options.rule;
+  const Result<memory::RetentionEstimate> estimate = estimate_removal(client, rule);
+  FENCELINE_RETURN_IF_ERROR(estimate);
+  const uint64_t removed_count = estimate->get_removed_count();
+  const std::string effect = fmt::format(
+      "keeps {}, and removes {} now", describe_retention(rule),
+      removed_count == 0
+          ? "no slot"
+          : fmt::format("slots {} to {}", estimate->seek_key_before + 1, estimate->seek_key_after));
+
+  const bool is_implausible =
+      (rule.max_bytes > 0 && rule.max_bytes < kMinPlausibleBytes) ||
+      (rule.max_age > Duration::zero() && rule.max_age < kMinPlausibleAge) ||
+      (removed_count > 0 &&
+       estimate->seek_key_after + removed_count > client.get_status().last_slot);
+  if (is_implausible && !options.is_forced) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the rule was not set: it {}. A limit below {} bytes or {} seconds, or one "
+                      "that removes most of the history, needs --force",
+                      effect, kMinPlausibleBytes, kMinPlausibleAge.count());
+  }
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({rule}));
+  write_output(fmt::format("The rule {}.\n", effect));
+  return {};
+}
+
+}  // namespace fenceline::cli

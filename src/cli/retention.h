@@ -1,0 +1,18 @@
+// `fenceline admin set-retention`.
+#pragma once
+
+#include "cli/command.h"
+#include "cli/operator_client.h"
+
+namespace fenceline::cli {
+
+struct RetentionOptions {
+  memory::RetentionRule rule;
+  bool is_forced = false;
+};
+
+void add_retention_options(CLI::App& parser, RetentionOptions& options);
+// Prints what the rule removes. Unless forced, it refuses a rule that looks like a typing mistake.
+[[nodiscard]] Result<> set_retention(const OperatorClient& client, const RetentionOptions& options);
+
+}  // namespace fenceline::cli
