@@ -85,6 +85,9 @@ struct Tuning {
   // Entries per second up to which the leader is the ingress of all clients, which saves them one
   // message delay. Above it, or with 0, the clients spread evenly over the replicas.
   uint64_t leader_ingress_max_rate = 20'000;
+  // A leader that commits this much counts as overloaded, and not as slow. The default fits a link
+  // of 1 Gbit/s, which carries each batch five times. Above this load, a liar can feign overload.
+  uint64_t min_leader_bytes_per_second = 15'000'000;
 };
 
 struct ClusterConfig {

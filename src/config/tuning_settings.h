@@ -47,6 +47,7 @@ inline constexpr auto kTuningSettings = std::to_array<TuningSetting>({
     {"client_io_threads", 0, 64, &Tuning::client_io_threads},
     {"ingress_max_rate", 1, 100'000'000, &Tuning::ingress_max_rate},
     {"leader_ingress_max_rate", 0, 100'000'000, &Tuning::leader_ingress_max_rate},
+    {"min_leader_bytes_per_second", kMiB, 100'000'000'000, &Tuning::min_leader_bytes_per_second},
 });
 
 }  // namespace fenceline::config

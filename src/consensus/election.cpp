@@ -103,9 +103,11 @@ void Election::count_leader_change(uint64_t term) {
 }
 
 void Election::record_deposition(uint64_t next_term) {
-  // The causes before kEquivocation also arise from a crash or a planned transfer.
-  if ((suspicions_ >> static_cast<size_t>(Suspicion::kEquivocation)).any()) {
-    deposed_replicas_.push_back(context_.config.get_leader(*term_));
+  // Its own suspicion is no criterion: the term can end before this replica votes, and replicas
+  // that skip different leaders get the lowest of their terms.
+  const ReplicaId leader = context_.config.get_leader(*term_);
+  if (!transfer_term_ && context_.links.get_available_replicas()[leader.value]) {
+    deposed_replicas_.push_back(leader);
   }
   std::erase(deposed_replicas_, context_.config.get_leader(next_term));
   if (deposed_replicas_.size() > context_.config.max_byzantine_replicas) {

@@ -1,6 +1,6 @@
 // Chooses the term that this replica requests from the memory nodes: the current one while it has
 // no suspicion, and otherwise the next whose leader is available and not among the last f that
-// were deposed for misbehaviour. A node enters a term once a witness quorum requests it, so a lone
+// were deposed while connected. A node enters a term once a witness quorum requests it, so a lone
 // suspicion changes nothing and can be withdrawn.
 // Thread: the core thread.
 #pragma once

@@ -21,9 +21,11 @@ inline constexpr size_t kEmptyBundleCost = 512;
 inline constexpr size_t kMaxBundleCost =
     compute_bundle_cost(kMaxBundleBytes, kMaxSignedEntriesPerBundle + 1);
 
-// A further bundle may follow while the undecided ones cost less than this.
+// A further bundle may follow while the undecided ones cost less than this. It is one full batch,
+// and grows with the leader's pipeline beyond the default.
 [[nodiscard]] inline size_t get_window_cost(const config::Tuning& tuning) {
-  return tuning.max_batch_bytes;
+  return tuning.max_batch_bytes *
+         std::max<size_t>(tuning.max_batches_in_flight / config::Tuning().max_batches_in_flight, 1);
 }
 
 }  // namespace fenceline::sequencer

@@ -35,8 +35,8 @@ void BundleSender::poll(const BundleRoute& route, uint64_t applied_batch_count) 
   }
 }
 
-bool BundleSender::has_room() const {
-  if (route_.should_relay || signing_term_ || own_bundles_.empty()) {
+bool BundleSender::has_room(bool is_bundle_full) const {
+  if (((route_.should_relay || signing_term_) && !is_bundle_full) || own_bundles_.empty()) {
     return own_bundles_.empty();
   }
   // The followers' bundles must fit the leader's pipeline even if each takes a batch.
@@ -54,11 +54,27 @@ void BundleSender::submit_bundle(const BundleBuilder& builder) {
        .cost = compute_bundle_cost(builder.entries.size(), builder.signature_count),
        .submit_time = context_.host.get_time()});
   own_cost_ += own_bundles_.back().cost;
-  timings_[context_.self.value].oldest_submit_time = own_bundles_.front().submit_time;
+  // Below a nearly full window, a leader could use this time to delay a load that it can carry.
+  if (4 * own_cost_ >= 3 * get_window_cost(context_.config.tuning)) {
+    own_bundles_.back().transfer_time = compute_transfer_time(own_cost_);
+  }
+  timings_[context_.self.value].oldest_start_time = get_own_start_time();
   send_own_bundle(own_bundles_.back());
   if (route_.should_relay) {
     relay_oldest_bundle();
   }
+}
+
+Duration BundleSender::compute_transfer_time(size_t cost) const {
+  return std::chrono::microseconds(cost * peers_.size() * std::micro::den /
+                                   context_.config.tuning.min_leader_bytes_per_second);
+}
+
+std::optional<TimePoint> BundleSender::get_own_start_time() const {
+  if (own_bundles_.empty()) {
+    return std::nullopt;
+  }
+  return own_bundles_.front().submit_time + own_bundles_.front().transfer_time;
 }
 
 void BundleSender::resend_bundles() {
@@ -139,7 +155,9 @@ void BundleSender::forward_next_bundle(ReplicaId ingress) {
     return;
   }
   ++context_.counters.forwarded_bundles;
-  timings_[ingress.value].oldest_submit_time = context_.host.get_time();
+  const bool is_large = 2 * bundle.entries.size() >= kMaxBundleBytes;
+  timings_[ingress.value].oldest_start_time =
+      context_.host.get_time() + compute_transfer_time(is_large ? bundle.entries.size() : 0);
   send_to_leader(ingress, bundle, /*is_oldest=*/true);
   peer.forwarded = std::move(bundle);
 }
@@ -199,17 +217,16 @@ void BundleSender::on_own_bundle_decided(uint64_t term, const Bundle& bundle,
   }
   has_decided_own_bundle_ = true;
   own_cost_ -= own_bundles_.front().cost;
+  context_.counters.commit_latency.record_sample(context_.host.get_time() -
+                                                 own_bundles_.front().submit_time);
   own_bundles_.pop_front();
-  record_decision(context_.self, own_bundles_.empty()
-                                     ? std::nullopt
-                                     : std::optional(own_bundles_.front().submit_time));
-  context_.counters.commit_latency.record_sample(get_timing(context_.self).turnaround);
+  record_decision(context_.self, get_own_start_time());
 }
 
-void BundleSender::record_decision(ReplicaId ingress, std::optional<TimePoint> next_submit_time) {
+void BundleSender::record_decision(ReplicaId ingress, std::optional<TimePoint> next_start_time) {
   const TimePoint now = context_.host.get_time();
   BundleTiming& timing = timings_[ingress.value];
-  timing = {next_submit_time, now, now - timing.oldest_submit_time.value_or(now)};
+  timing = {next_start_time, now, now - timing.oldest_start_time.value_or(now)};
 }
 
 }  // namespace fenceline::sequencer

@@ -3,7 +3,8 @@
 // the route changes; duplicates are harmless.
 //
 // An own bundle counts as decided only while it is the oldest, since entries apply only in order.
-// Signed bundles go one at a time, which bounds the signature checks of the other replicas.
+// While bundles are signed, only a full one may follow an undecided one. That bounds the signature
+// checks and the bundles that wait to be relayed, and costs no throughput.
 // Thread: the core thread.
 #pragma once
 
@@ -32,7 +33,7 @@ class BundleSender {
 
   // Sends what is due. Call it before submit_bundle in each round of events.
   void poll(const BundleRoute& route, uint64_t applied_batch_count);
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool has_room(bool is_bundle_full) const;
   void submit_bundle(const BundleBuilder& builder);
 
   // Returns false unless `bundle` is a well-formed, signed bundle of `sender`.
@@ -49,10 +50,12 @@ class BundleSender {
     uint64_t number = 0;
     std::optional<BundleSignature> signature;
     Bytes entries;
-    // These three are set for own bundles only.
+    // These four are set for own bundles only.
     wire::CausalPath path;
     size_t cost = 0;
     TimePoint submit_time;
+    // The time that the leader may need for this bundle and the earlier undecided ones.
+    Duration transfer_time{};
 
     [[nodiscard]] Bundle get_bundle(ReplicaId ingress) const {
       return {ingress, number, signature, entries};
@@ -77,6 +80,9 @@ class BundleSender {
   [[nodiscard]] bool is_own_term() const {
     return context_.config.get_leader(route_.epoch.term) == context_.self;
   }
+  // At this ingress's share of Tuning::min_leader_bytes_per_second.
+  [[nodiscard]] Duration compute_transfer_time(size_t cost) const;
+  [[nodiscard]] std::optional<TimePoint> get_own_start_time() const;
   void resend_bundles();
   void send_own_bundle(StoredBundle& bundle);
   void send_to_leader(ReplicaId ingress, const StoredBundle& bundle, bool is_oldest);
@@ -84,7 +90,7 @@ class BundleSender {
   void relay_oldest_bundle();
   void forward_next_bundle(ReplicaId ingress);
   void on_own_bundle_decided(uint64_t term, const Bundle& bundle, bool has_applied_entries);
-  void record_decision(ReplicaId ingress, std::optional<TimePoint> next_submit_time);
+  void record_decision(ReplicaId ingress, std::optional<TimePoint> next_start_time);
 
   const ReplicaContext& context_;
   const PeerTable& peer_table_;

@@ -19,8 +19,8 @@ inline constexpr Duration kSampleDuration = std::chrono::milliseconds(20);
 
 // What a replica has seen of the bundles of one ingress.
 struct BundleTiming {
-  // When the oldest undecided one was submitted.
-  std::optional<TimePoint> oldest_submit_time;
+  // When the oldest undecided one was submitted, plus the time that its size explains.
+  std::optional<TimePoint> oldest_start_time;
   // Of the last decided one.
   TimePoint decision_time = TimePoint::min();
   Duration turnaround{};
@@ -31,7 +31,7 @@ enum class Timeliness : uint8_t { kIdle, kTimely, kLate };
 [[nodiscard]] inline Timeliness classify_timing(const BundleTiming& timing, TimePoint now,
                                                 Duration max_turnaround) {
   const bool has_sample = now < timing.decision_time + kSampleDuration;
-  if (now - timing.oldest_submit_time.value_or(now) > max_turnaround ||
+  if (now - timing.oldest_start_time.value_or(now) > max_turnaround ||
       (has_sample && timing.turnaround > max_turnaround)) {
     return Timeliness::kLate;
   }

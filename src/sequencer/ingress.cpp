@@ -188,7 +188,8 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
   const auto has_new_change = [&] {
     return change != nullptr && change->statement.number != submitted_registry_number_;
   };
-  while ((has_queued_entries() || has_new_change()) && bundles_.has_room() &&
+  while ((has_queued_entries() || has_new_change()) &&
+         bundles_.has_room(scheduler_.get_queued_bytes() >= kMaxBundleBytes) &&
          !assembler_.is_backlogged()) {
     builder_.clear_entries();
     if (has_new_change()) {
@@ -207,7 +208,7 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
 }
 
 TimePoint Ingress::get_next_bundle_time() const {
-  const std::optional<TimePoint>& oldest = bundles_.get_timing(context_.self).oldest_submit_time;
+  const std::optional<TimePoint>& oldest = bundles_.get_timing(context_.self).oldest_start_time;
   if (!oldest || scheduler_.get_queued_bytes() >= kMaxBundleBytes) {
     return TimePoint::min();
   }

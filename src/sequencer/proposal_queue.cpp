@@ -27,9 +27,6 @@ bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submiss
   }
   BundleQueue& queue = queues_[sender.value * replicas_.size() + bundle.ingress.value];
   queue.is_forwarded = bundle.ingress != sender;
-  if (bundle.signature && !queue.is_forwarded) {
-    replicas_[sender.value].signing_time = context_.host.get_time();
-  }
   if (submission.is_oldest) {
     queue.bundles.clear();
     queue.queued_cost = 0;
@@ -87,19 +84,8 @@ void ProposalQueue::collect_clocks(std::vector<ClockStatement>& clocks) {
   }
 }
 
-// A witness quorum that signs its bundles finds this leader slow. If it is short of bandwidth, the
-// delay is its own undecided batches, which no follower's round trip explains.
-size_t ProposalQueue::compute_window_cost() const {
-  const auto is_signing = [this](const ReplicaInput& replica) {
-    return context_.host.get_time() < replica.signing_time + kStatusInterval;
-  };
-  return std::ranges::count_if(replicas_, is_signing) >= context_.config.get_quorums().witness
-             ? kMaxBundleBytes / 2
-             : get_window_cost(context_.config.tuning);
-}
-
 bool ProposalQueue::append_bundles(uint64_t decided_batch_count) {
-  const size_t own_window_cost = compute_window_cost();
+  const size_t own_window_cost = get_window_cost(context_.config.tuning);
   for (size_t idle_count = 0; idle_count < queues_.size();
        next_queue_index_ = next_queue_index_ + 1 == queues_.size() ? 0 : next_queue_index_ + 1) {
     BundleQueue& queue = queues_[next_queue_index_];

@@ -69,12 +69,9 @@ class ProposalQueue {
     // The last signed bundle of this ingress that was proposed, and the batches decided before.
     Bytes signed_bundle;
     uint64_t preceding_batch_count = 0;
-    // When the replica last submitted a signed bundle of its own.
-    TimePoint signing_time = TimePoint::min();
   };
 
   void collect_clocks(std::vector<ClockStatement>& clocks);
-  [[nodiscard]] size_t compute_window_cost() const;
   // Returns false if the batch is full.
   bool append_bundles(uint64_t decided_batch_count);
   [[nodiscard]] bool is_redundant_copy(const QueuedBundle& bundle) const;

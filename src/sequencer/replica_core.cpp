@@ -230,7 +230,7 @@ bool ReplicaCore::is_shutdown_complete() const { return phase_ == Phase::kStoppe
 TimePoint ReplicaCore::advance_shutdown() {
   const TimePoint now = context_.host.get_time();
   if (phase_ == Phase::kDraining) {
-    if (now < phase_deadline_ && (bundles_.get_timing(context_.self).oldest_submit_time ||
+    if (now < phase_deadline_ && (bundles_.get_timing(context_.self).oldest_start_time ||
                                   assembler_.is_waiting_for_macs())) {
       return phase_deadline_;
     }

@@ -127,8 +127,11 @@ TEST_F(GhostWritesTest, AllAreRefusedAndSealedLogsAreUnchanged) {
     get_cluster().pause_node(replica);
   }
   submit_orders();
-  get_network().cut_links({leader}, memory_nodes);
-  get_cluster().resume_node(leader);
+  // Nor does one run without memory nodes, while the followers pass their orders to the leader.
+  get_network().cut_links(replicas, memory_nodes);
+  for (const Principal replica : replicas) {
+    get_cluster().resume_node(replica);
+  }
   wait_for_metric(leader, "batches_in_flight", kWriteCount);
   wait_until_writes_are_held(leader);
   get_cluster().pause_node(leader);
@@ -137,8 +140,10 @@ TEST_F(GhostWritesTest, AllAreRefusedAndSealedLogsAreUnchanged) {
   // sealed logs, until the links between them heal.
   get_network().cut_links(replicas, replicas);
   for (const Principal replica : replicas) {
-    if (replica != leader) {
-      get_cluster().resume_node(replica);
+    for (const Principal node : memory_nodes) {
+      if (replica != leader) {
+        get_network().heal_link(replica, node);
+      }
     }
   }
   std::this_thread::sleep_for(2s);

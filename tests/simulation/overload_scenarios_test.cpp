@@ -15,13 +15,14 @@ void submit_from_all_clients(Simulation& simulation, size_t order_count, size_t 
   }
 }
 
-TEST(OverloadScenario, BacklogStaysOutsideTheLeaderAndEarnsNoVote) {
-  Simulation simulation(make_spread_options(100));
+TEST(OverloadScenario, LeaderWhoseLinkIsSaturatedEarnsNoVote) {
+  SimulationOptions options = make_spread_options(100);
+  options.cluster.tuning = {.leader_ingress_max_rate = 0};
+  Simulation simulation(options);
   wait_for_placement(simulation);
-  // The leader then waits for trims, and needs over 3 s for these 16 MB.
-  simulation.get_network().set_extra_delay(simulation.get_memory_nodes(), simulation.get_replicas(),
-                                           20ms);
-  submit_from_all_clients(simulation, 160, kKiB);
+  // Five copies of 50 MB then take 2 s.
+  simulation.get_leader().set_machine_costs({.transmit_byte_time = 8ns});
+  submit_from_all_clients(simulation, 500, kKiB);
   simulation.run_for(500ms);
   EXPECT_GT(simulation.get_replica(3).get_metric("queued_submission_bytes"), 0U);
   check_waits(simulation, kRecoveryTimeout);

@@ -1,6 +1,6 @@
 // The lies of a leader that writes batches of its own in place of heartbeats.
 //
-//   "malform"      Writes bytes that are no batch.
+//   "malform"      Appends bytes that are no bundle.
 //   "future_time"  Dates all batches 40 days ahead. In any role it also states that clock.
 //   "stop_time"    Dates all batches in 1970, and withholds every clock statement.
 #include "faulty/lie.h"
@@ -38,8 +38,10 @@ class FalseBatches final : public Lie {
     }
     if (behavior_ == Behavior::kMalform) {
       Bytes malformed = copy_bytes(value);
-      malformed.resize(value.size() == sizeof(batch->term) ? kMalformedBatchBytes : value.size(),
-                       UINT8_MAX);
+      // A batch of an earlier term is a copy, which the opening certifies.
+      if (batch->term == get_context().epoch.term) {
+        malformed.resize(value.size() + kMalformedBatchBytes, UINT8_MAX);
+      }
       return malformed;
     }
     if (behavior_ == Behavior::kStopTime) {
