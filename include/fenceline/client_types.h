@@ -105,6 +105,9 @@ struct ClientOptions {
   // being polled or loses the cluster. Time in which the cluster commits nothing does not count.
   // All such sessions of one Poller share a lease, which costs one signature per second.
   bool has_lease = false;
+  // The clients of one Poller and one cluster that set this share one connection per replica, and
+  // their messages of one poll share packets. Each still proves its own key.
+  bool should_share_links = false;
 };
 
 }  // namespace fenceline
