@@ -149,8 +149,17 @@ void HistoryIndex::remove_before(uint64_t batch_count) {
   remove_oldest(std::max<size_t>(find_interval(batch_count), 1) - 1);
 }
 
-void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now) {
-  const WallTime time = std::min(now, intervals_.back().timestamp);
+void HistoryIndex::raise_newest_timestamp(WallTime now) {
+  intervals_.back().timestamp = std::max(intervals_.back().timestamp, now);
+  ++version_;
+}
+
+void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now, WallTime log_time) {
+  // A timestamp beyond both times comes from a clock step, and would suspend retention by age.
+  for (Interval& interval : intervals_) {
+    interval.timestamp = std::min(interval.timestamp, std::max(now, log_time));
+  }
+  const WallTime time = std::min(now, log_time);
   uint64_t remaining_bytes = disk_bytes_;
   size_t count = 0;
   for (; count + 1 < intervals_.size(); ++count) {
@@ -166,9 +175,10 @@ void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now) {
   remove_oldest(count);
 }
 
-RetentionEstimate HistoryIndex::estimate_retention(const RetentionRule& rule, WallTime now) const {
+RetentionEstimate HistoryIndex::estimate_retention(const RetentionRule& rule, WallTime now,
+                                                   WallTime log_time) const {
   HistoryIndex copy = *this;
-  copy.apply_retention(rule, now);
+  copy.apply_retention(rule, now, log_time);
   return {get_origin().seek_key, copy.get_origin().seek_key};
 }
 
@@ -179,9 +189,9 @@ void HistoryIndex::extend_origin(const Interval& origin) {
   update_totals();
 }
 
-bool HistoryIndex::can_retain_more(const RetentionRule& rule) const {
+bool HistoryIndex::can_retain_more(const RetentionRule& rule, WallTime log_time) const {
   return (rule.max_bytes == 0 || disk_bytes_ < rule.max_bytes / 2) &&
-         !is_expired(get_origin(), rule, intervals_.back().timestamp);
+         !is_expired(get_origin(), rule, log_time);
 }
 
 bool HistoryIndex::is_expired(const Interval& interval, const RetentionRule& rule,

@@ -36,14 +36,18 @@ class HistoryIndex {
   void remove_checkpoint(uint64_t batch_count);
   // Makes the newest checkpoint at or below `batch_count` the origin.
   void remove_before(uint64_t batch_count);
-  // An interval is too old only if both `now` and the time of the newest checkpoint say so.
-  void apply_retention(const RetentionRule& rule, WallTime now);
-  [[nodiscard]] RetentionEstimate estimate_retention(const RetentionRule& rule, WallTime now) const;
+  // Raises the newest interval's timestamp to the local time `now`. One slow clock among a bare
+  // witness quorum keeps the log's time in the past, so that time alone must not give an age.
+  void raise_newest_timestamp(WallTime now);
+  // An interval is too old only if it is so at both the local time `now` and at `log_time`.
+  void apply_retention(const RetentionRule& rule, WallTime now, WallTime log_time);
+  [[nodiscard]] RetentionEstimate estimate_retention(const RetentionRule& rule, WallTime now,
+                                                     WallTime log_time) const;
   // Starts the history at a peer's earlier `origin`. All that this adds is missing.
   void extend_origin(const Interval& origin);
   // Whether `rule` clearly keeps the batches before the origin. Nodes need different amounts of
   // disk space for the same batches, so only a history below half of the size limit counts.
-  [[nodiscard]] bool can_retain_more(const RetentionRule& rule) const;
+  [[nodiscard]] bool can_retain_more(const RetentionRule& rule, WallTime log_time) const;
 
   [[nodiscard]] const std::vector<Interval>& get_intervals() const { return intervals_; }
   [[nodiscard]] const Interval& get_origin() const { return intervals_.front(); }

@@ -162,7 +162,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
       },
       [&](const RetentionQuery& query) {
         context_.host.send(link, state_->get_history().estimate_retention(
-                                     query.rule, context_.host.get_wall_time()));
+                                     query.rule, context_.host.get_wall_time(), get_log_time()));
       },
       [&](const WatchRequest& watch) { watches_.handle_watch(link, sender, watch); },
       [&](const SyncRequest& sync) { watches_.handle_sync(link, sync); },
@@ -178,7 +178,7 @@ bool MemoryCore::handle_peer_message(wire::LinkId link, MemoryNodeId peer, ByteV
   }
   std::visit(Overloaded{[&](const PeerStatus& status) {
                           exchange_.handle_status(link, peer, status);
-                          operator_.merge_settings(status.control);
+                          operator_.merge_settings(status.control, peers_);
                           maintenance_time_ = context_.host.get_time();
                         },
                         [&](const auto& reply) { mirror_.handle_reply(reply); }},
@@ -199,8 +199,9 @@ void MemoryCore::maintain_history() {
   const Interval* replicated_origin = exchange_.find_replicated_origin();
   // An old disk can hold a rule that the operator has since relaxed.
   if (const ControlState& control = state_->get_control(); !control.is_waiting) {
-    history.apply_retention(control.retention, context_.host.get_wall_time());
-    if (replicated_origin != nullptr && history.can_retain_more(control.retention) &&
+    history.apply_retention(control.retention, context_.host.get_wall_time(), get_log_time());
+    if (replicated_origin != nullptr &&
+        history.can_retain_more(control.retention, get_log_time()) &&
         replicated_origin->batch_count < history.get_origin().batch_count) {
       history.extend_origin(*replicated_origin);
     }
@@ -208,6 +209,11 @@ void MemoryCore::maintain_history() {
   if (history.get_gaps().empty() || replicated_origin != nullptr) {
     state_->get_resolver().release_logs();
   }
+}
+
+WallTime MemoryCore::get_log_time() const {
+  const std::optional<Checkpoint>& checkpoint = state_->get_checkpoint();
+  return checkpoint ? checkpoint->timestamp : WallTime{};
 }
 
 bool MemoryCore::is_healthy() const {
@@ -219,7 +225,7 @@ bool MemoryCore::is_healthy() const {
 void MemoryCore::report_health() {
   permissions_.publish_health(
       {is_healthy(), writes_.get_active_replicas(),
-       state_->get_history().can_retain_more(state_->get_control().retention)});
+       state_->get_history().can_retain_more(state_->get_control().retention, get_log_time())});
   const storage::Store& store = state_->get_store();
   if (std::exchange(logged_fault_, store.get_fault()) != store.get_fault() && store.get_error()) {
     context_.host.write_log(

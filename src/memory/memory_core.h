@@ -54,6 +54,8 @@ class MemoryCore final : public wire::Endpoint {
   // The work that is not tied to one request. It also retries whatever a full disk refused.
   void run_maintenance();
   void maintain_history();
+  // The timestamp of the installed checkpoint.
+  [[nodiscard]] WallTime get_log_time() const;
   [[nodiscard]] bool is_healthy() const;
   void report_health();
   void apply_node_changes();

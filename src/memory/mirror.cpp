@@ -250,7 +250,7 @@ void Mirror::apply_checkpoint(const Goal& goal, const std::optional<StoredCheckp
     end_task({});
   } else if (std::holds_alternative<FetchNewest>(goal) && stored &&
              state.get_trim_point().is_before(checkpoint.prefix)) {
-    fetched_trim_count_ += state.install_checkpoint(*stored) ? 1 : 0;
+    fetched_trim_count_ += context_.install_checkpoint(*stored) ? 1 : 0;
     end_task({});
   } else {
     fail_request(ReadStatus::kUnavailable);
@@ -281,6 +281,11 @@ void Mirror::abandon_task(const Task& task) {
     // Each peer has a gap here too, but together they may hold every batch.
     start_copy(split->end_batch);
     return;
+  } else if (repair != nullptr && repair->batch_count == history.get_origin().batch_count) {
+    // Removing the oldest checkpoint also removes the batches up to the next one.
+    if (task.refusal_count >= majority) {
+      history.remove_checkpoint(repair->batch_count);
+    }
   } else if (repair != nullptr && majority_lacks_data) {
     // The peers missed or merged that checkpoint. Replay starts from an earlier one instead.
     history.remove_checkpoint(repair->batch_count);

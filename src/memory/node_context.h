@@ -25,6 +25,15 @@ struct NodeContext {
   MemoryNodeId id;
   NodeState& state;
   RecordReader reader;
+
+  // As NodeState::install_checkpoint. The age of the trimmed batches counts from now.
+  [[nodiscard]] bool install_checkpoint(const StoredCheckpoint& stored) const {
+    if (!state.install_checkpoint(stored)) {
+      return false;
+    }
+    state.get_history().raise_newest_timestamp(host.get_wall_time());
+    return true;
+  }
 };
 
 }  // namespace fenceline::memory

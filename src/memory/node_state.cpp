@@ -292,7 +292,7 @@ void NodeState::save_snapshot() {
   const bool has_removed_history = history_.get_origin().batch_count > 0;
   pending_snapshot_ = {
       store_.save_metadata(wire::encode(kStateFormatVersion, snapshot), replay_position),
-      has_removed_history ? history_.get_lowest_position() : 0};
+      has_removed_history ? std::min(history_.get_lowest_position(), replay_position) : 0};
   saved_history_version_ = history_.get_version();
 }
 

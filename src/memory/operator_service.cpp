@@ -41,6 +41,35 @@ std::string describe_request(const OperatorRequest& request) {
   return std::visit(describe_command, request.command);
 }
 
+// Whether `rule` keeps all history that `other` keeps.
+bool keeps_at_least(const RetentionRule& rule, const RetentionRule& other) {
+  const auto is_at_least = []<typename Limit>(Limit limit, Limit other_limit) {
+    return limit == Limit{} || (other_limit != Limit{} && limit >= other_limit);
+  };
+  return is_at_least(rule.max_bytes, other.max_bytes) && is_at_least(rule.max_age, other.max_age);
+}
+
+bool is_same_rule(const RetentionRule& left, const RetentionRule& right) {
+  return left.max_bytes == right.max_bytes && left.max_age == right.max_age;
+}
+
+// Each node counts the commands that reach it, failed ones too, so a higher retention_version does
+// not prove that a rule is the operator's latest.
+bool should_adopt_retention(const ControlState& control, const ControlState& peer,
+                            const PeerTable& peers, uint32_t majority) {
+  if (is_same_rule(peer.retention, control.retention)) {
+    return peer.retention_version > control.retention_version;
+  }
+  if (keeps_at_least(peer.retention, control.retention)) {
+    return peer.retention_version >= control.retention_version;
+  }
+  const auto holds_rule = [&](const auto& entry) {
+    return is_same_rule(entry.second.status.control.retention, peer.retention);
+  };
+  return peer.retention_version > control.retention_version &&
+         std::ranges::count_if(peers, holds_rule) >= majority;
+}
+
 }  // namespace
 
 void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& request) {
@@ -62,9 +91,10 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
   replies_.push_back({link, context_.state.get_control_version(), reply});
 }
 
-void OperatorService::merge_settings(const ControlState& peer) {
+void OperatorService::merge_settings(const ControlState& peer, const PeerTable& peers) {
   ControlState control = context_.state.get_control();
-  bool has_changed = peer.retention_version > control.retention_version;
+  bool has_changed =
+      should_adopt_retention(control, peer, peers, context_.config.get_quorums().memory_majority);
   if (has_changed) {
     control.retention = peer.retention;
     control.retention_version = peer.retention_version;

@@ -15,8 +15,9 @@ class OperatorService {
   OperatorService(NodeContext& context, Rejoin& rejoin) : context_(context), rejoin_(rejoin) {}
 
   void handle_request(wire::LinkId link, const OperatorRequest& request);
-  // Adopts the peer's retention rule, if it is newer, and its node replacements.
-  void merge_settings(const ControlState& peer);
+  // Adopts the node replacements of `peer`, and its retention rule unless that is older. A rule
+  // that can remove more history must also be held by q of `peers`.
+  void merge_settings(const ControlState& peer, const PeerTable& peers);
   void send_replies();
 
  private:

@@ -42,7 +42,7 @@ void TrimService::handle_state(wire::LinkId link, const StateReply& reply) {
     return;
   }
   if (context_.state.get_trim_point().is_before(checkpoint.prefix) &&
-      context_.state.install_checkpoint({pending_->certified, reply.state})) {
+      context_.install_checkpoint({pending_->certified, reply.state})) {
     ++trim_count_;
     end_trim();
   }

@@ -112,6 +112,24 @@ TEST_F(DeletionScenario, OnePeerThatHasRemovedHistoryMakesNoOtherNodeRemoveIt) {
   simulation.heal();
 }
 
+TEST_F(DeletionScenario, RuleOfOneReturningNodeDoesNotReplaceTheRuleOfTheMajority) {
+  run_load(2s);
+  network.disconnect_groups(simulation.get_memory_nodes({0}), simulation.get_memory_nodes());
+  // A command that reaches only node 0 fails, and so does its repetition.
+  set_retention({0}, {.max_bytes = 1});
+  set_retention({0}, {.max_bytes = 1});
+  set_retention({1, 2, 3, 4}, {.max_age = 30 * 24h});
+  simulation.heal();
+  simulation.run_for(1s);
+  EXPECT_EQ(sum_metric(simulation.get_memory_nodes({1, 2, 3, 4}), "retention_slot"), 0);
+}
+
+TEST_F(DeletionScenario, NodesThatMissedARuleAdoptItFromTheMajority) {
+  set_retention({0, 1, 2}, {.max_bytes = 100 * kMiB});
+  simulation.run_for(1s);
+  EXPECT_EQ(sum_node_metric("retention_max_bytes"), 5 * 100 * kMiB);
+}
+
 TEST(FirstStartScenario, LeaderWhoseClockIsIn1970ExpiresNoOrder) {
   Simulation simulation;
   ReplicaProcess& leader = simulation.get_replica(0);
@@ -123,6 +141,23 @@ TEST(FirstStartScenario, LeaderWhoseClockIsIn1970ExpiresNoOrder) {
   simulation.start_load();
   simulation.run_for(1s);
   leader.set_clock_skew({});
+  simulation.run_for(2s);
+  EXPECT_EQ(sum_metric(simulation.get_memory_nodes(), "retention_slot"), 0);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(FirstStartScenario, OneClockIn1970AmongABareWitnessQuorumExpiresNoOrder) {
+  Simulation simulation;
+  std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);
+  ReplicaProcess& follower = simulation.get_replica(1);
+  follower.set_clock_skew(1h - follower.get_wall_time().time_since_epoch());
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.add_scripted_peer(kOperatorPrincipal)
+      .send_to(simulation.get_memory_nodes(),
+               memory::OperatorRequest{memory::RetentionRule{.max_age = 30 * 24h}});
+  simulation.start_load();
+  simulation.run_for(1s);
+  simulation.heal();
   simulation.run_for(2s);
   EXPECT_EQ(sum_metric(simulation.get_memory_nodes(), "retention_slot"), 0);
   EXPECT_THAT(check_promises(simulation), IsEmpty());

@@ -79,10 +79,23 @@ TEST(HistoryIndexTest, CheckpointWithoutATimestampExpiresWithTheNextOne) {
   add_checkpoint(index, 10);
   add_checkpoint(index, 20, start_time);
   add_checkpoint(index, 30, start_time + 2 * rule.max_age);
-  index.apply_retention(rule, start_time + rule.max_age);
+  index.apply_retention(rule, start_time + rule.max_age, start_time + 2 * rule.max_age);
   EXPECT_EQ(index.get_origin().batch_count, 0);
-  index.apply_retention(rule, start_time + 2 * rule.max_age);
+  index.apply_retention(rule, start_time + 2 * rule.max_age, start_time + 2 * rule.max_age);
   EXPECT_EQ(index.get_origin().batch_count, 20);
+}
+
+TEST(HistoryIndexTest, IntervalInstalledDuringAClockStepExpiresOnTime) {
+  const WallTime start_time{std::chrono::hours(1000)};
+  const RetentionRule rule{0, std::chrono::hours(1)};
+  HistoryIndex index;
+  add_checkpoint(index, 10, start_time);
+  index.raise_newest_timestamp(start_time + 100 * rule.max_age);
+  add_checkpoint(index, 20, start_time);
+  index.apply_retention(rule, start_time, start_time);
+  EXPECT_EQ(index.get_origin().batch_count, 0);
+  index.apply_retention(rule, start_time + 2 * rule.max_age, start_time + 2 * rule.max_age);
+  EXPECT_EQ(index.get_origin().batch_count, 10);
 }
 
 TEST(HistoryIndexTest, RestoreRejectsUnorderedIntervalsAndOverlappingExtents) {

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "memory_fixture.h"
+#include "storage/layout.h"
 
 namespace fenceline::memory {
 namespace {
@@ -16,6 +17,14 @@ class HistoryTest : public MemoryFixture {
         *found ^= 1;
       }
     }
+  }
+
+  // Sets `rule` on a bare majority, from which the other nodes adopt it.
+  void set_retention(const RetentionRule& rule) {
+    for (uint32_t node = 0; node < 3; ++node) {
+      ASSERT_TRUE(run_command(node, {rule}).is_accepted);
+    }
+    run_for(1s);
   }
 };
 
@@ -187,8 +196,7 @@ TEST_F(HistoryTest, RetentionBySizeFreesSegmentsAndReadersGetAnError) {
   ScriptedLog log = start_log(0);
   write_intervals(log, 16);
   const uint64_t full_size = get_node(3).get_disk().get_used_bytes();
-  ASSERT_TRUE(run_command(0, {RetentionRule{kMiB, {}}}).is_accepted);
-  run_for(1s);
+  set_retention({.max_bytes = kMiB});
   EXPECT_LT(get_node(3).get_disk().get_used_bytes(), full_size);
   EXPECT_EQ(seek_checkpoint(3, 1399).status, ReadStatus::kOutOfRetention);
   EXPECT_EQ(seek_checkpoint(3, 1399).retained_seek_key, 1400);
@@ -203,14 +211,52 @@ TEST_F(HistoryTest, WipedNodeBecomesHealthyWithTheHistoryThatRetentionByAgeLeft)
   write_intervals(log, 2);
   run_for(20s);
   write_intervals(log, 2);
-  ASSERT_TRUE(run_command(1, {RetentionRule{0, 15s}}).is_accepted);
-  run_for(1s);
+  set_retention({.max_age = 15s});
   get_node(0).restart_empty();
   run_for(1s);
   trim_log(start_successor(log, {0, 3}, 0));
   ASSERT_TRUE(wait_until_metric(0, "healthy", 1));
   EXPECT_EQ(get_node(0).get_metric("retention_slot"), 200);
   EXPECT_EQ(read_history(0, 20).size(), 20);
+}
+
+TEST_F(HistoryTest, NodeWhoseWholeHistoryWasDamagedKeepsLaterSegments) {
+  ScriptedLog log = start_log(0);
+  write_intervals(log, 4);
+  set_retention({.max_bytes = kMiB});
+  set_retention({});
+  crash_nodes({1, 2, 3, 4});
+  for (auto& [name, file] : get_node(0).get_disk().get_files()) {
+    if (storage::parse_segment_file_name(name)) {
+      std::ranges::fill(file.contents, 0);
+    }
+  }
+  // Two intervals and three checkpoints.
+  ASSERT_TRUE(wait_until_metric(0, "damaged_ranges_total", 5));
+  start_nodes({1, 2, 3, 4});
+  ASSERT_TRUE(wait_until_metric(0, "healthy", 1));
+
+  crash_nodes({1, 2, 3, 4});
+  write_intervals(log, 8);
+  EXPECT_EQ(read_history(0, 20).size(), 100);
+}
+
+TEST_F(HistoryTest, MinorityOfPeersWithoutTheOldestCheckpointRemovesNoBatch) {
+  ScriptedLog log = start_log(0);
+  write_intervals(log, 2);
+  const Bytes origin_state = log.make_state();
+  write_intervals(log, 2);
+  set_retention({.max_bytes = kMiB});
+  ASSERT_EQ(get_node(0).get_metric("retention_slot"), 200);
+  crash_nodes({3, 4});
+  for (uint32_t node = 0; node < 3; ++node) {
+    corrupt_bytes(node, origin_state);
+  }
+  ASSERT_TRUE(wait_until_metric(0, "damaged_ranges_total", 1));
+  run_for(1s);
+  start_nodes({3, 4});
+  EXPECT_EQ(read_history(0, 20).size(), 20);
+  EXPECT_EQ(copy_bytes(seek_checkpoint(0, 200).state), origin_state);
 }
 
 TEST_F(HistoryTest, FullDiskRefusesWritesButTakesFencesAndRecovers) {
