@@ -1,5 +1,6 @@
 // The shipped workloads and the fenceline-bench command. Unless FENCELINE_TEST_AT_PEAK is set, a
 // workload runs with 16 clients, at a 500th of its rate and in half its time.
+#include <absl/base/config.h>
 #include <gmock/gmock.h>
 
 #include "base/files.h"
@@ -74,15 +75,17 @@ TEST(WorkloadsTest, ReconnectStormClosesLinks) {
 
 class BenchCommandTest : public ClusterTest {
  protected:
-  // Runs 1,000 orders of 4 clients.
-  static Report run_bench(std::vector<std::string> arguments) {
+  // Runs 1,000 orders, with a descriptor limit of 1,024.
+  static Report run_bench(std::vector<std::string> arguments, uint32_t client_count = 4) {
     const auto directory = require_value(harness::TemporaryDirectory::create());
     const std::string workload_path = directory.get_path() / "workload.json";
     const std::string report_path = directory.get_path() / "report.json";
-    require_value(write_file(workload_path, R"({"clients": 4, "read_fraction": 0.1, "phases": [
-        {"duration_ms": 2000, "orders_per_second": 500, "arrival": "uniform"}]})",
-                             FileAccess::kPublic));
-    arguments.insert(arguments.begin(), {harness::get_program_path("fenceline-bench"), "--workload",
+    Report workload = Report::parse(R"({"read_fraction": 0.1, "phases": [
+        {"duration_ms": 2000, "orders_per_second": 500, "arrival": "uniform"}]})");
+    workload["clients"] = client_count;
+    require_value(write_file(workload_path, workload.dump(), FileAccess::kPublic));
+    arguments.insert(arguments.begin(), {"/usr/bin/prlimit", "--nofile=1024",
+                                         harness::get_program_path("fenceline-bench"), "--workload",
                                          workload_path, "--json", report_path});
     const harness::CommandResult result = require_value(harness::run_command(std::move(arguments)));
     EXPECT_EQ(result.exit_code, 0) << result.output << result.error_output;
@@ -101,6 +104,15 @@ TEST_F(BenchCommandTest, CrashOnlyClusterTakesOneRoundTripAndFourMessageDelays) 
   EXPECT_GT(report["delivery_latency_us"]["p50"], 0);
   EXPECT_GT(report["peak_rss_mib"]["memory"], 0);
   EXPECT_GT(report["server_cpu_cores"], report["cpu_cores"]["replica"]);
+}
+
+TEST_F(BenchCommandTest, ClientsMayNeedMoreDescriptorsThanTheLimit) {
+#ifdef ABSL_HAVE_THREAD_SANITIZER
+  GTEST_SKIP() << "ThreadSanitizer assumes one descriptor table per process";
+#endif
+  const Report report = run_bench({"--durability", "memory"}, /*client_count=*/600);
+  EXPECT_EQ(report["acknowledged"], 1000);
+  EXPECT_EQ(report["generator_threads"], 5);
 }
 
 TEST_F(BenchCommandTest, EchoTargetTakesTwoMessageDelays) {

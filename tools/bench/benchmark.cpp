@@ -67,19 +67,20 @@ class BenchmarkRun {
   Result<BenchmarkResult> run() {
     wait_for_standby_links();
     sample_nodes();
-    const MachineCpuTime start_cpu = read_machine_cpu_time();
+    const Result<MachineCpuTime> start_cpu = read_machine_cpu_time();
     const TimePoint start_time = load_.start_arrivals();
     for (const auto& [offset, step] : plan_steps()) {
       std::this_thread::sleep_until(start_time + offset);
       FENCELINE_RETURN_IF_ERROR(step());
     }
-    const double steal_percent = measure_steal_percent(start_cpu);
+    const Result<double> steal_percent = measure_steal_percent(start_cpu);
+    FENCELINE_RETURN_IF_ERROR(steal_percent);
     LoadResult load =
         load_.finish_run(options_.drain_timeout, injector_.get_periods(), options_.resume_limit);
     append_violations(load.history.violations, fence_checker_.get_violations());
 
     return BenchmarkResult{std::move(load), injector_.get_faults(), std::move(servers_),
-                           steal_percent};
+                           *steal_percent};
   }
 
  private:

@@ -20,8 +20,7 @@ class ClientTransport final : public Transport {
           Client::connect(poller_, *cluster, options.client_ids[index],
                           {.on_outcome = std::bind_front(options.on_outcome, index),
                            .timeout = kOrderTimeout,
-                           .max_pending_orders = options.max_pending_orders,
-                           .has_standby_connections = options.has_standby_connections});
+                           .max_pending_orders = options.max_pending_orders});
       FENCELINE_RETURN_IF_ERROR(client);
       clients_.push_back(std::move(*client));
     }

@@ -24,12 +24,12 @@ struct EchoFrame {
 class EchoClient final : public wire::Endpoint {
  public:
   EchoClient(net::EventLoop& loop, net::Dialer& dialer, const config::ClusterConfig& config,
-             const crypto::PrivateKey& key, uint32_t server_count,
+             const crypto::PrivateKey& key, uint32_t kServerCount,
              std::function<void(const OrderOutcome&)> on_outcome)
       : host_(loop, dialer, key, {config.id, net::LinkClass::kClient}),
         on_outcome_(std::move(on_outcome)),
-        missing_link_count_(server_count) {
-    for (uint32_t index = 0; index < server_count; ++index) {
+        missing_link_count_(kServerCount) {
+    for (uint32_t index = 0; index < kServerCount; ++index) {
       const config::NodeConfig& server = config.replicas[index];
       host_.connect({Role::kReplica, index}, server.get_client_address(), server.key);
     }
@@ -118,12 +118,13 @@ class EchoTransport final : public Transport {
     auto dialer = net::Dialer::create(*loop_);
     FENCELINE_RETURN_IF_ERROR(dialer);
     dialer_ = std::move(*dialer);
-    const uint32_t server_count = options.has_standby_connections ? 2 : 1;
+    // The ingress and the standby.
+    constexpr uint32_t kServerCount = 2;
     for (uint32_t index = 0; index < options.client_ids.size(); ++index) {
       const auto key =
           config::load_key(options.cluster_directory, {Role::kClient, options.client_ids[index]});
       FENCELINE_RETURN_IF_ERROR(key);
-      clients_.emplace_back(*loop_, *dialer_, *config, *key, server_count,
+      clients_.emplace_back(*loop_, *dialer_, *config, *key, kServerCount,
                             std::bind_front(options.on_outcome, index));
     }
     return {};

@@ -1,5 +1,6 @@
 #include "bench/generator_thread.h"
 
+#include <sched.h>
 #include <sys/prctl.h>
 
 namespace fenceline::bench {
@@ -13,23 +14,28 @@ constexpr Duration kMaxWait = std::chrono::milliseconds(2);
 }  // namespace
 
 GeneratorThread::GeneratorThread(const Workload& workload, TransportFactory create_transport,
-                                 TransportOptions options,
+                                 TransportOptions options, DescriptorTable descriptor_table,
                                  std::function<void(ClientBatch)> on_batch)
     : generator_(workload, std::move(on_batch)) {
   std::promise<Result<uint64_t>> promise;
   connection_result_ = promise.get_future();
-  thread_ =
-      std::jthread([this, promise = std::move(promise), options = std::move(options),
-                    factory = std::move(create_transport)](const std::stop_token& stop) mutable {
+  thread_ = std::jthread(
+      [this, descriptor_table, promise = std::move(promise), options = std::move(options),
+       factory = std::move(create_transport)](const std::stop_token& stop) mutable {
         ::pthread_setname_np(::pthread_self(), "generator");
         // The default slack would submit an order up to 50 microseconds late after a sleep.
         ::prctl(PR_SET_TIMERSLACK, 1);
         const Result<uint64_t> result =
-            generator_.connect_clients(factory, options, kConnectTimeout);
+            descriptor_table == DescriptorTable::kPrivate && ::unshare(CLONE_FILES) != 0
+                ? make_system_error("cannot create a descriptor table")
+                : generator_.connect_clients(factory, options, kConnectTimeout);
         promise.set_value(result);
         if (result) {
           run_rounds(stop);
         }
+        has_stopped_rounds_.count_down();
+        may_disconnect_.wait();
+        generator_.disconnect_clients();
       });
 }
 
@@ -64,7 +70,8 @@ void GeneratorThread::post_command(Command command) {
 }
 
 void GeneratorThread::finish_records() {
-  thread_ = {};
+  thread_.request_stop();
+  has_stopped_rounds_.wait();
   generator_.finish_records();
 }
 

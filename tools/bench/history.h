@@ -37,6 +37,8 @@ struct OrderRecord {
   // A slot that was acknowledged before this order was submitted.
   uint64_t preceding_slot = 0;
   TimePoint scheduled_time;
+  // When the library accepted the order; `end_time` if it never did.
+  TimePoint submit_time;
   // The time of the outcome, or the end of the run.
   TimePoint end_time;
 };

@@ -1,6 +1,9 @@
 #include "bench/load_run.h"
 
+#include <unistd.h>
+
 #include <cmath>
+#include <limits>
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
@@ -16,6 +19,8 @@ constexpr Duration kStartDelay = std::chrono::milliseconds(50);
 constexpr double kOrdersPerSecondPerThread = 37'500;
 constexpr size_t kCoresPerGeneratorThread = 4;
 constexpr size_t kReservedDescriptorCount = 512;
+// Links to the ingress, the standby and a replica to which the client moves, and a datagram socket.
+constexpr size_t kDescriptorsPerClient = 4;
 
 size_t choose_thread_count(const Workload& workload) {
   double peak_rate = 1;
@@ -26,18 +31,28 @@ size_t choose_thread_count(const Workload& workload) {
   return std::min<size_t>(limit, std::ceil(peak_rate / kOrdersPerSecondPerThread));
 }
 
-// Gives each client, from the busiest on, to the thread with the least load. No list is empty.
-std::vector<std::vector<uint32_t>> assign_clients(const Workload& workload,
-                                                  const LoadOptions& options) {
-  const size_t thread_count =
-      options.thread_count > 0 ? options.thread_count : choose_thread_count(workload);
+size_t get_max_clients_per_table() {
+  return (::sysconf(_SC_OPEN_MAX) - kReservedDescriptorCount) / kDescriptorsPerClient;
+}
+
+size_t count_descriptor_tables(const Workload& workload, const Shard& shard) {
+  return workload.client_count / shard.count / get_max_clients_per_table() + 1;
+}
+
+// Gives each client, from the busiest on, to the thread with the least load among those whose
+// descriptor table is not full. No list is empty.
+std::vector<std::vector<uint32_t>> assign_clients(const Workload& workload, const Shard& shard,
+                                                  size_t thread_count) {
+  const size_t max_client_count = get_max_clients_per_table();
   std::vector<std::vector<uint32_t>> client_lists(thread_count);
   std::vector<double> loads(thread_count);
   for (uint32_t client = 0; client < workload.client_count; ++client) {
-    if (options.shard.contains(client)) {
+    if (shard.contains(client)) {
       const size_t index = std::min_element(loads.begin(), loads.end()) - loads.begin();
-      loads[index] += workload.get_client_weight(client);
       client_lists[index].push_back(client);
+      loads[index] += client_lists[index].size() < max_client_count
+                          ? workload.get_client_weight(client)
+                          : std::numeric_limits<double>::infinity();
     }
   }
   std::erase(client_lists, std::vector<uint32_t>());
@@ -69,22 +84,21 @@ Result<std::unique_ptr<LoadRun>> LoadRun::connect(Workload workload, LoadOptions
 }
 
 Result<> LoadRun::connect_clients() {
-  // The ingress, the standby, and a replica to which the client is about to move.
-  constexpr size_t kLinksPerClient = 3;
-  const size_t client_count = workload_.client_count / options_.shard.count;
-  FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(client_count + kReservedDescriptorCount));
-  has_standby_connections_ =
-      net::raise_descriptor_limit(client_count * kLinksPerClient + kReservedDescriptorCount)
-          .has_value();
-
-  for (std::vector<uint32_t>& client_ids : assign_clients(workload_, options_)) {
+  FENCELINE_RETURN_IF_ERROR(
+      net::raise_descriptor_limit(kReservedDescriptorCount + kDescriptorsPerClient));
+  const size_t table_count = count_descriptor_tables(workload_, options_.shard);
+  const size_t thread_count =
+      std::max<size_t>(table_count, options_.thread_count > 0 ? options_.thread_count
+                                                              : choose_thread_count(workload_));
+  for (std::vector<uint32_t>& client_ids :
+       assign_clients(workload_, options_.shard, thread_count)) {
     generators_.push_back(std::make_unique<GeneratorThread>(
         workload_,
         options_.baseline_transport ? options_.baseline_transport : create_client_transport,
         TransportOptions{.cluster_directory = options_.cluster_directory,
                          .client_ids = std::move(client_ids),
-                         .has_standby_connections = has_standby_connections_,
                          .busy_poll = options_.busy_poll},
+        table_count > 1 ? DescriptorTable::kPrivate : DescriptorTable::kShared,
         [this](ClientBatch batch) { recorder_->add_batch(std::move(batch)); }));
   }
   for (const auto& generator : generators_) {
@@ -213,7 +227,7 @@ LoadResult LoadRun::finish_run(Duration drain_timeout, const std::vector<Service
   append_violations(history.violations, stream_failures);
   append_violations(history.violations, history.orders.acks.check_service(periods, resume_limit));
   return {std::move(history), concurrent_replay, final_replay,
-          static_cast<uint32_t>(generators_.size()), has_standby_connections_};
+          static_cast<uint32_t>(generators_.size())};
 }
 
 }  // namespace fenceline::bench

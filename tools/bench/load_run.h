@@ -17,7 +17,8 @@ struct LoadOptions {
   // A retention rule may remove history, so the final replay may start at a later slot.
   bool has_retention = false;
   Shard shard;
-  // Generator threads; 0 chooses by the rate and the number of cores.
+  // Generator threads; 0 chooses by the rate and the number of cores. There are more if the
+  // descriptor limit requires it.
   uint32_t thread_count = 0;
   // Of the generators and of a sole subscriber; see Poller::create.
   Duration busy_poll{};
@@ -30,7 +31,6 @@ struct LoadResult {
   // Of the replay after the load, if it succeeded.
   std::optional<CatchUp> final_replay;
   uint32_t thread_count = 0;
-  bool has_standby_connections = true;
 };
 
 class LoadRun {
@@ -68,7 +68,6 @@ class LoadRun {
   Workload workload_;
   LoadOptions options_;
 
-  bool has_standby_connections_ = true;
   uint64_t first_slot_ = 1;
   std::optional<HistoryRecorder> recorder_;
   std::vector<std::unique_ptr<GeneratorThread>> generators_;

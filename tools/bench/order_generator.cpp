@@ -101,11 +101,14 @@ void OrderGenerator::submit_waiting_orders(uint32_t client_index) {
   const size_t window = std::min(client.orders.size(), workload_.max_in_flight_per_client);
   while (client.submitted_count < window) {
     const uint64_t order_number = client.first_order_number + client.submitted_count;
-    if (!transport_->submit_order(client_index,
-                                  payloads_.generate_payload(client.id, order_number))) {
+    const std::string_view payload = payloads_.generate_payload(client.id, order_number);
+    const TimePoint submit_time = Clock::now();
+    if (!transport_->submit_order(client_index, payload)) {
       return;
     }
-    client.orders[client.submitted_count++].preceding_slot = highest_acknowledged_slot_;
+    PendingOrder& order = client.orders[client.submitted_count++];
+    order.submit_time = submit_time;
+    order.preceding_slot = highest_acknowledged_slot_;
   }
 }
 
@@ -141,6 +144,7 @@ void OrderGenerator::record_order(ClientState& client, OrderRecord record) {
   record.preceding_slot = order.preceding_slot;
   record.scheduled_time = order.scheduled_time;
   record.end_time = Clock::now();
+  record.submit_time = std::min(order.submit_time, record.end_time);
   batch_.orders.push_back(record);
   if (batch_.orders.size() == kRecordsPerBatch) {
     flush_records();

@@ -1,5 +1,5 @@
 // Open-loop load on the clients of one thread. An order is due at its scheduled time whatever
-// happened to earlier ones; beyond its client's window it waits here, in 24 bytes, until the run
+// happened to earlier ones; beyond its client's window it waits here, in 32 bytes, until the run
 // ends.
 //
 // Thread: one at a time.
@@ -35,6 +35,8 @@ class OrderGenerator {
   void reconnect_clients(const RandomStream& random, double fraction);
   // Records every order that has no outcome. No round may follow.
   void finish_records();
+  // No round may follow.
+  void disconnect_clients() { transport_.reset(); }
 
   // True if no order is scheduled or outstanding, and no read is outstanding.
   [[nodiscard]] bool is_drained() const { return !next_arrival_ && outstanding_count_ == 0; }
@@ -43,6 +45,7 @@ class OrderGenerator {
  private:
   struct PendingOrder {
     TimePoint scheduled_time;
+    TimePoint submit_time = kNoDeadline;
     uint64_t preceding_slot = 0;
     bool is_recorded = false;
   };

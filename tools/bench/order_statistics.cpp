@@ -27,6 +27,7 @@ void OrderStatistics::add_batch(const ClientBatch& batch) {
 void OrderStatistics::add_order(const OrderRecord& order) {
   const uint64_t latency_ns = (order.end_time - order.scheduled_time).count();
   latency.add_value(latency_ns);
+  generator_delay.add_value((order.submit_time - order.scheduled_time).count());
   if (order.client >= first_quiet_client_) {
     quiet_client_latency.add_value(latency_ns);
   }

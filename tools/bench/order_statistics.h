@@ -33,6 +33,8 @@ struct OrderStatistics {
   TimePoint last_ack_time;
   // Its count is the number of offered orders.
   Histogram latency;
+  // The part of the latency before the library accepted the order.
+  Histogram generator_delay;
   // Of the half of the clients with the lowest weights.
   Histogram quiet_client_latency;
   // Of the clients that no reconnect_clients fault has selected.

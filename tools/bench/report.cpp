@@ -56,6 +56,7 @@ void add_load_fields(Json& report, const Workload& workload, const LoadResult& l
       compute_rate(orders.acknowledged_count,
                    std::max(workload.get_duration(), orders.last_ack_time - orders.start_time));
   report["ack_latency_us"] = describe_latency(orders.latency);
+  report["generator_delay_us"] = describe_latency(orders.generator_delay);
   report["delivery_latency_us"] = describe_latency(load.history.delivery_latency);
   report["quiet_client_ack_latency_us"] = describe_latency(orders.quiet_client_latency);
   report["connected_client_ack_latency_us"] = describe_latency(orders.connected_client_latency);
@@ -68,7 +69,6 @@ void add_load_fields(Json& report, const Workload& workload, const LoadResult& l
   report["concurrent_replay"] = describe_replay(load.concurrent_replay);
   report["final_replay"] = describe_replay(load.final_replay);
   report["generator_threads"] = load.thread_count;
-  report["standby_connections"] = load.has_standby_connections;
 }
 
 uint64_t sum_metric(const harness::ClusterMetrics& totals, std::string_view name) {
@@ -205,9 +205,9 @@ std::string format_summary(const Json& report) {
   std::string summary;
   for (const char* field :
        {"name", "offered", "acknowledged", "achieved_orders_per_second", "ack_latency_us",
-        "delivery_latency_us", "memory_round_trips_per_commit", "message_delays_per_ack",
-        "longest_ack_gap_ms", "fast_path_share", "aborts", "leader_changes", "fenced_writes",
-        "peak_rss_mib", "server_cpu_cores", "steal_percent"}) {
+        "generator_delay_us", "delivery_latency_us", "memory_round_trips_per_commit",
+        "message_delays_per_ack", "longest_ack_gap_ms", "fast_path_share", "aborts",
+        "leader_changes", "fenced_writes", "peak_rss_mib", "server_cpu_cores", "steal_percent"}) {
     if (report.contains(field)) {
       summary += fmt::format("{:30} {}\n", field, report[field].dump());
     }

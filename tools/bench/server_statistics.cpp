@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "base/error.h"
+
 namespace fenceline::bench {
 
 void ServerStatistics::add_sample(TimePoint time, const harness::ClusterMetrics& metrics) {
@@ -41,7 +43,7 @@ harness::ClusterMetrics ServerStatistics::get_totals() const {
   return totals;
 }
 
-MachineCpuTime read_machine_cpu_time() {
+Result<MachineCpuTime> read_machine_cpu_time() {
   // The first line is "cpu user nice system idle iowait irq softirq steal ...".
   constexpr int kStealColumn = 8;
   std::ifstream file("/proc/stat");
@@ -51,13 +53,18 @@ MachineCpuTime read_machine_cpu_time() {
   for (int column = 1; column <= kStealColumn && file >> time.steal_ticks; ++column) {
     time.total_ticks += time.steal_ticks;
   }
+  if (!file) {
+    return make_system_error("cannot read /proc/stat");
+  }
   return time;
 }
 
-double measure_steal_percent(const MachineCpuTime& start) {
-  const MachineCpuTime end = read_machine_cpu_time();
-  return 100.0 * (end.steal_ticks - start.steal_ticks) /
-         std::max<uint64_t>(1, end.total_ticks - start.total_ticks);
+Result<double> measure_steal_percent(const Result<MachineCpuTime>& start) {
+  FENCELINE_RETURN_IF_ERROR(start);
+  const Result<MachineCpuTime> end = read_machine_cpu_time();
+  FENCELINE_RETURN_IF_ERROR(end);
+  return 100.0 * (end->steal_ticks - start->steal_ticks) /
+         std::max<uint64_t>(1, end->total_ticks - start->total_ticks);
 }
 
 }  // namespace fenceline::bench

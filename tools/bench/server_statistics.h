@@ -46,7 +46,7 @@ struct MachineCpuTime {
   uint64_t steal_ticks = 0;
 };
 
-[[nodiscard]] MachineCpuTime read_machine_cpu_time();
-[[nodiscard]] double measure_steal_percent(const MachineCpuTime& start);
+[[nodiscard]] Result<MachineCpuTime> read_machine_cpu_time();
+[[nodiscard]] Result<double> measure_steal_percent(const Result<MachineCpuTime>& start);
 
 }  // namespace fenceline::bench

@@ -17,7 +17,6 @@ struct TransportOptions {
   std::filesystem::path cluster_directory;
   std::vector<uint32_t> client_ids;
   size_t max_pending_orders = 0;
-  bool has_standby_connections = true;
   Duration busy_poll{};
   // Runs inside Transport::poll, once per order. Each client numbers its orders from 1.
   std::function<void(uint32_t client_index, const OrderOutcome&)> on_outcome;

@@ -67,7 +67,7 @@ class Cluster:
 
     def append_orders(self, order_count: int) -> Report:
         phases = make_phases(FILL_ORDERS_PER_SECOND, 1000 * order_count // FILL_ORDERS_PER_SECOND)
-        return self.runner.run_workload(load_workload("gateways_2m") | phases, (self.option,))
+        return self.runner.run_workload(load_workload("few_clients_2m") | phases, (self.option,))
 
     def measure_restart_ms(self) -> float:
         self.nodes["memory", 0].kill()

@@ -98,11 +98,11 @@ def make_rate_suite() -> Suite:
     replay = WorkloadRun("replay during peak", "peak", replay_at_ms=12_000,
                          overrides=make_phases(PEAK_RATE, 12_000, 1000, 2000))
     return {
-        WorkloadRun("one_gateway, echo floor", "one_gateway", ECHO): [P99],
-        WorkloadRun("one_gateway, memory, f = 0", "one_gateway", crash_only):
+        WorkloadRun("one_client, echo floor", "one_client", ECHO): [P99],
+        WorkloadRun("one_client, memory, f = 0", "one_client", crash_only):
             [P50, replace(P99, maximum=110)],
-        WorkloadRun("one_gateway, memory", "one_gateway", MEMORY): [P50, replace(P99, maximum=200)],
-        WorkloadRun("gateways_2m, memory", "gateways_2m", MEMORY):
+        WorkloadRun("one_client, memory", "one_client", MEMORY): [P50, replace(P99, maximum=200)],
+        WorkloadRun("few_clients_2m, memory", "few_clients_2m", MEMORY):
             [require_rate(2_000_000), P50, replace(P99, maximum=1000)],
         WorkloadRun("twice_peak, memory", "twice_peak", MEMORY):
             [require_rate(2 * PEAK_RATE), replace(P99, maximum=5000)],
@@ -185,7 +185,7 @@ def make_overload_suite() -> Suite:
 
 
 def make_maximum_suite() -> Suite:
-    return {CapacitySearch("gateways_2m, memory", "gateways_2m", MEMORY):
+    return {CapacitySearch("few_clients_2m, memory", "few_clients_2m", MEMORY):
             [replace(CAPACITY, minimum=2_000_000)]}
 
 

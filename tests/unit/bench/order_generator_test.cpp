@@ -63,6 +63,9 @@ TEST_F(OrderGeneratorTest, OrdersBeyondWindowWaitAndKeepScheduledTime) {
   EXPECT_EQ(records.orders[2].result, OrderResult::kUnresolved);
   EXPECT_EQ(records.orders[2].scheduled_time, start_time + 2ms);
   EXPECT_EQ(records.orders[2].preceding_slot, 1);
+  EXPECT_GE(records.orders[2].submit_time, records.orders[0].end_time);
+  EXPECT_LE(records.orders[1].submit_time, records.orders[0].end_time);
+  EXPECT_EQ(records.orders[3].submit_time, records.orders[3].end_time);
   EXPECT_EQ(records.orders[3].result, OrderResult::kNotSubmitted);
 }
 

@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <gtest/gtest.h>
 
 #include "bench/order_statistics.h"
@@ -31,16 +33,32 @@ TEST(HistogramTest, QuantilesAreUpperBoundsWithinOnePercent) {
 TEST(OrderStatisticsTest, UnacknowledgedOrderCountsInLatencyOfItsPhase) {
   const TimePoint start(1h);
   OrderStatistics statistics({.phases = {{.duration = 1s}, {.duration = 1s}}}, start);
-  statistics.add_batch({.orders = {{.scheduled_time = start + 990ms, .end_time = start + 1010ms},
+  statistics.add_batch({.orders = {{.scheduled_time = start + 990ms,
+                                    .submit_time = start + 990ms + 7ns,
+                                    .end_time = start + 1010ms},
                                    {.result = OrderResult::kNotSubmitted,
                                     .scheduled_time = start + 1s,
+                                    .submit_time = start + 12s,
                                     .end_time = start + 12s}}});
   EXPECT_EQ(statistics.acknowledged_count, 1);
   EXPECT_EQ(Duration(statistics.latency.get_quantile(0.99)), 11s);
+  EXPECT_EQ(Duration(statistics.generator_delay.get_quantile(0.5)), 7ns);
   EXPECT_EQ(Duration(statistics.phases[0].latency.get_maximum()), 20ms);
   EXPECT_EQ(Duration(statistics.phases[1].latency.get_maximum()), 11s);
   EXPECT_EQ(statistics.timeline[9].scheduled_count, 1);
   EXPECT_EQ(statistics.timeline[10].acknowledged_count, 1);
+}
+
+TEST(ServerStatisticsTest, StealTimeIsAnErrorWithoutAFreeDescriptor) {
+  const Result<MachineCpuTime> start = read_machine_cpu_time();
+  ASSERT_TRUE(measure_steal_percent(start));
+  rlimit limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit exhausted_limit{0, limit.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
+  const Result<double> steal_percent = measure_steal_percent(start);
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  EXPECT_FALSE(steal_percent);
 }
 
 TEST(ServerStatisticsTest, CountersStartAtFirstSampleAndSurviveRestart) {

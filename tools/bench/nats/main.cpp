@@ -69,7 +69,7 @@ Result<BenchmarkResult> run_load(const Workload& workload, Servers& servers) {
       {.baseline_transport = std::bind_front(create_nats_transport, urls), .thread_count = 1});
   FENCELINE_RETURN_IF_ERROR(load);
 
-  const MachineCpuTime start_cpu = read_machine_cpu_time();
+  const Result<MachineCpuTime> start_cpu = read_machine_cpu_time();
   const TimePoint start_time = (*load)->start_arrivals();
   std::vector<InjectedFault> faults;
   for (const Fault& fault : workload.faults) {
@@ -79,11 +79,12 @@ Result<BenchmarkResult> run_load(const Workload& workload, Servers& servers) {
     servers.erase(*leader);
   }
   std::this_thread::sleep_until(start_time + workload.get_duration());
-  const double steal_percent = measure_steal_percent(start_cpu);
+  const Result<double> steal_percent = measure_steal_percent(start_cpu);
+  FENCELINE_RETURN_IF_ERROR(steal_percent);
   return BenchmarkResult{.load = (*load)->finish_run(BenchmarkOptions().drain_timeout,
                                                      {{start_time, ServiceExpectation::kOptional}}),
                          .faults = std::move(faults),
-                         .steal_percent = steal_percent};
+                         .steal_percent = *steal_percent};
 }
 
 Result<> run_program(const std::string& workload_path, const std::string& report_path) {
