@@ -28,4 +28,7 @@ inline constexpr size_t kMaxBundleCost =
          std::max<size_t>(tuning.max_batches_in_flight / config::Tuning().max_batches_in_flight, 1);
 }
 
+// A window limits the throughput of slow commits, so it can grow by up to this factor.
+inline constexpr size_t kMaxWindowGrowth = 8;
+
 }  // namespace fenceline::sequencer

@@ -35,6 +35,15 @@ void BundleSender::poll(const BundleRoute& route, uint64_t applied_batch_count) 
   }
 }
 
+// At this size, one ingress alone can load the slowest acceptable leader.
+void BundleSender::set_max_turnaround(Duration turnaround) {
+  const config::Tuning& tuning = context_.config.tuning;
+  const size_t cost = tuning.min_leader_bytes_per_second / std::milli::den *
+                      (turnaround / std::chrono::milliseconds(1));
+  window_cost_ =
+      std::clamp(cost, get_window_cost(tuning), kMaxWindowGrowth * get_window_cost(tuning));
+}
+
 bool BundleSender::has_room(bool is_bundle_full) const {
   if (((route_.should_relay || signing_term_) && !is_bundle_full) || own_bundles_.empty()) {
     return own_bundles_.empty();
@@ -42,7 +51,7 @@ bool BundleSender::has_room(bool is_bundle_full) const {
   // The followers' bundles must fit the leader's pipeline even if each takes a batch.
   const config::Tuning& tuning = context_.config.tuning;
   const size_t sender_count = is_own_term() ? 1 : peers_.size() - 1;
-  return own_cost_ < get_window_cost(tuning) &&
+  return own_cost_ < window_cost_ &&
          own_bundles_.size() * sender_count < tuning.max_batches_in_flight;
 }
 

@@ -33,6 +33,8 @@ class BundleSender {
 
   // Sends what is due. Call it before submit_bundle in each round of events.
   void poll(const BundleRoute& route, uint64_t applied_batch_count);
+  // Sizes the window for the turnaround that a correct leader may need.
+  void set_max_turnaround(Duration turnaround);
   [[nodiscard]] bool has_room(bool is_bundle_full) const;
   void submit_bundle(const BundleBuilder& builder);
 
@@ -101,6 +103,7 @@ class BundleSender {
   // With consecutive numbers.
   std::deque<StoredBundle> own_bundles_;
   size_t own_cost_ = 0;
+  size_t window_cost_ = get_window_cost(context_.config.tuning);
   uint64_t next_number_;
   // Before that, unknown bundles under this replica's name can be those of its previous process.
   bool has_decided_own_bundle_ = false;

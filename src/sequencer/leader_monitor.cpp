@@ -58,12 +58,13 @@ TimePoint LeaderMonitor::poll() {
   const TimePoint now = context_.host.get_time();
   consensus::RoundTripProbe& probe = log_.get_round_trip_probe();
   const Duration floor = get_turnaround_floor();
-  const Duration max_turnaround = floor + kRoundTripsPerCommit * probe.get_round_trip() +
-                                  peers_.get_round_trip(log_.get_leader());
+  max_turnaround_ = floor + kRoundTripsPerCommit * probe.get_round_trip() +
+                    peers_.get_round_trip(log_.get_leader());
   const bool can_judge = can_judge_leader();
   // While the probe is overdue too, the delay is the memory nodes', the network's or this
   // process's.
-  const bool is_leader_accountable = can_judge && probe.get_pending_duration() <= max_turnaround;
+  const bool is_leader_accountable =
+      can_judge && !log_.is_leading() && probe.get_pending_duration() <= max_turnaround_;
   // This process polls once per kSampleDuration while it matters, unless it is paused.
   const Duration elapsed = std::min(now - std::exchange(last_poll_time_, now), kSampleDuration);
   const auto advance_meter = [&](DelayMeter& meter, Timeliness timeliness) {
@@ -72,11 +73,12 @@ TimePoint LeaderMonitor::poll() {
   };
 
   const Duration clock_lag = get_excess_clock_lag();
-  advance_meter(clock_meter_, clock_lag > max_turnaround ? Timeliness::kLate : Timeliness::kTimely);
+  advance_meter(clock_meter_,
+                clock_lag > max_turnaround_ ? Timeliness::kLate : Timeliness::kTimely);
   bool needs_probe = clock_lag > floor;
   for (ReplicaId ingress; ingress.value < bundle_meters_.size(); ++ingress.value) {
     const BundleTiming& timing = bundles_.get_timing(ingress);
-    advance_meter(bundle_meters_[ingress.value], classify_timing(timing, now, max_turnaround));
+    advance_meter(bundle_meters_[ingress.value], classify_timing(timing, now, max_turnaround_));
     needs_probe = needs_probe || classify_timing(timing, now, floor) == Timeliness::kLate;
   }
   update_suspicions();
@@ -88,8 +90,7 @@ TimePoint LeaderMonitor::poll() {
 }
 
 bool LeaderMonitor::can_judge_leader() const {
-  return !log_.is_leading() && log_.is_term_deciding() && !log_.is_catching_up() &&
-         !log_.is_storage_full();
+  return log_.is_term_deciding() && !log_.is_catching_up() && !log_.is_storage_full();
 }
 
 void LeaderMonitor::update_suspicions() {

@@ -24,6 +24,8 @@ class LeaderMonitor {
 
   // Whether the other followers should time this replica's bundles too.
   [[nodiscard]] bool should_relay() const { return should_relay_; }
+  // The turnaround that a correct leader may need.
+  [[nodiscard]] Duration get_max_turnaround() const { return max_turnaround_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -45,6 +47,7 @@ class LeaderMonitor {
   // Indexed by ingress. With a common one, a liar's timely bundles would hide a victim's late ones.
   std::vector<DelayMeter> bundle_meters_;
   DelayMeter clock_meter_;
+  Duration max_turnaround_{};
   TimePoint last_poll_time_;
   // When a level was last above the relay threshold, or the term began.
   TimePoint last_delay_time_;

@@ -31,7 +31,8 @@ bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submiss
     queue.bundles.clear();
     queue.queued_cost = 0;
   }
-  if (queue.queued_cost >= 2 * (get_window_cost(context_.config.tuning) + kMaxBundleCost)) {
+  if (queue.queued_cost >=
+      kMaxWindowGrowth * (get_window_cost(context_.config.tuning) + kMaxBundleCost)) {
     ++context_.counters.refused_queue_full;
     return true;
   }
@@ -84,8 +85,21 @@ void ProposalQueue::collect_clocks(std::vector<ClockStatement>& clocks) {
   }
 }
 
+// The window grows as far as a witness quorum of senders has filled it, so liars cannot enlarge it.
+size_t ProposalQueue::compute_window_cost() const {
+  std::array<size_t, kMaxNodeCount> costs{};
+  for (size_t sender = 0; sender < replicas_.size(); ++sender) {
+    const BundleQueue& queue = queues_[sender * replicas_.size() + sender];
+    costs[sender] = queue.queued_cost + queue.undecided_cost;
+  }
+  std::ranges::sort(costs, std::greater());
+  const size_t min_cost = get_window_cost(context_.config.tuning);
+  return std::clamp(costs[context_.config.get_quorums().witness - 1], min_cost,
+                    kMaxWindowGrowth * min_cost);
+}
+
 bool ProposalQueue::append_bundles(uint64_t decided_batch_count) {
-  const size_t own_window_cost = get_window_cost(context_.config.tuning);
+  const size_t own_window_cost = compute_window_cost();
   for (size_t idle_count = 0; idle_count < queues_.size();
        next_queue_index_ = next_queue_index_ + 1 == queues_.size() ? 0 : next_queue_index_ + 1) {
     BundleQueue& queue = queues_[next_queue_index_];

@@ -3,7 +3,7 @@
 //
 // Each pair of a sender and an ingress has a FIFO queue, and batches take from the queues round
 // robin. A sender may have one window of its own bundles undecided, and one bundle of each peer.
-// Limit: a queue holds two windows, which a correct sender cannot exceed. It drops further bundles.
+// Limit: a queue holds the largest window, and some slack. It drops further bundles.
 // Thread: the core thread.
 #pragma once
 
@@ -72,6 +72,7 @@ class ProposalQueue {
   };
 
   void collect_clocks(std::vector<ClockStatement>& clocks);
+  [[nodiscard]] size_t compute_window_cost() const;
   // Returns false if the batch is full.
   bool append_bundles(uint64_t decided_batch_count);
   [[nodiscard]] bool is_redundant_copy(const QueuedBundle& bundle) const;

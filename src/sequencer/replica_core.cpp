@@ -180,6 +180,7 @@ TimePoint ReplicaCore::publish_status() {
 }
 
 TimePoint ReplicaCore::submit_bundles() {
+  bundles_.set_max_turnaround(leader_monitor_.get_max_turnaround());
   bundles_.poll({log_.get_epoch(), peers_.get_request_link(log_.get_leader()), restore_count_,
                  leader_monitor_.should_relay()},
                 log_.get_delivered_batch_count());

@@ -40,14 +40,25 @@ TEST_F(ProposalQueueTest, TakesBundlesRoundRobin) {
 }
 
 TEST_F(ProposalQueueTest, FloodFillsOnlyItsSendersWindow) {
-  add_bundles({1}, 100, alice.make_orders(1, 32 * kKiB));
-  EXPECT_GT(counters.refused_queue_full, 70U);
+  add_bundles({1}, 200, alice.make_orders(1, 32 * kKiB));
+  EXPECT_GT(counters.refused_queue_full, 100U);
   EXPECT_EQ(build_batch().size() + build_batch().size(),
             get_window_cost(config.tuning) / (32 * kKiB));
   add_bundles({2}, 1);
   EXPECT_THAT(build_batch(), ElementsAre(2));
   queue.on_batch_decided();
   EXPECT_THAT(build_batch(), testing::Contains(1));
+}
+
+TEST_F(ProposalQueueTest, WindowGrowsOnlyIfAWitnessQuorumFillsIt) {
+  size_t bundle_count = 0;
+  for (const auto& [sender, expected_count] : {std::pair(1U, 8U), {2U, 16U}, {3U, 60U}}) {
+    add_bundles({sender}, 20, alice.make_orders(1, 32 * kKiB));
+    while (const size_t count = build_batch().size()) {
+      bundle_count += count;
+    }
+    EXPECT_EQ(bundle_count, expected_count);
+  }
 }
 
 TEST_F(ProposalQueueTest, NoInputMakesABatchMalformed) {
