@@ -27,27 +27,41 @@ uint64_t get_checkpointed_count(const RemoteMemory& memory) {
   return batch_count;
 }
 
-std::optional<RestorePoint> decode_restore_point(const memory::CheckpointReply& reply) {
+}  // namespace
+
+std::optional<RestorePoint> HistoryReader::verify_reply(const memory::CheckpointReply& reply) {
+  answered_nodes_.set(checkpoint_channel_.get_node().value);
   if (reply.status != memory::ReadStatus::kOk) {
     return std::nullopt;
   }
   if (!reply.certified) {
     return RestorePoint{};
   }
+  // No signatures verify at the start of a generation, under a grant of release 0.1.0, or after a
+  // restore that has lost the replacement of a signer's key.
+  const NodeSet nodes_without_signatures =
+      answered_nodes_ |
+      (memory_.select_nodes(&NodeView::is_active) & ~select_checkpointed_nodes(memory_, 0));
+  const bool is_trusted =
+      nodes_without_signatures.count() >= memory_.get_config().get_quorums().memory_majority ||
+      memory_.get_membership().verify_checkpoint(*reply.certified);
+  const memory::Checkpoint& checkpoint = reply.certified->checkpoint;
   const auto state = decode_checkpoint_state(reply.state);
-  return state ? std::optional(RestorePoint{reply.certified->checkpoint, *state}) : std::nullopt;
+  if (!is_trusted || !state || crypto::compute_digest(reply.state) != checkpoint.state_digest) {
+    return std::nullopt;
+  }
+  return RestorePoint{checkpoint, *state};
 }
-
-}  // namespace
 
 std::optional<RestorePoint> HistoryReader::read_checkpoint(uint64_t seek_key) {
   if (const auto reply = checkpoint_channel_.take_reply<memory::CheckpointReply>()) {
-    if (auto point = decode_restore_point(*reply)) {
+    if (auto point = verify_reply(*reply)) {
       checkpoint_source_ = point->checkpoint.prefix.length > 0
                                ? std::optional(checkpoint_channel_.get_node())
                                : std::nullopt;
       checkpoint_channel_.finish_read();
       has_requested_checkpoint_ = false;
+      answered_nodes_.reset();
       out_of_retention_nodes_.reset();
       return point;
     }

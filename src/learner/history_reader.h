@@ -1,6 +1,9 @@
 // Reads what memory nodes have installed below their trim points: checkpoints and decided batches.
-// Memory nodes never lie, so one node's answer is final. It buffers a few MiB ahead of its caller.
-// Thread: the core thread.
+// One node's batches are final, and it buffers a few MiB of them ahead of its caller.
+//
+// Invariant: a checkpoint names the clients' keys, so its state must match its digest, and a
+// witness quorum must have signed it unless a memory majority offers no such checkpoint. Thread:
+// the core thread.
 #pragma once
 
 #include "learner/formats.h"
@@ -31,6 +34,7 @@ class HistoryReader {
   [[nodiscard]] bool is_out_of_retention() const;
 
  private:
+  [[nodiscard]] std::optional<RestorePoint> verify_reply(const memory::CheckpointReply& reply);
   void take_batch_replies();
   void fail_read(ReadChannel& channel, memory::ReadStatus status);
 
@@ -38,6 +42,8 @@ class HistoryReader {
   ReadChannel checkpoint_channel_;
   // Whether a request was sent for the checkpoint that is being read.
   bool has_requested_checkpoint_ = false;
+  // The nodes that have answered that read.
+  NodeSet answered_nodes_;
   ReadChannel batch_channel_;
   // Indexed by the count of preceding batches.
   RegisterQueue batches_;

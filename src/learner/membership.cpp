@@ -1,5 +1,7 @@
 #include "learner/membership.h"
 
+#include <set>
+
 #include "config/config_signatures.h"
 
 namespace fenceline::consensus {
@@ -85,6 +87,24 @@ ReplicaKeys Membership::get_signing_keys(Epoch epoch,
     }
   }
   return keys;
+}
+
+bool Membership::verify_checkpoint(const memory::CertifiedCheckpoint& certified) const {
+  std::set<ReplicaId> signers;
+  for (const memory::CheckpointSignature& entry : certified.signatures) {
+    const Principal signer = to_principal(entry.replica);
+    const auto is_signed_with = [&](const crypto::PublicKey& key) {
+      return memory::verify_checkpoint(certified.checkpoint, config_.id, key, entry.signature);
+    };
+    const auto is_signed_before = [&](const auto& change) {
+      return change.second.node == signer && is_signed_with(change.second.previous_key);
+    };
+    if (config_.has_node(signer) && (is_signed_with(get_node(signer).key) ||
+                                     std::ranges::any_of(replacements_, is_signed_before))) {
+      signers.insert(entry.replica);
+    }
+  }
+  return signers.size() >= config_.get_quorums().witness;
 }
 
 const crypto::PublicKey& Membership::get_initial_key(ReplicaId replica) const {

@@ -37,6 +37,8 @@ class Membership {
   // depend only on that node's durable state, so every reader judges its copy alike, for ever.
   [[nodiscard]] ReplicaKeys get_signing_keys(Epoch epoch,
                                              std::span<const memory::NodeChange> changes) const;
+  // Whether a witness quorum has signed `certified`, each replica with any key that it has had.
+  [[nodiscard]] bool verify_checkpoint(const memory::CertifiedCheckpoint& certified) const;
 
  private:
   [[nodiscard]] const crypto::PublicKey& get_initial_key(ReplicaId replica) const;

@@ -39,6 +39,27 @@ struct LearnerTest : ReaderFixture, testing::Test {
     learner.poll();
   }
 
+  // Answers the next CheckpointRequest with `state`, in a checkpoint of `certified_state`.
+  void answer_checkpoint(const ScriptedLog& log, std::string_view state,
+                         std::string_view certified_state, const Nodes& signers) {
+    const auto encode_state = [](std::string_view text) {
+      return wire::encode(CheckpointState{.listener_state = to_byte_view(text)});
+    };
+    memory::CertifiedCheckpoint certified{.checkpoint = log.make_checkpoint()};
+    certified.checkpoint.state_digest = crypto::compute_digest(encode_state(certified_state));
+    for (const uint32_t signer : signers) {
+      certified.signatures.push_back(
+          {{signer},
+           memory::sign_checkpoint(certified.checkpoint, config.id, get_replica_key(signer))});
+    }
+    host.advance_time(1s);
+    const auto [node, request] = take_request<memory::CheckpointRequest>();
+    send_from({node}, memory::CheckpointReply{.request_id = request.request_id,
+                                              .certified = certified,
+                                              .state = encode_state(state)});
+    learner.poll();
+  }
+
   RecordingListener listener;
   Learner learner{client, listener, {}};
 };
@@ -83,12 +104,36 @@ TEST_F(LearnerTest, StartsFromTheNewestCheckpoint) {
   const ScriptedLog log = fast_log.add_batches("ab");
   send_from(kAllNodes, memory::CheckpointReport{log.make_checkpoint()});
   report_log(kAllNodes, log.add_batches("c"), 3);
-  const auto [node, request] = take_request<memory::CheckpointRequest>();
-  const Bytes state = wire::encode(CheckpointState{.listener_state = to_byte_view("[ab]")});
-  send_from({node}, memory::CheckpointReply{.request_id = request.request_id,
-                                            .certified = {{.checkpoint = log.make_checkpoint()}},
-                                            .state = state});
+  answer_checkpoint(log, "[ab]", "[ab]", {0, 1, 2});
   EXPECT_EQ(poll_history(), "[ab]c");
+}
+
+TEST_F(LearnerTest, RejectsAStateThatDiffersFromItsDigest) {
+  const ScriptedLog log = fast_log.add_batches("ab");
+  send_from(kAllNodes, memory::CheckpointReport{log.make_checkpoint()});
+  for (size_t count = 0; count < kAllNodes.size(); ++count) {
+    answer_checkpoint(log, "[false]", "[ab]", {0, 1, 2});
+    ASSERT_EQ(listener.history, "");
+  }
+}
+
+TEST_F(LearnerTest, OneNodeCannotSubstituteACheckpointThatNoQuorumSigned) {
+  const ScriptedLog log = fast_log.add_batches("ab");
+  send_from(kAllNodes, memory::CheckpointReport{log.make_checkpoint()});
+  answer_checkpoint(log, "[false]", "[false]", {0, 1, 1});
+  ASSERT_EQ(listener.history, "");
+  answer_checkpoint(log, "[ab]", "[ab]", {2, 3, 4});
+  EXPECT_EQ(listener.history, "[ab]");
+}
+
+TEST_F(LearnerTest, AcceptsAnUnsignedCheckpointOnceAMajorityHasNoSignedOne) {
+  const ScriptedLog log = fast_log.add_batches("ab");
+  send_from(kAllNodes, memory::CheckpointReport{log.make_checkpoint()});
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_EQ(listener.history, "");
+    answer_checkpoint(log, "[ab]", "[ab]", {});
+  }
+  EXPECT_EQ(listener.history, "[ab]");
 }
 
 TEST_F(LearnerTest, ReadsTheHistoryAfterATrimOvertakesIt) {
