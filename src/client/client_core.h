@@ -42,6 +42,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] std::optional<Error> get_connection_error() const {
     return links_.get_connection_error();
   }
+  [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
   [[nodiscard]] std::optional<ReplicaId> get_ingress() const {
     const std::optional<Ingress>& ingress = selector_.get_ingress();
     return ingress ? std::optional(ingress->replica) : std::nullopt;

@@ -69,6 +69,11 @@ void ReplicaSet::set_node(ReplicaId id, const config::NodeConfig& node) {
   mac_keys_[id.value] = sequencer::derive_mac_key(context_.key, node.key, context_.config.id);
 }
 
+crypto::Mac ReplicaSet::compute_mac(ReplicaId replica, ByteView message) const {
+  const std::optional<crypto::MacKey>& key = mac_keys_[replica.value];
+  return key ? key->compute_mac(message) : crypto::Mac{};
+}
+
 ReplicaMask ReplicaSet::verify_macs(ByteView message, ReplicaMask replicas, ByteView macs) const {
   if (macs.size() != std::popcount(replicas) * sizeof(crypto::Mac)) {
     return 0;

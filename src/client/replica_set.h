@@ -28,6 +28,7 @@ class ReplicaSet {
   [[nodiscard]] bool is_quorum(sequencer::ReplicaMask replicas) const {
     return static_cast<uint32_t>(std::popcount(replicas)) >= quorum_size_;
   }
+  [[nodiscard]] crypto::Mac compute_mac(ReplicaId replica, ByteView message) const;
   // Returns those of `replicas` whose element of `macs` is valid for `message`.
   [[nodiscard]] sequencer::ReplicaMask verify_macs(ByteView message,
                                                    sequencer::ReplicaMask replicas,

@@ -39,6 +39,8 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"catching_up", "1 while the replica is behind the decided log."},
     {"checkpoint_restores_total", "Restores of the state from a checkpoint."},
     {"client_links", "Connected clients."},
+    {"shared_links", "Connections that can carry several clients."},
+    {"refused_channels_total", "Clients that were refused on a shared connection."},
     {"commit_latency_microseconds", "Time from the creation of an own bundle to its decision."},
     {"commits_total", "Decided batches, by round trips."},
     {"copied_batches_total", "Batches copied into a new epoch by an opening."},

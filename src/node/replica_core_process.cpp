@@ -1,4 +1,5 @@
 #include "node/replica_process.h"
+#include "sequencer/link_demultiplexer.h"
 #include "sequencer/replica_core.h"
 
 namespace fenceline::node {
@@ -6,11 +7,12 @@ namespace fenceline::node {
 Result<> run_replica(const std::filesystem::path& directory, ReplicaId id,
                      const std::string& listen_host) {
   const auto create_endpoint = [](const ReplicaContext& context) {
-    auto core = std::make_unique<sequencer::ReplicaCore>(context.host, context.config, context.id,
-                                                         context.key);
-    ShutdownHooks hooks{std::bind_front(&sequencer::ReplicaCore::begin_shutdown, core.get()),
-                        std::bind_front(&sequencer::ReplicaCore::is_shutdown_complete, core.get())};
-    return ReplicaEndpoint{std::move(core), std::move(hooks)};
+    auto endpoint = std::make_unique<sequencer::Demultiplexed<sequencer::ReplicaCore>>(
+        context.host, context.config, context.id, context.key);
+    sequencer::ReplicaCore* core = &endpoint->get_replica();
+    ShutdownHooks hooks{std::bind_front(&sequencer::ReplicaCore::begin_shutdown, core),
+                        std::bind_front(&sequencer::ReplicaCore::is_shutdown_complete, core)};
+    return ReplicaEndpoint{std::move(endpoint), std::move(hooks)};
   };
   return run_replica(directory, id, create_endpoint, listen_host);
 }

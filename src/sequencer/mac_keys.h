@@ -14,12 +14,12 @@ class MacKeys {
 
   // Under the key that the registry has, or last had, for the known `client`.
   [[nodiscard]] crypto::Mac compute_mac(ClientId client, ByteView message) {
-    const ClientState& state = context_.state.get_clients()[client.value];
-    CachedKey& cached = get_or_create(keys_, client);
-    if (cached.key_number != state.key_number) {
-      cached = {state.key_number, derive_key(state.key)};
-    }
-    return cached.mac_key ? cached.mac_key->compute_mac(message) : crypto::Mac{};
+    const std::optional<crypto::MacKey>& mac_key = get_cached_key(client);
+    return mac_key ? mac_key->compute_mac(message) : crypto::Mac{};
+  }
+  [[nodiscard]] bool verify_mac(ClientId client, ByteView message, const crypto::Mac& mac) {
+    const std::optional<crypto::MacKey>& mac_key = get_cached_key(client);
+    return mac_key && mac_key->verify_mac(message, mac);
   }
 
   // Under any key. Each call costs a key agreement, so that a liar cannot evict cached keys.
@@ -37,6 +37,15 @@ class MacKeys {
     // Empty if the registered public key is invalid.
     std::optional<crypto::MacKey> mac_key;
   };
+
+  const std::optional<crypto::MacKey>& get_cached_key(ClientId client) {
+    const ClientState& state = context_.state.get_clients()[client.value];
+    CachedKey& cached = get_or_create(keys_, client);
+    if (cached.key_number != state.key_number) {
+      cached = {state.key_number, derive_key(state.key)};
+    }
+    return cached.mac_key;
+  }
 
   std::optional<crypto::MacKey> derive_key(const crypto::PublicKey& client_key) {
     ++key_agreement_count_;

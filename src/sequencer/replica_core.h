@@ -35,6 +35,7 @@ class ReplicaCore final : public wire::Endpoint,
   [[nodiscard]] bool is_shutdown_complete() const;
 
   [[nodiscard]] const StateMachine& get_state_machine() const { return state_; }
+  [[nodiscard]] MacKeys& get_mac_keys() { return mac_keys_; }
 
  private:
   enum class Phase : uint8_t { kRunning, kDraining, kResigned, kStopped };

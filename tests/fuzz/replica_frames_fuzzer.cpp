@@ -1,6 +1,6 @@
 // Sends the input to the leader and a follower of a simulated cluster, as a frame from a client
-// with an open session, from a replica and from the operator. The cluster is reused for many
-// inputs, because starting one takes far longer than a frame.
+// with an open session, from a replica, from the operator and on a shared link. The cluster is
+// reused for many inputs, because starting one takes far longer than a frame.
 #include "session/move_tokens.h"
 #include "simulation/simulation.h"
 
@@ -32,11 +32,12 @@ class FuzzedCluster {
     if (frame_count_++ % kInputsPerRound == 0) {
       advance_time();
     }
+    ProcessGroup senders = simulation_.get_carriers();
+    senders.insert(senders.end(), senders_.begin(), senders_.end());
     for (ReplicaProcess* replica : {&simulation_.get_leader(), &simulation_.get_replica(3)}) {
       for (const auto& [link, socket] : replica->get_sockets()) {
-        if (socket->is_announced &&
-            std::count(senders_.begin(), senders_.end(), socket->remote_process) > 0) {
-          replica->get_core().on_frame(link, frame);
+        if (socket->is_announced && std::ranges::count(senders, socket->remote_process) > 0) {
+          replica->get_endpoint().on_frame(link, frame);
         }
       }
       replica->request_round();
@@ -55,8 +56,9 @@ class FuzzedCluster {
   }
 
   size_t frame_count_ = 0;
-  Simulation simulation_{
-      {.scripted_client_count = 1, .network = {.redial_interval = std::chrono::milliseconds(1)}}};
+  Simulation simulation_{{.scripted_client_count = 1,
+                          .network = {.redial_interval = std::chrono::milliseconds(1)},
+                          .sharing_client_count = 2}};
   std::array<ScriptedPeer*, 3> senders_ = {
       &simulation_.add_scripted_peer(to_principal(kScriptedClient)),
       &simulation_.add_scripted_peer(to_principal(ReplicaId{4})),

@@ -90,14 +90,26 @@ wire::Endpoint* ClientProcess::create_endpoint() {
     return key == retired_keys_.end() ? std::nullopt
                                       : key->second.compute_shared_secret(config_.stream_key);
   };
-  core_ = std::make_unique<client::ClientCore>(
-      *this, config_, ClientId{get_index()}, get_key(), std::move(options), load_stream_secret,
-      client::LeaseBinding{lease_, [this] { request_round(); }});
+  const auto request_poll = [this] { request_round(); };
+  wire::Host* host = this;
+  if (carrier_pool_) {
+    shared_links_ =
+        std::make_unique<client::SharedLinkHost>(*this, request_poll, carrier_pool_, get_key());
+    host = shared_links_.get();
+  }
+  core_ = std::make_unique<client::ClientCore>(*host, config_, ClientId{get_index()}, get_key(),
+                                               std::move(options), load_stream_secret,
+                                               client::LeaseBinding{lease_, request_poll});
+  if (shared_links_) {
+    shared_links_->attach_core(*core_);
+    return shared_links_.get();
+  }
   return core_.get();
 }
 
 void ClientProcess::destroy_endpoint() {
   core_.reset();
+  shared_links_.reset();
   pending_orders_.clear();
   pending_read_count_ = 0;
   close_error_.reset();

@@ -2,20 +2,22 @@
 // resumes the order numbers of its previous process.
 #pragma once
 
-#include "client/client_core.h"
+#include "client/shared_link_host.h"
 #include "simulation/environment.h"
 
 namespace fenceline::simulation {
 
 class ClientProcess final : public Process {
  public:
-  // Processes that share `lease` stand for the clients of one Poller, so the crash of one alone is
-  // the destruction of a Client.
+  // Processes that share `lease` or `carrier_pool`, which can be null, stand for the clients of one
+  // Poller, so the crash of one alone is the destruction of a Client.
   ClientProcess(const Environment& environment, ProcessIdentity identity,
-                std::shared_ptr<client::Lease> lease)
+                std::shared_ptr<client::Lease> lease,
+                std::shared_ptr<client::CarrierPool> carrier_pool)
       : Process(environment.network, std::move(identity)),
         environment_(environment),
-        lease_(std::move(lease)) {}
+        lease_(std::move(lease)),
+        carrier_pool_(std::move(carrier_pool)) {}
 
   // The options of the next start, except for the callbacks and `should_resume`.
   [[nodiscard]] ClientOptions& get_options() { return options_; }
@@ -64,6 +66,7 @@ class ClientProcess final : public Process {
 
   Environment environment_;
   std::shared_ptr<client::Lease> lease_;
+  std::shared_ptr<client::CarrierPool> carrier_pool_;
   config::ClusterConfig config_;
   ClientOptions options_;
   std::map<crypto::PublicKey, crypto::PrivateKey> retired_keys_;
@@ -74,6 +77,7 @@ class ClientProcess final : public Process {
   size_t pending_read_count_ = 0;
   std::optional<Error> close_error_;
   std::optional<Error> order_error_;
+  std::unique_ptr<client::SharedLinkHost> shared_links_;
   std::unique_ptr<client::ClientCore> core_;
 };
 

@@ -48,6 +48,7 @@ SimulationOptions draw_simulation_options(Random& random, bool is_verbose) {
   draw_cluster_shape(options.cluster, random);
   draw_tuning(options.cluster.tuning, random);
   options.clients_per_lease = options.seed % 4;
+  options.sharing_client_count = options.seed % 3 == 0 ? 3 : 0;
   if (options.seed % 2 == 0) {
     options.cluster.tuning.leader_ingress_max_rate = 0;
   }

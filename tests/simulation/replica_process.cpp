@@ -31,19 +31,19 @@ void ReplicaProcess::set_behavior(faulty::Behavior behavior) {
 void ReplicaProcess::set_lie(faulty::LieFactory create_lie) {
   create_lie_ = std::move(create_lie);
   has_lied_ = has_lied_ || create_lie_;
-  if (replica_) {
-    replica_->set_lie(create_lie_);
+  if (endpoint_) {
+    endpoint_->get_replica().set_lie(create_lie_);
     request_round();
   }
 }
 
 wire::Endpoint* ReplicaProcess::create_endpoint() {
   config_ = environment_.config;
-  replica_ = std::make_unique<faulty::FaultyReplica>(*this, config_, ReplicaId{get_index()},
-                                                     get_key(), environment_.liar_keys);
-  replica_->set_lie(create_lie_);
+  endpoint_ = std::make_unique<sequencer::Demultiplexed<faulty::FaultyReplica>>(
+      *this, config_, ReplicaId{get_index()}, get_key(), environment_.liar_keys);
+  endpoint_->get_replica().set_lie(create_lie_);
   has_lied_ = create_lie_ != nullptr;
-  return replica_.get();
+  return endpoint_.get();
 }
 
 void ReplicaProcess::on_frame_sent(ByteView frame) {

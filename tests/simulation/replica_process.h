@@ -2,6 +2,7 @@
 #pragma once
 
 #include "faulty/faulty_replica.h"
+#include "sequencer/link_demultiplexer.h"
 #include "simulation/environment.h"
 
 namespace fenceline::simulation {
@@ -17,11 +18,11 @@ class ReplicaProcess final : public Process {
   void set_lie(faulty::LieFactory create_lie);
 
   // Requires is_running().
-  [[nodiscard]] sequencer::ReplicaCore& get_core() { return replica_->get_core(); }
+  [[nodiscard]] sequencer::ReplicaCore& get_core() { return endpoint_->get_replica().get_core(); }
 
  private:
   wire::Endpoint* create_endpoint() override;
-  void destroy_endpoint() override { replica_.reset(); }
+  void destroy_endpoint() override { endpoint_.reset(); }
   void on_frame_sent(ByteView frame) override;
   void on_round_end() override;
 
@@ -31,7 +32,7 @@ class ReplicaProcess final : public Process {
   // The promises do not cover what this process decides.
   bool has_lied_ = false;
   uint64_t recorded_entry_count_ = 0;
-  std::unique_ptr<faulty::FaultyReplica> replica_;
+  std::unique_ptr<sequencer::Demultiplexed<faulty::FaultyReplica>> endpoint_;
 };
 
 }  // namespace fenceline::simulation

@@ -49,7 +49,8 @@ Simulation::Simulation(const SimulationOptions& options)
       network_(scheduler_, random_, options.network),
       history_(scheduler_),
       cluster_(generate_cluster(options.cluster, random_)),
-      clients_per_lease_(options.clients_per_lease) {
+      clients_per_lease_(options.clients_per_lease),
+      sharing_client_count_(options.sharing_client_count) {
   for (MemoryNodeId id; id.value < options.cluster.memory_node_count; ++id.value) {
     add_memory_node(id, get_key(to_principal(id)));
   }
@@ -81,6 +82,8 @@ ProcessGroup Simulation::get_subscribers(const std::vector<uint32_t>& indexes) {
   return select_processes(subscribers_, indexes);
 }
 
+ProcessGroup Simulation::get_carriers() { return select_processes(carriers_, {}); }
+
 ReplicaProcess& Simulation::add_replica(ReplicaId id, const crypto::PrivateKey& key) {
   const config::NodeConfig& node = cluster_.config.replicas.at(id.value);
   return start_process(replicas_.emplace_back(
@@ -96,7 +99,18 @@ MemoryProcess& Simulation::add_memory_node(MemoryNodeId id, const crypto::Privat
 
 ClientProcess& Simulation::add_client(ClientId id, const crypto::PrivateKey& key) {
   return start_process(
-      clients_.emplace_back(environment_, make_identity(to_principal(id), key), select_lease(id)));
+      clients_.emplace_back(environment_, make_identity(to_principal(id), key), select_lease(id),
+                            id.value < sharing_client_count_ ? carrier_pool_ : nullptr));
+}
+
+client::CarrierHost Simulation::start_carrier(const crypto::PrivateKey& key,
+                                              wire::Endpoint& carrier) {
+  const auto available = std::ranges::find_if(carriers_, &CarrierProcess::is_available);
+  if (available != carriers_.end()) {
+    return available->start_carrier(key, carrier);
+  }
+  const ProcessIdentity identity{fmt::format("carrier-{}", carriers_.size()), {Role::kClient}, key};
+  return carriers_.emplace_back(network_, identity).start_carrier(key, carrier);
 }
 
 std::shared_ptr<client::Lease> Simulation::select_lease(ClientId id) {

@@ -15,6 +15,7 @@
 
 #include "config/cluster_generator.h"
 #include "config/config_signatures.h"
+#include "simulation/carrier_process.h"
 #include "simulation/client_process.h"
 #include "simulation/memory_process.h"
 #include "simulation/nonce_monitor.h"
@@ -40,6 +41,8 @@ struct SimulationOptions {
   NetworkOptions network;
   // This many consecutive client identifiers share a lease. With 0, sessions have none.
   uint32_t clients_per_lease = 0;
+  // The clients with a lower identifier share their links.
+  uint32_t sharing_client_count = 0;
   // Prints faults and the cores' logs to standard output.
   bool is_verbose = std::getenv("FENCELINE_TRACE") != nullptr;
 };
@@ -81,6 +84,8 @@ class Simulation {
   [[nodiscard]] ProcessGroup get_memory_nodes(const std::vector<uint32_t>& indexes = {});
   [[nodiscard]] ProcessGroup get_clients(const std::vector<uint32_t>& indexes = {});
   [[nodiscard]] ProcessGroup get_subscribers(const std::vector<uint32_t>& indexes = {});
+  // The hosts of the shared links so far.
+  [[nodiscard]] ProcessGroup get_carriers();
 
   // Each starts one more process. A node listens on the addresses that get_config() has for `id`;
   // a dialer reaches a random one of the running processes that share an address.
@@ -124,6 +129,8 @@ class Simulation {
   [[nodiscard]] ProcessIdentity make_identity(Principal principal, const crypto::PrivateKey& key,
                                               std::vector<wire::Address> listen_addresses = {});
   [[nodiscard]] std::shared_ptr<client::Lease> select_lease(ClientId id);
+  [[nodiscard]] client::CarrierHost start_carrier(const crypto::PrivateKey& key,
+                                                  wire::Endpoint& carrier);
   void schedule_load_step(const LoadOptions& options);
   void run_load_step(const LoadOptions& options);
 
@@ -140,6 +147,10 @@ class Simulation {
   std::map<uint32_t, std::shared_ptr<client::Lease>> leases_;
   std::deque<MemoryProcess> memory_nodes_;
   std::deque<ReplicaProcess> replicas_;
+  uint32_t sharing_client_count_;
+  std::deque<CarrierProcess> carriers_;
+  std::shared_ptr<client::CarrierPool> carrier_pool_ =
+      std::make_shared<client::CarrierPool>(std::bind_front(&Simulation::start_carrier, this));
   std::deque<ClientProcess> clients_;
   std::deque<SubscriberProcess> subscribers_;
   std::deque<ScriptedPeer> scripted_peers_;

@@ -25,6 +25,7 @@ class FaultyReplica : public wire::Endpoint {
   // Replaces the current lie at the end of the next poll; nullptr makes the replica honest.
   void set_lie(LieFactory create_lie) { next_lie_ = std::move(create_lie); }
   [[nodiscard]] sequencer::ReplicaCore& get_core() { return core_; }
+  [[nodiscard]] sequencer::MacKeys& get_mac_keys() { return core_.get_mac_keys(); }
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;

@@ -7,6 +7,7 @@
 
 #include "faulty/faulty_replica.h"
 #include "node/replica_process.h"
+#include "sequencer/link_demultiplexer.h"
 
 namespace fenceline::faulty {
 namespace {
@@ -18,9 +19,9 @@ std::string describe_unknown_behavior(std::string_view name) {
 
 class ControlledReplica final : public FaultyReplica {
  public:
-  ControlledReplica(const node::ReplicaContext& context, const SharedKeys& shared_keys,
-                    Behavior behavior)
-      : FaultyReplica(context.host, context.config, context.id, context.key, shared_keys),
+  ControlledReplica(wire::Host& host, const node::ReplicaContext& context,
+                    const SharedKeys& shared_keys, Behavior behavior)
+      : FaultyReplica(host, context.config, context.id, context.key, shared_keys),
         host_(context.host),
         input_watch_(context.loop, STDIN_FILENO, [this](uint32_t /*events*/) { read_input(); }) {
     set_lie(get_lie_factory(behavior));
@@ -76,8 +77,8 @@ int run_command_line(int argc, char** argv) {
   const SharedKeys no_shared_keys;
   const Result<> result =
       node::run_replica(cluster_directory, id, [&](const node::ReplicaContext& context) {
-        return node::ReplicaEndpoint{
-            std::make_unique<ControlledReplica>(context, no_shared_keys, *behavior)};
+        return node::ReplicaEndpoint{std::make_unique<sequencer::Demultiplexed<ControlledReplica>>(
+            context.host, context, no_shared_keys, *behavior)};
       });
   if (!result) {
     fmt::print(stderr, "fenceline-faulty: {}\n", result.error().message);

@@ -35,11 +35,18 @@ class Client::Impl final : public client::Attachment {
                    {.cluster_id = cluster.impl_->config.id,
                     .outgoing_link_class = net::LinkClass::kClient}),
         cluster_(cluster),
-        core_(get_host(), cluster_.impl_->config, id, key, guard_callbacks(std::move(options)),
+        shared_links_(options.should_share_links ? create_shared_links(poller, key) : nullptr),
+        core_(shared_links_ ? static_cast<wire::Host&>(*shared_links_) : get_host(),
+              cluster_.impl_->config, id, key, guard_callbacks(std::move(options)),
               std::bind_front(load_stream_secret, cluster.impl_->directory,
                               cluster.impl_->config.stream_key, id),
               {std::move(lease), [this] { get_host().request_poll(); }}) {
-    get_host().start(core_);
+    if (shared_links_) {
+      shared_links_->attach_core(core_);
+      get_host().start(*shared_links_);
+    } else {
+      get_host().start(core_);
+    }
   }
 
   [[nodiscard]] const client::ClientCore& get_core() const { return core_; }
@@ -62,6 +69,13 @@ class Client::Impl final : public client::Attachment {
   }
 
  private:
+  [[nodiscard]] std::unique_ptr<client::SharedLinkHost> create_shared_links(
+      const Poller& poller, const crypto::PrivateKey& key) {
+    return std::make_unique<client::SharedLinkHost>(
+        get_host(), [this] { get_host().request_poll(); },
+        poller.impl_->get_carrier_pool(cluster_.impl_->config.id), key);
+  }
+
   [[nodiscard]] ClientOptions guard_callbacks(ClientOptions options) const {
     add_fork_handler(options.on_closed);
     options.on_ready = guard_callback(std::move(options.on_ready));
@@ -71,6 +85,8 @@ class Client::Impl final : public client::Attachment {
   }
 
   Cluster cluster_;
+  // Null without ClientOptions::should_share_links.
+  std::unique_ptr<client::SharedLinkHost> shared_links_;
   client::ClientCore core_;
 };
 

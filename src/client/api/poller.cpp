@@ -17,6 +17,24 @@ DescriptorEvents from_epoll_events(uint32_t events) {
 
 }  // namespace
 
+std::shared_ptr<client::CarrierPool> Poller::Impl::get_carrier_pool(
+    const config::ClusterId& cluster) {
+  const auto create_host = [this, cluster](const crypto::PrivateKey& key,
+                                           wire::Endpoint& endpoint) {
+    const auto host = std::make_shared<net::TlsHost>(
+        *loop_, *dialer_, key,
+        net::HostOptions{.cluster_id = cluster, .outgoing_link_class = net::LinkClass::kClient});
+    host->start(endpoint);
+    return client::CarrierHost{host, std::bind_front(&net::TlsHost::request_poll, host.get())};
+  };
+  std::shared_ptr<client::CarrierPool> pool = carrier_pools_[cluster].lock();
+  if (!pool) {
+    pool = std::make_shared<client::CarrierPool>(create_host);
+    carrier_pools_[cluster] = pool;
+  }
+  return pool;
+}
+
 Result<> Poller::Impl::validate_process() const {
   if (loop_->is_inherited()) {
     return make_error(ErrorCode::kInvalidArgument,

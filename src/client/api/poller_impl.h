@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/lease.h"
+#include "client/shared_link_host.h"
 #include "fenceline/poller.h"
 #include "net/tls_host.h"
 
@@ -25,6 +26,9 @@ class Poller::Impl {
   [[nodiscard]] net::Dialer& get_dialer() { return *dialer_; }
   // Shared by all clients with ClientOptions::has_lease.
   [[nodiscard]] const std::shared_ptr<client::Lease>& get_lease() const { return lease_; }
+  // Shared by all clients of `cluster` with ClientOptions::should_share_links, which own it.
+  [[nodiscard]] std::shared_ptr<client::CarrierPool> get_carrier_pool(
+      const config::ClusterId& cluster);
 
   [[nodiscard]] Result<> validate_process() const;
   [[nodiscard]] Result<> run_round(TimePoint deadline);
@@ -46,6 +50,7 @@ class Poller::Impl {
   std::unique_ptr<net::Dialer> dialer_;
   std::shared_ptr<client::Lease> lease_ =
       std::make_shared<client::Lease>(crypto::PrivateKey::generate());
+  std::map<config::ClusterId, std::weak_ptr<client::CarrierPool>> carrier_pools_;
   std::map<int, std::unique_ptr<net::DescriptorWatch>> watches_;
   std::multimap<const void*, ForkHandler> fork_handlers_;
   bool is_polling_ = false;

@@ -1,0 +1,111 @@
+// The client side of one carrier of session/channel_protocol.h: one attempt to dial a replica, and
+// the channels on the resulting link. It has a host of its own, so it outlives any one client.
+//
+// Invariant: a carrier ends when it fails or loses its last channel, and is never used again.
+// Thread: that of all its channels' clients.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <unordered_map>
+
+#include "session/channel_sender.h"
+
+namespace fenceline::client {
+
+struct CarrierTarget {
+  ReplicaId replica;
+  wire::Address address;
+  crypto::PublicKey key{};
+
+  friend bool operator==(const CarrierTarget&, const CarrierTarget&) = default;
+};
+
+struct CarrierHost {
+  // Its destruction closes its links without calling the endpoint.
+  std::shared_ptr<wire::Host> host;
+  std::function<void()> request_poll;
+};
+// Returns a host that runs `endpoint` and dials with `key`.
+using CarrierHostFactory =
+    std::function<CarrierHost(const crypto::PrivateKey& key, wire::Endpoint& endpoint)>;
+
+struct ChannelFailure {
+  Error error;
+  std::optional<wire::CertifiedKey> unexpected_key;
+};
+
+// The client of a channel.
+class ChannelOwner {
+ public:
+  virtual ~ChannelOwner() = default;
+
+  [[nodiscard]] virtual const crypto::PublicKey& get_public_key() const = 0;
+  [[nodiscard]] virtual crypto::Mac compute_proof(ReplicaId replica,
+                                                  const sequencer::ProofInput& input) const = 0;
+  virtual void on_channel_open(ReplicaId replica) = 0;
+  virtual void on_channel_frame(sequencer::ChannelId channel, ByteView frame) = 0;
+  // The carrier has removed the channel. Without `failure`, the channel never opened, and the cause
+  // was another client's key.
+  virtual void on_channel_end(ReplicaId replica, const std::optional<ChannelFailure>& failure) = 0;
+};
+
+class Carrier final : public wire::Endpoint {
+ public:
+  Carrier(const CarrierHostFactory& create_host, CarrierTarget target,
+          const crypto::PrivateKey& dial_key);
+  Carrier(const Carrier&) = delete;
+  Carrier& operator=(const Carrier&) = delete;
+
+  [[nodiscard]] const CarrierTarget& get_target() const { return target_; }
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+
+  // None of these four calls on_channel_open, on_channel_frame or on_channel_end.
+  void add_channel(sequencer::ChannelId channel, ChannelOwner& owner);
+  void remove_channel(sequencer::ChannelId channel);
+  // `channel` must be open.
+  [[nodiscard]] MutableByteView allocate_frame(sequencer::ChannelId channel, size_t size);
+  [[nodiscard]] size_t get_backlog_bytes(sequencer::ChannelId channel) const;
+
+  void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
+  void on_link_down(wire::LinkId link) override;
+  void on_connect_failed(Principal peer, const Error& error) override;
+  void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;
+  void on_frame(wire::LinkId link, ByteView frame) override;
+  TimePoint poll() override;
+
+ private:
+  struct Channel {
+    ChannelOwner* owner = nullptr;
+    bool is_open = false;
+  };
+
+  void handle_message(const sequencer::ChannelFrame& message);
+  void handle_message(const sequencer::CarrierChallenge& message);
+  void handle_message(const sequencer::ChannelAccept& message);
+  void handle_message(const sequencer::ChannelClose& message);
+  void request_channel(const sequencer::Challenge& challenge, sequencer::ChannelId channel,
+                       const ChannelOwner& owner);
+  void start_silence_timer();
+  [[nodiscard]] ChannelFailure make_failure(ErrorCode code, std::string_view cause) const;
+  void record_failure(std::string_view cause);
+  void end_channels(const ChannelFailure& failure);
+  void end_carrier();
+
+  CarrierTarget target_;
+  crypto::PublicKey dial_key_;
+  CarrierHost host_;
+  // Null until the link is up.
+  std::unique_ptr<sequencer::ChannelSender> sender_;
+  std::optional<sequencer::Challenge> challenge_;
+  // By ChannelId::value.
+  std::unordered_map<uint64_t, Channel> channels_;
+  // The next poll reports it to the channels.
+  std::optional<ChannelFailure> failure_;
+  // kNoDeadline unless a request was sent after the last frame arrived.
+  TimePoint silence_check_time_ = kNoDeadline;
+  int silent_check_count_ = 0;
+  bool has_ended_ = false;
+};
+
+}  // namespace fenceline::client

@@ -1,0 +1,54 @@
+#include "session/channel_sender.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+constexpr size_t kMaxQueueBytes = 16 * kMiB;
+
+}  // namespace
+
+MutableByteView ChannelSender::allocate_frame(ChannelId channel, size_t size) {
+  if (queues_.empty() && has_capacity()) {
+    return allocate_on_carrier(channel, size);
+  }
+  Queue& queue = queues_[channel];
+  queue.byte_count += size;
+  if (queue.byte_count > kMaxQueueBytes) {
+    host_.close_link(carrier_);
+  }
+  return queue.frames.emplace_back(size);
+}
+
+size_t ChannelSender::get_backlog_bytes(ChannelId channel) const {
+  const auto queue = queues_.find(channel);
+  return queue == queues_.end() ? 0 : queue->second.byte_count;
+}
+
+TimePoint ChannelSender::send_queued_frames() {
+  while (!queues_.empty() && has_capacity()) {
+    const auto next = queues_.upper_bound(last_served_channel_);
+    auto& [channel, queue] = next == queues_.end() ? *queues_.begin() : *next;
+    last_served_channel_ = channel;
+    const Bytes& frame = queue.frames.front();
+    std::ranges::copy(frame, allocate_on_carrier(channel, frame.size()).begin());
+    queue.byte_count -= frame.size();
+    queue.frames.pop_front();
+    if (queue.frames.empty()) {
+      queues_.erase(last_served_channel_);
+    }
+  }
+  // If the network accepts all new output at once, the host reports no change of the backlog.
+  const bool has_new_output = std::exchange(has_new_output_, false);
+  return has_new_output && has_queued_frames() ? host_.get_time() : kNoDeadline;
+}
+
+MutableByteView ChannelSender::allocate_on_carrier(ChannelId channel, size_t size) {
+  has_new_output_ = true;
+  const auto length = static_cast<uint32_t>(size);
+  const size_t header_size = wire::get_encoded_size(ChannelFrame::kType, channel, length);
+  const MutableByteView output = host_.allocate_frame(carrier_, header_size + size);
+  wire::Writer(output.first(header_size)).write(ChannelFrame::kType, channel, length);
+  return output.subspan(header_size);
+}
+
+}  // namespace fenceline::sequencer
