@@ -11,6 +11,9 @@ using sequencer::to_mask;
 // The difference in latency that is worth a move, and so the most that a lying ingress can add to
 // a client's median. It exceeds a durable write, which an order needs and a probe does not.
 constexpr Duration kLatencyMargin = std::chrono::milliseconds(8);
+// A move discards the entries that the ingress has queued. A client with no other link would
+// therefore never reach the head of a long queue, if it moved there again after each timeout.
+constexpr uint8_t kTimeoutsPerRepeatedMove = 5;
 
 }  // namespace
 
@@ -76,6 +79,9 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
   const TimePoint now = context_.host.get_time();
   if (const std::optional<Duration> latency = timer_.update_requests(oldest_request_time, now)) {
     is_recovering_ = false;
+    if (ingress_) {
+      ingress_->timeout_count = 0;
+    }
     // The standby's handshake must not compete with the first request.
     review_time_ = min_latency_ == Duration::max() ? now : review_time_;
     const bool was_distant = min_latency_ > kLatencyMargin;
@@ -101,7 +107,6 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
 }
 
 void IngressSelector::leave_failed_ingress(ReplicaId replica, TimePoint now) {
-  ingress_.reset();
   failed_replicas_ |= to_mask(replica);
   if (!std::exchange(is_recovering_, true)) {
     avoidance_.record_failure(replica, now);
@@ -111,7 +116,12 @@ void IngressSelector::leave_failed_ingress(ReplicaId replica, TimePoint now) {
   if (!next || (failed_replicas_ & to_mask(*next)) != 0) {
     links_.request_link();
   }
-  if (next) {
+  if (!next) {
+    ingress_.reset();
+  } else if (ingress_ && links_.find_link(*next) == ingress_->link && !ingress_->is_rejected &&
+             ++ingress_->timeout_count < kTimeoutsPerRepeatedMove) {
+    restart_timers(now);
+  } else {
     enter_ingress(*next);
   }
 }
@@ -121,12 +131,16 @@ void IngressSelector::enter_ingress(ReplicaId replica, bool is_hinted) {
   ingress_ = Ingress{replica, links_.find_link(replica).value_or(wire::LinkId{})};
   has_new_ingress_ = true;
   is_hint_unverified_ = is_hinted;
-  if (!is_hinted) {
-    timer_.restart_timer(now);
-  }
   sampler_.restart_window(now);
   median_latency_ = {};
   candidate_.reset();
+  restart_timers(now, /*keeps_deadline=*/is_hinted);
+}
+
+void IngressSelector::restart_timers(TimePoint now, bool keeps_deadline) {
+  if (!keeps_deadline) {
+    timer_.restart_timer(now);
+  }
   // The review replaces the standby, and no handshake should compete with a failover.
   review_time_ = now + timer_.get_timeout() + context_.add_jitter(LatencySampler::kWindow / 2);
 }

@@ -23,6 +23,8 @@ struct Ingress {
   wire::LinkId link;
   sequencer::ReplicaMask excluded_replicas = 0;
   bool is_rejected = false;
+  // Since the oldest request last completed.
+  uint8_t timeout_count = 0;
 };
 
 class IngressSelector {
@@ -77,6 +79,7 @@ class IngressSelector {
 
   void leave_failed_ingress(ReplicaId replica, TimePoint now);
   void enter_ingress(ReplicaId replica, bool is_hinted = false);
+  void restart_timers(TimePoint now, bool keeps_deadline = false);
   void record_median(Duration median, TimePoint now);
   void schedule_review();
   void review_placement(ReplicaId ingress, TimePoint now);

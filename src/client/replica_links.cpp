@@ -47,7 +47,8 @@ bool ReplicaLinks::on_link_down(wire::LinkId link) {
 void ReplicaLinks::on_connect_failed(ReplicaId replica, const Error& error) {
   connection_errors_.record_error(to_principal(replica), error);
   record_failure(replica);
-  if (dial_time_ != kNoDeadline) {
+  // A process that is out of descriptors fails every dial at once, for thousands of clients.
+  if (dial_time_ != kNoDeadline && count_links() == 0) {
     dial_time_ = context_.host.get_time();
   }
 }

@@ -89,6 +89,18 @@ TEST_F(IngressChoiceTest, IngressCannotExtendTheTimeoutByAcknowledgingSomeEntrie
   EXPECT_EQ(cluster.get_ingress(), 1);
 }
 
+TEST_F(IngressChoiceTest, ClientWithoutAnotherLinkKeepsItsEntriesInALongQueue) {
+  cluster.start_ready_client({.has_standby_connections = false});
+  submit_orders({"a"});
+  for (int step = 0; step < 4; ++step) {
+    cluster.advance_time(ingress_timeout);
+    cluster.deliver_message({0}, IngressStatus{});
+  }
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
+  EXPECT_EQ(cluster.get_metric("session_moves_total"), 0);
+}
+
 TEST_F(IngressChoiceTest, SecondHintWaitsUntilTheFirstIsMeasured) {
   cluster.start_ready_client();
   cluster.deliver_message({0}, IngressStatus{ReplicaId{1}});
