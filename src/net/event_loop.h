@@ -149,6 +149,9 @@ class EventLoop : Immovable {
 
   // Thread-safe. Whether this process got the loop through fork().
   [[nodiscard]] bool is_inherited() const { return process_.is_inherited(); }
+  // More ready descriptors than this wait for the next round; epoll serves them in rotation. It
+  // must not be called during a round.
+  void set_max_events_per_round(size_t event_count) { event_buffer_.resize(event_count); }
 
  private:
   friend class DescriptorWatch;
@@ -156,8 +159,7 @@ class EventLoop : Immovable {
   friend class Task;
   friend class Notifier;
 
-  // More ready descriptors than this wait for the next round; epoll serves them in rotation.
-  static constexpr size_t kMaxEventsPerRound = 64;
+  static constexpr size_t kDefaultEventsPerRound = 64;
 
   EventLoop(FileDescriptor epoll, FileDescriptor wake_event, PollOptions options);
 
@@ -178,7 +180,7 @@ class EventLoop : Immovable {
   TimePoint round_time_;
   uint64_t round_number_ = 0;
   bool is_in_round_ = false;
-  std::array<epoll_event, kMaxEventsPerRound> event_buffer_{};
+  std::vector<epoll_event> event_buffer_ = std::vector<epoll_event>(kDefaultEventsPerRound);
   // A source that is destroyed during a round leaves a null pointer in the next three lists.
   std::span<epoll_event> ready_events_;
   std::vector<Notifier*> notifiers_;

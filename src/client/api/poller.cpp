@@ -124,6 +124,10 @@ void client::Attachment::add_fork_handler(Poller::Impl::ForkHandler handler) con
 Result<Poller> Poller::create(std::chrono::nanoseconds busy_poll) {
   auto loop = net::EventLoop::create({.busy_poll = busy_poll});
   FENCELINE_RETURN_IF_ERROR(loop);
+  // A round sends for every client that has orders, so it must also read for all of them. Otherwise
+  // a saturated thread leaves acknowledgments unread, and its clients blame their ingresses.
+  constexpr size_t kMaxEventsPerRound = 16384;
+  (*loop)->set_max_events_per_round(kMaxEventsPerRound);
   auto dialer = net::Dialer::create(**loop);
   FENCELINE_RETURN_IF_ERROR(dialer);
   return Poller(std::make_shared<Impl>(*std::move(loop), *std::move(dialer)));

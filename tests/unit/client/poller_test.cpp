@@ -41,6 +41,22 @@ TEST(PollerTest, CallbackMayUnwatchItsDescriptor) {
   EXPECT_FALSE(poller.set_interest(event.get(), {}));
 }
 
+TEST(PollerTest, OnePollServesEveryReadyDescriptor) {
+  Poller poller = Poller::create().value();
+  std::vector<FileDescriptor> events;
+  size_t readable_count = 0;
+  while (events.size() < 500) {
+    const int descriptor = events.emplace_back(::eventfd(1, EFD_CLOEXEC)).get();
+    ASSERT_TRUE(poller.watch_descriptor(descriptor, {.is_readable = true},
+                                        [&, descriptor](DescriptorEvents) {
+                                          poller.unwatch_descriptor(descriptor);
+                                          ++readable_count;
+                                        }));
+  }
+  poller.poll({});
+  EXPECT_EQ(readable_count, events.size());
+}
+
 TEST(PollerTest, DescriptorSignalsAnOuterEventLoop) {
   Poller poller = Poller::create().value();
   EXPECT_GT(poller.get_timeout(), std::chrono::hours(1));
