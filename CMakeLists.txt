@@ -31,6 +31,7 @@ foreach(module base crypto wire config net monitoring memory_protocol broadcast 
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tools/faulty)
+add_subdirectory(tools/checker)
 add_subdirectory(tools/harness)
 add_subdirectory(tools/bench)
 add_subdirectory(tools/disk_bench)

@@ -13,7 +13,7 @@ using harness::wait_until;
 bool is_peak_run() { return std::getenv("FENCELINE_TEST_AT_PEAK") != nullptr; }
 
 Duration get_resume_limit() {
-  return is_peak_run() ? bench::kResumeLimit : harness::kDefaultTimeout;
+  return is_peak_run() ? checker::kMaxWaitTime : harness::kDefaultTimeout;
 }
 
 Duration get_load_busy_poll() {

@@ -1,5 +1,5 @@
 fenceline_add_module(bench
-  DEPENDS fenceline_client fenceline_harness absl::flat_hash_map absl::strings
+  DEPENDS fenceline_checker fenceline_client fenceline_harness absl::flat_hash_map absl::strings
           nlohmann_json::nlohmann_json)
 
 add_executable(fenceline-echo echo_main.cpp)

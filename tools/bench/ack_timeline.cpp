@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <fmt/core.h>
-
 namespace fenceline::bench {
 
 using namespace std::chrono_literals;
@@ -18,57 +16,36 @@ void AckTimeline::add_order(const OrderRecord& order) {
   bucket.first_scheduled_time = std::min(bucket.first_scheduled_time, order.scheduled_time);
   if (order.result == OrderResult::kAcknowledged) {
     bucket.last_ack_time = std::max(bucket.last_ack_time, order.end_time);
-    bucket.last_scheduled_time = std::max(bucket.last_scheduled_time, order.scheduled_time);
   }
 }
 
-Duration AckTimeline::find_longest_gap(TimePoint from, TimePoint to) const {
+std::vector<Wait> AckTimeline::list_gaps() const {
   // Element i: since when an order that ends in bucket i or later has been outstanding.
   std::vector<TimePoint> outstanding_since(buckets_.size() + 1, TimePoint::max());
   for (size_t index = buckets_.size(); index-- > 0;) {
     outstanding_since[index] =
         std::min(outstanding_since[index + 1], buckets_[index].first_scheduled_time);
   }
-  Duration longest_gap{};
+  std::vector<Wait> gaps;
   TimePoint last_ack_time;
   for (size_t index = 0; index < buckets_.size(); ++index) {
     const Bucket& bucket = buckets_[index];
     if (bucket.first_end_time != TimePoint::max()) {
-      const TimePoint gap_start = std::max({from, last_ack_time, outstanding_since[index]});
-      longest_gap = std::max(longest_gap, std::min(to, bucket.first_end_time) - gap_start);
+      gaps.push_back({.operation = Operation::kProgress,
+                      .start_time = std::max(last_ack_time, outstanding_since[index]),
+                      .end_time = bucket.first_end_time});
       last_ack_time = std::max(last_ack_time, bucket.last_ack_time);
     }
   }
-  return longest_gap;
+  return gaps;
 }
 
-bool AckTimeline::has_commit(TimePoint from, TimePoint to) const {
-  return std::any_of(buckets_.begin(), buckets_.end(), [&](const Bucket& bucket) {
-    return bucket.last_scheduled_time > from && bucket.last_ack_time < to;
-  });
-}
-
-std::vector<Violation> AckTimeline::check_service(const std::vector<ServicePeriod>& periods,
-                                                  Duration resume_limit) const {
-  std::vector<Violation> violations;
-  for (size_t index = 0; index < periods.size(); ++index) {
-    const auto [from, expectation] = periods[index];
-    const TimePoint to = index + 1 < periods.size() ? periods[index + 1].start_time : kNoDeadline;
-    const int64_t from_ms = (from - start_time_) / 1ms;
-    if (expectation == ServiceExpectation::kRequired) {
-      if (const Duration gap = find_longest_gap(from, to); gap > resume_limit) {
-        violations.push_back(
-            {"P5", fmt::format(
-                       "no order was acknowledged for {} ms, with quorums reachable from {} ms on",
-                       gap / 1ms, from_ms)});
-      }
-    } else if (expectation == ServiceExpectation::kImpossible && has_commit(from, to)) {
-      violations.push_back(
-          {"P5", fmt::format("a new order was acknowledged with no quorum reachable from {} ms on",
-                             from_ms)});
-    }
+Duration AckTimeline::find_longest_gap() const {
+  Duration longest_gap{};
+  for (const Wait& gap : list_gaps()) {
+    longest_gap = std::max(longest_gap, gap.get_duration());
   }
-  return violations;
+  return longest_gap;
 }
 
 }  // namespace fenceline::bench

@@ -21,7 +21,7 @@ struct BenchmarkOptions {
   // When one more subscriber starts to replay the history, from the start of the first phase.
   std::optional<Duration> replay_offset;
   Duration drain_timeout = std::chrono::seconds(10);
-  Duration resume_limit = kResumeLimit;
+  Duration resume_limit = checker::kMaxWaitTime;
 };
 
 struct BenchmarkResult {

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "bench/ack_timeline.h"
+#include "bench/history.h"
 #include "config/cluster_config.h"
 
 namespace fenceline::bench {

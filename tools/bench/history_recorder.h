@@ -9,7 +9,6 @@
 #include <thread>
 #include <variant>
 
-#include "bench/history_checker.h"
 #include "bench/order_statistics.h"
 
 namespace fenceline::bench {

@@ -225,9 +225,14 @@ LoadResult LoadRun::finish_run(Duration drain_timeout, const std::vector<Service
 
   RecordedHistory history = recorder_->finish_recording();
   append_violations(history.violations, stream_failures);
-  append_violations(history.violations, history.orders.acks.check_service(periods, resume_limit));
+  for (const Wait& gap : history.orders.acks.list_gaps()) {
+    history.orders.waits.add_wait(gap);
+  }
+  const checker::AvailabilityVerdict verdict =
+      check_availability(history.orders.waits, periods, resume_limit);
+  append_violations(history.violations, verdict.violations);
   return {std::move(history), concurrent_replay, final_replay,
-          static_cast<uint32_t>(generators_.size())};
+          static_cast<uint32_t>(generators_.size()), verdict.longest_wait_times};
 }
 
 }  // namespace fenceline::bench

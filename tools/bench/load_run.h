@@ -31,6 +31,8 @@ struct LoadResult {
   // Of the replay after the load, if it succeeded.
   std::optional<CatchUp> final_replay;
   uint32_t thread_count = 0;
+  // As P5 counts them.
+  std::map<Operation, Duration> longest_wait_times;
 };
 
 class LoadRun {
@@ -55,7 +57,7 @@ class LoadRun {
   // `periods` requires service.
   [[nodiscard]] LoadResult finish_run(Duration drain_timeout,
                                       const std::vector<ServicePeriod>& periods,
-                                      Duration resume_limit = kResumeLimit);
+                                      Duration resume_limit = checker::kMaxWaitTime);
 
  private:
   LoadRun(Workload workload, LoadOptions options);

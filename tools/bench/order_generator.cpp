@@ -86,8 +86,10 @@ void OrderGenerator::run_round(Duration max_sleep) {
       if (scheduled_time > now) {
         break;
       }
-      clients_[*index].orders.push_back({scheduled_time});
+      ClientState& client = clients_[*index];
+      client.orders.push_back({scheduled_time});
       submit_waiting_orders(*index);
+      client.orders.back().was_held = client.submitted_count < client.orders.size();
       ++outstanding_count_;
       ++count;
     }
@@ -141,6 +143,7 @@ void OrderGenerator::record_order(ClientState& client, OrderRecord record) {
   --outstanding_count_;
   record.client = client.id;
   record.has_client_reconnected = client.has_reconnected;
+  record.was_held = order.was_held;
   record.preceding_slot = order.preceding_slot;
   record.scheduled_time = order.scheduled_time;
   record.end_time = Clock::now();
@@ -158,17 +161,15 @@ void OrderGenerator::issue_reads(uint32_t client_index, const OrderOutcome& outc
     return;
   }
   const bool has_latest_read = random.draw_integer() % kSlotReadsPerLatestRead == 0;
-  const uint64_t read_count = has_latest_read ? 2 : 1;
-  outstanding_count_ += read_count;
-  batch_.issued_read_count += read_count;
   transport_->read_slot(client_index, outcome.slot,
-                        std::bind_front(&OrderGenerator::record_slot_read, this, client,
-                                        outcome.order_number, outcome.slot));
+                        std::bind_front(&OrderGenerator::record_slot_read, this, start_read(client),
+                                        client, outcome.order_number, outcome.slot));
   if (has_latest_read) {
     const uint32_t reader_index = (client_index + 1) % clients_.size();
-    transport_->read_latest_slot(reader_index, [this, reader_index, slot = outcome.slot](
+    const uint64_t read_id = start_read(clients_[reader_index].id);
+    transport_->read_latest_slot(reader_index, [this, reader_index, read_id, slot = outcome.slot](
                                                    const Result<uint64_t>& latest_slot) {
-      --outstanding_count_;
+      finish_read(read_id);
       if (latest_slot) {
         batch_.latest_reads.push_back({clients_[reader_index].id, slot, *latest_slot});
       }
@@ -176,9 +177,19 @@ void OrderGenerator::issue_reads(uint32_t client_index, const OrderOutcome& outc
   }
 }
 
-void OrderGenerator::record_slot_read(uint32_t client, uint64_t order_number, uint64_t slot,
-                                      const Result<SlotContent>& content) {
-  --outstanding_count_;
+uint64_t OrderGenerator::start_read(uint32_t client) {
+  pending_reads_[++last_read_id_] = {Operation::kRead, client, Clock::now()};
+  return last_read_id_;
+}
+
+void OrderGenerator::finish_read(uint64_t read_id) {
+  batch_.read_waits.emplace_back(pending_reads_.at(read_id)).end_time = Clock::now();
+  pending_reads_.erase(read_id);
+}
+
+void OrderGenerator::record_slot_read(uint64_t read_id, uint32_t client, uint64_t order_number,
+                                      uint64_t slot, const Result<SlotContent>& content) {
+  finish_read(read_id);
   if (content) {
     const std::optional<OwnOrder>& order = content->own_order;
     const bool is_expected = content->slot == slot && content->client_id == client && order &&
@@ -216,6 +227,9 @@ void OrderGenerator::finish_records() {
                               .order_number = client.first_order_number + index});
       }
     }
+  }
+  while (!pending_reads_.empty()) {
+    finish_read(pending_reads_.begin()->first);
   }
   flush_records();
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "bench/arrival_schedule.h"
 #include "bench/history.h"
@@ -39,7 +40,9 @@ class OrderGenerator {
   void disconnect_clients() { transport_.reset(); }
 
   // True if no order is scheduled or outstanding, and no read is outstanding.
-  [[nodiscard]] bool is_drained() const { return !next_arrival_ && outstanding_count_ == 0; }
+  [[nodiscard]] bool is_drained() const {
+    return !next_arrival_ && outstanding_count_ == 0 && pending_reads_.empty();
+  }
   [[nodiscard]] uint64_t get_acknowledged_count() const { return acknowledged_count_; }
 
  private:
@@ -47,6 +50,7 @@ class OrderGenerator {
     TimePoint scheduled_time;
     TimePoint submit_time = kNoDeadline;
     uint64_t preceding_slot = 0;
+    bool was_held = false;
     bool is_recorded = false;
   };
 
@@ -66,7 +70,10 @@ class OrderGenerator {
   // Completes `record`, which has its order number and outcome.
   void record_order(ClientState& client, OrderRecord record);
   void issue_reads(uint32_t client_index, const OrderOutcome& outcome);
-  void record_slot_read(uint32_t client, uint64_t order_number, uint64_t slot,
+  // Returns the identifier that finish_read takes.
+  [[nodiscard]] uint64_t start_read(uint32_t client);
+  void finish_read(uint64_t read_id);
+  void record_slot_read(uint64_t read_id, uint32_t client, uint64_t order_number, uint64_t slot,
                         const Result<SlotContent>& content);
   void flush_records();
 
@@ -85,6 +92,8 @@ class OrderGenerator {
   uint64_t outstanding_count_ = 0;
   uint64_t acknowledged_count_ = 0;
   uint64_t highest_acknowledged_slot_ = 0;
+  uint64_t last_read_id_ = 0;
+  std::map<uint64_t, Wait> pending_reads_;
   ClientBatch batch_;
   std::unique_ptr<Transport> transport_;
 };

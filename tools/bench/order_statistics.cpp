@@ -20,7 +20,10 @@ void OrderStatistics::add_batch(const ClientBatch& batch) {
   for (const OrderRecord& order : batch.orders) {
     add_order(order);
   }
-  issued_read_count += batch.issued_read_count;
+  for (const Wait& wait : batch.read_waits) {
+    waits.add_wait(wait);
+  }
+  issued_read_count += batch.read_waits.size();
   answered_read_count += batch.slot_reads.size() + batch.latest_reads.size();
 }
 
@@ -42,9 +45,13 @@ void OrderStatistics::add_order(const OrderRecord& order) {
   ++clients[order.client].offered_count;
   acks.add_order(order);
   refused_count += order.result == OrderResult::kRefused ? 1 : 0;
+  held_count += order.was_held ? 1 : 0;
+  const Wait wait{Operation::kOrder, order.client, order.submit_time, order.end_time};
   if (order.result != OrderResult::kAcknowledged) {
+    waits.add_wait(wait);
     return;
   }
+  waits.add_commit(wait);
   ++acknowledged_count;
   last_ack_time = std::max(last_ack_time, order.end_time);
   memory_round_trips.add_value(order.memory_round_trips);

@@ -6,7 +6,7 @@
 
 #include "bench/ack_timeline.h"
 #include "bench/fair_share.h"
-#include "bench/histogram.h"
+#include "bench/history.h"
 #include "bench/workload.h"
 
 namespace fenceline::bench {
@@ -28,6 +28,8 @@ struct OrderStatistics {
   TimePoint start_time;
   uint64_t acknowledged_count = 0;
   uint64_t refused_count = 0;
+  // Orders that back-pressure delayed.
+  uint64_t held_count = 0;
   uint64_t issued_read_count = 0;
   uint64_t answered_read_count = 0;
   TimePoint last_ack_time;
@@ -42,6 +44,7 @@ struct OrderStatistics {
   Histogram memory_round_trips;
   Histogram message_delays;
   AckTimeline acks;
+  checker::WaitLog waits;
   std::vector<IntervalStatistics> phases;
   // One element per kTimelineInterval.
   std::vector<IntervalStatistics> timeline;

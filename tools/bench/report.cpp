@@ -52,6 +52,7 @@ void add_load_fields(Json& report, const Workload& workload, const LoadResult& l
   report["offered"] = orders.latency.get_count();
   report["acknowledged"] = orders.acknowledged_count;
   report["refused"] = orders.refused_count;
+  report["held_by_back_pressure"] = orders.held_count;
   report["achieved_orders_per_second"] =
       compute_rate(orders.acknowledged_count,
                    std::max(workload.get_duration(), orders.last_ack_time - orders.start_time));
@@ -64,6 +65,11 @@ void add_load_fields(Json& report, const Workload& workload, const LoadResult& l
   report["memory_round_trips_per_commit"] = describe_path(orders.memory_round_trips);
   report["message_delays_per_ack"] = describe_path(orders.message_delays);
   report["longest_ack_gap_ms"] = to_milliseconds(orders.acks.find_longest_gap());
+  report["longest_wait_ms"] = Json::object();
+  for (const auto& [operation, wait_time] : load.longest_wait_times) {
+    report["longest_wait_ms"][std::string(get_operation_name(operation))] =
+        to_milliseconds(wait_time);
+  }
   report["reads"] = {{"issued", orders.issued_read_count},
                      {"answered", orders.answered_read_count}};
   report["concurrent_replay"] = describe_replay(load.concurrent_replay);
@@ -204,10 +210,11 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
 std::string format_summary(const Json& report) {
   std::string summary;
   for (const char* field :
-       {"name", "offered", "acknowledged", "achieved_orders_per_second", "ack_latency_us",
-        "generator_delay_us", "delivery_latency_us", "memory_round_trips_per_commit",
-        "message_delays_per_ack", "longest_ack_gap_ms", "fast_path_share", "aborts",
-        "leader_changes", "fenced_writes", "peak_rss_mib", "server_cpu_cores", "steal_percent"}) {
+       {"name", "offered", "acknowledged", "held_by_back_pressure", "achieved_orders_per_second",
+        "ack_latency_us", "generator_delay_us", "delivery_latency_us",
+        "memory_round_trips_per_commit", "message_delays_per_ack", "longest_ack_gap_ms",
+        "longest_wait_ms", "fast_path_share", "aborts", "leader_changes", "fenced_writes",
+        "peak_rss_mib", "server_cpu_cores", "steal_percent"}) {
     if (report.contains(field)) {
       summary += fmt::format("{:30} {}\n", field, report[field].dump());
     }

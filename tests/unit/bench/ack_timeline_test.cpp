@@ -8,9 +8,6 @@ namespace fenceline::bench {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::ElementsAre;
-using testing::Field;
-using testing::IsEmpty;
 using enum ServiceExpectation;
 
 constexpr TimePoint kStart(1h);
@@ -39,33 +36,10 @@ TEST_F(AckTimelineTest, GapStartsWithOrderThatIsAcknowledgedLast) {
   EXPECT_EQ(timeline.find_longest_gap(), 35500us);
 }
 
-TEST_F(AckTimelineTest, P5CatchesOrderThatIsNeverAcknowledged) {
+TEST_F(AckTimelineTest, GapLastsUntilTheEndWithoutAnAcknowledgment) {
   add_order(0s, 1s);
   add_order(0s, 11s, OrderResult::kUnresolved);
   EXPECT_EQ(timeline.find_longest_gap(), 10s);
-  EXPECT_THAT(timeline.check_service({{kStart, kRequired}}, kResumeLimit),
-              ElementsAre(Field(&Violation::promise, "P5")));
-}
-
-TEST_F(AckTimelineTest, P5CountsResumeLimitFromHealing) {
-  add_order(1s, 65s);
-  EXPECT_THAT(
-      timeline.check_service({{kStart, kImpossible}, {kStart + 60s, kRequired}}, kResumeLimit),
-      IsEmpty());
-  EXPECT_THAT(
-      timeline.check_service({{kStart, kImpossible}, {kStart + 59s, kRequired}}, kResumeLimit),
-      ElementsAre(Field(&Violation::promise, "P5")));
-}
-
-TEST_F(AckTimelineTest, P5CatchesAcknowledgmentWithoutQuorum) {
-  const std::vector<ServicePeriod> periods = {
-      {kStart, kRequired}, {kStart + 1s, kImpossible}, {kStart + 3s, kRequired}};
-  add_order(999ms, 1001ms);
-  add_order(2000ms, 3001ms);
-  EXPECT_THAT(timeline.check_service(periods, kResumeLimit), IsEmpty());
-  add_order(2000ms, 2001ms);
-  EXPECT_THAT(timeline.check_service(periods, kResumeLimit),
-              ElementsAre(Field(&Violation::promise, "P5")));
 }
 
 TEST(FaultStateTest, ServiceExpectationFollowsQuorums) {

@@ -1,9 +1,10 @@
 // Each test plants one defect in a correct history.
-#include "bench/history_checker.h"
+#include "checker/history_checker.h"
 
 #include <gmock/gmock.h>
 
 #include "base/files.h"
+#include "bench/history.h"
 #include "bench/payload_generator.h"
 #include "bench/plaintext_check.h"
 #include "harness/files.h"

@@ -66,6 +66,8 @@ TEST_F(OrderGeneratorTest, OrdersBeyondWindowWaitAndKeepScheduledTime) {
   EXPECT_GE(records.orders[2].submit_time, records.orders[0].end_time);
   EXPECT_LE(records.orders[1].submit_time, records.orders[0].end_time);
   EXPECT_EQ(records.orders[3].submit_time, records.orders[3].end_time);
+  EXPECT_FALSE(records.orders[1].was_held);
+  EXPECT_TRUE(records.orders[2].was_held);
   EXPECT_EQ(records.orders[3].result, OrderResult::kNotSubmitted);
 }
 
@@ -76,6 +78,7 @@ TEST_F(OrderGeneratorTest, RecordsReadsThatMissAcknowledgedSlot) {
   EXPECT_TRUE(generator.is_drained());
   generator.finish_records();
   EXPECT_EQ(records.slot_reads.size(), 5);
+  EXPECT_EQ(records.read_waits.size(), 5 + records.latest_reads.size());
   EXPECT_THAT(records.slot_reads,
               testing::Each(testing::Field(&SlotReadRecord::result, ReadResult::kNoSuchSlot)));
 }

@@ -49,6 +49,18 @@ TEST(OrderStatisticsTest, UnacknowledgedOrderCountsInLatencyOfItsPhase) {
   EXPECT_EQ(statistics.timeline[10].acknowledged_count, 1);
 }
 
+TEST(OrderStatisticsTest, LateOrderAndLateReadBreakP5) {
+  const TimePoint start(1h);
+  OrderStatistics statistics({.phases = {{.duration = 1s}}}, start);
+  statistics.add_batch(
+      {.orders = {{.scheduled_time = start, .submit_time = start + 1s, .end_time = start + 7s}},
+       .read_waits = {{Operation::kRead, 0, start, start + 8s}}});
+  const checker::AvailabilityVerdict verdict = check_availability(statistics.waits, {{start}});
+  EXPECT_EQ(verdict.violations.size(), 2);
+  EXPECT_EQ(verdict.longest_wait_times.at(Operation::kOrder), 6s);
+  EXPECT_EQ(verdict.longest_wait_times.at(Operation::kRead), 8s);
+}
+
 TEST(ServerStatisticsTest, StealTimeIsAnErrorWithoutAFreeDescriptor) {
   const Result<MachineCpuTime> start = read_machine_cpu_time();
   ASSERT_TRUE(measure_steal_percent(start));

@@ -1,10 +1,10 @@
-#include "bench/histogram.h"
+#include "checker/histogram.h"
 
 #include <algorithm>
 #include <bit>
 #include <cmath>
 
-namespace fenceline::bench {
+namespace fenceline::checker {
 namespace {
 
 constexpr uint64_t kBucketsPerDoubling = 128;
@@ -43,4 +43,4 @@ uint64_t Histogram::get_quantile(double fraction) const {
   return maximum_;
 }
 
-}  // namespace fenceline::bench
+}  // namespace fenceline::checker

@@ -1,9 +1,9 @@
-#include "bench/history_checker.h"
+#include "checker/history_checker.h"
 
 #include <absl/hash/hash.h>
 #include <fmt/core.h>
 
-namespace fenceline::bench {
+namespace fenceline::checker {
 namespace {
 
 constexpr size_t kMaxViolationsPerPromise = 10;
@@ -20,8 +20,7 @@ std::string describe_delivery(uint32_t stream_index, const DeliveryRecord& deliv
 
 }  // namespace
 
-HistoryChecker::HistoryChecker(const CheckerOptions& options)
-    : options_(options), last_acknowledgments_(options.client_count) {}
+HistoryChecker::HistoryChecker(const CheckerOptions& options) : options_(options) {}
 
 HistoryChecker::Stream& HistoryChecker::get_stream(uint32_t index) {
   while (streams_.size() <= index) {
@@ -85,7 +84,7 @@ void HistoryChecker::add_batch(const StreamBatch& batch) {
   if (stream.from_slot != batch.from_slot) {
     stream.from_slot = stream.next_slot = batch.from_slot;
     stream.timestamp_ns = 0;
-    stream.last_order_numbers.assign(options_.client_count, 0);
+    stream.last_order_numbers.clear();
   }
   stream.is_complete |= batch.is_complete;
   for (const DeliveryRecord& delivery : batch.deliveries) {
@@ -115,12 +114,18 @@ void HistoryChecker::check_stream_order(Stream& stream, const DeliveryRecord& de
 
 void HistoryChecker::check_agreement(const Stream& stream, const DeliveryRecord& delivery) {
   const uint32_t fingerprint =
-      absl::HashOf(delivery.client, delivery.order_number, delivery.is_void,
-                   delivery.is_payload_expected, delivery.timestamp_ns);
+      std::max<uint32_t>(1, absl::HashOf(delivery.client, delivery.order_number, delivery.is_void,
+                                         delivery.is_payload_expected, delivery.timestamp_ns));
   const uint64_t index = delivery.slot - options_.first_slot;
-  if (index == slot_fingerprints_.size()) {
-    slot_fingerprints_.push_back(fingerprint);
-  } else if (index < slot_fingerprints_.size() && slot_fingerprints_[index] != fingerprint) {
+  // A stream may start ahead of all others. Any other gap is reported by check_stream_order.
+  if (delivery.slot < options_.first_slot ||
+      (index > slot_fingerprints_.size() && delivery.slot != stream.from_slot)) {
+    return;
+  }
+  slot_fingerprints_.resize(std::max(slot_fingerprints_.size(), index + 1));
+  if (slot_fingerprints_[index] == 0) {
+    slot_fingerprints_[index] = fingerprint;
+  } else if (slot_fingerprints_[index] != fingerprint) {
     report_violation("P2", fmt::format("{}, and another subscriber got other content",
                                        describe_delivery(stream.index, delivery)));
   }
@@ -190,7 +195,7 @@ std::vector<Violation> HistoryChecker::finish_check() {
   for (const Stream& stream : streams_) {
     check_stream_end(stream);
   }
-  return std::move(violations_);
+  return take_violations();
 }
 
 void HistoryChecker::report_violation(const std::string& promise, std::string evidence) {
@@ -199,4 +204,4 @@ void HistoryChecker::report_violation(const std::string& promise, std::string ev
   }
 }
 
-}  // namespace fenceline::bench
+}  // namespace fenceline::checker

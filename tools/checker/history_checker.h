@@ -7,16 +7,17 @@
 
 #include <deque>
 #include <map>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 
-#include "bench/histogram.h"
-#include "bench/history.h"
+#include "checker/histogram.h"
+#include "checker/history.h"
 
-namespace fenceline::bench {
+namespace fenceline::checker {
 
 struct CheckerOptions {
-  uint32_t client_count = 0;
+  uint32_t client_count = UINT32_MAX;
   // The clients whose orders are recorded. Others' orders are only compared between streams.
   Shard shard;
   // Lower slots were assigned before the first recorded order was submitted.
@@ -31,7 +32,9 @@ class HistoryChecker {
 
   void add_batch(const ClientBatch& batch);
   void add_batch(const StreamBatch& batch);
-  // Runs the checks that need the whole history. Returns the first violations of each promise.
+  // Returns the violations since the last call, among the first of each promise.
+  [[nodiscard]] std::vector<Violation> take_violations() { return std::exchange(violations_, {}); }
+  // Runs the checks that need the whole history, and then take_violations.
   [[nodiscard]] std::vector<Violation> finish_check();
 
   // Nanoseconds from an order's scheduled time to its delivery, on every matched stream.
@@ -47,8 +50,8 @@ class HistoryChecker {
     uint64_t next_slot = 0;
     int64_t timestamp_ns = 0;
     bool is_complete = false;
-    // Indexed by client.
-    std::vector<uint64_t> last_order_numbers;
+    // By client.
+    absl::flat_hash_map<uint32_t, uint64_t> last_order_numbers;
     absl::flat_hash_map<OrderKey, OrderRecord> unmatched_orders;
     absl::flat_hash_map<OrderKey, DeliveryRecord> unmatched_deliveries;
   };
@@ -69,14 +72,14 @@ class HistoryChecker {
 
   CheckerOptions options_;
   std::deque<Stream> streams_;
-  // A hash of the first delivery of each slot from options_.first_slot on.
+  // A hash of the first delivery of each slot from options_.first_slot on; 0 before it.
   std::deque<uint32_t> slot_fingerprints_;
-  // Indexed by client.
-  std::vector<LastAcknowledgment> last_acknowledgments_;
+  // By client.
+  absl::flat_hash_map<uint32_t, LastAcknowledgment> last_acknowledgments_;
   uint64_t highest_acknowledged_slot_ = 0;
   Histogram delivery_latency_;
   std::vector<Violation> violations_;
   std::map<std::string, size_t> violation_counts_;
 };
 
-}  // namespace fenceline::bench
+}  // namespace fenceline::checker

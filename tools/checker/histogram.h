@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace fenceline::bench {
+namespace fenceline::checker {
 
 class Histogram {
  public:
@@ -24,4 +24,4 @@ class Histogram {
   uint64_t maximum_ = 0;
 };
 
-}  // namespace fenceline::bench
+}  // namespace fenceline::checker
