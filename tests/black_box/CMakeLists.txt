@@ -1,10 +1,10 @@
-# The checker links nothing of Fenceline, and the recorder only the public library.
+# The checker uses no protocol code, and the recorder only the public library.
 add_library(black_box_record STATIC record.cpp)
 
-add_library(black_box_checks STATIC history_checker.cpp order_checker.cpp read_checker.cpp
-                                    record_checker.cpp verdict.cpp)
+add_library(black_box_checks STATIC fault_log.cpp history_checker.cpp order_checker.cpp
+                                    read_checker.cpp record_checker.cpp verdict.cpp)
 target_link_libraries(black_box_checks
-                      PUBLIC black_box_record fmt::fmt nlohmann_json::nlohmann_json)
+                      PUBLIC black_box_record fenceline_checker fmt::fmt nlohmann_json::nlohmann_json)
 
 add_executable(fenceline-checker checker_main.cpp)
 target_link_libraries(fenceline-checker PRIVATE black_box_checks CLI11::CLI11)

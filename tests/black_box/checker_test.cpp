@@ -45,8 +45,15 @@ Summary summarize_events(const Events& events) {
   return nlohmann::json(checker.finish_summary()).get<Summary>();
 }
 
-auto find_violations(const Events& events, const std::vector<Outage>& outages = {}) {
-  return judge_run({summarize_events(events)}, outages).violations.evidence;
+// The default `nodes` make it an outage.
+Fault make_fault(int64_t start_ms, int64_t end_ms,
+                 std::vector<std::string> nodes = {"memory-0", "memory-1", "memory-2"},
+                 std::string effect = "down") {
+  return {std::move(effect), std::move(nodes), start_ms, start_ms, end_ms, end_ms};
+}
+
+auto find_violations(const Events& events, const std::vector<Fault>& faults = {}) {
+  return judge_run({summarize_events(events)}, {faults}).violations.evidence;
 }
 
 const Event kCommit = make_event(Kind::kCommitted, 2, 2);
@@ -192,23 +199,20 @@ TEST(BlackBoxCheckerTest, ReportsReplayThatDiffersFromLiveStream) {
 
 TEST(BlackBoxCheckerTest, AllowsFiveSecondsAfterAnOutage) {
   const Events events = {kDelivery, make_event(Kind::kCommitted, 2, 2, 15000)};
-  EXPECT_THAT(find_violations(events, {{.start_ms = 10, .end_ms = 10000}}), IsEmpty());
-  EXPECT_THAT(find_violations(events, {{.start_ms = 10, .end_ms = 9999}}), ElementsAre(Key("P5")));
-  EXPECT_THAT(find_violations(events, {{.start_ms = 5001, .end_ms = 14000}}),
-              ElementsAre(Key("P5")));
+  EXPECT_THAT(find_violations(events, {make_fault(10, 10000)}), IsEmpty());
+  EXPECT_THAT(find_violations(events, {make_fault(10, 9999)}), ElementsAre(Key("P5")));
+  EXPECT_THAT(find_violations(events, {make_fault(5001, 14000)}), ElementsAre(Key("P5")));
 }
 
 TEST(BlackBoxCheckerTest, AllowsHistoryTimeoutOnlyInAnOutage) {
   const Events events = {kRefusal, kHistoryRequest, make_event(Kind::kHistoryTimedOut, 0, 0, 60000),
                          make_event(Kind::kHistoryRequested, 0, 0, 60000),
                          make_event(Kind::kHistoryReceived, 0, 0, 63000)};
-  EXPECT_THAT(find_violations(events, {{.start_ms = 5000, .end_ms = 58000}}), IsEmpty());
+  EXPECT_THAT(find_violations(events, {make_fault(5000, 58000)}), IsEmpty());
   EXPECT_THAT(find_violations(events), ElementsAre(Key("P5")));
-  EXPECT_THAT(find_violations(events, {{.start_ms = 5001, .end_ms = 58000}}),
-              ElementsAre(Key("P5")));
+  EXPECT_THAT(find_violations(events, {make_fault(5001, 58000)}), ElementsAre(Key("P5")));
   // The repeated call takes 3 s, but its result comes over 5 s after the outage.
-  EXPECT_THAT(find_violations(events, {{.start_ms = 5000, .end_ms = 57999}}),
-              ElementsAre(Key("P5")));
+  EXPECT_THAT(find_violations(events, {make_fault(5000, 57999)}), ElementsAre(Key("P5")));
 }
 
 TEST(BlackBoxCheckerTest, AllowsCloseSessionToCancelHistory) {
@@ -218,8 +222,43 @@ TEST(BlackBoxCheckerTest, AllowsCloseSessionToCancelHistory) {
 }
 
 TEST(BlackBoxCheckerTest, ReportsAcknowledgmentWithoutQuorum) {
-  EXPECT_THAT(find_violations({kCommit, kDelivery}, {{.certain_end_ms = 10, .end_ms = 20}}),
-              ElementsAre(Key("P5")));
+  const Events events = {kDelivery, kCommit, make_event(Kind::kSubmitted, 3, 0, 100),
+                         make_event(Kind::kDelivered, 3, 3, 110),
+                         make_event(Kind::kCommitted, 3, 3, 110)};
+  EXPECT_THAT(find_violations(events, {make_fault(100, 110)}), IsEmpty());
+  EXPECT_THAT(find_violations(events, {make_fault(100, 111)}), ElementsAre(Key("P5")));
+}
+
+TEST(BlackBoxCheckerTest, OnlyFaultsBeyondTheToleratedNumberAreAnOutage) {
+  const Events events = {kDelivery, make_event(Kind::kCommitted, 2, 2, 9000)};
+  std::vector<Fault> faults = {make_fault(10, 8000, {"replica-0", "memory-0", "memory-1"}),
+                               make_fault(10, 8000, {"replica-0", "replica-1"}, "impaired")};
+  EXPECT_THAT(find_violations(events, faults), ElementsAre(Key("P5")));
+  faults.push_back(make_fault(4000, 5000, {"replica-2"}));
+  EXPECT_THAT(find_violations(events, faults), IsEmpty());
+  EXPECT_EQ(judge_run({summarize_events(events)}, {faults}).outage_ms, 1000);
+}
+
+TEST(BlackBoxCheckerTest, RejectsARunThatIsOneOutage) {
+  EXPECT_THAT(
+      find_violations({kCommit, kDelivery},
+                      {make_fault(0, 9000, {"replica-0", "replica-1", "replica-2"}, "impaired")}),
+      ElementsAre(Key("record")));
+}
+
+TEST(BlackBoxCheckerTest, RejectsInvalidFaults) {
+  for (const Fault& fault : {make_fault(2, 1), make_fault(1, 2, {"memory-5"}),
+                             make_fault(1, 2, {"memory-0"}, "outage")}) {
+    EXPECT_THROW(derive_service_periods({{fault}}), std::invalid_argument);
+  }
+}
+
+TEST(BlackBoxCheckerTest, CountsEveryScheduledOrder) {
+  Verdict verdict = judge_run(
+      {summarize_events({kCommit, kDelivery, {Kind::kHeld}, {Kind::kHeld}, {Kind::kSkipped}})}, {});
+  EXPECT_EQ(verdict.counts["scheduled"], 5);
+  EXPECT_EQ(verdict.counts["held_by_back_pressure"], 2);
+  EXPECT_EQ(verdict.counts["skipped_without_session"], 1);
 }
 
 TEST(BlackBoxCheckerTest, RejectsTruncatedAndEmptyRuns) {

@@ -80,9 +80,7 @@ class ClientLoad {
     std::exponential_distribution<double> draw_gap(mean_count);
     double time = draw_gap(random_);
     while (time < 1) {
-      if (RecordedClient& client = clients_[client_distribution_(random_)]; client.is_ready()) {
-        (this->*action)(client);
-      }
+      (this->*action)(clients_[client_distribution_(random_)]);
       time += draw_gap(random_);
     }
   }
@@ -110,6 +108,9 @@ class ClientLoad {
   }
 
   void issue_read(RecordedClient& client) {
+    if (!client.is_ready()) {
+      return;
+    }
     const int64_t permille = draw_integer(0, 999);
     if (permille < 400) {
       return client.read_latest_slot();
@@ -126,6 +127,9 @@ class ClientLoad {
   }
 
   void disrupt_client(RecordedClient& client) {
+    if (!client.is_ready()) {
+      return;
+    }
     switch (draw_integer(0, 3)) {
       case 0:
         return client.reconnect_links();

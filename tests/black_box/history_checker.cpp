@@ -26,7 +26,7 @@ void HistoryChecker::finish_request(const Event& event) {
     return;
   }
   const Request& request = node.mapped();
-  summary_.add_stall("history", event.client_id, request.first_call_ms, event.time_ms);
+  summary_.add_wait(Operation::kRead, event.client_id, request.first_call_ms, event.time_ms);
   if (!request.error_hash) {
     return;
   }

@@ -8,8 +8,8 @@ void OrderChecker::start_waiting(int64_t time_ms) {
   wait_start_ms_ = wait_start_ms_.value_or(time_ms);
 }
 
-void OrderChecker::stop_waiting(const char* operation, int64_t time_ms) {
-  summary_.add_stall(operation, client_id_, wait_start_ms_.value_or(time_ms), time_ms);
+void OrderChecker::stop_waiting(Operation operation, int64_t time_ms) {
+  summary_.add_wait(operation, client_id_, wait_start_ms_.value_or(time_ms), time_ms);
   wait_start_ms_.reset();
 }
 
@@ -33,7 +33,7 @@ void OrderChecker::check_resumption(const Event& event) {
   }
   last_submitted_number_ = last_committed_number_ = event.order_number;
   pending_count_ = 0;
-  stop_waiting("session", event.time_ms);
+  stop_waiting(Operation::kSession, event.time_ms);
 }
 
 void OrderChecker::check_submission(const Event& event, int64_t acknowledged_slot) {
@@ -69,15 +69,15 @@ void OrderChecker::check_outcome(const Event& event) {
                       order.preceding_slot));
     }
     last_committed_number_ = event.order_number;
-    summary_.first_commit_times_ms.try_emplace(
-        order.submission_time_ms - order.submission_time_ms % Summary::kTimeBucketMs,
-        event.time_ms);
+    summary_.waits.add_commit({Operation::kOrder, client_id_,
+                               to_time_point(order.submission_time_ms),
+                               to_time_point(event.time_ms)});
+  } else {
+    summary_.add_wait(Operation::kOrder, client_id_, order.submission_time_ms, event.time_ms);
   }
-  // Each order has its own timer, which the outcome of another order does not reset.
-  summary_.add_stall("order", client_id_, order.submission_time_ms, event.time_ms);
   // The client's timer also covers a series of refusals, which is not progress.
   if (order.state == State::kCommitted || pending_count_ == 0) {
-    stop_waiting("order", event.time_ms);
+    stop_waiting(Operation::kProgress, event.time_ms);
   }
   if (pending_count_ > 0) {
     start_waiting(event.time_ms);

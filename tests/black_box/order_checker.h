@@ -47,7 +47,7 @@ class OrderChecker {
   using Orders = std::map<int64_t, Order>;
 
   void compare_outcome_with_delivery(Orders::iterator iterator);
-  void stop_waiting(const char* operation, int64_t time_ms);
+  void stop_waiting(Operation operation, int64_t time_ms);
   void report_violation(const char* promise, int64_t order_number, std::string_view description);
 
   int64_t client_id_;

@@ -27,7 +27,7 @@ void ReadChecker::add_stall(const Request& request, int64_t end_ms) {
   const int64_t start_ms = request.client_id == kSubscriberId
                                ? std::max(request.time_ms, catch_up_progress_ms_)
                                : request.time_ms;
-  summary_.add_stall("read", request.client_id, start_ms, end_ms);
+  summary_.add_wait(Operation::kRead, request.client_id, start_ms, end_ms);
 }
 
 void ReadChecker::check_reply(const Event& event) {

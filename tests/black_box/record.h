@@ -22,6 +22,8 @@ enum class EventKind : uint8_t {
   kConnecting,        // A client replaces its previous instance.
   kReady,             // order_number: the last delivered order
   kSubmitted,         // order_number, payload_hash
+  kHeld,              // Back-pressure kept a scheduled order from being submitted.
+  kSkipped,           // An order was scheduled while its client had no session.
   kCommitted,         // order_number, slot
   kRefused,           // order_number
   kUnknown,           // order_number

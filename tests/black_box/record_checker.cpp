@@ -63,6 +63,8 @@ void RecordChecker::dispatch_event(const Event& event) {
     case EventKind::kUnexpectedError:
       return summary_.violations.add_violation("P5", "client {} got an unexpected error at {} ms",
                                                event.client_id, event.time_ms);
+    case EventKind::kHeld:
+    case EventKind::kSkipped:
     case EventKind::kUnknown:
     case EventKind::kRecordingFinished:
       return;
@@ -109,7 +111,7 @@ void RecordChecker::check_delivered_order(const Event& event) {
 
 void RecordChecker::track_stream_stall(const Event& event) {
   if (stream_wait_start_ms_ && (event.kind == EventKind::kDelivered || !is_subscribed_)) {
-    summary_.add_stall("stream", kSubscriberId, *stream_wait_start_ms_, event.time_ms);
+    summary_.add_wait(Operation::kStream, kSubscriberId, *stream_wait_start_ms_, event.time_ms);
     stream_wait_start_ms_.reset();
   }
   if (!stream_wait_start_ms_ && is_subscribed_ && last_delivery_.slot < acknowledged_slot_) {
@@ -137,6 +139,10 @@ Summary RecordChecker::finish_summary() {
   }
   summary_.stream_digests[last_delivery_.slot] = stream_digest_;
   summary_.counts.insert({
+      {"scheduled", get_count(EventKind::kSubmitted) + get_count(EventKind::kHeld) +
+                        get_count(EventKind::kSkipped)},
+      {"held_by_back_pressure", get_count(EventKind::kHeld)},
+      {"skipped_without_session", get_count(EventKind::kSkipped)},
       {"submitted", get_count(EventKind::kSubmitted)},
       {"committed", get_count(EventKind::kCommitted)},
       {"refused", get_count(EventKind::kRefused)},

@@ -38,6 +38,9 @@ void RecordedClient::close_session() {
 }
 
 void RecordedClient::submit_order(std::string_view payload) {
+  if (!is_ready()) {
+    return record_event(EventKind::kSkipped);
+  }
   const auto order_number = (client_id_ + 1) % kShortTimeoutClientStride == 0
                                 ? client_->submit(payload, kShortTimeout)
                                 : client_->submit(payload);
@@ -46,7 +49,9 @@ void RecordedClient::submit_order(std::string_view payload) {
                                     .client_id = client_id_,
                                     .order_number = static_cast<int64_t>(*order_number),
                                     .payload_hash = hash_payload(payload)});
-  } else if (order_number.error().code != ErrorCode::kBackPressure) {
+  } else if (order_number.error().code == ErrorCode::kBackPressure) {
+    record_event(EventKind::kHeld);
+  } else {
     log_error("submit", order_number.error());
     record_event(EventKind::kUnexpectedError);
   }

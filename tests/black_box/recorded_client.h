@@ -18,8 +18,9 @@ class RecordedClient {
   RecordedClient(const RecordedClient&) = delete;
   RecordedClient& operator=(const RecordedClient&) = delete;
 
-  // The requests below need is_ready(). An order that meets back-pressure is dropped.
+  // An order that meets back-pressure or finds no session is recorded as such, and dropped.
   void submit_order(std::string_view payload);
+  // The requests below need is_ready().
   void read_slot(int64_t slot);
   void read_latest_slot();
   void reconnect_links() { client_->reconnect(); }

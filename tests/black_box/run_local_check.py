@@ -12,10 +12,11 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 Node = tuple[str, int]
+NodeAction = Callable[[list[Node]], object]
 Fault = contextlib.AbstractContextManager[None]
 
 NODES_PER_ROLE = 5
@@ -56,7 +57,7 @@ class LocalRun:
         self.exit_stack = exit_stack
         self.base_port = int(run_command("fenceline-reserve-ports", str(os.getpid())))
         self.nodes: dict[Node, subprocess.Popen[bytes]] = {}
-        self.outages: list[dict[str, int]] = []
+        self.faults: list[dict[str, object]] = []
         run_command("fenceline", "init", "cluster", "--clients=20", f"--base-port={self.base_port}")
         os.mkdir("runtime")
         config = Path("cluster/cluster.toml")
@@ -88,20 +89,37 @@ class LocalRun:
             exit_code = self.nodes[node].wait()
             assert exit_code == -signal.SIGKILL, f"{node} exited by itself with {exit_code}"
 
-    @contextlib.contextmanager
-    def crash_nodes(self, nodes: list[Node]) -> Iterator[None]:
+    def restart_nodes(self, nodes: list[Node]) -> None:
         self.kill_nodes(nodes)
-        yield
         self.start_nodes(nodes)
 
-    @contextlib.contextmanager
-    def pause_nodes(self, nodes: list[Node]) -> Iterator[None]:
+    def stop_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             self.nodes[node].send_signal(signal.SIGSTOP)
             os.waitpid(self.nodes[node].pid, os.WUNTRACED)
-        yield
+
+    def continue_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
             self.nodes[node].send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def record_fault(self, effect: str, nodes: list[Node], inject: NodeAction,
+                     repair: NodeAction) -> Iterator[None]:
+        """Calls inject(nodes) on entry and repair(nodes) on exit, and logs the fault."""
+        fault = {"effect": effect, "nodes": [f"{role}-{index}" for role, index in nodes],
+                 "start_ms": get_time_ms()}
+        inject(nodes)
+        fault["certain_start_ms"] = get_time_ms()
+        yield
+        fault["certain_end_ms"] = get_time_ms()
+        repair(nodes)
+        self.faults.append(fault | {"end_ms": get_time_ms()})
+
+    def crash_nodes(self, nodes: list[Node]) -> Fault:
+        return self.record_fault("down", nodes, self.kill_nodes, self.start_nodes)
+
+    def pause_nodes(self, nodes: list[Node]) -> Fault:
+        return self.record_fault("down", nodes, self.stop_nodes, self.continue_nodes)
 
     @contextlib.contextmanager
     def erase_directory(self, nodes: list[Node], directory: str) -> Iterator[None]:
@@ -110,11 +128,10 @@ class LocalRun:
             os.mkdir(directory)
             yield
 
-    @contextlib.contextmanager
-    def run_liars(self, behaviors: list[str]) -> Iterator[None]:
+    def run_liars(self, behaviors: list[str]) -> Fault:
         """Gives one of behaviors to the leader and to each of its successors."""
-        liars = REPLICAS[:len(behaviors)]
-        with self.crash_nodes(liars):
+        def start_liars(liars: list[Node]) -> None:
+            self.kill_nodes(liars)
             for role, index in liars:
                 self.nodes[role, index] = self.start_process(
                     "fenceline-faulty", CLUSTER_OPTION, f"--id={index}")
@@ -124,38 +141,33 @@ class LocalRun:
                 stdin = self.nodes[node].stdin
                 assert stdin is not None
                 os.write(stdin.fileno(), f"{behavior}\n".encode())
-            yield
-            self.kill_nodes(liars)
 
-    def inject_fault(self, fault: Fault, is_outage: bool = False) -> Node:
-        """Holds the context manager fault for FAULT_SECONDS, and returns the next leader."""
-        times = {"start_ms": get_time_ms()}
+        return self.record_fault(
+            "impaired", REPLICAS[:len(behaviors)], start_liars, self.restart_nodes)
+
+    def inject_fault(self, fault: Fault, seconds: float = FAULT_SECONDS) -> Node:
+        """Holds the context manager fault for seconds, and returns the next leader."""
         with fault:
-            times["certain_start_ms"] = get_time_ms()
-            time.sleep(FAULT_SECONDS)
-            times["certain_end_ms"] = get_time_ms()
-        times["end_ms"] = get_time_ms()
-        if is_outage:
-            self.outages.append(times)
+            time.sleep(seconds)
         return REPLICAS[wait_until_healthy()]
 
     def inject_all_faults(self) -> None:
         leader = self.inject_fault(self.erase_directory(MEMORY_NODES[:1], "cluster/data/memory-0"))
         leader = self.inject_fault(self.pause_nodes([leader]))
         self.inject_fault(self.crash_nodes([leader] + MEMORY_NODES[3:]))
-        self.inject_fault(self.pause_nodes(MEMORY_NODES[:3]), is_outage=True)
+        self.inject_fault(self.pause_nodes(MEMORY_NODES[:3]))
         self.inject_fault(self.run_liars(["equivocate", "forge"]))
-        self.inject_fault(self.crash_nodes(REPLICAS[1:] + MEMORY_NODES[:2]), is_outage=True)
-        self.inject_fault(self.erase_directory(MEMORY_NODES + REPLICAS, "runtime"), is_outage=True)
+        self.inject_fault(self.crash_nodes(REPLICAS[1:] + MEMORY_NODES[:2]))
+        self.inject_fault(self.erase_directory(MEMORY_NODES + REPLICAS, "runtime"))
 
 
-def judge_records(outages: list[dict[str, int]], options: list[str]) -> None:
-    Path("outages.json").write_text(json.dumps(outages))
+def judge_records(faults: list[dict[str, object]], options: list[str]) -> None:
+    Path("faults.json").write_text(json.dumps({"faults": faults}))
     summaries = [Path(f"summary-{index}.json") for index in range(SHARD_COUNT)]
     for index, summary in enumerate(summaries):
         summary.write_text(run_command("fenceline-checker", "summarize", f"record-{index}"))
     subprocess.run(
-        ["fenceline-checker", "judge", "--outages=outages.json", *options, *summaries], check=True)
+        ["fenceline-checker", "judge", "--faults=faults.json", *options, *summaries], check=True)
 
 
 def main() -> None:
@@ -172,7 +184,7 @@ def main() -> None:
             assert exit_code == 0, f"a recorder exited with {exit_code}"
         run_command("fenceline", "verify", CLUSTER_OPTION)
         run.kill_nodes(REPLICAS + MEMORY_NODES)
-        judge_records(run.outages, sys.argv[2:])
+        judge_records(run.faults, sys.argv[2:])
         for path in Path("cluster/data").glob("*/*"):
             assert b"PLAINTEXT" not in path.read_bytes(), f"P7: {path} holds an unencrypted order"
 

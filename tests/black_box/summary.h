@@ -12,6 +12,24 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "checker/availability.h"
+
+// A time is stored in milliseconds.
+template <>
+struct nlohmann::adl_serializer<fenceline::TimePoint> {
+  static void to_json(json& output, fenceline::TimePoint time) {
+    output = time.time_since_epoch() / std::chrono::milliseconds(1);
+  }
+  static void from_json(const json& input, fenceline::TimePoint& time) {
+    time = fenceline::TimePoint(std::chrono::milliseconds(input.get<int64_t>()));
+  }
+};
+
+namespace fenceline::checker {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wait, operation, client, start_time, end_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WaitLog, longest_waits, first_commits)
+}  // namespace fenceline::checker
+
 namespace fenceline::black_box {
 
 struct Violations {
@@ -29,18 +47,13 @@ struct Violations {
   }
 };
 
-// An interval in which a client, a read or the subscriber waited without progress.
-struct Stall {
-  std::string operation;
-  int64_t client_id = 0;
-  int64_t start_ms = 0;
-  int64_t end_ms = 0;
-};
+using checker::Operation;
+
+inline TimePoint to_time_point(int64_t time_ms) {
+  return TimePoint(std::chrono::milliseconds(time_ms));
+}
 
 struct Summary {
-  static constexpr int64_t kMinStallMs = 500;
-  static constexpr int64_t kTimeBucketMs = 100;
-
   Violations violations;
   std::map<std::string, int64_t> counts;
   // The clients that this recorder drove.
@@ -49,25 +62,15 @@ struct Summary {
   std::map<int64_t, int64_t> last_delivered_numbers;
   // The running digest of the stream, by slot.
   std::map<int64_t, uint64_t> stream_digests;
-  // The longest stall of each operation that ended in each time bucket.
-  std::map<std::pair<std::string, int64_t>, Stall> stalls;
-  // By the start of a time bucket: the earliest acknowledgment of an order submitted in it.
-  std::map<int64_t, int64_t> first_commit_times_ms;
+  checker::WaitLog waits{.resolution = std::chrono::milliseconds(10)};
 
-  void add_stall(const char* operation, int64_t client_id, int64_t start_ms, int64_t end_ms) {
-    if (end_ms - start_ms < kMinStallMs) {
-      return;
-    }
-    Stall& longest = stalls[{operation, end_ms / kTimeBucketMs}];
-    if (end_ms - start_ms > longest.end_ms - longest.start_ms) {
-      longest = {operation, client_id, start_ms, end_ms};
-    }
+  void add_wait(Operation operation, int64_t client_id, int64_t start_ms, int64_t end_ms) {
+    waits.add_wait({operation, client_id, to_time_point(start_ms), to_time_point(end_ms)});
   }
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations, evidence)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, operation, client_id, start_ms, end_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, violations, counts, client_ids, last_delivered_numbers,
-                                   stream_digests, stalls, first_commit_times_ms)
+                                   stream_digests, waits)
 
 }  // namespace fenceline::black_box

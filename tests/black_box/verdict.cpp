@@ -5,6 +5,10 @@
 namespace fenceline::black_box {
 namespace {
 
+using namespace std::chrono_literals;
+using checker::ServiceExpectation;
+using Periods = std::vector<checker::ServicePeriod>;
+
 void merge_summary(const Summary& summary, Verdict& verdict) {
   for (const auto& [promise, lines] : summary.violations.evidence) {
     for (const std::string& line : lines) {
@@ -49,60 +53,54 @@ void check_origins(const std::vector<Summary>& summaries, Violations& violations
   }
 }
 
-void check_stall(const Stall& stall, const std::vector<Outage>& outages, int64_t max_stall_ms,
-                 Verdict& verdict) {
-  int64_t longest_ms = 0;
-  int64_t available_since_ms = stall.start_ms;
-  for (size_t index = 0; index < outages.size(); ++index) {
-    const Outage& outage = outages[index];
-    if (outage.start_ms < stall.end_ms && outage.end_ms > stall.start_ms) {
-      longest_ms = std::max(longest_ms, outage.start_ms - available_since_ms);
-      available_since_ms = std::max(available_since_ms, outage.end_ms);
-      int64_t& resumption_ms = verdict.resumption_times_ms[index];
-      resumption_ms = std::max(resumption_ms, stall.end_ms - outage.end_ms);
-    }
+void merge_availability(const checker::AvailabilityVerdict& availability, Verdict& verdict) {
+  for (const auto& [promise, evidence] : availability.violations) {
+    verdict.violations.add_violation(promise, "{}", evidence);
   }
-  longest_ms = std::max(longest_ms, stall.end_ms - available_since_ms);
-  int64_t& maximum_ms = verdict.longest_stalls_ms[stall.operation];
-  maximum_ms = std::max(maximum_ms, longest_ms);
-  if (longest_ms > max_stall_ms) {
-    verdict.violations.add_violation(
-        "P5", "{} of client {} stalled from {} to {} ms, for {} ms outside any outage",
-        stall.operation, stall.client_id, stall.start_ms, stall.end_ms, longest_ms);
+  for (const auto& [operation, wait_time] : availability.longest_wait_times) {
+    int64_t& longest_ms = verdict.longest_waits_ms[std::string(get_operation_name(operation))];
+    longest_ms = std::max(longest_ms, wait_time / 1ms);
   }
 }
 
-void check_no_commit(const Summary& summary, const Outage& outage, Violations& violations) {
-  for (const auto& [submission_ms, commit_ms] : summary.first_commit_times_ms) {
-    if (submission_ms >= outage.certain_start_ms && commit_ms < outage.certain_end_ms) {
-      violations.add_violation("P5", "an order from {} ms was acknowledged at {} ms, in an outage",
-                               submission_ms, commit_ms);
+Duration measure_outages(const Periods& periods) {
+  Duration duration{};
+  for (size_t index = 0; index + 1 < periods.size(); ++index) {
+    if (periods[index].expectation != ServiceExpectation::kRequired) {
+      duration += periods[index + 1].start_time - periods[index].start_time;
     }
   }
+  return duration;
+}
+
+bool has_commit_outside_outages(const Summary& summary, const Periods& periods) {
+  const auto& commits = summary.waits.first_commits;
+  return std::any_of(commits.begin(), commits.end(), [&](const auto& commit) {
+    const auto has_started = [&](const checker::ServicePeriod& period) {
+      return period.start_time <= commit.second.end_time;
+    };
+    return std::find_if(periods.rbegin(), periods.rend(), has_started)->expectation ==
+           ServiceExpectation::kRequired;
+  });
 }
 
 }  // namespace
 
-Verdict judge_run(const std::vector<Summary>& summaries, std::vector<Outage> outages,
-                  int64_t max_stall_ms) {
-  std::sort(outages.begin(), outages.end(),
-            [](const Outage& left, const Outage& right) { return left.start_ms < right.start_ms; });
-  Verdict verdict;
-  verdict.resumption_times_ms.resize(outages.size());
+Verdict judge_run(const std::vector<Summary>& summaries, const FaultLog& faults,
+                  Duration max_wait_time) {
+  const Periods periods = derive_service_periods(faults);
+  Verdict verdict{.outage_ms = measure_outages(periods) / 1ms};
+  bool has_commit = false;
   for (const Summary& summary : summaries) {
     merge_summary(summary, verdict);
-    for (const auto& [key, stall] : summary.stalls) {
-      check_stall(stall, outages, max_stall_ms, verdict);
-    }
-    for (const Outage& outage : outages) {
-      check_no_commit(summary, outage, verdict.violations);
-    }
+    merge_availability(check_availability(summary.waits, periods, max_wait_time), verdict);
+    has_commit = has_commit || has_commit_outside_outages(summary, periods);
   }
   check_agreement(summaries, verdict.violations);
   check_origins(summaries, verdict.violations);
-  if (verdict.counts["committed"] == 0) {
-    verdict.violations.add_violation("record", "none of {} records has an acknowledgment",
-                                     summaries.size());
+  if (!has_commit) {
+    verdict.violations.add_violation(
+        "record", "none of {} records has an acknowledgment outside the outages", summaries.size());
   }
   return verdict;
 }

@@ -1,0 +1,42 @@
+// The faults that a run injected. The outages follow from them and from the size of the cluster.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "checker/availability.h"
+
+namespace fenceline::black_box {
+
+// Times are Unix times. Injection and repair take time, so the fault may be in force from
+// `start_ms` to `end_ms`, and certainly is in the inner interval.
+struct Fault {
+  // "down": killed, paused or cut off from everything. "impaired": lying, partly cut off, or
+  // recovering a lost disk.
+  std::string effect;
+  // Such as "replica-0" and "memory-4".
+  std::vector<std::string> nodes;
+  int64_t start_ms = 0;
+  int64_t certain_start_ms = 0;
+  int64_t certain_end_ms = 0;
+  int64_t end_ms = 0;
+};
+
+struct FaultLog {
+  std::vector<Fault> faults;
+  size_t replica_count = 5;
+  size_t memory_node_count = 5;
+  size_t max_byzantine_replicas = 2;
+};
+
+// Throws std::invalid_argument for an unknown effect or node, or for times that are out of order.
+std::vector<checker::ServicePeriod> derive_service_periods(const FaultLog& log);
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, effect, nodes, start_ms, certain_start_ms, certain_end_ms,
+                                   end_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultLog, faults, replica_count, memory_node_count,
+                                                max_byzantine_replicas)
+
+}  // namespace fenceline::black_box
