@@ -80,12 +80,14 @@ void ReadService::read_slot(uint64_t slot, SlotCallback callback) {
 }
 
 void ReadService::read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCallback callback) {
-  const auto make_content = [this, slot](const EntryRecord& record) {
+  const auto make_content = [this, slot](const EntryRecord& record) -> Result<SlotContent> {
     SlotContent content{slot, record.timestamp.time_since_epoch().count(), record.client.value};
-    const OrderDecryptor* orders = record.client == context_.id && record.contains_slot(slot)
-                                       ? decryptor_.decrypt_entry(record).value_or(nullptr)
-                                       : nullptr;
-    if (orders != nullptr) {
+    if (record.client != context_.id || !record.contains_slot(slot)) {
+      return content;
+    }
+    const Result<const OrderDecryptor*> decrypted = decryptor_.decrypt_entry(record);
+    FENCELINE_RETURN_IF_ERROR(decrypted);
+    if (const OrderDecryptor* orders = *decrypted) {
       const size_t index = slot - record.get_first_slot();
       content.own_order = OwnOrder{orders->get_first_order_number() + index,
                                    std::string(orders->get_payload(index))};
@@ -95,7 +97,7 @@ void ReadService::read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCall
   queries_.start_query<EntryRecord>(
       sequencer::SlotQuery{slot}, deadline,
       [make_content, callback = std::move(callback)](const Result<EntryRecord>& record) {
-        callback(record.map(make_content));
+        callback(record.and_then(make_content));
       });
 }
 

@@ -146,6 +146,15 @@ TEST_F(ResumptionTest, ReplacedKeyNeverRestartsTheNumbers) {
   EXPECT_THAT(read_history(1).value(), ElementsAre(FieldsAre(1, 1, 2), FieldsAre(3, 3, 1)));
 }
 
+TEST_F(ResumptionTest, OwnSlotUnderAReplacedKeyIsNotReportedAsVoid) {
+  cluster.replace_client_key();
+  std::vector<Result<SlotContent>> results;
+  cluster.start_ready_client().read_slot(1, append_to(results));
+  cluster.serve_requests();
+  ASSERT_FALSE(results.at(0));
+  EXPECT_EQ(results[0].error().code, ErrorCode::kUnauthorized);
+}
+
 TEST_F(ResumptionTest, PermanentSeriesSurvivesProcessesThatRestartTheNumbers) {
   restart_client(/*should_resume=*/false);
   commit_orders(1);
