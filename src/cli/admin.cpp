@@ -72,6 +72,11 @@ Result<> register_public_key(const OperatorClient& client, ClientId id, std::str
                       "that `fenceline keygen` prints",
                       2 * key.size());
   }
+  if (const std::optional<Principal> holder = client.get_config().find_principal(key)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--public-key is the key of {}; create another with `fenceline keygen`",
+                      to_string(*holder));
+  }
   FENCELINE_RETURN_IF_ERROR(client.change_registry(config::AddClient{id, key}));
   FENCELINE_RETURN_IF_ERROR(write_file(record_path, text + "\n", FileAccess::kPublic));
   write_output(fmt::format("Client {} is registered.\n", id.value));

@@ -85,12 +85,7 @@ void ClientTable::rebuild_key_index() {
   const std::vector<ClientState>& clients = context_.state.get_clients();
   for (uint32_t index = 0; index < clients.size(); ++index) {
     if (clients[index].is_registered) {
-      // A member can hand in another's public key, so a key stays with its first client.
-      ClientId& owner =
-          clients_by_key_.try_emplace(clients[index].key, ClientId{index}).first->second;
-      if (clients[index].key_number < clients[owner.value].key_number) {
-        owner = ClientId{index};
-      }
+      clients_by_key_.emplace(clients[index].key, ClientId{index});
     }
   }
 }

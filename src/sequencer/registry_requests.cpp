@@ -53,6 +53,15 @@ std::string RegistryRequests::describe_failure(const config::SignedRegistryChang
     return fmt::format("registry change number {} is already used; retry with number {}",
                        change.statement.number, context_.state.get_registry_number() + 1);
   }
+  if (const auto* addition = std::get_if<config::AddClient>(&change.statement.action)) {
+    const std::vector<ClientState>& clients = context_.state.get_clients();
+    const size_t holder =
+        std::ranges::find(clients, addition->key, &ClientState::key) - clients.begin();
+    if (holder != addition->client.value) {
+      return fmt::format("client {} already has this key; create another with `fenceline keygen`",
+                         holder);
+    }
+  }
   const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action);
   const config::NodeConfig* current =
       action != nullptr ? context_.state.find_replaced_node(action->node) : nullptr;

@@ -20,7 +20,10 @@ void revoke_client(LogState& state, ClientId client, StateObserver& observer) {
 }
 
 void add_client(LogState& state, const config::AddClient& action, StateObserver& observer) {
-  if (action.client.value >= config::kMaxClientCount) {
+  // A key identifies its client in a handshake, and a member can hand in another's public key.
+  const auto holder = std::ranges::find(state.clients, action.key, &ClientState::key);
+  if (action.client.value >= config::kMaxClientCount ||
+      (holder != state.clients.end() && holder - state.clients.begin() != action.client.value)) {
     return;
   }
   state.clients.resize(std::max<size_t>(state.clients.size(), action.client.value + 1));

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "command_fixture.h"
+#include "config/cluster_directory.h"
+#include "crypto/text_encoding.h"
 
 namespace fenceline {
 namespace {
@@ -35,7 +37,12 @@ TEST_F(MemberKeyTest, MemberTradesWithAKeyThatTheOperatorNeverHolds) {
               HasSubstr("--replace-key"));
   EXPECT_FALSE(std::filesystem::exists(operator_directory / "keys/client-500.key"));
   // Another member hands in the same public key.
-  run_successfully(make_registration("400", public_key));
+  EXPECT_THAT(run_expecting_error(make_registration("400", public_key)),
+              HasSubstr("client 500 already has this key"));
+  EXPECT_FALSE(std::filesystem::exists(operator_directory / "keys/client-400.pub"));
+  const config::ClusterConfig config = require_value(config::load_config(operator_directory));
+  EXPECT_THAT(run_expecting_error(make_registration("400", crypto::encode_hex(config.stream_key))),
+              HasSubstr("is the key of subscriber"));
 
   std::filesystem::copy(operator_directory / "cluster.toml", member_directory);
   EXPECT_THAT(run_as_member("submit", "order\n"), HasSubstr("slot"));
