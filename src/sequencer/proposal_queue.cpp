@@ -78,10 +78,21 @@ void ProposalQueue::collect_clocks(std::vector<ClockStatement>& clocks) {
       continue;
     }
     replica.next_clock_time = now + kStatusInterval / kMaxClocksPerStatusInterval;
-    if (context_.state.get_replica_keys().verify_clock(context_.config, *replica.clock)) {
+    if (context_.state.verify_clock(*replica.clock)) {
       clocks.push_back(*replica.clock);
     }
     replica.clock.reset();
+  }
+  // The first statements count only together, so they wait for each other.
+  if (!context_.state.has_clock_quorum()) {
+    for (const ClockStatement& statement : std::exchange(clocks, {})) {
+      first_clocks_[statement.replica] = statement;
+    }
+    if (first_clocks_.size() >= context_.config.get_quorums().witness) {
+      for (const auto& [replica, statement] : std::exchange(first_clocks_, {})) {
+        clocks.push_back(statement);
+      }
+    }
   }
 }
 

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "sequencer/peer_protocol.h"
 #include "sequencer/replica_context.h"
@@ -83,6 +84,8 @@ class ProposalQueue {
   std::vector<BundleQueue> queues_;
   size_t next_queue_index_ = 0;
   std::vector<ReplicaInput> replicas_;
+  // Authentic and not yet proposed, until StateMachine::has_clock_quorum.
+  std::map<ReplicaId, ClockStatement> first_clocks_;
 
   std::deque<UndecidedBundle> undecided_bundles_;
   // The number of bundles in each.

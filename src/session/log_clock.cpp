@@ -38,9 +38,6 @@ void LogClock::advance_lease_time(uint32_t witness_quorum) {
 }
 
 void LogClock::advance_time(WallTime proposed_time, uint32_t witness_quorum) {
-  if (!has_quorum(witness_quorum)) {
-    return;
-  }
   // A witness quorum is a single replica if f = 0, and its clock can still be wrong. So the time
   // also needs a majority of the running replicas: those in the last two rounds of statements.
   const size_t running_count = std::ranges::count_if(clocks, [&](const StatedClock& clock) {
@@ -48,10 +45,14 @@ void LogClock::advance_time(WallTime proposed_time, uint32_t witness_quorum) {
   });
   const size_t quorum = std::max<size_t>(witness_quorum, running_count / 2 + 1);
   const WallTime quorum_time = clocks[quorum - 1].time;
-  const WallTime min_time = is_bounded ? std::max(time, quorum_time) : quorum_time;
-  time = std::max(
-      {WallTime{}, min_time, std::min(std::max(time, proposed_time), quorum_time + kMaxClockLead)});
-  is_bounded = true;
+  const WallTime max_time = quorum_time + kMaxClockLead;
+  if (!is_bounded) {
+    // Liars can set `quorum_time` too low, so a decrease needs a quorum of earlier clocks.
+    const WallTime corrected_time = clocks[clocks.size() - quorum].time + kMaxClockLead;
+    time = time - kMaxClockLead > corrected_time ? corrected_time : time;
+    is_bounded = time <= max_time;
+  }
+  time = std::max({WallTime{}, time, quorum_time, std::min(proposed_time, max_time)});
 }
 
 }  // namespace fenceline::sequencer

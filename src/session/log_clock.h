@@ -2,7 +2,7 @@
 //
 // Invariant: the time lies at most kMaxClockLead above a clock that a correct replica has stated,
 // and at or above the lowest of the correct replicas' latest clocks. It never decreases, except
-// once at the upgrade from version 1, if that history ran ahead of the clocks.
+// at the upgrade from version 1, if that history ran ahead of a witness quorum's clocks.
 // The lease time never decreases, and never exceeds one that a correct replica has stated.
 // Thread: that of its owner.
 #pragma once
@@ -36,9 +36,6 @@ struct LogClock {
   std::vector<StatedClock> clocks;
   FENCELINE_FIELDS(time, lease_time, is_bounded, statement_count, clocks)
 
-  [[nodiscard]] bool has_quorum(uint32_t witness_quorum) const {
-    return clocks.size() >= witness_quorum;
-  }
   // Whether `statement` is later than its replica's recorded one.
   [[nodiscard]] bool is_new_statement(const ClockStatement& statement) const;
   // `statement` is new and authentic.
@@ -47,7 +44,7 @@ struct LogClock {
   void reset_batch_count(ReplicaId replica);
   // Applies the recorded statements.
   void advance_lease_time(uint32_t witness_quorum);
-  // Applies the timestamp of a batch.
+  // Applies the timestamp of a batch. A witness quorum must have stated its clocks.
   void advance_time(WallTime proposed_time, uint32_t witness_quorum);
 };
 

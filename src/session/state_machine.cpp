@@ -1,5 +1,7 @@
 #include "session/state_machine.h"
 
+#include <bitset>
+
 #include "base/prefetch.h"
 #include "session/move_tokens.h"
 #include "session/session_crypto.h"
@@ -58,18 +60,18 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   if (batch.empty()) {
     return true;
   }
-  if (version1::has_version(batch) && !state_.clock.is_bounded) {
+  if (version1::has_version(batch) && !has_clock_quorum()) {
     version1::apply_batch(config_, term, batch, state_, observer);
     return true;
   }
   if (!decoder_.decode_batch(batch, config_.get_replica_count())) {
     return false;
   }
-  apply_header(decoder_.get_header(), observer);
   const std::span<const Bundle> bundles = decoder_.get_bundles();
-  if (!has_clock_quorum()) {
+  if (!has_clock_quorum() && !is_clock_quorum(decoder_.get_header().clocks)) {
     return bundles.empty();
   }
+  apply_header(decoder_.get_header(), observer);
   for (size_t index = 0; index < bundles.size(); ++index) {
     if (authenticate_bundle(term, bundles[index])) {
       observer.on_bundle_begin(bundles[index]);
@@ -82,9 +84,23 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   return true;
 }
 
+bool StateMachine::is_clock_quorum(std::span<const ClockStatement> statements) const {
+  std::bitset<kMaxNodeCount> replicas;
+  for (const ClockStatement& statement : statements) {
+    if (verify_clock(statement)) {
+      replicas.set(statement.replica.value);
+    }
+  }
+  return replicas.count() >= config_.get_quorums().witness;
+}
+
+bool StateMachine::verify_clock(const ClockStatement& statement) const {
+  return state_.replica_keys.verify_clock(config_, statement);
+}
+
 void StateMachine::apply_header(const BatchHeader& header, StateObserver& observer) {
   for (const ClockStatement& statement : header.clocks) {
-    if (!state_.replica_keys.verify_clock(config_, statement)) {
+    if (!verify_clock(statement)) {
       continue;
     }
     state_.record_node_key(to_principal(statement.replica), statement.signature.key);

@@ -38,10 +38,12 @@ class StateMachine {
   [[nodiscard]] uint64_t get_entry_count() const { return state_.last_entry.number; }
   [[nodiscard]] WallTime get_timestamp() const { return state_.clock.time; }
   [[nodiscard]] Duration get_lease_time() const { return state_.clock.lease_time; }
-  // Whether a witness quorum of replicas has ever stated its clocks.
+  // Whether one batch has held the clocks of a witness quorum. Format version 2 starts with that
+  // batch, which liars cannot have written into a version 1 history.
   [[nodiscard]] bool has_clock_quorum() const {
-    return state_.clock.has_quorum(config_.get_quorums().witness);
+    return state_.clock.clocks.size() >= config_.get_quorums().witness;
   }
+  [[nodiscard]] bool verify_clock(const ClockStatement& statement) const;
   [[nodiscard]] const ReplicaKeys& get_replica_keys() const { return state_.replica_keys; }
   // Whether the unsigned bundles of `ingress` are skipped in `term`.
   [[nodiscard]] bool requires_signed_bundles(ReplicaId ingress, uint64_t term) const {
@@ -64,6 +66,7 @@ class StateMachine {
   [[nodiscard]] uint64_t get_skipped_entry_count() const { return skipped_entry_count_; }
 
  private:
+  [[nodiscard]] bool is_clock_quorum(std::span<const ClockStatement> statements) const;
   void apply_header(const BatchHeader& header, StateObserver& observer);
   [[nodiscard]] bool authenticate_bundle(uint64_t term, const Bundle& bundle);
   void apply_entries(ReplicaId ingress, std::span<const Entry> entries, StateObserver& observer);

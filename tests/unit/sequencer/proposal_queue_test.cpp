@@ -11,6 +11,8 @@ using testing::IsEmpty;
 
 class ProposalQueueTest : public SequencerTest {
  protected:
+  ProposalQueueTest() { apply_clocks({kStartTime, kStartTime, kStartTime}, kStartTime); }
+
   // Returns the ingresses of the next batch's bundles.
   std::vector<uint32_t> build_batch(uint64_t decided_batch_count = 0) {
     std::vector<uint32_t> ingresses;
@@ -87,6 +89,16 @@ TEST_F(ProposalQueueTest, DropsAForwardedCopyOnlyIfItsSenderWillSeeTheProposedOn
   EXPECT_THAT(build_batch(10), ElementsAre(1));
   ASSERT_TRUE(queue.add_bundle({4}, {.applied_batch_count = 11, .bundle = bundle}));
   EXPECT_THAT(build_batch(10), ElementsAre(1));
+}
+
+TEST_F(ProposalQueueTest, ProposesTheFirstClocksInOneBatch) {
+  ASSERT_TRUE(state.restore_checkpoint({}));
+  for (ReplicaId replica; replica.value < config.get_quorums().witness; ++replica.value) {
+    EXPECT_FALSE(queue.build_batch(0, false));
+    queue.add_clock(make_signer(replica).sign_clock(1, kStartTime));
+  }
+  apply_batch(copy_bytes(queue.build_batch(0, false).value().batch));
+  EXPECT_TRUE(state.has_clock_quorum());
 }
 
 TEST_F(ProposalQueueTest, ProposesOnlyAuthenticClocksAtALimitedRate) {

@@ -67,5 +67,31 @@ TEST_F(LogClockTest, UpgradeReturnsAVersion1TimeThatRanAheadToTheClocks) {
   EXPECT_EQ(state.get_timestamp(), kStartTime + kMaxClockLead);
 }
 
+TEST_F(LogClockTest, LiarsCannotLowerTheTimeAtTheUpgrade) {
+  ASSERT_TRUE(apply_batch(wire::encode(uint8_t{1}, kStartTime)));
+  apply_clocks({WallTime{}, WallTime{}, kStartTime}, kStartTime);
+  EXPECT_EQ(state.get_timestamp(), kStartTime);
+}
+
+TEST_F(LogClockTest, LiarsCannotPreserveAVersion1TimeThatRanAhead) {
+  ASSERT_TRUE(apply_batch(wire::encode(uint8_t{1}, kNextDay)));
+  apply_clocks({kNextDay, kNextDay, kStartTime}, kNextDay);
+  apply_clocks({kNextDay, kNextDay, kStartTime, kStartTime, kStartTime}, kNextDay);
+  EXPECT_EQ(state.get_timestamp(), kStartTime + kMaxClockLead);
+}
+
+// Release 0.1.0 skipped such a batch, so its checkpoints lack the statements.
+TEST_F(LogClockTest, ReplayIgnoresTheClocksThatLiarsWroteBeforeTheUpgrade) {
+  StateMachine restored_state(config);
+  apply_clocks({kStartTime, kStartTime}, kStartTime);
+
+  const Bytes move = SessionWriter(kAlice, 1).make_move();
+  const BatchHeader header{.clocks = {make_signer(ReplicaId{2}).sign_clock(1, kStartTime)}};
+  apply_batch(wire::encode(header, Bundle{.entries = move}));
+  restored_state.apply_batch(term, batches.back(), *this);
+  EXPECT_EQ(state.get_entry_count(), restored_state.get_entry_count());
+  EXPECT_TRUE(state.matches_checkpoint(restored_state.encode_checkpoint()));
+}
+
 }  // namespace
 }  // namespace fenceline::sequencer::log_fixture
