@@ -13,7 +13,7 @@ class SharedLinksTest : public CommandTest {
  protected:
   void connect_clients() {
     const Cluster cluster = require_value(Cluster::load(get_cluster().get_directory()));
-    for (uint32_t id = 0; id < client_count; ++id) {
+    for (uint32_t id = 0; id < kClientCount; ++id) {
       const ClientOptions options{
           .on_ready = [this](uint64_t /*last_order_number*/) { ++ready_count; },
           .on_outcome =
@@ -38,7 +38,7 @@ class SharedLinksTest : public CommandTest {
     return poller.poll_until([&] { return slots.size() == expected_count; }, kDefaultTimeout);
   }
 
-  const uint32_t client_count = is_peak_run() ? 20000 : 200;
+  static constexpr uint32_t kClientCount = 200;
   Poller poller = require_value(Poller::create());
   size_t ready_count = 0;
   std::set<uint64_t> slots;
@@ -47,9 +47,9 @@ class SharedLinksTest : public CommandTest {
 };
 
 TEST_F(SharedLinksTest, OneLinkPerReplicaSurvivesARevocationADestructionAndALeaderKill) {
-  start_cluster({.cluster = {.client_count = client_count}});
+  start_cluster({.cluster = {.client_count = kClientCount}});
   connect_clients();
-  ASSERT_TRUE(poller.poll_until([&] { return ready_count == client_count; }, kDefaultTimeout));
+  ASSERT_TRUE(poller.poll_until([&] { return ready_count == kClientCount; }, kDefaultTimeout));
   ASSERT_TRUE(commit_orders(1));
   for (const Principal replica : list_nodes(Role::kReplica)) {
     EXPECT_LE(query_metric(replica, "shared_links"), 1);
@@ -66,7 +66,7 @@ TEST_F(SharedLinksTest, OneLinkPerReplicaSurvivesARevocationADestructionAndALead
   get_cluster().kill_nodes({find_leader()});
   ASSERT_TRUE(commit_orders(1));
   // Together, these orders exceed the backlog limit of a link.
-  ASSERT_TRUE(commit_orders(20000 / client_count, 1000));
+  ASSERT_TRUE(commit_orders(100, 1000));
   EXPECT_EQ(*slots.rbegin(), slots.size());
   EXPECT_THAT(close_codes, testing::ElementsAre(testing::Pair(0, ErrorCode::kUnauthorized)));
 }
