@@ -5,8 +5,8 @@ namespace {
 
 class ScriptedIngress final : public faulty::Lie {
  public:
-  ScriptedIngress(faulty::LieContext& context, IngressScript script)
-      : Lie(context), script_(std::move(script)) {}
+  ScriptedIngress(faulty::LieContext& context, Process& process, IngressScript script)
+      : Lie(context), process_(process), script_(std::move(script)) {}
 
   void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
     if (peer.role == Role::kClient && script_.invent_reply) {
@@ -32,7 +32,7 @@ class ScriptedIngress final : public faulty::Lie {
                !reply.empty() && script_.reply_delay != Duration::max()) {
       replies_.push_back({get_time() + script_.reply_delay, link, std::move(reply)});
       // The core sends after the lie's poll, which therefore could not return this deadline.
-      dynamic_cast<Process&>(get_context().host).request_round(replies_.back().send_time);
+      process_.request_round(replies_.back().send_time);
     }
   }
 
@@ -68,6 +68,7 @@ class ScriptedIngress final : public faulty::Lie {
     return result;
   }
 
+  Process& process_;
   IngressScript script_;
   bool has_sent_hints_ = false;
   std::deque<DelayedReply> replies_;
@@ -76,8 +77,8 @@ class ScriptedIngress final : public faulty::Lie {
 }  // namespace
 
 void set_ingress_script(ReplicaProcess& replica, const IngressScript& script) {
-  replica.set_lie([script](faulty::LieContext& context) {
-    return std::make_unique<ScriptedIngress>(context, script);
+  replica.set_lie([&replica, script](faulty::LieContext& context) {
+    return std::make_unique<ScriptedIngress>(context, replica, script);
   });
 }
 
