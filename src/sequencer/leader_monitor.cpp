@@ -63,8 +63,7 @@ TimePoint LeaderMonitor::poll() {
   const bool can_judge = can_judge_leader();
   // While the probe is overdue too, the delay is the memory nodes', the network's or this
   // process's.
-  const bool is_leader_accountable =
-      can_judge && !log_.is_leading() && probe.get_pending_duration() <= max_turnaround_;
+  const bool is_leader_accountable = can_judge && probe.get_pending_duration() <= max_turnaround_;
   // This process polls once per kSampleDuration while it matters, unless it is paused.
   const Duration elapsed = std::min(now - std::exchange(last_poll_time_, now), kSampleDuration);
   const auto advance_meter = [&](DelayMeter& meter, Timeliness timeliness) {
@@ -90,7 +89,8 @@ TimePoint LeaderMonitor::poll() {
 }
 
 bool LeaderMonitor::can_judge_leader() const {
-  return log_.is_term_deciding() && !log_.is_catching_up() && !log_.is_storage_full();
+  return !log_.is_leading() && log_.is_term_deciding() && !log_.is_catching_up() &&
+         !log_.is_storage_full();
 }
 
 void LeaderMonitor::update_suspicions() {

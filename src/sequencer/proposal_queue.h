@@ -30,6 +30,8 @@ class ProposalQueue {
   // `statement.replica` is the sender. The signature is checked when a batch takes the statement.
   void add_clock(const ClockStatement& statement);
 
+  // What each sender may have undecided of its own bundles.
+  [[nodiscard]] size_t compute_window_cost() const;
   // The time from which the next batch may follow.
   [[nodiscard]] TimePoint get_ready_time() const {
     return undecided_batches_.empty() ? TimePoint::min() : next_batch_time_;
@@ -73,7 +75,6 @@ class ProposalQueue {
   };
 
   void collect_clocks(std::vector<ClockStatement>& clocks);
-  [[nodiscard]] size_t compute_window_cost() const;
   // Returns false if the batch is full.
   bool append_bundles(uint64_t decided_batch_count);
   [[nodiscard]] bool is_redundant_copy(const QueuedBundle& bundle) const;
