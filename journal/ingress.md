@@ -72,6 +72,13 @@ the client with the most bytes outstanding got 2.4 times the mean.
 At a load average of 100 to 120 on 32 cores, where the servers got 4 cores, single runs still collapsed: `leader_crash`
 had a p99 of 18 s (0.1.0: 11 s), and `peak` had 10 leader changes. A starved leader is a stopped one to its followers.
 
+## Fair shares
+
+Twenty backlogged clients shared one ingress, and the one with twice the bytes outstanding got 1.93 times the mean.
+The target is 1.5, and it is missed. My guess was that a backlogged client times out, moves, and has nothing queued
+meanwhile. Letting it keep the rounds that it missed gave only 1.76, and was not kept. Among clients that stay
+backlogged, the scheduler is within 5% (`SubmissionSchedulerTest.OneLargeEntryAtATimeEarnsNoLargerShare`).
+
 ## Succession
 
 Skipping the leaders that this replica had voted against failed its test. The term ends at the third vote, so the

@@ -77,13 +77,6 @@ TimePoint RemoteMemory::get_deadline() const {
   return deadline;
 }
 
-void RemoteMemory::set_report_interval(Duration interval) {
-  report_interval_ = interval;
-  for (const MemoryNodeId node : node_ids_) {
-    update_watch(node);
-  }
-}
-
 uint64_t RemoteMemory::start_sync(MemoryNodeId node) {
   send(node, memory::SyncRequest{++last_request_id_});
   return last_request_id_;
@@ -164,8 +157,8 @@ void RemoteMemory::update_watch(MemoryNodeId node) {
   const uint32_t quorum = is_backup ? quorums.memory_majority : quorums.fast;
   const size_t rank = std::ranges::find(node_ids_, node) - node_ids_.begin();
   const bool is_source = rank <= node_ids_.size() - quorum;
-  const memory::WatchRequest request{
-      is_source ? memory::WatchMode::kBytes : memory::WatchMode::kDigests, report_interval_};
+  const memory::WatchRequest request{is_source ? memory::WatchMode::kBytes
+                                               : memory::WatchMode::kDigests};
   if (is_connected(node) && std::exchange(connections_[node.value].watch, request) != request) {
     send(node, request);
   }

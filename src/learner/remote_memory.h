@@ -67,8 +67,6 @@ class RemoteMemory {
     }
   }
 
-  // Sets WatchRequest::min_report_interval on every node.
-  void set_report_interval(Duration interval);
   // Sends a SyncRequest and returns its identifier.
   uint64_t start_sync(MemoryNodeId node);
   // Whether `node` has answered that request, or a later one, on its current link.
@@ -147,7 +145,6 @@ class RemoteMemory {
   std::vector<NodeView> views_;
   std::map<wire::MessageType, Bytes> standing_requests_;
   std::vector<std::weak_ptr<PendingRead>> reads_;
-  Duration report_interval_{0};
   uint64_t last_request_id_ = 0;
   uint64_t version_ = 0;
   Epoch epoch_;

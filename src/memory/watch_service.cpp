@@ -7,7 +7,6 @@ namespace {
 
 // Above the bulk limit plus the largest run, so only a watcher that has stopped reading reaches it.
 constexpr size_t kControlBacklogBytes = kBulkBacklogBytes + 2 * kMaxRunBytes + kMaxRegisterBytes;
-constexpr Duration kMaxReportInterval = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -31,9 +30,6 @@ void WatchService::handle_watch(wire::LinkId link, Principal watcher, const Watc
     watch->digests_end = newest.log.get_prefix(newest.published_length);
   }
   watch->mode = request.mode;
-  watch->min_report_interval =
-      std::clamp(request.min_report_interval, Duration::zero(), kMaxReportInterval);
-  watch->next_report_time = {};
   sorted_for_leader_.reset();
   watch->complete_version = 0;
 }
@@ -92,15 +88,10 @@ TimePoint WatchService::serve_watch(Watch& watch, uint64_t version, TimePoint no
     if (!report_control(watch)) {
       return kNoDeadline;
     }
-    if (now < watch.next_report_time && !watch.sync &&
-        watch.epoch == context_.state.get_published_control().epoch) {
-      return watch.next_report_time;
-    }
     if (!report_logs(watch)) {
       return kNoDeadline;
     }
     watch.complete_version = version;
-    watch.next_report_time = now + watch.min_report_interval;
   }
   if (watch.sync && watch.sync->position <= context_.state.get_store().get_committed_position()) {
     context_.host.send(watch.link, SyncReply{watch.sync->request_id});
@@ -115,11 +106,11 @@ void WatchService::collect_metrics(Metrics& metrics) const {
 }
 
 // Each send takes microseconds. An acknowledgment needs the MACs of followers, which have one more
-// hop to go, and then the leader's own. Subscribers follow, and watchers that can wait are last.
+// hop to go, and then the leader's own. Subscribers follow.
 void WatchService::sort_watches(ReplicaId leader) {
   const auto get_rank = [&](const Watch& watch) {
-    return std::tuple(watch.min_report_interval, watch.watcher.role != Role::kReplica,
-                      watch.watcher == to_principal(leader), watch.watcher.index);
+    return std::tuple(watch.watcher.role != Role::kReplica, watch.watcher == to_principal(leader),
+                      watch.watcher.index);
   };
   std::stable_sort(watches_.begin(), watches_.end(), [&](const Watch& left, const Watch& right) {
     return get_rank(left) < get_rank(right);

@@ -39,8 +39,6 @@ class WatchService {
     wire::LinkId link;
     Principal watcher;
     WatchMode mode = WatchMode::kTableOnly;
-    Duration min_report_interval{0};
-    TimePoint next_report_time;
     // The registers up to here are reported as digests, whatever the mode.
     LogPrefix digests_end;
     std::optional<PendingSync> sync;

@@ -110,9 +110,7 @@ enum class WatchMode : uint8_t {
 struct WatchRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 5;
   WatchMode mode = WatchMode::kDigests;
-  // The least time between two rounds of LogReports, except after a SyncRequest or a new epoch.
-  Duration min_report_interval{0};
-  FENCELINE_FIELDS(mode, min_report_interval)
+  FENCELINE_FIELDS(mode)
   bool operator==(const WatchRequest&) const = default;
 };
 

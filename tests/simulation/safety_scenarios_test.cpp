@@ -64,6 +64,22 @@ Bytes write_certificates_only(Principal /*peer*/, ByteView frame) {
   return write->first_index == 0 ? wire::encode_message(*write) : Bytes{};
 }
 
+Bytes append_heartbeats_to_certificate(Principal /*peer*/, ByteView frame) {
+  auto write = decode_frame<memory::WriteRequest>(frame);
+  if (!write || write->first_index != 0) {
+    return copy_bytes(frame);
+  }
+  Bytes registers;
+  for (const ByteView value : write->registers) {
+    memory::append_register(registers, value);
+  }
+  for (int count = 0; count < 500; ++count) {
+    memory::append_register(registers, wire::encode(write->epoch.term));
+  }
+  write->registers = {registers};
+  return wire::encode_message(*write);
+}
+
 Bytes drop_trim_requests(Principal /*peer*/, ByteView frame) {
   return decode_frame<memory::TrimRequest>(frame) ? Bytes{} : copy_bytes(frame);
 }
@@ -355,6 +371,7 @@ TEST_F(CrashOnlySafetyScenario, SecondProcessGetsNoGrantInAClaimedEpoch) {
   hold_messages<memory::FenceRequest>();
   network.disconnect_groups({&leader}, simulation.get_memory_nodes({0, 1}));
   network.disconnect_groups({&leader}, simulation.get_clients());
+  rewrite_frames(leader, append_heartbeats_to_certificate);
   leader.start();
   ASSERT_TRUE(simulation.run_until([&] { return !held_counts.empty(); }));
   leader.pause();

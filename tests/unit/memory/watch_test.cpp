@@ -62,20 +62,6 @@ TEST_F(WatchTest, SyncReplyFollowsTheReportsOfAllAppliedWrites) {
   EXPECT_EQ(get_reported_registers(kFirstEpoch), log.get_registers());
 }
 
-TEST_F(WatchTest, ReportIntervalDefersRegistersUntilItEndsOrIsRemoved) {
-  ScriptedLog log = start_log(1);
-  send_message(get_watcher(), WatchRequest{WatchMode::kBytes, 1s}, {0});
-  write_batches(log, 2);
-  EXPECT_EQ(get_reported_registers(kFirstEpoch).size(), 2);
-  run_for(1s);
-  EXPECT_EQ(get_reported_registers(kFirstEpoch), log.get_registers());
-
-  write_batches(log, 1);
-  EXPECT_NE(get_reported_registers(kFirstEpoch), log.get_registers());
-  start_watch(WatchMode::kBytes);
-  EXPECT_EQ(get_reported_registers(kFirstEpoch), log.get_registers());
-}
-
 TEST_F(WatchTest, FastEpochEchoesShareOneReport) {
   const ScriptedLog log = start_log(1);
   start_watch(WatchMode::kDigests);
