@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "config/cluster_config.h"
+#include "config/replaced_keys.h"
 #include "wire/endpoint.h"
 
 namespace fenceline::client {
@@ -41,6 +41,8 @@ struct ClientContext {
   crypto::PrivateKey key;
   // Can be empty.
   StreamSecretLoader load_stream_secret;
+  // Can be null.
+  config::ReplacedKeys* replaced_keys = nullptr;
   // Shared by `key` and the stream key. Order keys derive from it.
   crypto::Secret stream_secret;
   ClientCounters counters;

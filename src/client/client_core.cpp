@@ -19,9 +19,10 @@ Numbering select_numbering(const ClientOptions& options) {
 
 ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
                        const crypto::PrivateKey& key, ClientOptions options,
-                       StreamSecretLoader load_stream_secret, LeaseBinding lease_binding)
+                       StreamSecretLoader load_stream_secret, LeaseBinding lease_binding,
+                       config::ReplacedKeys* replaced_keys)
     : options_(std::move(options)),
-      context_{host, config, id, key, std::move(load_stream_secret)},
+      context_{host, config, id, key, std::move(load_stream_secret), replaced_keys},
       replicas_(context_),
       links_(context_, replicas_),
       selector_(context_, replicas_, links_, options_.has_standby_connections),

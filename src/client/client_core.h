@@ -11,10 +11,12 @@ namespace fenceline::client {
 
 class ClientCore final : public wire::Endpoint, SessionObserver {
  public:
-  // `host` and `config` must outlive the core. `lease_binding` implements `options.has_lease`.
+  // `host`, `config` and `replaced_keys` must outlive the core. `lease_binding` implements
+  // `options.has_lease`.
   ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
              const crypto::PrivateKey& key, ClientOptions options,
-             StreamSecretLoader load_stream_secret = {}, LeaseBinding lease_binding = {});
+             StreamSecretLoader load_stream_secret = {}, LeaseBinding lease_binding = {},
+             config::ReplacedKeys* replaced_keys = nullptr);
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 

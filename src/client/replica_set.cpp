@@ -67,6 +67,12 @@ ReplicaMask ReplicaSet::apply_presented_key(Principal peer, const wire::Certifie
 void ReplicaSet::set_node(ReplicaId id, const config::NodeConfig& node) {
   nodes_[id.value] = node;
   mac_keys_[id.value] = sequencer::derive_mac_key(context_.key, node.key, context_.config.id);
+  replaced_replicas_ &= ~to_mask(id);
+  if (config::ReplacedKeys* replaced_keys = context_.replaced_keys) {
+    // A read-only cluster directory must not stop trading.
+    std::ignore = replaced_keys->add_keys_below(id, node.key_version);
+    replaced_replicas_ |= replaced_keys->contains_key(id, node.key_version) ? to_mask(id) : 0;
+  }
 }
 
 crypto::Mac ReplicaSet::compute_mac(ReplicaId replica, ByteView message) const {
@@ -88,7 +94,7 @@ ReplicaMask ReplicaSet::verify_macs(ByteView message, ReplicaMask replicas, Byte
       valid_replicas |= to_mask({index});
     }
   }
-  return valid_replicas;
+  return valid_replicas & ~replaced_replicas_;
 }
 
 }  // namespace fenceline::client

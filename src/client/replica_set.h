@@ -39,6 +39,8 @@ class ReplicaSet {
 
   ClientContext& context_;
   uint32_t quorum_size_;
+  // An earlier client has learned that their keys in `nodes_` are replaced.
+  sequencer::ReplicaMask replaced_replicas_ = 0;
   std::array<std::optional<crypto::MacKey>, kMaxNodeCount> mac_keys_;
   std::vector<config::NodeConfig> nodes_;
 };

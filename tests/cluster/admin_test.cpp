@@ -3,6 +3,7 @@
 
 #include "command_fixture.h"
 #include "config/cluster_directory.h"
+#include "config/replaced_keys.h"
 
 namespace fenceline {
 namespace {
@@ -111,6 +112,9 @@ TEST_F(AdminTest, ClientWithAnOutdatedClusterFileReachesARekeyedReplica) {
 
   require_value(config::save_config(get_cluster().get_directory(), get_cluster().get_config()));
   submit_lines(0, "with the original file\n");
+  EXPECT_TRUE(config::ReplacedKeys(get_cluster().get_directory(), get_cluster().get_config().id)
+                  .contains_key(ReplicaId{2}, 0));
+  submit_lines(0, "with a key that is known to be replaced\n");
 }
 
 TEST_F(AdminTest, ReplacementFromAnOutdatedClusterFileIsRefused) {

@@ -40,7 +40,8 @@ class Client::Impl final : public client::Attachment {
               cluster_.impl_->config, id, key, guard_callbacks(std::move(options)),
               std::bind_front(load_stream_secret, cluster.impl_->directory,
                               cluster.impl_->config.stream_key, id),
-              {std::move(lease), [this] { get_host().request_poll(); }}) {
+              {std::move(lease), [this] { get_host().request_poll(); }},
+              cluster_.impl_->replaced_keys.get()) {
     if (shared_links_) {
       shared_links_->attach_core(core_);
       get_host().start(*shared_links_);

@@ -1,7 +1,7 @@
 // The state behind fenceline::Cluster.
 #pragma once
 
-#include "config/cluster_config.h"
+#include "config/replaced_keys.h"
 #include "fenceline/cluster.h"
 
 namespace fenceline {
@@ -9,6 +9,8 @@ namespace fenceline {
 struct Cluster::Impl {
   std::filesystem::path directory;
   config::ClusterConfig config;
+  std::unique_ptr<config::ReplacedKeys> replaced_keys =
+      std::make_unique<config::ReplacedKeys>(directory, config.id);
 };
 
 }  // namespace fenceline

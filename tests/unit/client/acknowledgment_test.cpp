@@ -1,5 +1,8 @@
 // What a client accepts as proof that an order is committed.
+#include "base/files.h"
 #include "client_fixture.h"
+#include "config/config_signatures.h"
+#include "harness/files.h"
 
 namespace fenceline::client {
 namespace {
@@ -99,6 +102,45 @@ TEST_F(AcknowledgmentTest, StandbyCannotDiscreditOrThrottleTheIngress) {
   cluster.deliver_frame(1, cluster.encode_acknowledgment(record, {0, 1, 2}));
   submit_orders({"b"});
   EXPECT_EQ(cluster.take_messages<Submission>(0).at(0).excluded_replicas, 0);
+}
+
+// The cluster file stays stale, and the scripted replicas keep using their replaced keys.
+class ReplacedKeysTest : public ClientTest {
+ protected:
+  void replace_three_keys(const std::filesystem::path& cluster_directory) {
+    cluster.replaced_keys.emplace(cluster_directory, cluster.get_config().id);
+    ASSERT_TRUE(believes_initial_keys());
+    for (ReplicaId id; id.value < 3; ++id.value) {
+      const config::RegistryChange change{
+          id.value + 1, config::make_replacement(cluster.get_config(), to_principal(id),
+                                                 crypto::PrivateKey::generate().get_public_key(),
+                                                 cluster.get_key(kOperatorPrincipal))};
+      cluster.connect_dialed_replicas();
+      cluster.get_client().poll();
+      cluster.deliver_message({cluster.get_ingress()},
+                              sequencer::NodeReplacements{{sign_as(kOperatorPrincipal, change)}});
+    }
+  }
+
+  bool believes_initial_keys() {
+    cluster.start_client();
+    EXPECT_TRUE(cluster.answer_queries());
+    return cluster.get_metric("answered_queries_total") > 0;
+  }
+};
+
+TEST_F(ReplacedKeysTest, LaterProcessDoesNotBelieveThem) {
+  const auto directory = harness::TemporaryDirectory::create().value();
+  replace_three_keys(directory.get_path());
+  cluster.replaced_keys.emplace(directory.get_path(), cluster.get_config().id);
+  EXPECT_FALSE(believes_initial_keys());
+}
+
+TEST_F(ReplacedKeysTest, ProcessRemembersThemIfTheDirectoryIsNotWritable) {
+  const auto directory = harness::TemporaryDirectory::create().value();
+  ASSERT_TRUE(write_file(directory.get_path() / "replaced-keys", "", FileAccess::kPublic));
+  replace_three_keys(directory.get_path());
+  EXPECT_FALSE(believes_initial_keys());
 }
 
 }  // namespace

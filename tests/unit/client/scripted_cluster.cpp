@@ -74,7 +74,8 @@ ClientCore& ScriptedCluster::start_client(ClientOptions options,
   };
   process_key_ = client_key_.get_public_key();
   client_ = std::make_unique<ClientCore>(*this, get_config(), kClient, client_key_,
-                                         std::move(options), std::move(load_stream_secret));
+                                         std::move(options), std::move(load_stream_secret),
+                                         LeaseBinding{}, replaced_keys ? &*replaced_keys : nullptr);
   connect_dialed_replicas();
   return *client_;
 }
@@ -266,7 +267,8 @@ void ScriptedCluster::send_answer(const sequencer::QueryRequest& request, const 
                                   const ReplicaIndexes& witnesses) {
   const Bytes encoded_answer = wire::encode(answer);
   const auto [replicas, macs] = compute_macs(
-      sequencer::compute_answer_digest(kClient, wire::encode(request.query), encoded_answer), witnesses);
+      sequencer::compute_answer_digest(kClient, wire::encode(request.query), encoded_answer),
+      witnesses);
   deliver_message({get_ingress()},
                   sequencer::QueryReply{request.request_id, encoded_answer, replicas, macs});
 }

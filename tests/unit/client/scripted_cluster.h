@@ -109,6 +109,7 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
 
   WallTime wall_time{std::chrono::hours(1)};
   size_t backlog_bytes = 0;
+  std::optional<config::ReplacedKeys> replaced_keys;
   uint32_t submission_interval_us = 0;
   // The key that the client expects of each replica that it dials.
   std::map<uint32_t, crypto::PublicKey> dialed_keys;
