@@ -24,18 +24,36 @@ compare the value in the TLS handshake, which covers both cases in one check.
 
 ## What a stale file or one checkpoint can do
 
-These follow from reading the code; no test shows them.
-
 | Reader | Effect of a stale cluster file |
 |---|---|
 | Memory node | None once it has learned the replacement, which it stores. An empty one takes it from its peers |
 | Replica, subscriber | None on decisions. Certificates are checked with the keys that the copy's memory node reports before its logs |
 | Client | It counts a replaced key until a correct replica reports the replacement. A false acknowledgment needs three leaked keys of that file, but they need not be current at the same time |
 
-The client's case is open. Binding MACs to a membership version does not help, because the forged quorum has no correct
-member. A client would have to ask a memory majority, or store the keys that it learns.
+### Replaced keys
 
-A reader that starts from a checkpoint believes one memory node. Within the fault model that is sound: nodes do not lie, and
-since the grant's removal they install only what w replicas signed. The threat model also claimed that orders stay
-unforgeable if a node or three replicas lie. That was wrong, because the checkpoint names the clients' keys. To make it true,
-the state would have to carry the operator's signature on each key.
+Every `Client` started from the file, so even each new login at a running gateway believed replaced keys again.
+
+| Option | Result |
+|---|---|
+| Bind MACs to a membership version | The forged quorum has no correct member |
+| Wait for more than w replicas | Two may be down |
+| Confirm the keys with a memory majority | Clients would need links to memory nodes, whose keys in that file are as stale |
+| Rewrite `cluster.toml` | Concurrent processes can lose an update, and deploying the old file undoes it |
+| One empty file for each replaced key | Chosen. It only grows and needs no lock. With a read-only directory it lasts for the process |
+
+A client that has never reached a correct replica since the replacements cannot be protected: the holder of w keys
+of its file can show it exactly what the cluster would have shown without them.
+
+### Checkpoints
+
+A reader believed one memory node's checkpoint, and so the client keys in it. It now checks the state's digest and the
+w signatures. Three kinds of valid checkpoint have none that verify: the first of a generation, one under a version 1
+grant, and one in a backup from before a replacement that only `cluster.toml` still shows.
+
+| Option for those | Result |
+|---|---|
+| Refuse them | Stored history no longer opens |
+| Store the operator's signature with each client key | Version 1 checkpoints have none, and a forger could claim that origin |
+| Require equal copies on two nodes | Nodes keep different checkpoints, so a tolerated fault could block a replay |
+| Accept one after a memory majority has offered no signed one | Chosen. It costs two more reads in those cases |
