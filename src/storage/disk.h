@@ -27,10 +27,12 @@ constexpr uint64_t align_up(uint64_t value, uint64_t alignment) {
   return align_down(value + alignment - 1, alignment);
 }
 
-// The effect of an operation is durable when it completes.
+// The effect of an operation is durable when it completes. kPrewrite has none.
 enum class DiskOperation : uint8_t {
   // Writes `data` at `offset` of an existing file. Both are multiples of kPageBytes.
   kWrite,
+  // The same without a sync, for `data` of zeros where the file already reads as zeros.
+  kPrewrite,
   // Atomically creates or replaces the file: `data`, then allocated zeros up to `size`.
   kCreate,
   // Reads `size` bytes at `offset`, or fewer at the end of the file.
@@ -56,7 +58,7 @@ struct DiskRequest {
   uint64_t size = 0;
   // Must stay valid until the request completes.
   ByteView data;
-  // A hint for DiskQueue::kCommit: a reply waits for this write, and its blocks are prewritten.
+  // A hint for DiskQueue::kCommit: a reply waits for this write.
   bool is_urgent = false;
 };
 
@@ -65,7 +67,7 @@ struct DiskRequest {
 enum class DiskQueue : uint8_t {
   kCommit,      // Log writes, one at a time.
   kManifest,    // Manifest writes.
-  kAllocation,  // Segment creation.
+  kAllocation,  // Segment creation and prewrites.
   kRemoval,     // Segment removal.
   kRead,        // Log reads and space queries.
 };

@@ -9,8 +9,6 @@ namespace {
 
 // A group is closed when it reaches this size.
 constexpr size_t kFullGroupBytes = 512 * kKiB;
-// Larger chunks delay the commits of other nodes on the same disk for longer.
-constexpr size_t kMaxPrewriteChunkBytes = 256 * kKiB;
 // With Durability::kMemory, the longest time for which a committed record waits for its sync.
 constexpr Duration kMemorySyncInterval = std::chrono::milliseconds(10);
 // With Durability::kDisk, the same for a deferred record. It is above the default heartbeat
@@ -27,15 +25,12 @@ LogWriter::LogWriter(Disk& disk, HighWaterMark& mark, const LogLayout& layout,
     : disk_(disk),
       mark_(mark),
       layout_(layout),
-      prewrite_chunk_bytes_(options.durability == config::Durability::kDisk
-                                ? layout.get_scaled_size(8, kMaxPrewriteChunkBytes)
-                                : 0),
+      is_sync_urgent_(options.durability == config::Durability::kDisk),
+      prewriter_(disk, layout),
       open_group_{.begin = end},
       committed_position_(end),
       durable_position_(end),
-      background_sync_interval_(options.durability == config::Durability::kDisk
-                                    ? kDeferredSyncInterval
-                                    : kMemorySyncInterval) {}
+      background_sync_interval_(is_sync_urgent_ ? kDeferredSyncInterval : kMemorySyncInterval) {}
 
 std::optional<Position> LogWriter::append(std::initializer_list<ByteView> parts,
                                           AppendPriority priority, Position allocated_end) {
@@ -76,7 +71,7 @@ void LogWriter::request_sync(Position position) {
   requested_sync_position_ = std::max(requested_sync_position_, position);
 }
 
-TimePoint LogWriter::poll(TimePoint now) {
+TimePoint LogWriter::poll(TimePoint now, Position allocated_end) {
   stage_groups(now);
   if (retry_.update_delay(now)) {
     return retry_.get_retry_time();
@@ -92,10 +87,12 @@ TimePoint LogWriter::poll(TimePoint now) {
       deadline = next_background_sync_time_;
     }
   }
-  if (!is_write_in_flight_ && !closed_groups_.empty()) {
+  if (!is_write_in_flight_ && !closed_groups_.empty() &&
+      !prewriter_.is_blocking(closed_groups_.front().get_end())) {
     retry_.record_submission(now);
     submit_oldest_group();
   }
+  prewriter_.poll(now, get_append_position(), allocated_end);
   return deadline;
 }
 
@@ -119,27 +116,11 @@ Position LogWriter::get_trailer_end() const {
 void LogWriter::close_group(Position end) {
   trailer_bytes_ += end - get_append_position();
   append_trailer(open_group_.bytes, durable_position_, get_append_position(), end, layout_.salt);
-  add_prewrite(open_group_);
   closed_groups_.push_back(std::exchange(open_group_, {.begin = end}));
   if (!spare_buffers_.empty()) {
     open_group_.bytes = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();
   }
-}
-
-void LogWriter::add_prewrite(Group& group) {
-  const Position end = group.get_end();
-  // After a group of half a chunk, the zeros would cost more than the few syncs that they speed up.
-  if (end <= prewritten_end_ || group.bytes.size() >= prewrite_chunk_bytes_ / 2) {
-    return;
-  }
-  // All nodes' logs grow in step. The random salt offsets their chunks, so that their slower writes
-  // do not coincide and a quorum need not wait for them.
-  const uint64_t phase = align_down(layout_.salt % prewrite_chunk_bytes_, kPageBytes);
-  prewritten_end_ = std::min(align_up(end + phase, prewrite_chunk_bytes_) - phase,
-                             layout_.get_segment_end(group.begin));
-  group.prewrite_bytes = prewritten_end_ - end;
-  group.bytes.resize(prewritten_end_ - group.begin);
 }
 
 bool LogWriter::is_sync_due(TimePoint now) const {
@@ -151,7 +132,7 @@ void LogWriter::submit_oldest_group() {
   is_write_in_flight_ = true;
   const Group& group = closed_groups_.front();
   DiskRequest request = layout_.make_write_request(group.begin, group.bytes);
-  request.is_urgent = group.prewrite_bytes == 0 && group.get_end() <= prewritten_end_;
+  request.is_urgent = is_sync_urgent_;
   disk_.submit(DiskQueue::kCommit, std::move(request),
                [this](const Result<Bytes>& result) { complete_write(result); });
 }
@@ -165,7 +146,10 @@ void LogWriter::complete_write(const Result<Bytes>& result) {
   retry_.record_success();
   Group& group = closed_groups_.front();
   ++sync_count_;
-  synced_bytes_ += group.get_records().size();
+  synced_bytes_ += group.bytes.size();
+  if (is_sync_urgent_) {
+    prewriter_.record_commit(group.bytes.size());
+  }
   durable_position_ = group.get_end();
   if (spare_buffers_.size() < kMaxSpareBufferCount &&
       group.bytes.capacity() <= kMaxSpareBufferBytes) {
@@ -200,7 +184,7 @@ bool LogWriter::stage_group(const Group& group) {
   if (group.get_end() <= committed_position_) {
     return true;
   }
-  if (!mark_.stage_bytes(group.get_records().subspan(committed_position_ - group.begin))) {
+  if (!mark_.stage_bytes(ByteView(group.bytes).subspan(committed_position_ - group.begin))) {
     return false;
   }
   committed_position_ = group.get_end();

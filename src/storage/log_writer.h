@@ -1,9 +1,6 @@
 // Group commit. Appended records collect in an open group; a trailer closes the group at a page
 // boundary, and one synced write stores it. Groups share no page, and one is in flight at a time.
 //
-// With Durability::kDisk, a write that reaches unwritten blocks also *prewrites* the next ones with
-// zeros. The syncs that follow then update no file-system metadata (journal/disk-writes.md).
-//
 // Invariant: durable position <= committed position <= append position, and the mark covers both
 // of the former before a getter returns them.
 // Thread: the store's.
@@ -13,6 +10,7 @@
 
 #include "storage/high_water_mark.h"
 #include "storage/layout.h"
+#include "storage/prewriter.h"
 #include "storage/retry_state.h"
 #include "storage/store.h"
 
@@ -32,31 +30,26 @@ class LogWriter {
   void request_commit() { requested_commit_position_ = get_append_position(); }
   // Syncs the records below `position` without the delay of Durability::kMemory.
   void request_sync(Position position);
-  TimePoint poll(TimePoint now);
+  TimePoint poll(TimePoint now, Position allocated_end);
 
   [[nodiscard]] size_t get_max_payload_bytes() const;
   [[nodiscard]] Position get_append_position() const { return open_group_.get_end(); }
   [[nodiscard]] Position get_committed_position() const { return committed_position_; }
   [[nodiscard]] Position get_durable_position() const { return durable_position_; }
   [[nodiscard]] const RetryState& get_retry_state() const { return retry_; }
+  [[nodiscard]] const Prewriter& get_prewriter() const { return prewriter_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
   struct Group {
     Position begin = 0;
-    // The records, and then the prewritten zeros.
     Bytes bytes;
-    size_t prewrite_bytes = 0;
 
-    [[nodiscard]] ByteView get_records() const {
-      return ByteView(bytes).first(bytes.size() - prewrite_bytes);
-    }
-    [[nodiscard]] Position get_end() const { return begin + get_records().size(); }
+    [[nodiscard]] Position get_end() const { return begin + bytes.size(); }
   };
 
   [[nodiscard]] Position get_trailer_end() const;
   void close_group(Position end);
-  void add_prewrite(Group& group);
   [[nodiscard]] bool is_sync_due(TimePoint now) const;
   void submit_oldest_group();
   void complete_write(const Result<Bytes>& result);
@@ -67,9 +60,9 @@ class LogWriter {
   Disk& disk_;
   HighWaterMark& mark_;
   LogLayout layout_;
-  // 0 with Durability::kMemory, where no reply waits for a sync.
-  size_t prewrite_chunk_bytes_;
-  Position prewritten_end_ = 0;
+  // False with Durability::kMemory, where no reply waits for a sync.
+  bool is_sync_urgent_;
+  Prewriter prewriter_;
   // The closed groups that are not durable, in log order.
   std::deque<Group> closed_groups_;
   Group open_group_;

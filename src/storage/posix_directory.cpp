@@ -119,6 +119,7 @@ Result<Bytes> PosixDirectory::execute(const DiskRequest& request) const {
     case DiskOperation::kQuerySpace:
       return query_space(request.file_name);
     case DiskOperation::kWrite:
+    case DiskOperation::kPrewrite:
       result = write_file(request);
       break;
     case DiskOperation::kCreate:
@@ -196,7 +197,8 @@ Result<Bytes> PosixDirectory::read_file(const DiskRequest& request) const {
 }
 
 Result<> PosixDirectory::write_file(const DiskRequest& request) const {
-  const FileDescriptor file = open_file(request.file_name, O_WRONLY | O_DSYNC);
+  const int sync_flag = request.operation == DiskOperation::kPrewrite ? 0 : O_DSYNC;
+  const FileDescriptor file = open_file(request.file_name, O_WRONLY | sync_flag);
   if (!file.is_open() || !write_all(file, request.offset, request.data)) {
     return make_file_error("write", request.file_name);
   }

@@ -66,7 +66,8 @@ class SegmentStore final : public Store {
   TimePoint poll(TimePoint now) override {
     poll_time_ = now;
     disk_.run_callbacks();
-    const TimePoint writer_deadline = writer_.poll(now);
+    const TimePoint writer_deadline =
+        writer_.poll(now, manifest_.get_durable().get_allocated_end());
     apply_pending_updates();
     const TimePoint allocator_deadline = allocator_.poll(now, get_append_position());
     const TimePoint manifest_deadline = manifest_.poll(now, get_durable_position());
@@ -160,9 +161,9 @@ class SegmentStore final : public Store {
   // Further calls merge into the last update. The first keeps its position, so it cannot starve.
   static constexpr size_t kMaxPendingUpdateCount = 2;
 
-  std::array<const RetryState*, 4> get_retry_states() const {
+  std::array<const RetryState*, 5> get_retry_states() const {
     return {&writer_.get_retry_state(), &manifest_.get_retry_state(), &allocator_.get_retry_state(),
-            &probe_.get_retry_state()};
+            &probe_.get_retry_state(), &writer_.get_prewriter().get_retry_state()};
   }
 
   PendingUpdate& add_pending_update() {
