@@ -5,10 +5,34 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <bit>
 
 #include "base/check.h"
 
 namespace fenceline::storage {
+namespace {
+
+// Writes through an open descriptor succeed after the file is deleted. Reopening reports that.
+constexpr Duration kReopenInterval = std::chrono::milliseconds(100);
+
+// An AIO context is the address of its completion ring, which starts with these fields (fs/aio.c).
+struct CompletionRingHeader {
+  uint32_t id;
+  uint32_t capacity;
+  std::atomic<uint32_t> head;
+  std::atomic<uint32_t> tail;
+  uint32_t magic;
+};
+constexpr uint32_t kCompletionRingMagic = 0xa10a10a1;
+
+// The test with which libaio saves a call of io_getevents.
+bool is_completion_ring_empty(aio_context_t context) {
+  const auto* ring = std::bit_cast<const CompletionRingHeader*>(context);
+  return ring->magic == kCompletionRingMagic && ring->head == ring->tail;
+}
+
+}  // namespace
 
 AsyncWriter::AsyncWriter(const PosixDirectory& directory, const FileDescriptor& completion_event,
                          DiskWorker& fallback_worker)
@@ -29,7 +53,8 @@ void AsyncWriter::submit(DiskRequest request, DiskCallback callback) {
 
 void AsyncWriter::run_callback() {
   io_event event{};
-  if (!write_in_flight_ || ::syscall(SYS_io_getevents, context_, 0L, 1L, &event, nullptr) != 1) {
+  if (!write_in_flight_ || is_completion_ring_empty(context_) ||
+      ::syscall(SYS_io_getevents, context_, 0L, 1L, &event, nullptr) != 1) {
     return;
   }
   Write write = *std::exchange(write_in_flight_, std::nullopt);
@@ -45,6 +70,8 @@ void AsyncWriter::cancel_request() {
     ::syscall(SYS_io_destroy, std::exchange(context_, 0));
   }
   write_in_flight_.reset();
+  // The recovery of the next store can replace the file.
+  file_name_.clear();
 }
 
 bool AsyncWriter::start_write(const DiskRequest& request) {
@@ -53,12 +80,11 @@ bool AsyncWriter::start_write(const DiskRequest& request) {
       (context_ == 0 && ::syscall(SYS_io_setup, 1, &context_) != 0)) {
     return false;
   }
-  const FileDescriptor file =
-      directory_.open_file(request.file_name, O_WRONLY | O_DSYNC | O_DIRECT);
+  select_file(request.file_name);
   std::copy(request.data.begin(), request.data.end(), buffer.begin());
   iocb control{.aio_rw_flags = RWF_NOWAIT,
                .aio_lio_opcode = IOCB_CMD_PWRITE,
-               .aio_fildes = static_cast<uint32_t>(file.get()),
+               .aio_fildes = static_cast<uint32_t>(file_.get()),
                .aio_buf = reinterpret_cast<uintptr_t>(buffer.data()),
                .aio_nbytes = request.data.size(),
                .aio_offset = static_cast<int64_t>(request.offset),
@@ -66,6 +92,15 @@ bool AsyncWriter::start_write(const DiskRequest& request) {
                .aio_resfd = static_cast<uint32_t>(completion_event_.get())};
   iocb* controls = &control;
   return ::syscall(SYS_io_submit, context_, 1L, &controls) == 1;
+}
+
+void AsyncWriter::select_file(const std::string& file_name) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (file_name != file_name_ || now >= reopen_time_) {
+    file_name_ = file_name;
+    file_ = directory_.open_file(file_name, O_WRONLY | O_DSYNC | O_DIRECT);
+    reopen_time_ = now + kReopenInterval;
+  }
 }
 
 }  // namespace fenceline::storage

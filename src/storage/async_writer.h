@@ -10,6 +10,7 @@
 
 #include <optional>
 
+#include "base/time.h"
 #include "storage/disk_worker.h"
 #include "storage/transfer_buffer.h"
 
@@ -37,12 +38,16 @@ class AsyncWriter {
   };
 
   [[nodiscard]] bool start_write(const DiskRequest& request);
+  void select_file(const std::string& file_name);
 
   const PosixDirectory& directory_;
   const FileDescriptor& completion_event_;
   DiskWorker& fallback_worker_;
   // Created on first use, because destroying one takes tens of milliseconds.
   aio_context_t context_ = 0;
+  std::string file_name_;
+  FileDescriptor file_;
+  TimePoint reopen_time_;
   TransferBuffer buffer_;
   std::optional<Write> write_in_flight_;
 };

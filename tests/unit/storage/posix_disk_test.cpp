@@ -126,6 +126,11 @@ TEST_F(PosixDiskTest, UrgentWritesSignalTheirCompletionAndReportErrors) {
     ASSERT_EQ(disk->execute({DiskOperation::kRead, "file", 0, data.size()}), data);
   }
   EXPECT_EQ(write_urgently("other", Bytes(kPageBytes)).error().code, ErrorCode::kNotFound);
+
+  ASSERT_TRUE(write_urgently("file", Bytes(kPageBytes)));
+  std::filesystem::remove(root / "data" / "file");
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_FALSE(write_urgently("file", Bytes(kPageBytes)));
 }
 
 TEST_F(PosixDiskTest, DataDirectoryHasOneUser) {
