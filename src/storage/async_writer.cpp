@@ -82,8 +82,7 @@ bool AsyncWriter::start_write(const DiskRequest& request) {
   }
   select_file(request.file_name);
   std::copy(request.data.begin(), request.data.end(), buffer.begin());
-  iocb control{.aio_rw_flags = RWF_NOWAIT,
-               .aio_lio_opcode = IOCB_CMD_PWRITE,
+  iocb control{.aio_lio_opcode = IOCB_CMD_PWRITE,
                .aio_fildes = static_cast<uint32_t>(file_.get()),
                .aio_buf = reinterpret_cast<uintptr_t>(buffer.data()),
                .aio_nbytes = request.data.size(),

@@ -1,8 +1,9 @@
 // Starts a synced write from the calling thread with Linux AIO. A commit then needs no hand-off to
 // a worker thread, and none of that thread's three wake-ups (journal/disk-writes.md).
 //
-// It is only a fast path. It never waits for the disk, and passes every write that the kernel
-// declines or fails to a worker, which repeats it and reports any error.
+// It is only a fast path: a worker repeats every write that fails, and reports any error. The
+// submission never waits for the data, but can wait for the file system's journal to update the
+// modification time. RWF_NOWAIT does not prevent that on ext4, and makes XFS decline such writes.
 // Limit: one write at a time. Thread: the store's.
 #pragma once
 
