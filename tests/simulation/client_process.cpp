@@ -12,8 +12,9 @@ size_t ClientProcess::submit_orders(size_t order_count, size_t payload_bytes,
     if (!order_number) {
       break;
     }
-    pending_orders_[*order_number] =
-        history.record_submission(get_index(), incarnation_, *order_number, std::move(payload));
+    pending_orders_[*order_number] = {
+        history.record_submission(get_index(), incarnation_, *order_number, std::move(payload)),
+        start_timer(checker::Operation::kOrder)};
   }
   return accepted_count;
 }
@@ -24,7 +25,8 @@ void ClientProcess::read_slot(uint64_t slot) {
   }
   ++pending_read_count_;
   const uint64_t known_slot = environment_.history.get_known_slot();
-  core_->read_slot(slot, [this, known_slot, slot](const Result<SlotContent>& content) {
+  const WaitTimer timer = start_timer(checker::Operation::kRead);
+  core_->read_slot(slot, [this, timer, known_slot, slot](const Result<SlotContent>& content) {
     --pending_read_count_;
     environment_.history.record_slot_read(known_slot, slot, content);
   });
@@ -36,10 +38,11 @@ void ClientProcess::read_latest_slot() {
   }
   ++pending_read_count_;
   const uint64_t known_slot = environment_.history.get_known_slot();
-  core_->read_latest_slot([this, known_slot](const Result<uint64_t>& slot) {
+  const WaitTimer timer = start_timer(checker::Operation::kRead);
+  core_->read_latest_slot([this, timer, known_slot](const Result<uint64_t>& slot) {
     --pending_read_count_;
     if (slot) {
-      environment_.history.record_latest_slot(get_name(), known_slot, *slot);
+      environment_.history.record_latest_slot(get_index(), known_slot, *slot);
     }
   });
 }
@@ -75,7 +78,11 @@ wire::Endpoint* ClientProcess::create_endpoint() {
   ClientOptions options = options_;
   is_read_only_ = options.is_read_only;
   options.should_resume = incarnation_++ > 0;
+  if (!is_read_only_) {
+    session_timer_ = start_timer(checker::Operation::kSession);
+  }
   options.on_ready = [this](uint64_t last_order_number) {
+    session_timer_.reset();
     write_trace(fmt::format("ready after order number {}", last_order_number));
     environment_.history.record_resumption(get_index(), incarnation_, last_order_number,
                                            get_metric("bounded_resumptions_total") > 0);
@@ -84,6 +91,7 @@ wire::Endpoint* ClientProcess::create_endpoint() {
   options.on_closed = [this](const Error& error) {
     write_trace("closed: " + error.message);
     close_error_ = error;
+    session_timer_.reset();
   };
   const auto load_stream_secret = [this](const crypto::PublicKey& client_key) {
     const auto key = retired_keys_.find(client_key);
@@ -110,6 +118,7 @@ wire::Endpoint* ClientProcess::create_endpoint() {
 void ClientProcess::destroy_endpoint() {
   core_.reset();
   shared_links_.reset();
+  session_timer_.reset();
   pending_orders_.clear();
   pending_read_count_ = 0;
   close_error_.reset();
@@ -134,7 +143,7 @@ void ClientProcess::record_outcome(const OrderOutcome& outcome) {
                                           get_name(), outcome.order_number);
     return;
   }
-  environment_.history.record_outcome(order->second, outcome);
+  environment_.history.record_outcome(order->second.history_index, outcome);
   if (outcome.error != nullptr) {
     order_error_ = *outcome.error;
   }

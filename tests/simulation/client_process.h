@@ -56,12 +56,20 @@ class ClientProcess final : public Process {
   [[nodiscard]] client::ClientCore& get_core() { return *core_; }
 
  private:
+  struct PendingOrder {
+    size_t history_index = 0;
+    WaitTimer timer;
+  };
+
   wire::Endpoint* create_endpoint() override;
   void destroy_endpoint() override;
   void on_frame_sent(ByteView frame) override;
 
   // Returns whether the core can take a call, and if so schedules the round that follows it.
   [[nodiscard]] bool prepare_call();
+  [[nodiscard]] WaitTimer start_timer(checker::Operation operation) {
+    return environment_.history.get_waits().start_timer(operation, get_index());
+  }
   void record_outcome(const OrderOutcome& outcome);
 
   Environment environment_;
@@ -72,8 +80,9 @@ class ClientProcess final : public Process {
   std::map<crypto::PublicKey, crypto::PrivateKey> retired_keys_;
   uint32_t incarnation_ = 0;
   bool is_read_only_ = false;
-  // From order number to index in the history.
-  std::map<uint64_t, size_t> pending_orders_;
+  WaitTimer session_timer_;
+  // By order number.
+  std::map<uint64_t, PendingOrder> pending_orders_;
   size_t pending_read_count_ = 0;
   std::optional<Error> close_error_;
   std::optional<Error> order_error_;

@@ -115,6 +115,7 @@ TEST(ClientScenario, ClientThatIsCutOffBeyondRetentionGetsAnError) {
   simulation.start_load({.max_payload_bytes = 2 * kKiB});
   simulation.run_for(15s);
   simulation.heal();
+  simulation.end_outage();
   ASSERT_TRUE(simulation.wait_until([&] { return client.get_close_error().has_value(); }));
   EXPECT_EQ(client.get_close_error()->code, ErrorCode::kOutOfRetention);
   EXPECT_EQ(simulation.get_history().get_orders().front().status, OrderStatus::kUnknown);

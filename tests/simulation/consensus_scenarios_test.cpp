@@ -237,6 +237,7 @@ TEST_P(CutDuringOpening, ServiceResumesAfterHealing) {
 
   simulation.run_for(cut == Cut::kReplicasAndMemory ? 60s : 1s);
   simulation.get_network().heal();
+  simulation.end_outage();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
@@ -267,6 +268,9 @@ TEST_F(ConsensusScenario, OpeningSlowerThanTheTimeoutCausesNoElectionLoop) {
 
   simulation.run_for(6s);
   EXPECT_EQ(simulation.get_epoch().term, settled_term);
+  // All five replicas are slow, so only the recovery from this load is timed.
+  simulation.stop_load();
+  simulation.end_outage();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

@@ -45,17 +45,15 @@ void History::record_outcome(size_t order_index, const OrderOutcome& outcome) {
   OrderRecord& order = orders_[order_index];
   order.status = outcome.status;
   order.latency = scheduler_.get_time() - order.submit_time;
-  if (outcome.status != OrderStatus::kCommitted) {
-    return;
+  if (outcome.status == OrderStatus::kCommitted) {
+    order.acknowledged_slot = outcome.slot;
+    order.message_delays = outcome.message_delays;
+    order.memory_round_trips = outcome.memory_round_trips;
+    ++acknowledged_count_;
+    known_slot_ = std::max(known_slot_, outcome.slot);
   }
-  order.acknowledged_slot = outcome.slot;
-  order.message_delays = outcome.message_delays;
-  order.memory_round_trips = outcome.memory_round_trips;
-  ++acknowledged_count_;
-  known_slot_ = std::max(known_slot_, outcome.slot);
-  if (outcome.slot <= order.known_slot) {
-    report_violation("P4: order {} is acknowledged at slot {}, but slot {} preceded its submission",
-                     order_index, outcome.slot, order.known_slot);
+  if (outcome.status != OrderStatus::kUnknown) {
+    check_batch(checker::ClientBatch{.orders = {make_order_record(order_index)}});
   }
 }
 
@@ -64,34 +62,25 @@ void History::record_resumption(uint32_t client, uint32_t incarnation, uint64_t 
   resumptions_.push_back({client, incarnation, last_order_number, is_upper_bound});
 }
 
-void History::record_delivery(std::string_view subscriber, const DeliveredOrder& order) {
-  const SlotRecord record{order.client_id, order.timestamp_ns, find_order(order)};
-  if (!order.is_void && !record.order_index) {
-    report_violation("P7: {} got an order at slot {} that client {} never submitted", subscriber,
-                     order.slot, order.client_id);
-  }
-  const auto [slot, is_new] = slots_.emplace(order.slot, record);
-  if (slot->second != record) {
-    report_violation("P2: {} disagrees with an earlier delivery of slot {}", subscriber,
-                     order.slot);
-  }
-  if (!is_new || !record.order_index) {
-    return;
-  }
-  uint64_t& delivered_slot = orders_[*record.order_index].delivered_slot;
-  if (delivered_slot != 0) {
-    report_violation("P6: order {} is delivered at slots {} and {}", *record.order_index,
-                     delivered_slot, order.slot);
-  }
-  delivered_slot = order.slot;
+uint32_t History::add_stream(uint64_t from_slot) {
+  stream_start_slots_.push_back(from_slot);
+  return stream_start_slots_.size() - 1;
 }
 
-void History::record_latest_slot(std::string_view reader, uint64_t known_slot, uint64_t slot) {
-  ++completed_read_count_;
-  if (slot < known_slot) {
-    report_violation("P4: {} read latest slot {} after slot {} was acknowledged", reader, slot,
-                     known_slot);
+void History::record_delivery(uint32_t stream_index, const DeliveredOrder& order) {
+  const SlotRecord record{order.client_id, order.timestamp_ns, find_order(order)};
+  checker::DeliveryRecord delivery = make_delivery_record(order.slot, record);
+  delivery.is_void = order.is_void;
+  delivery.is_payload_expected = order.is_void || record.order_index;
+  check_batch(checker::StreamBatch{stream_index, stream_start_slots_[stream_index], {delivery}});
+  if (slots_.emplace(order.slot, record).second && record.order_index) {
+    orders_[*record.order_index].delivered_slot = order.slot;
   }
+}
+
+void History::record_latest_slot(uint32_t reader, uint64_t known_slot, uint64_t slot) {
+  ++completed_read_count_;
+  check_batch(checker::ClientBatch{.latest_reads = {{reader, known_slot, slot}}});
   max_read_slot_ = std::max(max_read_slot_, slot);
 }
 
@@ -146,6 +135,12 @@ void History::record_signed_base(Epoch epoch, uint64_t batch_count) {
   }
 }
 
+void History::report_violations(const std::vector<checker::Violation>& violations) {
+  for (const auto& [promise, evidence] : violations) {
+    report_violation("{}: {}", promise, evidence);
+  }
+}
+
 void History::check_complete_stream() {
   const uint64_t last_slot = slots_.empty() ? 0 : slots_.rbegin()->first;
   if (max_read_slot_ > last_slot) {
@@ -153,8 +148,7 @@ void History::check_complete_stream() {
                      last_slot);
   }
   check_outcomes();
-  check_submission_order();
-  check_timestamps();
+  check_skipped_orders();
   check_slot_reads();
   check_resumptions();
 }
@@ -190,53 +184,59 @@ std::optional<size_t> History::find_order(const DeliveredOrder& order) const {
   return index;
 }
 
-void History::check_outcomes() {
-  for (size_t index = 0; index < orders_.size(); ++index) {
-    const OrderRecord& order = orders_[index];
-    if (order.status == OrderStatus::kCommitted &&
-        order.delivered_slot != order.acknowledged_slot) {
-      report_violation("P1: order {} is acknowledged at slot {}, but its delivered slot is {}",
-                       index, order.acknowledged_slot, order.delivered_slot);
-    }
-    if (order.status == OrderStatus::kRefused && order.delivered_slot != 0) {
-      report_violation("P6: order {} is refused, but delivered at slot {}", index,
-                       order.delivered_slot);
-    }
-  }
+// A restarted client reuses order numbers, so the checker gets each order's index, counted from 1.
+checker::OrderRecord History::make_order_record(size_t index) const {
+  using enum checker::OrderResult;
+  const OrderRecord& order = orders_[index];
+  const checker::OrderResult final_result =
+      order.status == OrderStatus::kCommitted ? kAcknowledged : kRefused;
+  return {.client = order.client,
+          .result = order.status == OrderStatus::kUnknown ? kUnresolved : final_result,
+          .order_number = index + 1,
+          .slot = order.acknowledged_slot,
+          .preceding_slot = order.known_slot,
+          .scheduled_time = order.submit_time};
 }
 
-void History::check_submission_order() {
-  struct ClientProgress {
-    uint64_t last_slot = 0;
-    // An order that is neither refused nor delivered blocks the later ones of its process.
-    std::optional<uint32_t> blocked_incarnation;
-  };
-  std::map<uint32_t, ClientProgress> clients;
+checker::DeliveryRecord History::make_delivery_record(uint64_t slot,
+                                                      const SlotRecord& record) const {
+  return {.client = record.client,
+          .is_void = !record.order_index,
+          .order_number = record.order_index ? *record.order_index + 1 : 0,
+          .slot = slot,
+          .timestamp_ns = record.timestamp_ns,
+          .time = scheduler_.get_time()};
+}
+
+// Finishes a copy of the checker, since the simulation may continue.
+void History::check_outcomes() {
+  checker::ClientBatch unresolved;
   for (size_t index = 0; index < orders_.size(); ++index) {
-    const OrderRecord& order = orders_[index];
-    ClientProgress& progress = clients[order.client];
-    if (order.delivered_slot == 0) {
-      if (order.status != OrderStatus::kRefused) {
-        progress.blocked_incarnation = order.incarnation;
-      }
-      continue;
+    if (orders_[index].status == OrderStatus::kUnknown) {
+      unresolved.orders.push_back(make_order_record(index));
     }
-    if (order.delivered_slot < progress.last_slot ||
-        progress.blocked_incarnation == order.incarnation) {
-      report_violation("P6: order {} at slot {} overtook an earlier order of client {}", index,
+  }
+  checker::StreamBatch stream{.is_complete = true};
+  for (const auto& [slot, record] : slots_) {
+    stream.deliveries.push_back(make_delivery_record(slot, record));
+  }
+  checker::HistoryChecker final_checker = checker_;
+  final_checker.add_batch(unresolved);
+  final_checker.add_batch(stream);
+  report_violations(final_checker.finish_check());
+}
+
+// An order that is neither refused nor delivered blocks the later ones of its process.
+void History::check_skipped_orders() {
+  std::map<uint32_t, std::optional<uint32_t>> blocked_incarnations;
+  for (const OrderRecord& order : orders_) {
+    std::optional<uint32_t>& blocked_incarnation = blocked_incarnations[order.client];
+    if (order.delivered_slot == 0 && order.status != OrderStatus::kRefused) {
+      blocked_incarnation = order.incarnation;
+    } else if (order.delivered_slot != 0 && blocked_incarnation == order.incarnation) {
+      report_violation("P6: the order at slot {} overtook an undelivered order of client {}",
                        order.delivered_slot, order.client);
     }
-    progress.last_slot = order.delivered_slot;
-  }
-}
-
-void History::check_timestamps() {
-  int64_t previous_timestamp_ns = 0;
-  for (const auto& [slot, record] : slots_) {
-    if (record.timestamp_ns < previous_timestamp_ns) {
-      report_violation("P4: the timestamp decreases at slot {}", slot);
-    }
-    previous_timestamp_ns = record.timestamp_ns;
   }
 }
 

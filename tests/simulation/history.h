@@ -1,6 +1,7 @@
 // The record of what clients, subscribers and correct replicas observed in one simulation, and the
 // checks of the promises against it. Most checks run as the event is recorded, so the trace ends at
-// the first violation; check_complete_stream runs the rest.
+// the first violation; check_complete_stream runs the rest. checker::HistoryChecker compares orders
+// and streams. This class adds the checks that need the nodes' state or a client's restarts.
 #pragma once
 
 #include <map>
@@ -10,10 +11,12 @@
 
 #include <fmt/core.h>
 
+#include "checker/history_checker.h"
 #include "fenceline/client_types.h"
 #include "fenceline/subscriber_types.h"
 #include "memory_protocol/checkpoint.h"
 #include "simulation/scheduler.h"
+#include "simulation/wait_tracker.h"
 
 namespace fenceline::simulation {
 
@@ -61,6 +64,7 @@ class History {
   [[nodiscard]] uint64_t get_known_slot() const { return known_slot_; }
   [[nodiscard]] size_t get_acknowledged_count() const { return acknowledged_count_; }
   [[nodiscard]] size_t get_completed_read_count() const { return completed_read_count_; }
+  [[nodiscard]] WaitTracker& get_waits() { return waits_; }
   [[nodiscard]] size_t count_void_slots() const;
   // Over the finished orders from `first_order_index` on, of `client` or of all clients.
   [[nodiscard]] Duration get_max_latency(size_t first_order_index = 0,
@@ -74,9 +78,11 @@ class History {
   void record_outcome(size_t order_index, const OrderOutcome& outcome);
   void record_resumption(uint32_t client, uint32_t incarnation, uint64_t last_order_number,
                          bool is_upper_bound = false);
-  void record_delivery(std::string_view subscriber, const DeliveredOrder& order);
+  // Returns the stream index of a subscriber that starts now.
+  [[nodiscard]] uint32_t add_stream(uint64_t from_slot);
+  void record_delivery(uint32_t stream_index, const DeliveredOrder& order);
   // In both reads, `known_slot` is get_known_slot() at the time of the call.
-  void record_latest_slot(std::string_view reader, uint64_t known_slot, uint64_t slot);
+  void record_latest_slot(uint32_t reader, uint64_t known_slot, uint64_t slot);
   void record_slot_read(uint64_t known_slot, uint64_t slot, const Result<SlotContent>& content);
   void record_decision(std::string_view replica, uint64_t entry_count,
                        const crypto::Digest& digest);
@@ -91,6 +97,8 @@ class History {
   void report_violation(fmt::format_string<Args...> format, Args&&... args) {
     add_violation(fmt::format(format, std::forward<Args>(args)...));
   }
+
+  void report_violations(const std::vector<checker::Violation>& violations);
 
   // Call it once subscribers have delivered the whole stream.
   void check_complete_stream();
@@ -108,13 +116,24 @@ class History {
   void add_violation(std::string violation);
   void check_base(const BatchCounts::value_type& base, const BatchCounts::value_type& decision);
   [[nodiscard]] std::optional<size_t> find_order(const DeliveredOrder& order) const;
+  [[nodiscard]] checker::OrderRecord make_order_record(size_t index) const;
+  [[nodiscard]] checker::DeliveryRecord make_delivery_record(uint64_t slot,
+                                                             const SlotRecord& record) const;
+  template <typename Batch>
+  void check_batch(const Batch& batch) {
+    checker_.add_batch(batch);
+    report_violations(checker_.take_violations());
+  }
   void check_outcomes();
-  void check_submission_order();
-  void check_timestamps();
+  void check_skipped_orders();
   void check_slot_reads();
   void check_resumptions();
 
   const Scheduler& scheduler_;
+  WaitTracker waits_{scheduler_};
+  checker::HistoryChecker checker_{checker::CheckerOptions{}};
+  // By stream index. Stream 0 is the union of the others, which is matched with the orders.
+  std::vector<uint64_t> stream_start_slots_ = {1};
   std::vector<std::string> violations_;
   std::vector<OrderRecord> orders_;
   std::map<uint64_t, SlotRecord> slots_;

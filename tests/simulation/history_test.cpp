@@ -4,10 +4,12 @@
 #include <gmock/gmock.h>
 
 #include "simulation/fence_monitor.h"
+#include "simulation/promises.h"
 
 namespace fenceline::simulation {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::Contains;
 using testing::IsEmpty;
 using testing::StartsWith;
@@ -26,7 +28,7 @@ class PlantedViolation : public testing::Test {
   void deliver_order(size_t index, uint64_t slot) {
     const OrderRecord& order = history.get_orders()[index];
     history.record_delivery(
-        "subscriber", {.slot = slot, .order_number = order.order_number, .payload = order.payload});
+        stream_index, {.slot = slot, .order_number = order.order_number, .payload = order.payload});
   }
 
   void commit_order(uint64_t slot) {
@@ -42,13 +44,14 @@ class PlantedViolation : public testing::Test {
 
   Scheduler scheduler{/*is_verbose=*/false};
   History history{scheduler};
+  uint32_t stream_index = history.add_stream(1);
 };
 
 TEST_F(PlantedViolation, NoneInACorrectHistory) {
   commit_order(1);
-  history.record_delivery("subscriber", {.slot = 2, .is_void = true});
+  history.record_delivery(stream_index, {.slot = 2, .is_void = true});
   commit_order(3);
-  history.record_latest_slot("client", 3, 3);
+  history.record_latest_slot(0, 3, 3);
   history.record_resumption(0, 2, 2);
   EXPECT_THAT(check_history(), IsEmpty());
 }
@@ -60,6 +63,7 @@ TEST_F(PlantedViolation, LostOrderBreaksP1) {
 
 TEST_F(PlantedViolation, TwoOrdersInOneSlotBreakP2) {
   deliver_order(submit_order(), 1);
+  stream_index = history.add_stream(1);
   deliver_order(submit_order(), 1);
   EXPECT_THAT(check_history(), Contains(StartsWith("P2")));
 }
@@ -107,7 +111,7 @@ TEST_F(PlantedViolation, WriteStoredAfterTheFenceBreaksP3) {
 
 TEST_F(PlantedViolation, StaleLatestSlotBreaksP4) {
   commit_order(1);
-  history.record_latest_slot("client", history.get_known_slot(), 0);
+  history.record_latest_slot(0, history.get_known_slot(), 0);
   EXPECT_THAT(check_history(), Contains(StartsWith("P4")));
 }
 
@@ -121,6 +125,47 @@ TEST_F(PlantedViolation, WrongSlotContentBreaksP4) {
   commit_order(1);
   history.record_slot_read(1, 1, SlotContent{.slot = 1, .client_id = 3});
   EXPECT_THAT(check_history(), Contains(StartsWith("P4")));
+}
+
+TEST_F(PlantedViolation, LateOrderSessionAndReadBreakP5WhileOtherClientsTrade) {
+  Simulation simulation;
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.start_load({.mean_interval = 50ms});
+  simulation.get_network().isolate_group(simulation.get_clients({2, 3}));
+  simulation.get_client(2).submit_orders(1);
+  simulation.get_client(2).read_latest_slot();
+  simulation.get_client(3).restart();
+  simulation.run_for(checker::kMaxWaitTime);
+  simulation.heal();
+  EXPECT_THAT(check_promises(simulation),
+              testing::ElementsAre(StartsWith("P5: order of client 2"),
+                                   StartsWith("P5: session of client 3"),
+                                   StartsWith("P5: read of client 2")));
+}
+
+TEST_F(PlantedViolation, ClientThatIsServedOnlyWithoutLoadBreaksP5) {
+  Simulation simulation;
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.start_load({.mean_interval = 20ms});
+  ClientProcess& client = simulation.get_client(3);
+  client.submit_orders(1);
+  client.pause();
+  size_t order_count = 0;
+  for (Duration delay = 500ms; delay < 10s; delay += 500ms) {
+    simulation.get_scheduler().schedule_after(delay, [&] {
+      const size_t current_count = simulation.get_history().get_orders().size();
+      if (std::exchange(order_count, current_count) == current_count) {
+        client.resume();
+      }
+    });
+  }
+  EXPECT_THAT(check_promises(simulation), Contains(StartsWith("P5: order of client 3")));
+}
+
+TEST_F(PlantedViolation, SkippedOrderBreaksP6) {
+  submit_order();
+  commit_order(1);
+  EXPECT_THAT(check_history(), Contains(StartsWith("P6")));
 }
 
 TEST_F(PlantedViolation, DuplicateDeliveryBreaksP6) {
@@ -144,7 +189,7 @@ TEST_F(PlantedViolation, WrongResumptionBreaksP6) {
 
 TEST_F(PlantedViolation, AlteredOrderBreaksP7) {
   const std::string payload = history.get_orders()[submit_order()].payload + "x";
-  history.record_delivery("subscriber", {.slot = 1, .order_number = 1, .payload = payload});
+  history.record_delivery(stream_index, {.slot = 1, .order_number = 1, .payload = payload});
   EXPECT_THAT(check_history(), Contains(StartsWith("P7")));
 }
 

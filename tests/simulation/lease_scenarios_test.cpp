@@ -81,6 +81,7 @@ class LeaseScenario : public testing::Test {
     std::ranges::for_each(nodes, &Process::pause);
     simulation.run_for(40s);
     simulation.heal();
+    simulation.end_outage();
   }
 
   void state_false_lease_time(Duration lease_time) {
@@ -176,6 +177,7 @@ TEST_F(LeaseScenario, CutOffClientLearnsOfTheExpiryAndItsOrdersAreRefused) {
   ASSERT_EQ(client.submit_orders(3), 3U);
   check_leases_end(simulation, subscriber, {&client});
   simulation.heal();
+  simulation.end_outage();
   EXPECT_THAT(check_promises(simulation, {.closed_client_count = 1}), IsEmpty());
   EXPECT_EQ(client.get_close_error().value().code, ErrorCode::kTimeout);
   EXPECT_THAT(client.get_close_error().value().message, HasSubstr("lease of client 3 expired"));

@@ -67,6 +67,7 @@ TEST_F(LogTimeScenario, OldTimeAfterALongOutageEarnsNoVote) {
   }
   simulation.run_for(10s);
   simulation.heal();
+  simulation.end_outage();
   simulation.run_for(200ms);
   run_and_check_time(2s, 1s);
   EXPECT_EQ(sum_metric(simulation.get_replicas(), "lies_detected_total"), 0U);

@@ -39,6 +39,27 @@ TEST(MachineTest, ProcessingCostsDelayAnAcknowledgment) {
   EXPECT_GT(simulation.get_history().get_orders().front().latency, 3 * 4ms);
 }
 
+TEST(NetworkTest, FullReceiveWindowHoldsFramesAtTheSender) {
+  Simulation simulation({.network = {.receive_window_bytes = 4 * kKiB}});
+  ASSERT_TRUE(simulation.wait_until_ready());
+  Process& node = simulation.get_memory_node(0);
+  node.pause();
+  simulation.start_load();
+  simulation.run_for(1s);
+  size_t blocked_count = 0;
+  for (const auto& [link, socket] : node.get_sockets()) {
+    if (!socket->packets.empty() && socket->packets.back().frame) {
+      EXPECT_LT(socket->window_bytes - socket->packets.back().frame->size(), 4 * kKiB);
+    }
+    blocked_count += socket->blocked_packets.size();
+  }
+  EXPECT_GT(blocked_count, 0);
+  node.resume();
+  simulation.get_memory_node(1).crash();
+  simulation.get_memory_node(2).crash();
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
+}
+
 TEST(NetworkTest, LostFramesArriveAfterTheRetransmissionTimeout) {
   Simulation simulation({.network = {.loss_period = 100}});
   ASSERT_TRUE(simulation.wait_until_ready());

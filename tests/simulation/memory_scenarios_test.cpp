@@ -57,6 +57,7 @@ class MemoryScenario : public testing::Test {
     EXPECT_EQ(simulation.get_client(1).get_pending_count(), 1);
     EXPECT_EQ(get_node(2).get_metric("stored_writes_total"), 0);
     simulation.heal();
+    simulation.end_outage();
   }
 
   // Flips bits and truncates a file on nodes 0 and 1.
@@ -159,6 +160,7 @@ TEST_F(MemoryScenario, ServiceResumesWhenOnlyThreeNodesReturnFromAPowerCut) {
     simulation.run_for(2s);
     node->start();
   }
+  simulation.end_outage();
   ASSERT_TRUE(simulation.wait_until([&] { return sum_node_metric("healthy") == 3; }));
   EXPECT_EQ(sum_node_metric("rejoins_total", "disk"), 3);
 }
@@ -214,6 +216,7 @@ TEST_F(MemoryScenario, ServiceResumesWhenFullDisksAreFreed) {
   for (size_t index = 0; index < 5; ++index) {
     get_node(index).get_disk().set_capacity(UINT64_MAX);
   }
+  simulation.end_outage();
 }
 
 TEST_F(MemoryScenario, SubscriberBehindTheTrimPointGetsTheHistory) {

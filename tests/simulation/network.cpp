@@ -209,8 +209,21 @@ void Network::send_end_of_stream(Socket& source, Duration extra_delay, bool is_l
   }
   if (is_lossy && !destination->is_held) {
     destination->packets.resize(random_.draw_between(0, destination->packets.size()));
+    destination->blocked_packets.clear();
   }
   enqueue_packet(*destination, std::nullopt, extra_delay);
+}
+
+void Network::transmit_packets(Socket& destination) {
+  std::list<Socket::Packet>& blocked = destination.blocked_packets;
+  while (!blocked.empty() &&
+         (!blocked.front().frame || destination.window_bytes < options_.receive_window_bytes)) {
+    Socket::Packet& packet = destination.packets.emplace_back(std::move(blocked.front()));
+    blocked.pop_front();
+    packet.arrival_time =
+        std::max(packet.arrival_time, scheduler_.get_time()) + draw_delay(destination);
+    destination.window_bytes += packet.frame ? packet.frame->size() : 0;
+  }
 }
 
 size_t Network::get_backlog_bytes(const Socket& source) const {
@@ -243,8 +256,8 @@ Duration Network::draw_delay(const Socket& destination) {
 
 void Network::enqueue_packet(Socket& destination, std::optional<Bytes> frame,
                              Duration extra_delay) {
-  destination.packets.push_back(
-      {scheduler_.get_time() + draw_delay(destination) + extra_delay, std::move(frame)});
+  destination.blocked_packets.push_back({scheduler_.get_time() + extra_delay, std::move(frame)});
+  transmit_packets(destination);
   destination.owner->activate_socket(destination);
 }
 

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <set>
@@ -33,6 +34,8 @@ struct NetworkOptions {
   Duration redial_interval = std::chrono::milliseconds(100);
   // Undelivered bytes beyond this count as the sender's backlog.
   size_t socket_buffer_bytes = 64 * kKiB;
+  // While this much is in flight or unread, further frames wait at the sender.
+  size_t receive_window_bytes = 6 * kMiB;
   // A link with a larger backlog is reset.
   size_t max_backlog_bytes = 64 * kMiB;
 };
@@ -53,7 +56,12 @@ struct Socket {
   wire::LinkId link;
   bool is_outgoing = false;
 
+  // Those within the receive window, and their size.
   std::deque<Packet> packets;
+  size_t window_bytes = 0;
+  // Those that wait for the window. `arrival_time` does not include the network's delay yet.
+  std::list<Packet> blocked_packets;
+  // Of both queues.
   size_t queued_bytes = 0;
   // What the owner has queued in the other direction during its current round.
   std::vector<Bytes> unsent_frames;
@@ -128,6 +136,8 @@ class Network {
   void send_frame(Socket& source, Bytes frame, TimePoint departure_time);
   // Ends the stream from `source`. If `is_lossy`, a random suffix of the frames in flight is lost.
   void send_end_of_stream(Socket& source, Duration extra_delay, bool is_lossy);
+  // Transmits the blocked packets for which the receive window has room.
+  void transmit_packets(Socket& destination);
   [[nodiscard]] size_t get_backlog_bytes(const Socket& source) const;
 
  private:

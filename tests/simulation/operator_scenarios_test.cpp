@@ -51,6 +51,7 @@ TEST_F(OperatorScenario, ClientAndSubscriberThatMissedTwoReplacementsOfEveryKeyR
     }
   }
   simulation.heal();
+  simulation.end_outage();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

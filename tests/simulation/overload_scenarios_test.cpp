@@ -123,7 +123,7 @@ TEST(StaleReplicaScenario, ReplicasThatLagStateNoOldSlot) {
     if (const auto answer = faulty::decode_frame<sequencer::PeerAnswer>(frame);
         answer && answer->status) {
       ++status_count;
-      simulation.get_history().record_latest_slot(sender.get_name(), 1, answer->status->last_slot);
+      simulation.get_history().record_latest_slot(sender.get_index(), 1, answer->status->last_slot);
     }
     return FrameAction::kDeliver;
   });

@@ -281,6 +281,7 @@ void Process::deliver_events(wire::LinkId link, Socket& socket) {
     socket.packets.pop_front();
     if (frame) {
       socket.queued_bytes -= frame->size();
+      socket.window_bytes -= frame->size();
       ++frame_count;
       byte_count += frame->size();
       on_frame_received(socket.peer, *frame);
@@ -291,6 +292,7 @@ void Process::deliver_events(wire::LinkId link, Socket& socket) {
   }
   if (frame_count > 0) {
     machine_.charge_read(get_time(), socket.peer.role, frame_count, byte_count);
+    network_.transmit_packets(socket);
   }
   if (socket.is_closed) {
     remove_socket(link, socket);

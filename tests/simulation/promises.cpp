@@ -101,13 +101,20 @@ void trace_metrics(Simulation& simulation) {
 
 std::vector<std::string> check_promises(Simulation& simulation, const PromiseOptions& options) {
   simulation.get_scheduler().write_trace("simulation", "liveness phase");
+  History& history = simulation.get_history();
+  const TimePoint start_time = simulation.get_time();
+  // After a timeout, check_waits reports the operation.
+  std::ignore =
+      simulation.wait_until([&] { return !history.get_waits().has_wait_since(start_time); },
+                            checker::kMaxWaitTime + std::chrono::milliseconds(1));
   simulation.stop_load();
   // A stream that is cut short would make every later order look lost.
   if (check_clients(simulation, options) && check_subscribers(simulation, options)) {
-    simulation.get_history().check_complete_stream();
+    history.check_complete_stream();
   }
+  history.report_violations(history.get_waits().check_waits().violations);
   trace_metrics(simulation);
-  return simulation.get_history().get_violations();
+  return history.get_violations();
 }
 
 }  // namespace fenceline::simulation

@@ -12,9 +12,11 @@ struct PromiseOptions {
   size_t closed_client_count = 0;
 };
 
-// Stops the load and requires, without repairing any fault, that
-//  - every running client finishes its orders and reads within kRecoveryTimeout, and then one more
-//    order and read (P5). One that retention kept from resuming is exempt;
+// Requires, without repairing any fault, that
+//  - no order, session or read waits longer than P5 allows; see Simulation::end_outage. The load
+//    continues until all that are pending at the call have ended;
+//  - every running client then completes one more order and read (P5). One that retention kept from
+//    resuming is exempt;
 //  - every running subscriber, and a new one that replays the history, reaches the end of the
 //    stream (P1). One that stopped with kOutOfRetention below `first_retained_slot` is exempt.
 // Returns all violations of P1 to P7 in the run.

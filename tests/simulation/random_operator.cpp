@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRetryInterval = 20ms;
 // Above the identifier of every client that has a process.
-constexpr uint32_t kFirstUnusedClient = 8;
+constexpr uint32_t kFirstUnusedClient = 64;
 
 }  // namespace
 

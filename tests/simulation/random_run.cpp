@@ -18,7 +18,8 @@ void draw_cluster_shape(config::ClusterOptions& cluster, Random& random) {
   if (random.draw_chance(30)) {
     cluster.durability = config::Durability::kMemory;
   }
-  cluster.client_count = random.draw_between(2, 5);
+  cluster.client_count =
+      random.draw_chance(10) ? random.draw_between(24, 60) : random.draw_between(2, 5);
 }
 
 void draw_tuning(config::Tuning& tuning, Random& random) {
@@ -35,8 +36,10 @@ void draw_tuning(config::Tuning& tuning, Random& random) {
 NetworkOptions draw_network_options(Random& random) {
   return {.max_delay = random.draw_element<Duration>({50us, 200us, 1ms, 4ms}),
           .delay_spike_period = random.draw_element<uint32_t>({0, 200, 5000}),
+          .loss_period = random.draw_chance(20) ? random.draw_element<uint32_t>({100, 1000}) : 0,
           .dead_link_timeout = random.draw_element<Duration>({200ms, 1s, 3s}),
-          .socket_buffer_bytes = random.draw_element<size_t>({4 * kKiB, 256 * kKiB})};
+          .socket_buffer_bytes = random.draw_element<size_t>({4 * kKiB, 256 * kKiB}),
+          .receive_window_bytes = random.draw_element<size_t>({16 * kKiB, 6 * kMiB})};
 }
 
 SimulationOptions draw_simulation_options(Random& random, bool is_verbose) {
@@ -59,12 +62,27 @@ std::string describe_options(const SimulationOptions& options) {
   const config::ClusterOptions& cluster = options.cluster;
   return fmt::format(
       "n={} m={} f={} durability={} checkpoint_interval_bytes={} max_batches_in_flight={} "
-      "leader_timeout_ms={} max_delay_us={} delay_spike_period={} dead_link_timeout_ms={}",
+      "leader_timeout_ms={} max_delay_us={} delay_spike_period={} dead_link_timeout_ms={} "
+      "clients={} loss_period={} receive_window_bytes={}",
       cluster.replica_count, cluster.memory_node_count, cluster.max_byzantine_replicas,
       cluster.durability == config::Durability::kDisk ? "disk" : "memory",
       cluster.tuning.checkpoint_interval_bytes, cluster.tuning.max_batches_in_flight,
       cluster.tuning.leader_timeout / 1ms, options.network.max_delay / 1us,
-      options.network.delay_spike_period, options.network.dead_link_timeout / 1ms);
+      options.network.delay_spike_period, options.network.dead_link_timeout / 1ms,
+      cluster.client_count, options.network.loss_period, options.network.receive_window_bytes);
+}
+
+// The load of a run is far below peak, so a machine must be slow for its queues to form.
+void draw_machine_costs(const ProcessGroup& nodes, Random& random) {
+  for (Process* node : nodes) {
+    const auto factor = random.draw_element<int64_t>({1, 3, 10});
+    MachineCosts costs = kSmallMachineCosts;
+    costs.socket_call_time *= factor;
+    costs.handshake_time *= factor;
+    costs.frame_time *= factor;
+    node->set_machine_costs(costs);
+    node->write_trace(fmt::format("machine costs times {}", factor));
+  }
 }
 
 // Writes history that the operator's retention rule removes, if the run has one.
@@ -101,6 +119,10 @@ RunResult run_seed(uint64_t seed, bool is_verbose) {
   const SimulationOptions options = draw_simulation_options(random, is_verbose);
   Simulation simulation(options);
   simulation.get_scheduler().write_trace("simulation", describe_options(options));
+  if (random.draw_chance(25)) {
+    draw_machine_costs(simulation.get_replicas(), random);
+    draw_machine_costs(simulation.get_memory_nodes(), random);
+  }
 
   PromiseOptions promises;
   if (random.draw_chance(20)) {
@@ -114,6 +136,7 @@ RunResult run_seed(uint64_t seed, bool is_verbose) {
   FaultInjector injector(simulation);
   injector.run_faults(600ms + 200 * load_interval);
   injector.end_faults();
+  simulation.end_outage();
   promises.closed_client_count = injector.is_replacing_client_key() ? 1 : 0;
   simulation.get_network().get_options().delay_spike_period = 0;
 

@@ -250,6 +250,7 @@ TEST_F(SafetyScenario, EmptyNodeJoinsNoRecoveryOfTheEpochThatItForgot) {
   simulation.run_for(1s);
   EXPECT_EQ(node.get_metric("rejoins_total", "abstention"), 1U);
   EXPECT_FALSE(recover_without_nodes_0_and_1());
+  simulation.end_outage();
   heal_and_check_promises();
 }
 
@@ -263,6 +264,7 @@ TEST_F(SafetyScenario, OldNodeNeverVotesBecauseItsPeersAreSilent) {
   node.restart_old(std::move(snapshot));
   EXPECT_FALSE(recover_without_nodes_0_and_1());
   EXPECT_EQ(node.get_metric("waiting"), 1U);
+  simulation.end_outage();
   heal_and_check_promises();
 }
 

@@ -26,7 +26,7 @@
 namespace fenceline::simulation {
 
 // P5: service resumes within this time of healing.
-inline constexpr Duration kRecoveryTimeout = std::chrono::seconds(5);
+inline constexpr Duration kRecoveryTimeout = checker::kMaxWaitTime;
 
 // 5 + 5 nodes, 4 clients and the default timeouts, with sizes so small that a few dozen batches
 // cause a checkpoint.
@@ -114,6 +114,8 @@ class Simulation {
   // Repairs the network and the clocks, resumes every paused process and starts every stopped one.
   // Lies and disk settings stay.
   void heal();
+  // States that only tolerated faults remain. Until it is called, the whole run counts for P5.
+  void end_outage() { history_.get_waits().end_outage(); }
 
   void run_for(Duration duration);
   // Tests `condition` after every event, so it can stop between two steps of the protocol.

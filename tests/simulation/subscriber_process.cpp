@@ -15,13 +15,15 @@ void SubscriberProcess::catch_up() {
   ++pending_read_count_;
   core_->catch_up([this, known_slot = environment_.history.get_known_slot()](uint64_t last_slot) {
     --pending_read_count_;
-    environment_.history.record_latest_slot(get_name(), known_slot, last_slot);
+    environment_.history.record_latest_slot(stream_index_, known_slot, last_slot);
   });
   request_round();
 }
 
 wire::Endpoint* SubscriberProcess::create_endpoint() {
   config_ = environment_.config;
+  stream_index_ = environment_.history.add_stream(next_slot_);
+  write_trace(fmt::format("the checker calls it subscriber {}", stream_index_));
   SubscriberOptions options{.from_slot = next_slot_};
   options.on_order = [this](const DeliveredOrder& order) { record_delivery(order); };
   options.on_session_event = [this](const SessionEvent& event) {
@@ -47,12 +49,8 @@ void SubscriberProcess::on_round_end() {
 }
 
 void SubscriberProcess::record_delivery(const DeliveredOrder& order) {
-  if (order.slot != next_slot_) {
-    environment_.history.report_violation("P4: {} got slot {} instead of slot {}", get_name(),
-                                          order.slot, next_slot_);
-  }
   next_slot_ = order.slot + 1;
-  environment_.history.record_delivery(get_name(), order);
+  environment_.history.record_delivery(stream_index_, order);
 }
 
 }  // namespace fenceline::simulation

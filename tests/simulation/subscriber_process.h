@@ -38,6 +38,7 @@ class SubscriberProcess final : public Process {
   Environment environment_;
   config::ClusterConfig config_;
   uint64_t next_slot_;
+  uint32_t stream_index_ = 0;
   size_t pending_read_count_ = 0;
   std::optional<Error> error_;
   std::map<uint32_t, SessionEvent> session_events_;

@@ -57,7 +57,7 @@ void HistoryChecker::add_batch(const ClientBatch& batch) {
   for (const LatestReadRecord& read : batch.latest_reads) {
     if (read.latest_slot < read.acknowledged_slot) {
       report_violation(
-          "P4", fmt::format("client {} read the latest slot {} after slot {} was acknowledged",
+          "P4", fmt::format("reader {} got the latest slot {} after slot {} was acknowledged",
                             read.client, read.latest_slot, read.acknowledged_slot));
     }
   }
