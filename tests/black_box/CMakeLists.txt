@@ -14,6 +14,9 @@ add_executable(fenceline-recorder recorder_main.cpp client_load.cpp recorded_cli
 target_link_libraries(fenceline-recorder
                       PRIVATE black_box_record fenceline_client fmt::fmt CLI11::CLI11)
 
+add_executable(fenceline-machine-emulator machine_emulator_main.cpp)
+target_link_libraries(fenceline-machine-emulator PRIVATE fenceline_base CLI11::CLI11)
+
 fenceline_add_test(black_box_checker_test LABEL unit SOURCES checker_test.cpp
                    DEPENDS black_box_checks)
 

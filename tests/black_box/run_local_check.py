@@ -22,7 +22,6 @@ Fault = contextlib.AbstractContextManager[None]
 NODES_PER_ROLE = 5
 SHARD_COUNT = 2
 NODE_PORT_COUNT = 50
-FAULT_SECONDS = 1.5
 TIMEOUT_SECONDS = 120
 REPLICAS = [("replica", index) for index in range(NODES_PER_ROLE)]
 MEMORY_NODES = [("memory", index) for index in range(NODES_PER_ROLE)]
@@ -53,34 +52,55 @@ def wait_until_healthy() -> int:
 class LocalRun:
     """Owns the processes of a cluster in the working directory; exit_stack kills them."""
 
-    def __init__(self, exit_stack: contextlib.ExitStack) -> None:
-        self.exit_stack = exit_stack
-        self.base_port = int(run_command("fenceline-reserve-ports", str(os.getpid())))
+    client_count = 20
+    fault_seconds = 1.5
+    load_options = ["--orders-per-second=1000", "--reads-per-second=50", "--restarts-per-second=3",
+                    "--threads=1"]
+
+    def __init__(self) -> None:
+        self.exit_stack = contextlib.ExitStack()
+        self.base_port = 0
         self.nodes: dict[Node, subprocess.Popen[bytes]] = {}
         self.faults: list[dict[str, object]] = []
-        run_command("fenceline", "init", "cluster", "--clients=20", f"--base-port={self.base_port}")
+
+    def get_host(self, machine: Node) -> str:
+        return "127.0.0.1"
+
+    def get_launcher(self, machine: Node) -> list[str]:
+        """Returns the prefix of a command that runs on machine."""
+        return []
+
+    def join_hosts(self, role: str, count: int = NODES_PER_ROLE) -> str:
+        return ",".join(self.get_host((role, index)) for index in range(count))
+
+    def start_cluster(self) -> None:
+        self.base_port = int(run_command("fenceline-reserve-ports", str(os.getpid())))
+        run_command("fenceline", "init", "cluster", f"--clients={self.client_count}",
+                    f"--base-port={self.base_port}", f"--memory-hosts={self.join_hosts('memory')}",
+                    f"--replica-hosts={self.join_hosts('replica')}")
         os.mkdir("runtime")
         config = Path("cluster/cluster.toml")
         config.write_text(config.read_text().replace("/dev/shm", os.path.abspath("runtime")))
         self.start_nodes(MEMORY_NODES + REPLICAS)
 
-    def start_process(self, *arguments: str) -> subprocess.Popen[bytes]:
-        process = self.exit_stack.enter_context(subprocess.Popen(arguments, stdin=subprocess.PIPE))
+    def start_process(self, machine: Node, *arguments: str) -> subprocess.Popen[bytes]:
+        process = self.exit_stack.enter_context(
+            subprocess.Popen([*self.get_launcher(machine), *arguments], stdin=subprocess.PIPE))
         self.exit_stack.callback(process.kill)
         return process
 
     def start_nodes(self, nodes: list[Node]) -> None:
         for role, index in nodes:
             self.nodes[role, index] = self.start_process(
-                "fenceline", role, CLUSTER_OPTION, f"--id={index}")
+                (role, index), "fenceline", role, CLUSTER_OPTION, f"--id={index}")
 
     def start_recorder(self, index: int) -> subprocess.Popen[bytes]:
         return self.start_process(
-            "fenceline-recorder", CLUSTER_OPTION, f"--output=record-{index}", "--clients=20",
-            "--orders-per-second=1000", "--reads-per-second=50", "--restarts-per-second=3",
-            "--threads=1", "--duration=600", f"--subscriber-downtime={2 * index}",
+            ("recorder", index), "fenceline-recorder", CLUSTER_OPTION, f"--output=record-{index}",
+            f"--clients={self.client_count}", *self.load_options,
+            "--duration=600", f"--subscriber-downtime={2 * index}",
             f"--shard-count={SHARD_COUNT}", f"--shard-index={index}",
-            "--shard-hosts=" + ",".join(["127.0.0.1"] * SHARD_COUNT),
+            f"--shard-hosts={self.join_hosts('recorder', SHARD_COUNT)}",
             f"--base-port={self.base_port + NODE_PORT_COUNT}")
 
     def kill_nodes(self, nodes: list[Node]) -> None:
@@ -134,7 +154,7 @@ class LocalRun:
             self.kill_nodes(liars)
             for role, index in liars:
                 self.nodes[role, index] = self.start_process(
-                    "fenceline-faulty", CLUSTER_OPTION, f"--id={index}")
+                    (role, index), "fenceline-faulty", CLUSTER_OPTION, f"--id={index}")
             if wait_until_healthy() != 0:
                 run_command("fenceline", "admin", "transfer-leadership", CLUSTER_OPTION, "--to=0")
             for node, behavior in zip(liars, behaviors):
@@ -145,10 +165,10 @@ class LocalRun:
         return self.record_fault(
             "impaired", REPLICAS[:len(behaviors)], start_liars, self.restart_nodes)
 
-    def inject_fault(self, fault: Fault, seconds: float = FAULT_SECONDS) -> Node:
-        """Holds the context manager fault for seconds, and returns the next leader."""
+    def inject_fault(self, fault: Fault) -> Node:
+        """Holds the context manager fault for fault_seconds, and returns the next leader."""
         with fault:
-            time.sleep(seconds)
+            time.sleep(self.fault_seconds)
         return REPLICAS[wait_until_healthy()]
 
     def inject_all_faults(self) -> None:
@@ -170,11 +190,11 @@ def judge_records(faults: list[dict[str, object]], options: list[str]) -> None:
         ["fenceline-checker", "judge", "--faults=faults.json", *options, *summaries], check=True)
 
 
-def main() -> None:
-    os.environ["PATH"] = os.path.abspath(sys.argv[1]) + os.pathsep + os.environ["PATH"]
-    with contextlib.ExitStack() as exit_stack:
+def run_check(run: LocalRun, program_directory: str, judge_options: list[str]) -> None:
+    os.environ["PATH"] = os.path.abspath(program_directory) + os.pathsep + os.environ["PATH"]
+    with run.exit_stack as exit_stack:
         os.chdir(exit_stack.enter_context(tempfile.TemporaryDirectory()))
-        run = LocalRun(exit_stack)
+        run.start_cluster()
         wait_until_healthy()
         recorders = [run.start_recorder(index) for index in range(SHARD_COUNT)]
         run.inject_all_faults()
@@ -184,10 +204,10 @@ def main() -> None:
             assert exit_code == 0, f"a recorder exited with {exit_code}"
         run_command("fenceline", "verify", CLUSTER_OPTION)
         run.kill_nodes(REPLICAS + MEMORY_NODES)
-        judge_records(run.faults, sys.argv[2:])
+        judge_records(run.faults, judge_options)
         for path in Path("cluster/data").glob("*/*"):
             assert b"PLAINTEXT" not in path.read_bytes(), f"P7: {path} holds an unencrypted order"
 
 
 if __name__ == "__main__":
-    main()
+    run_check(LocalRun(), sys.argv[1], sys.argv[2:])
