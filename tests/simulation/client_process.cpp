@@ -92,6 +92,9 @@ wire::Endpoint* ClientProcess::create_endpoint() {
     write_trace("closed: " + error.message);
     close_error_ = error;
     session_timer_.reset();
+    for (auto& [order_number, order] : pending_orders_) {
+      order.timer.reset();
+    }
   };
   const auto load_stream_secret = [this](const crypto::PublicKey& client_key) {
     const auto key = retired_keys_.find(client_key);

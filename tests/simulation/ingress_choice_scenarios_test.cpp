@@ -157,6 +157,7 @@ TEST_F(IngressChoiceScenario, OutageCausesNoStreamOfHandshakesAndNoLongerTimeout
         [&] { return (client.get_core().get_ingress() == ReplicaId{3}) == is_at_liar; }, 60s));
   }
   simulation.heal();
+  simulation.end_outage();
   check_waits(simulation, 3s);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
