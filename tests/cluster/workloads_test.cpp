@@ -54,8 +54,11 @@ TEST(WorkloadsTest, LeaderPauseChangesLeader) {
   EXPECT_GE(run_workload("leader_pause")["leader_changes"], 1);
 }
 
-TEST(WorkloadsTest, TwoLiarsAreDeposed) {
-  EXPECT_GE(run_workload("two_liars")["leader_changes"], 2);
+// A forged bundle looks like that of a second process with its ingress's key, so it earns no vote.
+TEST(WorkloadsTest, TwoLiarsAreDeposedOrHarmless) {
+  const Report report = run_workload("two_liars");
+  EXPECT_GE(report["leader_changes"], 1);
+  EXPECT_LT(report["ack_latency_us"]["max"], get_resume_limit() / std::chrono::microseconds(1));
 }
 
 TEST(WorkloadsTest, PartitionsChangeLeaderAndPath) {
