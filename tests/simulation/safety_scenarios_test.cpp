@@ -374,7 +374,10 @@ TEST_F(CrashOnlySafetyScenario, SecondProcessGetsNoGrantInAClaimedEpoch) {
   network.disconnect_groups({&leader}, simulation.get_memory_nodes({0, 1}));
   network.disconnect_groups({&leader}, simulation.get_clients());
   rewrite_frames(leader, append_heartbeats_to_certificate);
+  // After its abort timeout, the first process would legitimately take a higher round.
+  const Duration abort_timeout = std::exchange(simulation.get_config().tuning.abort_timeout, 1min);
   leader.start();
+  simulation.get_config().tuning.abort_timeout = abort_timeout;
   ASSERT_TRUE(simulation.run_until([&] { return !held_counts.empty(); }));
   leader.pause();
   network.set_frame_filter(nullptr);
@@ -385,9 +388,7 @@ TEST_F(CrashOnlySafetyScenario, SecondProcessGetsNoGrantInAClaimedEpoch) {
   ASSERT_TRUE(simulation.wait_until_ready());
   twin.crash();
 
-  // The first process tries to leave a longer log on nodes 3 and 4. A higher round would be
-  // legitimate.
-  hold_messages<memory::FenceRequest>();
+  // The first process tries to leave a longer log on nodes 3 and 4.
   leader.resume();
   network.release_frames({&leader}, simulation.get_memory_nodes());
   network.restore_routes({&leader}, simulation.get_clients());
