@@ -55,8 +55,10 @@ class Engine {
                                                   "the snapshot is invalid or was written without "
                                                   "--client; delete it to replay from slot 1"});
     }
-    return OrderBook::deserialize(book_line).map(
-        [this](OrderBook book) { book_ = std::move(book); });
+    return OrderBook::deserialize(book_line).map([&](OrderBook book) {
+      book_ = std::move(book);
+      generation_ = nlohmann::json::parse(book_line).value("generation", uint64_t{0});
+    });
   }
 
   Result<> run(const fenceline::Cluster& cluster) {
@@ -65,12 +67,17 @@ class Engine {
       return tl::make_unexpected(poller.error());
     }
     const uint64_t first_slot = book_.get_last_slot() + 1;
-    auto subscriber = fenceline::Subscriber::connect(
+    fenceline::Result<fenceline::Subscriber> subscriber = fenceline::Subscriber::connect(
         *poller, cluster,
         {.from_slot = first_slot,
-         .on_order = [this](const auto& order) { handle_order(order); },
+         .on_order =
+             [&](const auto& order) {
+               generation_ = subscriber->get_generation().value_or(generation_);
+               handle_order(order);
+             },
          .on_session_event = [this](const auto& event) { handle_session_event(event); },
-         .on_error = [this](const auto& error) { status_ = tl::make_unexpected(error); }});
+         .on_error = [this](const auto& error) { status_ = tl::make_unexpected(error); },
+         .generation = generation_});
     if (!subscriber) {
       return tl::make_unexpected(subscriber.error());
     }
@@ -106,7 +113,9 @@ class Engine {
     }
     const std::string temporary_path = path + ".tmp";
     std::ofstream file(temporary_path);
-    file << book_.serialize() << '\n';
+    auto book = nlohmann::json::parse(book_.serialize());
+    book["generation"] = generation_;
+    file << book << '\n';
     if (publisher_) {
       file << nlohmann::json(publisher_->get_state()) << '\n';
     }
@@ -167,6 +176,8 @@ class Engine {
 
   Options options_;
   OrderBook book_;
+  // The history generation in which the book's last slot was read.
+  uint64_t generation_ = 0;
   std::optional<ReportPublisher> publisher_;
   Result<> status_;
 };

@@ -59,6 +59,9 @@ class Client {
 
   // True between on_ready and on_closed.
   [[nodiscard]] bool is_ready() const;
+  // The history generation of all of this Client's slots and order numbers; known from on_ready on.
+  // When the operator starts another, on_closed gets kHistoryChanged.
+  [[nodiscard]] std::optional<uint64_t> get_generation() const;
   // Orders without a final outcome.
   [[nodiscard]] size_t get_pending_count() const;
   // The latest failure to reach a replica that is still unreachable.

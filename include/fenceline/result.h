@@ -18,6 +18,7 @@ enum class ErrorCode {
   kNoSpace,          // A disk is full.
   kCorrupt,          // Stored or received bytes failed a check.
   kSystem,           // A system call failed.
+  kHistoryChanged,   // The operator has replaced the history that the caller depends on.
 };
 
 struct Error {

@@ -46,12 +46,16 @@ enum class SessionCloseCause {
   kRevoked,
   // See ClientOptions::has_lease.
   kLeaseExpired,
+  // The operator started a new history generation.
+  kNewGeneration
 };
 
 [[nodiscard]] constexpr std::string_view to_string(SessionCloseCause cause) {
   switch (cause) {
     case SessionCloseCause::kClosedByClient:
       return "closed_by_client";
+    case SessionCloseCause::kNewGeneration:
+      return "new_generation";
     case SessionCloseCause::kSuperseded:
       return "superseded";
     case SessionCloseCause::kRevoked:
@@ -75,6 +79,9 @@ struct SessionEvent {
 
 using CatchUpCallback = std::function<void(uint64_t last_slot)>;
 
+// For SubscriberOptions::generation, if the application holds no state from earlier slots.
+inline constexpr uint64_t kCurrentGeneration = UINT64_MAX;
+
 struct SubscriberOptions {
   // The stream starts after slot `from_slot` - 1, which need not be assigned yet.
   uint64_t from_slot = 1;
@@ -83,6 +90,9 @@ struct SubscriberOptions {
   std::function<void(const SessionEvent&)> on_session_event;
   // The stream cannot continue, for example with kOutOfRetention. No callback follows.
   std::function<void(const Error&)> on_error;
+  // The value of Subscriber::get_generation that was saved with slot `from_slot` - 1. If a restore
+  // has abandoned that slot, or later abandons a delivered one, on_error gets kHistoryChanged.
+  uint64_t generation = 0;
 };
 
 }  // namespace fenceline

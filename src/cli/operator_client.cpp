@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "config/cluster_directory.h"
 #include "consensus/operator_protocol.h"
+#include "history/operator_log.h"
 #include "net/status_query.h"
 #include "session/client_protocol.h"
 
@@ -36,7 +37,7 @@ Result<OperatorClient> OperatorClient::open(const std::filesystem::path& directo
   FENCELINE_RETURN_IF_ERROR(config);
   const Result<crypto::PrivateKey> key = config::load_key(directory, kOperatorPrincipal);
   FENCELINE_RETURN_IF_ERROR(key);
-  return OperatorClient(StatusReader(std::move(*config), *key));
+  return OperatorClient(directory, StatusReader(std::move(*config), *key));
 }
 
 template <typename Reply, typename Request>
@@ -136,6 +137,7 @@ Result<config::SignedRegistryChange> OperatorClient::change_registry(
   FENCELINE_RETURN_IF_ERROR(send_command<sequencer::OperatorReply>(
       Role::kReplica, sequencer::RegistryChangeRequest{change},
       get_config().get_quorums().witness));
+  FENCELINE_RETURN_IF_ERROR(history::save_operator_record(directory_, change));
   return change;
 }
 

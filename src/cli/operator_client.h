@@ -19,7 +19,7 @@ class OperatorClient {
 
   // Returns once `successor` commits as the leader. Without one, it picks the next follower.
   [[nodiscard]] Result<ReplicaId> transfer_leadership(std::optional<ReplicaId> successor) const;
-  // Returns once a witness quorum has applied the change.
+  // Returns once a witness quorum has applied the change, and it is in the operator's log.
   [[nodiscard]] Result<config::SignedRegistryChange> change_registry(
       const RegistryAction& action) const;
 
@@ -30,8 +30,10 @@ class OperatorClient {
   [[nodiscard]] Result<> command_memory_majority(const memory::OperatorRequest& request) const;
 
  private:
-  explicit OperatorClient(StatusReader reader)
-      : reader_(std::move(reader)), status_(reader_.read_status()) {}
+  OperatorClient(std::filesystem::path directory, StatusReader reader)
+      : directory_(std::move(directory)),
+        reader_(std::move(reader)),
+        status_(reader_.read_status()) {}
 
   [[nodiscard]] Result<uint64_t> get_current_term() const;
   // The first term after the current one that the reachable `replica` leads.
@@ -40,6 +42,7 @@ class OperatorClient {
   [[nodiscard]] Result<> send_command(Role role, const Request& request,
                                       size_t required_count) const;
 
+  std::filesystem::path directory_;
   StatusReader reader_;
   ClusterStatus status_;
 };

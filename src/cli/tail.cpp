@@ -10,11 +10,18 @@ namespace {
 struct TailOptions {
   std::filesystem::path directory;
   uint64_t from_slot = 1;
+  uint64_t generation = 0;
   bool should_stop_at_end = false;
   bool is_json = false;
   bool should_print_events = false;
   Duration timeout = std::chrono::seconds(60);
 };
+
+// Empty in generation 0.
+std::string format_generation_member(const Subscriber& subscriber) {
+  const uint64_t generation = subscriber.get_generation().value_or(0);
+  return generation == 0 ? "" : fmt::format(R"(, "generation": {})", generation);
+}
 
 Result<> print_stream(const TailOptions& options) {
   const Result<Cluster> cluster = Cluster::load(options.directory);
@@ -23,23 +30,29 @@ Result<> print_stream(const TailOptions& options) {
   FENCELINE_RETURN_IF_ERROR(poller);
 
   std::string line;
-  const auto print_record = [&](const auto& record) {
+  Result<Subscriber> subscriber = tl::make_unexpected(Error{});
+  const auto print_record = [&](const auto& record, const auto&... extra_members) {
     line.clear();
-    options.is_json ? append_json_line(line, record) : append_text_line(line, record);
+    options.is_json ? append_json_line(line, record, extra_members...)
+                    : append_text_line(line, record);
     write_output(line);
   };
   std::optional<Result<>> result;
-  Result<Subscriber> subscriber = Subscriber::connect(
+  subscriber = Subscriber::connect(
       *poller, *cluster,
       {.from_slot = options.from_slot,
-       .on_order = print_record,
+       .on_order =
+           [&](const DeliveredOrder& order) {
+             print_record(order, format_generation_member(*subscriber));
+           },
        .on_session_event =
            [&](const SessionEvent& event) {
              if (options.should_print_events) {
                print_record(event);
              }
            },
-       .on_error = [&](const Error& error) { result = tl::make_unexpected(error); }});
+       .on_error = [&](const Error& error) { result = tl::make_unexpected(error); },
+       .generation = options.generation});
   FENCELINE_RETURN_IF_ERROR(subscriber);
   bool is_caught_up = false;
   subscriber->catch_up([&](uint64_t /*last_slot*/) {
@@ -68,6 +81,9 @@ void add_tail_command(CLI::App& app) {
   auto [parser, options] = add_command(app, "tail", "Print the ordered stream", print_stream);
   add_cluster_option(parser, options.directory);
   add_integer_option(parser, "--from", options.from_slot, 1, INT64_MAX, "First slot")
+      ->capture_default_str();
+  add_integer_option(parser, "--generation", options.generation, 0, INT64_MAX,
+                     "History generation in which the slots before --from were read")
       ->capture_default_str();
   parser.add_flag("--no-follow", options.should_stop_at_end,
                   "Exit after all orders that were acknowledged before the start");

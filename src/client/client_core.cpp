@@ -111,34 +111,36 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
     ++context_.counters.rejected_frames;
     return;
   }
-  std::visit(
-      Overloaded{[&](const sequencer::Acknowledgment& body) {
-                   selector_.get_timer().record_reply(sender);
-                   if (session_) {
-                     session_->on_acknowledgment(sender, body);
-                   }
-                 },
-                 [&](const sequencer::QueryReply& body) {
-                   if (body.request_id == kProbeRequestId) {
-                     selector_.on_probe_reply(sender, body);
-                   } else {
-                     selector_.get_timer().record_reply(sender);
-                     queries_.on_reply(sender, body);
-                   }
-                 },
-                 [&](const sequencer::SessionEndHint& body) {
-                   if (session_) {
-                     session_->on_end_hint(sender, body);
-                   }
-                 },
-                 [&](const sequencer::IngressStatus& body) { selector_.on_status(sender, body); },
-                 [&](const config::ReplicaMoves& body) {
-                   links_.redial_replicas(replicas_.apply_moves(body));
-                 },
-                 [&](const sequencer::NodeReplacements& body) {
-                   links_.redial_replicas(replicas_.apply_replacements(body));
-                 }},
-      *message);
+  std::visit(Overloaded{[&](const sequencer::Acknowledgment& body) {
+                          selector_.get_timer().record_reply(sender);
+                          if (session_) {
+                            session_->on_acknowledgment(sender, body);
+                          }
+                        },
+                        [&](const sequencer::QueryReply& body) {
+                          if (body.request_id == kProbeRequestId) {
+                            selector_.on_probe_reply(sender, body);
+                          } else {
+                            selector_.get_timer().record_reply(sender);
+                            queries_.on_reply(sender, body);
+                          }
+                        },
+                        [&](const sequencer::SessionEndHint& body) {
+                          if (session_) {
+                            session_->on_end_hint(sender, body);
+                          }
+                        },
+                        [&](const sequencer::IngressStatus& body) {
+                          selector_.on_status(sender, body);
+                          queries_.on_generation_hint(sender, body.generation);
+                        },
+                        [&](const config::ReplicaMoves& body) {
+                          links_.redial_replicas(replicas_.apply_moves(body));
+                        },
+                        [&](const sequencer::NodeReplacements& body) {
+                          links_.redial_replicas(replicas_.apply_replacements(body));
+                        }},
+             *message);
 }
 
 TimePoint ClientCore::get_oldest_request_time() const {
@@ -148,6 +150,9 @@ TimePoint ClientCore::get_oldest_request_time() const {
 
 TimePoint ClientCore::poll() {
   const TimePoint now = context_.host.get_time();
+  if (!close_error_) {
+    close_error_ = queries_.get_generation_error();
+  }
   if (close_error_) {
     enter_closed_state(*close_error_);
     return reads_.poll(std::nullopt);

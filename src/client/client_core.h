@@ -40,6 +40,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   void reconnect();
 
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
+  [[nodiscard]] std::optional<uint64_t> get_generation() const { return queries_.get_generation(); }
   [[nodiscard]] size_t get_pending_count() const { return orders_.get_pending_count(); }
   [[nodiscard]] std::optional<Error> get_connection_error() const {
     return links_.get_connection_error();

@@ -1,5 +1,7 @@
 #include "client/query_channel.h"
 
+#include <fmt/core.h>
+
 #include "session/session_crypto.h"
 
 namespace fenceline::client {
@@ -11,7 +13,7 @@ bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
   return left.latest_session == right.latest_session && left.session_nonce == right.session_nonce &&
          left.is_session_open == right.is_session_open &&
          left.is_key_revoked == right.is_key_revoked &&
-         left.is_lease_expired == right.is_lease_expired;
+         left.is_lease_expired == right.is_lease_expired && left.generation == right.generation;
 }
 
 }  // namespace
@@ -26,13 +28,34 @@ void QueryChannel::start_latest_slot_query(Callback<ClientStatus> callback) {
                /*needs_assigned_slot=*/true});
 }
 
+void QueryChannel::on_generation_hint(ReplicaId sender, uint64_t generation) {
+  const sequencer::ReplicaMask sender_mask = sequencer::to_mask(sender);
+  if (generation_ && generation > *generation_ && (generation_hint_senders_ & sender_mask) == 0) {
+    generation_hint_senders_ |= sender_mask;
+    if (std::exchange(is_checking_generation_, true)) {
+      return;
+    }
+    // A later generation leaves the other queries unanswered, or its answers look like lies.
+    restart_queries();
+    for (; !active_requests_.empty(); active_requests_.erase(std::prev(active_requests_.end()))) {
+      waiting_requests_.push_front(std::move(active_requests_.rbegin()->second));
+    }
+    waiting_requests_.push_front({make_status_query(), kNoDeadline, [this](const auto& /*status*/) {
+                                    is_checking_generation_ = false;
+                                    activate_requests();
+                                  }});
+    activate_requests();
+  }
+}
+
 void QueryChannel::add_request(Request request) {
   waiting_requests_.push_back(std::move(request));
   activate_requests();
 }
 
 void QueryChannel::activate_requests() {
-  while (!waiting_requests_.empty() && active_requests_.size() < sequencer::kMaxPendingQueries) {
+  const size_t max_count = is_checking_generation_ ? 1 : sequencer::kMaxPendingQueries;
+  while (!waiting_requests_.empty() && active_requests_.size() < max_count) {
     waiting_requests_.front().start_time = context_.host.get_time();
     active_requests_.emplace(next_request_id_++, std::move(waiting_requests_.front()));
     waiting_requests_.pop_front();
@@ -62,7 +85,9 @@ void QueryChannel::on_reply(ReplicaId sender, const sequencer::QueryReply& reply
     return;
   }
   const sequencer::ReplicaMask valid_replicas = selector_.verify_macs(
-      sender, sequencer::compute_answer_digest(context_.id, wire::encode(query), reply.answer),
+      sender,
+      sequencer::compute_answer_digest(context_.id, wire::encode(query), reply.answer,
+                                       status != nullptr ? 0 : generation_.value_or(0)),
       reply.replicas, reply.macs);
   if (status != nullptr) {
     for (uint32_t index = 0; index < kMaxNodeCount; ++index) {
@@ -94,6 +119,17 @@ void QueryChannel::handle_statements(Requests::iterator position) {
   if (!status) {
     return;
   }
+  if (generation_ && status->generation != *generation_) {
+    generation_error_ = {
+        ErrorCode::kHistoryChanged,
+        fmt::format("the operator has replaced history generation {} by generation {}, so "
+                    "acknowledged orders may be lost; connect again with should_resume to learn "
+                    "the last order that was kept",
+                    *generation_, status->generation)};
+    finish_request(position, tl::make_unexpected(*generation_error_));
+    return;
+  }
+  generation_ = status->generation;
   // Any quorum includes a correct replica, whose slot is assigned and not stale.
   std::sort(slots.begin(), slots.end());
   record_assigned_slot(slots[slots.size() - quorum_size]);

@@ -40,6 +40,15 @@ class QueryChannel {
   void restart_queries();
   TimePoint poll() { return is_idle() ? kNoDeadline : poll_requests(); }
 
+  // The history generation of the first verified status. Answers from any other are invalid.
+  [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
+  // Set once a quorum has stated another generation.
+  [[nodiscard]] const std::optional<Error>& get_generation_error() const {
+    return generation_error_;
+  }
+  // `sender` claims to be in `generation`. Each replica can cause one query that checks this.
+  void on_generation_hint(ReplicaId sender, uint64_t generation);
+
   // A quorum has attested that `slot` is assigned.
   void record_assigned_slot(uint64_t slot) { assigned_slot_ = std::max(assigned_slot_, slot); }
   [[nodiscard]] uint64_t get_assigned_slot() const { return assigned_slot_; }
@@ -92,6 +101,10 @@ class QueryChannel {
   const ReplicaSet& replicas_;
   IngressSelector& selector_;
   uint64_t assigned_slot_ = 0;
+  std::optional<uint64_t> generation_;
+  std::optional<Error> generation_error_;
+  bool is_checking_generation_ = false;
+  sequencer::ReplicaMask generation_hint_senders_ = 0;
   Requests active_requests_;
   std::deque<Request> waiting_requests_;
   uint64_t next_request_id_ = kProbeRequestId + 1;

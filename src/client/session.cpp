@@ -95,7 +95,8 @@ void Session::open_session(uint64_t number) {
   }
   issuer_.emplace(context_.config, context_.key, context_.id, number_, nonce_, numbering_,
                   context_.host.generate_random<crypto::Secret>(),
-                  lease_ ? std::optional(lease_->get_key()) : std::nullopt);
+                  lease_ ? std::optional(lease_->get_key()) : std::nullopt,
+                  queries_.get_generation().value_or(0));
   move_.reset();
   move_session();
 }

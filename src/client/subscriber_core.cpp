@@ -1,5 +1,7 @@
 #include "client/subscriber_core.h"
 
+#include <fmt/core.h>
+
 namespace fenceline::client {
 namespace {
 
@@ -14,69 +16,117 @@ consensus::LearnerOptions make_learner_options(uint64_t from_slot) {
 SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
                                const crypto::PrivateKey& stream_key, SubscriberOptions options)
     : host_(host),
+      config_(config),
+      stream_key_(stream_key),
       options_(std::move(options)),
-      decoder_(config, stream_key, options_),
-      memory_(host, config, /*reader_index=*/host.generate_random<uint16_t>()),
-      learner_(memory_, *this, make_learner_options(options_.from_slot)) {}
+      stream_(std::make_unique<Stream>(*this)) {}
+
+SubscriberCore::Stream::Stream(SubscriberCore& core)
+    : decoder(core.config_, core.stream_key_, core.options_),
+      memory(core.host_, core.config_, /*reader_index=*/core.host_.generate_random<uint16_t>()),
+      learner(memory, core, make_learner_options(core.options_.from_slot)) {}
 
 void SubscriberCore::resume_delivery() {
   needs_poll_ = true;
-  decoder_.set_paused(false);
+  stream_->decoder.set_paused(false);
 }
 
 void SubscriberCore::catch_up(CatchUpCallback callback) {
   needs_poll_ = true;
-  catch_ups_.push_back({learner_.start_barrier(), std::move(callback)});
+  catch_ups_.push_back({stream_->learner.start_barrier(), std::move(callback)});
 }
 
 void SubscriberCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
   connection_errors_.clear_error(peer);
-  memory_.on_link_up(link, peer, is_outgoing);
+  stream_->memory.on_link_up(link, peer, is_outgoing);
 }
 
-void SubscriberCore::on_link_down(wire::LinkId link) { memory_.on_link_down(link); }
+void SubscriberCore::on_link_down(wire::LinkId link) { stream_->memory.on_link_down(link); }
 
 void SubscriberCore::on_connect_failed(Principal peer, const Error& error) {
   connection_errors_.record_error(peer, error);
 }
 
 void SubscriberCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
-  memory_.get_remote().on_unexpected_key(peer, key);
+  stream_->memory.get_remote().on_unexpected_key(peer, key);
 }
 
-void SubscriberCore::on_frame(wire::LinkId link, ByteView frame) { memory_.on_frame(link, frame); }
+void SubscriberCore::on_frame(wire::LinkId link, ByteView frame) {
+  stream_->memory.on_frame(link, frame);
+}
 
 TimePoint SubscriberCore::poll() {
   needs_poll_ = false;
-  decoder_.deliver_buffered_events();
+  follow_generation();
+  stream_->decoder.deliver_buffered_events();
   update_learner_pause();
-  const TimePoint learner_time = learner_.poll();
+  const TimePoint learner_time = stream_->learner.poll();
   finish_catch_ups();
-  if (unreported_error_ && !decoder_.is_blocked() && options_.on_error) {
+  // No event precedes a change of the history, so a pause does not delay that error.
+  if (unreported_error_ &&
+      (!stream_->decoder.is_blocked() || unreported_error_->code == ErrorCode::kHistoryChanged) &&
+      options_.on_error) {
     options_.on_error(*std::exchange(unreported_error_, std::nullopt));
   }
-  const TimePoint memory_time = memory_.poll();
+  const TimePoint memory_time = stream_->memory.poll();
   return needs_poll_ ? host_.get_time() : std::min(learner_time, memory_time);
 }
 
+void SubscriberCore::follow_generation() {
+  if (has_failed_) {
+    return;
+  }
+  if (stream_->memory.get_remote().is_superseded()) {
+    restart_stream();
+  }
+  const config::Generation* current = stream_->memory.get_remote().find_generation();
+  if (current == nullptr || current->number == generation_) {
+    return;
+  }
+  const uint64_t previous = generation_.value_or(options_.generation);
+  const uint64_t last_shared_slot = current->get_shared_prefix(previous).last_slot;
+  const bool has_position = previous != kCurrentGeneration && get_next_slot() != UINT64_MAX;
+  if (!has_position || get_next_slot() - 1 <= last_shared_slot) {
+    generation_ = current->number;
+    return;
+  }
+  on_learner_error({ErrorCode::kHistoryChanged,
+                    fmt::format("cannot continue after slot {} of history generation {}: the "
+                                "cluster is in generation {}, which shares only the first {} slots "
+                                "with it; discard what followed them, and resume in generation {}",
+                                get_next_slot() - 1, previous, current->number, last_shared_slot,
+                                current->number)});
+}
+
+void SubscriberCore::restart_stream() {
+  const bool is_paused = stream_->decoder.is_paused();
+  options_.from_slot = get_next_slot();
+  stream_->memory.get_remote().close_links();
+  stream_ = std::make_unique<Stream>(*this);
+  stream_->decoder.set_paused(is_paused);
+  for (CatchUp& catch_up : catch_ups_) {
+    catch_up.barrier = stream_->learner.start_barrier();
+  }
+}
+
 void SubscriberCore::finish_catch_ups() {
-  while (!has_failed_ && !decoder_.is_blocked() && !catch_ups_.empty() &&
-         learner_.has_passed_barrier(catch_ups_.front().barrier)) {
+  while (!has_failed_ && !stream_->decoder.is_blocked() && !catch_ups_.empty() &&
+         stream_->learner.has_passed_barrier(catch_ups_.front().barrier)) {
     const CatchUpCallback callback = std::move(catch_ups_.front().callback);
     catch_ups_.pop_front();
-    callback(decoder_.get_last_applied_slot());
+    callback(stream_->decoder.get_last_applied_slot());
   }
 }
 
 void SubscriberCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
-  if (const Result<> result = decoder_.restore_checkpoint(state); !result) {
+  if (const Result<> result = stream_->decoder.restore_checkpoint(state); !result) {
     on_learner_error(result.error());
   }
 }
 
 void SubscriberCore::on_batch(const consensus::DecidedBatch& batch) {
   if (!has_failed_) {
-    decoder_.apply_batch(batch.term, batch.payload);
+    stream_->decoder.apply_batch(batch.term, batch.payload);
     update_learner_pause();
   }
 }
@@ -89,14 +139,14 @@ void SubscriberCore::on_learner_error(const Error& error) {
 }
 
 void SubscriberCore::update_learner_pause() {
-  learner_.set_paused(has_failed_ || decoder_.is_blocked());
+  stream_->learner.set_paused(has_failed_ || stream_->decoder.is_blocked());
 }
 
 void SubscriberCore::collect_metrics(Metrics& metrics) const {
-  metrics.add_gauge("last_slot", decoder_.get_last_applied_slot());
-  metrics.add_gauge("lag_batches", learner_.get_lag_batches());
-  metrics.add_counter("void_slots_total", decoder_.get_void_slot_count());
-  memory_.collect_metrics(metrics);
+  metrics.add_gauge("last_slot", stream_->decoder.get_last_applied_slot());
+  metrics.add_gauge("lag_batches", stream_->learner.get_lag_batches());
+  metrics.add_counter("void_slots_total", stream_->decoder.get_void_slot_count());
+  stream_->memory.collect_metrics(metrics);
 }
 
 }  // namespace fenceline::client

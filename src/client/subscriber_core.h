@@ -19,15 +19,16 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
                  const crypto::PrivateKey& stream_key, SubscriberOptions options);
 
-  void pause_delivery() { decoder_.set_paused(true); }
+  void pause_delivery() { stream_->decoder.set_paused(true); }
   void resume_delivery();
   void catch_up(CatchUpCallback callback);
 
   // The highest decision that the memory nodes have shown, delivered or not.
   [[nodiscard]] const consensus::Position& get_decided_position() const {
-    return memory_.get_decision().position;
+    return stream_->memory.get_decision().position;
   }
-  [[nodiscard]] uint64_t get_next_slot() const { return decoder_.get_next_slot(); }
+  [[nodiscard]] uint64_t get_next_slot() const { return stream_->decoder.get_next_slot(); }
+  [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
   [[nodiscard]] std::optional<Error> get_connection_error() const {
     return connection_errors_.get_latest_error();
   }
@@ -46,6 +47,18 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
     CatchUpCallback callback;
   };
 
+  // Everything that is learned from the history of one generation.
+  struct Stream {
+    explicit Stream(SubscriberCore& core);
+
+    StreamDecoder decoder;
+    consensus::MemoryClient memory;
+    consensus::Learner learner;
+  };
+
+  // Resumes at the next slot if the generation has changed, and fails if that position is lost.
+  void follow_generation();
+  void restart_stream();
   void on_restore(uint64_t batch_count, ByteView state) override;
   void on_batch(const consensus::DecidedBatch& batch) override;
   void on_learner_error(const Error& error) override;
@@ -53,10 +66,12 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   void finish_catch_ups();
 
   wire::Host& host_;
+  const config::ClusterConfig& config_;
+  crypto::PrivateKey stream_key_;
   SubscriberOptions options_;
-  StreamDecoder decoder_;
-  consensus::MemoryClient memory_;
-  consensus::Learner learner_;
+  std::unique_ptr<Stream> stream_;
+  // The latest generation that is known to contain every delivered slot.
+  std::optional<uint64_t> generation_;
   // One for each call of catch_up that is unanswered.
   std::deque<CatchUp> catch_ups_;
   ConnectionErrors connection_errors_;

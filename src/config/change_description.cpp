@@ -16,6 +16,9 @@ std::string describe_change(const RegistryChange& change) {
       [](const RevokeClient& action) {
         return fmt::format("revoke-client client-{}", action.client.value);
       },
+      [](const StartGeneration& action) {
+        return fmt::format("start history generation {}", action.number);
+      },
       [](const ReplaceNode& action) {
         return fmt::format("replace {} with key {} at {:?}", to_string(action.node),
                            crypto::encode_hex(action.replacement.key),

@@ -62,11 +62,18 @@ struct ReplaceNode {
   FENCELINE_FIELDS(node, replacement, previous_key)
 };
 
+// The first entry of history generation `number`. It closes every session, so that no entry of the
+// abandoned history applies again.
+struct StartGeneration {
+  uint64_t number = 0;
+  FENCELINE_FIELDS(number)
+};
+
 // A log entry. It applies only if `number` is one more than that of the last applied change.
 struct RegistryChange {
   static constexpr std::string_view kDomain = "fenceline registry change v1";
   uint64_t number = 0;
-  std::variant<AddClient, RevokeClient, ReplaceNode> action;
+  std::variant<AddClient, RevokeClient, ReplaceNode, StartGeneration> action;
   FENCELINE_FIELDS(number, action)
 };
 

@@ -51,6 +51,10 @@ bool ReplicatedLog::on_frame(wire::LinkId link, ByteView frame) {
 }
 
 TimePoint ReplicatedLog::poll() {
+  // Every layer of a replica caches parts of the history, and a new core has none.
+  if (context_.remote.is_superseded()) {
+    context_.host.request_restart();
+  }
   context_.links.poll();
   if (const std::optional<uint64_t> term = election_.poll_term()) {
     leader_.on_term_change(*term);

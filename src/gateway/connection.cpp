@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "gateway/session_name.h"
+
 namespace fenceline::gateway {
 namespace {
 
@@ -11,17 +13,20 @@ constexpr std::chrono::seconds kPeerTimeout(30);
 
 }  // namespace
 
-Connection::Connection(const Service& service, FileDescriptor socket)
+Connection::Connection(Service& service, FileDescriptor socket)
     : service_(service),
       socket_(service.poller, std::move(socket)),
       deadline_(std::chrono::steady_clock::now() + kPeerTimeout) {}
 
 bool Connection::process_events(TimePoint now) {
+  if (session_) {
+    session_->update_state();
+  }
   if (state_ == State::kAwaitingLogin) {
     receive_login();
   }
   if (state_ == State::kOpening) {
-    accept_login();
+    continue_opening();
   }
   if (state_ == State::kOpen || state_ == State::kDraining) {
     session_->produce_messages();
@@ -67,13 +72,33 @@ void Connection::receive_login() {
   if (login == nullptr) {
     return reject_login(kNotAuthorized, "wrong username or password for this port");
   }
-  if (!request->session_name.empty() && request->session_name != service_.session_name) {
+  const std::optional<uint64_t> generation =
+      parse_session_name(service_.cluster_id, request->session_name);
+  if (!request->session_name.empty() && !generation) {
     return reject_login(kSessionNotAvailable,
-                        fmt::format("request session {} or a blank one", service_.session_name));
+                        "request session names from Login Accepted only, or a blank one");
   }
-  session_ = service_.create_session(
-      {service_.poller, service_.cluster, socket_, *login, request->sequence_number});
+  session_context_.emplace(SessionContext{service_.poller, service_.cluster, socket_, *login,
+                                          request->sequence_number, generation});
+  if (service_.pending_logins) {
+    pending_login_ = service_.pending_logins->add_login(login->client_id);
+  }
   state_ = State::kOpening;
+}
+
+void Connection::continue_opening() {
+  if (socket_.has_peer_closed()) {
+    begin_closing();
+  } else if (pending_login_ && service_.pending_logins->is_superseded(*pending_login_)) {
+    reject_login(kSessionNotAvailable, "a newer login of this account was accepted");
+  } else if (pending_login_ && !service_.pending_logins->is_newest(*pending_login_)) {
+    session_.reset();
+  } else {
+    if (!session_) {
+      session_ = service_.create_session(*session_context_);
+    }
+    accept_login();
+  }
 }
 
 void Connection::accept_login() {
@@ -82,8 +107,13 @@ void Connection::accept_login() {
                  error->message);
   } else if (const std::optional<uint64_t> sequence_number =
                  session_->get_first_sequence_number()) {
-    socket_.queue_packet(PacketType::kLoginAccepted,
-                         format_login_accepted(service_.session_name, *sequence_number));
+    socket_.queue_packet(
+        PacketType::kLoginAccepted,
+        format_login_accepted(format_session_name(service_.cluster_id, session_->get_generation()),
+                              *sequence_number));
+    if (pending_login_) {
+      service_.pending_logins->accept_login(*pending_login_);
+    }
     state_ = State::kOpen;
   }
 }
@@ -129,6 +159,9 @@ void Connection::reject_login(std::string_view reason_code, std::string_view cau
 }
 
 void Connection::begin_closing() {
+  if (pending_login_) {
+    service_.pending_logins->remove_login(*pending_login_);
+  }
   if (session_) {
     session_->begin_close();
   }

@@ -6,6 +6,8 @@
 
 #include <memory>
 
+#include "config/cluster_config.h"
+#include "gateway/pending_logins.h"
 #include "gateway/session.h"
 
 namespace fenceline::gateway {
@@ -14,14 +16,16 @@ namespace fenceline::gateway {
 struct Service {
   Poller& poller;
   Cluster cluster;
-  std::string session_name;
+  config::ClusterId cluster_id;
   LoginTable logins;
   std::unique_ptr<Session> (*create_session)(const SessionContext&);
+  // Present on a port that allows one session per account.
+  std::optional<PendingLogins> pending_logins;
 };
 
 class Connection {
  public:
-  Connection(const Service& service, FileDescriptor socket);
+  Connection(Service& service, FileDescriptor socket);
 
   // Handles what the last poll brought. Returns false once the connection can be destroyed.
   [[nodiscard]] bool process_events(TimePoint now);
@@ -29,7 +33,7 @@ class Connection {
  private:
   enum class State {
     kAwaitingLogin,
-    // Authenticated; the session is finding its first sequence number.
+    // Authenticated; the session waits for a newer login, or is finding its first sequence number.
     kOpening,
     kOpen,
     // Takes no more messages, and answers those that it took.
@@ -39,6 +43,7 @@ class Connection {
   };
 
   void receive_login();
+  void continue_opening();
   void accept_login();
   void receive_messages();
   void continue_draining();
@@ -49,8 +54,10 @@ class Connection {
   [[nodiscard]] bool continue_closing(TimePoint now);
   [[nodiscard]] bool has_timed_out(TimePoint now) const;
 
-  const Service& service_;
+  Service& service_;
   PacketSocket socket_;
+  std::optional<SessionContext> session_context_;
+  std::optional<PendingLogins::Entry> pending_login_;
   std::unique_ptr<Session> session_;
   State state_ = State::kAwaitingLogin;
   // Ends kAwaitingLogin and kClosing.

@@ -12,6 +12,7 @@ class FeedSession final : public Session {
  public:
   explicit FeedSession(const SessionContext& context);
 
+  void update_state() override;
   bool receive_message(std::string_view payload) override;
   void produce_messages() override;
   bool is_drained() const override { return true; }
@@ -19,12 +20,14 @@ class FeedSession final : public Session {
   bool is_closed() const override { return !subscriber_; }
 
  private:
-  [[nodiscard]] bool connect_subscriber(uint64_t from_slot);
-  void start_stream(uint64_t from_slot);
+  [[nodiscard]] bool connect_subscriber(uint64_t from_slot, uint64_t generation);
+  void start_stream(uint64_t from_slot, uint64_t generation);
   void queue_order(const DeliveredOrder& order);
 
   SessionContext context_;
   std::optional<Subscriber> subscriber_;
+  // Set once `subscriber_` is the one that delivers.
+  std::optional<uint64_t> first_slot_;
   bool is_paused_ = true;
 };
 

@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
-#include "crypto/text_encoding.h"
 #include "gateway/feed_session.h"
 #include "gateway/order_session.h"
 #include "net/socket.h"
@@ -38,13 +37,13 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options) 
   FENCELINE_RETURN_IF_ERROR(poller);
 
   std::unique_ptr<Gateway> gateway(new Gateway(std::move(*poller)));
-  const std::string session_name = crypto::encode_hex(config->id).substr(0, kSessionNameBytes);
-  FENCELINE_RETURN_IF_ERROR(gateway->open_port(
-      options.listen_host, options.order_port,
-      {gateway->poller_, *cluster, session_name, logins->accounts, create_session<OrderSession>}));
+  FENCELINE_RETURN_IF_ERROR(
+      gateway->open_port(options.listen_host, options.order_port,
+                         {gateway->poller_, *cluster, config->id, logins->accounts,
+                          create_session<OrderSession>, PendingLogins()}));
   FENCELINE_RETURN_IF_ERROR(gateway->open_port(
       options.listen_host, options.feed_port,
-      {gateway->poller_, *cluster, session_name, logins->feeds, create_session<FeedSession>}));
+      {gateway->poller_, *cluster, config->id, logins->feeds, create_session<FeedSession>}));
   return gateway;
 }
 
@@ -58,12 +57,12 @@ Result<> Gateway::open_port(const std::string& host, uint16_t port_number, Servi
                    sizeof(no_timeout)) != 0) {
     return make_system_error("cannot clear TCP_USER_TIMEOUT");
   }
-  const Port& port = ports_.emplace_back(Port{std::move(*listener), std::move(service)});
+  Port& port = ports_.emplace_back(Port{std::move(*listener), std::move(service)});
   return poller_.watch_descriptor(port.listener.get(), {.is_readable = true},
                                   [this, &port](DescriptorEvents) { accept_connection(port); });
 }
 
-void Gateway::accept_connection(const Port& port) {
+void Gateway::accept_connection(Port& port) {
   FileDescriptor socket(
       ::accept4(port.listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket.is_open()) {

@@ -34,7 +34,7 @@ class Gateway {
   explicit Gateway(Poller poller) : poller_(std::move(poller)) {}
 
   [[nodiscard]] Result<> open_port(const std::string& host, uint16_t port_number, Service service);
-  void accept_connection(const Port& port);
+  void accept_connection(Port& port);
   void set_accepting(bool is_accepting);
 
   Poller poller_;

@@ -15,8 +15,10 @@ OrderSession::OrderSession(const SessionContext& context)
       client_(Client::connect(
           context.poller, context.cluster, context.login.client_id,
           {.on_ready =
-               [this, requested = context.requested_sequence_number](uint64_t last_order_number) {
-                 start_replay(requested, last_order_number);
+               [this, context](uint64_t last_order_number) {
+                 if (check_generation(context.requested_generation)) {
+                   start_replay(context.requested_sequence_number, last_order_number);
+                 }
                },
            .on_outcome = [this](const OrderOutcome& outcome) { record_outcome(outcome); },
            .on_closed = [this](const Error& error) { error_ = error; },
@@ -27,6 +29,16 @@ OrderSession::OrderSession(const SessionContext& context)
   if (!client_) {
     error_ = client_.error();
   }
+}
+
+bool OrderSession::check_generation(std::optional<uint64_t> requested_generation) {
+  generation_ = client_->get_generation().value_or(0);
+  if (requested_generation.value_or(generation_) != generation_) {
+    error_ = Error{ErrorCode::kHistoryChanged,
+                   "the requested session has ended, and its last orders may be lost; log in with "
+                   "a blank session and replay the answers"};
+  }
+  return !error_;
 }
 
 void OrderSession::start_replay(uint64_t requested_sequence_number, uint64_t last_order_number) {

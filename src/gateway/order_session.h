@@ -23,6 +23,7 @@ class OrderSession final : public Session {
   bool is_closed() const override { return !client_ || !client_->is_ready(); }
 
  private:
+  [[nodiscard]] bool check_generation(std::optional<uint64_t> requested_generation);
   void start_replay(uint64_t requested_sequence_number, uint64_t last_order_number);
   void record_outcome(const OrderOutcome& outcome);
 

@@ -1,5 +1,6 @@
 #include "gateway/packet_socket.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -35,6 +36,11 @@ bool PacketSocket::is_output_full() const { return output_.size() >= kBufferLimi
 
 bool PacketSocket::is_input_full() const {
   return input_.size() - input_offset_ >= kBufferLimitBytes;
+}
+
+bool PacketSocket::has_peer_closed() const {
+  pollfd request{.fd = socket_.get(), .events = POLLRDHUP};
+  return ::poll(&request, 1, /*timeout=*/0) > 0;
 }
 
 void PacketSocket::receive_input() {

@@ -37,6 +37,8 @@ class PacketSocket {
   [[nodiscard]] bool is_input_full() const;
   // The peer has ended its stream. Unconsumed packets may remain.
   [[nodiscard]] bool has_input_ended() const { return has_input_ended_; }
+  // Like has_input_ended, but it asks the kernel, so it also sees past data that is not yet read.
+  [[nodiscard]] bool has_peer_closed() const;
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }

@@ -19,12 +19,16 @@ struct SessionContext {
   const Login& login;
   // From the Login Request.
   uint64_t requested_sequence_number;
+  // Absent for a blank session name.
+  std::optional<uint64_t> requested_generation;
 };
 
 class Session {
  public:
   virtual ~Session() = default;
 
+  // Runs after every poll, before the other methods.
+  virtual void update_state() {}
   // Takes the payload of an Unsequenced Data packet. Returns false to get it again after a poll.
   [[nodiscard]] virtual bool receive_message(std::string_view payload) = 0;
   // Queues sequenced messages while the socket has room. Called only after Login Accepted.
@@ -39,11 +43,14 @@ class Session {
   [[nodiscard]] std::optional<uint64_t> get_first_sequence_number() const {
     return first_sequence_number_;
   }
+  // The history generation for Login Accepted. It is known with the sequence number.
+  [[nodiscard]] uint64_t get_generation() const { return generation_; }
   // Why the session cannot continue.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
  protected:
   std::optional<uint64_t> first_sequence_number_;
+  uint64_t generation_ = 0;
   std::optional<Error> error_;
 };
 

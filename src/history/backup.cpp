@@ -19,6 +19,7 @@ constexpr size_t kMaxSkippedCheckpoints = 256;
 struct CopiedLog {
   memory::LogPrefix prefix;
   uint64_t first_index = 0;
+  memory::LogPrefix decided;
   Bytes registers;
 };
 
@@ -45,6 +46,17 @@ Result<> copy_trimmed_history(ClusterSnapshot& snapshot, const std::deque<uint64
   return {};
 }
 
+// Empty unless the opening of `log` is decided. The cluster can still drop what follows the result.
+memory::LogPrefix find_decided_prefix(const ClusterSnapshot& snapshot,
+                                      const ClusterSnapshot::UntrimmedLog& log) {
+  const uint64_t batch_count = snapshot.get_decided_batch_count();
+  if (batch_count < log.opening.get_base_batch_count()) {
+    return {};
+  }
+  const broadcast::RegionCopy& copy = find_log(snapshot.get_views(), log.prefix)->copy;
+  return copy.get_prefix(std::min(log.prefix.length, log.opening.get_length(batch_count)));
+}
+
 // The nodes' windows bound the result.
 Result<std::vector<CopiedLog>> read_untrimmed_logs(ClusterSnapshot& snapshot,
                                                    const memory::LogPrefix& trim_point) {
@@ -56,7 +68,8 @@ Result<std::vector<CopiedLog>> read_untrimmed_logs(ClusterSnapshot& snapshot,
     if (!trim_point.is_before(log.prefix)) {
       continue;
     }
-    logs.push_back({log.prefix, log.prefix.epoch == trim_point.epoch ? trim_point.length : 0});
+    logs.push_back({log.prefix, log.prefix.epoch == trim_point.epoch ? trim_point.length : 0,
+                    find_decided_prefix(snapshot, log)});
     const auto copy_register = [&](ByteView value) {
       memory::append_register(logs.back().registers, value);
       return Result<>();
@@ -123,10 +136,11 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   }
   FENCELINE_RETURN_IF_ERROR(logs);
   for (const CopiedLog& log : *logs) {
-    FENCELINE_RETURN_IF_ERROR(writer->write_log(log.prefix, log.first_index, {log.registers}));
+    FENCELINE_RETURN_IF_ERROR(
+        writer->write_log(log.prefix, log.first_index, {log.registers}, log.decided));
   }
-  FENCELINE_RETURN_IF_ERROR(
-      writer->finish_backup(make_control(*snapshot, writer->get_checkpoint().prefix.epoch)));
+  FENCELINE_RETURN_IF_ERROR(writer->finish_backup(
+      make_control(*snapshot, writer->get_checkpoint().prefix.epoch), snapshot->get_generation()));
   const memory::Checkpoint& start = origin->certified.checkpoint;
   return BackupSummary{start.seek_key + 1, batch_count, snapshot->is_complete()};
 }

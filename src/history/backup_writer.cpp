@@ -61,21 +61,24 @@ Result<> BackupWriter::write_checkpoint(const LoadedCheckpoint& loaded) {
 }
 
 Result<> BackupWriter::write_log(const memory::LogPrefix& prefix, uint64_t first_index,
-                                 memory::PackedRegisters registers) {
+                                 memory::PackedRegisters registers,
+                                 const memory::LogPrefix& decided) {
   for (const ByteView value : registers) {
     const memory::RegisterRecord record{prefix.epoch, first_index++, value};
     FENCELINE_RETURN_IF_ERROR(retry_write([&] { return state_->write_register(record, {}); }));
   }
-  // With these echoes, any majority of restored nodes recovers the whole prefix on either path.
-  for (uint32_t replica = 0; replica < replica_count_; ++replica) {
-    const memory::EchoRecord record{{replica}, prefix};
+  for (uint32_t replica = 0; decided.length > 0 && replica < replica_count_; ++replica) {
+    const memory::EchoRecord record{{replica}, decided};
     FENCELINE_RETURN_IF_ERROR(retry_write([&] { return state_->write_echo(record, {}); }));
   }
   return {};
 }
 
-Result<> BackupWriter::finish_backup(const memory::ControlState& control) {
-  FENCELINE_RETURN_IF_ERROR(retry_write([&] { return state_->write_control(control); }));
+Result<> BackupWriter::finish_backup(const memory::ControlState& control,
+                                     const config::SignedGeneration& generation) {
+  FENCELINE_RETURN_IF_ERROR(retry_write([&] {
+    return state_->write_generation({generation, generation.statement.number}, control);
+  }));
   // This forces a manifest that states the end of the log, by which a restore detects any damage.
   const storage::MetadataVersion version = store_->renew_mark(1);
   return storage::poll_store_until(*store_, [&] {

@@ -23,11 +23,14 @@ class BackupWriter {
   [[nodiscard]] Result<> write_batch(ByteView batch);
   // Fails unless the batches since the last checkpoint lead to this one.
   [[nodiscard]] Result<> write_checkpoint(const LoadedCheckpoint& loaded);
-  // Writes the registers of `prefix` from `first_index` on, as decided.
+  // Writes the registers of `prefix` from `first_index` on, and the proof that its part `decided`
+  // is decided.
   [[nodiscard]] Result<> write_log(const memory::LogPrefix& prefix, uint64_t first_index,
-                                   memory::PackedRegisters registers);
-  // Writes `control` and syncs everything.
-  [[nodiscard]] Result<> finish_backup(const memory::ControlState& control);
+                                   memory::PackedRegisters registers,
+                                   const memory::LogPrefix& decided);
+  // Writes `control` and `generation`, and syncs everything.
+  [[nodiscard]] Result<> finish_backup(const memory::ControlState& control,
+                                       const config::SignedGeneration& generation);
 
  private:
   BackupWriter() = default;

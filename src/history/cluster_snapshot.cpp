@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "history/longest_history.h"
 #include "learner/membership.h"
 
 namespace fenceline::history {
@@ -27,7 +28,9 @@ Result<ClusterSnapshot> ClusterSnapshot::take(const SourceOptions& options) {
   FENCELINE_RETURN_IF_ERROR(config);
   for (int attempt_count = 1;; ++attempt_count) {
     ClusterSnapshot snapshot(*config);
-    FENCELINE_RETURN_IF_ERROR(snapshot.open_nodes(options));
+    auto sources = open_node_sources(*config, options);
+    FENCELINE_RETURN_IF_ERROR(sources);
+    FENCELINE_RETURN_IF_ERROR(snapshot.set_sources(std::move(*sources)));
     const Result<> checked = snapshot.check_openings();
     if (checked) {
       snapshot.choose_history();
@@ -37,6 +40,21 @@ Result<ClusterSnapshot> ClusterSnapshot::take(const SourceOptions& options) {
       return tl::make_unexpected(checked.error());
     }
   }
+}
+
+Result<ClusterSnapshot> ClusterSnapshot::create(const config::ClusterConfig& config,
+                                                std::vector<Result<NodeSource>> sources) {
+  ClusterSnapshot snapshot(config);
+  FENCELINE_RETURN_IF_ERROR(snapshot.set_sources(std::move(sources)));
+  FENCELINE_RETURN_IF_ERROR(snapshot.check_openings());
+  snapshot.choose_history();
+  return snapshot;
+}
+
+const config::SignedGeneration& ClusterSnapshot::get_generation() const {
+  const auto source =
+      std::ranges::find_if(sources_, [](const auto& node) { return node.has_value(); });
+  return (*source)->reader.get_generation_report().generation.current;
 }
 
 const memory::Checkpoint& ClusterSnapshot::get_newest_checkpoint() const {
@@ -88,12 +106,19 @@ Result<> ClusterSnapshot::visit_registers(const memory::LogPrefix& prefix, uint6
   return visit_runs(first_index, prefix.length, kAllNodes, read_run, visit);
 }
 
-Result<> ClusterSnapshot::open_nodes(const SourceOptions& options) {
-  auto sources = open_node_sources(config_, options);
-  FENCELINE_RETURN_IF_ERROR(sources);
-  sources_ = std::move(*sources);
+Result<> ClusterSnapshot::set_sources(std::vector<Result<NodeSource>> sources) {
+  sources_ = std::move(sources);
+  const auto get_number = [](const Result<NodeSource>& source) {
+    return source ? source->reader.get_generation_report().generation.get_number() : 0;
+  };
+  const uint64_t generation = get_number(*std::ranges::max_element(sources_, {}, get_number));
   bool has_source = false;
   for (Result<NodeSource>& source : sources_) {
+    if (source && get_number(source) < generation) {
+      source = make_error(ErrorCode::kHistoryChanged,
+                          "it is in history generation {}, which generation {} has replaced",
+                          get_number(source), generation);
+    }
     views_.push_back(source ? std::move(source->view) : NodeView());
     has_source |= source.has_value();
   }
@@ -157,6 +182,9 @@ void ClusterSnapshot::choose_history() {
     if (end.is_before(plan.base)) {
       end = plan.base;
     }
+  }
+  if (!is_complete_ && lossy_nodes.any()) {
+    end = find_longest_history(views_, get_newest_checkpoint().prefix, end);
   }
   preserved_batch_count_ = end.batch_count;
   for (memory::LogPrefix prefix = end.prefix; const LogView* log = find_log(views_, prefix);) {

@@ -24,15 +24,22 @@ class ClusterSnapshot {
   // Fails if no node is readable.
   [[nodiscard]] static Result<ClusterSnapshot> take(const SourceOptions& options);
 
+  // The same for sources that are already open, indexed by node identifier.
+  [[nodiscard]] static Result<ClusterSnapshot> create(const config::ClusterConfig& config,
+                                                      std::vector<Result<NodeSource>> sources);
+
   [[nodiscard]] const config::ClusterConfig& get_config() const { return config_; }
   // These are indexed by node identifier. An unreadable node has an empty view.
   [[nodiscard]] const std::vector<Result<NodeSource>>& get_sources() const { return sources_; }
   [[nodiscard]] const std::vector<consensus::NodeView>& get_views() const { return views_; }
 
+  // That of all readable nodes. A node in an earlier generation counts as unreadable.
+  [[nodiscard]] const config::SignedGeneration& get_generation() const;
   [[nodiscard]] const memory::Checkpoint& get_newest_checkpoint() const;
   // What the readable nodes prove to be decided.
   [[nodiscard]] uint64_t get_decided_batch_count() const { return decided_batch_count_; }
   // The decided batches and the preserved tail: the history that the next epoch would continue.
+  // If sealed nodes leave it incomplete, it is the longest history that survives on any node.
   [[nodiscard]] uint64_t get_preserved_batch_count() const { return preserved_batch_count_; }
   // Whether the preserved history includes every acknowledged order. That takes a memory majority
   // that has lost nothing.
@@ -59,7 +66,7 @@ class ClusterSnapshot {
 
   explicit ClusterSnapshot(config::ClusterConfig config) : config_(std::move(config)) {}
 
-  [[nodiscard]] Result<> open_nodes(const SourceOptions& options);
+  [[nodiscard]] Result<> set_sources(std::vector<Result<NodeSource>> sources);
   [[nodiscard]] Result<> check_openings();
   [[nodiscard]] Result<> check_tail(consensus::LogView& log);
   void choose_history();

@@ -66,7 +66,13 @@ Result<Reply> NodeReader::exchange_messages(const Request& request) {
 template <typename Reply, typename Request>
 Result<Reply> NodeReader::request_reply(const Request& request) {
   Result<Reply> reply = exchange_messages<Reply>(request);
-  return reply ? reply : exchange_messages<Reply>(request);
+  if (!reply) {
+    reply = exchange_messages<Reply>(request);
+  }
+  if (!reply) {
+    link_status_ = tl::make_unexpected(reply.error());
+  }
+  return reply;
 }
 
 Result<consensus::NodeView> NodeReader::read_view() {
@@ -80,8 +86,15 @@ Result<consensus::NodeView> NodeReader::read_view() {
     if (!apply_to_view(*message, view)) {
       return make_error(ErrorCode::kCorrupt, "the node sent contradictory reports");
     }
+    if (const auto* report = std::get_if<memory::GenerationReport>(&*message)) {
+      generation_report_ = *report;
+    }
     is_synced = std::holds_alternative<memory::SyncReply>(*message);
   }
+  // A sealed node also shows the logs that remain from before its generation.
+  std::erase_if(view.get_logs(), [&](const auto& entry) {
+    return entry.first.term < generation_report_.generation.current.statement.first_term;
+  });
   FENCELINE_RETURN_IF_ERROR(
       link_->send_frame(wire::encode_message(memory::WatchRequest{memory::WatchMode::kTableOnly})));
   return view;
@@ -135,9 +148,13 @@ Result<memory::LogRun> NodeReader::read_registers(Epoch epoch, uint64_t first_in
   return reply->run;
 }
 
-bool NodeReader::send_operator_request(const memory::OperatorRequest& request) {
+Result<> NodeReader::send_operator_request(const memory::OperatorRequest& request) {
   const auto reply = request_reply<memory::OperatorReply>(request);
-  return reply && reply->is_accepted;
+  FENCELINE_RETURN_IF_ERROR(reply);
+  if (!reply->is_accepted) {
+    return make_error(ErrorCode::kInvalidArgument, "{}", reply->message);
+  }
+  return {};
 }
 
 Result<memory::NodeMessage> NodeReader::receive_message() {

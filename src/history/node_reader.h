@@ -29,8 +29,14 @@ class NodeReader {
                                                              uint64_t end_batch);
   [[nodiscard]] Result<memory::LogRun> read_registers(Epoch epoch, uint64_t first_index,
                                                       uint64_t end_index);
-  // Returns whether the node accepted `request`.
-  [[nodiscard]] bool send_operator_request(const memory::OperatorRequest& request);
+  // Fails if any request was left without a reply.
+  [[nodiscard]] Result<> get_link_status() const { return link_status_; }
+  // As of the last read_view.
+  [[nodiscard]] const memory::GenerationReport& get_generation_report() const {
+    return generation_report_;
+  }
+  // Fails with kInvalidArgument if the node refuses `request`.
+  [[nodiscard]] Result<> send_operator_request(const memory::OperatorRequest& request);
 
  private:
   [[nodiscard]] Result<memory::NodeMessage> receive_message();
@@ -42,6 +48,8 @@ class NodeReader {
   [[nodiscard]] Result<Reply> request_reply(const Request& request);
 
   std::unique_ptr<NodeLink> link_;
+  memory::GenerationReport generation_report_;
+  Result<> link_status_;
   uint64_t history_request_id_ = 0;
   // The first and the end batch of what that request will still deliver, if anything.
   std::optional<std::pair<uint64_t, uint64_t>> streamed_range_;

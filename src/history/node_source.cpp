@@ -25,8 +25,7 @@ Result<NodeSource> open_offline_source(const config::ClusterConfig& config, Memo
     return source;
   }
 
-  // Without its mark the node withholds its logs. These commands change only the copy in RAM. A
-  // disk that is known to be old refuses both, and serves only its history.
+  // Without its mark the node withholds its logs. These commands change only the copy in RAM.
   link = open_offline_link(config, id, directory);
   FENCELINE_RETURN_IF_ERROR(link);
   const bool is_damaged = (*link)->has_found_damage();
@@ -34,7 +33,7 @@ Result<NodeSource> open_offline_source(const config::ClusterConfig& config, Memo
       .reader = NodeReader(std::move(*link)), .is_offline = true, .is_damaged = is_damaged};
   if (!forced.reader.send_operator_request({memory::VoteFromDisk{}})) {
     forced.may_lack_writes = true;
-    std::ignore = forced.reader.send_operator_request({memory::AcceptLoss{}});
+    std::ignore = forced.reader.send_operator_request({memory::SealGeneration{UINT64_MAX}});
   }
   return read_source(std::move(forced));
 }

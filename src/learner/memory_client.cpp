@@ -12,7 +12,10 @@ void MemoryClient::update_decision() {
     return;
   }
   verifier_.check_logs();
-  decision_ = find_decision(remote_.get_config(), remote_.get_views(), decision_);
+  // A decision from before the generation was fixed may belong to an abandoned history.
+  const bool is_final = std::exchange(is_decision_final_, remote_.find_generation() != nullptr);
+  decision_ =
+      find_decision(remote_.get_config(), remote_.get_views(), is_final ? decision_ : Decision{});
   evaluated_version_ = remote_.get_version();
 }
 

@@ -1,7 +1,8 @@
 // A process's knowledge of the memory nodes, and the highest decision that follows from it. All of
 // the process's learners share it.
 //
-// Invariant: the decision never moves back, even when the nodes that showed it disconnect.
+// Invariant: once the history generation is fixed, the decision never moves back, even when the
+// nodes that showed it disconnect.
 // Thread: the core thread.
 #pragma once
 
@@ -42,6 +43,7 @@ class MemoryClient {
   RemoteMemory remote_;
   OpeningVerifier verifier_;
   Decision decision_;
+  bool is_decision_final_ = false;
   uint64_t evaluated_version_ = 0;
 };
 

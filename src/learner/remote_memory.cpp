@@ -41,6 +41,15 @@ void RemoteMemory::on_link_down(wire::LinkId link) {
   }
 }
 
+void RemoteMemory::close_links() {
+  for (const MemoryNodeId node : node_ids_) {
+    if (is_connected(node)) {
+      host_.close_link(get_link(node));
+      on_link_down(get_link(node));
+    }
+  }
+}
+
 void RemoteMemory::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
   // The memory nodes report the new keys of replicas.
   if (peer.role == Role::kMemoryNode && membership_.add_key(peer, key)) {
@@ -166,9 +175,16 @@ void RemoteMemory::update_watch(MemoryNodeId node) {
 
 bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& message,
                                  ByteView frame) {
+  if (is_superseded_ || (connections_[node.value].generation != generation_.number &&
+                         !std::holds_alternative<memory::GenerationReport>(message))) {
+    return true;
+  }
   NodeView& view = views_[node.value];
   return std::visit(
       Overloaded{
+          [&](const memory::GenerationReport& report) {
+            return apply_generation(node, report.generation.current);
+          },
           [&](const memory::LogReport& report) { return view.apply_report(report); },
           [&](const memory::TableReport& report) { return apply_table(node, report.table); },
           [&](const memory::NodeChangesReport& report) { return apply_changes(node, report); },
@@ -202,11 +218,35 @@ bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& m
       message);
 }
 
+bool RemoteMemory::apply_generation(MemoryNodeId node, const config::SignedGeneration& generation) {
+  connections_[node.value].generation = generation.statement.number;
+  if (generation.statement.number <= generation_.number) {
+    return true;
+  }
+  if (!generation.is_authentic(config_)) {
+    return false;
+  }
+  for (NodeView& view : views_) {
+    view = {};
+  }
+  if (is_generation_fixed_) {
+    is_superseded_ = true;
+    host_.write_log(
+        wire::LogLevel::kWarning,
+        fmt::format("history generation {} replaces generation {}; discarding all state",
+                    generation.statement.number, generation_.number));
+  } else {
+    generation_ = generation.statement;
+  }
+  return true;
+}
+
 bool RemoteMemory::apply_table(MemoryNodeId node, const memory::PermissionTable& table) {
   NodeView& view = views_[node.value];
   const bool was_active = view.is_active();
   const Epoch previous_epoch = view.get_table().epoch;
   view.set_table(table);
+  is_generation_fixed_ = is_generation_fixed_ || has_active_majority();
   if (!view.is_active()) {
     return true;
   }

@@ -110,6 +110,17 @@ class RemoteMemory {
   // The highest seek key up to which a memory majority has removed the history.
   [[nodiscard]] uint64_t get_retained_seek_key() const;
 
+  // The history generation of the views. It is absent until a memory majority is active in one
+  // generation, and constant afterwards.
+  [[nodiscard]] const config::Generation* find_generation() const {
+    return is_generation_fixed_ ? &generation_ : nullptr;
+  }
+  // Whether a node has shown a generation after that one. The views then stay empty, and the owner
+  // must discard this object and all that it learned through it.
+  [[nodiscard]] bool is_superseded() const { return is_superseded_; }
+  // The host redials them.
+  void close_links();
+
   // Rises whenever a view changes, so that users can skip recomputation.
   [[nodiscard]] uint64_t get_version() const { return version_; }
   void mark_views_changed() { ++version_; }
@@ -122,6 +133,7 @@ class RemoteMemory {
     wire::LinkId link;
     // The last request on `link`.
     memory::WatchRequest watch;
+    uint64_t generation = 0;
     uint64_t last_synced_id = 0;
     // The value of `failed_read_count_` after this node's last failed read.
     uint64_t last_failed_read = 0;
@@ -132,6 +144,7 @@ class RemoteMemory {
   void send_frame(MemoryNodeId node, ByteView frame);
   void update_watch(MemoryNodeId node);
   bool apply_message(MemoryNodeId node, const memory::NodeMessage& message, ByteView frame);
+  bool apply_generation(MemoryNodeId node, const config::SignedGeneration& generation);
   bool apply_table(MemoryNodeId node, const memory::PermissionTable& table);
   bool apply_changes(MemoryNodeId node, const memory::NodeChangesReport& report);
   void store_reply(MemoryNodeId node, uint64_t request_id, ByteView frame);
@@ -147,6 +160,10 @@ class RemoteMemory {
   std::vector<std::weak_ptr<PendingRead>> reads_;
   uint64_t last_request_id_ = 0;
   uint64_t version_ = 0;
+  // The latest that a node has shown. Nodes of earlier generations are ignored.
+  config::Generation generation_;
+  bool is_generation_fixed_ = false;
+  bool is_superseded_ = false;
   Epoch epoch_;
   uint64_t failed_read_count_ = 0;
   uint64_t rejected_frame_count_ = 0;

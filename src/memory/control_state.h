@@ -17,7 +17,8 @@ enum class DiskTrust : uint8_t {
   kSynced,    // It holds all that the node reported, unless it was rolled back undetectably.
   kLossy,     // It was not synced or is damaged, so it may lack a suffix.
   kOutdated,  // It is known to be old or empty.
-  kMaxValue = kOutdated
+  kSealed,    // Its generation has ended. See GenerationService.
+  kMaxValue = kSealed
 };
 
 struct ControlState {
@@ -49,12 +50,14 @@ struct ControlState {
     }
   }
 
+  // A sealed node is also waiting.
+  [[nodiscard]] bool is_sealed() const { return disk_trust == DiskTrust::kSealed; }
   [[nodiscard]] bool accepts_writes_in(Epoch other) const {
     return !is_waiting && restart_epoch < other;
   }
   // Whether readers may see the regions of `other`.
   [[nodiscard]] bool knows_regions_of(Epoch other) const {
-    return !is_waiting && abstention_epoch < other;
+    return is_sealed() || (!is_waiting && abstention_epoch < other);
   }
   [[nodiscard]] VotingState get_voting_state() const {
     if (is_waiting) {

@@ -40,12 +40,13 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
     : state_(std::move(state)),
       context_{host, config, id, *state_, RecordReader(*state_)},
       rejoin_(context_, peers_),
+      generations_(context_, peers_),
       permissions_(context_),
       writes_(context_),
       watches_(context_, permissions_),
       reads_(context_, permissions_),
       trims_(context_),
-      operator_(context_, rejoin_),
+      operator_(context_, rejoin_, generations_),
       exchange_(context_, peers_, permissions_.get_incarnation(), rejoin_),
       mirror_(context_, peers_),
       scrubber_(context_) {
@@ -120,6 +121,7 @@ TimePoint MemoryCore::poll() {
 void MemoryCore::collect_metrics(Metrics& metrics) const {
   permissions_.collect_metrics(metrics);
   rejoin_.collect_metrics(metrics);
+  generations_.collect_metrics(metrics);
   writes_.collect_metrics(metrics);
   watches_.collect_metrics(metrics);
   reads_.collect_metrics(metrics);
@@ -147,6 +149,10 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
   if (!request || !is_permitted(*request, sender.role)) {
     return false;
   }
+  if (generations_.is_sealed() && sender.role != Role::kOperator) {
+    drop_link(link);
+    return true;
+  }
   const ReplicaId replica{sender.index};
   bool is_valid = true;
   const Overloaded handle{
@@ -164,7 +170,13 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
         context_.host.send(link, state_->get_history().estimate_retention(
                                      query.rule, context_.host.get_wall_time(), get_log_time()));
       },
-      [&](const WatchRequest& watch) { watches_.handle_watch(link, sender, watch); },
+      [&](const WatchRequest& watch) {
+        if (state_->get_generation().min_next_number > 0) {
+          context_.host.send(link, GenerationReport{state_->get_generation(),
+                                                    state_->get_history().is_complete()});
+        }
+        watches_.handle_watch(link, sender, watch);
+      },
       [&](const SyncRequest& sync) { watches_.handle_sync(link, sync); },
       [&](const auto& read) { reads_.handle_request(link, read); }};
   std::visit(handle, *request);
@@ -176,18 +188,24 @@ bool MemoryCore::handle_peer_message(wire::LinkId link, MemoryNodeId peer, ByteV
   if (!message) {
     return false;
   }
-  std::visit(Overloaded{[&](const PeerStatus& status) {
-                          exchange_.handle_status(link, peer, status);
-                          operator_.merge_settings(status.control, peers_);
-                          maintenance_time_ = context_.host.get_time();
-                        },
-                        [&](const auto& reply) { mirror_.handle_reply(reply); }},
-             *message);
+  std::visit(
+      Overloaded{[&](const PeerStatus& status) {
+                   if (status.generation.get_number() < state_->get_generation().get_number()) {
+                     return;
+                   }
+                   exchange_.handle_status(link, peer, status);
+                   operator_.merge_settings(status.control, peers_);
+                   maintenance_time_ = context_.host.get_time();
+                 },
+                 [&](const auto& reply) { mirror_.handle_reply(reply); }},
+      *message);
   return true;
 }
 
 void MemoryCore::run_maintenance() {
   apply_node_changes();
+  generations_.follow_peers();
+  drop_outdated_links();
   rejoin_.advance_state();
   permissions_.apply_requests();
   maintain_history();
@@ -239,6 +257,20 @@ void MemoryCore::report_health() {
         fmt::format("{} ranges of the history have failed their checksums; the node copies them "
                     "from its peers; check the disk",
                     damage_count));
+  }
+}
+
+void MemoryCore::drop_outdated_links() {
+  const std::pair generation(state_->get_generation().get_number(),
+                             state_->get_control().is_sealed());
+  if (std::exchange(link_generation_, generation) == generation) {
+    return;
+  }
+  // Statuses name their generation, so the links on which they arrive can stay.
+  for (const auto& [id, link] : std::map(links_)) {
+    if (link.peer.role != Role::kOperator && link.peer.role != Role::kMemoryNode) {
+      drop_link(id);
+    }
   }
 }
 

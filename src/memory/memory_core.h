@@ -58,6 +58,8 @@ class MemoryCore final : public wire::Endpoint {
   [[nodiscard]] WallTime get_log_time() const;
   [[nodiscard]] bool is_healthy() const;
   void report_health();
+  // After a change of the generation state, closes all links that carried the previous one.
+  void drop_outdated_links();
   void apply_node_changes();
   // Locks the previous key of `node` out.
   void replace_node(Principal node, const config::NodeConfig& replacement);
@@ -71,6 +73,7 @@ class MemoryCore final : public wire::Endpoint {
   NodeContext context_;
   PeerTable peers_;
   Rejoin rejoin_;
+  GenerationService generations_;
   Permissions permissions_;
   WriteService writes_;
   WatchService watches_;
@@ -82,6 +85,9 @@ class MemoryCore final : public wire::Endpoint {
   Scrubber scrubber_;
 
   std::map<wire::LinkId, Link> links_;
+  // The generation, and whether it was sealed, when the links were last dropped.
+  std::pair<uint64_t, bool> link_generation_{state_->get_generation().get_number(),
+                                             state_->get_control().is_sealed()};
   TimePoint maintenance_time_;
   size_t applied_change_count_ = 0;
   storage::DiskFault logged_fault_ = storage::DiskFault::kNone;

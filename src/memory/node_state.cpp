@@ -63,6 +63,7 @@ Result<> NodeState::load_state() {
   saved_history_version_ = history_.get_version();
   accounted_position_ = snapshot->accounted_position;
   control_ = snapshot->control;
+  generation_ = snapshot->generation;
   checkpoint_ = snapshot->checkpoint;
   for (const DecidedRange& range : snapshot->resolver.unresolved_ranges) {
     resolver_.add_unresolved_range(range);
@@ -128,6 +129,19 @@ bool NodeState::install_checkpoint(const StoredCheckpoint& stored) {
   }
   const std::optional<RecordSpan> parts = write_checkpoint_parts(stored, AppendPriority::kReserved);
   return parts && write_record(TrimRecord{checkpoint, *parts}, AppendPriority::kReserved);
+}
+
+bool NodeState::write_generation(const GenerationState& generation, const ControlState& control) {
+  return write_record(GenerationRecord{generation, control}, AppendPriority::kReserved).has_value();
+}
+
+bool NodeState::install_generation(const GenerationState& generation, const ControlState& control,
+                                   const StoredCheckpoint& stored, const Extent& extent) {
+  const std::optional<RecordSpan> parts = write_checkpoint_parts(stored, AppendPriority::kReserved);
+  return parts &&
+         write_record(GenerationRecord{generation, control,
+                                       TrimRecord{stored.certified.checkpoint, *parts}, extent},
+                      AppendPriority::kReserved);
 }
 
 bool NodeState::add_mirrored_checkpoint(const StoredCheckpoint& stored) {
@@ -212,9 +226,19 @@ void NodeState::apply_record(const NodeRecord& record, storage::Position positio
         regions_.evict_sealed_logs(control.epoch);
       },
       [&](const TrimRecord& trim) { apply_trim(trim, position); },
+      [&](const GenerationRecord& generation) { apply_generation(generation, position); },
       // These take effect only when the history index refers to them.
       [](const CheckpointPartRecord& /*part*/) {}, [](const MirrorRecord& /*batch*/) {}};
   std::visit(apply, record);
+}
+
+void NodeState::apply_generation(const GenerationRecord& record, storage::Position position) {
+  generation_ = record.generation;
+  apply_record(record.control, position, {});
+  if (record.trim) {
+    apply_trim(*record.trim, position);
+    add_mirrored_extent(record.extent);
+  }
 }
 
 void NodeState::apply_trim(const TrimRecord& record, storage::Position position) {
@@ -275,7 +299,8 @@ void NodeState::save_snapshot() {
                               .checkpoint = checkpoint_,
                               .epochs = regions_.make_snapshot(),
                               .intervals = history_.get_intervals(),
-                              .resolver = resolver_.make_snapshot()};
+                              .resolver = resolver_.make_snapshot(),
+                              .generation = generation_};
   storage::Position replay_position = snapshot.position;
   const auto include_log = [&](const LogSnapshot& log) {
     if (!log.span.is_empty()) {

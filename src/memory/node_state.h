@@ -33,6 +33,12 @@ class NodeState {
   // Trims to a checkpoint that is newer than the installed one, and enters its epoch if need be.
   // It also fails while RangeResolver::is_full.
   [[nodiscard]] bool install_checkpoint(const StoredCheckpoint& stored);
+  [[nodiscard]] bool write_generation(const GenerationState& generation,
+                                      const ControlState& control);
+  // Also trims to `stored` and makes `extent` history, in the same record.
+  [[nodiscard]] bool install_generation(const GenerationState& generation,
+                                        const ControlState& control, const StoredCheckpoint& stored,
+                                        const Extent& extent);
   // Adds a checkpoint at or below the installed one to the history.
   [[nodiscard]] bool add_mirrored_checkpoint(const StoredCheckpoint& stored);
   // Stores the batch that follows `extent` and extends it. add_mirrored_extent makes it history.
@@ -49,6 +55,7 @@ class NodeState {
 
   // As applied; permissions are checked against this.
   [[nodiscard]] const ControlState& get_control() const { return control_; }
+  [[nodiscard]] const GenerationState& get_generation() const { return generation_; }
   // As committed; readers and peers see this.
   [[nodiscard]] const ControlState& get_published_control() const { return published_control_; }
   // The numbers of control states written and published by this process.
@@ -96,6 +103,7 @@ class NodeState {
                                                 storage::AppendPriority priority,
                                                 wire::CausalPath path = {});
   void apply_record(const NodeRecord& record, storage::Position position, wire::CausalPath path);
+  void apply_generation(const GenerationRecord& record, storage::Position position);
   void apply_trim(const TrimRecord& record, storage::Position position);
   [[nodiscard]] std::optional<RecordSpan> write_checkpoint_parts(const StoredCheckpoint& stored,
                                                                  storage::AppendPriority priority);
@@ -111,6 +119,7 @@ class NodeState {
   HistoryIndex history_;
   RangeResolver resolver_;
   std::optional<Checkpoint> checkpoint_;
+  GenerationState generation_;
   ControlState control_;
   ControlState published_control_;
   std::deque<UnpublishedControl> unpublished_controls_;

@@ -36,7 +36,20 @@ std::string describe_request(const OperatorRequest& request) {
                            rule.max_age / std::chrono::seconds(1));
       },
       [](VoteFromDisk /*command*/) { return std::string("vote-from-disk"); },
-      [](AcceptLoss /*command*/) { return std::string("accept-loss"); },
+      [](const SealGeneration& command) {
+        return fmt::format("accept-loss: seal for generation {}", command.next_number);
+      },
+      [](const CopyCheckpoint& command) {
+        return fmt::format("accept-loss: copy the checkpoint at slot {}",
+                           command.certified.checkpoint.seek_key);
+      },
+      [](const CopyBatches& command) {
+        return fmt::format("accept-loss: copy batches from {}", command.first_batch);
+      },
+      [](const EnterGeneration& command) {
+        return fmt::format("accept-loss: enter generation {} after slot {}",
+                           command.generation.statement.number, command.checkpoint.seek_key);
+      },
       [](const config::SignedRegistryChange& change) { return describe_change(change.statement); }};
   return std::visit(describe_command, request.command);
 }
@@ -79,8 +92,11 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
   }
   const Overloaded execute{
       [&](const RetentionRule& rule) { return set_retention(rule); },
-      [&](VoteFromDisk /*command*/) { return rejoin_.force_vote(false); },
-      [&](AcceptLoss /*command*/) { return rejoin_.force_vote(true); },
+      [&](VoteFromDisk /*command*/) { return rejoin_.force_vote(); },
+      [&](const SealGeneration& command) { return generations_.seal_generation(command); },
+      [&](const CopyCheckpoint& command) { return generations_.copy_checkpoint(command); },
+      [&](const CopyBatches& command) { return generations_.copy_batches(command); },
+      [&](const EnterGeneration& command) { return generations_.enter_generation(command); },
       [&](const config::SignedRegistryChange& change) { return replace_node(change); }};
   const Result<> result = std::visit(execute, request.command);
   const OperatorReply reply{result.has_value(), result ? "" : result.error().message};

@@ -6,13 +6,15 @@
 
 #include <deque>
 
+#include "memory/generation_service.h"
 #include "memory/rejoin.h"
 
 namespace fenceline::memory {
 
 class OperatorService {
  public:
-  OperatorService(NodeContext& context, Rejoin& rejoin) : context_(context), rejoin_(rejoin) {}
+  OperatorService(NodeContext& context, Rejoin& rejoin, GenerationService& generations)
+      : context_(context), rejoin_(rejoin), generations_(generations) {}
 
   void handle_request(wire::LinkId link, const OperatorRequest& request);
   // Adopts the node replacements of `peer`, and its retention rule unless that is older. A rule
@@ -33,6 +35,7 @@ class OperatorService {
 
   NodeContext& context_;
   Rejoin& rejoin_;
+  GenerationService& generations_;
   // At kMaxPendingReplies, a further request closes its link.
   std::deque<PendingReply> replies_;
 };

@@ -75,6 +75,7 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
     }
   }
   status.incarnation = incarnation_;
+  status.generation = state.get_generation();
   status.control = state.get_published_control();
   status.is_first_start = rejoin_.is_first_start();
   status.trim_point = state.get_trim_point();

@@ -17,6 +17,7 @@ struct PeerStatus {
   uint64_t acknowledged_sequence = 0;
   Incarnation acknowledged_incarnation;
   Incarnation incarnation;
+  GenerationState generation;
   ControlState control;
   // The sender was formatted and has not heard that it ran before.
   bool is_first_start = false;
@@ -30,9 +31,9 @@ struct PeerStatus {
   std::vector<BatchRange> missing_batches;
   // The disk space that the receiver's `missing_batches` take on the sender.
   uint64_t receiver_missing_bytes = 0;
-  FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation, control,
-                   is_first_start, trim_point, has_all_batches, origin, unresolved_ranges,
-                   missing_batches, receiver_missing_bytes)
+  FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation,
+                   generation, control, is_first_start, trim_point, has_all_batches, origin,
+                   unresolved_ranges, missing_batches, receiver_missing_bytes)
 
   // A node says that it restarted from then until it is healthy.
   [[nodiscard]] bool has_restarted() const {

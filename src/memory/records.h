@@ -70,9 +70,6 @@ struct TrimRecord {
   FENCELINE_FIELDS(checkpoint, parts)
 };
 
-using NodeRecord = std::variant<RegisterRecord, EchoRecord, ControlState, CheckpointPartRecord,
-                                TrimRecord, MirrorRecord>;
-
 // The batches [first, end) of the history.
 struct BatchRange {
   uint64_t first = 0;
@@ -104,6 +101,19 @@ struct Extent {
   ValueLocation location;
   FENCELINE_FIELDS(batches, location)
 };
+
+// A change of the generation state, with everything that must change atomically with it.
+struct GenerationRecord {
+  GenerationState generation;
+  ControlState control;
+  // The generation's first checkpoint, and the copied batches that lead to it.
+  std::optional<TrimRecord> trim;
+  Extent extent;
+  FENCELINE_FIELDS(generation, control, trim, extent)
+};
+
+using NodeRecord = std::variant<RegisterRecord, EchoRecord, ControlState, CheckpointPartRecord,
+                                TrimRecord, MirrorRecord, GenerationRecord>;
 
 // A retained checkpoint, and the batches between the previous one and it.
 struct Interval {
@@ -169,7 +179,9 @@ struct NodeSnapshot {
   std::vector<EpochSnapshot> epochs;
   std::vector<Interval> intervals;
   ResolverSnapshot resolver;
-  FENCELINE_FIELDS(position, accounted_position, control, checkpoint, epochs, intervals, resolver)
+  GenerationState generation;
+  FENCELINE_FIELDS(position, accounted_position, control, checkpoint, epochs, intervals, resolver,
+                   generation)
 };
 
 // Decodes the fields of a NodeRecord or NodeSnapshot of format version 1 into today's type.

@@ -33,7 +33,7 @@ uint32_t count_peers(const PeerTable& peers, Predicate predicate) {
 
 Rejoin::Rejoin(NodeContext& context, const PeerTable& peers) : context_(context), peers_(peers) {
   const DiskCondition condition = context.state.get_store().get_condition();
-  if (condition == DiskCondition::kCurrent) {
+  if (condition == DiskCondition::kCurrent || context.state.get_control().is_sealed()) {
     return;
   }
   is_first_start_ = condition == DiskCondition::kFormatted;
@@ -54,6 +54,10 @@ Rejoin::Rejoin(NodeContext& context, const PeerTable& peers) : context_(context)
 
 void Rejoin::advance_state() {
   const ControlState& control = context_.state.get_control();
+  if (control.is_sealed()) {
+    is_first_start_ = false;
+    return;
+  }
   if (control.is_waiting && is_first_start_) {
     advance_first_start();
     return;
@@ -65,7 +69,7 @@ void Rejoin::advance_state() {
     become_healthy();
   } else if (is_withholding_disk(control) && is_site_restart()) {
     if (control.disk_trust == DiskTrust::kSynced) {
-      vote_from_disk(false);
+      vote_from_disk();
     } else if (control.disk_trust == DiskTrust::kLossy &&
                !std::exchange(has_reported_loss_, true)) {
       context_.host.write_log(
@@ -76,10 +80,14 @@ void Rejoin::advance_state() {
   }
 }
 
-Result<> Rejoin::force_vote(bool accepts_loss) {
+Result<> Rejoin::force_vote() {
   const ControlState& control = context_.state.get_control();
   if (control.get_voting_state() == VotingState::kVoting) {
     return {};
+  }
+  if (control.is_sealed()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the node's history generation has ended; see its log");
   }
   if (control.disk_trust == DiskTrust::kOutdated) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -87,12 +95,12 @@ Result<> Rejoin::force_vote(bool accepts_loss) {
                       "which this one rejoins",
                       context_.config.get_quorums().memory_majority);
   }
-  if (!accepts_loss && (control.disk_trust == DiskTrust::kLossy || !is_withholding_disk(control))) {
+  if (control.disk_trust == DiskTrust::kLossy || !is_withholding_disk(control)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the disk was not synced or is damaged, so it may lack acknowledged orders; "
                       "use accept-loss to vote with it");
   }
-  if (!vote_from_disk(accepts_loss)) {
+  if (!vote_from_disk()) {
     return make_disk_full_error();
   }
   return {};
@@ -178,15 +186,12 @@ void Rejoin::start_abstention() {
   }
 }
 
-bool Rejoin::vote_from_disk(bool accepts_loss) {
+bool Rejoin::vote_from_disk() {
   ControlState control = context_.state.get_control();
   if (control.is_waiting) {
     // A disk that lost a suffix must not let a live leader write those registers again.
     control.grant_holder = {};
     control.restart_epoch = control.epoch;
-  }
-  if (accepts_loss) {
-    control.lost_epoch.reset();
   }
   control.abstention_epoch = control.lost_epoch;
   const bool is_stored = commit_transition(control, "voting from disk");

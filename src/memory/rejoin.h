@@ -21,8 +21,8 @@ class Rejoin {
 
   // Makes the transition that the peers' statuses and the history allow, if any.
   void advance_state();
-  // The operator's VoteFromDisk or AcceptLoss. Succeeds without effect on a node that votes.
-  [[nodiscard]] Result<> force_vote(bool accepts_loss);
+  // The operator's VoteFromDisk. Succeeds without effect on a node that votes.
+  [[nodiscard]] Result<> force_vote();
 
   [[nodiscard]] bool is_first_start() const { return is_first_start_; }
   void collect_metrics(Metrics& metrics) const;
@@ -34,7 +34,7 @@ class Rejoin {
   [[nodiscard]] bool is_site_restart() const;
   [[nodiscard]] bool has_recovered() const;
   void start_abstention();
-  bool vote_from_disk(bool accepts_loss);
+  bool vote_from_disk();
   void become_healthy();
   // Stores `control` as that of a node that is not waiting. Returns false if the disk is full.
   bool commit_transition(ControlState control, std::string_view description);

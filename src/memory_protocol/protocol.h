@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "config/generation.h"
 #include "memory_protocol/checkpoint.h"
 #include "memory_protocol/permission_table.h"
 #include "memory_protocol/registers.h"
@@ -126,6 +127,25 @@ struct SyncReply {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 7;
   uint64_t request_id = 0;
   FENCELINE_FIELDS(request_id)
+};
+
+struct GenerationState {
+  config::SignedGeneration current;
+  // The highest generation for which the node was sealed. It enters no lower one.
+  uint64_t min_next_number = 0;
+  FENCELINE_FIELDS(current, min_next_number)
+
+  [[nodiscard]] uint64_t get_number() const { return current.statement.number; }
+};
+
+// Precedes all other reports of a watch, unless the node was never sealed: it is then in generation
+// 0. A node closes its links when its generation changes.
+struct GenerationReport {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 30;
+  GenerationState generation;
+  // The node holds every retained batch and checkpoint below its trim point.
+  bool has_complete_history = false;
+  FENCELINE_FIELDS(generation, has_complete_history)
 };
 
 struct TableReport {
@@ -337,13 +357,45 @@ struct RetentionEstimate {
 
 // A restarted node whose disk was synced votes without waiting for its peers.
 struct VoteFromDisk {};
-// Like VoteFromDisk, also for a disk that was not synced or is damaged.
-struct AcceptLoss {};
+
+// Ends the node's part in its generation, for good. It then shows all that its disk holds to the
+// operator, and serves nobody else until it enters generation `next_number` or a later one.
+struct SealGeneration {
+  uint64_t next_number = 0;
+  FENCELINE_FIELDS(next_number)
+};
+
+// Installs a checkpoint of the kept history on a node that is sealed for `generation`.
+struct CopyCheckpoint {
+  uint64_t generation = 0;
+  CertifiedCheckpoint certified;
+  ByteView state;
+  FENCELINE_FIELDS(generation, certified, state)
+};
+
+// Stores the next batches of the kept history after such a node's checkpoint. It is idempotent.
+struct CopyBatches {
+  uint64_t generation = 0;
+  uint64_t first_batch = 0;
+  // As in PackedRegisters.
+  ByteView batches;
+  FENCELINE_FIELDS(generation, first_batch, batches)
+};
+
+// Makes such a node vote in `generation`, from the checkpoint to which the copied batches lead.
+struct EnterGeneration {
+  config::SignedGeneration generation;
+  Checkpoint checkpoint;
+  ByteView state;
+  FENCELINE_FIELDS(generation, checkpoint, state)
+};
 
 struct OperatorRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 23;
   // A registry change must be a ReplaceNode.
-  std::variant<RetentionRule, VoteFromDisk, AcceptLoss, config::SignedRegistryChange> command;
+  std::variant<RetentionRule, VoteFromDisk, SealGeneration, CopyCheckpoint, CopyBatches,
+               EnterGeneration, config::SignedRegistryChange>
+      command;
   FENCELINE_FIELDS(command)
 };
 
@@ -356,9 +408,10 @@ struct OperatorReply {
 };
 
 // Everything that a replica, subscriber or operator receives from a memory node.
-using NodeMessage = std::variant<LogReport, TableReport, CheckpointReport, NodeChangesReport,
-                                 WriteRefusal, SummaryReply, ReadReply, CheckpointReply,
-                                 HistoryReply, StateRequest, OperatorReply, SyncReply>;
+using NodeMessage =
+    std::variant<LogReport, TableReport, CheckpointReport, NodeChangesReport, WriteRefusal,
+                 SummaryReply, ReadReply, CheckpointReply, HistoryReply, StateRequest,
+                 OperatorReply, SyncReply, GenerationReport>;
 
 // Everything that they send to one.
 using Request = std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest,

@@ -12,7 +12,8 @@ std::string_view classify_node(Role role, const Metrics& metrics) {
     }
     return metrics.get_value("catching_up") != 0 ? "catching_up" : "follower";
   }
-  for (const std::string_view state : {"disk_failed", "disk_hung", "disk_full", "healthy"}) {
+  for (const std::string_view state :
+       {"disk_failed", "disk_hung", "disk_full", "sealed", "healthy"}) {
     if (metrics.get_value(state) != 0) {
       return state;
     }

@@ -30,6 +30,8 @@ struct HostOptions {
   std::optional<wire::CertifiedKey> certified_key;
   // Two hosts that both state a durability connect only if it is the same.
   std::optional<config::Durability> durability;
+  // Implements Host::request_restart.
+  std::function<void()> request_restart = [] {};
 };
 
 class TlsHost final : public wire::Host, LinkObserver, Immovable {
@@ -59,6 +61,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void write_log(wire::LogLevel level, std::string_view message) override;
   void connect(Principal peer, const wire::Address& address, const crypto::PublicKey& key) override;
   void disconnect(Principal peer) override;
+  void request_restart() override { options_.request_restart(); }
   void close_link(wire::LinkId link) override;
   [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;

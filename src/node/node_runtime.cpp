@@ -88,7 +88,12 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
             {.cluster_id = config.id,
              .write_log = std::bind_front(&NodeLog::write, &log_),
              .certified_key = config.get_node(self).get_certified_key(),
-             .durability = config.durability}),
+             .durability = config.durability,
+             .request_restart =
+                 [this] {
+                   is_restart_requested_ = true;
+                   stop();
+                 }}),
       metrics_requests_(*loop_),
       metrics_server_([this] { return fetch_report(); }),
       signal_notifier_(*loop_, [this] {
@@ -111,7 +116,7 @@ void NodeRuntime::run(wire::Endpoint& endpoint, const ShutdownHooks& hooks) {
   });
   health_timer.set_deadline(loop_->get_time() + kHealthLogInterval);
   loop_->run();
-  log_.write(wire::LogLevel::kInfo, "shutting down");
+  log_.write(wire::LogLevel::kInfo, should_restart() ? "restarting" : "shutting down");
   if (!has_received_signal_ || !hooks.begin_shutdown) {
     return;
   }

@@ -42,6 +42,10 @@ class NodeRuntime : net::Immovable {
   void run(wire::Endpoint& endpoint, const ShutdownHooks& hooks = {});
   // Makes run return after the current round.
   void stop();
+  // Whether run returned because the endpoint called Host::request_restart.
+  [[nodiscard]] bool should_restart() const {
+    return is_restart_requested_ && !has_received_signal_;
+  }
 
  private:
   NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<net::Dialer> dialer,
@@ -65,6 +69,7 @@ class NodeRuntime : net::Immovable {
   monitoring::MetricsServer metrics_server_;
   monitoring::NodeHealth logged_health_;
   bool has_received_signal_ = false;
+  bool is_restart_requested_ = false;
   net::Notifier signal_notifier_;
 };
 

@@ -53,7 +53,7 @@ class Ingress {
   void handle_entries(wire::LinkId link, ClientId client, const Submission& submission);
 
   [[nodiscard]] IngressStatus make_status(ClientId client) const {
-    return {load_.choose_ingress(client), is_storage_full_};
+    return {load_.choose_ingress(client), is_storage_full_, context_.state.get_generation()};
   }
   void send_status(wire::LinkId link, ClientLink& client_link);
 

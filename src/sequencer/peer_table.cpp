@@ -99,7 +99,9 @@ std::optional<ClockStatement> PeerTable::publish_status(uint64_t applied_batch_c
     return std::nullopt;
   }
   next_status_time_ = now + kStatusInterval;
-  status_ = PeerStatus{context_.get_signer().sign_clock(applied_batch_count, wall_time, lease_time),
+  // The offset outranks every statement of an abandoned history, which a leader could replay.
+  const uint64_t batch_count = (context_.state.get_generation() << 24) + applied_batch_count;
+  status_ = PeerStatus{context_.get_signer().sign_clock(batch_count, wall_time, lease_time),
                        context_.state.get_entry_count(), capacity};
   on_status({}, context_.self, *status_);
   for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {

@@ -78,7 +78,8 @@ void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
       .session_nonce = client->binding.session_nonce,
       .is_session_open = client->is_session_open,
       .is_key_revoked = !client->is_registered || client->key != query.client_key,
-      .is_lease_expired = client->is_lease_expired};
+      .is_lease_expired = client->is_lease_expired,
+      .generation = context_.state.get_generation()};
   send_answer(ingress, query, wire::encode(Answer(status)), status);
 }
 
@@ -128,7 +129,8 @@ void QueryService::start_lookup(ReplicaId ingress, const PeerQuery& query, Entry
 void QueryService::send_answer(ReplicaId ingress, const PeerQuery& query, ByteView encoded,
                                const std::optional<ClientStatus>& status) {
   const crypto::Digest digest =
-      compute_answer_digest(query.client, wire::encode(query.query), encoded);
+      compute_answer_digest(query.client, wire::encode(query.query), encoded,
+                            status ? 0 : context_.state.get_generation());
   const bool is_current_key =
       context_.state.get_clients()[query.client.value].key == query.client_key;
   const crypto::Mac mac = is_current_key ? mac_keys_.compute_mac(query.client, digest)

@@ -99,7 +99,9 @@ struct IngressStatus {
   ReplicaId preferred_ingress;
   // Memory nodes refuse the log's writes because their disks are full. For error messages only.
   bool is_storage_full = false;
-  FENCELINE_FIELDS(preferred_ingress, is_storage_full)
+  // The history generation. A client confirms a change with a StatusQuery.
+  uint64_t generation = 0;
+  FENCELINE_FIELDS(preferred_ingress, is_storage_full, generation)
 };
 
 // A hint that `session` has ended, or that another process has taken its number. The client

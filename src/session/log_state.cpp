@@ -36,6 +36,13 @@ void add_client(LogState& state, const config::AddClient& action, StateObserver&
   client.is_registered = true;
 }
 
+void start_generation(LogState& state, uint64_t number, StateObserver& observer) {
+  state.generation = number;
+  for (ClientId client; client.value < state.clients.size(); ++client.value) {
+    state.close_session(client, CloseCause::kNewGeneration, observer);
+  }
+}
+
 void record_replacement(LogState& state, const config::SignedRegistryChange& change) {
   const auto& action = std::get<config::ReplaceNode>(change.statement.action);
   const config::NodeConfig* current = state.find_replaced_node(action.node);
@@ -113,6 +120,9 @@ void LogState::apply_registry_change(const config::SignedRegistryChange& change,
       Overloaded{[&](const config::AddClient& action) { add_client(*this, action, observer); },
                  [&](const config::RevokeClient& action) {
                    revoke_client(*this, action.client, observer);
+                 },
+                 [&](const config::StartGeneration& action) {
+                   start_generation(*this, action.number, observer);
                  },
                  [&](const config::ReplaceNode& /*action*/) { record_replacement(*this, change); }},
       change.statement.action);

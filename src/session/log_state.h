@@ -25,10 +25,12 @@ struct LogState {
   std::vector<config::SignedRegistryChange> node_replacements;
   std::vector<ClientState> clients;
   LeaseTable leases;
+  // See config/generation.h.
+  uint64_t generation = 0;
   // Version 1 only: the latest term with an invalid signature.
   std::optional<uint64_t> invalid_signature_term;
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
-                   last_change_signature, node_replacements, clients, leases,
+                   last_change_signature, node_replacements, clients, leases, generation,
                    invalid_signature_term)
 
   // Closes the previous session of `client`. The opening's own entry must follow.

@@ -35,9 +35,9 @@ crypto::Digest hash_anchors(uint32_t move_number, const std::vector<MoveToken>& 
 
 Bytes encode_authorization(const config::ClusterId& cluster, ClientId client, uint64_t session,
                            const SessionAuthorization& authorization,
-                           const crypto::Digest& token_root) {
+                           const crypto::Digest& token_root, uint64_t generation) {
   return wire::encode(cluster, client, session, authorization.nonce, authorization.numbering,
-                      authorization.lease_key, token_root);
+                      authorization.lease_key, token_root, generation);
 }
 
 }  // namespace
@@ -45,7 +45,7 @@ Bytes encode_authorization(const config::ClusterId& cluster, ClientId client, ui
 MoveIssuer::MoveIssuer(const config::ClusterConfig& config, const crypto::PrivateKey& client_key,
                        ClientId client, uint64_t session, const Nonce& nonce, Numbering numbering,
                        const crypto::Secret& seed,
-                       const std::optional<crypto::PublicKey>& lease_key)
+                       const std::optional<crypto::PublicKey>& lease_key, uint64_t generation)
     : config_(config),
       client_key_(client_key),
       client_(client),
@@ -53,7 +53,8 @@ MoveIssuer::MoveIssuer(const config::ClusterConfig& config, const crypto::Privat
       nonce_(nonce),
       numbering_(numbering),
       seed_(seed),
-      lease_key_(lease_key) {}
+      lease_key_(lease_key),
+      generation_(generation) {}
 
 SessionMove MoveIssuer::issue_move(ReplicaId ingress) {
   const uint32_t chain_index = get_chain_index(++move_number_);
@@ -77,9 +78,10 @@ void MoveIssuer::authorize_block() {
     anchors_.push_back(derive_token(ReplicaId{index}, 0));
   }
   SessionAuthorization authorization{nonce_, numbering_, lease_key_};
-  authorization.signature = client_key_.sign(
-      kAuthorizationDomain, encode_authorization(config_.id, client_, session_, authorization,
-                                                 hash_anchors(move_number_, anchors_)));
+  authorization.signature =
+      client_key_.sign(kAuthorizationDomain,
+                       encode_authorization(config_.id, client_, session_, authorization,
+                                            hash_anchors(move_number_, anchors_), generation_));
   authorization_ = authorization;
 }
 
@@ -92,12 +94,12 @@ crypto::Digest compute_token_root(const SessionMove& move, ReplicaId ingress) {
 
 bool verify_authorization(const crypto::PublicKey& client_key, const config::ClusterId& cluster,
                           ClientId client, const SessionMove& move,
-                          const crypto::Digest& token_root) {
+                          const crypto::Digest& token_root, uint64_t generation) {
   return move.authorization &&
-         crypto::verify_signature(
-             client_key, kAuthorizationDomain,
-             encode_authorization(cluster, client, move.session, *move.authorization, token_root),
-             move.authorization->signature);
+         crypto::verify_signature(client_key, kAuthorizationDomain,
+                                  encode_authorization(cluster, client, move.session,
+                                                       *move.authorization, token_root, generation),
+                                  move.authorization->signature);
 }
 
 }  // namespace fenceline::sequencer

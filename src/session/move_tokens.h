@@ -21,7 +21,8 @@ class MoveIssuer {
   MoveIssuer(const config::ClusterConfig& config, const crypto::PrivateKey& client_key,
              ClientId client, uint64_t session, const Nonce& nonce, Numbering numbering,
              const crypto::Secret& seed,
-             const std::optional<crypto::PublicKey>& lease_key = std::nullopt);
+             const std::optional<crypto::PublicKey>& lease_key = std::nullopt,
+             uint64_t generation = 0);
 
   // The next move. Its ingress can apply it at any time until a later one is applied, so the client
   // must append no further entry to the current binding.
@@ -41,6 +42,7 @@ class MoveIssuer {
   Numbering numbering_;
   crypto::Secret seed_;
   std::optional<crypto::PublicKey> lease_key_;
+  uint64_t generation_;
   uint32_t move_number_ = 0;
   // Those of the block of `move_number_`.
   std::vector<MoveToken> anchors_;
@@ -50,9 +52,11 @@ class MoveIssuer {
 // The token root that `move` proves in a bundle of `ingress`, which must index `move.tokens`.
 [[nodiscard]] crypto::Digest compute_token_root(const SessionMove& move, ReplicaId ingress);
 
-// Whether `move` has the authorization of `client_key` for `token_root`.
+// Whether `move` has the authorization of `client_key` for `token_root`, in the history generation
+// `generation`.
 [[nodiscard]] bool verify_authorization(const crypto::PublicKey& client_key,
                                         const config::ClusterId& cluster, ClientId client,
-                                        const SessionMove& move, const crypto::Digest& token_root);
+                                        const SessionMove& move, const crypto::Digest& token_root,
+                                        uint64_t generation);
 
 }  // namespace fenceline::sequencer

@@ -66,8 +66,10 @@ struct ClientStatus {
   bool is_key_revoked = false;
   // Whether the latest session ended with its lease.
   bool is_lease_expired = false;
+  // The history generation. The MACs of all other answers cover it implicitly.
+  uint64_t generation = 0;
   FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
-                   is_lease_expired)
+                   is_lease_expired, generation)
 };
 
 struct Attestations {

@@ -96,10 +96,10 @@ MacInput make_mac_input(const Attestation& attestation) {
 
 // No encoded query is a prefix of another, so the concatenation is unambiguous.
 crypto::Digest compute_answer_digest(ClientId client, ByteView encoded_query,
-                                     ByteView encoded_answer) {
+                                     ByteView encoded_answer, uint64_t generation) {
   static_assert(sizeof(crypto::Digest) != sizeof(MacInput));
   return crypto::Hasher()
-      .update(wire::encode(client))
+      .update(wire::encode(client, generation))
       .update(encoded_query)
       .update(encoded_answer)
       .finish();

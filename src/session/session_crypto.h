@@ -64,7 +64,9 @@ using MacInput = std::array<uint8_t, sizeof(Attestation)>;
 // The message that the MAC of an answer covers. Its size sets it apart from a MacInput. It names
 // the client, because a replica takes the client and its key from an ingress, which may pair them
 // falsely.
+// `generation` is the history generation, or 0 for a ClientStatus, which states it.
 [[nodiscard]] crypto::Digest compute_answer_digest(ClientId client, ByteView encoded_query,
-                                                   ByteView encoded_answer);
+                                                   ByteView encoded_answer,
+                                                   uint64_t generation = 0);
 
 }  // namespace fenceline::sequencer

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "base/prefetch.h"
+#include "config/generation.h"
 #include "session/move_tokens.h"
 #include "session/session_crypto.h"
 #include "session/version1.h"
@@ -59,6 +60,9 @@ bool StateMachine::matches_checkpoint(ByteView checkpoint) const {
 bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& observer) {
   if (batch.empty()) {
     return true;
+  }
+  if (const std::optional<ByteView> change = config::decode_operator_batch(batch)) {
+    return apply_registry_change({.payload = *change}, observer);
   }
   if (version1::has_version(batch) && !has_clock_quorum()) {
     version1::apply_batch(config_, term, batch, state_, observer);
@@ -202,7 +206,8 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
   }
   const crypto::Digest token_root = compute_token_root(*move, ingress);
   if ((is_opening || token_root != client.token_root) &&
-      !verify_authorization(client.key, config_.id, entry.client, *move, token_root)) {
+      !verify_authorization(client.key, config_.id, entry.client, *move, token_root,
+                            state_.generation)) {
     return false;
   }
 

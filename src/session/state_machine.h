@@ -49,6 +49,7 @@ class StateMachine {
   [[nodiscard]] bool requires_signed_bundles(ReplicaId ingress, uint64_t term) const {
     return state_.signing_terms[ingress.value] == term;
   }
+  [[nodiscard]] uint64_t get_generation() const { return state_.generation; }
   [[nodiscard]] uint64_t get_registry_number() const { return state_.registry_number; }
   // Whether `change` is the last registry change that was applied.
   [[nodiscard]] bool is_last_change(const config::SignedRegistryChange& change) const {

@@ -54,6 +54,9 @@ class Host {
   // Records a rare event for the operator. Never blocks.
   virtual void write_log(LogLevel level, std::string_view message) = 0;
 
+  // Asks a replica's host to close all links and replace the core by a new one, after this round.
+  virtual void request_restart() {}
+
   // Maintains one outgoing link to `peer`, which must prove `key`, and redials it when it goes
   // down. A later call with another address or key replaces the link.
   virtual void connect(Principal peer, const Address& address, const crypto::PublicKey& key) = 0;

@@ -22,6 +22,7 @@ class LinkAdapter : public Host, public Endpoint {
   void connect(Principal peer, const Address& address, const crypto::PublicKey& key) override {
     host_.connect(peer, address, key);
   }
+  void request_restart() override { host_.request_restart(); }
   void disconnect(Principal peer) override { host_.disconnect(peer); }
   void close_link(LinkId link) override { host_.close_link(link); }
   [[nodiscard]] MutableByteView allocate_frame(LinkId link, size_t size) override {

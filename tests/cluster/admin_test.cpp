@@ -142,14 +142,6 @@ TEST_F(AdminTest, RollingRestartKeepsEveryPromise) {
   finish_load();
 }
 
-TEST_F(AdminTest, AcceptLossIsRefusedWhileADiskIsUnaccountedFor) {
-  start_cluster();
-  get_cluster().kill_nodes({make_memory_node(0)});
-  EXPECT_THAT(run_expecting_error({"admin", "accept-loss"}),
-              HasSubstr("1 of the memory nodes did not answer"));
-  run_successfully({"admin", "accept-loss", "--absent-disks-are-erased"});
-}
-
 TEST(InitTest, BundleHoldsOnlyTheKeysOfItsHost) {
   const harness::TemporaryDirectory directory =
       require_value(harness::TemporaryDirectory::create());

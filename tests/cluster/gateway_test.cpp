@@ -1,12 +1,12 @@
 // Runs the scenarios of tests/gateway, which use the npm package `soupbintcp` and tshark.
-#include "command_fixture.h"
 #include "fenceline/client.h"
 #include "gateway/logins.h"
+#include "restore_fixture.h"
 
 namespace fenceline {
 namespace {
 
-class GatewayTest : public ClusterTest, public testing::WithParamInterface<const char*> {
+class GatewayTest : public RestoreTest, public testing::WithParamInterface<const char*> {
  protected:
   void SetUp() override {
     start_cluster();
@@ -47,6 +47,14 @@ TEST_F(GatewayTest, RefusedOrderKeepsItsSequenceNumber) {
   run_scenario("replayRefusedOrder");
 }
 
+TEST_F(GatewayTest, FeedResumesOnlyWithinTheKeptHistory) {
+  trade_across_backup();
+  restore_memory_nodes();
+  accept_loss();
+  submit_lines(0, "new 3\nnew 4\nnew 5\n");
+  run_scenario("resumeFeedOnlyWithinKeptHistory");
+}
+
 TEST_F(GatewayTest, SequenceNumbersSurviveAKeyReplacement) {
   run_scenario("sendThreeOrders");
   const harness::CommandResult result = require_value(
@@ -76,6 +84,7 @@ INSTANTIATE_TEST_SUITE_P(Scenario, GatewayTest,
                          testing::Values("surviveLeaderKillAndGatewayRestart",
                                          "acceptSplitVersion4LoginAndRareHeartbeats",
                                          "sendHeartbeatsDuringOutage",
+                                         "preferNewestLoginAndDropAbandonedOnes",
                                          "nameTheCauseOfEachRejection", "satisfyTsharkDissector"),
                          [](const auto& scenario) { return scenario.param; });
 

@@ -6,6 +6,14 @@
 namespace fenceline {
 namespace {
 
+// `tail` adds this member after a restore.
+std::vector<Json> remove_generation(std::vector<Json> stream) {
+  for (Json& order : stream) {
+    order.erase("generation");
+  }
+  return stream;
+}
+
 using testing::HasSubstr;
 
 // The parameter names a stage of the fixture.
@@ -27,7 +35,7 @@ class UpgradeTest : public CommandTest, public testing::WithParamInterface<std::
     const std::vector<Json> expected =
         parse_json_lines(harness::read_file_or_empty(get_stage_path("stream")));
     ASSERT_GT(expected.size(), 450);
-    ASSERT_EQ(read_stream(), expected);
+    ASSERT_EQ(remove_generation(read_stream()), expected);
 
     // An initial client, a replaced key, an unclosed session and an added client.
     uint64_t slot = expected.size();
@@ -48,7 +56,7 @@ class UpgradeTest : public CommandTest, public testing::WithParamInterface<std::
         parse_json_lines(run_successfully({"tail", "--from", "301", "--no-follow", "--json"})),
         std::vector<Json>(stream.begin() + 300, stream.end()));
     stream.resize(expected.size());
-    EXPECT_EQ(stream, expected);
+    EXPECT_EQ(remove_generation(stream), expected);
     for (const Principal node : list_nodes(Role::kMemoryNode)) {
       wait_for_metric(node, "healthy", 1);
     }

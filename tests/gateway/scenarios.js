@@ -1,6 +1,7 @@
 // Usage: node scenarios.js <cluster description> <scenario>. See tests/cluster/gateway_test.cpp.
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
+import { readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import {
   connectRaw, directory, formatPacket, getPassword, leaderPid, logIn, memoryPids, program,
@@ -120,6 +121,51 @@ const scenarios = {
     assert.deepEqual(packets.slice(1, 4), ['H', 'H', 'H']);
     memoryPids.forEach((pid) => process.kill(pid, 'SIGCONT'));
     await waitUntil(() => packets.some((packet) => packet.startsWith('SA')));
+  },
+
+  async preferNewestLoginAndDropAbandonedOnes() {
+    const { orderPort, feedPort } = await startGateway();
+    const feed = await logIn(feedPort, 'FEED', 1);
+    const sendLogin = async (order) => {
+      const connection = await connectRaw(orderPort);
+      connection.socket.write(Buffer.concat([formatLogin(), formatPacket('U', order)]));
+      await sleep(150);
+      return connection;
+    };
+    const abandonLogin = async () => (await sendLogin('abandoned')).socket.destroy();
+    memoryPids.forEach((pid) => process.kill(pid, 'SIGSTOP'));
+    const older = await sendLogin('older');
+    for (let count = 0; count < 3; count++) await abandonLogin();
+    const live = await sendLogin('first');
+    await abandonLogin();
+    await sleep(150);
+    memoryPids.forEach((pid) => process.kill(pid, 'SIGCONT'));
+
+    await waitUntil(() => live.isClosed || (older.isClosed && feed.messages.length > 0));
+    assert(!live.isClosed, live.packets.join('|'));
+    live.socket.write(formatPacket('U', 'second'));
+    await waitUntil(() => live.isClosed || feed.messages.length >= 2);
+    assert.deepEqual(feed.messages.map(getPayload), ['first', 'second']);
+    assert.match(older.packets.join('|'), /^JS\|\+a newer login/);
+  },
+
+  // Generation 0 had 4 slots. A restore has kept 2, and assigned 3 more.
+  async resumeFeedOnlyWithinKeptHistory() {
+    const { orderPort, feedPort } = await startGateway();
+    const clusterFile = readFileSync(`${directory}/cluster.toml`, 'utf8');
+    const oldSession = clusterFile.match(/cluster_id = "(.{10})/)[1];
+    const logInAndOut = async (session, sequence) => {
+      const login = `FEED  ${getPassword('FEED')}${session.padEnd(10)}${sequence.padStart(20)}`;
+      return (await exchangePackets(feedPort, formatPacket('L', login), formatPacket('O'))).join('|');
+    };
+    for (const session of [oldSession, '']) {
+      assert.match(await logInAndOut(session, '4'), /^JS\|\+.*only the first 2 slots/);
+    }
+    const newSession = (await logInAndOut(oldSession, '3')).match(/^A(.{10}) +3/)[1];
+    assert.notEqual(newSession, oldSession);
+    assert.equal((await logIn(orderPort, account, 0)).session, newSession);
+    assert.equal((await exchangePackets(orderPort, formatLogin({ session: oldSession })))[0], 'JS');
+    assert.match(await logInAndOut(newSession, '5'), new RegExp(`^A${newSession} +5`));
   },
 
   async nameTheCauseOfEachRejection() {

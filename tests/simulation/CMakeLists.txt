@@ -1,7 +1,8 @@
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 
 fenceline_add_module(simulation
-  DEPENDS fenceline_checker fenceline_faulty fenceline_client_core fenceline_memory fenceline_storage)
+  DEPENDS fenceline_checker fenceline_faulty fenceline_client_core fenceline_history
+          fenceline_memory fenceline_storage)
 
 # The mangled name of crypto::AeadKey::encrypt, which nonce_monitor.cpp wraps.
 set(encrypt_symbol

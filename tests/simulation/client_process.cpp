@@ -28,7 +28,9 @@ void ClientProcess::read_slot(uint64_t slot) {
   const WaitTimer timer = start_timer(checker::Operation::kRead);
   core_->read_slot(slot, [this, timer, known_slot, slot](const Result<SlotContent>& content) {
     --pending_read_count_;
-    environment_.history.record_slot_read(known_slot, slot, content);
+    if (core_->get_generation() == environment_.history.get_generation()) {
+      environment_.history.record_slot_read(known_slot, slot, content);
+    }
   });
 }
 

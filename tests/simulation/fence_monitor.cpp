@@ -38,6 +38,12 @@ void FenceMonitor::observe_report(ByteView frame) {
   }
 }
 
+void FenceMonitor::inherit_regions(const FenceMonitor& source) {
+  for (const auto& [region, length] : source.permitted_lengths_) {
+    permit_length(region, length);
+  }
+}
+
 void FenceMonitor::permit_length(const Region& region, uint64_t length) {
   uint64_t& permitted_length = permitted_lengths_[region];
   permitted_length = std::max(permitted_length, length);

@@ -18,6 +18,8 @@ class FenceMonitor {
   void observe_report(ByteView frame);
   // A node that cannot prove its disk current may forget a fence; abstention covers that.
   void forget_fence() { published_epoch_ = {}; }
+  // The node's disk may now be a copy of that of `source`.
+  void inherit_regions(const FenceMonitor& source);
 
  private:
   // The replica that writes an echo region; nullopt stands for the log.

@@ -70,6 +70,7 @@ uint32_t History::add_stream(uint64_t from_slot) {
 void History::record_delivery(uint32_t stream_index, const DeliveredOrder& order) {
   const SlotRecord record{order.client_id, order.timestamp_ns, find_order(order)};
   checker::DeliveryRecord delivery = make_delivery_record(order.slot, record);
+  stream_next_slots_[stream_index] = order.slot + 1;
   delivery.is_void = order.is_void;
   delivery.is_payload_expected = order.is_void || record.order_index;
   check_batch(checker::StreamBatch{stream_index, stream_start_slots_[stream_index], {delivery}});
@@ -107,6 +108,9 @@ void History::record_decision(std::string_view replica, uint64_t entry_count,
 }
 
 void History::record_checkpoint(std::string_view node, const memory::Checkpoint& checkpoint) {
+  if (checkpoint.prefix.epoch.term < generation_.first_term) {
+    return;
+  }
   const memory::Checkpoint& first =
       checkpoints_.try_emplace(checkpoint.batch_count, checkpoint).first->second;
   if (first.history_digest != checkpoint.history_digest ||
@@ -141,6 +145,41 @@ void History::report_violations(const std::vector<checker::Violation>& violation
   }
 }
 
+void History::record_generation(const config::Generation& generation, uint64_t last_slot) {
+  generation_ = generation;
+  for (OrderRecord& order : orders_) {
+    if (std::max(order.acknowledged_slot, order.delivered_slot) > last_slot) {
+      order.status = OrderStatus::kUnknown;
+      order.acknowledged_slot = 0;
+      order.delivered_slot = 0;
+    }
+  }
+  slots_.erase(slots_.upper_bound(last_slot), slots_.end());
+  std::erase_if(slot_reads_, [&](const SlotContent& read) { return read.slot > last_slot; });
+  known_slot_ = std::min(known_slot_, last_slot);
+  max_read_slot_ = std::min(max_read_slot_, last_slot);
+  decisions_.clear();
+  checkpoints_.clear();
+  resumptions_.clear();
+  restart_checker();
+}
+
+void History::restart_checker() {
+  checker_ = checker::HistoryChecker(checker::CheckerOptions{});
+  for (size_t index = 0; index < orders_.size(); ++index) {
+    if (orders_[index].status != OrderStatus::kUnknown) {
+      check_batch(checker::ClientBatch{.orders = {make_order_record(index)}});
+    }
+  }
+  const uint32_t stream_index = add_stream(1);
+  for (const auto& [slot, record] : slots_) {
+    check_batch(checker::StreamBatch{stream_index, slot, {make_delivery_record(slot, record)}});
+  }
+  for (const auto& [index, next_slot] : stream_next_slots_) {
+    stream_start_slots_[index] = next_slot;
+  }
+}
+
 void History::check_complete_stream() {
   const uint64_t last_slot = slots_.empty() ? 0 : slots_.rbegin()->first;
   if (max_read_slot_ > last_slot) {
@@ -162,7 +201,7 @@ void History::add_violation(std::string violation) {
 
 void History::check_base(const BatchCounts::value_type& base,
                          const BatchCounts::value_type& decision) {
-  if (base.second < decision.second) {
+  if (base.second < decision.second && decision.first.term >= generation_.first_term) {
     report_violation("P2: a signed base of epoch {} has {} batches, but epoch {} decided {}",
                      to_string(base.first), base.second, to_string(decision.first),
                      decision.second);

@@ -12,6 +12,7 @@
 #include <fmt/core.h>
 
 #include "checker/history_checker.h"
+#include "config/generation.h"
 #include "fenceline/client_types.h"
 #include "fenceline/subscriber_types.h"
 #include "memory_protocol/checkpoint.h"
@@ -93,6 +94,10 @@ class History {
   void record_decided_length(Epoch epoch, uint64_t batch_count);
   void record_signed_base(Epoch epoch, uint64_t batch_count);
 
+  // `generation` starts. The promises end for all after `last_slot`.
+  void record_generation(const config::Generation& generation, uint64_t last_slot);
+  [[nodiscard]] uint64_t get_generation() const { return generation_.number; }
+
   template <typename... Args>
   void report_violation(fmt::format_string<Args...> format, Args&&... args) {
     add_violation(fmt::format(format, std::forward<Args>(args)...));
@@ -124,6 +129,8 @@ class History {
     checker_.add_batch(batch);
     report_violations(checker_.take_violations());
   }
+  // Gives a new checker the orders and slots that remain recorded.
+  void restart_checker();
   void check_outcomes();
   void check_skipped_orders();
   void check_slot_reads();
@@ -134,6 +141,7 @@ class History {
   checker::HistoryChecker checker_{checker::CheckerOptions{}};
   // By stream index. Stream 0 is the union of the others, which is matched with the orders.
   std::vector<uint64_t> stream_start_slots_ = {1};
+  std::map<uint32_t, uint64_t> stream_next_slots_;
   std::vector<std::string> violations_;
   std::vector<OrderRecord> orders_;
   std::map<uint64_t, SlotRecord> slots_;
@@ -144,6 +152,8 @@ class History {
   std::vector<SlotContent> slot_reads_;
   std::vector<Resumption> resumptions_;
   uint64_t known_slot_ = 0;
+  // Records of epochs before it are ignored.
+  config::Generation generation_;
   uint64_t max_read_slot_ = 0;
   size_t acknowledged_count_ = 0;
   size_t completed_read_count_ = 0;

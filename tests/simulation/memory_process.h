@@ -15,6 +15,7 @@ class MemoryProcess final : public Process {
   MemoryProcess(const Environment& environment, ProcessIdentity identity);
 
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+  [[nodiscard]] FenceMonitor& get_fence_monitor() { return fence_monitor_; }
   [[nodiscard]] bool is_healthy() const { return get_metric("healthy") == 1; }
 
   void restart_empty();

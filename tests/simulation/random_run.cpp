@@ -2,6 +2,7 @@
 
 #include "simulation/fault_injector.h"
 #include "simulation/lease_promises.h"
+#include "simulation/loss_operator.h"
 #include "simulation/promises.h"
 
 namespace fenceline::simulation {
@@ -144,6 +145,9 @@ RunResult run_seed(uint64_t seed, bool is_verbose) {
   if (check_promises(simulation, promises).empty() && options.clients_per_lease > 0 &&
       random.draw_chance(10)) {
     check_leases(simulation);
+  } else if (simulation.get_history().get_violations().empty() && random.draw_chance(15)) {
+    run_random_loss(simulation, promises.first_retained_slot);
+    std::ignore = check_promises(simulation, promises);
   }
   return {.violations = simulation.get_history().get_violations(),
           .acknowledged_count = simulation.get_history().get_acknowledged_count(),

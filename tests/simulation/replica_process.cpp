@@ -39,11 +39,21 @@ void ReplicaProcess::set_lie(faulty::LieFactory create_lie) {
 
 wire::Endpoint* ReplicaProcess::create_endpoint() {
   config_ = environment_.config;
+  is_restart_requested_ = false;
   endpoint_ = std::make_unique<sequencer::Demultiplexed<faulty::FaultyReplica>>(
       *this, config_, ReplicaId{get_index()}, get_key(), environment_.liar_keys);
   endpoint_->get_replica().set_lie(create_lie_);
   has_lied_ = create_lie_ != nullptr;
   return endpoint_.get();
+}
+
+void ReplicaProcess::request_restart() {
+  is_restart_requested_ = true;
+  get_network().get_scheduler().schedule_after(Duration::zero(), [this] {
+    if (is_restart_requested_ && is_running()) {
+      restart();
+    }
+  });
 }
 
 void ReplicaProcess::on_frame_sent(ByteView frame) {

@@ -25,12 +25,14 @@ class ReplicaProcess final : public Process {
   void destroy_endpoint() override { endpoint_.reset(); }
   void on_frame_sent(ByteView frame) override;
   void on_round_end() override;
+  void request_restart() override;
 
   Environment environment_;
   config::ClusterConfig config_;
   faulty::LieFactory create_lie_;
   // The promises do not cover what this process decides.
   bool has_lied_ = false;
+  bool is_restart_requested_ = false;
   uint64_t recorded_entry_count_ = 0;
   std::unique_ptr<sequencer::Demultiplexed<faulty::FaultyReplica>> endpoint_;
 };

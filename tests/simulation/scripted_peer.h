@@ -36,6 +36,10 @@ class ScriptedPeer final : public Process, private wire::Endpoint {
     return messages;
   }
 
+  // Every frame received so far, with its sender.
+  [[nodiscard]] const std::vector<std::pair<Principal, Bytes>>& get_frames() const {
+    return received_frames_;
+  }
   void clear_received() { received_frames_.clear(); }
   // Never reads from a link again, present or future.
   void stop_reading();

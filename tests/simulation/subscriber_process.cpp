@@ -5,6 +5,7 @@ namespace fenceline::simulation {
 void SubscriberProcess::restart_from(uint64_t slot) {
   crash();
   next_slot_ = slot;
+  generation_ = kCurrentGeneration;
   start();
 }
 
@@ -24,7 +25,7 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
   config_ = environment_.config;
   stream_index_ = environment_.history.add_stream(next_slot_);
   write_trace(fmt::format("the checker calls it subscriber {}", stream_index_));
-  SubscriberOptions options{.from_slot = next_slot_};
+  SubscriberOptions options{.from_slot = next_slot_, .generation = generation_};
   options.on_order = [this](const DeliveredOrder& order) { record_delivery(order); };
   options.on_session_event = [this](const SessionEvent& event) {
     session_events_[event.client_id] = event;
@@ -44,6 +45,7 @@ void SubscriberProcess::destroy_endpoint() {
 }
 
 void SubscriberProcess::on_round_end() {
+  generation_ = core_->get_generation().value_or(generation_);
   const consensus::Position& decided = core_->get_decided_position();
   environment_.history.record_decided_length(decided.prefix.epoch, decided.batch_count);
 }

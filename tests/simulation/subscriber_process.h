@@ -14,6 +14,7 @@ class SubscriberProcess final : public Process {
         environment_(environment),
         next_slot_(from_slot) {}
 
+  // Starts again without state, in the current history generation.
   void restart_from(uint64_t slot);
   // Starts a fresh read, unless the process is stopped or paused.
   void catch_up();
@@ -39,6 +40,7 @@ class SubscriberProcess final : public Process {
   config::ClusterConfig config_;
   uint64_t next_slot_;
   uint32_t stream_index_ = 0;
+  uint64_t generation_ = kCurrentGeneration;
   size_t pending_read_count_ = 0;
   std::optional<Error> error_;
   std::map<uint32_t, SessionEvent> session_events_;

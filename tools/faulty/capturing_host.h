@@ -46,6 +46,7 @@ class CapturingHost final : public wire::Host {
                const crypto::PublicKey& key) override {
     host_.connect(peer, address, key);
   }
+  void request_restart() override { host_.request_restart(); }
   void disconnect(Principal peer) override { host_.disconnect(peer); }
   void close_link(wire::LinkId link) override { host_.close_link(link); }
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override {

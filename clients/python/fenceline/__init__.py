@@ -16,12 +16,13 @@ from fenceline.records import (
     SessionEvent,
     SlotContent,
 )
-from fenceline.subscriber import AsyncSubscriber, Subscriber
+from fenceline.subscriber import CURRENT_GENERATION, AsyncSubscriber, Subscriber
 
 __all__ = [
     "AddressedMessage",
     "AsyncClient",
     "AsyncSubscriber",
+    "CURRENT_GENERATION",
     "Client",
     "DeliveredOrder",
     "ErrorCode",

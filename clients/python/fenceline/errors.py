@@ -16,6 +16,7 @@ class ErrorCode(IntEnum):
     NO_SPACE = 7
     CORRUPT = 8
     SYSTEM = 9
+    HISTORY_CHANGED = 10
 
 
 class FencelineError(Exception):

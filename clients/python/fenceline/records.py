@@ -67,6 +67,7 @@ class SessionCloseCause(Enum):
     SUPERSEDED = "superseded"
     REVOKED = "revoked"
     LEASE_EXPIRED = "lease_expired"
+    NEW_GENERATION = "new_generation"
 
 
 class SessionEvent(NamedTuple):

@@ -12,6 +12,9 @@ from fenceline._drivers import AsyncDriver, BlockingDriver
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
 from fenceline.records import DeliveredOrder, SessionEvent
 
+# For `generation`, if the application holds no state from earlier slots.
+CURRENT_GENERATION = 2**64 - 1
+
 
 class _SubscriberBase(ABC):
     """Owns the native subscriber and buffers a bounded run of its events."""
@@ -21,6 +24,7 @@ class _SubscriberBase(ABC):
         cluster_directory: str | PathLike[str],
         from_slot: int = 1,
         *,
+        generation: int = 0,
         should_follow: bool = True,
         timeout: float | None = None,
     ) -> None:
@@ -28,16 +32,23 @@ class _SubscriberBase(ABC):
 
         Without `should_follow`, the stream ends once it has passed every order that was
         acknowledged before this call. Iteration raises TIMEOUT after `timeout` without an event.
+
+        `generation` is the value of get_generation that was saved with slot `from_slot` - 1.
+        Iteration raises HISTORY_CHANGED if a restore has abandoned that slot or a delivered one.
         """
         poller = _native.Poller()
         self._native_subscriber: _native.Subscriber | None = _native.Subscriber(
-            poller, cluster_directory, from_slot, should_follow
+            poller, cluster_directory, from_slot, should_follow, generation
         )
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.proxy(poller)
         self._timeout = timeout
         self._events: deque[DeliveredOrder | SessionEvent] = deque()
         self._start_driver(poller)
+
+    def get_generation(self) -> int | None:
+        """Returns the history generation, or None before the cluster has confirmed the position."""
+        return self._get_native().get_generation()
 
     @abstractmethod
     def _start_driver(self, poller: _native.Poller) -> None:

@@ -136,13 +136,14 @@ struct BoundSubscriber {
   static constexpr size_t kMaxEventCount = 4096;
 
   BoundSubscriber(Poller& poller, const std::filesystem::path& cluster_directory,
-                  uint64_t from_slot, bool should_follow)
+                  uint64_t from_slot, bool should_follow, uint64_t generation)
       : subscriber(get_value_or_raise(Subscriber::connect(
             poller, get_value_or_raise(Cluster::load(cluster_directory)),
             {.from_slot = from_slot,
              .on_order = [this](const DeliveredOrder& order) { append_order(order); },
              .on_session_event = [this](const SessionEvent& event) { append_session_event(event); },
-             .on_error = [this](const Error& cause) { error = to_python(cause); }}))) {
+             .on_error = [this](const Error& cause) { error = to_python(cause); },
+             .generation = generation}))) {
     if (!should_follow) {
       subscriber.catch_up([this](uint64_t /*last_slot*/) {
         is_finished = true;
@@ -224,7 +225,9 @@ void define_module(py::module_& module) {
       .def_readonly("close_error", &BoundClient::close_error);
 
   py::class_<BoundSubscriber>(module, "Subscriber")
-      .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool>())
+      .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool, uint64_t>())
+      .def("get_generation",
+           [](const BoundSubscriber& bound) { return bound.subscriber.get_generation(); })
       .def("take_events", &BoundSubscriber::take_events)
       .def("has_events", [](const BoundSubscriber& bound) { return !bound.events.empty(); })
       .def("describe_connection_error", &BoundSubscriber::describe_connection_error)

@@ -145,6 +145,10 @@ void Client::reconnect() { impl_->begin_operation().reconnect(); }
 
 bool Client::is_ready() const { return !impl_->is_inherited() && impl_->get_core().is_ready(); }
 
+std::optional<uint64_t> Client::get_generation() const {
+  return impl_->get_core().get_generation();
+}
+
 size_t Client::get_pending_count() const {
   return impl_->is_inherited() ? 0 : impl_->get_core().get_pending_count();
 }

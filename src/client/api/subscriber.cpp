@@ -69,6 +69,10 @@ void Subscriber::catch_up(CatchUpCallback callback) {
 
 uint64_t Subscriber::get_next_slot() const { return impl_->get_core().get_next_slot(); }
 
+std::optional<uint64_t> Subscriber::get_generation() const {
+  return impl_->get_core().get_generation();
+}
+
 std::optional<Error> Subscriber::get_connection_error() const {
   if (const Result<> validity = impl_->validate_process(); !validity) {
     return validity.error();

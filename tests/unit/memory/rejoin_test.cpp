@@ -103,7 +103,7 @@ TEST_F(RejoinTest, OldDiskNeverVotesEvenAfterItsMarkIsGone) {
   reboot_nodes({0, 1, 2});
   EXPECT_EQ(read_table(1).voting_state, VotingState::kVoting);
   EXPECT_EQ(read_table(0).voting_state, VotingState::kWaiting);
-  EXPECT_THAT(run_command(0, {AcceptLoss{}}).message, HasSubstr("old or empty"));
+  EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("old or empty"));
 }
 
 TEST_F(RejoinTest, SiteRestartKeepsTheAbstentionOfAnEarlierWipe) {
@@ -143,10 +143,17 @@ TEST_F(UnsyncedRejoinTest, SiteRestartWaitsUntilTheOperatorAcceptsTheLoss) {
   run_for(10s);
   EXPECT_EQ(sum_metric(get_nodes(), "waiting"), 5);
   EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("accept-loss"));
-  for (uint32_t node = 0; node < 5; ++node) {
-    EXPECT_TRUE(run_command(node, {AcceptLoss{}}).is_accepted);
-  }
-  EXPECT_EQ(sum_metric(get_nodes(), "voting"), 5);
+}
+
+TEST_F(RejoinTest, SealedNodeNeverVotesInItsGenerationAgain) {
+  start_log(2);
+  EXPECT_TRUE(run_command(0, {SealGeneration{7}}).is_accepted);
+  EXPECT_FALSE(run_command(0, {CopyBatches{.generation = 6}}).is_accepted);
+  reboot_nodes({0});
+  run_for(10s);
+  EXPECT_FALSE(run_command(0, {VoteFromDisk{}}).is_accepted);
+  EXPECT_FALSE(run_command(0, {SealGeneration{7}}).is_accepted);
+  EXPECT_EQ(sum_metric(get_nodes(), "voting"), 4);
 }
 
 }  // namespace

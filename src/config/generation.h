@@ -1,0 +1,59 @@
+// History generations. A cluster starts in generation 0. Whenever the operator accepts the loss of
+// a suffix of the history, its slots are assigned again in a new generation, so only a generation
+// and a slot together identify an order.
+//
+// Invariant: a later generation has a higher number and higher terms, so nothing that a replica
+// signed in an abandoned history is valid for an epoch of a later one.
+// Thread: any; these are values and pure functions.
+#pragma once
+
+#include <algorithm>
+
+#include "config/operator_statements.h"
+
+namespace fenceline::config {
+
+// The prefix of an earlier generation's history that is proven equal in a later generation.
+struct SharedPrefix {
+  uint64_t generation = 0;
+  uint64_t batch_count = 0;
+  uint64_t last_slot = 0;
+  FENCELINE_FIELDS(generation, batch_count, last_slot)
+};
+
+// The default value describes generation 0, which needs no signature.
+struct Generation {
+  static constexpr std::string_view kDomain = "fenceline history generation v1";
+  uint64_t number = 0;
+  uint64_t first_term = 0;
+  // One for each earlier generation that the operator knew.
+  std::vector<SharedPrefix> shared_prefixes;
+  FENCELINE_FIELDS(number, first_term, shared_prefixes)
+
+  // Unbounded for this generation, and empty for an unknown one.
+  [[nodiscard]] SharedPrefix get_shared_prefix(uint64_t generation) const {
+    if (generation == number) {
+      return {generation, UINT64_MAX, UINT64_MAX};
+    }
+    const auto prefix = std::ranges::find(shared_prefixes, generation, &SharedPrefix::generation);
+    return prefix == shared_prefixes.end() ? SharedPrefix{generation} : *prefix;
+  }
+};
+
+using SignedGeneration = OperatorSigned<Generation>;
+
+// The first byte of a batch that holds one registry change and nothing else. The operator appends
+// such batches to the kept history. No batch format version has this value.
+inline constexpr uint8_t kOperatorBatchTag = 0x80;
+
+[[nodiscard]] inline Bytes encode_operator_batch(const SignedRegistryChange& change) {
+  return wire::encode(kOperatorBatchTag, change);
+}
+
+// Returns the encoded, unverified change, or nullopt if `batch` is of another kind.
+[[nodiscard]] inline std::optional<ByteView> decode_operator_batch(ByteView batch) {
+  return !batch.empty() && batch.front() == kOperatorBatchTag ? std::optional(batch.subspan(1))
+                                                              : std::nullopt;
+}
+
+}  // namespace fenceline::config

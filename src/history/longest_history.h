@@ -1,0 +1,17 @@
+// Chooses the history to keep when no memory majority is intact, so that a batch on a single node
+// may have been acknowledged.
+//
+// Thread: any; this is a pure function.
+#pragma once
+
+#include "learner/quorum_rules.h"
+
+namespace fenceline::history {
+
+// The end of the highest open log that extends `decided` and that `views` hold back to
+// `trim_point`. Where a leader wrote different batches, the copy on more nodes wins.
+[[nodiscard]] consensus::Position find_longest_history(std::span<const consensus::NodeView> views,
+                                                       const memory::LogPrefix& trim_point,
+                                                       const consensus::Position& decided);
+
+}  // namespace fenceline::history

@@ -1,0 +1,119 @@
+// Restores and `accept-loss`: no process mixes the histories of two generations.
+#include <gmock/gmock.h>
+
+#include "simulation/loss_operator.h"
+#include "simulation/promises.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+// A cluster that has traded for several checkpoints since its backup.
+class GenerationScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    trade_for(100ms);
+    backup_slot_ = get_known_slot();
+    backup_ = simulation_.get_memory_node(0).get_disk().take_snapshot();
+    simulation_.get_subscriber(1).crash();
+    simulation_.get_subscriber(2).get_core().pause_delivery();
+    trade_for(500ms);
+    simulation_.get_subscriber(3).crash();
+  }
+
+  uint64_t get_known_slot() { return simulation_.get_history().get_known_slot(); }
+
+  void trade_for(Duration duration) {
+    ASSERT_TRUE(simulation_.wait_until_ready());
+    simulation_.start_load();
+    simulation_.run_for(duration);
+    simulation_.stop_load();
+    ASSERT_TRUE(simulation_.wait_until_ready());
+    simulation_.run_for(100ms);
+  }
+
+  void restore_nodes(uint32_t node_count) {
+    for (uint32_t index = 0; index < node_count; ++index) {
+      operator_.restore_node(simulation_.get_memory_node(index), backup_);
+    }
+  }
+
+  void resume_consumers() {
+    operator_.resume_consumers();
+    simulation_.get_subscriber(2).get_core().resume_delivery();
+  }
+
+  // Subscribers: live at the end, stopped at the backup, paused at the backup, stopped at the end.
+  Simulation simulation_{{.subscriber_count = 4}};
+  LossOperator operator_{simulation_};
+  SimulatedDisk::Snapshot backup_;
+  uint64_t backup_slot_ = 0;
+};
+
+TEST_F(GenerationScenario, OnlySubscribersBeyondTheBackupFail) {
+  restore_nodes(5);
+  EXPECT_EQ(operator_.accept_loss().value().value().last_decided_slot, backup_slot_);
+  resume_consumers();
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+TEST_F(GenerationScenario, SecondRestoreOfOneBackupNeedsNoOperatorLog) {
+  for (int count = 0; count < 2; ++count) {
+    operator_.get_log() = {};
+    restore_nodes(5);
+    EXPECT_EQ(operator_.accept_loss().value().value().last_kept_slot, backup_slot_);
+    resume_consumers();
+    trade_for(1s);
+  }
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+TEST_F(GenerationScenario, NodeThatReturnsWithAbandonedHistoryStaysSealedUntilItIsErased) {
+  MemoryProcess& node = simulation_.get_memory_node(4);
+  node.crash();
+  restore_nodes(4);
+  EXPECT_FALSE(operator_.accept_loss().has_value());
+  EXPECT_EQ(operator_.accept_loss(/*can_omit_nodes=*/true).value().value().last_kept_slot,
+            backup_slot_);
+  node.start();
+  resume_consumers();
+  trade_for(1s);
+  EXPECT_EQ(node.get_metric("sealed"), 1);
+  node.restart_empty();
+  EXPECT_TRUE(simulation_.wait_until([&] { return node.is_healthy(); }));
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+// The parameter is the number of frames that `accept-loss` sends before the stall.
+class StallScenario : public GenerationScenario, public testing::WithParamInterface<int> {};
+
+TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
+  const uint64_t last_slot = get_known_slot();
+  restore_nodes(3);
+  operator_.set_frame_hook([this, remaining_count = GetParam()]() mutable {
+    if (remaining_count-- == 0) {
+      simulation_.get_memory_node(3).pause();
+      simulation_.get_memory_node(4).pause();
+    }
+  });
+  auto report = operator_.accept_loss();
+  ASSERT_TRUE(simulation_.get_memory_node(3).is_paused());
+  if (!report) {
+    simulation_.get_memory_node(3).resume();
+    simulation_.get_memory_node(4).resume();
+    report = operator_.accept_loss();
+  }
+  EXPECT_EQ(report.value().value().last_decided_slot, last_slot);
+  resume_consumers();
+  trade_for(200ms);
+  simulation_.heal();
+  trade_for(500ms);
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Frames, StallScenario, testing::Values(0, 30, 35, 60, 66, 71, 76, 81));
+
+}  // namespace
+}  // namespace fenceline::simulation

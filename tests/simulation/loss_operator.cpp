@@ -1,0 +1,205 @@
+#include "simulation/loss_operator.h"
+
+#include "base/error.h"
+#include "storage/store_copy.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Runs the simulation while it waits for a frame.
+class SimulatedLink final : public history::NodeLink {
+ public:
+  SimulatedLink(Simulation& simulation, MemoryNodeId node, const std::function<void()>& frame_hook)
+      : simulation_(simulation),
+        peer_(simulation.add_scripted_peer(kOperatorPrincipal)),
+        node_(node),
+        frame_hook_(frame_hook) {}
+  ~SimulatedLink() override { peer_.crash(); }
+
+  Result<> send_frame(ByteView frame) override {
+    frame_hook_();
+    peer_.send_frame(to_principal(node_), copy_bytes(frame));
+    return {};
+  }
+
+  Result<Bytes> receive_frame() override {
+    if (!simulation_.run_until([this] { return read_count_ < peer_.get_frames().size(); }, 2s)) {
+      return make_error(ErrorCode::kTimeout, "no reply within 2 s");
+    }
+    return peer_.get_frames()[read_count_++].second;
+  }
+
+ private:
+  Simulation& simulation_;
+  ScriptedPeer& peer_;
+  MemoryNodeId node_;
+  const std::function<void()>& frame_hook_;
+  size_t read_count_ = 0;
+};
+
+SimulatedDisk make_disk() {
+  return {0, [] { return TimePoint(); }};
+}
+
+Result<> copy_backup(const config::ClusterConfig& config, const SimulatedDisk::Snapshot& backup,
+                     MemoryNodeId id, SimulatedDisk& destination) {
+  SimulatedDisk source = make_disk();
+  source.restore_snapshot(backup);
+  return storage::copy_store(source, destination, storage::make_store_options(config, id));
+}
+
+void damage_memory_majority(Simulation& simulation, LossOperator& loss_operator,
+                            const SimulatedDisk::Snapshot& backup) {
+  Random& random = simulation.get_random();
+  const uint32_t node_count = simulation.get_config().get_memory_node_count();
+  const uint64_t first_index = random.draw_below(node_count);
+  const uint64_t damaged_count =
+      random.draw_between(simulation.get_config().get_quorums().memory_majority, node_count);
+  for (uint64_t offset = 0; offset < damaged_count; ++offset) {
+    MemoryProcess& node = simulation.get_memory_node((first_index + offset) % node_count);
+    if (offset == 0 || random.draw_chance(70)) {
+      loss_operator.restore_node(node, backup);
+    } else {
+      node.restart_empty();
+    }
+  }
+}
+
+// The first attempt can meet one crash or stall.
+void accept_loss_with_fault(Simulation& simulation, LossOperator& loss_operator) {
+  Random& random = simulation.get_random();
+  Process& victim = *random.draw_element(simulation.get_memory_nodes());
+  loss_operator.set_frame_hook([&, remaining_count = random.draw_below(150)]() mutable {
+    if (remaining_count-- == 0) {
+      random.draw_chance(50) ? victim.pause() : victim.restart();
+    }
+  });
+  auto result = loss_operator.accept_loss();
+  loss_operator.set_frame_hook([] {});
+  victim.resume();
+  if (!result) {
+    simulation.run_for(100ms);
+    result = loss_operator.accept_loss();
+  }
+  if (!result) {
+    simulation.get_history().report_violation("P5: accept-loss failed: {}", result.error().message);
+  }
+}
+
+}  // namespace
+
+void LossOperator::restore_node(MemoryProcess& node, const SimulatedDisk::Snapshot& backup) {
+  node.cut_power();
+  node.write_trace("restored from a backup");
+  node.get_disk().wipe();
+  FENCELINE_CHECK(copy_backup(simulation_.get_config(), backup, {node.get_index()}, node.get_disk())
+                      .has_value());
+  for (size_t index = 0; index < simulation_.get_memory_nodes().size(); ++index) {
+    node.get_fence_monitor().inherit_regions(
+        simulation_.get_memory_node(index).get_fence_monitor());
+  }
+  node.start();
+}
+
+Result<std::optional<history::LossReport>> LossOperator::accept_loss(bool can_omit_nodes) {
+  const auto save_record = [this](const history::OperatorRecord& record) {
+    log_.add_record(record);
+    if (const auto* generation = std::get_if<config::SignedGeneration>(&record)) {
+      simulation_.get_history().record_generation(
+          generation->statement,
+          generation->statement.get_shared_prefix(consumer_generation_).last_slot);
+      while (next_slots_.size() < simulation_.get_subscribers().size()) {
+        next_slots_.push_back(simulation_.get_subscriber(next_slots_.size()).get_next_slot());
+      }
+    }
+    return Result<>();
+  };
+  return history::accept_loss({.config = simulation_.get_config(),
+                               .operator_key = simulation_.get_key(kOperatorPrincipal),
+                               .log = log_,
+                               .now = simulation_.get_subscriber(0).get_wall_time(),
+                               .can_omit_nodes = can_omit_nodes,
+                               .open_link =
+                                   [this](MemoryNodeId id) {
+                                     return std::make_unique<SimulatedLink>(simulation_, id,
+                                                                            frame_hook_);
+                                   },
+                               .save_record = save_record});
+}
+
+void LossOperator::resume_consumers(uint64_t first_slot) {
+  if (next_slots_.empty()) {
+    simulation_.get_history().report_violation("P1: the loss started no generation");
+    return;
+  }
+  simulation_.end_outage();
+  const config::Generation& generation = log_.generations.rbegin()->second;
+  const uint64_t last_slot =
+      generation.get_shared_prefix(std::exchange(consumer_generation_, generation.number))
+          .last_slot;
+  for (size_t index = 0; index < next_slots_.size(); ++index) {
+    SubscriberProcess& subscriber = simulation_.get_subscriber(index);
+    subscriber.start();
+    const bool has_reacted = simulation_.wait_until([&] {
+      return subscriber.get_error() || subscriber.get_core().get_generation() == generation.number;
+    });
+    const std::optional<Error> error = subscriber.get_error();
+    const bool is_expired = error && error->code == ErrorCode::kOutOfRetention &&
+                            subscriber.get_next_slot() < first_slot;
+    if (!has_reacted ||
+        (!is_expired && error.has_value() != (next_slots_[index] > last_slot + 1))) {
+      simulation_.get_history().report_violation(
+          "P4: {} was before slot {} with {} slots shared, and got {}", subscriber.get_name(),
+          next_slots_[index], last_slot, error ? error->message : "no error");
+    }
+    if (error) {
+      subscriber.restart_from(first_slot);
+    }
+  }
+  next_slots_.clear();
+  for (size_t index = 0; index < simulation_.get_clients().size(); ++index) {
+    ClientProcess& client = simulation_.get_client(index);
+    if (client.is_ready() && !simulation_.wait_until([&] {
+          return client.get_close_error() ||
+                 client.get_core().get_generation() == generation.number;
+        })) {
+      simulation_.get_history().report_violation("P6: {} kept its session of an ended generation",
+                                                 client.get_name());
+    }
+    client.restart();
+  }
+}
+
+void run_random_loss(Simulation& simulation, uint64_t first_retained_slot) {
+  Random& random = simulation.get_random();
+  LossOperator loss_operator(simulation);
+  simulation.heal();
+  simulation.start_load();
+  MemoryProcess& source =
+      simulation.get_memory_node(random.draw_below(simulation.get_memory_nodes().size()));
+  if (!simulation.wait_until([&] { return source.is_healthy(); }, 4 * kRecoveryTimeout)) {
+    simulation.get_history().report_violation("P5: {} did not become healthy", source.get_name());
+  }
+  const SimulatedDisk::Snapshot backup = source.get_disk().take_snapshot();
+  // A node keeps a damaged segment after it has repaired the history, and `restore` refuses that.
+  if (SimulatedDisk disk = make_disk(); !copy_backup(simulation.get_config(), backup, {}, disk)) {
+    return;
+  }
+  // A second loss restores the same backup, which is then one generation old.
+  for (uint64_t loss_count = random.draw_between(1, 2); loss_count > 0; --loss_count) {
+    simulation.run_for(random.draw_log_duration(10ms, 1s));
+    if (random.draw_chance(50)) {
+      simulation.get_leader().restart();
+      simulation.run_for(random.draw_log_duration(1ms, 200ms));
+    }
+    damage_memory_majority(simulation, loss_operator, backup);
+    // Acknowledgments and deliveries of the ending generation arrive.
+    simulation.run_for(2s);
+    accept_loss_with_fault(simulation, loss_operator);
+    loss_operator.resume_consumers(first_retained_slot);
+  }
+}
+
+}  // namespace fenceline::simulation

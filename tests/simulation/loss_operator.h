@@ -1,0 +1,39 @@
+// The operator of a simulated cluster that has lost a memory majority. It runs the production code
+// of `restore` and `accept-loss`, and checks each subscriber's reaction to the new generation.
+#pragma once
+
+#include "history/accept_loss.h"
+#include "simulation/simulation.h"
+
+namespace fenceline::simulation {
+
+class LossOperator {
+ public:
+  explicit LossOperator(Simulation& simulation) : simulation_(simulation) {}
+
+  [[nodiscard]] history::OperatorLog& get_log() { return log_; }
+  // `hook` runs before each frame that accept_loss sends, and may inject faults.
+  void set_frame_hook(std::function<void()> hook) { frame_hook_ = std::move(hook); }
+
+  // `backup` is a snapshot of any node's disk.
+  void restore_node(MemoryProcess& node, const SimulatedDisk::Snapshot& backup);
+  [[nodiscard]] Result<std::optional<history::LossReport>> accept_loss(bool can_omit_nodes = false);
+  // Reports a violation unless exactly the subscribers that have passed the shared history fail.
+  // So must every client. Restarts all of them, the subscribers from `first_slot`.
+  void resume_consumers(uint64_t first_slot = 1);
+
+ private:
+  Simulation& simulation_;
+  history::OperatorLog log_;
+  std::function<void()> frame_hook_ = [] {};
+  // The generation at the last resume_consumers.
+  uint64_t consumer_generation_ = 0;
+  // Each subscriber's next slot when the first generation after that one was signed.
+  std::vector<uint64_t> next_slots_;
+};
+
+// Under load, damages a random memory majority and recovers by the runbook, with crashes and stalls
+// during `accept-loss`. The history before `first_retained_slot` may be out of retention.
+void run_random_loss(Simulation& simulation, uint64_t first_retained_slot);
+
+}  // namespace fenceline::simulation
