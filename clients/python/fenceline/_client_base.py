@@ -32,6 +32,7 @@ class ClientBase(ABC):
         timeout: float = 60.0,
         max_pending_orders: int = 65536,
         has_lease: bool = False,
+        should_share_links: bool = False,
     ) -> None:
         """Loads the key of `client_id` from `cluster_directory`, without waiting for the cluster.
 
@@ -42,8 +43,10 @@ class ClientBase(ABC):
         `timeout` applies to connecting, to reads, to back-pressure, and by default to orders.
         A submission waits while `max_pending_orders` orders have no final outcome.
         `has_lease` ends the session within 15 s after the client stops polling.
+        `should_share_links` shares connections among such AsyncClients of one event loop.
         """
-        poller = _native.Poller()
+        self._should_share_links = should_share_links
+        poller = self._get_shared_poller() if should_share_links else _native.Poller()
         self._native_client: _native.Client | None = _native.Client(
             poller,
             cluster_directory,
@@ -54,6 +57,7 @@ class ClientBase(ABC):
             timeout,
             max_pending_orders,
             has_lease,
+            should_share_links,
         )
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.proxy(poller)
@@ -72,6 +76,10 @@ class ClientBase(ABC):
     def pending_count(self) -> int:
         """The number of orders without a final outcome."""
         return self._get_native().get_pending_count()
+
+    @abstractmethod
+    def _get_shared_poller(self) -> _native.Poller:
+        """Returns the poller for a client with `should_share_links`."""
 
     @abstractmethod
     def _start_driver(self, poller: _native.Poller) -> None:

@@ -42,16 +42,33 @@ class BlockingDriver:
 
 
 class AsyncDriver:
-    """Polls on the running event loop until close. `dispatch_events` runs after each poll."""
+    """Polls on the running event loop until close. Every dispatcher runs after each poll."""
 
-    def __init__(self, poller: _native.Poller, dispatch_events: Callable[[], None]) -> None:
+    def __init__(self, poller: _native.Poller) -> None:
         self._poller: _native.Poller | None = poller
-        self._dispatch_events = dispatch_events
+        self._dispatchers: set[Callable[[], None]] = set()
         self._loop = asyncio.get_running_loop()
         self._polled = asyncio.Event()
         self._is_poll_requested = True
         self._next_poll = self._loop.call_soon(self._poll)
         self._loop.add_reader(poller.get_descriptor(), self._poll)
+
+    @property
+    def poller(self) -> _native.Poller | None:
+        """The poller, or None after close."""
+        return self._poller
+
+    def add_dispatcher(self, dispatch_events: Callable[[], None]) -> None:
+        """Runs `dispatch_events` after each poll."""
+        self._dispatchers.add(dispatch_events)
+
+    def remove_dispatcher(self, dispatch_events: Callable[[], None]) -> None:
+        """Undoes add_dispatcher and wakes all waiters. Removing the last one closes the driver."""
+        self._dispatchers.discard(dispatch_events)
+        if not self._dispatchers:
+            self.close()
+        elif not self._loop.is_closed():
+            self.request_poll()
 
     def request_poll(self) -> None:
         """Polls once the running tasks yield, so that their submissions leave as one batch."""
@@ -94,4 +111,12 @@ class AsyncDriver:
         self._next_poll = self._loop.call_later(delay, self._poll)
         self._polled.set()
         self._polled.clear()
-        self._dispatch_events()
+        for dispatch_events in tuple(self._dispatchers):
+            # One client's callback may close another client, or raise.
+            try:
+                if dispatch_events in self._dispatchers:
+                    dispatch_events()
+            except Exception as error:
+                self._loop.call_exception_handler(
+                    {"message": "on_outcome raised an exception", "exception": error}
+                )

@@ -25,6 +25,7 @@ class Client:
         timeout: float,
         max_pending_orders: int,
         has_lease: bool,
+        should_share_links: bool,
         /,
     ) -> None: ...
     def try_submit(

@@ -3,11 +3,15 @@
 import asyncio
 from collections.abc import Callable, Iterable
 from typing import Any, Self
+from weakref import WeakValueDictionary
 
 from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import AsyncDriver
 from fenceline.records import OrderOutcome, OrderRange, SlotContent
+
+# The driver of each event loop's clients with `should_share_links`.
+_shared_drivers = WeakValueDictionary[asyncio.AbstractEventLoop, AsyncDriver]()
 
 
 class AsyncClient(ClientBase):
@@ -107,13 +111,22 @@ class AsyncClient(ClientBase):
 
     def close(self) -> None:
         """Drops the connections. Waiting calls raise, and pending orders may still commit."""
-        self._driver.close()
+        self._driver.remove_dispatcher(self._dispatch_events)
         self._native_client = None
         for waiter in self._commit_waiters:
             waiter.set()
 
+    def _get_shared_poller(self) -> _native.Poller:
+        driver = _shared_drivers.get(asyncio.get_running_loop())
+        return driver.poller if driver and driver.poller else _native.Poller()
+
     def _start_driver(self, poller: _native.Poller) -> None:
-        self._driver = AsyncDriver(poller, self._dispatch_events)
+        loop = asyncio.get_running_loop()
+        driver = _shared_drivers.get(loop)
+        self._driver = driver if driver and driver.poller is poller else AsyncDriver(poller)
+        self._driver.add_dispatcher(self._dispatch_events)
+        if self._should_share_links:
+            _shared_drivers[loop] = self._driver
         self._submit_lock = asyncio.Lock()
         self._commit_waiters: set[asyncio.Event] = set()
 

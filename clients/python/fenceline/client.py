@@ -6,6 +6,7 @@ from typing import Any, Self
 from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import BlockingDriver
+from fenceline.errors import ErrorCode, FencelineError
 from fenceline.records import OrderOutcome, OrderRange, SlotContent
 
 
@@ -103,6 +104,12 @@ class Client(ClientBase):
     def close(self) -> None:
         """Drops the connections. Pending orders get no outcome and may still commit."""
         self._native_client = None
+
+    def _get_shared_poller(self) -> _native.Poller:
+        raise FencelineError(
+            ErrorCode.INVALID_ARGUMENT,
+            "should_share_links needs a common event loop; use AsyncClient",
+        )
 
     def _start_driver(self, poller: _native.Poller) -> None:
         self._driver = BlockingDriver(poller, self._dispatch_events)

@@ -141,4 +141,4 @@ class AsyncSubscriber(_SubscriberBase):
         self._native_subscriber = None
 
     def _start_driver(self, poller: _native.Poller) -> None:
-        self._driver = AsyncDriver(poller, lambda: None)
+        self._driver = AsyncDriver(poller)

@@ -75,7 +75,7 @@ std::function<void(const Result<T>&)> make_reply_callback(py::list replies, uint
 struct BoundClient {
   BoundClient(Poller& poller, const std::filesystem::path& cluster_directory, uint32_t client_id,
               bool should_resume, bool can_skip_order_numbers, bool is_read_only, double timeout,
-              size_t max_pending_orders, bool has_lease)
+              size_t max_pending_orders, bool has_lease, bool should_share_links)
       : client(get_value_or_raise(Client::connect(
             poller, get_value_or_raise(Cluster::load(cluster_directory)), client_id,
             {.on_ready = [this](uint64_t order_number) { resumed_order_number = order_number; },
@@ -86,7 +86,8 @@ struct BoundClient {
              .is_read_only = is_read_only,
              .timeout = to_duration(timeout),
              .max_pending_orders = max_pending_orders,
-             .has_lease = has_lease}))) {}
+             .has_lease = has_lease,
+             .should_share_links = should_share_links}))) {}
 
   void append_outcome(const OrderOutcome& outcome) {
     outcomes.append(py::make_tuple(outcome.order_number, static_cast<int>(outcome.status),
@@ -209,7 +210,7 @@ void define_module(py::module_& module) {
 
   py::class_<BoundClient>(module, "Client")
       .def(py::init<Poller&, const std::filesystem::path&, uint32_t, bool, bool, bool, double,
-                    size_t, bool>())
+                    size_t, bool, bool>())
       .def("try_submit", &BoundClient::try_submit)
       .def("read_slot", &BoundClient::read_slot)
       .def("read_latest_slot", &BoundClient::read_latest_slot)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from fenceline import AsyncClient, AsyncSubscriber, FencelineError
+from fenceline import AsyncClient, AsyncSubscriber, Client, FencelineError
 
 
 def test_concurrent_commits_reach_a_live_subscriber_in_call_order(running_cluster: Path) -> None:
@@ -41,6 +41,38 @@ def test_cancelled_commit_still_commits(running_cluster: Path) -> None:
             assert content.payload == b"cancelled"
 
     asyncio.run(run_test())
+
+
+def test_clients_share_links_and_survive_a_close_and_an_exception(running_cluster: Path) -> None:
+    def count_descriptors() -> int:
+        return len(list(Path("/proc/self/fd").iterdir()))
+
+    def raise_error(outcome: object) -> None:
+        raise ValueError(outcome)
+
+    async def run_test() -> None:
+        errors: list[type] = []
+        asyncio.get_running_loop().set_exception_handler(
+            lambda _, context: errors.append(type(context["exception"]))
+        )
+        initial_count = count_descriptors()
+        clients = [
+            AsyncClient(running_cluster, client_id, on_outcome=raise_error, should_share_links=True)
+            for client_id in range(100, 150)
+        ]
+        await asyncio.gather(*(client.wait_until_ready() for client in clients))
+        assert count_descriptors() - initial_count < len(clients) / 2
+        clients.pop(0).close()
+        outcomes = await asyncio.gather(*(client.commit(b"shared") for client in clients))
+        assert len({outcome.slot for outcome in outcomes}) == len(clients)
+        assert errors == [ValueError] * len(clients)
+        for client in clients:
+            client.close()
+        assert count_descriptors() <= initial_count
+
+    asyncio.run(run_test())
+    with pytest.raises(FencelineError, match="use AsyncClient"):
+        Client(running_cluster, 100, should_share_links=True)
 
 
 def test_close_fails_waiting_calls(stopped_cluster: Path) -> None:
