@@ -106,7 +106,8 @@ struct ClientOptions {
   // All such sessions of one Poller share a lease, which costs one signature per second.
   bool has_lease = false;
   // The clients of one Poller and one cluster that set this share one connection per replica, and
-  // their messages of one poll share packets. Each still proves its own key.
+  // their messages of one poll share packets. Each still proves its own key. Set it for many
+  // clients on one thread. It is off because a lost packet delays all; see journal/shared-links.md.
   bool should_share_links = false;
 };
 
