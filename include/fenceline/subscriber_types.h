@@ -33,6 +33,9 @@ struct DeliveredOrder {
   // Valid during the callback.
   std::string_view payload;
   std::optional<AddressedMessage> message;
+  // The number of the order or message is in the series of
+  // ClientOptions::has_permanent_order_numbers.
+  bool is_permanent_number = false;
 };
 
 enum class SessionEventKind { kOpened, kClosed };

@@ -1,22 +1,43 @@
 // `fenceline gateway`: SoupBinTCP order entry and feed.
 #include "gateway/gateway.h"
 
+#include <csignal>
+
+#include "base/version.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "node/node_log.h"
 
 namespace fenceline::cli {
 namespace {
 
+std::atomic<bool> is_stop_requested = false;
+std::atomic<bool> is_reload_requested = false;
+
+void handle_signal(int signal_number) {
+  (signal_number == SIGHUP ? is_reload_requested : is_stop_requested) = true;
+}
+
 Result<> run_gateway(const gateway::GatewayOptions& options) {
-  const Result<std::unique_ptr<gateway::Gateway>> gateway = gateway::Gateway::create(options);
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    std::signal(signal_number, handle_signal);
+  }
+  node::NodeLog log("gateway");
+  const Result<std::unique_ptr<gateway::Gateway>> gateway =
+      gateway::Gateway::create(options, std::bind_front(&node::NodeLog::write, &log));
   FENCELINE_RETURN_IF_ERROR(gateway);
+  log.write(wire::LogLevel::kInfo, "started, version " + get_version());
   write_output(fmt::format("Listening on {}: orders on port {}, feed on port {}.\n",
                            options.listen_host, options.order_port, options.feed_port));
   FENCELINE_RETURN_IF_ERROR(flush_output());
-  // The gateway has no state of its own, so a signal can end it at any point.
-  while (true) {
+  while (!is_stop_requested) {
     (*gateway)->poll();
+    if (is_reload_requested.exchange(false)) {
+      (*gateway)->reload_logins();
+    }
   }
+  (*gateway)->shut_down();
+  return {};
 }
 
 }  // namespace
@@ -32,6 +53,17 @@ void add_gateway_command(CLI::App& app) {
   parser
       .add_option("--listen-host", options.listen_host,
                   "Address to listen on; SoupBinTCP is not encrypted")
+      ->capture_default_str();
+  add_integer_option(parser, "--metrics-port", options.metrics_port, 1, UINT16_MAX,
+                     "HTTP port of /metrics and /health");
+  parser.add_option("--metrics-host", options.metrics_host, "Address of the HTTP port")
+      ->capture_default_str();
+  add_integer_option(parser, "--threads", options.thread_count, 1, 64,
+                     "Threads of each port [half the cores, at most 8]");
+  parser.add_option("--index-directory", options.index_directory,
+                    "Directory of the replay index [DIR/data/gateway-<order port>]");
+  add_integer_option(parser, "--max-index-gigabytes", options.max_index_gigabytes, 1, 1'000'000,
+                     "Size beyond which the index deletes its oldest messages")
       ->capture_default_str();
 }
 

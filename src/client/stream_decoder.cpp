@@ -65,12 +65,15 @@ void StreamDecoder::emit_orders(const sequencer::EntryRecord& record) {
   const crypto::AeadKey* key = keys_.load_key(record);
   const uint64_t first_slot = record.get_first_slot();
   const bool is_authentic = key != nullptr && decryptor_.decrypt_entry(*key, record);
+  const bool is_permanent_number =
+      is_authentic && !state_.get_clients()[record.client.value].suspended_series;
   for (uint64_t slot = std::max(first_slot, options_.from_slot); record.contains_slot(slot);
        ++slot) {
     DeliveredOrder order{.slot = slot,
                          .timestamp_ns = record.timestamp.time_since_epoch().count(),
                          .client_id = record.client.value,
-                         .is_void = true};
+                         .is_void = true,
+                         .is_permanent_number = is_permanent_number};
     const size_t index = slot - first_slot;
     const uint64_t order_number = decryptor_.get_first_order_number() + index;
     if (!is_authentic) {

@@ -36,6 +36,12 @@ void SubscriberCore::catch_up(CatchUpCallback callback) {
   catch_ups_.push_back({stream_->learner.start_barrier(), std::move(callback)});
 }
 
+uint64_t SubscriberCore::get_first_retained_slot() const {
+  // The inverse of make_learner_options.
+  const uint64_t seek_key = stream_->memory.get_remote().get_retained_seek_key();
+  return seek_key == 0 ? 1 : seek_key + 2;
+}
+
 void SubscriberCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
   connection_errors_.clear_error(peer);
   stream_->memory.on_link_up(link, peer, is_outgoing);

@@ -29,6 +29,7 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   }
   [[nodiscard]] uint64_t get_next_slot() const { return stream_->decoder.get_next_slot(); }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
+  [[nodiscard]] uint64_t get_first_retained_slot() const;
   [[nodiscard]] std::optional<Error> get_connection_error() const {
     return connection_errors_.get_latest_error();
   }

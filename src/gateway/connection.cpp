@@ -2,31 +2,57 @@
 
 #include <fmt/core.h>
 
-#include "gateway/session_name.h"
+#include "gateway/answer_session.h"
+#include "gateway/feed_session.h"
+#include "gateway/message_session.h"
 
 namespace fenceline::gateway {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 // The specification requires a packet every second.
 constexpr std::chrono::milliseconds kHeartbeatInterval(900);
-constexpr std::chrono::seconds kPeerTimeout(30);
+// With tolerated faults, no session takes longer to open.
+constexpr std::chrono::seconds kOpeningTimeout(5);
+// How long after a logout the orders that preceded it can still be sent.
+constexpr std::chrono::seconds kDrainTimeout(1);
 
 }  // namespace
 
-Connection::Connection(Service& service, FileDescriptor socket)
-    : service_(service),
-      socket_(service.poller, std::move(socket)),
-      deadline_(std::chrono::steady_clock::now() + kPeerTimeout) {}
+Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
+                       const std::function<void()>& schedule_update,
+                       std::function<void()> post_update)
+    : worker_(worker),
+      socket_(worker.poller, std::move(socket.socket), schedule_update),
+      peer_address_(std::move(socket.peer_address)),
+      port_(socket.port),
+      request_(std::move(socket.request)),
+      session_names_(worker.service.cluster_id, socket.login.stream, worker.service.message_rule),
+      context_{worker.poller,
+               worker.service.cluster,
+               worker.service.index,
+               socket_,
+               std::move(socket.login),
+               request_.sequence_number,
+               session_names_.parse_name(request_.session_name),
+               schedule_update,
+               std::move(post_update)},
+      deadline_(Clock::now() + kOpeningTimeout) {
+  if (!request_.session_name.empty() && !context_.requested_generation) {
+    reject_login(kSessionNotAvailable,
+                 "request session names from Login Accepted only, or a blank one");
+  } else if (port_ == PortKind::kOrder) {
+    pending_login_ = worker_.pending_logins.add_login(context_.login.client_id);
+  }
+}
 
 bool Connection::process_events(TimePoint now) {
   if (session_) {
     session_->update_state();
   }
-  if (state_ == State::kAwaitingLogin) {
-    receive_login();
-  }
   if (state_ == State::kOpening) {
-    continue_opening();
+    continue_opening(now);
   }
   if (state_ == State::kOpen || state_ == State::kDraining) {
     session_->produce_messages();
@@ -34,87 +60,94 @@ bool Connection::process_events(TimePoint now) {
       socket_.queue_packet(PacketType::kServerHeartbeat);
     }
   }
-  if (state_ == State::kOpen) {
+  if (state_ == State::kOpen && !socket_.has_failed()) {
     receive_messages();
   }
   if (state_ == State::kDraining) {
-    continue_draining();
+    continue_draining(now);
   }
-  socket_.flush_output(now);
-  if (state_ != State::kClosing && (socket_.has_failed() || has_timed_out(now))) {
-    begin_closing();
+  if (state_ != State::kClosing) {
+    socket_.flush_output(now);
+    check_peer(now);
   }
-  return state_ != State::kClosing || continue_closing(now);
-}
-
-void Connection::receive_login() {
-  std::optional<Packet> packet = socket_.peek_packet();
-  while (packet &&
-         (packet->type == PacketType::kClientHeartbeat || packet->type == PacketType::kDebug)) {
-    socket_.consume_packet(*packet);
-    packet = socket_.peek_packet();
+  if (state_ != State::kClosing) {
+    return true;
   }
-  if (!packet) {
-    if (socket_.has_input_ended()) {
-      begin_closing();
-    }
-    return;
-  }
-  socket_.consume_packet(*packet);
-  if (packet->type != PacketType::kLoginRequest) {
-    return reject_login(kNotAuthorized, "the first packet must be a Login Request");
-  }
-  const Result<LoginRequest> request = parse_login_request(packet->payload);
-  if (!request) {
-    return reject_login(kNotAuthorized, request.error().message);
-  }
-  const Login* login = authenticate_login(service_.logins, *request);
-  if (login == nullptr) {
-    return reject_login(kNotAuthorized, "wrong username or password for this port");
-  }
-  const std::optional<uint64_t> generation =
-      parse_session_name(service_.cluster_id, request->session_name);
-  if (!request->session_name.empty() && !generation) {
-    return reject_login(kSessionNotAvailable,
-                        "request session names from Login Accepted only, or a blank one");
-  }
-  session_context_.emplace(SessionContext{service_.poller, service_.cluster, socket_, *login,
-                                          request->sequence_number, generation});
-  if (service_.pending_logins) {
-    pending_login_ = service_.pending_logins->add_login(login->client_id);
-  }
-  state_ = State::kOpening;
-}
-
-void Connection::continue_opening() {
-  if (socket_.has_peer_closed()) {
-    begin_closing();
-  } else if (pending_login_ && service_.pending_logins->is_superseded(*pending_login_)) {
-    reject_login(kSessionNotAvailable, "a newer login of this account was accepted");
-  } else if (pending_login_ && !service_.pending_logins->is_newest(*pending_login_)) {
+  if (session_ && session_->is_closed()) {
     session_.reset();
+  }
+  return socket_.continue_closing(now) || session_;
+}
+
+void Connection::end_connection(std::string_view cause) {
+  if (state_ == State::kOpening) {
+    reject_login(kSessionNotAvailable, cause);
+  } else if (state_ == State::kOpen) {
+    begin_draining(cause);
+  }
+}
+
+void Connection::validate_login(const Logins& logins) {
+  const Login* login = find_login(logins, port_, request_.username);
+  if (login == nullptr || *login != context_.login) {
+    end_connection("the operator has changed or removed this login");
+  }
+}
+
+void Connection::continue_opening(TimePoint now) {
+  if (socket_.has_peer_closed()) {
+    begin_closing("the member abandoned the login");
+  } else if (pending_login_ && worker_.pending_logins.is_superseded(*pending_login_)) {
+    reject_login(kSessionNotAvailable, "a newer login of this account was accepted");
+  } else if (pending_login_ && !worker_.pending_logins.is_newest(*pending_login_)) {
+    session_.reset();
+    if (now >= deadline_) {
+      reject_login(kSessionNotAvailable, "a newer login of this account is pending");
+    }
   } else {
     if (!session_) {
-      session_ = service_.create_session(*session_context_);
+      session_ = create_session();
     }
-    accept_login();
+    if (now >= deadline_ && !session_->get_start() && !session_->get_error()) {
+      session_->fail_opening();
+    }
+    answer_login();
   }
 }
 
-void Connection::accept_login() {
-  if (const std::optional<Error>& error = session_->get_error()) {
-    reject_login(error->code == ErrorCode::kUnauthorized ? kNotAuthorized : kSessionNotAvailable,
-                 error->message);
-  } else if (const std::optional<uint64_t> sequence_number =
-                 session_->get_first_sequence_number()) {
-    socket_.queue_packet(
-        PacketType::kLoginAccepted,
-        format_login_accepted(format_session_name(service_.cluster_id, session_->get_generation()),
-                              *sequence_number));
+std::unique_ptr<Session> Connection::create_session() const {
+  if (!context_.login.stream) {
+    return std::make_unique<FeedSession>(context_);
+  }
+  if (port_ == PortKind::kFeed) {
+    auto session = std::make_unique<IndexedSession>(context_);
+    session->open_stream();
+    return session;
+  }
+  if (context_.login.stream == StreamKind::kAnswers) {
+    return std::make_unique<AnswerSession>(context_);
+  }
+  return std::make_unique<MessageSession>(context_);
+}
+
+void Connection::answer_login() {
+  if (const std::optional<SessionError>& error = session_->get_error()) {
+    reject_login(
+        error->cause.code == ErrorCode::kUnauthorized ? kNotAuthorized : kSessionNotAvailable,
+        error->member_message);
+  } else if (const std::optional<StreamStart>& start = session_->get_start()) {
+    socket_.queue_packet(PacketType::kLoginAccepted,
+                         format_login_accepted(session_names_.format_name(start->generation),
+                                               start->sequence_number));
     if (pending_login_) {
-      service_.pending_logins->accept_login(*pending_login_);
+      worker_.pending_logins.accept_login(*pending_login_);
     }
     state_ = State::kOpen;
+    // A client sends no heartbeat before Login Accepted.
+    socket_.reset_receive_time();
+    ++worker_.counters.accepted_logins;
+    write_log(LogLevel::kInfo,
+              fmt::format("logged in at sequence number {}", start->sequence_number));
   }
 }
 
@@ -128,69 +161,82 @@ void Connection::receive_messages() {
       break;
     }
     if (packet->type == PacketType::kUnsequencedData) {
-      if (!session_->receive_message(packet->payload) && !session_->get_error()) {
+      if (session_->receive_message(packet->payload)) {
+        ++worker_.counters.orders;
+      } else if (!session_->get_error()) {
         return;
       }
     } else if (packet->type != PacketType::kClientHeartbeat && packet->type != PacketType::kDebug) {
-      socket_.queue_packet(PacketType::kDebug, fmt::format("unexpected packet type 0x{:02x}",
-                                                           static_cast<uint8_t>(packet->type)));
-      break;
+      return begin_draining(
+          fmt::format("unexpected packet type 0x{:02x}", static_cast<uint8_t>(packet->type)));
     }
     socket_.consume_packet(*packet);
   }
-  state_ = State::kDraining;
+  begin_draining({});
 }
 
-void Connection::continue_draining() {
-  discard_input();
+void Connection::begin_draining(std::string_view cause) {
+  state_ = State::kDraining;
+  drain_cause_ = cause;
+  deadline_ = Clock::now() + kDrainTimeout;
+}
+
+void Connection::continue_draining(TimePoint now) {
+  socket_.discard_input();
+  if (now >= deadline_) {
+    deadline_ = kNoDeadline;
+    session_->begin_close();
+  }
   if (!session_->is_drained()) {
     return;
   }
-  if (const std::optional<Error>& error = session_->get_error()) {
-    socket_.queue_packet(PacketType::kDebug, error->message);
+  if (const std::optional<SessionError>& error = session_->get_error();
+      error && drain_cause_.empty()) {
+    drain_cause_ = error->member_message;
   }
-  begin_closing();
+  if (drain_cause_.empty()) {
+    return begin_closing("the member logged out or disconnected");
+  }
+  socket_.queue_packet(PacketType::kDebug, drain_cause_);
+  begin_closing(drain_cause_);
 }
 
 void Connection::reject_login(std::string_view reason_code, std::string_view cause) {
-  socket_.queue_packet(PacketType::kLoginRejected, reason_code);
-  socket_.queue_packet(PacketType::kDebug, cause);
-  begin_closing();
+  socket_.queue_rejection(reason_code, cause);
+  ++worker_.counters.failed_logins;
+  begin_closing(cause);
 }
 
-void Connection::begin_closing() {
-  if (pending_login_) {
-    service_.pending_logins->remove_login(*pending_login_);
+void Connection::check_peer(TimePoint now) {
+  if (socket_.has_failed()) {
+    begin_closing("the connection failed");
+  } else if (state_ != State::kOpening &&
+             now >= socket_.get_last_receive_time() + request_.heartbeat_timeout) {
+    const std::string cause = fmt::format("no packet arrived within the heartbeat timeout of {} ms",
+                                          request_.heartbeat_timeout.count());
+    socket_.queue_packet(PacketType::kDebug, cause);
+    ++worker_.counters.heartbeat_timeouts;
+    begin_closing(cause);
   }
+}
+
+void Connection::begin_closing(std::string_view cause) {
+  if (pending_login_) {
+    worker_.pending_logins.remove_login(*pending_login_);
+  }
+  const std::optional<SessionError> error = session_ ? session_->get_error() : std::nullopt;
+  write_log(error ? LogLevel::kWarning : LogLevel::kInfo,
+            fmt::format("{}: {}", state_ == State::kOpening ? "login failed" : "closed",
+                        error ? error->cause.message : cause));
   if (session_) {
     session_->begin_close();
   }
   state_ = State::kClosing;
-  deadline_ = std::chrono::steady_clock::now() + kPeerTimeout;
 }
 
-void Connection::discard_input() {
-  while (const std::optional<Packet> packet = socket_.peek_packet()) {
-    socket_.consume_packet(*packet);
-  }
-}
-
-bool Connection::continue_closing(TimePoint now) {
-  discard_input();
-  if (session_ && session_->is_closed()) {
-    session_.reset();
-  }
-  if (!socket_.has_output()) {
-    socket_.shut_down_output();
-  }
-  const bool is_socket_closed =
-      socket_.has_failed() || (!socket_.has_output() && socket_.has_input_ended());
-  return (session_ || !is_socket_closed) && now < deadline_;
-}
-
-bool Connection::has_timed_out(TimePoint now) const {
-  return now >= (state_ == State::kAwaitingLogin ? deadline_
-                                                 : socket_.get_last_receive_time() + kPeerTimeout);
+void Connection::write_log(LogLevel level, std::string_view message) const {
+  worker_.service.write_log(
+      level, fmt::format("{} from {}: {}", request_.username, peer_address_, message));
 }
 
 }  // namespace fenceline::gateway

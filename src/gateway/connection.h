@@ -1,67 +1,96 @@
-// The SoupBinTCP life cycle of one TCP connection: login, heartbeats, timeouts and closing.
+// The SoupBinTCP life cycle of an authenticated connection: the login's answer, heartbeats,
+// timeouts and closing.
 //
 // Nothing precedes Login Accepted or Login Rejected, and End of Session is never sent: the log has
-// no end. Thread: that of the gateway's Poller.
+// no end. Thread: that of its Worker.
 #pragma once
 
 #include <memory>
 
-#include "config/cluster_config.h"
+#include "gateway/counters.h"
+#include "gateway/log.h"
 #include "gateway/pending_logins.h"
 #include "gateway/session.h"
+#include "gateway/session_name.h"
 
 namespace fenceline::gateway {
 
-// What the connections of one port share.
+// What all threads share. It is immutable.
 struct Service {
-  Poller& poller;
   Cluster cluster;
   config::ClusterId cluster_id;
-  LoginTable logins;
-  std::unique_ptr<Session> (*create_session)(const SessionContext&);
-  // Present on a port that allows one session per account.
-  std::optional<PendingLogins> pending_logins;
+  MessageRule message_rule;
+  LogWriter write_log;
+  // Null in a gateway without the stream key.
+  StreamIndex* index = nullptr;
+};
+
+// What the connections of one thread share.
+struct WorkerContext {
+  const Service& service;
+  Poller& poller;
+  PendingLogins pending_logins;
+  Counters counters;
+};
+
+// A connection on its way from the Authenticator to a Worker.
+struct AuthenticatedSocket {
+  DetachedSocket socket;
+  std::string peer_address;
+  PortKind port;
+  LoginRequest request;
+  Login login;
 };
 
 class Connection {
  public:
-  Connection(Service& service, FileDescriptor socket);
+  // The functions are those of SessionContext.
+  Connection(WorkerContext& worker, AuthenticatedSocket socket,
+             const std::function<void()>& schedule_update, std::function<void()> post_update);
 
   // Handles what the last poll brought. Returns false once the connection can be destroyed.
   [[nodiscard]] bool process_events(TimePoint now);
+  // Takes no more orders, answers those that it took, and tells the member `cause`.
+  void end_connection(std::string_view cause);
+  // Ends the connection unless `logins` still has its login, unchanged.
+  void validate_login(const Logins& logins);
 
  private:
   enum class State {
-    kAwaitingLogin,
-    // Authenticated; the session waits for a newer login, or is finding its first sequence number.
+    // The session waits for a newer login, or is finding its first sequence number.
     kOpening,
     kOpen,
     // Takes no more messages, and answers those that it took.
     kDraining,
-    // Sends its last output and waits for the peer to close, so that the output is not reset.
+    // Waits for the socket to close, and for the session to close in the log.
     kClosing,
   };
 
-  void receive_login();
-  void continue_opening();
-  void accept_login();
+  void continue_opening(TimePoint now);
+  [[nodiscard]] std::unique_ptr<Session> create_session() const;
+  void answer_login();
   void receive_messages();
-  void continue_draining();
+  void begin_draining(std::string_view cause);
+  void continue_draining(TimePoint now);
   void reject_login(std::string_view reason_code, std::string_view cause);
-  void begin_closing();
-  void discard_input();
-  // Returns false once closing is complete.
-  [[nodiscard]] bool continue_closing(TimePoint now);
-  [[nodiscard]] bool has_timed_out(TimePoint now) const;
+  void check_peer(TimePoint now);
+  void begin_closing(std::string_view cause);
+  void write_log(LogLevel level, std::string_view message) const;
 
-  Service& service_;
+  WorkerContext& worker_;
   PacketSocket socket_;
-  std::optional<SessionContext> session_context_;
+  std::string peer_address_;
+  PortKind port_;
+  LoginRequest request_;
+  SessionNames session_names_;
+  SessionContext context_;
   std::optional<PendingLogins::Entry> pending_login_;
   std::unique_ptr<Session> session_;
-  State state_ = State::kAwaitingLogin;
-  // Ends kAwaitingLogin and kClosing.
+  State state_ = State::kOpening;
+  // Ends kOpening, and the time in which kDraining still sends orders.
   TimePoint deadline_;
+  // For the member. Empty if the member or the session has ended the connection.
+  std::string drain_cause_;
 };
 
 }  // namespace fenceline::gateway

@@ -4,14 +4,10 @@
 
 namespace fenceline::gateway {
 
-FeedSession::FeedSession(const SessionContext& context) : context_(context) {
-  if (context.requested_sequence_number != 0) {
-    start_stream(context.requested_sequence_number, context.requested_generation.value_or(0));
-  } else if (connect_subscriber(UINT64_MAX, kCurrentGeneration)) {
-    // This subscriber delivers nothing. It only finds the end of the log.
-    subscriber_->catch_up([this](uint64_t last_slot) {
-      start_stream(last_slot + 1, subscriber_->get_generation().value_or(0));
-    });
+FeedSession::FeedSession(const SessionContext& context) : Session(context) {
+  // This subscriber delivers nothing. It only finds the end of the log.
+  if (connect_subscriber(UINT64_MAX, kCurrentGeneration)) {
+    subscriber_->catch_up([this](uint64_t last_slot) { start_stream(last_slot + 1); });
   }
 }
 
@@ -20,54 +16,56 @@ bool FeedSession::connect_subscriber(uint64_t from_slot, uint64_t generation) {
       Subscriber::connect(context_.poller, context_.cluster,
                           {.from_slot = from_slot,
                            .on_order = [this](const DeliveredOrder& order) { queue_order(order); },
-                           .on_error = [this](const Error& error) { error_ = error; },
+                           .on_error = [this](const Error& error) { set_error(error); },
                            .generation = generation});
   if (!subscriber) {
-    error_ = subscriber.error();
+    set_error(subscriber.error());
     return false;
   }
-  subscriber_ = std::move(*subscriber);
+  subscriber_ = std::make_unique<Subscriber>(std::move(*subscriber));
   return true;
 }
 
-void FeedSession::start_stream(uint64_t from_slot, uint64_t generation) {
+void FeedSession::start_stream(uint64_t end_slot) {
+  const uint64_t requested_slot = context_.requested_sequence_number;
+  const uint64_t current_generation = subscriber_->get_generation().value_or(0);
+  const uint64_t generation =
+      requested_slot == 0 ? current_generation : context_.requested_generation.value_or(0);
+  // In another generation, a slot beyond the end is abandoned, which the subscriber reports.
+  const uint64_t from_slot = generation == current_generation
+                                 ? select_first_number(requested_slot, end_slot)
+                                 : requested_slot;
   if (connect_subscriber(from_slot, generation)) {
     subscriber_->pause_delivery();
     first_slot_ = from_slot;
   }
 }
 
-// The client can learn a new session name only from Login Accepted.
 void FeedSession::update_state() {
   const std::optional<uint64_t> generation =
-      first_slot_ && subscriber_ ? subscriber_->get_generation() : std::nullopt;
-  if (generation && !first_sequence_number_) {
-    first_sequence_number_ = first_slot_;
-    generation_ = *generation;
-  } else if (generation && generation != generation_ && !error_) {
-    error_ = Error{ErrorCode::kHistoryChanged,
-                   "a new history generation has started; log in again with this session name and "
-                   "the next sequence number"};
+      subscriber_ ? subscriber_->get_generation() : std::nullopt;
+  if (!first_slot_ || !generation) {
+    return;
+  }
+  if (const std::optional<StreamStart>& start = get_start(); !start) {
+    set_start({*first_slot_, *generation});
+  } else if (generation != start->generation && !get_error()) {
+    set_error(make_new_generation_error());
   }
 }
 
 void FeedSession::queue_order(const DeliveredOrder& order) {
   update_state();
-  if (error_) {
+  if (get_error()) {
     return;
   }
   context_.socket.queue_packet(PacketType::kSequencedData, view_message(SlotHeader(order)),
                                order.payload);
+  context_.schedule_update();
   if (context_.socket.is_output_full()) {
     subscriber_->pause_delivery();
     is_paused_ = true;
   }
-}
-
-bool FeedSession::receive_message(std::string_view /*payload*/) {
-  error_ =
-      Error{ErrorCode::kInvalidArgument, "this is the feed port; send orders to the order port"};
-  return false;
 }
 
 void FeedSession::produce_messages() {

@@ -1,7 +1,9 @@
 // The total order for one feed login. Sequenced message n describes slot n.
 //
-// Thread: that of the gateway's Poller.
+// Thread: that of its Worker.
 #pragma once
+
+#include <memory>
 
 #include "fenceline/subscriber.h"
 #include "gateway/session.h"
@@ -13,19 +15,14 @@ class FeedSession final : public Session {
   explicit FeedSession(const SessionContext& context);
 
   void update_state() override;
-  bool receive_message(std::string_view payload) override;
   void produce_messages() override;
-  bool is_drained() const override { return true; }
-  void begin_close() override { subscriber_.reset(); }
-  bool is_closed() const override { return !subscriber_; }
 
  private:
   [[nodiscard]] bool connect_subscriber(uint64_t from_slot, uint64_t generation);
-  void start_stream(uint64_t from_slot, uint64_t generation);
+  void start_stream(uint64_t end_slot);
   void queue_order(const DeliveredOrder& order);
 
-  SessionContext context_;
-  std::optional<Subscriber> subscriber_;
+  std::unique_ptr<Subscriber> subscriber_;
   // Set once `subscriber_` is the one that delivers.
   std::optional<uint64_t> first_slot_;
   bool is_paused_ = true;

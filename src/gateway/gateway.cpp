@@ -1,31 +1,24 @@
 #include "gateway/gateway.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <sys/socket.h>
-
 #include "base/error.h"
 #include "config/cluster_directory.h"
-#include "gateway/feed_session.h"
-#include "gateway/order_session.h"
-#include "net/socket.h"
+#include "net/process_metrics.h"
 #include "net/system_limits.h"
 
 namespace fenceline::gateway {
 namespace {
 
-// The resolution of heartbeats and timeouts.
-constexpr std::chrono::milliseconds kPollTimeout(50);
-constexpr size_t kMinDescriptorCount = 64;
+using Clock = std::chrono::steady_clock;
 
-template <typename SessionType>
-std::unique_ptr<Session> create_session(const SessionContext& context) {
-  return std::make_unique<SessionType>(context);
-}
+constexpr size_t kMinDescriptorCount = 256;
+constexpr size_t kMaxDefaultThreadCount = 8;
+constexpr std::chrono::seconds kShutdownTimeout(5);
+constexpr std::chrono::seconds kWorkerTimeout(2);
 
 }  // namespace
 
-Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options) {
+Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
+                                                 LogWriter write_log) {
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kMinDescriptorCount));
   const Result<config::ClusterConfig> config = config::load_config(options.directory);
   FENCELINE_RETURN_IF_ERROR(config);
@@ -36,56 +29,183 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options) 
   Result<Poller> poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(poller);
 
-  std::unique_ptr<Gateway> gateway(new Gateway(std::move(*poller)));
+  std::unique_ptr<Gateway> gateway(new Gateway(
+      options.directory, {*cluster, config->id, logins->message_rule, std::move(write_log)},
+      *logins, std::move(*poller)));
+  FENCELINE_RETURN_IF_ERROR(gateway->authenticator_.open_port(
+      PortKind::kOrder, {options.listen_host, options.order_port}));
   FENCELINE_RETURN_IF_ERROR(
-      gateway->open_port(options.listen_host, options.order_port,
-                         {gateway->poller_, *cluster, config->id, logins->accounts,
-                          create_session<OrderSession>, PendingLogins()}));
-  FENCELINE_RETURN_IF_ERROR(gateway->open_port(
-      options.listen_host, options.feed_port,
-      {gateway->poller_, *cluster, config->id, logins->feeds, create_session<FeedSession>}));
+      gateway->authenticator_.open_port(PortKind::kFeed, {options.listen_host, options.feed_port}));
+  FENCELINE_RETURN_IF_ERROR(gateway->start_index(options));
+  FENCELINE_RETURN_IF_ERROR(gateway->start_workers(
+      options.thread_count > 0
+          ? options.thread_count
+          : std::clamp<size_t>(net::get_usable_core_count() / 2, 1, kMaxDefaultThreadCount)));
+  if (options.metrics_port != 0) {
+    gateway->probe_ = std::make_unique<ClusterProbe>();
+    gateway->metrics_server_ = std::make_unique<monitoring::MetricsServer>(
+        std::bind_front(&Gateway::make_health_report, gateway.get()));
+    FENCELINE_RETURN_IF_ERROR(
+        gateway->metrics_server_->start({options.metrics_host, options.metrics_port}));
+  }
   return gateway;
 }
 
-Result<> Gateway::open_port(const std::string& host, uint16_t port_number, Service service) {
-  Result<FileDescriptor> listener =
-      net::open_listener({host, port_number}, net::LinkClass::kClient);
-  FENCELINE_RETURN_IF_ERROR(listener);
-  // SoupBinTCP's heartbeats detect dead peers. TCP's timeout would also drop a slow reader.
-  const int no_timeout = 0;
-  if (::setsockopt(listener->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &no_timeout,
-                   sizeof(no_timeout)) != 0) {
-    return make_system_error("cannot clear TCP_USER_TIMEOUT");
-  }
-  Port& port = ports_.emplace_back(Port{std::move(*listener), std::move(service)});
-  return poller_.watch_descriptor(port.listener.get(), {.is_readable = true},
-                                  [this, &port](DescriptorEvents) { accept_connection(port); });
-}
+Gateway::Gateway(std::filesystem::path directory, Service service, Logins logins, Poller poller)
+    : directory_(std::move(directory)),
+      service_(std::move(service)),
+      logins_(std::move(logins)),
+      poller_(std::move(poller)),
+      authenticator_(poller_, logins_, service_.write_log,
+                     std::bind_front(&Gateway::assign_worker, this)) {}
 
-void Gateway::accept_connection(Port& port) {
-  FileDescriptor socket(
-      ::accept4(port.listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (socket.is_open()) {
-    connections_.emplace_back(port.service, std::move(socket));
-  } else if (errno == EMFILE) {
-    // New connections wait in the listen queue until an old one closes.
-    set_accepting(false);
+// The workers and the index post tasks to each other, so no worker may run once the index is gone.
+Gateway::~Gateway() {
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    worker->stop();
   }
 }
 
-void Gateway::set_accepting(bool is_accepting) {
-  for (const Port& port : ports_) {
-    poller_.set_interest(port.listener.get(), {.is_readable = is_accepting});
+Result<> Gateway::start_index(const GatewayOptions& options) {
+  const MessageRule& rule = service_.message_rule;
+  const Result<crypto::PrivateKey> stream_key = config::load_key(directory_, kSubscriberPrincipal);
+  if (!stream_key && rule.engine_ids.empty()) {
+    service_.write_log(LogLevel::kWarning, "no feed and no index, so long replays are slow: " +
+                                               stream_key.error().message);
+    return {};
   }
+  FENCELINE_RETURN_IF_ERROR(stream_key);
+  const std::filesystem::path index_directory =
+      options.index_directory.empty()
+          ? directory_ / "data" / fmt::format("gateway-{}", options.order_port)
+          : options.index_directory;
+  const std::string file_name =
+      fmt::format("index-{}-{}.sqlite", kIndexFormatVersion,
+                  SessionNames(service_.cluster_id, StreamKind::kCombined, rule).format_name(0));
+  Result<std::unique_ptr<StreamIndex>> index = StreamIndex::create(
+      service_.cluster,
+      {index_directory / file_name, options.max_index_gigabytes * uint64_t{1'000'000'000}, rule},
+      service_.write_log);
+  FENCELINE_RETURN_IF_ERROR(index);
+  index_ = std::move(*index);
+  service_.index = index_.get();
+  return {};
+}
+
+Result<> Gateway::start_workers(size_t count_per_port) {
+  while (workers_.size() < 2 * count_per_port) {
+    Result<Poller> poller = Poller::create();
+    FENCELINE_RETURN_IF_ERROR(poller);
+    workers_.push_back(std::make_unique<Worker>(
+        service_, std::move(*poller),
+        workers_.size() < count_per_port ? "order-worker" : "feed-worker"));
+  }
+  return {};
+}
+
+void Gateway::assign_worker(AuthenticatedSocket socket) {
+  const size_t count_per_port = workers_.size() / 2;
+  // Fibonacci hashing, because a gateway's members are often every k-th client.
+  const uint32_t hash = socket.login.client_id * uint32_t{2'654'435'769};
+  const size_t index = socket.port == PortKind::kOrder
+                           ? hash * count_per_port >> 32
+                           : count_per_port + feed_login_count_++ % count_per_port;
+  workers_[index]->add_connection(std::move(socket));
 }
 
 void Gateway::poll() {
-  poller_.poll(kPollTimeout);
-  const TimePoint now = std::chrono::steady_clock::now();
-  if (connections_.remove_if(
-          [now](Connection& connection) { return !connection.process_events(now); }) > 0) {
-    set_accepting(true);
+  poller_.poll(kTickInterval);
+  const TimePoint now = Clock::now();
+  authenticator_.update_connections(now);
+  if (probe_) {
+    probe_->update_probe(poller_, service_.cluster, logins_.accounts, now);
   }
+}
+
+void Gateway::reload_logins() {
+  Result<Logins> logins = load_logins(directory_);
+  if (logins && logins->message_rule != service_.message_rule) {
+    logins =
+        make_error(ErrorCode::kInvalidArgument,
+                   "a change of [messages] renumbers the streams; restart the gateway to apply it");
+  }
+  if (!logins) {
+    return service_.write_log(LogLevel::kError,
+                              "the logins are unchanged: " + logins.error().message);
+  }
+  logins_ = std::move(*logins);
+  const auto snapshot = std::make_shared<const Logins>(logins_);
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    worker->visit_connections(
+        [snapshot](Connection& connection) { connection.validate_login(*snapshot); });
+  }
+  service_.write_log(LogLevel::kInfo, fmt::format("reloaded {} accounts and {} feed logins",
+                                                  logins_.accounts.size(), logins_.feeds.size()));
+}
+
+void Gateway::shut_down() {
+  metrics_server_.reset();
+  authenticator_.close_ports();
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    worker->visit_connections(
+        [](Connection& connection) { connection.end_connection("the gateway is shutting down"); });
+  }
+  const TimePoint deadline = Clock::now() + kShutdownTimeout;
+  while (sum_counter(&Counters::connections) > 0 && Clock::now() < deadline) {
+    poller_.poll(kTickInterval);
+  }
+  service_.write_log(LogLevel::kInfo, fmt::format("stopping with {} unclosed connections",
+                                                  sum_counter(&Counters::connections)));
+}
+
+uint64_t Gateway::sum_counter(std::atomic<uint64_t> Counters::*counter) const {
+  uint64_t sum = authenticator_.get_counters().*counter;
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    sum += worker->get_counters().*counter;
+  }
+  return sum;
+}
+
+std::string_view Gateway::find_health_problem() const {
+  if (std::ranges::any_of(workers_, [](const auto& worker) {
+        return Clock::now() > worker->get_last_round_time() + kWorkerTimeout;
+      })) {
+    return "a worker thread is stalled";
+  }
+  if (!probe_->is_cluster_reachable()) {
+    return "the cluster does not answer";
+  }
+  if (service_.message_rule.engine_ids.empty()) {
+    return {};
+  }
+  if (!index_->is_ready()) {
+    return "the index is not ready";
+  }
+  return index_->can_number_messages()
+             ? ""
+             : "the index lacks messages.first_slot; copy another gateway's index";
+}
+
+monitoring::HealthReport Gateway::make_health_report() const {
+  const std::string_view problem = find_health_problem();
+  Metrics metrics;
+  net::collect_process_metrics(metrics);
+  metrics.add_gauge("gateway_healthy", problem.empty() ? 1 : 0);
+  metrics.add_gauge("gateway_connections", sum_counter(&Counters::connections));
+  for (const auto& [result, counter] : {std::pair{"accepted", &Counters::accepted_logins},
+                                        {"invalid", &Counters::invalid_logins},
+                                        {"throttled", &Counters::throttled_logins},
+                                        {"failed", &Counters::failed_logins}}) {
+    metrics.add_counter("gateway_logins_total", sum_counter(counter), {"result", result});
+  }
+  metrics.add_counter("gateway_orders_total", sum_counter(&Counters::orders));
+  metrics.add_counter("gateway_heartbeat_timeouts_total",
+                      sum_counter(&Counters::heartbeat_timeouts));
+  if (index_) {
+    metrics.add_gauge("gateway_index_ready", index_->is_ready() ? 1 : 0);
+    metrics.add_gauge("gateway_index_slot", index_->get_last_slot());
+  }
+  return {std::move(metrics), problem.empty(), std::string(problem.empty() ? "healthy" : problem)};
 }
 
 }  // namespace fenceline::gateway

@@ -1,12 +1,17 @@
 // The SoupBinTCP gateway. It verifies acknowledgments and decrypts the stream for its own clients,
-// so they trust it. It keeps no state: a client can continue on any other gateway.
+// so they trust it. All that it stores is derived from the log, so a client can continue on any
+// other gateway.
 //
-// Thread: one.
+// Thread: the creator's authenticates connections and passes each to a Worker. Each port has its
+// own workers, so a feed never delays an order, and all logins of one account reach the same
+// worker.
 #pragma once
 
-#include <list>
-
-#include "gateway/connection.h"
+#include "gateway/authenticator.h"
+#include "gateway/cluster_probe.h"
+#include "gateway/stream_index.h"
+#include "gateway/worker.h"
+#include "monitoring/metrics_server.h"
 
 namespace fenceline::gateway {
 
@@ -15,31 +20,53 @@ struct GatewayOptions {
   std::string listen_host = "127.0.0.1";
   uint16_t order_port = 0;
   uint16_t feed_port = 0;
+  std::string metrics_host = "127.0.0.1";
+  // 0 serves no metrics.
+  uint16_t metrics_port = 0;
+  // Workers of each port; 0 selects the count by the usable cores.
+  uint32_t thread_count = 0;
+  // Empty selects `directory`/data/gateway-<order_port>.
+  std::filesystem::path index_directory;
+  uint32_t max_index_gigabytes = 100;
 };
 
 class Gateway {
  public:
-  // Loads the logins and binds both ports.
-  [[nodiscard]] static Result<std::unique_ptr<Gateway>> create(const GatewayOptions& options);
+  // Loads the logins, binds the ports and starts the threads.
+  [[nodiscard]] static Result<std::unique_ptr<Gateway>> create(const GatewayOptions& options,
+                                                               LogWriter write_log);
+  ~Gateway();
 
-  // Waits for events, at most 50 ms, and serves all connections.
+  // Waits for events, at most kTickInterval, and authenticates new connections.
   void poll();
+  // Reads gateway.toml again, and ends the connections of changed and removed logins. If the file
+  // is invalid, it logs the error and changes nothing.
+  void reload_logins();
+  // Closes the ports and all sessions. In an outage it leaves the sessions to their leases.
+  void shut_down();
 
  private:
-  struct Port {
-    FileDescriptor listener;
-    Service service;
-  };
+  Gateway(std::filesystem::path directory, Service service, Logins logins, Poller poller);
 
-  explicit Gateway(Poller poller) : poller_(std::move(poller)) {}
+  [[nodiscard]] Result<> start_index(const GatewayOptions& options);
+  [[nodiscard]] Result<> start_workers(size_t count_per_port);
+  void assign_worker(AuthenticatedSocket socket);
+  [[nodiscard]] uint64_t sum_counter(std::atomic<uint64_t> Counters::*counter) const;
+  // Empty if the gateway is healthy.
+  [[nodiscard]] std::string_view find_health_problem() const;
+  [[nodiscard]] monitoring::HealthReport make_health_report() const;
 
-  [[nodiscard]] Result<> open_port(const std::string& host, uint16_t port_number, Service service);
-  void accept_connection(Port& port);
-  void set_accepting(bool is_accepting);
-
+  std::filesystem::path directory_;
+  Service service_;
+  Logins logins_;
   Poller poller_;
-  std::list<Port> ports_;
-  std::list<Connection> connections_;
+  // The first half serves the order port.
+  std::vector<std::unique_ptr<Worker>> workers_;
+  size_t feed_login_count_ = 0;
+  std::unique_ptr<StreamIndex> index_;
+  Authenticator authenticator_;
+  std::unique_ptr<ClusterProbe> probe_;
+  std::unique_ptr<monitoring::MetricsServer> metrics_server_;
 };
 
 }  // namespace fenceline::gateway

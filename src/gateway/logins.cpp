@@ -27,32 +27,78 @@ std::string read_credential(const TomlValue& value, size_t max_size) {
   return absl::AsciiStrToUpper(text);
 }
 
-void add_login(const TomlValue& entry, uint32_t client_id, LoginTable& table) {
+uint32_t read_client_id(const TomlValue& value) {
+  return value.get_integer(0, config::kMaxClientCount - 1);
+}
+
+MessageRule read_message_rule(const TomlValue& table) {
+  table.expect_keys({"engines", "first_slot"});
+  MessageRule rule;
+  for (const TomlValue& engine : table["engines"].get_elements()) {
+    rule.engine_ids.insert(read_client_id(engine));
+  }
+  if (table.contains("first_slot")) {
+    rule.first_slot = table["first_slot"].get_integer(1, INT64_MAX);
+  }
+  return rule;
+}
+
+void require_engines(const TomlValue& value, const MessageRule& rule) {
+  if (rule.engine_ids.empty()) {
+    value.report_error("needs a [messages] table that lists the engines' clients");
+  }
+}
+
+StreamKind read_stream_kind(const TomlValue& value, const MessageRule& rule) {
+  const std::string name = value.get_string();
+  if (name == "answers") {
+    return StreamKind::kAnswers;
+  }
+  if (name != "combined" && name != "messages") {
+    value.report_error(R"(must be "answers", "combined" or "messages")");
+  }
+  require_engines(value, rule);
+  return name == "combined" ? StreamKind::kCombined : StreamKind::kMessages;
+}
+
+void add_login(const TomlValue& entry, uint32_t client_id, std::optional<StreamKind> stream,
+               LoginTable& table) {
   const std::string username = read_credential(entry["username"], kUsernameBytes);
-  const Login login{read_credential(entry["password"], kPasswordBytes), client_id};
+  const Login login{read_credential(entry["password"], kPasswordBytes), client_id, stream};
   if (!table.emplace(username, login).second) {
     entry["username"].report_error("repeats an earlier username; case is ignored");
   }
 }
 
 Logins read_logins(const TomlValue& root) {
-  root.expect_keys({"accounts", "feeds"});
+  root.expect_keys({"accounts", "feeds", "messages"});
   const auto list_entries = [&](std::string_view key) {
     return root.contains(key) ? root[key].get_elements() : std::vector<TomlValue>();
   };
   Logins logins;
+  if (root.contains("messages")) {
+    logins.message_rule = read_message_rule(root["messages"]);
+  }
   std::set<uint32_t> client_ids;
   for (const TomlValue& account : list_entries("accounts")) {
-    account.expect_keys({"username", "password", "client"});
-    const uint32_t client_id = account["client"].get_integer(0, config::kMaxClientCount - 1);
+    account.expect_keys({"username", "password", "client", "stream"});
+    const uint32_t client_id = read_client_id(account["client"]);
     if (!client_ids.insert(client_id).second) {
       account["client"].report_error("belongs to an earlier account; give each its own client");
     }
-    add_login(account, client_id, logins.accounts);
+    add_login(account, client_id,
+              account.contains("stream") ? read_stream_kind(account["stream"], logins.message_rule)
+                                         : StreamKind::kAnswers,
+              logins.accounts);
   }
   for (const TomlValue& feed : list_entries("feeds")) {
-    feed.expect_keys({"username", "password"});
-    add_login(feed, 0, logins.feeds);
+    feed.expect_keys({"username", "password", "client"});
+    if (feed.contains("client")) {
+      require_engines(feed["client"], logins.message_rule);
+      add_login(feed, read_client_id(feed["client"]), StreamKind::kMessages, logins.feeds);
+    } else {
+      add_login(feed, 0, std::nullopt, logins.feeds);
+    }
   }
   return logins;
 }
@@ -71,14 +117,16 @@ std::string generate_password() {
 
 }  // namespace
 
-const Login* authenticate_login(const LoginTable& table, const LoginRequest& request) {
-  const auto entry = table.find(absl::AsciiStrToUpper(request.username));
+bool Login::has_password(std::string_view candidate) const {
   // Comparing digests keeps the time independent of the length of a matching prefix.
-  const bool is_match =
-      entry != table.end() &&
-      crypto::compute_digest(to_byte_view(entry->second.password)) ==
-          crypto::compute_digest(to_byte_view(absl::AsciiStrToUpper(request.password)));
-  return is_match ? &entry->second : nullptr;
+  return crypto::compute_digest(to_byte_view(password)) ==
+         crypto::compute_digest(to_byte_view(absl::AsciiStrToUpper(std::string(candidate))));
+}
+
+const Login* find_login(const Logins& logins, PortKind port, const std::string& username) {
+  const LoginTable& table = port == PortKind::kOrder ? logins.accounts : logins.feeds;
+  const auto entry = table.find(absl::AsciiStrToUpper(username));
+  return entry == table.end() ? nullptr : &entry->second;
 }
 
 Result<Logins> parse_logins(std::string_view text, const std::filesystem::path& path) {

@@ -6,13 +6,21 @@
 #include <string>
 
 #include "gateway/soupbintcp.h"
+#include "gateway/stream.h"
 
 namespace fenceline::gateway {
 
+enum class PortKind { kOrder, kFeed };
+
 struct Login {
   std::string password;
-  // The client that an order-port account submits as.
+  // The client that an account submits as, and whose stream the login receives.
   uint32_t client_id = 0;
+  // Absent for the feed of all slots.
+  std::optional<StreamKind> stream;
+
+  [[nodiscard]] bool has_password(std::string_view candidate) const;
+  friend bool operator==(const Login&, const Login&) = default;
 };
 
 // By username. SoupBinTCP credentials are case-insensitive, so both are held in upper case.
@@ -21,10 +29,12 @@ using LoginTable = std::map<std::string, Login>;
 struct Logins {
   LoginTable accounts;
   LoginTable feeds;
+  MessageRule message_rule;
 };
 
-// Returns null unless the username and the password of `request` are in `table`.
-[[nodiscard]] const Login* authenticate_login(const LoginTable& table, const LoginRequest& request);
+// Returns null if `port` has no such login.
+[[nodiscard]] const Login* find_login(const Logins& logins, PortKind port,
+                                      const std::string& username);
 
 // `path` only labels errors.
 [[nodiscard]] Result<Logins> parse_logins(std::string_view text, const std::filesystem::path& path);

@@ -18,6 +18,18 @@ struct [[gnu::packed]] AcceptedMessage {
   uint64_t slot;
 };
 
+// StreamKind::kCombined: the order `order_number` holds the slot.
+struct [[gnu::packed]] NumberedAcceptedMessage {
+  NumberedAcceptedMessage(uint64_t slot, uint64_t number)
+      : accepted(slot), order_number(htobe64(number)) {}
+
+  AcceptedMessage accepted;
+  uint64_t order_number;
+};
+
+// StreamKind::kCombined: precedes an engine's message.
+inline constexpr std::string_view kEngineMessageHeader = "M";
+
 // Order port: that order was refused. Only a library client of the same account can cause this.
 inline constexpr std::string_view kRefusedMessage = "J";
 
@@ -34,6 +46,16 @@ struct [[gnu::packed]] SlotHeader {
   uint64_t timestamp_ns;
   uint32_t client;
 };
+
+// Returns nullopt unless `message` starts with an AcceptedMessage.
+[[nodiscard]] inline std::optional<uint64_t> parse_accepted_slot(std::string_view message) {
+  AcceptedMessage accepted(0);
+  if (message.size() < sizeof(accepted) || message.front() != accepted.type) {
+    return std::nullopt;
+  }
+  message.copy(reinterpret_cast<char*>(&accepted), sizeof(accepted));
+  return be64toh(accepted.slot);
+}
 
 template <typename Message>
 std::string_view view_message(const Message& message) {

@@ -1,38 +1,33 @@
-// Order entry for one account. Sequenced message n answers the account's order number n, and the
-// log is the only record of both, so every gateway replays the same answers.
+// Order entry for one account, through a Client with a lease. Subscribers see the session close
+// when the connection or the gateway ends, so an engine can cancel the member's orders.
 //
-// Thread: that of the gateway's Poller.
+// Thread: that of its Worker.
 #pragma once
 
-#include <deque>
-
 #include "fenceline/client.h"
-#include "gateway/session.h"
+#include "gateway/indexed_session.h"
 
 namespace fenceline::gateway {
 
-class OrderSession final : public Session {
+class OrderSession : public IndexedSession {
  public:
   explicit OrderSession(const SessionContext& context);
 
   bool receive_message(std::string_view payload) override;
-  void produce_messages() override;
-  bool is_drained() const override;
-  // Subscribers see the close, so an engine can cancel the orders of a departed client.
+  bool is_drained() const override { return !client_ || client_->get_pending_count() == 0; }
   void begin_close() override;
   bool is_closed() const override { return !client_ || !client_->is_ready(); }
+  void fail_opening() override;
+
+ protected:
+  // No order of an earlier connection can commit any more.
+  virtual void on_ready(uint64_t last_order_number) = 0;
+  virtual void on_committed(const OrderOutcome& outcome) = 0;
+
+  Result<Client> client_;
 
  private:
-  [[nodiscard]] bool check_generation(std::optional<uint64_t> requested_generation);
-  void start_replay(uint64_t requested_sequence_number, uint64_t last_order_number);
-  void record_outcome(const OrderOutcome& outcome);
-
-  PacketSocket& socket_;
-  // Committed orders whose answers are not yet queued. No order is accepted while any remain.
-  std::deque<OrderRange> unanswered_ranges_;
-  uint64_t next_sequence_number_ = 0;
-  bool is_reading_history_ = false;
-  Result<Client> client_;
+  void handle_outcome(const OrderOutcome& outcome);
 };
 
 }  // namespace fenceline::gateway

@@ -13,20 +13,38 @@ namespace {
 
 // Larger than the longest packet, so a full input always holds a complete one.
 constexpr size_t kBufferLimitBytes = 256 * kKiB;
+constexpr std::chrono::seconds kCloseTimeout(30);
 
 }  // namespace
 
-PacketSocket::PacketSocket(Poller& poller, FileDescriptor socket)
-    : poller_(poller), socket_(std::move(socket)) {
-  has_failed_ = !poller_.watch_descriptor(socket_.get(), {.is_readable = true},
-                                          [this](DescriptorEvents events) {
-                                            if (events.is_readable) {
-                                              receive_input();
-                                            }
-                                          });
+PacketSocket::PacketSocket(Poller& poller, DetachedSocket socket, std::function<void()> on_event)
+    : poller_(poller), socket_(std::move(socket.descriptor)), input_(std::move(socket.input)) {
+  has_failed_ = !poller_.watch_descriptor(
+      socket_.get(), interest_, [this, on_event = std::move(on_event)](DescriptorEvents events) {
+        if (events.is_readable) {
+          receive_input();
+        }
+        on_event();
+      });
 }
 
 PacketSocket::~PacketSocket() { poller_.unwatch_descriptor(socket_.get()); }
+
+DetachedSocket PacketSocket::detach_socket() {
+  poller_.unwatch_descriptor(socket_.get());
+  return {std::move(socket_), input_.substr(input_offset_)};
+}
+
+void PacketSocket::discard_input() {
+  while (const std::optional<Packet> packet = peek_packet()) {
+    consume_packet(*packet);
+  }
+}
+
+void PacketSocket::queue_rejection(std::string_view reason_code, std::string_view cause) {
+  queue_packet(PacketType::kLoginRejected, reason_code);
+  queue_packet(PacketType::kDebug, cause);
+}
 
 std::optional<Packet> PacketSocket::peek_packet() const {
   return parse_packet(std::string_view(input_).substr(input_offset_));
@@ -76,10 +94,29 @@ void PacketSocket::flush_output(TimePoint now) {
     // The peer's heartbeats are waiting behind data that this side declines to read.
     last_receive_time_ = now;
   }
-  poller_.set_interest(socket_.get(), {.is_readable = !has_input_ended_ && !is_input_full(),
-                                       .is_writable = has_output() || was_output_full});
+  const DescriptorEvents interest{.is_readable = !has_input_ended_ && !is_input_full(),
+                                  .is_writable = has_output() || was_output_full};
+  if (interest.is_readable != interest_.is_readable ||
+      interest.is_writable != interest_.is_writable) {
+    interest_ = interest;
+    poller_.set_interest(socket_.get(), interest);
+  }
 }
 
-void PacketSocket::shut_down_output() { ::shutdown(socket_.get(), SHUT_WR); }
+bool PacketSocket::continue_closing(TimePoint now) {
+  if (!socket_.is_open()) {
+    return false;
+  }
+  close_deadline_ = std::min(close_deadline_, now + kCloseTimeout);
+  discard_input();
+  flush_output(now);
+  if (!has_output() && !std::exchange(is_output_shut_down_, true)) {
+    ::shutdown(socket_.get(), SHUT_WR);
+  }
+  if (has_failed_ || (!has_output() && has_input_ended_) || now >= close_deadline_) {
+    std::ignore = detach_socket();
+  }
+  return socket_.is_open();
+}
 
 }  // namespace fenceline::gateway

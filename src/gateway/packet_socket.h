@@ -13,24 +13,40 @@
 
 namespace fenceline::gateway {
 
+// A socket between two Pollers, with the input that was read and not consumed.
+struct DetachedSocket {
+  FileDescriptor descriptor;
+  std::string input;
+};
+
 class PacketSocket {
  public:
-  PacketSocket(Poller& poller, FileDescriptor socket);
+  // `on_event` runs in each poll that finds the socket readable or writable.
+  PacketSocket(Poller& poller, DetachedSocket socket, std::function<void()> on_event);
   PacketSocket(const PacketSocket&) = delete;
   PacketSocket& operator=(const PacketSocket&) = delete;
   ~PacketSocket();
 
+  // Only the destructor may follow.
+  [[nodiscard]] DetachedSocket detach_socket();
+
   // The oldest unconsumed packet; valid until the next poll.
   [[nodiscard]] std::optional<Packet> peek_packet() const;
   void consume_packet(const Packet& packet) { input_offset_ += packet.encoded_size; }
+  void discard_input();
 
   void queue_packet(PacketType type, std::string_view header = {}, std::string_view body = {}) {
     append_packet(output_, type, header, body);
   }
+  void queue_packets(std::string_view packets) { output_.append(packets); }
+  // Login Rejected, then a Debug packet with `cause`.
+  void queue_rejection(std::string_view reason_code, std::string_view cause);
   // Sends what the kernel accepts, and updates the Poller's interest in both directions.
   void flush_output(TimePoint now);
-  // Sends the end of the stream. Unlike closing, it does not discard data in transit.
-  void shut_down_output();
+  // Sends the last output and waits for the peer to close, because closing first can reset data in
+  // transit. Returns false once that is done or has timed out; the descriptor is then closed.
+  [[nodiscard]] bool continue_closing(TimePoint now);
+  void reset_receive_time() { last_receive_time_ = std::chrono::steady_clock::now(); }
 
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
   [[nodiscard]] bool is_output_full() const;
@@ -51,6 +67,9 @@ class PacketSocket {
   std::string input_;
   size_t input_offset_ = 0;
   std::string output_;
+  DescriptorEvents interest_{.is_readable = true};
+  TimePoint close_deadline_ = kNoDeadline;
+  bool is_output_shut_down_ = false;
   bool has_input_ended_ = false;
   bool has_failed_ = false;
   TimePoint last_receive_time_ = std::chrono::steady_clock::now();

@@ -1,6 +1,6 @@
-// What a logged-in connection does: order entry or the feed.
+// What a logged-in connection does: order entry, a client's messages, or the feed.
 //
-// Thread: that of the gateway's Poller.
+// Thread: that of its Worker.
 #pragma once
 
 #include <optional>
@@ -8,50 +8,79 @@
 #include "fenceline/cluster.h"
 #include "gateway/logins.h"
 #include "gateway/packet_socket.h"
+#include "gateway/stream_reader.h"
 
 namespace fenceline::gateway {
 
-// Everything here outlives the session.
+class StreamIndex;
+
+// It outlives the session.
 struct SessionContext {
   Poller& poller;
   const Cluster& cluster;
+  // Null in a gateway without the stream key.
+  StreamIndex* index;
   PacketSocket& socket;
-  const Login& login;
+  Login login;
   // From the Login Request.
   uint64_t requested_sequence_number;
   // Absent for a blank session name.
   std::optional<uint64_t> requested_generation;
+  // Makes the connection call the session after the current poll.
+  std::function<void()> schedule_update;
+  // The same, for any thread. A copy stays valid after the connection has ended.
+  std::function<void()> post_update;
+};
+
+struct SessionError {
+  // For the log. It can name local files and addresses.
+  Error cause;
+  std::string member_message;
 };
 
 class Session {
  public:
+  explicit Session(const SessionContext& context) : context_(context) {}
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
   virtual ~Session() = default;
 
-  // Runs after every poll, before the other methods.
+  // Runs before the other methods in each update.
   virtual void update_state() {}
   // Takes the payload of an Unsequenced Data packet. Returns false to get it again after a poll.
-  [[nodiscard]] virtual bool receive_message(std::string_view payload) = 0;
+  [[nodiscard]] virtual bool receive_message(std::string_view payload);
   // Queues sequenced messages while the socket has room. Called only after Login Accepted.
   virtual void produce_messages() = 0;
-  // True if every received message has its answer queued.
-  [[nodiscard]] virtual bool is_drained() const = 0;
-  // Ends the session. It queues no more packets, and can be destroyed once is_closed().
-  virtual void begin_close() = 0;
-  [[nodiscard]] virtual bool is_closed() const = 0;
+  // True if every received message has its answer queued, or can get none.
+  [[nodiscard]] virtual bool is_drained() const { return true; }
+  // Refuses the orders that are not in flight, and ends the session in the log. The session can be
+  // destroyed once is_closed().
+  virtual void begin_close() {}
+  [[nodiscard]] virtual bool is_closed() const { return true; }
+  // Sets the error of a session that has not found its start in time.
+  virtual void fail_opening();
 
-  // The sequence number for Login Accepted, once it is known.
-  [[nodiscard]] std::optional<uint64_t> get_first_sequence_number() const {
-    return first_sequence_number_;
-  }
-  // The history generation for Login Accepted. It is known with the sequence number.
-  [[nodiscard]] uint64_t get_generation() const { return generation_; }
-  // Why the session cannot continue.
-  [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
+  // For Login Accepted, once it is known.
+  [[nodiscard]] const std::optional<StreamStart>& get_start() const { return start_; }
+  // The first reason why the session cannot continue.
+  [[nodiscard]] const std::optional<SessionError>& get_error() const { return error_; }
 
  protected:
-  std::optional<uint64_t> first_sequence_number_;
-  uint64_t generation_ = 0;
-  std::optional<Error> error_;
+  void set_start(StreamStart start);
+  // Like set_start, but fails if the member has named another generation.
+  bool set_start_in_requested_session(StreamStart start);
+  // The member reads `error.message`.
+  void set_public_error(const Error& error);
+  // The member reads only a description of `error.code`.
+  void set_error(const Error& error);
+
+  const SessionContext& context_;
+
+ private:
+  void record_error(const Error& cause, std::string_view member_message);
+
+  std::optional<StreamStart> start_;
+  std::optional<SessionError> error_;
 };
 
 }  // namespace fenceline::gateway

@@ -2,34 +2,43 @@
 
 #include <charconv>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include "crypto/digest.h"
 #include "gateway/soupbintcp.h"
 
 namespace fenceline::gateway {
 namespace {
 
-uint64_t get_cluster_prefix(const config::ClusterId& cluster_id) {
+uint64_t get_prefix(ByteView bytes) {
   uint64_t prefix = 0;
-  for (size_t index = 0; index < kSessionNameBytes / 2; ++index) {
-    prefix = prefix << 8 | cluster_id[index];
+  for (const uint8_t byte : bytes.first(kSessionNameBytes / 2)) {
+    prefix = prefix << 8 | byte;
   }
   return prefix;
 }
 
 }  // namespace
 
-std::string format_session_name(const config::ClusterId& cluster_id, uint64_t generation) {
-  return fmt::format("{:0{}x}", get_cluster_prefix(cluster_id) ^ generation, kSessionNameBytes);
+SessionNames::SessionNames(const config::ClusterId& cluster_id, std::optional<StreamKind> stream,
+                           const MessageRule& rule)
+    : prefix_(get_prefix(cluster_id)) {
+  if (stream && *stream != StreamKind::kAnswers) {
+    prefix_ = get_prefix(crypto::compute_digest(
+        to_byte_view(fmt::format("{} {} {} {}", prefix_, static_cast<int>(*stream), rule.first_slot,
+                                 fmt::join(rule.engine_ids, " ")))));
+  }
 }
 
-std::optional<uint64_t> parse_session_name(const config::ClusterId& cluster_id,
-                                           std::string_view name) {
+std::string SessionNames::format_name(uint64_t generation) const {
+  return fmt::format("{:0{}x}", prefix_ ^ generation, kSessionNameBytes);
+}
+
+std::optional<uint64_t> SessionNames::parse_name(std::string_view name) const {
   uint64_t value = 0;
   std::from_chars(name.data(), name.data() + name.size(), value, 16);
-  const uint64_t generation = value ^ get_cluster_prefix(cluster_id);
-  return format_session_name(cluster_id, generation) == name ? std::optional(generation)
-                                                             : std::nullopt;
+  const uint64_t generation = value ^ prefix_;
+  return format_name(generation) == name ? std::optional(generation) : std::nullopt;
 }
 
 }  // namespace fenceline::gateway

@@ -1,18 +1,27 @@
-// SoupBinTCP session names. A name identifies a history generation of one cluster: it is the first
-// 40 bits of the cluster identifier XOR the generation number, in hexadecimal.
+// SoupBinTCP session names. A name identifies one numbering of messages: it is the first 40 bits of
+// the cluster identifier XOR the history generation, in hexadecimal. For a stream with engine
+// messages, a digest of the identifier, the StreamKind and the MessageRule replaces the identifier.
 //
-// Thread: any; these are pure functions.
+// Thread: any; the object is immutable.
 #pragma once
 
 #include "config/cluster_config.h"
+#include "gateway/stream.h"
 
 namespace fenceline::gateway {
 
-[[nodiscard]] std::string format_session_name(const config::ClusterId& cluster_id,
-                                              uint64_t generation);
-// Returns the generation that `name` stands for, or nullopt if format_session_name cannot return
-// it.
-[[nodiscard]] std::optional<uint64_t> parse_session_name(const config::ClusterId& cluster_id,
-                                                         std::string_view name);
+class SessionNames {
+ public:
+  // `stream` is absent for the feed.
+  SessionNames(const config::ClusterId& cluster_id, std::optional<StreamKind> stream,
+               const MessageRule& rule);
+
+  [[nodiscard]] std::string format_name(uint64_t generation) const;
+  // Returns the generation that `name` stands for, or nullopt if format_name cannot return it.
+  [[nodiscard]] std::optional<uint64_t> parse_name(std::string_view name) const;
+
+ private:
+  uint64_t prefix_;
+};
 
 }  // namespace fenceline::gateway

@@ -10,10 +10,9 @@ namespace fenceline::gateway {
 namespace {
 
 constexpr size_t kLengthBytes = 2;
-constexpr size_t kSequenceNumberBytes = 20;
 constexpr size_t kLoginBytes =
     kUsernameBytes + kPasswordBytes + kSessionNameBytes + kSequenceNumberBytes;
-// Version 4.10 appends a heartbeat timeout, which the gateway ignores.
+// Version 4.10 appends a heartbeat timeout in milliseconds.
 constexpr size_t kVersion4LoginBytes = kLoginBytes + 5;
 
 std::string consume_field(std::string_view& input, size_t size) {
@@ -41,6 +40,15 @@ std::optional<Packet> parse_packet(std::string_view input) {
   return packet;
 }
 
+std::string_view skip_packets(std::string_view packets, uint64_t packet_count) {
+  for (; packet_count > 0; --packet_count) {
+    const std::optional<Packet> packet = parse_packet(packets);
+    FENCELINE_CHECK(packet.has_value());
+    packets.remove_prefix(packet->encoded_size);
+  }
+  return packets;
+}
+
 Result<LoginRequest> parse_login_request(std::string_view payload) {
   if (payload.size() != kLoginBytes && payload.size() != kVersion4LoginBytes) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -54,6 +62,15 @@ Result<LoginRequest> parse_login_request(std::string_view payload) {
   if (!digits.empty() && !absl::SimpleAtoi(digits, &request.sequence_number)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the requested sequence number must be a decimal number below 2^64");
+  }
+  const std::string timeout_digits = consume_field(payload, payload.size());
+  uint32_t timeout_ms = 0;
+  if (!timeout_digits.empty() && !absl::SimpleAtoi(timeout_digits, &timeout_ms)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the heartbeat timeout must be a decimal number of milliseconds");
+  }
+  if (timeout_ms > 0) {
+    request.heartbeat_timeout = std::chrono::milliseconds(timeout_ms);
   }
   return request;
 }

@@ -132,6 +132,15 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"voting", "1 if the node votes in the current epoch."},
     {"waiting", "1 while the node waits for its peers after a restart."},
     {"watches", "Readers that follow the log."},
+    // Gateways.
+    {"gateway_connections",
+     "Authenticated connections, including those that are opening or closing."},
+    {"gateway_healthy", "1 if /health answers 200."},
+    {"gateway_heartbeat_timeouts_total", "Connections closed because the member was silent."},
+    {"gateway_index_ready", "1 unless the replay index is catching up or has failed."},
+    {"gateway_index_slot", "Last slot in the replay index."},
+    {"gateway_logins_total", "Answered logins, by result."},
+    {"gateway_orders_total", "Orders taken from members."},
 });
 
 }  // namespace

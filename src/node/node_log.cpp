@@ -30,10 +30,10 @@ class NonBlockingStderrSink final : public spdlog::sinks::base_sink<spdlog::deta
 
 }  // namespace
 
-NodeLog::NodeLog(Principal self)
+NodeLog::NodeLog(const std::string& process_name)
     : writer_thread_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedMessages, 1)) {
   logger_ = std::make_shared<spdlog::async_logger>(
-      to_string(self), std::make_shared<NonBlockingStderrSink>(), writer_thread_,
+      process_name, std::make_shared<NonBlockingStderrSink>(), writer_thread_,
       spdlog::async_overflow_policy::overrun_oldest);
   logger_->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
 }

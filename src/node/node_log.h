@@ -18,7 +18,8 @@ namespace fenceline::node {
 
 class NodeLog {
  public:
-  explicit NodeLog(Principal self);
+  explicit NodeLog(const std::string& process_name);
+  explicit NodeLog(Principal self) : NodeLog(to_string(self)) {}
 
   void write(wire::LogLevel level, std::string_view message);
 

@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "bench/report.h"
 #include "cluster_fixture.h"
+#include "gateway/logins.h"
 
 namespace fenceline {
 namespace {
@@ -25,10 +26,11 @@ void scale_down(bench::Workload& workload) {
   }
 }
 
-Report run_workload(const std::string& name) {
+Report run_workload(const std::string& name, bool is_gateway = false) {
   bench::Workload workload = require_value(
       bench::load_workload(FENCELINE_SOURCE_DIRECTORY "/workloads/" + name + ".json"));
   bench::BenchmarkOptions options{.load = {.busy_poll = get_load_busy_poll()},
+                                  .is_gateway = is_gateway,
                                   .resume_limit = get_resume_limit()};
   if (!is_peak_run()) {
     scale_down(workload);
@@ -74,6 +76,12 @@ TEST(WorkloadsTest, MemoryRestartsKeepWholeHistory) {
 
 TEST(WorkloadsTest, ReconnectStormClosesLinks) {
   EXPECT_THAT(run_workload("reconnect_storm")["counters"].dump(), HasSubstr("closed_links_total"));
+}
+
+TEST(WorkloadsTest, GatewayCrashesLoseAndDoubleNoOrder) {
+  Report report = run_workload("gateway_crash", /*is_gateway=*/true);
+  EXPECT_EQ(report["final_replay"]["orders"], report["offered"]);
+  EXPECT_GE(report["longest_ack_gap_ms"], 90);
 }
 
 class BenchCommandTest : public ClusterTest {
@@ -122,6 +130,20 @@ TEST_F(BenchCommandTest, EchoTargetTakesTwoMessageDelays) {
   const Report report = run_bench({"--target", "echo"});
   EXPECT_EQ(report["acknowledged"], 1000);
   EXPECT_EQ(report["message_delays_per_ack"]["max"], 2);
+}
+
+TEST_F(BenchCommandTest, MembersOfADeadGatewayUseTheNextAndContinueTheirNumbers) {
+  start_cluster();
+  require_value(gateway::write_initial_logins(get_cluster().get_directory(), 4));
+  bench::LocalGateway gateway(get_cluster());
+  require_value(gateway.start_process());
+  for (int run_index = 0; run_index < 2; ++run_index) {
+    const Report report =
+        run_bench({"--cluster", get_cluster().get_directory(), "--target", "gateway", "--gateway",
+                   fmt::format("127.0.0.1:{}", get_cluster().get_spare_port(2)), "--gateway",
+                   to_string(gateway.get_order_address())});
+    EXPECT_EQ(report["acknowledged"], 1000);
+  }
 }
 
 TEST_F(BenchCommandTest, TwoShardsShareWorkloadOnRunningCluster) {

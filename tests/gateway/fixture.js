@@ -1,42 +1,83 @@
-// Gateway processes and SoupBinTCP connections to the cluster that gateway_test.cpp started.
-import { spawn } from 'node:child_process';
+// Processes and SoupBinTCP connections on the cluster that gateway_test.cpp started.
+import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { readFileSync } from 'node:fs';
+import { readFileSync, writeFileSync } from 'node:fs';
 import net from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 import soupbintcp from 'soupbintcp';
 
-export const { program, directory, ports, leaderPid, memoryPids } = JSON.parse(process.argv[2]);
+export const { program, engineProgram, directory, ports, leaderPid, memoryPids } =
+  JSON.parse(process.argv[2]);
+export const account = 'C00001';
 const host = '127.0.0.1';
+const loginsPath = `${directory}/gateway.toml`;
 
 export async function waitUntil(condition) {
   const deadline = Date.now() + 60_000;
-  while (!condition()) {
+  while (!(await condition())) {
     if (Date.now() > deadline) throw new Error(`timeout: ${condition}`);
     await sleep(2);
   }
 }
 
-export function getPassword(username) {
-  const logins = readFileSync(`${directory}/gateway.toml`, 'utf8');
-  return logins.match(`username = "${username}"\npassword = "(.*)"`)[1];
+// ---- The cluster ----
+
+export const startOutage = () => memoryPids.forEach((pid) => process.kill(pid, 'SIGSTOP'));
+export const endOutage = () => memoryPids.forEach((pid) => process.kill(pid, 'SIGCONT'));
+
+export function runCommand(commandArguments, input = '') {
+  return execFileSync(program, [...commandArguments, '--cluster', directory],
+    { input, encoding: 'utf8', maxBuffer: 1 << 28 });
 }
 
-export async function startGateway(index = 0) {
-  const [orderPort, feedPort] = ports.slice(2 * index);
-  const child = spawn(
-    program,
-    ['gateway', '--cluster', directory, '--order-port', orderPort, '--feed-port', feedPort],
-    { stdio: ['ignore', 'pipe', 'inherit'] },
-  );
+// The slots and session events of the whole log.
+export function readLog() {
+  const output = runCommand(['tail', '--from', 1, '--no-follow', '--json', '--events']);
+  return output.split('\n').filter(Boolean).map(JSON.parse);
+}
+
+export function startProcess(path, processArguments) {
+  const child = spawn(path, [...processArguments, '--cluster', directory]);
+  const exit = once(child, 'exit');
   process.on('exit', () => child.kill('SIGKILL'));
-  await once(child.stdout, 'data');
-  const kill = () => child.kill('SIGKILL') && once(child, 'exit');
-  return { orderPort, feedPort, kill };
+  // stop returns the exit code.
+  const handle = { child, log: '', stop: async (signal) => child.kill(signal) && (await exit)[0] };
+  child.stderr.on('data', (chunk) => (handle.log += chunk)).pipe(process.stderr);
+  child.stdout.resume();
+  return handle;
 }
 
-// Logs in with the unmodified npm client, and records what it receives.
-export async function logIn(port, username, requestedSequenceNumber) {
+export async function startGateway(index = 0, extraArguments = []) {
+  const [orderPort, feedPort] = ports.slice(2 * index);
+  const gateway = startProcess(
+    program, ['gateway', '--order-port', orderPort, '--feed-port', feedPort, ...extraArguments]);
+  await once(gateway.child.stdout, 'data');
+  const indexDirectory = `${directory}/data/gateway-${orderPort}`;
+  return Object.assign(gateway, { orderPort, feedPort, indexDirectory });
+}
+
+export async function waitForIndex(gateway) {
+  await waitUntil(() => gateway.log.includes('the index is ready'));
+  return gateway;
+}
+
+// ---- gateway.toml ----
+
+export function getPassword(username) {
+  return readFileSync(loginsPath, 'utf8').match(`username = "${username}"\npassword = "(.*)"`)[1];
+}
+
+export function editLogins(transform) {
+  writeFileSync(loginsPath, transform(readFileSync(loginsPath, 'utf8')));
+}
+
+// ---- The unmodified npm client ----
+
+export const getSlot = (message) => Number(message.readBigUInt64BE(1));
+export const listNumbers = (count) => Array.from({ length: count }, (_, index) => index + 1);
+
+// Records what the client receives. Like a member, it retries while the session is not available.
+export async function logIn(port, username, requestedSequenceNumber, attemptCount = 10) {
   const client = new soupbintcp.Client({ host, port });
   const session = { client, messages: [], hasEndOfSession: false, isClosed: false };
   client.on('message', (message) => session.messages.push(Buffer.from(message)));
@@ -45,9 +86,23 @@ export async function logIn(port, username, requestedSequenceNumber) {
   await once(client, 'connect');
   const password = getPassword(username);
   client.login({ username, password, requestedSession: '', requestedSequenceNumber });
-  const [accepted] = await once(client, 'accept');
-  return Object.assign(session, accepted);
+  const answer = await new Promise((resolve) => client.on('accept', resolve).on('reject', resolve));
+  if (!answer.rejectReasonCode) return Object.assign(session, answer);
+  if (answer.rejectReasonCode !== 'S' || attemptCount === 1) throw new Error(`${username} is rejected`);
+  return logIn(port, username, requestedSequenceNumber, attemptCount - 1);
 }
+
+export function sendOrders(session, firstNumber, lastNumber, size = 0) {
+  for (let number = firstNumber; number <= lastNumber; number++) {
+    session.client.send(Buffer.from(`order ${number}`.padEnd(size)));
+  }
+}
+
+export const waitForMessages = (session, count) => waitUntil(() => session.messages.length >= count);
+
+// ---- Arbitrary bytes ----
+
+export const removeHeartbeats = (packets) => packets.filter((packet) => packet !== 'H');
 
 export function formatPacket(type, payload = '') {
   const packet = Buffer.from(`\0\0${type}${payload}`, 'latin1');
@@ -55,7 +110,14 @@ export function formatPacket(type, payload = '') {
   return packet;
 }
 
-// A connection that sends arbitrary bytes, and records each packet as its type and payload.
+export function formatLogin({
+  username = account, password = getPassword(username), session = '', sequence = '1', timeout = '',
+} = {}) {
+  return formatPacket(
+    'L', username.padEnd(6) + password.padEnd(10) + session.padEnd(10) + sequence.padStart(20) + timeout);
+}
+
+// A connection that records each packet as its type and payload.
 export async function connectRaw(port) {
   const socket = net.connect({ host, port, noDelay: true });
   const connection = { socket, packets: [], isClosed: false };
@@ -72,3 +134,13 @@ export async function connectRaw(port) {
   await once(socket, 'connect');
   return connection;
 }
+
+// Returns the packets that arrive until the gateway closes the connection, separated by '|'.
+export async function exchangePackets(port, ...packets) {
+  const connection = await connectRaw(port);
+  connection.socket.write(Buffer.concat(packets));
+  await waitUntil(() => connection.isClosed);
+  return removeHeartbeats(connection.packets).join('|');
+}
+
+export const logInAndOut = (port, login) => exchangePackets(port, formatLogin(login), formatPacket('O'));

@@ -1,6 +1,6 @@
 fenceline_add_module(bench
-  DEPENDS fenceline_checker fenceline_client fenceline_harness absl::flat_hash_map absl::strings
-          nlohmann_json::nlohmann_json)
+  DEPENDS fenceline_checker fenceline_client fenceline_gateway fenceline_harness
+          absl::flat_hash_map absl::strings nlohmann_json::nlohmann_json)
 
 add_executable(fenceline-echo echo_main.cpp)
 target_link_libraries(fenceline-echo PRIVATE fenceline_node absl::flat_hash_map CLI11::CLI11)

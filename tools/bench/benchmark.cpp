@@ -5,6 +5,7 @@
 #include "bench/fence_checker.h"
 #include "bench/plaintext_check.h"
 #include "config/cluster_directory.h"
+#include "gateway/logins.h"
 #include "harness/wait.h"
 
 namespace fenceline::bench {
@@ -57,12 +58,12 @@ class BenchmarkRun {
  public:
   BenchmarkRun(const Workload& workload, const BenchmarkOptions& options,
                harness::LocalCluster* cluster, const harness::ClusterObserver& observer,
-               LoadRun& load)
+               LoadRun& load, LocalGateway* gateway)
       : workload_(workload),
         options_(options),
         observer_(observer),
         load_(load),
-        injector_(cluster, observer, load) {}
+        injector_(cluster, observer, load, gateway) {}
 
   Result<BenchmarkResult> run() {
     wait_for_standby_links();
@@ -160,6 +161,19 @@ class BenchmarkRun {
   ServerStatistics servers_;
 };
 
+// Makes the clients of `load_options` members of `target`, if the run asks for that.
+void select_gateway_transport(const BenchmarkOptions& options, GatewayTarget& target,
+                              LoadOptions& load_options) {
+  target.should_replay = options.should_replay_on_reconnect;
+  if (options.is_gateway) {
+    load_options.transport = std::bind_front(create_gateway_transport, std::ref(target));
+  }
+}
+
+GatewayResult make_gateway_result(const GatewayTarget& target, TimePoint start_time) {
+  return {target.statistics.last_login_time - start_time, target.statistics.replays};
+}
+
 Result<BenchmarkResult> run_on_external_cluster(const Workload& workload,
                                                 const BenchmarkOptions& options) {
   const auto config = config::load_config(options.load.cluster_directory);
@@ -174,15 +188,25 @@ Result<BenchmarkResult> run_on_external_cluster(const Workload& workload,
   }
   LoadOptions load_options = options.load;
   load_options.has_retention = true;
+  GatewayTarget target{options.gateway_addresses};
+  select_gateway_transport(options, target, load_options);
+  const TimePoint start_time = Clock::now();
   const auto load = LoadRun::connect(workload, load_options);
   FENCELINE_RETURN_IF_ERROR(load);
-  return BenchmarkRun(workload, options, nullptr, observer, **load).run();
+  Result<BenchmarkResult> result =
+      BenchmarkRun(workload, options, nullptr, observer, **load, nullptr).run();
+  if (result && options.is_gateway) {
+    result->gateway = make_gateway_result(target, start_time);
+  }
+  return result;
 }
 
 Result<BenchmarkResult> run_on_local_cluster(const Workload& workload,
                                              const BenchmarkOptions& options,
-                                             harness::LocalCluster& cluster) {
-  FENCELINE_RETURN_IF_ERROR(validate_faults(workload, cluster.get_config(), /*is_local=*/true));
+                                             harness::LocalCluster& cluster,
+                                             LocalGateway& gateway) {
+  FENCELINE_RETURN_IF_ERROR(
+      validate_faults(workload, cluster.get_config(), /*is_local=*/true, options.is_gateway));
   FENCELINE_RETURN_IF_ERROR(cluster.start_all_nodes());
   if (options.retention_bytes > 0) {
     FENCELINE_RETURN_IF_ERROR(cluster.set_retention(options.retention_bytes));
@@ -193,6 +217,14 @@ Result<BenchmarkResult> run_on_local_cluster(const Workload& workload,
   if (options.is_echo) {
     load_options.baseline_transport = create_echo_transport;
   }
+  GatewayTarget target{{gateway.get_order_address()}};
+  select_gateway_transport(options, target, load_options);
+  if (options.is_gateway) {
+    FENCELINE_RETURN_IF_ERROR(
+        gateway::write_initial_logins(cluster.get_directory(), workload.client_count));
+    FENCELINE_RETURN_IF_ERROR(gateway.start_process());
+  }
+  const TimePoint start_time = Clock::now();
   const auto load = LoadRun::connect(workload, load_options);
   FENCELINE_RETURN_IF_ERROR(load);
   if (workload.has_action(FaultAction::kRestartOld)) {
@@ -200,14 +232,25 @@ Result<BenchmarkResult> run_on_local_cluster(const Workload& workload,
       FENCELINE_RETURN_IF_ERROR(cluster.snapshot_disk({id}));
     }
   }
-  Result<BenchmarkResult> result =
-      BenchmarkRun(workload, options, &cluster, cluster.get_observer(), **load).run();
+  Result<BenchmarkResult> result = BenchmarkRun(workload, options, &cluster, cluster.get_observer(),
+                                                **load, options.is_gateway ? &gateway : nullptr)
+                                       .run();
   FENCELINE_RETURN_IF_ERROR(result);
 
   std::vector<Violation>& violations = result->load.history.violations;
   for (const Principal node : cluster.find_crashed_nodes()) {
     violations.push_back({"crash", fmt::format("{} exited; its log ends:\n{}", to_string(node),
                                                cluster.read_log_tail(node))});
+  }
+  if (options.is_gateway) {
+    GatewayResult& gateway_result =
+        result->gateway.emplace(make_gateway_result(target, start_time));
+    if (harness::Process* process = gateway.find_process()) {
+      gateway_result.usage = process->get_resource_usage();
+      if (!process->is_running()) {
+        violations.push_back({"crash", "the gateway exited; --log-directory keeps its log"});
+      }
+    }
   }
   cluster.kill_nodes(cluster.get_config().list_nodes());
   append_violations(violations,
@@ -229,8 +272,13 @@ Result<BenchmarkResult> run_benchmark(Workload workload, const BenchmarkOptions&
   }
   const auto cluster = harness::LocalCluster::create(make_cluster_options(workload, options));
   FENCELINE_RETURN_IF_ERROR(cluster);
-  Result<BenchmarkResult> result = run_on_local_cluster(workload, options, **cluster);
+  LocalGateway gateway(**cluster);
+  Result<BenchmarkResult> result = run_on_local_cluster(workload, options, **cluster, gateway);
   if (!options.log_directory.empty()) {
+    if (const Result<std::string> log = read_file(gateway.get_log_path(), FileAccess::kPublic)) {
+      FENCELINE_RETURN_IF_ERROR(
+          write_file(options.log_directory / "gateway.log", *log, FileAccess::kPublic));
+    }
     for (const Principal node : (*cluster)->get_config().list_nodes()) {
       FENCELINE_RETURN_IF_ERROR(write_file(options.log_directory / (to_string(node) + ".log"),
                                            (*cluster)->read_log(node), FileAccess::kPublic));

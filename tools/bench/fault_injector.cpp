@@ -9,12 +9,18 @@ namespace fenceline::bench {
 using Clock = std::chrono::steady_clock;
 
 Result<> validate_faults(const Workload& workload, const config::ClusterConfig& config,
-                         bool is_local) {
+                         bool is_local, bool has_gateway) {
   for (const Fault& fault : workload.faults) {
     if (!is_local && fault.action != FaultAction::kReconnectClients) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the action {} needs control of the processes; run without --cluster",
                         get_action_name(fault.action));
+    }
+    if (fault.has_target(DynamicTarget::kGateway) &&
+        (!has_gateway || !LocalGateway::can_apply_fault(fault.action))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the fault target gateway needs --target gateway, and the action kill, "
+                        "restart, restart_empty, pause or resume");
     }
     for (const FaultTarget& target : fault.targets) {
       const auto* node = std::get_if<Principal>(&target);
@@ -29,8 +35,9 @@ Result<> validate_faults(const Workload& workload, const config::ClusterConfig& 
 }
 
 FaultInjector::FaultInjector(harness::LocalCluster* cluster,
-                             const harness::ClusterObserver& observer, LoadRun& load)
-    : cluster_(cluster), observer_(observer), load_(load) {
+                             const harness::ClusterObserver& observer, LoadRun& load,
+                             LocalGateway* gateway)
+    : cluster_(cluster), observer_(observer), load_(load), gateway_(gateway) {
   for (const Principal node : observer.get_config().list_nodes()) {
     state_[node] = {};
   }
@@ -44,7 +51,14 @@ Result<> FaultInjector::inject_fault(const Fault& fault) {
   FENCELINE_RETURN_IF_ERROR(nodes);
   faults_.push_back({Clock::now(), fault.action, fault.behavior, *nodes});
   FENCELINE_RETURN_IF_ERROR(apply_fault(fault, *nodes));
+  const bool is_gateway_target =
+      fault.has_target(DynamicTarget::kGateway) ||
+      (fault.has_target(DynamicTarget::kPrevious) && is_gateway_previous_target_);
+  if (is_gateway_target && LocalGateway::can_apply_fault(fault.action)) {
+    FENCELINE_RETURN_IF_ERROR(gateway_->apply_fault(fault.action));
+  }
   if (fault.action == FaultAction::kKill || fault.action == FaultAction::kPause) {
+    is_gateway_previous_target_ = is_gateway_target;
     previous_targets_ = *nodes;
   }
   update_periods(faults_.back().time);
@@ -58,7 +72,7 @@ Result<std::vector<Principal>> FaultInjector::resolve_targets(const Fault& fault
       nodes.push_back(*named_node);
     } else if (target == FaultTarget(DynamicTarget::kPrevious)) {
       nodes.insert(nodes.end(), previous_targets_.begin(), previous_targets_.end());
-    } else {
+    } else if (target != FaultTarget(DynamicTarget::kGateway)) {
       const Result<Principal> node =
           target == FaultTarget(DynamicTarget::kLeader) ? find_leader() : find_follower(nodes);
       FENCELINE_RETURN_IF_ERROR(node);
@@ -175,7 +189,9 @@ void FaultInjector::record_health(const harness::ClusterMetrics& metrics) {
 
 void FaultInjector::update_periods(TimePoint change_time) {
   const ServiceExpectation expectation =
-      get_service_expectation(state_, observer_.get_config().get_quorums());
+      gateway_ != nullptr && !gateway_->is_responsive()
+          ? ServiceExpectation::kOptional
+          : get_service_expectation(state_, observer_.get_config().get_quorums());
   if (cluster_ != nullptr && expectation != periods_.back().expectation) {
     periods_.push_back({change_time, ServiceExpectation::kOptional});
     periods_.push_back({Clock::now(), expectation});

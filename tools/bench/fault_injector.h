@@ -5,6 +5,7 @@
 
 #include "bench/fault_state.h"
 #include "bench/load_run.h"
+#include "bench/local_gateway.h"
 #include "harness/local_cluster.h"
 
 namespace fenceline::bench {
@@ -19,13 +20,14 @@ struct InjectedFault {
 // Checks that every target exists. A cluster that the benchmark did not start
 // supports only reconnect_clients.
 [[nodiscard]] Result<> validate_faults(const Workload& workload,
-                                       const config::ClusterConfig& config, bool is_local);
+                                       const config::ClusterConfig& config, bool is_local,
+                                       bool has_gateway = false);
 
 class FaultInjector {
  public:
-  // `cluster` is null for a cluster that the benchmark did not start.
+  // `cluster` is null for a cluster that the benchmark did not start, and `gateway` likewise.
   FaultInjector(harness::LocalCluster* cluster, const harness::ClusterObserver& observer,
-                LoadRun& load);
+                LoadRun& load, LocalGateway* gateway = nullptr);
 
   [[nodiscard]] Result<> inject_fault(const Fault& fault);
   // Ends the recovery of the memory nodes that report themselves healthy.
@@ -50,8 +52,10 @@ class FaultInjector {
   harness::LocalCluster* cluster_;
   const harness::ClusterObserver& observer_;
   LoadRun& load_;
+  LocalGateway* gateway_;
   FaultState state_;
   std::vector<Principal> previous_targets_;
+  bool is_gateway_previous_target_ = false;
   std::vector<ServicePeriod> periods_;
   std::vector<InjectedFault> faults_;
 };

@@ -93,8 +93,7 @@ Result<> LoadRun::connect_clients() {
   for (std::vector<uint32_t>& client_ids :
        assign_clients(workload_, options_.shard, thread_count)) {
     generators_.push_back(std::make_unique<GeneratorThread>(
-        workload_,
-        options_.baseline_transport ? options_.baseline_transport : create_client_transport,
+        workload_, options_.baseline_transport ? options_.baseline_transport : options_.transport,
         TransportOptions{.cluster_directory = options_.cluster_directory,
                          .client_ids = std::move(client_ids),
                          .busy_poll = options_.busy_poll},

@@ -12,6 +12,8 @@ namespace fenceline::bench {
 
 struct LoadOptions {
   std::filesystem::path cluster_directory;
+  // The path of the orders into the cluster.
+  TransportFactory transport = create_client_transport;
   // If set, orders go to this system instead. It is only measured: no read, subscriber or check.
   TransportFactory baseline_transport;
   // A retention rule may remove history, so the final replay may start at a later slot.

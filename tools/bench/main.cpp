@@ -25,6 +25,7 @@ struct Arguments {
   std::optional<uint32_t> max_byzantine_replicas;
   std::vector<std::string> tuning_overrides;
   std::optional<uint32_t> replay_offset_ms;
+  std::vector<std::string> gateway_addresses;
   BenchmarkOptions options;
 };
 
@@ -41,10 +42,17 @@ void define_options(CLI::App& app, Arguments& arguments) {
       ->needs(cluster);
   app.add_option("--shard-index", options.load.shard.index, "This load machine, from 0")
       ->needs(cluster);
+  app.add_option("--target", arguments.target,
+                 "echo measures the latency floor; gateway sends the orders over SoupBinTCP")
+      ->check(CLI::IsMember({"fenceline", "echo", "gateway"}));
+  app.add_option("--gateway", arguments.gateway_addresses,
+                 "Numeric address and order port of a running gateway; repeatable")
+      ->type_name("IP:PORT")
+      ->needs(cluster);
+  app.add_flag("--replay-on-reconnect", options.should_replay_on_reconnect,
+               "After reconnect_clients, members log in from sequence number 1");
 
   for (CLI::Option* local_option : {
-           app.add_option("--target", arguments.target, "echo measures the latency floor")
-               ->check(CLI::IsMember({"fenceline", "echo"})),
            app.add_option("--durability", arguments.durability, "When a write is reported [disk]")
                ->check(CLI::IsMember({"disk", "memory"})),
            app.add_option("--max-byzantine-replicas", arguments.max_byzantine_replicas,
@@ -84,6 +92,25 @@ Result<BenchmarkOptions> resolve_options(const Arguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument, "--shard-index must be below --shard-count");
   }
   options.is_echo = arguments.target == "echo";
+  options.is_gateway = arguments.target == "gateway";
+  for (const std::string& text : arguments.gateway_addresses) {
+    const size_t separator = text.rfind(':');
+    uint32_t port = 0;
+    if (separator == std::string::npos || !absl::SimpleAtoi(text.substr(separator + 1), &port) ||
+        port > UINT16_MAX) {
+      return make_error(ErrorCode::kInvalidArgument, "--gateway {} is invalid; write IP:PORT",
+                        text);
+    }
+    options.gateway_addresses.push_back({text.substr(0, separator), static_cast<uint16_t>(port)});
+  }
+  const bool is_local = options.load.cluster_directory.empty();
+  if (options.is_echo && !is_local) {
+    return make_error(ErrorCode::kInvalidArgument, "--target echo excludes --cluster");
+  }
+  if ((options.is_gateway && !is_local) == options.gateway_addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "with --cluster, give both --target gateway and --gateway, or neither");
+  }
   if (net::get_usable_core_count() >= kMinCoreCountToPoll) {
     options.load.busy_poll = config::Tuning().busy_poll;
   }

@@ -48,6 +48,9 @@ Result<uint64_t> OrderGenerator::connect_clients(const TransportFactory& create_
     return make_error(ErrorCode::kTimeout, "the latest slot is unreadable; run `fenceline status`");
   }
   transport_ = std::move(*transport);
+  for (uint32_t index = 0; index < clients_.size(); ++index) {
+    clients_[index].first_order_number = transport_->get_first_order_number(index);
+  }
   return *latest_slot;
 }
 

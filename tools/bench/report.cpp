@@ -42,6 +42,21 @@ Json describe_replay(const std::optional<CatchUp>& replay) {
           {"orders_per_second", compute_rate(replay->slot_count, replay->duration)}};
 }
 
+Json describe_gateway(const GatewayResult& gateway) {
+  Json description = {{"login_ms", to_milliseconds(gateway.login_duration)},
+                      {"replays", Json::array()}};
+  for (const auto& [message_count, duration] : gateway.replays) {
+    description["replays"].push_back(
+        {{"messages", message_count},
+         {"messages_per_second", compute_rate(message_count, duration)}});
+  }
+  if (gateway.usage) {
+    description["cpu_ms"] = to_milliseconds(gateway.usage->cpu_time);
+    description["peak_rss_mib"] = divide(gateway.usage->peak_resident_bytes, kMiB);
+  }
+  return description;
+}
+
 void add_load_fields(Json& report, const Workload& workload, const LoadResult& load) {
   const OrderStatistics& orders = load.history.orders;
   report["violations"] = Json::array();
@@ -198,6 +213,11 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
   if (!result.servers.get_resources().empty()) {
     add_server_fields(report, result.servers);
   }
+  if (result.gateway) {
+    report["gateway"] = describe_gateway(*result.gateway);
+    // SoupBinTCP does not carry the causal path.
+    report["memory_round_trips_per_commit"] = report["message_delays_per_ack"] = nullptr;
+  }
   report["steal_percent"] = divide(result.steal_percent, 1);
   report["phases"] = describe_phases(workload, orders);
   report["faults"] = describe_faults(result.faults, orders.start_time);
@@ -209,12 +229,26 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
 
 std::string format_summary(const Json& report) {
   std::string summary;
-  for (const char* field :
-       {"name", "offered", "acknowledged", "held_by_back_pressure", "achieved_orders_per_second",
-        "ack_latency_us", "generator_delay_us", "delivery_latency_us",
-        "memory_round_trips_per_commit", "message_delays_per_ack", "longest_ack_gap_ms",
-        "longest_wait_ms", "fast_path_share", "aborts", "leader_changes", "fenced_writes",
-        "peak_rss_mib", "server_cpu_cores", "steal_percent"}) {
+  for (const char* field : {"name",
+                            "offered",
+                            "acknowledged",
+                            "held_by_back_pressure",
+                            "achieved_orders_per_second",
+                            "ack_latency_us",
+                            "generator_delay_us",
+                            "delivery_latency_us",
+                            "memory_round_trips_per_commit",
+                            "message_delays_per_ack",
+                            "longest_ack_gap_ms",
+                            "longest_wait_ms",
+                            "fast_path_share",
+                            "aborts",
+                            "leader_changes",
+                            "fenced_writes",
+                            "peak_rss_mib",
+                            "server_cpu_cores",
+                            "gateway",
+                            "steal_percent"}) {
     if (report.contains(field)) {
       summary += fmt::format("{:30} {}\n", field, report[field].dump());
     }

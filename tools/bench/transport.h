@@ -18,7 +18,7 @@ struct TransportOptions {
   std::vector<uint32_t> client_ids;
   size_t max_pending_orders = 0;
   Duration busy_poll{};
-  // Runs inside Transport::poll, once per order. Each client numbers its orders from 1.
+  // Runs inside Transport::poll, once per order.
   std::function<void(uint32_t client_index, const OrderOutcome&)> on_outcome;
 };
 
@@ -29,6 +29,10 @@ class Transport {
   virtual void poll(Duration timeout) = 0;
   // Succeeds once every client has its session and its connections.
   [[nodiscard]] virtual Result<> check_readiness() const = 0;
+  // The number of the client's first order. Requires readiness.
+  [[nodiscard]] virtual uint64_t get_first_order_number(uint32_t /*client_index*/) const {
+    return 1;
+  }
   // Returns false if the client accepts no order now.
   [[nodiscard]] virtual bool submit_order(uint32_t client_index, std::string_view payload) = 0;
   virtual void reconnect_client(uint32_t client_index) = 0;

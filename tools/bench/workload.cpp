@@ -28,7 +28,7 @@ constexpr std::array kArrivalNames = {"poisson", "uniform", "burst"};
 constexpr std::array kActionNames = {
     "kill",   "restart",   "restart_empty", "restart_old",       "pause",
     "resume", "partition", "heal",          "reconnect_clients", "lie"};
-constexpr std::array kDynamicTargetNames = {"leader", "follower", "previous"};
+constexpr std::array kDynamicTargetNames = {"leader", "follower", "previous", "gateway"};
 constexpr std::array kDistributionNames = {"uniform", "zipf"};
 constexpr std::array kBehaviorNames = {
     "equivocate",  "forge",           "censor",       "slow",        "silent",
@@ -173,6 +173,10 @@ Workload parse_document(const Json& object) {
 }
 
 }  // namespace
+
+bool Fault::has_target(DynamicTarget target) const {
+  return std::ranges::find(targets, FaultTarget(target)) != targets.end();
+}
 
 Duration Workload::get_duration() const {
   Duration duration{};

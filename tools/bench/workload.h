@@ -41,7 +41,7 @@ enum class FaultAction {
 };
 
 // A target that is resolved when its fault fires.
-enum class DynamicTarget { kLeader, kFollower, kPrevious };
+enum class DynamicTarget { kLeader, kFollower, kPrevious, kGateway };
 using FaultTarget = std::variant<DynamicTarget, Principal>;
 
 struct Fault {
@@ -55,6 +55,8 @@ struct Fault {
   double fraction = 1;
   // If positive, parse_workload adds a copy at this interval until the last phase ends.
   Duration repeat_interval{};
+
+  [[nodiscard]] bool has_target(DynamicTarget target) const;
 };
 
 struct Workload {

@@ -73,6 +73,10 @@ std::optional<uint64_t> Subscriber::get_generation() const {
   return impl_->get_core().get_generation();
 }
 
+uint64_t Subscriber::get_first_retained_slot() const {
+  return impl_->get_core().get_first_retained_slot();
+}
+
 std::optional<Error> Subscriber::get_connection_error() const {
   if (const Result<> validity = impl_->validate_process(); !validity) {
     return validity.error();

@@ -1,0 +1,1 @@
+fenceline_add_test(gateway_test LABEL unit DEPENDS fenceline_gateway fenceline_harness)

@@ -1,36 +1,17 @@
-// Usage: node scenarios.js <cluster description> <scenario>. See tests/cluster/gateway_test.cpp.
+// SoupBinTCP itself: logins, rejections, heartbeats and the resend procedure.
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import {
-  connectRaw, directory, formatPacket, getPassword, leaderPid, logIn, memoryPids, program,
-  startGateway, waitUntil,
+  account, connectRaw, directory, endOutage, exchangePackets, formatLogin, formatPacket,
+  getPassword, getSlot, leaderPid, listNumbers, logIn, logInAndOut, removeHeartbeats, runCommand,
+  sendOrders, startGateway, startOutage, waitForIndex, waitForMessages, waitUntil,
 } from './fixture.js';
 
-const account = 'C00001';
-const getSlot = (message) => Number(message.readBigUInt64BE(1));
 const getPayload = (feedMessage) => feedMessage.toString('latin1', 21);
-const removeHeartbeats = (packets) => packets.filter((packet) => packet !== 'H');
 
-function formatLogin({ password = getPassword(account), session = '', sequence = '1' } = {}) {
-  return formatPacket('L', account + password + session.padEnd(10) + sequence.padStart(20));
-}
-
-function sendOrders(session, firstNumber, lastNumber) {
-  for (let number = firstNumber; number <= lastNumber; number++) {
-    session.client.send(Buffer.from(`order ${number}`));
-  }
-}
-
-async function exchangePackets(port, ...packets) {
-  const connection = await connectRaw(port);
-  connection.socket.write(Buffer.concat(packets));
-  await waitUntil(() => connection.isClosed);
-  return removeHeartbeats(connection.packets);
-}
-
-const scenarios = {
+export default {
   async surviveLeaderKillAndGatewayRestart() {
     const orderCount = 9000;
     let gateway = await startGateway();
@@ -43,7 +24,7 @@ const scenarios = {
     await waitUntil(() => first.messages.length === 4000 && firstFeed.messages.length === 4000);
     assert(!first.isClosed && !first.hasEndOfSession && !firstFeed.hasEndOfSession);
     sendOrders(first, 4001, 8000);
-    await gateway.kill();
+    await gateway.stop('SIGKILL');
     await waitUntil(() => first.isClosed && firstFeed.isClosed);
 
     gateway = await startGateway();
@@ -54,7 +35,7 @@ const scenarios = {
     await waitUntil(() => first.messages.length + second.messages.length >= orderCount);
     await waitUntil(() => firstFeed.messages.length + secondFeed.messages.length >= orderCount);
 
-    const numbers = Array.from({ length: orderCount }, (_, index) => index + 1);
+    const numbers = listNumbers(orderCount);
     const answers = [...first.messages, ...second.messages];
     const feed = [...firstFeed.messages, ...secondFeed.messages];
     assert.deepEqual(answers.map(getSlot), numbers);
@@ -83,11 +64,11 @@ const scenarios = {
     const session = await logIn(gateway.orderPort, account, 1);
     sendOrders(session, 1, 3);
     await waitUntil(() => session.messages.length === 3);
-    await gateway.kill();
+    await gateway.stop('SIGKILL');
   },
 
   async continueAfterThreeOrders() {
-    const { orderPort } = await startGateway();
+    const { orderPort } = await waitForIndex(await startGateway());
     assert.equal((await logIn(orderPort, account, 0)).sequenceNumber, 4);
     const session = await logIn(orderPort, account, 1);
     sendOrders(session, 4, 4);
@@ -114,12 +95,12 @@ const scenarios = {
     const { socket, packets } = await connectRaw((await startGateway()).orderPort);
     socket.write(formatLogin());
     await waitUntil(() => packets.length > 0);
-    memoryPids.forEach((pid) => process.kill(pid, 'SIGSTOP'));
+    startOutage();
     await waitUntil(() => packets.length > 1);
     socket.write(formatPacket('U', 'order'));
     await waitUntil(() => packets.length > 3);
     assert.deepEqual(packets.slice(1, 4), ['H', 'H', 'H']);
-    memoryPids.forEach((pid) => process.kill(pid, 'SIGCONT'));
+    endOutage();
     await waitUntil(() => packets.some((packet) => packet.startsWith('SA')));
   },
 
@@ -133,13 +114,13 @@ const scenarios = {
       return connection;
     };
     const abandonLogin = async () => (await sendLogin('abandoned')).socket.destroy();
-    memoryPids.forEach((pid) => process.kill(pid, 'SIGSTOP'));
+    startOutage();
     const older = await sendLogin('older');
     for (let count = 0; count < 3; count++) await abandonLogin();
     const live = await sendLogin('first');
     await abandonLogin();
     await sleep(150);
-    memoryPids.forEach((pid) => process.kill(pid, 'SIGCONT'));
+    endOutage();
 
     await waitUntil(() => live.isClosed || (older.isClosed && feed.messages.length > 0));
     assert(!live.isClosed, live.packets.join('|'));
@@ -154,18 +135,39 @@ const scenarios = {
     const { orderPort, feedPort } = await startGateway();
     const clusterFile = readFileSync(`${directory}/cluster.toml`, 'utf8');
     const oldSession = clusterFile.match(/cluster_id = "(.{10})/)[1];
-    const logInAndOut = async (session, sequence) => {
-      const login = `FEED  ${getPassword('FEED')}${session.padEnd(10)}${sequence.padStart(20)}`;
-      return (await exchangePackets(feedPort, formatPacket('L', login), formatPacket('O'))).join('|');
-    };
+    const resumeFeed = (session, sequence) =>
+      logInAndOut(feedPort, { username: 'FEED', session, sequence });
     for (const session of [oldSession, '']) {
-      assert.match(await logInAndOut(session, '4'), /^JS\|\+.*only the first 2 slots/);
+      assert.match(await resumeFeed(session, '4'), /^JS\|\+.*only the first 2 slots/);
     }
-    const newSession = (await logInAndOut(oldSession, '3')).match(/^A(.{10}) +3/)[1];
+    const newSession = (await resumeFeed(oldSession, '3')).match(/^A(.{10}) +3/)[1];
     assert.notEqual(newSession, oldSession);
     assert.equal((await logIn(orderPort, account, 0)).session, newSession);
-    assert.equal((await exchangePackets(orderPort, formatLogin({ session: oldSession })))[0], 'JS');
-    assert.match(await logInAndOut(newSession, '5'), new RegExp(`^A${newSession} +5`));
+    assert.match(await logInAndOut(orderPort, { session: oldSession }), /^JS\|/);
+    assert.match(await resumeFeed(newSession, '5'), new RegExp(`^A${newSession} +5`));
+  },
+
+  async rejectLoginsDuringOutageAndWhenRevoked() {
+    const { orderPort, feedPort } = await startGateway();
+    runCommand(['admin', 'revoke-client', '--client', 0]);
+    assert.match(await logInAndOut(orderPort, { username: 'C00000' }), /^JA\|\+.*revoked/);
+    startOutage();
+    const answers = [logInAndOut(orderPort), logInAndOut(feedPort, { username: 'FEED' })];
+    for (const answer of await Promise.all(answers)) {
+      assert.match(answer, /^JS\|\+the cluster is unavailable/);
+    }
+    endOutage();
+  },
+
+  async startBeyondTheEndAtTheNextMessage() {
+    const { orderPort, feedPort } = await startGateway();
+    runCommand(['submit', '--client', 0], 'first\nsecond\n');
+    const feed = await logIn(feedPort, 'FEED', 1000);
+    const member = await logIn(orderPort, account, 1000);
+    assert.deepEqual([feed.sequenceNumber, member.sequenceNumber], [3, 1]);
+    sendOrders(member, 1, 1);
+    await waitForMessages(feed, 1);
+    assert.deepEqual(feed.messages.map(getSlot), [3]);
   },
 
   async nameTheCauseOfEachRejection() {
@@ -176,12 +178,13 @@ const scenarios = {
       [feedPort, [formatLogin()], /^JA\|\+wrong username/],
       [orderPort, [formatLogin({ session: 'OTHER' })], /^JS\|\+request session/],
       [orderPort, [formatLogin({ sequence: 'x' })], /^JA\|\+the requested sequence number/],
+      [orderPort, [formatLogin({ timeout: 'never' })], /^JA\|\+the heartbeat timeout/],
       [orderPort, [order], /^JA\|\+the first packet must be a Login Request$/],
       [orderPort, [formatLogin(), formatPacket('?')], /^A.{30}\|\+unexpected packet type 0x3f$/],
       [orderPort, [formatLogin(), order, formatPacket('U', 'x'.repeat(8193)), order],
         /^A.{30}\|SA.{8}\|\+.*8192/s],
     ]) {
-      assert.match((await exchangePackets(port, ...packets)).join('|'), expected);
+      assert.match(await exchangePackets(port, ...packets), expected);
     }
   },
 
@@ -191,7 +194,7 @@ const scenarios = {
     const formatDump = (direction, bytes) =>
       `${direction} 000000 ${bytes.toString('hex').replace(/../g, '$& ')}\n`;
     const input = requests.map((packet) => formatDump('I', packet))
-      .concat(replies.map((packet) => formatDump('O', formatPacket(packet)))).join('');
+      .concat(replies.split('|').map((packet) => formatDump('O', formatPacket(packet)))).join('');
     const capturePath = `${directory}/gateway.pcap`;
     execFileSync('text2pcap', ['-q', '-D', '-T', '40000,9000', '-', capturePath], { input });
     const summary = execFileSync(
@@ -203,6 +206,3 @@ const scenarios = {
     assert.doesNotMatch(summary, /Malformed/);
   },
 };
-
-await scenarios[process.argv[3]]();
-process.exit(0);

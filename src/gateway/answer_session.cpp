@@ -1,0 +1,96 @@
+#include "gateway/answer_session.h"
+
+#include "gateway/messages.h"
+#include "gateway/stream_index.h"
+
+namespace fenceline::gateway {
+namespace {
+
+constexpr size_t kMaxUnansweredRanges = size_t{1} << 20;
+// A replay of up to this many answers, as after a gateway's failure, does not wait for a rebuild of
+// the index.
+constexpr uint64_t kMaxShortReplayCount = 4096;
+
+}  // namespace
+
+void AnswerSession::on_ready(uint64_t last_order_number) {
+  replay_end_number_ = last_order_number + 1;
+  next_sequence_number_ =
+      select_first_number(context_.requested_sequence_number, replay_end_number_);
+  const uint64_t replay_count = replay_end_number_ - next_sequence_number_;
+  if (!set_start_in_requested_session(
+          {next_sequence_number_, client_->get_generation().value_or(0)}) ||
+      replay_count == 0) {
+    return;
+  }
+  replay_state_ = ReplayState::kReading;
+  if (context_.index != nullptr &&
+      (context_.index->is_ready() || replay_count > kMaxShortReplayCount)) {
+    open_stream();
+  } else {
+    read_history();
+  }
+}
+
+void AnswerSession::on_packets_queued(std::string_view /*packets*/, uint64_t end_number) {
+  next_sequence_number_ = end_number;
+  if (end_number >= replay_end_number_) {
+    close_stream();
+    replay_state_ = ReplayState::kComplete;
+  }
+}
+
+void AnswerSession::read_history() {
+  client_->read_order_history(next_sequence_number_,
+                              [this](const auto& ranges) { prepend_history(ranges); });
+}
+
+void AnswerSession::prepend_history(const Result<std::vector<OrderRange>>& ranges) {
+  if (ranges) {
+    replay_state_ = ReplayState::kComplete;
+    unanswered_ranges_.insert(unanswered_ranges_.begin(), ranges->begin(), ranges->end());
+    context_.schedule_update();
+  } else {
+    replay_state_ = ReplayState::kFailed;
+    set_error(ranges.error());
+  }
+}
+
+void AnswerSession::on_committed(const OrderOutcome& outcome) {
+  unanswered_ranges_.push_back({outcome.order_number, outcome.slot, 1});
+}
+
+bool AnswerSession::receive_message(std::string_view payload) {
+  return unanswered_ranges_.size() < kMaxUnansweredRanges && OrderSession::receive_message(payload);
+}
+
+void AnswerSession::produce_messages() {
+  OrderSession::produce_messages();
+  PacketSocket& socket = context_.socket;
+  while (replay_state_ == ReplayState::kComplete && !unanswered_ranges_.empty() &&
+         !socket.is_output_full()) {
+    OrderRange& range = unanswered_ranges_.front();
+    if (next_sequence_number_ < range.first_order_number) {
+      socket.queue_packet(PacketType::kSequencedData, kRefusedMessage);
+      ++next_sequence_number_;
+      continue;
+    }
+    if (next_sequence_number_ == range.first_order_number) {
+      socket.queue_packet(PacketType::kSequencedData,
+                          view_message(AcceptedMessage(range.first_slot)));
+      ++next_sequence_number_;
+    }
+    range = {range.first_order_number + 1, range.first_slot + 1, range.order_count - 1};
+    if (range.order_count == 0) {
+      unanswered_ranges_.pop_front();
+    }
+  }
+}
+
+bool AnswerSession::is_drained() const {
+  return replay_state_ == ReplayState::kFailed ||
+         (replay_state_ == ReplayState::kComplete && unanswered_ranges_.empty() &&
+          OrderSession::is_drained());
+}
+
+}  // namespace fenceline::gateway

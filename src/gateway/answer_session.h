@@ -1,0 +1,40 @@
+// Order entry with StreamKind::kAnswers. New answers come from the Client's acknowledgments.
+// Earlier ones come from the index or, much more slowly, from the replicas; orders flow during that
+// replay.
+//
+// Limit: kMaxUnansweredRanges; beyond it, orders wait in the socket. Thread: that of its Worker.
+#pragma once
+
+#include <deque>
+
+#include "gateway/order_session.h"
+
+namespace fenceline::gateway {
+
+class AnswerSession final : public OrderSession {
+ public:
+  using OrderSession::OrderSession;
+
+  bool receive_message(std::string_view payload) override;
+  void produce_messages() override;
+  bool is_drained() const override;
+
+ private:
+  void on_ready(uint64_t last_order_number) override;
+  void on_committed(const OrderOutcome& outcome) override;
+  void on_packets_queued(std::string_view packets, uint64_t end_number) override;
+  void on_stream_error(const Error& /*error*/) override { read_history(); }
+  void read_history();
+  void prepend_history(const Result<std::vector<OrderRange>>& ranges);
+
+  enum class ReplayState { kReading, kComplete, kFailed };
+
+  ReplayState replay_state_ = ReplayState::kComplete;
+  // The number of this connection's first order.
+  uint64_t replay_end_number_ = 0;
+  uint64_t next_sequence_number_ = 0;
+  // Committed orders. A replay can have answered some of them already.
+  std::deque<OrderRange> unanswered_ranges_;
+};
+
+}  // namespace fenceline::gateway

@@ -1,0 +1,134 @@
+#include "gateway/authenticator.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include "base/error.h"
+#include "net/socket.h"
+#include "net/system_limits.h"
+
+namespace fenceline::gateway {
+namespace {
+
+constexpr std::chrono::seconds kAcceptRetryInterval(1);
+
+}  // namespace
+
+Result<> Authenticator::open_port(PortKind port, const wire::Address& address) {
+  Result<FileDescriptor> listener = net::open_listener(address, net::LinkClass::kClient);
+  FENCELINE_RETURN_IF_ERROR(listener);
+  // SoupBinTCP's heartbeats detect dead peers. TCP's timeout would also drop a slow reader.
+  const int no_timeout = 0;
+  if (::setsockopt(listener->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &no_timeout,
+                   sizeof(no_timeout)) != 0) {
+    return make_system_error("cannot clear TCP_USER_TIMEOUT");
+  }
+  listeners_[port] = std::move(*listener);
+  return poller_.watch_descriptor(listeners_[port].get(), {.is_readable = true},
+                                  [this, port](DescriptorEvents) { accept_connection(port); });
+}
+
+void Authenticator::close_ports() {
+  for (const auto& [port, listener] : std::exchange(listeners_, {})) {
+    poller_.unwatch_descriptor(listener.get());
+  }
+  connections_ = {};
+}
+
+void Authenticator::accept_connection(PortKind port) {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof(storage);
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  FileDescriptor socket(
+      ::accept4(listeners_[port].get(), address, &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket.is_open()) {
+    std::array<char, NI_MAXHOST> host{};
+    ::getnameinfo(address, size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+    connections_.add_connection([&](ConnectionId id) {
+      return std::make_unique<NewConnection>(*this, id, port, std::move(socket), host.data());
+    });
+  } else if (errno == EMFILE || errno == ENFILE) {
+    write_log_(LogLevel::kError, net::make_descriptor_error("accept a connection").value().message);
+    set_accepting(false);
+    resume_time_ = std::chrono::steady_clock::now() + kAcceptRetryInterval;
+  }
+}
+
+void Authenticator::set_accepting(bool is_accepting) {
+  for (const auto& [port, listener] : listeners_) {
+    poller_.set_interest(listener.get(), {.is_readable = is_accepting});
+  }
+}
+
+void Authenticator::update_connections(TimePoint now) {
+  connections_.update_connections(now);
+  if (now >= resume_time_) {
+    resume_time_ = kNoDeadline;
+    set_accepting(true);
+  }
+}
+
+Authenticator::NewConnection::NewConnection(Authenticator& owner, ConnectionId id, PortKind port,
+                                            FileDescriptor socket, std::string peer_address)
+    : owner_(owner),
+      port_(port),
+      socket_(owner.poller_, {std::move(socket)},
+              [&owner, id] { owner.connections_.schedule_update(id); }),
+      peer_address_(std::move(peer_address)) {}
+
+bool Authenticator::NewConnection::process_events(TimePoint now) {
+  while (!is_rejected_) {
+    const std::optional<Packet> packet = socket_.peek_packet();
+    if (!packet) {
+      return !socket_.has_input_ended() && !socket_.has_failed() && now < deadline_;
+    }
+    socket_.consume_packet(*packet);
+    if (packet->type != PacketType::kClientHeartbeat && packet->type != PacketType::kDebug) {
+      if (handle_login(*packet, now)) {
+        return false;
+      }
+      is_rejected_ = true;
+    }
+  }
+  return socket_.continue_closing(now);
+}
+
+bool Authenticator::NewConnection::handle_login(const Packet& packet, TimePoint now) {
+  const Result<LoginRequest> request =
+      packet.type == PacketType::kLoginRequest
+          ? parse_login_request(packet.payload)
+          : make_error(ErrorCode::kInvalidArgument, "the first packet must be a Login Request");
+  if (!request) {
+    reject_login({}, request.error().message);
+    return false;
+  }
+  const LoginThrottle::Key key{peer_address_, absl::AsciiStrToUpper(request->username)};
+  if (owner_.throttle_.is_throttled(key, now)) {
+    ++owner_.counters_.throttled_logins;
+    socket_.queue_rejection(kNotAuthorized, "too many wrong passwords; wait a second");
+    return false;
+  }
+  const Login* login = find_login(owner_.logins_, port_, request->username);
+  if (login == nullptr || !login->has_password(request->password)) {
+    owner_.throttle_.record_failure(key, now);
+    reject_login(request->username, "wrong username or password for this port");
+    return false;
+  }
+  owner_.on_authenticated_({socket_.detach_socket(), peer_address_, port_, *request, *login});
+  return true;
+}
+
+void Authenticator::NewConnection::reject_login(std::string_view username, std::string_view cause) {
+  ++owner_.counters_.invalid_logins;
+  owner_.write_log_(LogLevel::kWarning,
+                    fmt::format("\"{}\" from {}: login rejected: {}",
+                                absl::CHexEscape(std::string(username)), peer_address_, cause));
+  socket_.queue_rejection(kNotAuthorized, cause);
+}
+
+}  // namespace fenceline::gateway

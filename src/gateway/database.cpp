@@ -1,0 +1,62 @@
+#include "gateway/database.h"
+
+#include <sqlite3.h>
+
+#include "base/error.h"
+#include "base/overloaded.h"
+
+namespace fenceline::gateway {
+
+uint64_t Database::Row::get_integer(int column) const {
+  return sqlite3_column_int64(statement_, column);
+}
+
+std::string Database::Row::get_blob(int column) const {
+  const auto* data = static_cast<const char*>(sqlite3_column_blob(statement_, column));
+  return {data, data + sqlite3_column_bytes(statement_, column)};
+}
+
+Database::Database(std::filesystem::path path) : path_(std::move(path)) {
+  sqlite3* connection = nullptr;
+  record_result(sqlite3_open(path_.c_str(), &connection));
+  connection_.reset(connection, sqlite3_close);
+}
+
+void Database::run_statement(std::string_view sql, std::initializer_list<Parameter> parameters,
+                             const std::function<bool(const Row&)>& visit_row) {
+  sqlite3_stmt* statement = statements_[sql].get();
+  if (status_ && statement == nullptr) {
+    record_result(sqlite3_prepare_v2(connection_.get(), sql.data(), static_cast<int>(sql.size()),
+                                     &statement, nullptr));
+    statements_[sql].reset(statement, sqlite3_finalize);
+  }
+  if (!status_) {
+    return;
+  }
+  int index = 0;
+  const Overloaded bind_parameter{
+      [&](uint64_t value) {
+        return sqlite3_bind_int64(statement, ++index, static_cast<int64_t>(value));
+      },
+      [&](std::string_view blob) {
+        return sqlite3_bind_blob64(statement, ++index, blob.data(), blob.size(), SQLITE_STATIC);
+      }};
+  for (const Parameter& parameter : parameters) {
+    record_result(std::visit(bind_parameter, parameter));
+  }
+  int code = sqlite3_step(statement);
+  while (code == SQLITE_ROW && (!visit_row || visit_row(Row(statement)))) {
+    code = sqlite3_step(statement);
+  }
+  record_result(sqlite3_reset(statement));
+}
+
+void Database::record_result(int code) {
+  if (status_ && code != SQLITE_OK) {
+    const bool is_corrupt = code == SQLITE_CORRUPT || code == SQLITE_NOTADB;
+    status_ = make_error(is_corrupt ? ErrorCode::kCorrupt : ErrorCode::kSystem, "{}: {}",
+                         path_.string(), sqlite3_errstr(code));
+  }
+}
+
+}  // namespace fenceline::gateway

@@ -1,0 +1,51 @@
+// An SQLite connection with cached statements. After the first failure it runs no statement, so a
+// transaction reads as straight-line code and is rolled back by the destructor.
+//
+// Thread: one at a time.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <variant>
+
+#include "fenceline/result.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace fenceline::gateway {
+
+class Database {
+ public:
+  using Parameter = std::variant<uint64_t, std::string_view>;
+
+  class Row {
+   public:
+    explicit Row(sqlite3_stmt* statement) : statement_(statement) {}
+    [[nodiscard]] uint64_t get_integer(int column) const;
+    [[nodiscard]] std::string get_blob(int column) const;
+
+   private:
+    sqlite3_stmt* statement_;
+  };
+
+  // Creates the file if it is missing.
+  explicit Database(std::filesystem::path path);
+
+  // `sql` is a string literal. `visit_row` returns false to skip the remaining rows.
+  void run_statement(std::string_view sql, std::initializer_list<Parameter> parameters = {},
+                     const std::function<bool(const Row&)>& visit_row = {});
+  [[nodiscard]] const Result<>& get_status() const { return status_; }
+
+ private:
+  void record_result(int code);
+
+  std::filesystem::path path_;
+  std::shared_ptr<sqlite3> connection_;
+  std::map<std::string_view, std::shared_ptr<sqlite3_stmt>> statements_;
+  Result<> status_;
+};
+
+}  // namespace fenceline::gateway

@@ -1,0 +1,115 @@
+#include "gateway/index_file.h"
+
+#include <xxhash.h>
+
+#include <array>
+
+#include "base/error.h"
+
+namespace fenceline::gateway {
+namespace {
+
+using Row = Database::Row;
+
+// SQLite does not detect damage inside a row.
+uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
+  const std::array header{id, chunk.first_number, chunk.first_packet_number, chunk.end_number};
+  return XXH3_64bits_withSeed(chunk.packets.data(), chunk.packets.size(),
+                              XXH3_64bits(header.data(), sizeof(header)));
+}
+
+}  // namespace
+
+IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes)
+    : database_(path), max_bytes_(max_bytes) {
+  database_.run_statement("PRAGMA journal_mode = WAL");
+  database_.run_statement("PRAGMA synchronous = NORMAL");
+  database_.run_statement(
+      "CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY, first_slot, next_slot, "
+      "generation)");
+  database_.run_statement(
+      "CREATE TABLE IF NOT EXISTS streams (id INTEGER PRIMARY KEY, end_number)");
+  database_.run_statement(
+      "CREATE TABLE IF NOT EXISTS chunks (stream, first_number, first_packet_number, end_number, "
+      "checksum, packets, UNIQUE (stream, end_number))");
+}
+
+Result<IndexUpdate> IndexFile::read_summary() {
+  IndexUpdate summary;
+  database_.run_statement(
+      "SELECT first_slot, next_slot, generation FROM state", {}, [&](const Row& row) {
+        summary.state = {row.get_integer(0), row.get_integer(1), row.get_integer(2)};
+        return true;
+      });
+  database_.run_statement("SELECT id, end_number FROM streams", {}, [&](const Row& row) {
+    summary.streams.push_back({row.get_integer(0), row.get_integer(1)});
+    return true;
+  });
+  FENCELINE_RETURN_IF_ERROR(database_.get_status());
+  return summary;
+}
+
+Result<> IndexFile::write_update(const IndexUpdate& update) {
+  database_.run_statement("BEGIN");
+  if (update.is_restarted) {
+    database_.run_statement("DELETE FROM chunks");
+    database_.run_statement("DELETE FROM streams");
+  }
+  delete_oldest_chunks();
+  for (const StreamUpdate& stream : update.streams) {
+    if (stream.is_restarted) {
+      database_.run_statement("DELETE FROM chunks WHERE stream = ?", {stream.id});
+    }
+    database_.run_statement("REPLACE INTO streams VALUES (?, ?)", {stream.id, stream.end_number});
+    for (const Chunk& chunk : stream.chunks) {
+      database_.run_statement(
+          "INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?)",
+          {stream.id, chunk.first_number, chunk.first_packet_number, chunk.end_number,
+           compute_checksum(stream.id, chunk), chunk.packets});
+    }
+  }
+  database_.run_statement(
+      "REPLACE INTO state VALUES (0, ?, ?, ?)",
+      {update.state.first_slot, update.state.next_slot, update.state.generation});
+  database_.run_statement("COMMIT");
+  return database_.get_status();
+}
+
+void IndexFile::delete_oldest_chunks() {
+  for (bool has_deleted = true; std::exchange(has_deleted, false);) {
+    database_.run_statement(
+        "DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks ORDER BY rowid LIMIT 64) AND "
+        "(SELECT (page_count - freelist_count) * page_size "
+        "FROM pragma_page_count, pragma_freelist_count, pragma_page_size) > ? RETURNING 1",
+        {max_bytes_}, [&](const Row&) { return has_deleted = true; });
+  }
+}
+
+Result<> IndexFile::fill_reader(StreamReader& reader) {
+  const StreamId id = reader.get_stream_id();
+  const uint64_t first_number = reader.get_next_number();
+  bool is_intact = true;
+  bool has_capacity = true;
+  database_.run_statement(
+      "SELECT first_number, first_packet_number, end_number, packets, checksum FROM chunks "
+      "WHERE stream = ? AND end_number > ? ORDER BY end_number",
+      {id, first_number}, [&](const Row& row) {
+        const Chunk chunk{row.get_integer(0), row.get_integer(1), row.get_integer(2),
+                          row.get_blob(3)};
+        is_intact = compute_checksum(id, chunk) == row.get_integer(4);
+        has_capacity = is_intact && reader.add_chunk(chunk);
+        return has_capacity;
+      });
+  FENCELINE_RETURN_IF_ERROR(database_.get_status());
+  if (!is_intact) {
+    return make_error(ErrorCode::kCorrupt, "a chunk of stream {} has a wrong checksum", id);
+  }
+  if (has_capacity && reader.get_next_number() == first_number) {
+    reader.set_error(make_missing_message_error(first_number));
+  } else if (has_capacity) {
+    reader.set_suspended();
+  }
+  return {};
+}
+
+}  // namespace fenceline::gateway

@@ -1,0 +1,50 @@
+#include "gateway/indexed_session.h"
+
+#include "gateway/stream_index.h"
+
+namespace fenceline::gateway {
+
+void IndexedSession::open_stream() {
+  if (context_.index == nullptr) {
+    return on_stream_error({ErrorCode::kNotFound, "engine messages need keys/subscriber.key"});
+  }
+  reader_ = std::make_shared<StreamReader>(context_.login.client_id,
+                                           context_.login.stream.value_or(StreamKind::kAnswers),
+                                           context_.post_update);
+  context_.index->open_reader(reader_, context_.requested_sequence_number);
+}
+
+void IndexedSession::update_state() {
+  if (!reader_ || output_ || context_.socket.is_output_full()) {
+    return;
+  }
+  StreamReader::Output output = reader_->take_output();
+  if (get_start()) {
+    output_ = std::move(output);
+  } else if (output.error) {
+    set_error(*output.error);
+  } else if (output.start && set_start_in_requested_session(*output.start)) {
+    output_ = std::move(output);
+  }
+}
+
+void IndexedSession::produce_messages() {
+  if (!output_) {
+    return;
+  }
+  const StreamReader::Output output = std::move(*output_);
+  output_.reset();
+  if (output.is_suspended) {
+    context_.index->resume_reader(reader_);
+  }
+  if (!output.packets.empty()) {
+    context_.socket.queue_packets(output.packets);
+    on_packets_queued(output.packets, output.end_number);
+  }
+  if (output.error && reader_) {
+    close_stream();
+    on_stream_error(*output.error);
+  }
+}
+
+}  // namespace fenceline::gateway

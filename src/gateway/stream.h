@@ -1,0 +1,44 @@
+// The sequenced streams of one client, each a function of the log. Value types, usable on any
+// thread.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+
+namespace fenceline::gateway {
+
+enum class StreamKind : uint8_t {
+  // Message n answers the client's order n.
+  kAnswers,
+  // The engines' messages to the client, unchanged.
+  kMessages,
+  // Both, in log order.
+  kCombined,
+};
+
+using StreamId = uint64_t;
+
+[[nodiscard]] constexpr StreamId make_stream_id(uint32_t client_id, StreamKind kind) {
+  return uint64_t{client_id} << 8 | static_cast<uint8_t>(kind);
+}
+
+// Defines the content, and so the numbering, of the kMessages and kCombined streams.
+struct MessageRule {
+  std::set<uint32_t> engine_ids;
+  uint64_t first_slot = 1;
+
+  friend bool operator==(const MessageRule&, const MessageRule&) = default;
+};
+
+// The messages of one stream with numbers from `first_number` to below `end_number`.
+struct Chunk {
+  uint64_t first_number = 1;
+  // The messages below this number are kRefusedMessage, and are not stored.
+  uint64_t first_packet_number = 1;
+  uint64_t end_number = 1;
+  // Sequenced Data packets.
+  std::string packets;
+};
+
+}  // namespace fenceline::gateway

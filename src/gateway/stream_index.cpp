@@ -1,0 +1,280 @@
+#include "gateway/stream_index.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "base/error.h"
+#include "gateway/soupbintcp.h"
+
+namespace fenceline::gateway {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// An update rewrites one B-tree page per active stream, so frequent ones would multiply the writes.
+constexpr std::chrono::seconds kStoreInterval(5);
+constexpr size_t kMaxUnstoredBytes = 32 * kMiB;
+constexpr std::chrono::seconds kRetryInterval(1);
+
+Result<FileDescriptor> lock_directory(const std::filesystem::path& index_path) {
+  const std::filesystem::path directory = index_path.parent_path();
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (error || ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kSystem, "cannot use {}: {}; choose another --index-directory",
+                      directory.string(), error ? error.message() : "it is locked or unreadable");
+  }
+  return lock;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<StreamIndex>> StreamIndex::create(const Cluster& cluster,
+                                                         IndexOptions options,
+                                                         LogWriter write_log) {
+  Result<FileDescriptor> lock = lock_directory(options.path);
+  FENCELINE_RETURN_IF_ERROR(lock);
+  Result<Poller> log_poller = Poller::create();
+  FENCELINE_RETURN_IF_ERROR(log_poller);
+  Result<Poller> file_poller = Poller::create();
+  FENCELINE_RETURN_IF_ERROR(file_poller);
+  return std::unique_ptr<StreamIndex>(
+      new StreamIndex(cluster, std::move(options), std::move(write_log), std::move(*lock),
+                      std::move(*log_poller), std::move(*file_poller)));
+}
+
+StreamIndex::StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_log,
+                         FileDescriptor lock, Poller log_poller, Poller file_poller)
+    : cluster_(std::move(cluster)),
+      options_(std::move(options)),
+      write_log_(std::move(write_log)),
+      directory_lock_(std::move(lock)),
+      log_thread_(std::move(log_poller)),
+      file_thread_(std::move(file_poller)),
+      table_(options_.rule, {}) {
+  file_thread_.post_task([this] { open_file(); });
+  file_thread_.start("index-file", [] {});
+  log_thread_.start("index-log", [this] { finish_round(); });
+}
+
+StreamIndex::~StreamIndex() {
+  log_thread_.stop();
+  if (subscriber_) {
+    store_update();
+  }
+  file_thread_.stop();
+}
+
+// ---- Following the log ----
+
+void StreamIndex::finish_round() {
+  const TimePoint now = Clock::now();
+  if (now >= retry_time_) {
+    retry_time_ = kNoDeadline;
+    file_thread_.post_task([this] { open_file(); });
+  }
+  if (!subscriber_) {
+    return;
+  }
+  const uint64_t next_slot = table_.get_state().next_slot;
+  last_slot_.store(next_slot - 1, std::memory_order_relaxed);
+  if (!is_catching_up_ && (!is_ready_ || !queued_openings_.empty())) {
+    start_catch_up();
+  }
+  if (!is_storing_ && next_slot != stored_next_slot_ &&
+      (now >= store_time_ || table_.get_unstored_bytes() >= kMaxUnstoredBytes)) {
+    store_update();
+    subscriber_->resume_delivery();
+  }
+}
+
+void StreamIndex::follow_log(const IndexUpdate& summary) {
+  // A later failure has scheduled another open_file.
+  if (retry_time_ != kNoDeadline) {
+    return;
+  }
+  table_ = StreamTable(options_.rule, summary);
+  stored_next_slot_ = summary.state.next_slot;
+  Result<Subscriber> subscriber = Subscriber::connect(
+      log_thread_.get_poller(), cluster_,
+      {.from_slot = summary.state.next_slot,
+       .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
+       .on_error = [this](const Error& error) { handle_stream_error(error); },
+       .generation = summary.is_restarted ? kCurrentGeneration : summary.state.generation});
+  if (!subscriber) {
+    return enter_failed_state(subscriber.error());
+  }
+  subscriber_ = std::make_unique<Subscriber>(std::move(*subscriber));
+  error_.reset();
+  is_ready_ = false;
+  is_catching_up_ = false;
+  write_log_(LogLevel::kInfo, fmt::format("indexing from slot {}", stored_next_slot_));
+}
+
+void StreamIndex::add_slot(const DeliveredOrder& order) {
+  follow_generation();
+  table_.add_slot(order);
+  if (table_.get_unstored_bytes() >= kMaxUnstoredBytes) {
+    subscriber_->pause_delivery();
+  }
+}
+
+void StreamIndex::follow_generation() {
+  const std::optional<uint64_t> generation = subscriber_->get_generation();
+  if (generation && *generation != table_.get_state().generation) {
+    table_.fail_readers(make_new_generation_error());
+    table_.set_generation(*generation);
+  }
+}
+
+void StreamIndex::handle_stream_error(const Error& error) {
+  const IndexState state = table_.get_state();
+  const uint64_t first_slot = subscriber_->get_first_retained_slot();
+  if (error.code == ErrorCode::kOutOfRetention && first_slot > state.next_slot) {
+    write_log_(LogLevel::kWarning,
+               fmt::format("retention removed slots {} to {} before they were indexed",
+                           state.next_slot, first_slot - 1));
+    table_.fail_readers(error);
+    return follow_log({.state = {first_slot, first_slot, state.generation}, .is_restarted = true});
+  }
+  enter_failed_state(error);
+  if (error.code == ErrorCode::kHistoryChanged) {
+    file_thread_.post_task([this, error] { close_failed_file(error); });
+  }
+}
+
+void StreamIndex::store_update() {
+  is_storing_ = true;
+  stored_next_slot_ = table_.get_state().next_slot;
+  store_time_ = Clock::now() + kStoreInterval;
+  file_thread_.post_task([this, update = table_.take_update()] {
+    if (const Result<> result = file_ ? (*file_)->write_update(update) : Result<>(); !result) {
+      close_failed_file(result.error());
+    }
+    log_thread_.post_task([this] { is_storing_ = false; });
+  });
+}
+
+void StreamIndex::enter_failed_state(const Error& error) {
+  if (retry_time_ != kNoDeadline) {
+    return;
+  }
+  write_log_(LogLevel::kError, "the index has failed and will restart: " + error.message);
+  error_ = error;
+  is_ready_ = false;
+  retry_time_ = Clock::now() + kRetryInterval;
+  table_.fail_readers(error);
+  for (std::vector<Opening>* openings : {&current_openings_, &queued_openings_}) {
+    for (const Opening& opening : std::exchange(*openings, {})) {
+      start_reader(opening);
+    }
+  }
+  subscriber_.reset();
+}
+
+// ---- Readers ----
+
+void StreamIndex::open_reader(const std::shared_ptr<StreamReader>& reader,
+                              uint64_t sequence_number) {
+  log_thread_.post_task([this, opening = Opening{reader, sequence_number}] {
+    if (error_) {
+      return start_reader(opening);
+    }
+    if (queued_openings_.size() == queued_openings_.capacity()) {
+      std::erase_if(queued_openings_, [](const Opening& other) { return other.reader.expired(); });
+    }
+    queued_openings_.push_back(opening);
+  });
+}
+
+void StreamIndex::resume_reader(const std::shared_ptr<StreamReader>& reader) {
+  log_thread_.post_task([this, reader] { serve_reader(reader); });
+}
+
+void StreamIndex::start_catch_up() {
+  is_catching_up_ = true;
+  std::ranges::move(std::exchange(queued_openings_, {}), std::back_inserter(current_openings_));
+  subscriber_->catch_up([this](uint64_t last_slot) {
+    follow_generation();
+    is_catching_up_ = false;
+    can_number_messages_ = table_.get_state().first_slot <= options_.rule.first_slot;
+    if (!is_ready_.exchange(true)) {
+      write_log_(LogLevel::kInfo, fmt::format("the index is ready at slot {}", last_slot));
+    }
+    for (const Opening& opening : std::exchange(current_openings_, {})) {
+      start_reader(opening);
+    }
+  });
+}
+
+void StreamIndex::start_reader(const Opening& opening) {
+  const std::shared_ptr<StreamReader> reader = opening.reader.lock();
+  if (!reader) {
+    return;
+  }
+  const bool is_answers = reader->get_kind() == StreamKind::kAnswers;
+  const uint64_t end_number = table_.get_end_number(reader->get_stream_id());
+  if (error_) {
+    reader->set_error(*error_);
+  } else if (is_answers && opening.sequence_number >= end_number) {
+    reader->set_error(make_missing_message_error(opening.sequence_number));
+  } else if (!is_answers && !can_number_messages_) {
+    reader->set_error({ErrorCode::kOutOfRetention,
+                       fmt::format("messages are numbered from slot {}, and this gateway has the "
+                                   "history only from slot {}; use another gateway",
+                                   options_.rule.first_slot, table_.get_state().first_slot)});
+  } else {
+    reader->set_start(
+        {select_first_number(opening.sequence_number, end_number), table_.get_state().generation});
+    serve_reader(reader);
+  }
+}
+
+void StreamIndex::serve_reader(const std::shared_ptr<StreamReader>& reader) {
+  const IndexState& state = table_.get_state();
+  if (error_) {
+    reader->set_error(*error_);
+  } else if (reader->get_generation() != state.generation) {
+    reader->set_error(make_new_generation_error());
+  } else if (reader->get_kind() != StreamKind::kAnswers &&
+             state.first_slot > options_.rule.first_slot) {
+    reader->set_error(make_missing_message_error(reader->get_next_number()));
+  } else if (!table_.attach_reader(reader)) {
+    file_thread_.post_task([this, reader] {
+      if (const Result<> result = file_ ? (*file_)->fill_reader(*reader) : Result<>(); !result) {
+        close_failed_file(result.error());
+      }
+      if (!file_) {
+        reader->set_error(file_.error());
+      }
+    });
+  }
+}
+
+// ---- The file ----
+
+void StreamIndex::open_file() {
+  file_ = nullptr;
+  // The file holds decrypted messages. SQLite gives its journal the same mode.
+  std::ignore = FileDescriptor(
+      ::open(options_.path.c_str(), O_CREAT | O_RDONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  file_ = std::make_unique<IndexFile>(options_.path, options_.max_bytes);
+  if (Result<IndexUpdate> summary = (*file_)->read_summary()) {
+    log_thread_.post_task([this, summary = std::move(*summary)] { follow_log(summary); });
+  } else {
+    close_failed_file(summary.error());
+  }
+}
+
+void StreamIndex::close_failed_file(const Error& error) {
+  file_ = tl::make_unexpected(error);
+  if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kHistoryChanged) {
+    for (const char* suffix : {"-wal", "-shm", ""}) {
+      ::unlink((options_.path.string() + suffix).c_str());
+    }
+  }
+  log_thread_.post_task([this, error] { enter_failed_state(error); });
+}
+
+}  // namespace fenceline::gateway

@@ -1,0 +1,101 @@
+// The streams of all clients, readable from any sequence number. One Subscriber fills a
+// StreamTable, whose chunks move to an IndexFile every few seconds.
+//
+// Invariant: a reader starts only after the index has passed every order that was acknowledged
+// before open_reader, so it never gets a stale end or an abandoned history.
+// Limit: two updates of kMaxUnstoredBytes; a slower disk pauses the Subscriber.
+// Thread: the public methods are thread-safe. One own thread follows the log and another uses the
+// file, so no disk access delays a live message.
+#pragma once
+
+#include <atomic>
+
+#include "base/file_descriptor.h"
+#include "base/time.h"
+#include "fenceline/subscriber.h"
+#include "gateway/log.h"
+#include "gateway/poller_thread.h"
+#include "gateway/stream_table.h"
+
+namespace fenceline::gateway {
+
+struct IndexOptions {
+  std::filesystem::path path;
+  uint64_t max_bytes = 0;
+  MessageRule rule;
+};
+
+class StreamIndex {
+ public:
+  // Creates and locks the directory of `options.path`.
+  [[nodiscard]] static Result<std::unique_ptr<StreamIndex>> create(const Cluster& cluster,
+                                                                   IndexOptions options,
+                                                                   LogWriter write_log);
+  // Stores the last update.
+  ~StreamIndex();
+
+  // Starts `reader` at `sequence_number`, or at the end of its stream if that is 0 or beyond it. A
+  // kAnswers stream can precede the index, so its reader must name an indexed message.
+  void open_reader(const std::shared_ptr<StreamReader>& reader, uint64_t sequence_number);
+  void resume_reader(const std::shared_ptr<StreamReader>& reader);
+
+  // False during a rebuild and after a failure.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // False if retention removed MessageRule::first_slot before the index read it.
+  [[nodiscard]] bool can_number_messages() const { return can_number_messages_; }
+  [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
+
+ private:
+  struct Opening {
+    std::weak_ptr<StreamReader> reader;
+    uint64_t sequence_number = 0;
+  };
+
+  StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_log, FileDescriptor lock,
+              Poller log_poller, Poller file_poller);
+
+  // On the log thread.
+  void finish_round();
+  void follow_log(const IndexUpdate& summary);
+  void add_slot(const DeliveredOrder& order);
+  void follow_generation();
+  void handle_stream_error(const Error& error);
+  void start_catch_up();
+  void start_reader(const Opening& opening);
+  void serve_reader(const std::shared_ptr<StreamReader>& reader);
+  void store_update();
+  // Fails all readers. The index later starts again from its file.
+  void enter_failed_state(const Error& error);
+
+  // On the file thread.
+  void open_file();
+  void close_failed_file(const Error& error);
+
+  Cluster cluster_;
+  IndexOptions options_;
+  LogWriter write_log_;
+  FileDescriptor directory_lock_;
+  PollerThread log_thread_;
+  PollerThread file_thread_;
+  std::atomic<bool> is_ready_ = false;
+  std::atomic<bool> can_number_messages_ = true;
+  std::atomic<uint64_t> last_slot_ = 0;
+
+  // Of the log thread.
+  StreamTable table_;
+  std::unique_ptr<Subscriber> subscriber_;
+  // They wait for the next catch-up, and for the current one.
+  std::vector<Opening> queued_openings_;
+  std::vector<Opening> current_openings_;
+  bool is_catching_up_ = false;
+  bool is_storing_ = false;
+  uint64_t stored_next_slot_ = 0;
+  TimePoint store_time_;
+  std::optional<Error> error_;
+  TimePoint retry_time_ = kNoDeadline;
+
+  // Of the file thread.
+  Result<std::unique_ptr<IndexFile>> file_;
+};
+
+}  // namespace fenceline::gateway

@@ -1,0 +1,130 @@
+#include "gateway/stream_table.h"
+
+#include "base/check.h"
+#include "config/cluster_config.h"
+#include "gateway/messages.h"
+#include "gateway/soupbintcp.h"
+
+namespace fenceline::gateway {
+namespace {
+
+constexpr size_t kChunkBytes = 16 * kKiB;
+
+}  // namespace
+
+StreamTable::StreamTable(MessageRule rule, const IndexUpdate& summary)
+    : rule_(std::move(rule)), state_(summary.state), is_restarted_(summary.is_restarted) {
+  for (const StreamUpdate& stream : summary.streams) {
+    streams_[stream.id].end_number = stream.end_number;
+  }
+}
+
+void StreamTable::add_slot(const DeliveredOrder& order) {
+  FENCELINE_CHECK(order.slot == state_.next_slot);
+  ++state_.next_slot;
+  if (order.is_permanent_number) {
+    add_answer(order);
+  }
+  if (order.message && order.slot >= rule_.first_slot &&
+      rule_.engine_ids.contains(order.client_id) &&
+      order.message->recipient_id < config::kMaxClientCount) {
+    const uint32_t recipient_id = order.message->recipient_id;
+    add_message(streams_[make_stream_id(recipient_id, StreamKind::kMessages)],
+                order.message->payload);
+    add_message(streams_[make_stream_id(recipient_id, StreamKind::kCombined)], kEngineMessageHeader,
+                order.message->payload);
+  }
+}
+
+void StreamTable::add_answer(const DeliveredOrder& order) {
+  const uint64_t number = order.message ? order.message->order_number : order.order_number;
+  // A client chooses its numbers, and the file's integers are signed.
+  if (number >= INT64_MAX) {
+    return;
+  }
+  Stream& answers = streams_[make_stream_id(order.client_id, StreamKind::kAnswers)];
+  if (number < answers.end_number) {
+    // A version 1 history marks the start of a series only by numbers that do not ascend.
+    answers = {.is_restarted = true};
+  }
+  if (answers.end_number == 1 && state_.first_slot > 1) {
+    // The earlier orders can precede the index, so they are not known to be refused.
+    answers.end_number = number;
+  }
+  if (number > answers.end_number) {
+    start_chunk(answers, number);
+  }
+  add_message(answers, view_message(AcceptedMessage(order.slot)));
+  if (order.slot >= rule_.first_slot && !rule_.engine_ids.empty()) {
+    add_message(streams_[make_stream_id(order.client_id, StreamKind::kCombined)],
+                view_message(NumberedAcceptedMessage(order.slot, number)));
+  }
+}
+
+void StreamTable::start_chunk(Stream& stream, uint64_t first_packet_number) {
+  stream.chunks.push_back({stream.end_number, first_packet_number, first_packet_number});
+  unstored_bytes_ += sizeof(Chunk);
+}
+
+void StreamTable::add_message(Stream& stream, std::string_view header, std::string_view body) {
+  if (stream.chunks.empty() || stream.chunks.back().packets.size() >= kChunkBytes) {
+    start_chunk(stream, stream.end_number);
+  }
+  Chunk& chunk = stream.chunks.back();
+  const size_t offset = chunk.packets.size();
+  append_packet(chunk.packets, PacketType::kSequencedData, header, body);
+  const std::string_view packet = std::string_view(chunk.packets).substr(offset);
+  unstored_bytes_ += packet.size();
+  stream.end_number = ++chunk.end_number;
+  std::erase_if(stream.readers, [&](const std::weak_ptr<StreamReader>& weak_reader) {
+    const std::shared_ptr<StreamReader> reader = weak_reader.lock();
+    return !reader ||
+           !(reader->get_next_number() + 1 == chunk.end_number ? reader->add_packets(packet, 1)
+                                                               : reader->add_chunk(chunk));
+  });
+}
+
+IndexUpdate StreamTable::take_update() {
+  IndexUpdate update{state_, std::exchange(is_restarted_, false)};
+  for (auto& [id, stream] : streams_) {
+    if (!stream.chunks.empty()) {
+      update.streams.push_back({id, stream.end_number, std::exchange(stream.is_restarted, false),
+                                std::exchange(stream.chunks, {})});
+    }
+  }
+  unstored_bytes_ = 0;
+  return update;
+}
+
+bool StreamTable::attach_reader(const std::shared_ptr<StreamReader>& reader) {
+  Stream& stream = streams_[reader->get_stream_id()];
+  const uint64_t number = reader->get_next_number();
+  if (number < (stream.chunks.empty() ? stream.end_number : stream.chunks.front().first_number) ||
+      number > stream.end_number) {
+    return false;
+  }
+  if (std::all_of(std::ranges::upper_bound(stream.chunks, number, {}, &Chunk::end_number),
+                  stream.chunks.end(),
+                  [&](const Chunk& chunk) { return reader->add_chunk(chunk); })) {
+    std::erase_if(stream.readers, [](const auto& other) { return other.expired(); });
+    stream.readers.push_back(reader);
+  }
+  return true;
+}
+
+void StreamTable::fail_readers(const Error& error) {
+  for (auto& [id, stream] : streams_) {
+    for (const std::weak_ptr<StreamReader>& weak_reader : std::exchange(stream.readers, {})) {
+      if (const std::shared_ptr<StreamReader> reader = weak_reader.lock()) {
+        reader->set_error(error);
+      }
+    }
+  }
+}
+
+uint64_t StreamTable::get_end_number(StreamId id) const {
+  const auto stream = streams_.find(id);
+  return stream == streams_.end() ? 1 : stream->second.end_number;
+}
+
+}  // namespace fenceline::gateway

@@ -1,0 +1,35 @@
+// A thread that serves authenticated connections.
+//
+// Thread: the creator's; the methods pass their work to the own thread.
+#pragma once
+
+#include "gateway/connection.h"
+#include "gateway/connection_set.h"
+
+namespace fenceline::gateway {
+
+class Worker {
+ public:
+  Worker(const Service& service, Poller poller, const char* thread_name);
+  ~Worker() { stop(); }
+
+  void add_connection(AuthenticatedSocket socket);
+  // Calls `visit_connection` on the worker's thread for every connection added before.
+  void visit_connections(std::function<void(Connection&)> visit_connection);
+  // Joins the thread. Other threads can still post updates, which have no effect.
+  void stop() { thread_.stop(); }
+
+  // The next two are thread-safe.
+  [[nodiscard]] const Counters& get_counters() const { return context_.counters; }
+  [[nodiscard]] TimePoint get_last_round_time() const { return last_round_time_; }
+
+ private:
+  void finish_round();
+
+  PollerThread thread_;
+  WorkerContext context_;
+  ConnectionSet<Connection> connections_;
+  std::atomic<TimePoint> last_round_time_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace fenceline::gateway

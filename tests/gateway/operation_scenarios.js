@@ -1,0 +1,100 @@
+// What the gateway's operator sees and does.
+import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { cpSync, readdirSync, rmSync } from 'node:fs';
+import { setTimeout as sleep } from 'node:timers/promises';
+import {
+  account, directory, editLogins, endOutage, listNumbers, logIn, logInAndOut, ports, program,
+  runCommand, sendOrders, startGateway, startOutage, waitForIndex, waitForMessages, waitUntil,
+} from './fixture.js';
+
+async function reloadLogins(gateway, transform, expectedLogText) {
+  editLogins(transform);
+  gateway.child.kill('SIGHUP');
+  await waitUntil(() => gateway.log.includes(expectedLogText));
+}
+
+export default {
+  async addAndRemoveMembersWithoutRestart() {
+    const gateway = await startGateway();
+    const unchanged = await logIn(gateway.orderPort, 'C00000', 1);
+    const removed = await logIn(gateway.orderPort, account, 1);
+    await reloadLogins(gateway, (text) => `invalid\n${text}`, 'the logins are unchanged');
+    await reloadLogins(
+      gateway, (text) => text.replace('invalid', 'messages.engines = [2]'), 'restart the gateway');
+    assert(!removed.isClosed);
+
+    const publicKey = runCommand(['keygen', '--client', 500]).trim();
+    const operatorDirectory = `${directory}/operator`;
+    for (const path of ['cluster.toml', 'keys/operator.key']) {
+      cpSync(`${directory}/${path}`, `${operatorDirectory}/${path}`);
+    }
+    execFileSync(program, ['admin', 'add-client', '--client', 500, '--public-key', publicKey,
+      '--cluster', operatorDirectory]);
+    await reloadLogins(gateway, (text) => text.replace('messages.engines = [2]', '')
+      .replace(account, 'NEW').replace('client = 1\n', 'client = 500\n'), 'reloaded');
+    for (const member of [unchanged, await logIn(gateway.orderPort, 'NEW', 1)]) {
+      sendOrders(member, 1, 1);
+      await waitForMessages(member, 1);
+    }
+    await waitUntil(() => removed.isClosed);
+  },
+
+  async useOneDescriptorPerMember() {
+    const [memberCount, replicaCount] = [15, 5];
+    const { child, orderPort } = await waitForIndex(await startGateway(0, ['--threads', 1]));
+    const countDescriptors = () => readdirSync(`/proc/${child.pid}/fd`).length;
+    const initialCount = countDescriptors();
+    await Promise.all(listNumbers(memberCount).map(async (clientId) => {
+      const member = await logIn(orderPort, `C${String(clientId).padStart(5, '0')}`, 1);
+      sendOrders(member, 1, 1);
+      await waitForMessages(member, 1);
+    }));
+    // Each replica needs at most one connection and one datagram socket.
+    assert(countDescriptors() - initialCount <= memberCount + 2 * replicaCount);
+  },
+
+  async exportValidMetricsAndFollowOutageInHealth() {
+    const metricsPort = ports.at(-1);
+    const get = (path) => fetch(`http://127.0.0.1:${metricsPort}/${path}`);
+    const waitForHealth = (status) =>
+      waitUntil(async () => (await sleep(100), (await get('health')).status === status));
+    const { orderPort } = await startGateway(0, ['--metrics-port', metricsPort]);
+    const member = await logIn(orderPort, account, 1);
+    sendOrders(member, 1, 7);
+    await waitForMessages(member, 7);
+    await waitForHealth(200);
+    const metrics = await (await get('metrics')).text();
+    execFileSync('promtool', ['check', 'metrics'], { input: metrics });
+    for (const sample of ['orders_total 7', 'connections 1', 'logins_total{result="accepted"} 1']) {
+      assert(metrics.includes(`\nfenceline_gateway_${sample}\n`), metrics);
+    }
+    startOutage();
+    await waitForHealth(503);
+    endOutage();
+    await waitForHealth(200);
+  },
+
+  async throttleWrongPasswords() {
+    const gateway = await startGateway();
+    const startTime = Date.now();
+    const answers = await Promise.all(
+      Array.from({ length: 200 }, () => logInAndOut(gateway.orderPort, { password: 'WRONG' })));
+    const checkedCount = answers.filter((answer) => !/^JA\|\+too many/.test(answer)).length;
+    assert(checkedCount >= 5 && checkedCount <= 5 + (Date.now() - startTime) / 1000, `${checkedCount}`);
+    await logIn(gateway.orderPort, 'C00000', 1);
+    await sleep(1000);
+    await logIn(gateway.orderPort, account, 1);
+
+    await logInAndOut(gateway.orderPort, { username: 'a\nb', password: 'WRONG' });
+    await waitUntil(() => gateway.log.includes('"a\\nb" from 127.0.0.1: login rejected'));
+    assert.doesNotMatch(gateway.log, /WRONG/);
+  },
+
+  async keepLocalPathsInTheLog() {
+    rmSync(`${directory}/keys/client-1.key`);
+    const gateway = await startGateway();
+    assert.match(await logInAndOut(gateway.orderPort), /^JS\|\+[^/]*$/);
+    await waitUntil(() => gateway.log.includes(`${directory}/keys/client-1.key`));
+  },
+};

@@ -1,0 +1,95 @@
+// Replays of an account's answers, from the index and from the replicas.
+import assert from 'node:assert/strict';
+import { readdirSync, rmSync, writeFileSync } from 'node:fs';
+import {
+  account, connectRaw, directory, exchangePackets, formatLogin, formatPacket, getSlot, listNumbers,
+  logIn, logInAndOut, runCommand, sendOrders, startGateway, waitForIndex, waitForMessages, waitUntil,
+} from './fixture.js';
+
+// Trades as client 3 until retention has removed slot 1. Returns the last slot.
+export async function removeOldHistory({ orderPort, feedPort }) {
+  const member = await logIn(orderPort, 'C00003', 0);
+  await waitUntil(async () => {
+    const orderCount = member.messages.length + 8;
+    sendOrders(member, 1, 8, 8192);
+    await waitForMessages(member, orderCount);
+    const feed = await connectRaw(feedPort);
+    feed.socket.write(formatLogin({ username: 'FEED' }));
+    await waitUntil(() => feed.isClosed || feed.packets.some((packet) => packet[0] === 'S'));
+    feed.socket.destroy();
+    return /retention/.test(feed.packets.at(-1));
+  });
+  return getSlot(member.messages.at(-1));
+}
+
+async function trade(port, firstNumber, lastNumber) {
+  const member = await logIn(port, account, 0);
+  assert.equal(member.sequenceNumber, firstNumber);
+  sendOrders(member, firstNumber, lastNumber);
+  await waitForMessages(member, lastNumber - firstNumber + 1);
+}
+
+async function replaySlots(port, firstNumber, count) {
+  const member = await logIn(port, account, firstNumber);
+  await waitForMessages(member, count);
+  return member.messages.map(getSlot);
+}
+
+export default {
+  // The member reads nothing, so its replay of 12 MB cannot end.
+  async commitOrdersDuringUnfinishedReplay() {
+    const orderCount = 1_000_000;
+    runCommand(['submit', '--client', 1], 'x\n'.repeat(orderCount));
+    const { orderPort, feedPort } = await startGateway();
+    const feed = await logIn(feedPort, 'FEED', 0);
+    const { socket, packets } = await connectRaw(orderPort);
+    socket.pause().write(Buffer.concat([formatLogin(), formatPacket('U', 'cancel')]));
+    await waitForMessages(feed, 1);
+    setInterval(() => socket.write(formatPacket('R')), 1000);
+    socket.resume();
+    await waitUntil(() => packets.length > orderCount + 1 && packets.at(-1) === 'H');
+    const slots = packets.filter((packet) => packet[0] === 'S')
+      .map((packet) => getSlot(Buffer.from(packet.slice(1), 'latin1')));
+    assert.equal(slots.length, orderCount + 1);
+    assert(slots.every((slot, index) => slot === index + 1));
+  },
+
+  async tradeAndReplayWithoutStreamKey() {
+    rmSync(`${directory}/keys/subscriber.key`);
+    const { orderPort, feedPort } = await startGateway();
+    await trade(orderPort, 1, 5000);
+    const member = await logIn(orderPort, account, 1);
+    sendOrders(member, 5001, 6000);
+    await waitForMessages(member, 6000);
+    assert.deepEqual(member.messages.map(getSlot), listNumbers(6000));
+    assert.match(await logInAndOut(feedPort, { username: 'FEED' }), /^JS\|\+[^/]*$/);
+  },
+
+  async continueStoredIndexAndRebuildDamagedOne() {
+    let gateway = await startGateway();
+    await trade(gateway.orderPort, 1, 5000);
+    assert.deepEqual(await replaySlots(gateway.orderPort, 1, 5000), listNumbers(5000));
+    for (const firstSlot of [5001, 1]) {
+      await gateway.stop('SIGTERM');
+      for (const name of firstSlot === 1 ? readdirSync(gateway.indexDirectory) : []) {
+        writeFileSync(`${gateway.indexDirectory}/${name}`, 'damaged'.repeat(1000));
+      }
+      gateway = await waitForIndex(await startGateway());
+      assert(gateway.log.includes(`indexing from slot ${firstSlot}\n`));
+      assert.deepEqual(await replaySlots(gateway.orderPort, 1, 5000), listNumbers(5000));
+    }
+  },
+
+  async reportTruncatedHistoryAndKeepNumbers() {
+    const gateway = await startGateway();
+    await trade(gateway.orderPort, 1, 3);
+    const lastSlot = await removeOldHistory(gateway);
+    await trade(gateway.orderPort, 4, 4);
+    assert.deepEqual(await replaySlots(gateway.orderPort, 1, 4), [1, 2, 3, lastSlot + 1]);
+
+    const other = await waitForIndex(await startGateway(1));
+    assert.match(await exchangePackets(other.orderPort, formatLogin()), /^A.{30}\|\+[^|]*retention[^|]*$/);
+    assert.deepEqual(await replaySlots(other.orderPort, 4, 1), [lastSlot + 1]);
+    await trade(other.orderPort, 5, 5);
+  },
+};

@@ -1,0 +1,164 @@
+// A StreamTable and its IndexFile, driven as the StreamIndex drives them.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "base/error.h"
+#include "base/files.h"
+#include "gateway/messages.h"
+#include "gateway/soupbintcp.h"
+#include "gateway/stream_table.h"
+#include "harness/files.h"
+
+namespace fenceline::gateway {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint32_t kClientId = 7;
+constexpr StreamId kStreamId = make_stream_id(kClientId, StreamKind::kAnswers);
+constexpr uint64_t kRefused = 0;
+
+class StreamStorageTest : public testing::Test {
+ protected:
+  void SetUp() override { reopen_file(); }
+
+  void reopen_file(uint64_t max_bytes = 1024 * kMiB) {
+    file.reset();
+    file = std::make_unique<IndexFile>(path, max_bytes);
+    table = StreamTable({}, file->read_summary().value());
+  }
+
+  void add_orders(uint64_t first_number, uint64_t order_count) {
+    for (uint64_t index = 0; index < order_count; ++index) {
+      table.add_slot({.slot = table.get_state().next_slot,
+                      .client_id = kClientId,
+                      .order_number = first_number + index,
+                      .is_permanent_number = true});
+    }
+  }
+
+  void store_update() { ASSERT_TRUE(file->write_update(table.take_update())); }
+
+  // Returns the slot of each answer from `first_number` on.
+  Result<std::vector<uint64_t>> read_from(uint64_t first_number) {
+    reader = std::make_shared<StreamReader>(kClientId, StreamKind::kAnswers, [] {});
+    reader->set_start({first_number});
+    reader->set_suspended();
+    return continue_reading();
+  }
+
+  Result<std::vector<uint64_t>> continue_reading() {
+    std::vector<uint64_t> slots;
+    while (true) {
+      const StreamReader::Output output = reader->take_output();
+      EXPECT_LE(output.packets.size(), 2 * StreamReader::kMaxBufferedBytes);
+      for (std::string_view packets = output.packets; const auto packet = parse_packet(packets);
+           packets = skip_packets(packets, 1)) {
+        slots.push_back(parse_accepted_slot(packet->payload).value_or(kRefused));
+      }
+      if (output.error) {
+        return tl::make_unexpected(*output.error);
+      }
+      if (!output.is_suspended) {
+        return slots;
+      }
+      if (!table.attach_reader(reader)) {
+        FENCELINE_RETURN_IF_ERROR(file->fill_reader(*reader));
+      }
+    }
+  }
+
+  void expect_read_error(uint64_t first_number, ErrorCode expected_code) {
+    const Result<std::vector<uint64_t>> slots = read_from(first_number);
+    ASSERT_FALSE(slots);
+    EXPECT_EQ(slots.error().code, expected_code);
+  }
+
+  harness::TemporaryDirectory directory = harness::TemporaryDirectory::create().value();
+  std::filesystem::path path = directory.get_path() / "index.sqlite";
+  std::unique_ptr<IndexFile> file;
+  StreamTable table{{}, {}};
+  std::shared_ptr<StreamReader> reader;
+};
+
+std::vector<uint64_t> list_slots(uint64_t first_slot, uint64_t last_slot) {
+  std::vector<uint64_t> slots(last_slot + 1 - first_slot);
+  std::iota(slots.begin(), slots.end(), first_slot);
+  return slots;
+}
+
+TEST_F(StreamStorageTest, ReaderStartsAnywhereInTheFileOrInMemory) {
+  add_orders(1, 20'000);
+  store_update();
+  reopen_file();
+  add_orders(20'001, 20'000);
+  for (const uint64_t first_number : {1, 1366, 1367, 20'000, 20'001, 39'999, 40'001}) {
+    EXPECT_EQ(read_from(first_number).value(), list_slots(first_number, 40'000));
+  }
+}
+
+TEST_F(StreamStorageTest, SlowLiveReaderContinuesFromTheFile) {
+  EXPECT_THAT(read_from(1).value(), ElementsAre());
+  add_orders(1, 50'000);
+  store_update();
+  EXPECT_EQ(continue_reading().value(), list_slots(1, 50'000));
+  add_orders(50'001, 1);
+  EXPECT_THAT(continue_reading().value(), ElementsAre(50'001));
+}
+
+TEST_F(StreamStorageTest, GapIsRefusedAndTakesNoSpace) {
+  add_orders(2, 1);
+  EXPECT_THAT(read_from(1).value(), ElementsAre(kRefused, 1));
+  add_orders(5, 1);
+  EXPECT_THAT(continue_reading().value(), ElementsAre(kRefused, kRefused, 2));
+  constexpr uint64_t kLargeNumber = uint64_t{1} << 60;
+  add_orders(kLargeNumber, 1);
+  EXPECT_LT(table.get_unstored_bytes(), kKiB);
+  store_update();
+  EXPECT_THAT(read_from(kLargeNumber - 1).value(), ElementsAre(kRefused, 3));
+}
+
+TEST_F(StreamStorageTest, OrdersBeforeTheFirstIndexedSlotAreAnErrorAndNotRefused) {
+  table = StreamTable({}, {.state = {.first_slot = 100, .next_slot = 100}});
+  add_orders(10, 1);
+  expect_read_error(9, ErrorCode::kOutOfRetention);
+  store_update();
+  expect_read_error(9, ErrorCode::kOutOfRetention);
+  EXPECT_THAT(read_from(10).value(), ElementsAre(100));
+}
+
+TEST_F(StreamStorageTest, RestartedNumbersReplaceTheEarlierSeries) {
+  add_orders(1, 3);
+  store_update();
+  add_orders(1, 4);
+  store_update();
+  EXPECT_THAT(read_from(1).value(), ElementsAre(4, 5, 6, 7));
+}
+
+TEST_F(StreamStorageTest, SizeLimitDeletesTheOldestChunksAndKeepsTheNumbering) {
+  reopen_file(2 * kMiB);
+  for (uint64_t number = 1; number <= 500'000; number += 10'000) {
+    add_orders(number, 10'000);
+    store_update();
+  }
+  reopen_file();
+  EXPECT_LT(std::filesystem::file_size(path), 3 * kMiB);
+  EXPECT_EQ(table.get_end_number(kStreamId), 500'001);
+  expect_read_error(1, ErrorCode::kOutOfRetention);
+  EXPECT_EQ(read_from(450'000).value(), list_slots(450'000, 500'000));
+}
+
+TEST_F(StreamStorageTest, DamagedChunkIsDetected) {
+  add_orders(1, 100);
+  store_update();
+  file.reset();
+  std::string bytes = harness::read_file_or_empty(path);
+  bytes.at(bytes.find(view_message(AcceptedMessage(50)))) = 'J';
+  ASSERT_TRUE(write_file(path, bytes, FileAccess::kOwnerOnly));
+  reopen_file();
+  expect_read_error(1, ErrorCode::kCorrupt);
+}
+
+}  // namespace
+}  // namespace fenceline::gateway
