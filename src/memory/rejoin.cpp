@@ -109,7 +109,8 @@ Result<> Rejoin::force_vote() {
 void Rejoin::collect_metrics(Metrics& metrics) const {
   const ControlState& control = context_.state.get_published_control();
   metrics.add_gauge("waiting", control.is_waiting ? 1 : 0);
-  metrics.add_gauge("voting", control.knows_regions_of(control.epoch) ? 1 : 0);
+  metrics.add_gauge("voting",
+                    !control.is_waiting && control.knows_regions_of(control.epoch) ? 1 : 0);
   metrics.add_counter("rejoins_total", abstention_count_, {"method", "abstention"});
   metrics.add_counter("rejoins_total", disk_vote_count_, {"method", "disk"});
 }

@@ -113,7 +113,7 @@ def compute_session_answers() -> dict[str, bytes]:
         "order ciphertext": encrypt_message(order_key, SEQUENCE, associated_data, b"abc"),
         "move token": compute_token(2, 1),
         "authorization": sign_message(
-            "fenceline session authorization v2", session + b"\2\0" + token_root
+            "fenceline session authorization v2", session + b"\2\0" + token_root + bytes(8)
         ),
         "close signature": sign_message(
             "fenceline order number v2", b"\3" + digest + struct.pack("<BQ", 1, 14)

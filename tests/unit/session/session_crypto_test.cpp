@@ -58,8 +58,8 @@ TEST_F(SessionKnownAnswer, Move) {
   const SessionMove move = issuer.issue_move(ReplicaId{2});
   EXPECT_EQ(encode_hex(move.tokens.at(2)), "e01eee77f5dba327a8e95fb9927fa656");
   EXPECT_EQ(encode_hex(move.authorization.value().signature),
-            "09f6ec56890ece90de06c60d43072656d6f27b50ab86346308ddcd7c0777ca96"
-            "f34c84516545d6871bdd3f3f365684237f28ef880b307e859cc75b339097a206");
+            "9d21895066dcc60f03c2e3ca2d7d4c230a82abaee55f0f7b832b3d9cf016fb62"
+            "f91e4201582a0246c17269768346bfdc7a17244f8538cb9cd12cf33db26e430c");
 }
 
 TEST_F(SessionKnownAnswer, CloseSignature) {
