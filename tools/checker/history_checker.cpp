@@ -70,7 +70,8 @@ void HistoryChecker::check_acknowledgment(const OrderRecord& order) {
     report_violation("P6",
                      fmt::format("{} was acknowledged at slot {}, after its order {} at slot {}",
                                  describe_order(order), order.slot, last.order_number, last.slot));
-  } else if (order.slot <= preceding_slot) {
+  }
+  if (order.slot <= preceding_slot) {
     report_violation(
         "P4", fmt::format("{} took slot {}, but was submitted after slot {} was acknowledged",
                           describe_order(order), order.slot, preceding_slot));
