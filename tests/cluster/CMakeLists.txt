@@ -24,7 +24,7 @@ add_executable(library-host library_host.cpp)
 target_link_libraries(library-host PRIVATE fenceline_client OpenSSL::SSL)
 add_dependencies(cluster_library_host_test library-host)
 if(FENCELINE_SANITIZERS)
-  target_compile_definitions(cluster_library_host_test PRIVATE FENCELINE_HAS_SANITIZERS)
+  target_compile_definitions(fenceline_cluster_fixture PUBLIC FENCELINE_HAS_SANITIZERS)
 endif()
 
 target_link_libraries(cluster_stored_history_test PRIVATE fenceline_history)

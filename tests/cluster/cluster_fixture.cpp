@@ -13,7 +13,11 @@ using harness::wait_until;
 bool is_peak_run() { return std::getenv("FENCELINE_TEST_AT_PEAK") != nullptr; }
 
 Duration get_resume_limit() {
-  return is_peak_run() ? checker::kMaxWaitTime : harness::kDefaultTimeout;
+#ifdef FENCELINE_HAS_SANITIZERS
+  return harness::kDefaultTimeout;
+#else
+  return checker::kMaxWaitTime;
+#endif
 }
 
 Duration get_load_busy_poll() {

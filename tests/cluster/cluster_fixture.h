@@ -3,7 +3,7 @@
 // A failed test prints the end of each node's log.
 //
 // The load is light enough for any machine. With FENCELINE_TEST_AT_PEAK=1 in the environment it is
-// that of workloads/peak.json, and service must resume within 5 s.
+// that of workloads/peak.json.
 #pragma once
 
 #include <stdexcept>
@@ -28,7 +28,7 @@ T require_value(Result<T> result) {
 }
 
 [[nodiscard]] bool is_peak_run();
-// The longest acknowledgment gap that a test accepts while quorums are reachable.
+// The longest accepted wait with only tolerated faults: that of P5, except under a sanitizer.
 [[nodiscard]] Duration get_resume_limit();
 [[nodiscard]] Duration get_load_busy_poll();
 // Clients 0 to 7 at 500 orders/s with reads and one subscriber, or the peak load; without an end.
