@@ -28,6 +28,22 @@ yields to server threads that are woken on its core and sleeps under contention.
 on an oversubscribed machine gave a p50 of 638 ms before and 172 ms after; that is too noisy to be
 more than a hint.
 
+## 15,000 clients
+
+Two runs of `crowd_failover` had gone wrong without an explanation: one exited with code 2, and one reported 100% steal.
+The process had no descriptor left. With 2,000 clients, two leader kills and `ulimit -n 2560`, `2706372` exits with "the
+leader is unknown: no queried node answers". And when `/proc/stat` could not be opened, both counters read as 0, so
+both unsigned differences were close to 2^64. That is now an error.
+
+| Option | Verdict |
+|---|---|
+| No standby connections when the limit is low | what it did. It measures another client, and a failover still opens more links |
+| Several generator processes | rejected on paper: records and commands would need a protocol between processes |
+| `unshare(CLONE_FILES)` in each generator thread | chosen. The thread must also close its connections. Used only when needed, because TSan assumes one table |
+
+`one_gateway` and `gateways_2m`, which other entries name, never used the gateway. They are now `one_client` and
+`few_clients_2m`.
+
 ## Partitions
 
 | Option | Why not |
