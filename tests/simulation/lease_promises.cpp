@@ -18,7 +18,12 @@ size_t count_sessions(const SubscriberProcess& subscriber, const ProcessGroup& c
 void check_leases_last(Simulation& simulation, const SubscriberProcess& subscriber,
                        const ProcessGroup& clients) {
   simulation.run_for(kLeaseCloseTimeout);
-  if (const size_t count = count_sessions(subscriber, clients, SessionCloseCause::kLeaseExpired)) {
+  // A client that restarted as read-only no longer renews the session of its previous process.
+  ProcessGroup holders = clients;
+  std::erase_if(holders, [](const Process* client) {
+    return client->get_metric("opened_sessions_total") == 0;
+  });
+  if (const size_t count = count_sessions(subscriber, holders, SessionCloseCause::kLeaseExpired)) {
     simulation.get_history().report_violation("P5: the sessions of {} live clients expired", count);
   }
 }
