@@ -13,6 +13,11 @@
 
 namespace fenceline::config {
 
+// A generation's number is at least the Unix time of its start in seconds, and its first term is
+// that number times this. Both then exceed those of a history of which no copy is left.
+inline constexpr uint64_t kMaxTermsPerSecond = 1000;
+inline constexpr uint64_t kMinGenerationNumber = 1'000'000'000;
+
 // The prefix of an earlier generation's history that is proven equal in a later generation.
 struct SharedPrefix {
   uint64_t generation = 0;
@@ -50,10 +55,12 @@ inline constexpr uint8_t kOperatorBatchTag = 0x80;
   return wire::encode(kOperatorBatchTag, change);
 }
 
-// Returns the encoded, unverified change, or nullopt if `batch` is of another kind.
-[[nodiscard]] inline std::optional<ByteView> decode_operator_batch(ByteView batch) {
-  return !batch.empty() && batch.front() == kOperatorBatchTag ? std::optional(batch.subspan(1))
-                                                              : std::nullopt;
+// Returns the encoded, unverified change, or nullopt if `batch` is of another kind. A term of
+// generation 0 has no operator batch: it may be from release 0.1.0, which skipped those bytes.
+[[nodiscard]] inline std::optional<ByteView> decode_operator_batch(uint64_t term, ByteView batch) {
+  const bool is_operator_batch = term >= kMinGenerationNumber * kMaxTermsPerSecond &&
+                                 !batch.empty() && batch.front() == kOperatorBatchTag;
+  return is_operator_batch ? std::optional(batch.subspan(1)) : std::nullopt;
 }
 
 }  // namespace fenceline::config

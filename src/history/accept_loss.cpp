@@ -136,11 +136,12 @@ class GenerationChange {
     for (const Result<NodeSource>& node : nodes_) {
       if (node) {
         highest = std::max({highest, get_generation(*node).min_next_number,
-                            node->view.get_table().epoch.term / kMaxTermsPerSecond});
+                            node->view.get_table().epoch.term / config::kMaxTermsPerSecond});
       }
     }
     const int64_t unix_seconds = options_.now.time_since_epoch() / std::chrono::seconds(1);
-    return std::max<uint64_t>(highest + 1, std::max<int64_t>(unix_seconds, 0));
+    return std::max<uint64_t>(highest + 1,
+                              std::max<int64_t>(unix_seconds, config::kMinGenerationNumber));
   }
 
   [[nodiscard]] Result<> check_node_count(size_t required_count) const {

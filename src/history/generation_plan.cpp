@@ -161,7 +161,7 @@ Result<GenerationPlan> plan_generation(ClusterSnapshot& snapshot, uint64_t numbe
                  .last_checkpoint_slot = snapshot.get_newest_checkpoint().seek_key,
                  .last_kept_time = machine.get_timestamp()};
 
-  const uint64_t first_term = number * kMaxTermsPerSecond;
+  const uint64_t first_term = number * config::kMaxTermsPerSecond;
   std::vector<config::RegistryChange> changes =
       list_missing_changes(log, machine.get_registry_number(), plan.report);
   changes.push_back(

@@ -9,10 +9,6 @@
 
 namespace fenceline::history {
 
-// A generation's number is at least the Unix time of its start in seconds, and its first term is
-// that number times this. Both then exceed those of a history of which no copy is left.
-inline constexpr uint64_t kMaxTermsPerSecond = 1000;
-
 struct LossReport {
   uint64_t generation = 0;
   uint64_t last_kept_slot = 0;

@@ -95,13 +95,13 @@ std::optional<ClockStatement> PeerTable::publish_status(uint64_t applied_batch_c
   const TimePoint now = context_.host.get_time();
   const WallTime wall_time = context_.host.get_wall_time();
   if (status_ && now < next_status_time_ && capacity == status_->capacity &&
+      status_->clock.generation == context_.state.get_generation() &&
       std::chrono::abs(wall_time - status_->clock.time) < kStatusInterval) {
     return std::nullopt;
   }
   next_status_time_ = now + kStatusInterval;
-  // The offset outranks every statement of an abandoned history, which a leader could replay.
-  const uint64_t batch_count = (context_.state.get_generation() << 24) + applied_batch_count;
-  status_ = PeerStatus{context_.get_signer().sign_clock(batch_count, wall_time, lease_time),
+  status_ = PeerStatus{context_.get_signer().sign_clock(applied_batch_count, wall_time, lease_time,
+                                                        context_.state.get_generation()),
                        context_.state.get_entry_count(), capacity};
   on_status({}, context_.self, *status_);
   for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {

@@ -25,14 +25,15 @@ struct ReplicaSignature {
 // A replica's clock. The statements of a witness quorum bound the log's time; see LogClock.
 struct ClockStatement {
   ReplicaId replica;
-  // The batches that the replica had applied, plus 2^24 times the history generation. A statement
-  // replaces only one with a lower count.
+  // The batches that the replica had applied. A statement replaces only one with a lower count.
   uint64_t batch_count = 0;
   WallTime time;
   // How long the replica has seen the log commit; see LogClock::lease_time.
   Duration lease_time{};
+  // The only history generation in which the statement is valid.
+  uint64_t generation = 0;
   ReplicaSignature signature;
-  FENCELINE_FIELDS(replica, batch_count, time, lease_time, signature)
+  FENCELINE_FIELDS(replica, batch_count, time, lease_time, generation, signature)
 };
 
 struct BundleSignature {

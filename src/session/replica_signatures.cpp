@@ -10,7 +10,7 @@ constexpr std::string_view kBundleDomain = "fenceline bundle v2";
 
 Bytes encode_clock(const config::ClusterId& cluster, const ClockStatement& statement) {
   return wire::encode(cluster, statement.replica, statement.batch_count, statement.time,
-                      statement.lease_time);
+                      statement.lease_time, statement.generation);
 }
 
 Bytes encode_bundle(const config::ClusterId& cluster, const Bundle& bundle,
@@ -21,9 +21,9 @@ Bytes encode_bundle(const config::ClusterId& cluster, const Bundle& bundle,
 
 }  // namespace
 
-ClockStatement ReplicaSigner::sign_clock(uint64_t batch_count, WallTime time,
-                                         Duration lease_time) const {
-  ClockStatement statement{self_, batch_count, time, lease_time};
+ClockStatement ReplicaSigner::sign_clock(uint64_t batch_count, WallTime time, Duration lease_time,
+                                         uint64_t generation) const {
+  ClockStatement statement{self_, batch_count, time, lease_time, generation};
   statement.signature = sign_message(kClockDomain, encode_clock(config_.id, statement));
   return statement;
 }

@@ -13,7 +13,7 @@ class ReplicaSigner {
       : config_(config), self_(self), key_(key) {}
 
   [[nodiscard]] ClockStatement sign_clock(uint64_t batch_count, WallTime time,
-                                          Duration lease_time = {}) const;
+                                          Duration lease_time = {}, uint64_t generation = 0) const;
   // The value for `bundle.signature`.
   [[nodiscard]] BundleSignature sign_bundle(const Bundle& bundle,
                                             std::optional<uint64_t> signing_term) const;

@@ -61,7 +61,7 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   if (batch.empty()) {
     return true;
   }
-  if (const std::optional<ByteView> change = config::decode_operator_batch(batch)) {
+  if (const std::optional<ByteView> change = config::decode_operator_batch(term, batch)) {
     return apply_registry_change({.payload = *change}, observer);
   }
   if (version1::has_version(batch) && !has_clock_quorum()) {
@@ -99,7 +99,8 @@ bool StateMachine::is_clock_quorum(std::span<const ClockStatement> statements) c
 }
 
 bool StateMachine::verify_clock(const ClockStatement& statement) const {
-  return state_.replica_keys.verify_clock(config_, statement);
+  return statement.generation == state_.generation &&
+         state_.replica_keys.verify_clock(config_, statement);
 }
 
 void StateMachine::apply_header(const BatchHeader& header, StateObserver& observer) {

@@ -49,7 +49,7 @@ class FalseLeaseTime final : public faulty::Lie {
     const faulty::LieContext& context = get_context();
     if (clock.replica == context.self) {
       clock = sequencer::ReplicaSigner(context.config, context.self, context.key)
-                  .sign_clock(clock.batch_count, clock.time, lease_time_);
+                  .sign_clock(clock.batch_count, clock.time, lease_time_, clock.generation);
     }
   }
 

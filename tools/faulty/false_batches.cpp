@@ -59,7 +59,7 @@ class FalseBatches final : public Lie {
     const LieContext& context = get_context();
     if (clock.replica == context.self) {
       clock = sequencer::ReplicaSigner(context.config, context.self, context.key)
-                  .sign_clock(clock.batch_count, clock.time + kClockLead);
+                  .sign_clock(clock.batch_count, clock.time + kClockLead, {}, clock.generation);
     }
   }
 

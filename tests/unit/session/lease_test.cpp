@@ -40,6 +40,14 @@ class LeaseTest : public testing::Test, public LogFixture {
   SessionWriter alice = open_session(kAlice, lease_key);
 };
 
+TEST_F(LeaseTest, ClocksOfAnAbandonedHistoryExpireNoLease) {
+  apply_entries({make_registry_entry({1, config::StartGeneration{7}})});
+  ASSERT_EQ(state.get_generation(), 7);
+  // A leader replays what correct replicas stated in generation 0, a day after the backup.
+  set_lease_time(24h);
+  EXPECT_EQ(state.get_lease_time(), 0s);
+}
+
 TEST_F(LeaseTest, NoOrderCommitsAfterTheExpiry) {
   SessionWriter unleased(kBob, 1);
   apply_entries({unleased.make_move(), alice.make_orders()});

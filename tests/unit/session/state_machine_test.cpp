@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "config/config_signatures.h"
+#include "config/generation.h"
 #include "log_fixture.h"
 
 namespace fenceline::sequencer::log_fixture {
@@ -239,6 +240,15 @@ TEST_F(StateMachineTest, RejectsDamagedCheckpointWithoutChange) {
   ++checkpoint[0];
   EXPECT_FALSE(state.restore_checkpoint(checkpoint));
   EXPECT_EQ(state.get_entry_count(), 1U);
+}
+
+// Release 0.1.0 skipped such a batch, so its replicas went on to sequence the client's orders.
+TEST_F(StateMachineTest, OperatorBatchInATermOfVersion1HasNoEffect) {
+  const Bytes batch = config::encode_operator_batch(
+      config::sign_statement(config::RegistryChange{1, config::RevokeClient{kAlice}}, config.id,
+                             get_cluster().keys.at(kOperatorPrincipal)));
+  EXPECT_FALSE(apply_batch(batch));
+  EXPECT_TRUE(state.find_client(kAlice)->is_registered);
 }
 
 }  // namespace
