@@ -32,8 +32,8 @@ Only the last one was built. The others were rejected by argument, so they have 
   then still splice.
 - **A diverged node keeps its data.** Truncating it automatically would delete the only copy of the abandoned orders.
 - **Closing the sessions is not enough.** A lying leader could replay a signed opening of the abandoned history, and
-  all orders behind it, so the authorization covers the generation. A replayed clock statement would have
-  outranked its replica's new ones, so their counts rise with the generation.
+  all orders behind it, so the authorization covers the generation. So does a clock statement, whose
+  replay would have outranked its replica's new ones and [expired leases](second-review.md).
 
 ## Logins at the gateway
 
