@@ -59,6 +59,8 @@ void ClientProcess::reconnect() {
 void ClientProcess::close_session() {
   if (prepare_call()) {
     write_trace("closes its session");
+    environment_.history.get_sessions().record_cause(get_index(),
+                                                     SessionCloseCause::kClosedByClient);
     core_->close_session();
   }
 }
@@ -82,6 +84,7 @@ wire::Endpoint* ClientProcess::create_endpoint() {
   options.should_resume = incarnation_++ > 0;
   if (!is_read_only_) {
     session_timer_ = start_timer(checker::Operation::kSession);
+    environment_.history.get_sessions().record_start(get_index(), lease_ != nullptr);
   }
   options.on_ready = [this](uint64_t last_order_number) {
     session_timer_.reset();
@@ -121,6 +124,10 @@ wire::Endpoint* ClientProcess::create_endpoint() {
 }
 
 void ClientProcess::destroy_endpoint() {
+  if (lease_) {
+    environment_.history.get_sessions().record_cause(get_index(),
+                                                     SessionCloseCause::kClosedByClient);
+  }
   core_.reset();
   shared_links_.reset();
   session_timer_.reset();

@@ -202,6 +202,8 @@ TEST_F(LeaseScenario, AbortInAnOutageRefusesTheUnsentOrders) {
   client.submit_orders(1);
   simulation.run_for(3s);
   client.submit_orders(1);
+  simulation.get_history().get_sessions().record_cause(client.get_index(),
+                                                       SessionCloseCause::kClosedByClient);
   client.get_core().abort_session();
   run_outage(nodes);
   EXPECT_EQ(simulation.get_history().get_orders().at(1).status, OrderStatus::kRefused);

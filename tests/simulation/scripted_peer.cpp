@@ -1,5 +1,7 @@
 #include "simulation/scripted_peer.h"
 
+#include "session/client_protocol.h"
+
 namespace fenceline::simulation {
 
 void ScriptedPeer::send_frame(Principal node, Bytes frame) {
@@ -10,8 +12,20 @@ void ScriptedPeer::send_frame(Principal node, Bytes frame) {
       (node.role == Role::kReplica ? config_.replicas : config_.memory_nodes).at(node.index);
   const bool is_client = get_principal().role == Role::kClient;
   connect(node, is_client ? target.get_client_address() : target.get_address(), target.key);
+  record_revocation(frame);
   unsent_frames_[node].push_back(std::move(frame));
   request_round();
+}
+
+void ScriptedPeer::record_revocation(ByteView frame) {
+  const auto record_action = [this](const auto& action) {
+    if constexpr (requires { action.client; }) {
+      sessions_.record_cause(action.client.value, SessionCloseCause::kRevoked);
+    }
+  };
+  if (const auto request = faulty::decode_frame<sequencer::RegistryChangeRequest>(frame)) {
+    std::visit(record_action, request->change.statement.action);
+  }
 }
 
 void ScriptedPeer::stop_reading() {

@@ -10,7 +10,9 @@ namespace fenceline::simulation {
 class ScriptedPeer final : public Process, private wire::Endpoint {
  public:
   ScriptedPeer(const Environment& environment, ProcessIdentity identity)
-      : Process(environment.network, std::move(identity)), config_(environment.config) {}
+      : Process(environment.network, std::move(identity)),
+        config_(environment.config),
+        sessions_(environment.history.get_sessions()) {}
 
   // Dials `node` if need be, and sends once the link is up. A stopped peer sends nothing.
   void send_frame(Principal node, Bytes frame);
@@ -47,6 +49,7 @@ class ScriptedPeer final : public Process, private wire::Endpoint {
   [[nodiscard]] size_t get_lost_link_count() const { return lost_link_count_; }
 
  private:
+  void record_revocation(ByteView frame);
   wire::Endpoint* create_endpoint() override { return this; }
   void destroy_endpoint() override;
 
@@ -56,6 +59,7 @@ class ScriptedPeer final : public Process, private wire::Endpoint {
   TimePoint poll() override;
 
   const config::ClusterConfig& config_;
+  SessionChecker& sessions_;
   bool is_reading_ = true;
   size_t lost_link_count_ = 0;
   std::map<wire::LinkId, Principal> links_;

@@ -29,6 +29,7 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
   options.on_order = [this](const DeliveredOrder& order) { record_delivery(order); };
   options.on_session_event = [this](const SessionEvent& event) {
     session_events_[event.client_id] = event;
+    environment_.history.get_sessions().record_event(select_session_stream(), event);
   };
   options.on_error = [this](const Error& error) {
     write_trace("error: " + error.message);
@@ -42,6 +43,7 @@ void SubscriberProcess::destroy_endpoint() {
   core_.reset();
   pending_read_count_ = 0;
   error_.reset();
+  session_stream_ = {};
 }
 
 void SubscriberProcess::on_round_end() {
@@ -53,6 +55,15 @@ void SubscriberProcess::on_round_end() {
 void SubscriberProcess::record_delivery(const DeliveredOrder& order) {
   next_slot_ = order.slot + 1;
   environment_.history.record_delivery(stream_index_, order);
+  environment_.history.get_sessions().record_order(select_session_stream(), order);
+}
+
+SessionStream& SubscriberProcess::select_session_stream() {
+  const uint64_t generation = core_->get_generation().value_or(0);
+  if (session_stream_.generation != generation) {
+    session_stream_ = {generation};
+  }
+  return session_stream_;
 }
 
 }  // namespace fenceline::simulation

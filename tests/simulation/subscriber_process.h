@@ -35,6 +35,7 @@ class SubscriberProcess final : public Process {
   void destroy_endpoint() override;
   void on_round_end() override;
   void record_delivery(const DeliveredOrder& order);
+  [[nodiscard]] SessionStream& select_session_stream();
 
   Environment environment_;
   config::ClusterConfig config_;
@@ -44,6 +45,7 @@ class SubscriberProcess final : public Process {
   size_t pending_read_count_ = 0;
   std::optional<Error> error_;
   std::map<uint32_t, SessionEvent> session_events_;
+  SessionStream session_stream_;
   std::unique_ptr<client::SubscriberCore> core_;
 };
 
