@@ -70,8 +70,8 @@ void AsyncWriter::cancel_request() {
     ::syscall(SYS_io_destroy, std::exchange(context_, 0));
   }
   write_in_flight_.reset();
-  // The recovery of the next store can replace the file.
-  file_name_.clear();
+  // The recovery of the next store can replace the files.
+  open_files_.clear();
 }
 
 bool AsyncWriter::start_write(const DiskRequest& request) {
@@ -80,10 +80,9 @@ bool AsyncWriter::start_write(const DiskRequest& request) {
       (context_ == 0 && ::syscall(SYS_io_setup, 1, &context_) != 0)) {
     return false;
   }
-  select_file(request.file_name);
   std::copy(request.data.begin(), request.data.end(), buffer.begin());
   iocb control{.aio_lio_opcode = IOCB_CMD_PWRITE,
-               .aio_fildes = static_cast<uint32_t>(file_.get()),
+               .aio_fildes = static_cast<uint32_t>(get_descriptor(request.file_name)),
                .aio_buf = reinterpret_cast<uintptr_t>(buffer.data()),
                .aio_nbytes = request.data.size(),
                .aio_offset = static_cast<int64_t>(request.offset),
@@ -93,13 +92,16 @@ bool AsyncWriter::start_write(const DiskRequest& request) {
   return ::syscall(SYS_io_submit, context_, 1L, &controls) == 1;
 }
 
-void AsyncWriter::select_file(const std::string& file_name) {
-  const TimePoint now = std::chrono::steady_clock::now();
-  if (file_name != file_name_ || now >= reopen_time_) {
-    file_name_ = file_name;
-    file_ = directory_.open_file(file_name, O_WRONLY | O_DSYNC | O_DIRECT);
+int AsyncWriter::get_descriptor(const std::string& file_name) {
+  if (const TimePoint now = std::chrono::steady_clock::now(); now >= reopen_time_) {
+    open_files_.clear();
     reopen_time_ = now + kReopenInterval;
   }
+  const auto [file, is_new] = open_files_.try_emplace(file_name);
+  if (is_new) {
+    file->second = directory_.open_file(file_name, O_WRONLY | O_DSYNC | O_DIRECT);
+  }
+  return file->second.get();
 }
 
 }  // namespace fenceline::storage

@@ -39,15 +39,14 @@ class AsyncWriter {
   };
 
   [[nodiscard]] bool start_write(const DiskRequest& request);
-  void select_file(const std::string& file_name);
+  [[nodiscard]] int get_descriptor(const std::string& file_name);
 
   const PosixDirectory& directory_;
   const FileDescriptor& completion_event_;
   DiskWorker& fallback_worker_;
   // Created on first use, because destroying one takes tens of milliseconds.
   aio_context_t context_ = 0;
-  std::string file_name_;
-  FileDescriptor file_;
+  std::map<std::string, FileDescriptor> open_files_;
   TimePoint reopen_time_;
   TransferBuffer buffer_;
   std::optional<Write> write_in_flight_;

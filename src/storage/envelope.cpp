@@ -27,7 +27,7 @@ Bytes encode_envelope(std::string_view name, ByteView contents, uint32_t version
   return output;
 }
 
-Result<ByteView> decode_envelope(std::string_view name, ByteView input) {
+Result<Envelope> decode_envelope(std::string_view name, ByteView input) {
   Magic magic{};
   uint32_t version = 0;
   ByteView contents;
@@ -37,13 +37,13 @@ Result<ByteView> decode_envelope(std::string_view name, ByteView input) {
           compute_checksum(name, input.first(wire::get_encoded_size(magic, version, contents)))) {
     return make_error(ErrorCode::kCorrupt, "{} is truncated or fails its checksum", name);
   }
-  if (version != kFormatVersion) {
+  if (version > kFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{} has disk format version {}, but this program reads version {}; run the "
-                      "release that wrote it",
+                      "{} has disk format version {}, but this program reads up to version {}; "
+                      "run the release that wrote it",
                       name, version, kFormatVersion);
   }
-  return contents;
+  return Envelope{version, contents};
 }
 
 }  // namespace fenceline::storage

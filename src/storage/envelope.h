@@ -12,14 +12,19 @@
 namespace fenceline::storage {
 
 // The version of every file of a store. Segments have the version of their manifest.
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 // `name` seeds the checksum, so a file that was copied over another does not decode.
 [[nodiscard]] Bytes encode_envelope(std::string_view name, ByteView contents,
                                     uint32_t version = kFormatVersion);
 
-// Returns the contents, which point into `input`. Fails with kCorrupt, or with kInvalidArgument for
-// an intact envelope of another version.
-[[nodiscard]] Result<ByteView> decode_envelope(std::string_view name, ByteView input);
+struct Envelope {
+  uint32_t version = 0;
+  ByteView contents;
+};
+
+// The contents point into `input`. Fails with kCorrupt, or with kInvalidArgument for an intact
+// envelope of a later version.
+[[nodiscard]] Result<Envelope> decode_envelope(std::string_view name, ByteView input);
 
 }  // namespace fenceline::storage

@@ -4,13 +4,12 @@
 #include <atomic>
 
 #include "base/error.h"
-#include "storage/envelope.h"
 
 namespace fenceline::storage {
 namespace {
 
-// "MARK", then the format version.
-constexpr uint64_t kMagicValue = 0x4b52414dU | uint64_t{kFormatVersion} << 32;
+// "MARK", then the version of the mark's layout.
+constexpr uint64_t kMagicValue = 0x4b52414dU | uint64_t{1} << 32;
 constexpr size_t kHeaderBytes = kPageBytes;
 
 std::atomic_ref<uint64_t> get_word(MutableByteView file, size_t index) {

@@ -1,7 +1,6 @@
 #include "storage/log_scanner.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/error.h"
 
@@ -11,11 +10,6 @@ namespace {
 constexpr size_t kChunkBytes = kMiB;
 // Chunks of the tail overlap by this much, so that each trailer lies wholly within one.
 constexpr size_t kChunkOverlapBytes = 2 * kPageBytes;
-
-bool is_all_zeros(ByteView bytes) {
-  return bytes.empty() ||
-         (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
-}
 
 }  // namespace
 

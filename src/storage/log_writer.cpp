@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "storage/partial_page.h"
 
 namespace fenceline::storage {
 namespace {
@@ -78,19 +79,24 @@ TimePoint LogWriter::poll(TimePoint now, Position allocated_end) {
   }
   TimePoint deadline = kNoDeadline;
   // During a sync the open group keeps growing; a completion causes another poll.
-  if (!open_group_.bytes.empty() && closed_groups_.empty()) {
-    if (is_sync_due(now)) {
-      close_group(get_trailer_end());
-      stage_groups(now);
+  if (!is_write_in_flight_ && closed_groups_.empty()) {
+    const bool is_close_requested = requested_sync_position_ > open_group_.begin;
+    if (is_close_requested || is_sync_due(now)) {
+      if (is_close_requested || open_group_.bytes.size() > kMaxPartialPageBytes) {
+        close_group(get_trailer_end());
+        stage_groups(now);
+      } else {
+        submit_partial_page(now);
+      }
       next_background_sync_time_ = now + background_sync_interval_;
-    } else {
+    } else if (durable_position_ < get_append_position()) {
       deadline = next_background_sync_time_;
     }
   }
-  if (!is_write_in_flight_ && !closed_groups_.empty() &&
-      !prewriter_.is_blocking(closed_groups_.front().get_end())) {
-    retry_.record_submission(now);
-    submit_oldest_group();
+  if (!is_write_in_flight_ && !closed_groups_.empty()) {
+    if (const Group& group = closed_groups_.front(); !prewriter_.is_blocking(group.get_end())) {
+      submit_write(now, layout_.make_write_request(group.begin, group.bytes), group.get_end());
+    }
   }
   prewriter_.poll(now, get_append_position(), allocated_end);
   return deadline;
@@ -115,7 +121,8 @@ Position LogWriter::get_trailer_end() const {
 
 void LogWriter::close_group(Position end) {
   trailer_bytes_ += end - get_append_position();
-  append_trailer(open_group_.bytes, durable_position_, get_append_position(), end, layout_.salt);
+  append_trailer(open_group_.bytes, get_readable_position(), get_append_position(), end,
+                 layout_.salt);
   closed_groups_.push_back(std::exchange(open_group_, {.begin = end}));
   if (!spare_buffers_.empty()) {
     open_group_.bytes = std::move(spare_buffers_.back());
@@ -125,44 +132,61 @@ void LogWriter::close_group(Position end) {
 
 bool LogWriter::is_sync_due(TimePoint now) const {
   return committed_position_ < requested_commit_position_ ||
-         requested_sync_position_ > open_group_.begin || now >= next_background_sync_time_;
+         (durable_position_ < get_append_position() && now >= next_background_sync_time_);
 }
 
-void LogWriter::submit_oldest_group() {
+void LogWriter::submit_write(TimePoint now, DiskRequest request, Position end) {
   is_write_in_flight_ = true;
-  const Group& group = closed_groups_.front();
-  DiskRequest request = layout_.make_write_request(group.begin, group.bytes);
+  retry_.record_submission(now);
   request.is_urgent = is_sync_urgent_;
   disk_.submit(DiskQueue::kCommit, std::move(request),
-               [this](const Result<Bytes>& result) { complete_write(result); });
+               [this, end](const Result<Bytes>& result) { complete_write(result, end); });
 }
 
-void LogWriter::complete_write(const Result<Bytes>& result) {
+void LogWriter::submit_partial_page(TimePoint now) {
+  encode_partial_page(partial_page_slot_, open_group_.begin, open_group_.bytes, layout_.salt);
+  submit_write(now,
+               {.operation = DiskOperation::kWrite,
+                .file_name = kPartialPageFileName,
+                .offset = next_slot_index_ * kPageBytes,
+                .data = partial_page_slot_},
+               get_append_position());
+}
+
+void LogWriter::complete_write(const Result<Bytes>& result, Position end) {
   is_write_in_flight_ = false;
   if (!result) {
     retry_.record_failure(result.error());
     return;
   }
   retry_.record_success();
-  Group& group = closed_groups_.front();
   ++sync_count_;
+  // Only a closed group ends at a page boundary.
+  if (end % kPageBytes == 0) {
+    release_oldest_group();
+  } else {
+    next_slot_index_ = (next_slot_index_ + 1) % kPartialPageSlotCount;
+  }
+  durable_position_ = end;
+  mark_.record_durable_position(durable_position_);
+  if (durable_position_ > committed_position_) {
+    unstaged_bytes_ += durable_position_ - committed_position_;
+    committed_position_ = durable_position_;
+  }
+}
+
+void LogWriter::release_oldest_group() {
+  Group& group = closed_groups_.front();
   synced_bytes_ += group.bytes.size();
   if (is_sync_urgent_) {
     prewriter_.record_commit(group.bytes.size());
   }
-  durable_position_ = group.get_end();
   if (spare_buffers_.size() < kMaxSpareBufferCount &&
       group.bytes.capacity() <= kMaxSpareBufferBytes) {
     group.bytes.clear();
     spare_buffers_.push_back(std::move(group.bytes));
   }
   closed_groups_.pop_front();
-
-  mark_.record_durable_position(durable_position_);
-  if (durable_position_ > committed_position_) {
-    unstaged_bytes_ += durable_position_ - committed_position_;
-    committed_position_ = durable_position_;
-  }
 }
 
 // Records that do not fit in the ring are committed when it drains or when they are synced. With

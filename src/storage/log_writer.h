@@ -1,8 +1,10 @@
 // Group commit. Appended records collect in an open group; a trailer closes the group at a page
 // boundary, and one synced write stores it. Groups share no page, and one is in flight at a time.
+// A group that would leave much of its page empty stays open, and is synced to the partial-page
+// file.
 //
-// Invariant: durable position <= committed position <= append position, and the mark covers both
-// of the former before a getter returns them.
+// Invariant: readable position <= durable position <= committed position <= append position, and
+// the mark covers the first three before a getter returns them.
 // Thread: the store's.
 #pragma once
 
@@ -28,7 +30,7 @@ class LogWriter {
   [[nodiscard]] std::optional<Position> append(std::initializer_list<ByteView> parts,
                                                AppendPriority priority, Position allocated_end);
   void request_commit() { requested_commit_position_ = get_append_position(); }
-  // Syncs the records below `position` without the delay of Durability::kMemory.
+  // Makes the records below `position` readable without delay.
   void request_sync(Position position);
   TimePoint poll(TimePoint now, Position allocated_end);
 
@@ -36,6 +38,10 @@ class LogWriter {
   [[nodiscard]] Position get_append_position() const { return open_group_.get_end(); }
   [[nodiscard]] Position get_committed_position() const { return committed_position_; }
   [[nodiscard]] Position get_durable_position() const { return durable_position_; }
+  // The records below it are durable in the segments.
+  [[nodiscard]] Position get_readable_position() const {
+    return align_down(durable_position_, kPageBytes);
+  }
   [[nodiscard]] const RetryState& get_retry_state() const { return retry_; }
   [[nodiscard]] const Prewriter& get_prewriter() const { return prewriter_; }
   void collect_metrics(Metrics& metrics) const;
@@ -51,8 +57,11 @@ class LogWriter {
   [[nodiscard]] Position get_trailer_end() const;
   void close_group(Position end);
   [[nodiscard]] bool is_sync_due(TimePoint now) const;
-  void submit_oldest_group();
-  void complete_write(const Result<Bytes>& result);
+  // `request` makes the log durable up to `end`.
+  void submit_write(TimePoint now, DiskRequest request, Position end);
+  void submit_partial_page(TimePoint now);
+  void complete_write(const Result<Bytes>& result, Position end);
+  void release_oldest_group();
   void stage_groups(TimePoint now);
   // Returns whether all of `group` is committed.
   bool stage_group(const Group& group);
@@ -67,6 +76,8 @@ class LogWriter {
   std::deque<Group> closed_groups_;
   Group open_group_;
   std::vector<Bytes> spare_buffers_;
+  Bytes partial_page_slot_;
+  size_t next_slot_index_ = 0;
   bool is_write_in_flight_ = false;
   Position committed_position_;
   Position durable_position_;

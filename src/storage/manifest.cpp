@@ -39,9 +39,13 @@ Bytes encode_manifest(const Manifest& manifest) {
 }
 
 Result<Manifest> decode_manifest(ByteView input) {
-  const Result<ByteView> contents = decode_envelope(kEnvelopeName, input);
-  FENCELINE_RETURN_IF_ERROR(contents);
-  std::optional<Manifest> manifest = wire::decode<Manifest>(*contents);
+  const Result<Envelope> envelope = decode_envelope(kEnvelopeName, input);
+  FENCELINE_RETURN_IF_ERROR(envelope);
+  Bytes fields = copy_bytes(envelope->contents);
+  if (envelope->version == 1) {
+    wire::append_encoded(fields, Manifest().has_partial_page_file);
+  }
+  std::optional<Manifest> manifest = wire::decode<Manifest>(fields);
   if (!manifest || !is_consistent(*manifest)) {
     return make_error(ErrorCode::kCorrupt, "the manifest is malformed");
   }

@@ -41,8 +41,11 @@ struct Manifest {
   // In ascending order.
   std::vector<LogGap> gaps;
   Bytes metadata;
+  // False until the first recovery, and absent in format version 1.
+  bool has_partial_page_file = false;
   FENCELINE_FIELDS(sequence, cluster_id, node, layout, condition, mark_identifier, first_segment,
-                   end_segment, durable_position, replay_position, gaps, metadata)
+                   end_segment, durable_position, replay_position, gaps, metadata,
+                   has_partial_page_file)
 
   [[nodiscard]] Position get_first_position() const { return first_segment * layout.segment_bytes; }
   [[nodiscard]] Position get_allocated_end() const { return end_segment * layout.segment_bytes; }

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "storage/disk.h"
 #include "wire/codec.h"
@@ -62,6 +63,11 @@ size_t peek_unpadded_size(ByteView input) {
   const bool is_data = input.size() > kKindOffset &&
                        static_cast<RecordKind>(input[kKindOffset]) == RecordKind::kData;
   return is_data ? peek_record_size(input) : kMinTrailerBytes;
+}
+
+bool is_all_zeros(ByteView bytes) {
+  return bytes.empty() ||
+         (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
 }
 
 std::optional<Record> decode_record(ByteView input, Position position, uint64_t salt) {

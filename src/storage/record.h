@@ -48,6 +48,9 @@ void append_trailer(Bytes& output, Position durable_position, Position position,
 // The same without the zeros with which a trailer ends.
 [[nodiscard]] size_t peek_unpadded_size(ByteView input);
 
+// Whether `bytes` are as a store allocated them.
+[[nodiscard]] bool is_all_zeros(ByteView bytes);
+
 // Decodes the record at the start of `input`. Returns nullopt if it is incomplete or invalid.
 [[nodiscard]] std::optional<Record> decode_record(ByteView input, Position position, uint64_t salt);
 

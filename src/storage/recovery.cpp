@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "storage/log_scanner.h"
+#include "storage/partial_page.h"
 
 namespace fenceline::storage {
 namespace {
@@ -89,9 +90,22 @@ DiskCondition compare_with_mark(const RecoveredStore& store) {
   return store.mark.get_identifier() == 0 ? DiskCondition::kMarkMissing : DiskCondition::kOld;
 }
 
-// Sets store.log_end, after extending the log with what the runtime file holds beyond it.
-Result<> find_log_end(LogScanner& scanner, RecoveredStore& store) {
+// Whether `page` continues a log that ends at `end`. A short segment must remain evidence of
+// damage.
+bool can_restore_page(const RecoveredStore& store, const PartialPage& page, Position end) {
+  const LogLayout& layout = store.manifest.layout;
+  const auto file = store.files.find(get_segment_file_name(layout.get_segment(end)));
+  return page.begin <= end && end < page.get_end() && file != store.files.end() &&
+         file->second >= layout.segment_bytes;
+}
+
+// Sets store.log_end, after extending the log with what `page` and the runtime file hold beyond it.
+Result<> find_log_end(LogScanner& scanner, RecoveredStore& store, const PartialPage& page) {
   Result<Position> end = scanner.scan_records(store.manifest.replay_position);
+  if (end && can_restore_page(store, page, *end)) {
+    FENCELINE_RETURN_IF_ERROR(scanner.overwrite_bytes(page.begin, page.records));
+    end = scanner.scan_records(*end);
+  }
   if (end && is_own_mark(store) &&
       store.mark.get_committed_position() <= store.manifest.get_allocated_end()) {
     const Bytes staged = store.mark.read_staged_bytes(*end);
@@ -165,24 +179,34 @@ Result<> add_segment(Disk& disk, Manifest& manifest) {
 }
 
 // A disk that reaches its mark has lost nothing, whatever follows the end of its log.
-DiskCondition classify_disk(const RecoveredStore& store, const LogTail& tail) {
+DiskCondition classify_disk(const RecoveredStore& store, const LogTail& tail,
+                            const LoadedPartialPage& partial_page) {
   const DiskCondition condition = compare_with_mark(store);
   const bool is_end_plausible =
-      condition == DiskCondition::kCurrent || (tail.is_readable && tail.is_torn_or_empty);
-  return is_end_plausible && store.log_end >= store.manifest.durable_position
-             ? condition
-             : DiskCondition::kDamaged;
+      condition == DiskCondition::kCurrent ||
+      (tail.is_readable && tail.is_torn_or_empty && !partial_page.is_damaged);
+  const Position durable_position =
+      std::max(store.manifest.durable_position, partial_page.newest.get_end());
+  return is_end_plausible && store.log_end >= durable_position ? condition
+                                                               : DiskCondition::kDamaged;
 }
 
 Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_index) {
   Manifest& manifest = store.manifest;
   LogScanner scanner(disk, manifest);
-  FENCELINE_RETURN_IF_ERROR(find_log_end(scanner, store));
+  // The file exists before a manifest lists it, so a listed file that is missing is damage.
+  const bool had_partial_page_file = std::exchange(manifest.has_partial_page_file, true);
+  if (!had_partial_page_file) {
+    FENCELINE_RETURN_IF_ERROR(reset_partial_page_file(disk, store.files));
+  }
+  const Result<LoadedPartialPage> partial_page = load_partial_page(disk, manifest.layout.salt);
+  FENCELINE_RETURN_IF_ERROR(partial_page);
+  FENCELINE_RETURN_IF_ERROR(find_log_end(scanner, store, partial_page->newest));
   FENCELINE_RETURN_IF_ERROR(sync_recent_segments(disk, store));
   const Result<LogTail> tail = scanner.inspect_tail(store.log_end);
   FENCELINE_RETURN_IF_ERROR(tail);
 
-  const DiskCondition found = classify_disk(store, *tail);
+  const DiskCondition found = classify_disk(store, *tail, *partial_page);
   // A damaged manifest of sequence 0 was never stored: both copies are lost.
   store.has_found_damage =
       found == DiskCondition::kDamaged ||
@@ -203,6 +227,9 @@ Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_ind
   }
   // The condition is stored before the evidence for it is erased.
   FENCELINE_RETURN_IF_ERROR(save_manifest(disk, store, manifest_copy_index));
+  if (had_partial_page_file) {
+    FENCELINE_RETURN_IF_ERROR(reset_partial_page_file(disk, store.files));
+  }
   return is_tail_reusable ? erase_tail(disk, store, tail->written_end, manifest_copy_index)
                           : Result<>();
 }

@@ -9,6 +9,7 @@
 #include "storage/log_reader.h"
 #include "storage/log_scanner.h"
 #include "storage/log_writer.h"
+#include "storage/partial_page.h"
 #include "storage/recovery.h"
 #include "storage/segment_allocator.h"
 
@@ -70,8 +71,8 @@ class SegmentStore final : public Store {
         writer_.poll(now, manifest_.get_durable().get_allocated_end());
     apply_pending_updates();
     const TimePoint allocator_deadline = allocator_.poll(now, get_append_position());
-    const TimePoint manifest_deadline = manifest_.poll(now, get_durable_position());
-    reader_.poll(get_durable_position());
+    const TimePoint manifest_deadline = manifest_.poll(now, writer_.get_readable_position());
+    reader_.poll(writer_.get_readable_position());
     probe_.poll(now);
     return std::min({writer_deadline, allocator_deadline, manifest_deadline});
   }
@@ -91,7 +92,7 @@ class SegmentStore final : public Store {
     end = std::min(end, get_append_position());
     writer_.request_sync(end);
     reader_.enqueue_read({begin, end, max_bytes, std::move(callback)});
-    reader_.poll(get_durable_position());
+    reader_.poll(writer_.get_readable_position());
   }
 
   void remove_before(Position position) override { allocator_.remove_before(position); }
@@ -131,7 +132,8 @@ class SegmentStore final : public Store {
   void collect_metrics(Metrics& metrics) const override {
     const Manifest& manifest = manifest_.get_durable();
     metrics.add_gauge("disk_bytes", manifest.get_allocated_end() - manifest.get_first_position() +
-                                        kManifestCopyCount * manifest.get_reserved_bytes());
+                                        kManifestCopyCount * manifest.get_reserved_bytes() +
+                                        kPartialPageSlotCount * kPageBytes);
     metrics.add_gauge("disk_capacity_bytes", probe_.get_space().capacity_bytes);
     metrics.add_gauge("disk_available_bytes", probe_.get_space().available_bytes);
     metrics.add_gauge("disk_full", get_fault() == DiskFault::kFull);
@@ -179,7 +181,7 @@ class SegmentStore final : public Store {
 
   void apply_pending_updates() {
     while (!pending_updates_.empty() &&
-           pending_updates_.front().log_position <= get_durable_position()) {
+           pending_updates_.front().log_position <= writer_.get_readable_position()) {
       PendingUpdate& update = pending_updates_.front();
       Manifest& manifest = manifest_.edit_latest(update.version);
       if (update.metadata) {

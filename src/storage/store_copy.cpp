@@ -54,6 +54,8 @@ Result<> copy_store(Disk& source, Disk& destination, const StoreOptions& options
   }
   manifest->node = options.node;
   manifest->condition = DiskCondition::kDamaged;
+  // A backup ends with a full page.
+  manifest->has_partial_page_file = false;
   return store_manifest(destination, {}, {*manifest});
 }
 

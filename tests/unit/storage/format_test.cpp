@@ -26,7 +26,7 @@ TEST(FormatTest, TrailerIsFoundAfterInvalidBytes) {
 
 TEST(FormatTest, EnvelopeDistinguishesAnotherVersionFromDamage) {
   const ByteView contents = to_byte_view("contents");
-  EXPECT_EQ(to_string_view(decode_envelope("a", encode_envelope("a", contents)).value()),
+  EXPECT_EQ(to_string_view(decode_envelope("a", encode_envelope("a", contents)).value().contents),
             "contents");
   EXPECT_EQ(decode_envelope("b", encode_envelope("a", contents)).error().code, ErrorCode::kCorrupt);
   EXPECT_EQ(decode_envelope("a", encode_envelope("a", contents, kFormatVersion + 1)).error().code,

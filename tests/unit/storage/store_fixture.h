@@ -67,8 +67,10 @@ class StoreFixture {
     return store->append({to_byte_view(text)}, priority);
   }
 
+  // The read closes the record's page, so the record is in its segment afterwards.
   Position append_and_sync(std::string_view text) {
     const Position position = append_text(text).value();
+    EXPECT_TRUE(read_texts(position, position + 1, 0));
     wait_until_idle();
     return position;
   }

@@ -1,3 +1,4 @@
+#include "storage/partial_page.h"
 #include "store_fixture.h"
 
 namespace fenceline::storage {
@@ -129,13 +130,17 @@ TEST_F(StoreTest, FullDiskAcceptsReservedRecordsAndMetadataThenRecovers) {
 }
 
 TEST_F(StoreTest, FailedLogWriteIsRetriedAndNeverCommitted) {
-  auto segment = disk.get_files().extract(get_segment_file_name(0));
-  const Position position = append_text("order").value();
-  poll_until([&] { return get_metric("storage_failed_writes_total") >= 2; });
-  EXPECT_LE(store->get_committed_position(), position);
-  disk.get_files().insert(std::move(segment));
-  poll_until([&] { return store->get_committed_position() > position; });
-  EXPECT_FALSE(store->get_error());
+  for (const auto& [file_name, size] : std::map<std::string, size_t>{
+           {get_segment_file_name(0), kPageBytes}, {kPartialPageFileName, 5}}) {
+    auto file = disk.get_files().extract(file_name);
+    const uint64_t failure_count = get_metric("storage_failed_writes_total");
+    const Position position = append_text(std::string(size, 'x')).value();
+    poll_until([&] { return get_metric("storage_failed_writes_total") >= failure_count + 2; });
+    EXPECT_LE(store->get_committed_position(), position);
+    disk.get_files().insert(std::move(file));
+    poll_until([&] { return store->get_committed_position() > position; });
+    EXPECT_FALSE(store->get_error());
+  }
 }
 
 TEST_F(StoreTest, IdleStoreFindsItsDirectoryDeleted) {
