@@ -89,9 +89,9 @@ Result<> BackupWriter::finish_backup(const memory::ControlState& control,
 
 Result<> BackupWriter::install_checkpoint(const LoadedCheckpoint& loaded) {
   const memory::Checkpoint& checkpoint = loaded.certified.checkpoint;
-  FENCELINE_RETURN_IF_ERROR(retry_write([&] {
-    return state_->install_checkpoint({loaded.certified, loaded.state});
-  }));
+  const Bytes encoded = wire::encode(memory::StoredCheckpoint{loaded.certified, loaded.state});
+  FENCELINE_RETURN_IF_ERROR(
+      retry_write([&] { return state_->install_checkpoint(checkpoint, encoded); }));
   state_->get_resolver().release_logs();
   extent_ = {.batches = {checkpoint.batch_count, checkpoint.batch_count},
              .location = {.first_index = checkpoint.batch_count}};

@@ -41,7 +41,9 @@ Result<> GenerationService::seal_generation(const SealGeneration& command) {
 Result<> GenerationService::copy_checkpoint(const CopyCheckpoint& command) {
   FENCELINE_RETURN_IF_ERROR(validate_copy(command.generation));
   if (context_.state.get_trim_point().is_before(command.certified.checkpoint.prefix) &&
-      !context_.state.install_checkpoint({command.certified, command.state})) {
+      !context_.state.install_checkpoint(
+          command.certified.checkpoint,
+          wire::encode(StoredCheckpoint{command.certified, command.state}))) {
     return make_disk_full_error();
   }
   restart_copy();

@@ -250,7 +250,7 @@ void Mirror::apply_checkpoint(const Goal& goal, const std::optional<StoredCheckp
     end_task({});
   } else if (std::holds_alternative<FetchNewest>(goal) && stored &&
              state.get_trim_point().is_before(checkpoint.prefix)) {
-    fetched_trim_count_ += context_.install_checkpoint(*stored) ? 1 : 0;
+    fetched_trim_count_ += context_.install_checkpoint(checkpoint, wire::encode(*stored)) ? 1 : 0;
     end_task({});
   } else {
     fail_request(ReadStatus::kUnavailable);

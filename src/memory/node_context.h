@@ -27,8 +27,9 @@ struct NodeContext {
   RecordReader reader;
 
   // As NodeState::install_checkpoint. The age of the trimmed batches counts from now.
-  [[nodiscard]] bool install_checkpoint(const StoredCheckpoint& stored) const {
-    if (!state.install_checkpoint(stored)) {
+  [[nodiscard]] bool install_checkpoint(const Checkpoint& checkpoint, ByteView encoded,
+                                        RecordSpan parts = {}) const {
+    if (!state.install_checkpoint(checkpoint, encoded, parts)) {
       return false;
     }
     state.get_history().raise_newest_timestamp(host.get_wall_time());

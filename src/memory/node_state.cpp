@@ -114,8 +114,8 @@ bool NodeState::write_control(const ControlState& control) {
   return write_record(control, AppendPriority::kReserved).has_value();
 }
 
-bool NodeState::install_checkpoint(const StoredCheckpoint& stored) {
-  const Checkpoint& checkpoint = stored.certified.checkpoint;
+bool NodeState::install_checkpoint(const Checkpoint& checkpoint, ByteView encoded,
+                                   RecordSpan parts) {
   FENCELINE_CHECK(get_trim_point().is_before(checkpoint.prefix));
   if (resolver_.is_full()) {
     return false;
@@ -127,8 +127,12 @@ bool NodeState::install_checkpoint(const StoredCheckpoint& stored) {
       return false;
     }
   }
-  const std::optional<RecordSpan> parts = write_checkpoint_parts(stored, AppendPriority::kReserved);
-  return parts && write_record(TrimRecord{checkpoint, *parts}, AppendPriority::kReserved);
+  return write_checkpoint_parts(encoded, AppendPriority::kReserved, parts) &&
+         write_record(TrimRecord{checkpoint, parts}, AppendPriority::kReserved);
+}
+
+bool NodeState::extend_checkpoint(ByteView encoded, RecordSpan& parts) {
+  return !resolver_.is_full() && write_checkpoint_parts(encoded, AppendPriority::kReserved, parts);
 }
 
 bool NodeState::write_generation(const GenerationState& generation, const ControlState& control) {
@@ -137,19 +141,19 @@ bool NodeState::write_generation(const GenerationState& generation, const Contro
 
 bool NodeState::install_generation(const GenerationState& generation, const ControlState& control,
                                    const StoredCheckpoint& stored, const Extent& extent) {
-  const std::optional<RecordSpan> parts = write_checkpoint_parts(stored, AppendPriority::kReserved);
-  return parts &&
+  RecordSpan parts;
+  return write_checkpoint_parts(wire::encode(stored), AppendPriority::kReserved, parts) &&
          write_record(GenerationRecord{generation, control,
-                                       TrimRecord{stored.certified.checkpoint, *parts}, extent},
+                                       TrimRecord{stored.certified.checkpoint, parts}, extent},
                       AppendPriority::kReserved);
 }
 
 bool NodeState::add_mirrored_checkpoint(const StoredCheckpoint& stored) {
-  const std::optional<RecordSpan> parts = write_checkpoint_parts(stored, AppendPriority::kNormal);
-  if (!parts) {
+  RecordSpan parts;
+  if (!write_checkpoint_parts(wire::encode(stored), AppendPriority::kNormal, parts)) {
     return false;
   }
-  history_.add_checkpoint(stored.certified.checkpoint, *parts, account_bytes(parts->end));
+  history_.add_checkpoint(stored.certified.checkpoint, parts, account_bytes(parts.end));
   resolver_.resolve_checkpoint(stored.certified.checkpoint);
   return true;
 }
@@ -250,22 +254,21 @@ void NodeState::apply_trim(const TrimRecord& record, storage::Position position)
   regions_.trim_to(checkpoint);
 }
 
-std::optional<RecordSpan> NodeState::write_checkpoint_parts(const StoredCheckpoint& stored,
-                                                            AppendPriority priority) {
-  checkpoint_buffer_.clear();
-  wire::append_encoded(checkpoint_buffer_, stored);
-  RecordSpan parts;
-  for (ByteView rest = checkpoint_buffer_; !rest.empty();) {
+bool NodeState::write_checkpoint_parts(ByteView encoded, AppendPriority priority,
+                                       RecordSpan& parts) {
+  FENCELINE_CHECK(can_extend_checkpoint(parts));
+  for (ByteView rest = encoded; !rest.empty();) {
     const ByteView part = rest.first(std::min({rest.size(), kMaxRunBytes, get_max_value_bytes()}));
     const std::optional<storage::Position> position =
         write_record(CheckpointPartRecord{part}, priority);
     if (!position) {
-      return std::nullopt;
+      return false;
     }
     parts.extend_to(*position);
+    last_checkpoint_parts_ = parts;
     rest = rest.subspan(part.size());
   }
-  return parts;
+  return true;
 }
 
 uint64_t NodeState::account_bytes(storage::Position position) {

@@ -31,8 +31,16 @@ class NodeState {
   [[nodiscard]] bool write_echo(const EchoRecord& record, wire::CausalPath path);
   bool write_control(const ControlState& control);
   // Trims to a checkpoint that is newer than the installed one, and enters its epoch if need be.
-  // It also fails while RangeResolver::is_full.
-  [[nodiscard]] bool install_checkpoint(const StoredCheckpoint& stored);
+  // `encoded` is what `parts` lacks of its StoredCheckpoint. It also fails while
+  // RangeResolver::is_full.
+  [[nodiscard]] bool install_checkpoint(const Checkpoint& checkpoint, ByteView encoded,
+                                        RecordSpan parts = {});
+  // Appends bytes of a StoredCheckpoint for a later install_checkpoint, and fails when that would.
+  [[nodiscard]] bool extend_checkpoint(ByteView encoded, RecordSpan& parts);
+  // Whether no part of another checkpoint follows `parts`. Both methods above require it.
+  [[nodiscard]] bool can_extend_checkpoint(RecordSpan parts) const {
+    return parts.is_empty() || parts == last_checkpoint_parts_;
+  }
   [[nodiscard]] bool write_generation(const GenerationState& generation,
                                       const ControlState& control);
   // Also trims to `stored` and makes `extent` history, in the same record.
@@ -105,8 +113,8 @@ class NodeState {
   void apply_record(const NodeRecord& record, storage::Position position, wire::CausalPath path);
   void apply_generation(const GenerationRecord& record, storage::Position position);
   void apply_trim(const TrimRecord& record, storage::Position position);
-  [[nodiscard]] std::optional<RecordSpan> write_checkpoint_parts(const StoredCheckpoint& stored,
-                                                                 storage::AppendPriority priority);
+  [[nodiscard]] bool write_checkpoint_parts(ByteView encoded, storage::AppendPriority priority,
+                                            RecordSpan& parts);
   // Returns the store's bytes below `position` that no interval counts yet.
   [[nodiscard]] uint64_t account_bytes(storage::Position position);
   void update_disk_full(bool has_refused_append);
@@ -131,7 +139,7 @@ class NodeState {
   bool is_disk_full_ = false;
   uint64_t disk_full_version_ = 0;
   Bytes record_buffer_;
-  Bytes checkpoint_buffer_;
+  RecordSpan last_checkpoint_parts_;
 };
 
 }  // namespace fenceline::memory

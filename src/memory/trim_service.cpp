@@ -5,7 +5,7 @@
 namespace fenceline::memory {
 namespace {
 
-// Checking signatures and storing a state stalls a node. Nodes take turns, so that a fast quorum
+// Checking signatures and receiving a state stalls a node. Nodes take turns, so that a fast quorum
 // is never stalled. The delay also limits the rate at which a liar's signatures are checked.
 constexpr Duration kStaggerDelay = std::chrono::milliseconds(3);
 // After this many state requests the node selects again, which favours a newer checkpoint.
@@ -35,17 +35,17 @@ void TrimService::handle_state(wire::LinkId link, const StateReply& reply) {
   if (!pending_ || std::erase(pending_->asked_links, link) == 0) {
     return;
   }
-  const Checkpoint& checkpoint = pending_->certified.checkpoint;
-  if (reply.state.size() > kMaxCheckpointStateBytes ||
-      crypto::compute_digest(reply.state) != checkpoint.state_digest) {
+  if (reply.state.size() > kMaxCheckpointStateBytes) {
     ++bad_state_count_;
     return;
   }
-  if (context_.state.get_trim_point().is_before(checkpoint.prefix) &&
-      context_.install_checkpoint({pending_->certified, reply.state})) {
-    ++trim_count_;
-    end_trim();
+  // A forged state must neither displace a valid one nor cause it to be dropped.
+  if (installer_ && installer_->verify_state()) {
+    return;
   }
+  bad_state_count_ += installer_ ? 1 : 0;
+  installer_.emplace(context_, StoredCheckpoint{pending_->certified, reply.state},
+                     installer_buffer_);
 }
 
 TimePoint TrimService::poll() {
@@ -62,6 +62,9 @@ TimePoint TrimService::poll() {
   }
   if (!pending_) {
     return selection_time_;
+  }
+  if (installer_) {
+    return poll_installer();
   }
   if (now < pending_->log_deadline && is_log_arriving(pending_->certified.checkpoint.prefix)) {
     return pending_->log_deadline;
@@ -170,7 +173,24 @@ bool TrimService::request_state(PendingTrim& trim) {
   return true;
 }
 
+TimePoint TrimService::poll_installer() {
+  using Status = CheckpointInstaller::Status;
+  const Status status = installer_->poll();
+  if (status == Status::kInProgress) {
+    return installer_->get_deadline();
+  }
+  if (status == Status::kInstalled) {
+    ++trim_count_;
+    end_trim();
+    return selection_time_;
+  }
+  bad_state_count_ += status == Status::kBadState ? 1 : 0;
+  installer_.reset();
+  return pending_->next_request_time;
+}
+
 void TrimService::end_trim() {
+  installer_.reset();
   pending_.reset();
   schedule_selection();
 }

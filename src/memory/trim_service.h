@@ -10,7 +10,7 @@
 #include <optional>
 #include <vector>
 
-#include "memory/node_context.h"
+#include "memory/checkpoint_installer.h"
 
 namespace fenceline::memory {
 
@@ -59,6 +59,7 @@ class TrimService {
   [[nodiscard]] bool is_log_arriving(const LogPrefix& prefix) const;
   // Returns false if no signer is left to ask.
   [[nodiscard]] bool request_state(PendingTrim& trim);
+  TimePoint poll_installer();
   void end_trim();
 
   NodeContext& context_;
@@ -66,6 +67,9 @@ class TrimService {
   std::vector<std::deque<Vote>> votes_;
   TimePoint selection_time_ = kNoDeadline;
   std::optional<PendingTrim> pending_;
+  // Set once a signer has supplied a state for pending_.
+  std::optional<CheckpointInstaller> installer_;
+  Bytes installer_buffer_;
   uint64_t trim_count_ = 0;
   uint64_t bad_signature_count_ = 0;
   uint64_t bad_state_count_ = 0;

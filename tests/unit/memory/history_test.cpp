@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <numeric>
 
 #include "memory_fixture.h"
 #include "storage/layout.h"
@@ -46,6 +47,51 @@ TEST_F(HistoryTest, TrimNeedsThreeValidSignatures) {
   EXPECT_FALSE(read_summary(0).checkpoint);
   supply_state(1, log.make_state());
   EXPECT_EQ(read_summary(0).checkpoint, checkpoint);
+}
+
+class LargeCheckpointTest : public MemoryFixture {
+ protected:
+  // Returns when node 0 has asked all three signers for the state.
+  LargeCheckpointTest() {
+    std::iota(state.begin(), state.end(), uint8_t{0});
+    checkpoint.state_digest = crypto::compute_digest(state);
+    for (uint32_t replica = 1; replica <= 3; ++replica) {
+      send_message(get_replica(replica), make_trim(checkpoint, replica), {0});
+    }
+    run_for(500ms);
+  }
+
+  void send_state(uint32_t replica, const Bytes& bytes) {
+    get_replica(replica).send_to(get_nodes({0}), StateReply{bytes});
+  }
+
+  ScriptedLog log = start_log(3);
+  Checkpoint checkpoint = log.make_checkpoint();
+  Bytes state = Bytes(3 * kMiB);
+};
+
+TEST_F(LargeCheckpointTest, RegistersAreCommittedBetweenItsParts) {
+  send_state(1, state);
+  ASSERT_TRUE(get_simulation().run_until(
+      [&] { return get_node(0).get_metric("storage_unsynced_bytes") > 0; }));
+  write_batches(log, 1, {0});
+  const SummaryReply summary = read_summary(0);
+  EXPECT_FALSE(summary.checkpoint);
+  EXPECT_EQ(summary.epochs.at(0).log.length, log.get_length());
+  ASSERT_TRUE(wait_until_metric(0, "trims_total", 1));
+  EXPECT_TRUE(copy_bytes(seek_checkpoint(0, checkpoint.seek_key).state) == state);
+}
+
+TEST_F(LargeCheckpointTest, ForgedStatesDoNotDisplaceTheValidOne) {
+  const Bytes forged_state(state.size());
+  send_state(1, forged_state);
+  run_for(5ms);
+  send_state(2, state);
+  run_for(5ms);
+  send_state(3, forged_state);
+  ASSERT_TRUE(wait_until_metric(0, "trims_total", 1));
+  EXPECT_EQ(get_node(0).get_metric("rejected_trims_total", "state"), 1);
+  EXPECT_TRUE(copy_bytes(seek_checkpoint(0, checkpoint.seek_key).state) == state);
 }
 
 TEST_F(HistoryTest, TrimKeepsTheCertificateAndDropsUndecidedSuffixes) {
