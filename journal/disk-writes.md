@@ -6,7 +6,8 @@ With `durability = "disk"` every commit waits for a sync on four of five nodes, 
 the p99 of five bare write-and-sync loops. A record waits for the sync in flight and then for its own, so
 two syncs are the roofline of any group commit on a device that serializes flushes.
 
-The sections follow the order of the work; [the last design](#the-last-design) is the present one.
+The sections follow the order of the work; those from [background prewrites](#background-prewrites) on
+amend "the last design".
 
 **The figures of the first two sections are noisy.** Compilers, simulators and other clusters shared the machine and its disk
 (load average 10 to 55). The p50 order was repeatable; the p99 mostly was not.
@@ -157,3 +158,81 @@ A buffered `pwrite` before each reply would put a system call and the file syste
 thread. The store instead copies records into a ring in the mark's file, which survives a process crash, and
 syncs every 10 ms. Append to commit takes 0.3 to 0.6 µs at p50 and 59 to 61 µs at p99. The `pwrite` variant
 was not built.
+
+## Background prewrites
+
+At `peak` about one commit in 14 carried a prewrite, an inode write and a hand-off to a worker. A separate
+test of five writers had put the p99 until four are durable at 1,016 µs, and at 754 µs with prewritten files.
+
+- Recycled segments exist only under retention, and would need zeros again for recovery. Not built.
+- Zeroing a segment when it is created caused spikes in that test, and would cost 640 MB for each new cluster.
+- **Chosen:** unsynced 256 KiB prewrites from a worker. Each small commit earns twice its bytes, until the
+  prewriter is a segment ahead. It then dirties another inode than the one that commits sync. An idle node
+  prewrites next to nothing, and commits above 128 KiB earn nothing, so a saturated disk gets no zeros.
+
+A commit that reaches the prewrite in flight must wait for it, or the zeros could land on top of it.
+
+**The latencies in this and the next section establish nothing.** The machine's load average was 40 to 115.
+Three alternating runs of five stores, `--rate 16000 --record-bytes 2200 --seconds 3`, in µs:
+
+| Variant | p50 | p99 |
+|---|---|---|
+| before, at load 39 | 427, 465, 498 | 3,967, 4,562, 3,736 |
+| background prewrites (`976c8b5`), at load 39 | 474, 514, 487 | 1,742, 3,350, 10,172 |
+| before, at load 52 like all below | 755, 1,001, 719 | 8,523, 9,981, 10,793 |
+| background prewrites | 860, 914, 568 | 6,788, 14,336, 4,387 |
+| and two system calls (`eace937`) | 1,156, 634, 651 | 6,281, 8,230, 12,006 |
+| and no `RWF_NOWAIT` (`f36ea94`) | 1,453, 678, 575 | 7,139, 6,321, 11,710 |
+| the same without prewrites | 1,333, 925, 964 | 22,513, 7,310, 12,138 |
+| the same with 64 KiB prewrites | 1,905, 760, 813 | 9,930, 6,021, 13,889 |
+| the same with 1 MiB prewrites | 1,289, 629, 583 | 32,820, 4,006, 9,063 |
+
+## System calls and XFS
+
+Under `strace`, an AIO commit made an `openat`, an `io_submit`, a `close` and 53 to 130 `io_getevents`, one
+for each poll of the benchmark. It now makes one `io_submit` and one `io_getevents`: the descriptor stays open,
+and a poll first looks at the completion ring. An open descriptor would hide a deleted segment, so it is
+reopened every 100 ms.
+
+XFS, on a loop device, declined these shares of 16 KiB writes with `RWF_NOWAIT`. ext4 declined none.
+
+| Blocks | Back to back | 5 ms apart |
+|---|---|---|
+| only allocated | 267 of 500 | 60 of 60 |
+| prewritten | 49 of 500 | 60 of 60 |
+
+That is about one for each timer tick, which points to the update of the modification time. Without the flag
+it declined none, and `io_submit` into prewritten blocks took 25 µs against 24. The price is that the core
+thread can wait for the journal. Prewriting matters more on XFS: the probe's median write fell from 1,438 to
+303 µs, against 326 to 191 µs on ext4 (single runs).
+
+No gain in latency is established. One store's median p50 on XFS with and without the flag was 4.1 and 7.4 ms,
+4.6 and 6.7 ms, and 6.6 and 6.1 ms in three series at load 69 to 115. A possible cause of the first two is that
+an AIO completion needs a kernel worker on one particular core, while a thread can run on any.
+
+## Checkpoints
+
+A memory node hashed a checkpoint's state in one round, at 0.9 ms per megabyte, and appended all of it ahead
+of the next register. Nodes take turns 3 ms apart, but the hash of 5 MB alone takes longer, so two nodes
+stalled together and the fast quorum with them. A simulated test confirmed that a register waited for all parts.
+
+The node now hashes, and then appends, 32 KiB every 250 µs. Pacing by commits was considered, but it would tie
+the trim rate to the sync latency. A file of its own would need a second recovery path. One copy of the whole
+state remains on the core thread. Manifests and the scrubber's 64 KiB reads were already on their own threads.
+
+## Idle growth
+
+With 4 KiB commits, each of the 50 heartbeats a second took a page of history.
+
+- Slower heartbeats when idle would also save device writes. But the failure detector, the lease timer and the
+  adaptive timeouts all count on them, and a cluster with an order a second would gain little. Not built.
+- Rewriting the last page in place is what 4 KiB commits exist to prevent.
+- **Chosen:** an unfinished page is synced to two alternating slots of another file. One checksum for a slot
+  could not tell a torn write from a flipped bit in the newest commit, so each sector has its own.
+
+| Log growth in GB a day, from 15 s | Disk durability | Memory durability |
+|---|---|---|
+| a page for each commit | 19.0 | 30.3 |
+| with `partial-page` (`a2e8bf2`) | 2.14 | 2.19 |
+
+The number of syncs is unchanged, and each still writes 4 KiB to the device.
