@@ -5,10 +5,15 @@
 namespace fenceline::client {
 namespace {
 
-// The stream includes the session events after slot `from_slot` - 1. A checkpoint whose last slot
-// is that one could lie behind some of them.
-consensus::LearnerOptions make_learner_options(uint64_t from_slot) {
-  return {.start_before_seek_key = std::max<uint64_t>(from_slot, 1) - 1};
+// The least distance from a checkpoint's last slot to `from_slot`. The stream includes the session
+// events after slot `from_slot` - 1, and a checkpoint at that slot could lie behind some of them.
+uint64_t get_checkpoint_distance(const SubscriberOptions& options) {
+  return options.on_session_event ? 2 : 1;
+}
+
+consensus::LearnerOptions make_learner_options(const SubscriberOptions& options) {
+  return {.start_before_seek_key =
+              std::max<uint64_t>(options.from_slot, 1) - (get_checkpoint_distance(options) - 1)};
 }
 
 }  // namespace
@@ -24,7 +29,7 @@ SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& co
 SubscriberCore::Stream::Stream(SubscriberCore& core)
     : decoder(core.config_, core.stream_key_, core.options_),
       memory(core.host_, core.config_, /*reader_index=*/core.host_.generate_random<uint16_t>()),
-      learner(memory, core, make_learner_options(core.options_.from_slot)) {}
+      learner(memory, core, make_learner_options(core.options_)) {}
 
 void SubscriberCore::resume_delivery() {
   needs_poll_ = true;
@@ -37,9 +42,8 @@ void SubscriberCore::catch_up(CatchUpCallback callback) {
 }
 
 uint64_t SubscriberCore::get_first_retained_slot() const {
-  // The inverse of make_learner_options.
   const uint64_t seek_key = stream_->memory.get_remote().get_retained_seek_key();
-  return seek_key == 0 ? 1 : seek_key + 2;
+  return seek_key == 0 ? 1 : seek_key + get_checkpoint_distance(options_);
 }
 
 void SubscriberCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {

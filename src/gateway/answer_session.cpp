@@ -26,7 +26,7 @@ void AnswerSession::on_ready(uint64_t last_order_number) {
   replay_state_ = ReplayState::kReading;
   if (context_.index != nullptr &&
       (context_.index->is_ready() || replay_count > kMaxShortReplayCount)) {
-    open_stream();
+    open_stream(replay_end_number_);
   } else {
     read_history();
   }

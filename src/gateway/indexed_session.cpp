@@ -4,14 +4,14 @@
 
 namespace fenceline::gateway {
 
-void IndexedSession::open_stream() {
+void IndexedSession::open_stream(uint64_t min_end_number) {
   if (context_.index == nullptr) {
     return on_stream_error({ErrorCode::kNotFound, "engine messages need keys/subscriber.key"});
   }
   reader_ = std::make_shared<StreamReader>(context_.login.client_id,
                                            context_.login.stream.value_or(StreamKind::kAnswers),
                                            context_.post_update);
-  context_.index->open_reader(reader_, context_.requested_sequence_number);
+  context_.index->open_reader(reader_, context_.requested_sequence_number, min_end_number);
 }
 
 void IndexedSession::update_state() {
@@ -19,11 +19,9 @@ void IndexedSession::update_state() {
     return;
   }
   StreamReader::Output output = reader_->take_output();
-  if (get_start()) {
-    output_ = std::move(output);
-  } else if (output.error) {
+  if (!get_start() && output.error) {
     set_error(*output.error);
-  } else if (output.start && set_start_in_requested_session(*output.start)) {
+  } else if (get_start() || (output.start && set_start_in_requested_session(*output.start))) {
     output_ = std::move(output);
   }
 }

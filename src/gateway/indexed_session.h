@@ -14,8 +14,8 @@ class IndexedSession : public Session {
  public:
   using Session::Session;
 
-  // Reads the login's stream from the requested sequence number.
-  void open_stream();
+  // Reads the login's stream from the requested sequence number; see StreamIndex::open_reader.
+  void open_stream(uint64_t min_end_number = 1);
   void update_state() override;
   void produce_messages() override;
 

@@ -175,9 +175,9 @@ void StreamIndex::enter_failed_state(const Error& error) {
 
 // ---- Readers ----
 
-void StreamIndex::open_reader(const std::shared_ptr<StreamReader>& reader,
-                              uint64_t sequence_number) {
-  log_thread_.post_task([this, opening = Opening{reader, sequence_number}] {
+void StreamIndex::open_reader(const std::shared_ptr<StreamReader>& reader, uint64_t sequence_number,
+                              uint64_t min_end_number) {
+  log_thread_.post_task([this, opening = Opening{reader, sequence_number, min_end_number}] {
     if (error_) {
       return start_reader(opening);
     }
@@ -217,8 +217,8 @@ void StreamIndex::start_reader(const Opening& opening) {
   const uint64_t end_number = table_.get_end_number(reader->get_stream_id());
   if (error_) {
     reader->set_error(*error_);
-  } else if (is_answers && opening.sequence_number >= end_number) {
-    reader->set_error(make_missing_message_error(opening.sequence_number));
+  } else if (end_number < opening.min_end_number) {
+    reader->set_error(make_missing_message_error(end_number));
   } else if (!is_answers && !can_number_messages_) {
     reader->set_error({ErrorCode::kOutOfRetention,
                        fmt::format("messages are numbered from slot {}, and this gateway has the "

@@ -34,9 +34,10 @@ class StreamIndex {
   // Stores the last update.
   ~StreamIndex();
 
-  // Starts `reader` at `sequence_number`, or at the end of its stream if that is 0 or beyond it. A
-  // kAnswers stream can precede the index, so its reader must name an indexed message.
-  void open_reader(const std::shared_ptr<StreamReader>& reader, uint64_t sequence_number);
+  // Starts `reader` at `sequence_number`, or at the end of its stream if that is 0 or beyond it.
+  // Fails it if the stream ends below `min_end_number`.
+  void open_reader(const std::shared_ptr<StreamReader>& reader, uint64_t sequence_number,
+                   uint64_t min_end_number);
   void resume_reader(const std::shared_ptr<StreamReader>& reader);
 
   // False during a rebuild and after a failure.
@@ -49,6 +50,7 @@ class StreamIndex {
   struct Opening {
     std::weak_ptr<StreamReader> reader;
     uint64_t sequence_number = 0;
+    uint64_t min_end_number = 1;
   };
 
   StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_log, FileDescriptor lock,

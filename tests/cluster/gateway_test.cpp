@@ -99,6 +99,11 @@ TEST_F(GatewayTest, IndexOfAnAbandonedHistoryIsRebuilt) {
   run_scenario("rebuildIndexOfAbandonedHistory");
 }
 
+TEST_F(GatewayRetentionTest, IndexSurvivesRetentionOfAnIdleLog) {
+  require_value(get_cluster().set_retention(1));
+  run_scenario("keepIndexWhenRetentionReachesTheEndOfAnIdleLog");
+}
+
 TEST_P(GatewayTest, Passes) { run_scenario(GetParam()); }
 TEST_P(GatewayRetentionTest, Passes) { run_scenario(GetParam()); }
 

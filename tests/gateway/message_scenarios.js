@@ -5,7 +5,7 @@ import {
   account, directory, editLogins, engineProgram, getSlot, logIn, logInAndOut, readLog, runCommand,
   sendOrders, startGateway, startProcess, waitForIndex, waitForMessages, waitUntil,
 } from './fixture.js';
-import { removeOldHistory } from './replay_scenarios.js';
+import { isSlotRemoved, removeOldHistory } from './replay_scenarios.js';
 
 const startEngine = (clientId = 2) => startProcess(engineProgram, ['--client', clientId]);
 const send = (session, order) => session.client.send(Buffer.from(order));
@@ -138,6 +138,23 @@ export default {
     await waitForMessages(renumbered, 1);
     assert.deepEqual([describeMessages(renumbered), renumbered.messages.map(getSlot)], [[4], [lastSlot + 1]]);
     assert.notEqual(renumbered.session, first.session);
+  },
+
+  // Logins fill the log without taking slots, until retention has removed the last slot too.
+  async keepIndexWhenRetentionReachesTheEndOfAnIdleLog() {
+    configureMessages();
+    const gateway = await startGateway();
+    const first = await logIn(gateway.orderPort, account, 1);
+    sendOrders(first, 1, 3);
+    await waitForMessages(first, 3);
+    await waitUntil(async () => {
+      await logInAndOut(gateway.orderPort, { username: 'C00003' });
+      return isSlotRemoved(gateway.feedPort, 3);
+    });
+    await gateway.stop('SIGTERM');
+    const { orderPort, feedPort } = await startGateway();
+    assert.equal((await logIn(orderPort, account, 0)).sequenceNumber, 4);
+    assert.equal((await logIn(feedPort, 'FEED', 0)).sequenceNumber, 4);
   },
 
   // The next two run before and after a restore that abandons the second order.

@@ -6,18 +6,22 @@ import {
   logIn, logInAndOut, runCommand, sendOrders, startGateway, waitForIndex, waitForMessages, waitUntil,
 } from './fixture.js';
 
-// Trades as client 3 until retention has removed slot 1. Returns the last slot.
+export async function isSlotRemoved(feedPort, slot) {
+  const feed = await connectRaw(feedPort);
+  feed.socket.write(formatLogin({ username: 'FEED', sequence: `${slot}` }));
+  await waitUntil(() => feed.isClosed || feed.packets.some((packet) => packet[0] === 'S'));
+  feed.socket.destroy();
+  return /retention/.test(feed.packets.at(-1));
+}
+
+// Trades as client 3 until retention has removed slot 3. Returns the last slot.
 export async function removeOldHistory({ orderPort, feedPort }) {
   const member = await logIn(orderPort, 'C00003', 0);
   await waitUntil(async () => {
     const orderCount = member.messages.length + 8;
     sendOrders(member, 1, 8, 8192);
     await waitForMessages(member, orderCount);
-    const feed = await connectRaw(feedPort);
-    feed.socket.write(formatLogin({ username: 'FEED' }));
-    await waitUntil(() => feed.isClosed || feed.packets.some((packet) => packet[0] === 'S'));
-    feed.socket.destroy();
-    return /retention/.test(feed.packets.at(-1));
+    return isSlotRemoved(feedPort, 3);
   });
   return getSlot(member.messages.at(-1));
 }

@@ -29,7 +29,9 @@ class Subscriber::Impl final : public client::Attachment {
   [[nodiscard]] SubscriberOptions guard_callbacks(SubscriberOptions options) const {
     add_fork_handler(options.on_error);
     options.on_order = guard_callback(std::move(options.on_order));
-    options.on_session_event = guard_callback(std::move(options.on_session_event));
+    if (options.on_session_event) {
+      options.on_session_event = guard_callback(std::move(options.on_session_event));
+    }
     options.on_error = guard_callback(std::move(options.on_error));
     return options;
   }

@@ -1,0 +1,77 @@
+# The gateway
+
+## The problem
+
+In 0.1.0, one thread visited every connection after every poll, and saturated below 30,000 orders/s with 2,000 members.
+Each member cost six descriptors. A login from sequence 1 walked the account's entries backwards through the replicas
+while its orders waited: eight of ten members had no answer after 66 s. A dead gateway closed no session, and no fill
+could reach a member.
+
+Only the chosen options below were built; the others were judged on their cases.
+
+## Threads
+
+| Option | Verdict |
+|---|---|
+| `SO_REUSEPORT`, each thread accepts | Two logins of one account reach different threads, so "the newest wins" needs locks. Password guessing shares a thread with orders |
+| One thread authenticates, and a hash of the client selects the worker | Chosen. A plain remainder was the first version, but members spread over four gateways by remainder would use two of eight workers |
+
+A round updates only the connections that had an event. Feeds have their own workers, since a replaying subscriber fills a core.
+
+## Replays
+
+| Option | Verdict |
+|---|---|
+| A faster walk through the replicas | Reads every batch that holds one of the member's entries, on the machines that order. It cannot find messages addressed to the member. Kept for gateways without the stream key, and for short replays during a rebuild |
+| A subscriber per login | At 2.3 million orders/s, two billion orders take 15 minutes for every member |
+| A file per account | 20,000 files whose ends must agree after a crash |
+| An LSM tree keyed by account and number | Compaction rewrites data that never changes |
+| SQLite rows of ready-made packets in arrival order, with an index by stream and number | Chosen: one transaction covers all streams, data is appended once, and the oldest rows go first |
+
+A row has a checksum, because SQLite returns a damaged blob without complaint (`StreamStorageTest.DamagedChunkIsDetected`).
+A gap is stored as a range: a library client chooses its order numbers, and one `J` per number would let it fill the disk.
+
+Live readers are pushed to. Pulling from the unstored chunks was simpler, but a reader one message behind at the moment of a
+store would then wait for that transaction.
+
+## Numbering with fills
+
+Answer *n* belongs to order *n*, so any gateway can number answers from any retained slot. A stream with fills needs the count
+of all earlier fills, which the log does not state.
+
+| Option | Verdict |
+|---|---|
+| Sequence number = order number + count of fills | A gateway that starts in a truncated log knows neither term for a fill that precedes the member's next order |
+| The state machine counts per recipient | Replicas would learn who trades |
+| The engine numbers each recipient's messages | Survives retention, but not two engines, and does not order them among the answers |
+| Count from a configured slot, with the configuration in the session name | Chosen |
+
+The cost: once retention has removed that slot, the count lives only in the gateways' indexes. A gateway without one refuses such
+logins until it gets a copy or the operator starts a new session. Writing the counts into the log now and then would remove
+that step; it needs a client identity for gateways.
+
+A subscriber started one checkpoint earlier than its first slot needs, for the session events before that slot. When retention
+reached the end of an idle log, a restarted gateway therefore discarded a complete index. A subscriber without an event callback
+now starts at the checkpoint itself.
+
+## Logout
+
+Dropping unsent orders at the Logout Request would break clients that send orders and a logout in one write. Waiting for all of
+them lets a backlog commit long after the member has left. The gateway waits one second, and then aborts the session. It keeps the
+`Client` until the close is in the log; 0.1.0 dropped it after 30 s.
+
+## Measurements
+
+All on a 32-vCPU machine shared with compilers, at a load average of 65 to 115. They show orders of magnitude only.
+
+| | Result |
+|---|---|
+| Ten concurrent logins from sequence 1, 1,000,000 stored answers each, no other load; three runs | 6.6 to 26 million messages/s each |
+| Rebuilding that index, from full entries | 0.84 s |
+| 2,000 logins from the process's start, 8 workers; four runs | 1.56, 1.81, 2.09, 2.16 s |
+| Descriptors with 2,000 members | 2,133 |
+| Gateway CPU time for the 4.5 million orders of `peak` | 22 s; in another run's profile, 54% was in the kernel |
+
+The replay figure is the best case, since those answers were dense. A quiet member has one row per five seconds.
+Latency could not be compared: the generator itself was seconds late, with the library too. Two overloaded gateway runs, at
+300,000 and 150,000 orders/s, had orders that waited 6 s and 14 s; none was lost or doubled.
