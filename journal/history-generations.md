@@ -35,6 +35,14 @@ Only the last one was built. The others were rejected by argument, so they have 
   all orders behind it, so the authorization covers the generation. So does a clock statement, whose
   replay would have outranked its replica's new ones and [expired leases](second-review.md).
 
+## What the simulator found
+
+| Symptom | Cause |
+|---|---|
+| In 3 of 200 seeds a client never learned of the new generation | Its other queries, which a new generation never answers validly, kept the status query from completing. That query now runs alone. |
+| Healthy nodes logged that their history was abandoned | A restored node of generation 0 had been given a checkpoint of generation 1 and kept its label. After an interrupted command, that could have spliced. The copy now carries its generation. |
+| Subscribers stalled at a gap that all nodes shared | The simulated backup was a disk whose repair was not yet saved. A power cut can leave the same state, so the command now reports such a gap. |
+
 ## Logins at the gateway
 
 Each login used to start its own client at once, and kept it after the member had disconnected. After an outage

@@ -211,6 +211,12 @@ void print_loss_report(const std::optional<history::LossReport>& report) {
     write_output(
         fmt::format("The lost history had at least {} slots.\n", report->last_checkpoint_slot));
   }
+  if (report->incomplete_history_slot != 0) {
+    write_output(
+        fmt::format("No node holds a part of the history before slot {}. Consumers must start "
+                    "after that slot, unless you restore a backup that has the part.\n",
+                    report->incomplete_history_slot));
+  }
   for (const uint64_t number : report->lost_change_numbers) {
     write_output(fmt::format(
         "Registry change {} is lost, because it is not in the operator's log; make it again.\n",

@@ -35,10 +35,9 @@ Result<> copy_history(NodeSource& node, const GenerationPlan& plan) {
         "its checkpoint is not in the surviving history; move its data directory away");
   }
   const uint64_t base_count = plan.base.certified.checkpoint.batch_count;
-  if (stored_count < base_count) {
-    FENCELINE_RETURN_IF_ERROR(send_command(
-        node, {memory::CopyCheckpoint{generation.number, plan.base.certified, plan.base.state}}));
-  }
+  FENCELINE_RETURN_IF_ERROR(
+      send_command(node, {memory::CopyCheckpoint{generation.number, plan.parent,
+                                                 plan.base.certified, plan.base.state}}));
   for (size_t index = std::max(stored_count, base_count) - base_count;
        index < plan.batches.size();) {
     const uint64_t first_batch = base_count + index;

@@ -84,6 +84,21 @@ Result<LoadedCheckpoint> read_base_checkpoint(ClusterSnapshot& snapshot) {
                                   newest_complete.value_or(oldest));
 }
 
+// Whether the nodes together hold every retained batch below `base`.
+bool is_history_readable(ClusterSnapshot& snapshot, const LoadedCheckpoint& base) {
+  const uint64_t end_batch = base.certified.checkpoint.batch_count;
+  for (size_t node = 0; node < snapshot.get_views().size(); ++node) {
+    const Result<NodeSource>& source = snapshot.get_sources()[node];
+    if (source && source->reader.get_generation_report().has_complete_history &&
+        snapshot.get_views()[node].get_checkpoint().batch_count >= end_batch) {
+      return true;
+    }
+  }
+  const auto origin = snapshot.read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost, 0);
+  return origin && snapshot.visit_batches(origin->certified.checkpoint.batch_count, end_batch,
+                                          [](ByteView /*batch*/) { return Result<>(); });
+}
+
 // `kept` is the decided prefix that the new generation keeps of `parent`. Two generations share at
 // least what both share with a third, which covers the branches that a restore went back past.
 std::vector<config::SharedPrefix> list_shared_prefixes(const config::Generation& parent,
@@ -139,7 +154,7 @@ Result<GenerationPlan> plan_generation(ClusterSnapshot& snapshot, uint64_t numbe
   const config::ClusterConfig& config = snapshot.get_config();
   Result<LoadedCheckpoint> base = read_base_checkpoint(snapshot);
   FENCELINE_RETURN_IF_ERROR(base);
-  GenerationPlan plan{.base = std::move(*base)};
+  GenerationPlan plan{.parent = snapshot.get_generation(), .base = std::move(*base)};
   CheckpointBuilder builder(config);
   FENCELINE_RETURN_IF_ERROR(builder.restore_checkpoint(plan.base));
   const sequencer::StateMachine& machine = builder.get_machine();
@@ -159,6 +174,9 @@ Result<GenerationPlan> plan_generation(ClusterSnapshot& snapshot, uint64_t numbe
                  .last_kept_slot = machine.get_last_slot(),
                  .last_decided_slot = decided.last_slot,
                  .last_checkpoint_slot = snapshot.get_newest_checkpoint().seek_key,
+                 .incomplete_history_slot = is_history_readable(snapshot, plan.base)
+                                                ? 0
+                                                : plan.base.certified.checkpoint.seek_key + 1,
                  .last_kept_time = machine.get_timestamp()};
 
   const uint64_t first_term = number * config::kMaxTermsPerSecond;

@@ -17,6 +17,8 @@ struct LossReport {
   // The highest slot of any surviving checkpoint. It exceeds `last_kept_slot` if no node holds some
   // batch below that checkpoint.
   uint64_t last_checkpoint_slot = 0;
+  // No node holds some batch below this slot, so consumers must start after it; 0 if all are held.
+  uint64_t incomplete_history_slot = 0;
   // The log's time at the end of the kept history.
   WallTime last_kept_time;
   // Registry changes that the kept history lacks: repeated from the operator's log, or not in it.
@@ -25,6 +27,8 @@ struct LossReport {
 };
 
 struct GenerationPlan {
+  // The generation of the kept history.
+  config::SignedGeneration parent;
   config::SignedGeneration generation;
   config::SignedRegistryChange start_change;
   LoadedCheckpoint base;

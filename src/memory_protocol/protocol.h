@@ -368,9 +368,11 @@ struct SealGeneration {
 // Installs a checkpoint of the kept history on a node that is sealed for `generation`.
 struct CopyCheckpoint {
   uint64_t generation = 0;
+  // The generation of the kept history. The node takes it, and stays sealed.
+  config::SignedGeneration parent;
   CertifiedCheckpoint certified;
   ByteView state;
-  FENCELINE_FIELDS(generation, certified, state)
+  FENCELINE_FIELDS(generation, parent, certified, state)
 };
 
 // Stores the next batches of the kept history after such a node's checkpoint. It is idempotent.

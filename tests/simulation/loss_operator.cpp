@@ -50,6 +50,18 @@ Result<> copy_backup(const config::ClusterConfig& config, const SimulatedDisk::S
   return storage::copy_store(source, destination, storage::make_store_options(config, id));
 }
 
+// `backup` writes only complete stores. A node's disk can instead hold a damaged segment, or lack
+// history that the node has just mirrored.
+bool is_complete_backup(const config::ClusterConfig& config,
+                        const SimulatedDisk::Snapshot& backup) {
+  SimulatedDisk disk = make_disk();
+  if (!copy_backup(config, backup, {}, disk)) {
+    return false;
+  }
+  const auto store = storage::open_store(disk, storage::make_store_options(config, {})).value();
+  return memory::NodeState::recover(config, *store).value()->get_history().is_complete();
+}
+
 void damage_memory_majority(Simulation& simulation, LossOperator& loss_operator,
                             const SimulatedDisk::Snapshot& backup) {
   Random& random = simulation.get_random();
@@ -183,8 +195,7 @@ void run_random_loss(Simulation& simulation, uint64_t first_retained_slot) {
     simulation.get_history().report_violation("P5: {} did not become healthy", source.get_name());
   }
   const SimulatedDisk::Snapshot backup = source.get_disk().take_snapshot();
-  // A node keeps a damaged segment after it has repaired the history, and `restore` refuses that.
-  if (SimulatedDisk disk = make_disk(); !copy_backup(simulation.get_config(), backup, {}, disk)) {
+  if (!is_complete_backup(simulation.get_config(), backup)) {
     return;
   }
   // A second loss restores the same backup, which is then one generation old.

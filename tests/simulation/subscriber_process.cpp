@@ -14,9 +14,13 @@ void SubscriberProcess::catch_up() {
     return;
   }
   ++pending_read_count_;
-  core_->catch_up([this, known_slot = environment_.history.get_known_slot()](uint64_t last_slot) {
+  core_->catch_up([this, known_slot = environment_.history.get_known_slot(),
+                   generation = environment_.history.get_generation()](uint64_t last_slot) {
     --pending_read_count_;
-    environment_.history.record_latest_slot(stream_index_, known_slot, last_slot);
+    // A later generation may have abandoned `known_slot`.
+    const bool is_same_generation = generation == environment_.history.get_generation();
+    environment_.history.record_latest_slot(stream_index_, is_same_generation ? known_slot : 0,
+                                            last_slot);
   });
   request_round();
 }
