@@ -25,13 +25,17 @@ void ClientProcess::read_slot(uint64_t slot) {
   }
   ++pending_read_count_;
   const uint64_t known_slot = environment_.history.get_known_slot();
+  // A later generation may abandon `known_slot`.
+  const uint64_t generation = environment_.history.get_generation();
   const WaitTimer timer = start_timer(checker::Operation::kRead);
-  core_->read_slot(slot, [this, timer, known_slot, slot](const Result<SlotContent>& content) {
-    --pending_read_count_;
-    if (core_->get_generation() == environment_.history.get_generation()) {
-      environment_.history.record_slot_read(known_slot, slot, content);
-    }
-  });
+  core_->read_slot(slot,
+                   [this, timer, known_slot, generation, slot](const Result<SlotContent>& content) {
+                     --pending_read_count_;
+                     if (core_->get_generation() == environment_.history.get_generation()) {
+                       environment_.history.record_slot_read(
+                           core_->get_generation() == generation ? known_slot : 0, slot, content);
+                     }
+                   });
 }
 
 void ClientProcess::read_latest_slot() {
@@ -40,11 +44,14 @@ void ClientProcess::read_latest_slot() {
   }
   ++pending_read_count_;
   const uint64_t known_slot = environment_.history.get_known_slot();
+  // A later generation may abandon `known_slot`.
+  const uint64_t generation = environment_.history.get_generation();
   const WaitTimer timer = start_timer(checker::Operation::kRead);
-  core_->read_latest_slot([this, timer, known_slot](const Result<uint64_t>& slot) {
+  core_->read_latest_slot([this, timer, known_slot, generation](const Result<uint64_t>& slot) {
     --pending_read_count_;
     if (slot) {
-      environment_.history.record_latest_slot(get_index(), known_slot, *slot);
+      environment_.history.record_latest_slot(
+          get_index(), core_->get_generation() == generation ? known_slot : 0, *slot);
     }
   });
 }
