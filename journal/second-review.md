@@ -12,6 +12,7 @@ generations. Each fault below failed its test before the fix. The two about stal
 | After a restore, a leader replays correct replicas' abandoned clock statements. The lease time jumps by the lost interval, and live leases expire | A statement names its generation. This replaced an offset in its batch count, which kept it from blocking later statements but not from being applied first |
 | `read_slot` of an own order under a replaced key looked like a void slot, which invites a resend | An error |
 | `add-client` reported success for another client's key, and revoking the first client then left the key usable | The state machine refuses it |
+| With f = 0 and one replica left, a lost acknowledgment stalled a client for over 10 s: only a move recovers it, and that waited for five timeouts, each of which doubled | A timeout that doubles moves at once |
 
 The first two are of one kind: bytes that an old release ignored must not gain a meaning in its history.
 

@@ -92,7 +92,10 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
   }
   if (ingress_ && now >= timer_.get_deadline()) {
     ++context_.counters.ingress_timeouts;
-    timer_.record_timeout(ingress_->replica);
+    // A doubled timeout already allows for a long queue, and five of them would take 15 s.
+    if (timer_.record_timeout(ingress_->replica)) {
+      ingress_->timeout_count = kTimeoutsPerRepeatedMove;
+    }
     timer_.update_requests(oldest_request_time, now);
     leave_failed_ingress(ingress_->replica, now);
   } else if (ingress_ &&

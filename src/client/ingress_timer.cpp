@@ -16,13 +16,15 @@ std::optional<Duration> IngressTimer::update_requests(TimePoint oldest_request_t
   return latency;
 }
 
-void IngressTimer::record_timeout(ReplicaId ingress) {
+bool IngressTimer::record_timeout(ReplicaId ingress) {
   request_time_ = kNoDeadline;
   late_replicas_ |= sequencer::to_mask(ingress);
   if (replicas_.is_quorum(late_replicas_ & replying_replicas_)) {
     timeout_ *= 2;
     replying_replicas_ = late_replicas_ = 0;
+    return true;
   }
+  return false;
 }
 
 }  // namespace fenceline::client

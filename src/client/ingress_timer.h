@@ -23,8 +23,8 @@ class IngressTimer {
   // `oldest_request_time` is kNoDeadline if no request is pending. Returns the latency of the
   // request that was the oldest, if it has completed since the last call.
   std::optional<Duration> update_requests(TimePoint oldest_request_time, TimePoint now);
-  // The deadline has passed at `ingress`.
-  void record_timeout(ReplicaId ingress);
+  // The deadline has passed at `ingress`. Returns whether the timeout has doubled.
+  [[nodiscard]] bool record_timeout(ReplicaId ingress);
   void restart_timer(TimePoint now) { start_time_ = now; }
 
   [[nodiscard]] Duration get_timeout() const { return timeout_; }

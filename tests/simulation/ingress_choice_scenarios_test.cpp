@@ -174,5 +174,26 @@ TEST_F(IngressChoiceScenario, ClientRedialsWhenAProxyStopsForwardingOnAllItsLink
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// An ingress that skips to a checkpoint cannot acknowledge the entries below it.
+TEST(SingleIngressScenario, ClientRecoversALostAcknowledgmentFromTheLastReplica) {
+  SimulationOptions options;
+  options.cluster.max_byzantine_replicas = 0;
+  options.cluster.client_count = 1;
+  Simulation simulation(options);
+  std::ranges::for_each(simulation.get_replicas({1, 2, 3, 4}), &Process::crash);
+  const auto discard_first_acknowledgment = [](Bytes& frame) {
+    const auto acknowledgment = faulty::decode_frame<sequencer::Acknowledgment>(frame);
+    frame.resize(acknowledgment && acknowledgment->sequence == 1 ? 0 : frame.size());
+  };
+  set_ingress_script(simulation.get_replica(0), {.rewrite_reply = discard_first_acknowledgment});
+  ASSERT_TRUE(simulation.wait_until_ready());
+  for (int entry_count = 0; entry_count < 2; ++entry_count) {
+    simulation.get_client(0).submit_orders(1);
+    simulation.run_for(10ms);
+  }
+  check_waits(simulation, 3s);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 }  // namespace
 }  // namespace fenceline::simulation
