@@ -18,7 +18,10 @@ Only the chosen options below were built; the others were judged on their cases.
 
 A round updates only the connections that had an event. Feeds have their own workers, since a replaying subscriber fills a core.
 
-## Replays
+The first version started every login in the round of its arrival. With 15,000 members, 15,247 logins reached their 5 s timeout
+and were repeated, and 1,205 accepted ones had to log in again. A round now starts two, and the timeout runs from that start. Then 200
+timed out and none was dropped; all were in after 10 s instead of 20 s (one run each, at a load average of 60).
+
 
 | Option | Verdict |
 |---|---|

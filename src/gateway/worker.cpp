@@ -1,6 +1,13 @@
 #include "gateway/worker.h"
 
 namespace fenceline::gateway {
+namespace {
+
+// A login costs about 0.6 ms of key agreements. Thousands in one round would stall the orders and
+// heartbeats of all members, and would make each other time out.
+constexpr size_t kMaxLoginsPerRound = 2;
+
+}  // namespace
 
 Worker::Worker(const Service& service, Poller poller, const char* thread_name)
     : thread_(std::move(poller)), context_{service, thread_.get_poller()} {
@@ -10,22 +17,33 @@ Worker::Worker(const Service& service, Poller poller, const char* thread_name)
 void Worker::add_connection(AuthenticatedSocket socket) {
   ++context_.counters.connections;
   thread_.post_task([this, socket = std::make_shared<AuthenticatedSocket>(std::move(socket))] {
-    connections_.add_connection([&](ConnectionId id) {
+    queued_sockets_.push_back(std::move(*socket));
+  });
+}
+
+void Worker::start_logins(size_t max_count) {
+  for (; max_count > 0 && !queued_sockets_.empty(); --max_count, queued_sockets_.pop_front()) {
+    connections_.add_connection([this](ConnectionId id) {
       const auto schedule_update = [this, id] { connections_.schedule_update(id); };
       return std::make_unique<Connection>(
-          context_, std::move(*socket), schedule_update,
+          context_, std::move(queued_sockets_.front()), schedule_update,
           [this, schedule_update] { thread_.post_task(schedule_update); });
     });
-  });
+  }
+  if (!queued_sockets_.empty()) {
+    context_.poller.wake_up();
+  }
 }
 
 void Worker::visit_connections(std::function<void(Connection&)> visit_connection) {
   thread_.post_task([this, visit_connection = std::move(visit_connection)] {
+    start_logins(queued_sockets_.size());
     connections_.visit_connections(visit_connection);
   });
 }
 
 void Worker::finish_round() {
+  start_logins(kMaxLoginsPerRound);
   const TimePoint now = std::chrono::steady_clock::now();
   const size_t previous_count = connections_.get_size();
   connections_.update_connections(now);

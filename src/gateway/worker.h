@@ -1,7 +1,10 @@
 // A thread that serves authenticated connections.
 //
+// Limit: a round starts only a few logins, and the others wait in arrival order.
 // Thread: the creator's; the methods pass their work to the own thread.
 #pragma once
+
+#include <deque>
 
 #include "gateway/connection.h"
 #include "gateway/connection_set.h"
@@ -24,10 +27,12 @@ class Worker {
   [[nodiscard]] TimePoint get_last_round_time() const { return last_round_time_; }
 
  private:
+  void start_logins(size_t max_count);
   void finish_round();
 
   PollerThread thread_;
   WorkerContext context_;
+  std::deque<AuthenticatedSocket> queued_sockets_;
   ConnectionSet<Connection> connections_;
   std::atomic<TimePoint> last_round_time_ = std::chrono::steady_clock::now();
 };
