@@ -149,7 +149,7 @@ export default {
     await waitForMessages(first, 3);
     await waitUntil(async () => {
       await logInAndOut(gateway.orderPort, { username: 'C00003' });
-      return isSlotRemoved(gateway.feedPort, 3);
+      return isSlotRemoved(3);
     });
     await gateway.stop('SIGTERM');
     const { orderPort, feedPort } = await startGateway();

@@ -1,27 +1,28 @@
 // Replays of an account's answers, from the index and from the replicas.
 import assert from 'node:assert/strict';
-import { readdirSync, rmSync, writeFileSync } from 'node:fs';
+import { readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import {
   account, connectRaw, directory, exchangePackets, formatLogin, formatPacket, getSlot, listNumbers,
   logIn, logInAndOut, runCommand, sendOrders, startGateway, waitForIndex, waitForMessages, waitUntil,
 } from './fixture.js';
 
-export async function isSlotRemoved(feedPort, slot) {
-  const feed = await connectRaw(feedPort);
-  feed.socket.write(formatLogin({ username: 'FEED', sequence: `${slot}` }));
-  await waitUntil(() => feed.isClosed || feed.packets.some((packet) => packet[0] === 'S'));
-  feed.socket.destroy();
-  return /retention/.test(feed.packets.at(-1));
+// True once no memory node has `slot`.
+export async function isSlotRemoved(slot) {
+  const metricsPorts = readFileSync(`${directory}/cluster.toml`, 'utf8').match(/(?<=metrics_port = )\d+/g);
+  const texts = await Promise.all(
+    metricsPorts.map(async (port) => (await fetch(`http://127.0.0.1:${port}/metrics`)).text()));
+  const removedSlots = texts.join('').match(/(?<=^fenceline_retention_slot )\d+/gm);
+  return removedSlots.every((removedSlot) => Number(removedSlot) >= slot);
 }
 
 // Trades as client 3 until retention has removed slot 3. Returns the last slot.
-export async function removeOldHistory({ orderPort, feedPort }) {
+export async function removeOldHistory({ orderPort }) {
   const member = await logIn(orderPort, 'C00003', 0);
   await waitUntil(async () => {
     const orderCount = member.messages.length + 8;
     sendOrders(member, 1, 8, 8192);
     await waitForMessages(member, orderCount);
-    return isSlotRemoved(feedPort, 3);
+    return isSlotRemoved(3);
   });
   return getSlot(member.messages.at(-1));
 }
