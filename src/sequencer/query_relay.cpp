@@ -107,7 +107,7 @@ TimePoint QueryRelay::poll() {
 bool QueryRelay::forward_next_query(LinkQueries& queries) {
   const PendingQuery& pending = queries_.at(queries.unsent.front());
   const PeerQuery& query = pending.query;
-  std::ranges::rotate(queries.unsent, queries.unsent.begin() + 1);
+  std::rotate(queries.unsent.begin(), queries.unsent.begin() + 1, queries.unsent.end());
   if (!can_answer_query(context_.state, query.client, query.query) ||
       context_.host.get_backlog_bytes(pending.link) > kMaxClientBacklogBytes) {
     return false;

@@ -31,9 +31,11 @@ class StoredHistoryTest : public DiskTest {
     history::LoadedCheckpoint loaded = require_value(
         snapshot.read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost, UINT64_MAX));
     memory::Checkpoint& checkpoint = loaded.certified.checkpoint;
-    const auto key = std::ranges::search(loaded.state, config.initial_client_keys[1]);
-    ASSERT_FALSE(key.empty());
-    key.front() ^= 1U;
+    const auto& key = config.initial_client_keys[1];
+    const auto match =
+        std::search(loaded.state.begin(), loaded.state.end(), key.begin(), key.end());
+    ASSERT_NE(match, loaded.state.end());
+    *match ^= 1U;
     checkpoint.state_digest = crypto::compute_digest(loaded.state);
 
     auto writer = require_value(history::BackupWriter::create(config, get_path("backup")));
