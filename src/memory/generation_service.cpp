@@ -1,6 +1,11 @@
 #include "memory/generation_service.h"
 
 namespace fenceline::memory {
+namespace {
+
+constexpr Duration kEnterCommandTimeout = std::chrono::seconds(1);
+
+}  // namespace
 
 void GenerationService::follow_peers() {
   const auto newest = std::ranges::max_element(
@@ -115,6 +120,14 @@ void GenerationService::collect_metrics(Metrics& metrics) const {
 
 // The node's logs may hold abandoned batches. It abstains from them until a trim removes them.
 void GenerationService::join_generation(const config::SignedGeneration& generation) {
+  // Joining discards the copied batches, which the operator counts as stored here.
+  if (copy_ && !copy_->extent.batches.is_empty()) {
+    const TimePoint now = context_.host.get_time();
+    copy_->deadline = std::min(copy_->deadline, now + kEnterCommandTimeout);
+    if (now < copy_->deadline) {
+      return;
+    }
+  }
   NodeState& state = context_.state;
   const uint64_t number = generation.statement.number;
   const config::SharedPrefix shared =

@@ -41,6 +41,8 @@ class GenerationService {
   struct Copy {
     Extent extent;
     crypto::Digest history_digest{};
+    // When the node stops waiting for EnterGeneration, which a peer has already received.
+    TimePoint deadline = kNoDeadline;
   };
 
   void join_generation(const config::SignedGeneration& generation);

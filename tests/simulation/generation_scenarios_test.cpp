@@ -86,6 +86,16 @@ TEST_F(GenerationScenario, NodeThatReturnsWithAbandonedHistoryStaysSealedUntilIt
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }
 
+TEST_F(GenerationScenario, NodeKeepsItsCopyWhenItsPeersEnterTheGenerationFirst) {
+  restore_nodes(5);
+  operator_.set_frame_hook([this] { simulation_.run_for(5ms); });
+  ASSERT_TRUE(operator_.accept_loss());
+  simulation_.run_for(500ms);
+  for (const Process* node : simulation_.get_memory_nodes()) {
+    EXPECT_EQ(node->get_metric("mirrored_bytes_total"), 0) << node->get_name();
+  }
+}
+
 // The parameter is the number of frames that `accept-loss` sends before the stall.
 class StallScenario : public GenerationScenario, public testing::WithParamInterface<int> {};
 
