@@ -15,10 +15,8 @@
 namespace fenceline::crypto {
 namespace {
 
-using Nonce = std::array<uint8_t, 12>;
-
-Nonce expand_nonce(uint64_t counter) {
-  Nonce nonce{};
+GcmNonce expand_nonce(uint64_t counter) {
+  GcmNonce nonce{};
   std::memcpy(nonce.data(), &counter, sizeof(counter));
   return nonce;
 }
@@ -51,30 +49,36 @@ Result<> validate_aead_support() {
   return {};
 }
 
-struct alignas(64) AeadKey::Schedule : gcm_key_data {};
+struct alignas(64) GcmKey::Schedule : gcm_key_data {};
 
-AeadKey::AeadKey(const Secret& secret) : schedule_(std::make_unique<Schedule>()) {
+GcmKey::GcmKey(ByteView key)
+    : schedule_(std::make_unique<Schedule>()), is_aes256_(key.size() == 32) {
+  FENCELINE_CHECK(is_aes256_ || key.size() == 16);
   FENCELINE_CHECK(has_required_features(*get_manager()));
-  IMB_AES256_GCM_PRE(get_manager(), secret.data(), schedule_.get());
+  const IMB_MGR& manager = *get_manager();
+  const auto expand_key = is_aes256_ ? manager.gcm256_pre : manager.gcm128_pre;
+  expand_key(key.data(), schedule_.get());
 }
 
-AeadKey::AeadKey(AeadKey&&) noexcept = default;
-AeadKey& AeadKey::operator=(AeadKey&&) noexcept = default;
-AeadKey::~AeadKey() = default;
+GcmKey::GcmKey(GcmKey&&) noexcept = default;
+GcmKey& GcmKey::operator=(GcmKey&&) noexcept = default;
+GcmKey::~GcmKey() = default;
 
-void AeadKey::prefetch_schedule() const { prefetch_object(*schedule_); }
+void GcmKey::prefetch_schedule() const { prefetch_object(*schedule_); }
 
-void AeadKey::encrypt(uint64_t nonce, ByteView associated_data, ByteView plaintext,
-                      MutableByteView output) const {
+void GcmKey::encrypt(const GcmNonce& nonce, ByteView associated_data, ByteView plaintext,
+                     MutableByteView output) const {
   FENCELINE_CHECK(output.size() == plaintext.size() + kAeadTagBytes);
   gcm_context_data context;
-  IMB_AES256_GCM_ENC(get_manager(), schedule_.get(), &context, output.data(), plaintext.data(),
-                     plaintext.size(), expand_nonce(nonce).data(), associated_data.data(),
-                     associated_data.size(), output.last(kAeadTagBytes).data(), kAeadTagBytes);
+  const IMB_MGR& manager = *get_manager();
+  const auto encrypt_message = is_aes256_ ? manager.gcm256_enc : manager.gcm128_enc;
+  encrypt_message(schedule_.get(), &context, output.data(), plaintext.data(), plaintext.size(),
+                  nonce.data(), associated_data.data(), associated_data.size(),
+                  output.last(kAeadTagBytes).data(), kAeadTagBytes);
 }
 
-bool AeadKey::decrypt(uint64_t nonce, ByteView associated_data, ByteView ciphertext,
-                      MutableByteView output) const {
+bool GcmKey::decrypt(const GcmNonce& nonce, ByteView associated_data, ByteView ciphertext,
+                     MutableByteView output) const {
   if (ciphertext.size() < kAeadTagBytes) {
     return false;
   }
@@ -83,14 +87,28 @@ bool AeadKey::decrypt(uint64_t nonce, ByteView associated_data, ByteView ciphert
   gcm_context_data context;
   std::array<uint8_t, kAeadTagBytes> expected_tag;
   // The library computes the tag and leaves the comparison to its caller.
-  IMB_AES256_GCM_DEC(get_manager(), schedule_.get(), &context, output.data(), ciphertext.data(),
-                     plaintext_size, expand_nonce(nonce).data(), associated_data.data(),
-                     associated_data.size(), expected_tag.data(), expected_tag.size());
+  const IMB_MGR& manager = *get_manager();
+  const auto decrypt_message = is_aes256_ ? manager.gcm256_dec : manager.gcm128_dec;
+  decrypt_message(schedule_.get(), &context, output.data(), ciphertext.data(), plaintext_size,
+                  nonce.data(), associated_data.data(), associated_data.size(), expected_tag.data(),
+                  expected_tag.size());
   if (crypto_verify_16(expected_tag.data(), ciphertext.last(kAeadTagBytes).data()) != 0) {
     std::fill_n(output.begin(), plaintext_size, 0);
     return false;
   }
   return true;
+}
+
+AeadKey::AeadKey(const Secret& secret) : key_(secret) {}
+
+void AeadKey::encrypt(uint64_t nonce, ByteView associated_data, ByteView plaintext,
+                      MutableByteView output) const {
+  key_.encrypt(expand_nonce(nonce), associated_data, plaintext, output);
+}
+
+bool AeadKey::decrypt(uint64_t nonce, ByteView associated_data, ByteView ciphertext,
+                      MutableByteView output) const {
+  return key_.decrypt(expand_nonce(nonce), associated_data, ciphertext, output);
 }
 
 }  // namespace fenceline::crypto

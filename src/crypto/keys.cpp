@@ -59,11 +59,14 @@ bool verify_signature(const PublicKey& key, std::string_view domain, ByteView me
          0;
 }
 
+Secret compute_hmac_sha256(const Secret& key, ByteView message) {
+  Secret output;
+  crypto_auth_hmacsha256(output.data(), message.data(), message.size(), key.data());
+  return output;
+}
+
 Secret derive_secret(const Secret& parent, std::string_view domain, ByteView context) {
-  const Digest digest = bind_to_domain(domain, context);
-  Secret secret;
-  crypto_auth_hmacsha256(secret.data(), digest.data(), digest.size(), parent.data());
-  return secret;
+  return compute_hmac_sha256(parent, bind_to_domain(domain, context));
 }
 
 void fill_random(MutableByteView output) {

@@ -37,6 +37,7 @@ class PrivateKey {
 [[nodiscard]] bool verify_signature(const PublicKey& key, std::string_view domain, ByteView message,
                                     const Signature& signature);
 
+[[nodiscard]] Secret compute_hmac_sha256(const Secret& key, ByteView message);
 // Derives an independent secret for each (`domain`, `context`).
 [[nodiscard]] Secret derive_secret(const Secret& parent, std::string_view domain, ByteView context);
 

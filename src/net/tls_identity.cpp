@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "crypto/text_encoding.h"
 #include "net/process_lifecycle.h"
+#include "net/tls_stream.h"
 
 namespace fenceline::net {
 namespace {
@@ -72,7 +73,9 @@ Result<SSL_CTX*> create_context() {
       context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
   SSL_CTX_set_max_cert_list(context, kMaxCertificateBytes);
   SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
+  // OpenSSL must send no record under the traffic secrets, since RecordLayer starts at sequence 0.
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_keylog_callback(context, TlsStream::capture_secret);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   return context;

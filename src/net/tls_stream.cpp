@@ -7,17 +7,19 @@
 
 #include <cerrno>
 
+#include "crypto/text_encoding.h"
+
 namespace fenceline::net {
 namespace {
 
 // The most that one system call transfers. It bounds the time that one link holds its thread.
 constexpr size_t kChunkBytes = 64 * kKiB;
-// One recv can complete a record whose start OpenSSL already holds.
-constexpr size_t kMaxPlaintextBytes = kChunkBytes + SSL3_RT_MAX_PACKET_SIZE;
+// One recv can complete a record that the previous one began.
+constexpr size_t kMaxInputBytes = kChunkBytes + RecordLayer::kMaxRecordBytes;
 
 // The streams of a thread share these, which keeps them in cache with any number of links.
 struct ScratchBuffers {
-  Bytes incoming_records = Bytes(kChunkBytes);
+  Bytes incoming_records = Bytes(kMaxInputBytes);
   Bytes plaintext;
   // Empty between calls.
   Bytes outgoing_records;
@@ -40,10 +42,15 @@ ScratchBuffers& get_scratch_buffers() {
   return *buffers;
 }
 
+int get_bio_type() {
+  static const int type = BIO_get_new_index() | BIO_TYPE_SOURCE_SINK;
+  return type;
+}
+
 }  // namespace
 
 BIO_METHOD* TlsStream::create_bio_method() {
-  BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "fenceline");
+  BIO_METHOD* method = BIO_meth_new(get_bio_type(), "fenceline");
   FENCELINE_CHECK(method != nullptr);
   BIO_meth_set_read_ex(method, [](BIO* bio, char* output, size_t capacity, size_t* size) {
     ByteView& input = static_cast<TlsStream*>(BIO_get_data(bio))->incoming_records_;
@@ -85,6 +92,7 @@ TlsStream::~TlsStream() {
 }
 
 bool TlsStream::advance_handshake() {
+  FENCELINE_CHECK(!records_);
   ERR_clear_error();
   read_socket();
   const int status = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
@@ -95,16 +103,50 @@ bool TlsStream::advance_handshake() {
     failure_ = CloseCause::kInvalidRecord;
   }
   send_records();
-  return is_complete && !failure_;
+  if (!is_complete || failure_) {
+    return false;
+  }
+  FENCELINE_CHECK(send_secret_ && receive_secret_);
+  records_.emplace(*send_secret_, *receive_secret_);
+  // Keeping them would undo the forward secrecy of key updates.
+  send_secret_ = receive_secret_ = crypto::Secret{};
+  return true;
+}
+
+void TlsStream::capture_secret(const SSL* session, const char* line) {
+  const std::string_view text(line);
+  const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  const BIO* bio = SSL_get_rbio(session);
+  if ((is_server_secret || text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) &&
+      BIO_method_type(bio) == get_bio_type()) {
+    auto& stream = *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(session)));
+    auto& secret = is_server_secret == (SSL_is_server(session) == 1) ? stream.send_secret_
+                                                                     : stream.receive_secret_;
+    FENCELINE_CHECK(crypto::decode_hex(text.substr(text.rfind(' ') + 1), secret.emplace()));
+  }
+}
+
+crypto::Secret TlsStream::export_secret(std::string_view label) const {
+  crypto::Secret secret;
+  FENCELINE_CHECK(SSL_export_keying_material(session_.get(), secret.data(), secret.size(),
+                                             label.data(), label.size(), nullptr, 0, 0) == 1);
+  return secret;
 }
 
 bool TlsStream::receive(Consumer consumer) {
   // The buffer leaves its slot during the call, because `consumer` may run another event loop.
   Bytes buffer = std::exchange(get_scratch_buffers().plaintext, {});
-  buffer.resize(kMaxPlaintextBytes);
-  read_socket();
-  const bool has_input = !incoming_records_.empty();
-  const ByteView plaintext = ByteView(buffer).first(decrypt_records(buffer));
+  buffer.resize(kMaxInputBytes);
+  const bool has_input = read_socket() > 0;
+  FENCELINE_CHECK(records_.has_value());
+  const RecordLayer::Opened opened = records_->open_records(incoming_records_, buffer);
+  append_bytes(partial_record_, std::exchange(incoming_records_, {}).subspan(opened.consumed_size));
+  if (opened.failure && !failure_) {
+    records_->seal_alert(get_scratch_buffers().outgoing_records);
+    send_records();
+    failure_ = opened.failure;
+  }
+  const ByteView plaintext = ByteView(buffer).first(opened.plaintext_size);
   if (!unconsumed_input_.empty()) {
     append_bytes(unconsumed_input_, plaintext);
     const size_t consumed_size = consumer(unconsumed_input_);
@@ -117,21 +159,13 @@ bool TlsStream::receive(Consumer consumer) {
 }
 
 void TlsStream::send(ByteView plaintext) {
+  FENCELINE_CHECK(records_.has_value());
+  RecordLayer& records = *records_;
   while (!plaintext.empty() && !failure_) {
-    size_t size = 0;
-    if (SSL_write_ex(session_.get(), plaintext.data(), std::min(plaintext.size(), kChunkBytes),
-                     &size) != 1) {
-      failure_ = CloseCause::kInvalidRecord;
-      ERR_clear_error();
-    }
+    const size_t size = std::min(plaintext.size(), kChunkBytes);
+    records.seal_records(plaintext.first(size), get_scratch_buffers().outgoing_records);
     plaintext = plaintext.subspan(size);
     send_records();
-    bytes_under_key_ += size;
-    if (bytes_under_key_ >= kMaxBytesPerKey) {
-      // The next read or write sends the KeyUpdate message.
-      SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
-      bytes_under_key_ = 0;
-    }
   }
 }
 
@@ -154,43 +188,23 @@ void TlsStream::trim_input(size_t max_bytes) {
   }
 }
 
-void TlsStream::read_socket() {
+size_t TlsStream::read_socket() {
   if (process_.is_inherited()) {
     failure_ = CloseCause::kLocal;
-    return;
+    return 0;
   }
   Bytes& buffer = get_scratch_buffers().incoming_records;
-  const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
-  if (size > 0) {
-    incoming_records_ = ByteView(buffer).first(size);
-  } else if (size == 0) {
+  const ssize_t size = ::recv(socket_.get(), &buffer[partial_record_.size()], kChunkBytes, 0);
+  if (size == 0) {
     failure_ = CloseCause::kPeer;
-  } else {
+  } else if (size < 0) {
     record_socket_error();
+  } else {
+    std::ranges::copy(partial_record_, buffer.begin());
+    incoming_records_ = ByteView(buffer).first(partial_record_.size() + size);
+    partial_record_.clear();
   }
-}
-
-size_t TlsStream::decrypt_records(MutableByteView output) {
-  // SSL_get_error needs an empty error queue. Checking the queue is cheaper than clearing it.
-  if (ERR_peek_error() != 0) {
-    ERR_clear_error();
-  }
-  size_t total_size = 0;
-  while (!incoming_records_.empty()) {
-    size_t size = 0;
-    if (SSL_read_ex(session_.get(), output.data() + total_size, output.size() - total_size,
-                    &size) == 1) {
-      total_size += size;
-    } else if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ ||
-               !incoming_records_.empty()) {
-      failure_ = CloseCause::kInvalidRecord;
-      incoming_records_ = {};
-      ERR_clear_error();
-    }
-  }
-  // Reading can produce an alert.
-  send_records();
-  return total_size;
+  return std::max<ssize_t>(size, 0);
 }
 
 void TlsStream::send_records() {

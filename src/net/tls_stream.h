@@ -1,8 +1,6 @@
-// A TLS session on a non-blocking socket. OpenSSL only transforms memory; the stream makes the
-// system calls, so one recv or send carries any number of records. Each receive decrypts all
-// complete records, so the socket's readiness is the only signal that a caller needs.
-//
-// The copy of a stream in a forked child fails without using the socket, so no nonce repeats.
+// A TLS session on a non-blocking socket. OpenSSL performs the handshake in memory, and a
+// RecordLayer then takes over. One recv or send carries any number of records. Each receive
+// decrypts all complete records, so the socket's readiness is the only signal that a caller needs.
 //
 // Thread: one at a time.
 #pragma once
@@ -15,6 +13,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "net/link.h"
+#include "net/record_layer.h"
 #include "net/tls_identity.h"
 
 namespace fenceline::net {
@@ -23,9 +22,6 @@ class TlsStream : Immovable {
  public:
   // Gets all the plaintext that is not consumed yet, and returns how many bytes it consumed.
   using Consumer = absl::FunctionRef<size_t(ByteView)>;
-
-  // Far below the usage limit of AES-GCM, which OpenSSL does not enforce.
-  static constexpr size_t kMaxBytesPerKey = 256 * kMiB;
 
   TlsStream(FileDescriptor socket, OpenSslPointer<SSL> session);
   ~TlsStream();
@@ -47,12 +43,17 @@ class TlsStream : Immovable {
   [[nodiscard]] std::optional<CloseCause> get_failure() const { return failure_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] const SSL& get_session() const { return *session_; }
+  // The RFC 8446 exporter value for `label`, without a context.
+  [[nodiscard]] crypto::Secret export_secret(std::string_view label) const;
+
+  // The key log callback of the sessions' context. OpenSSL 3.0 has no other way to get the secrets.
+  static void capture_secret(const SSL* session, const char* line);
 
  private:
   static BIO_METHOD* create_bio_method();
 
-  void read_socket();
-  [[nodiscard]] size_t decrypt_records(MutableByteView output);
+  // Returns the number of new bytes.
+  size_t read_socket();
   void send_records();
   [[nodiscard]] size_t write_socket(ByteView bytes);
   void record_socket_error();
@@ -61,13 +62,17 @@ class TlsStream : Immovable {
   FileDescriptor socket_;
   std::optional<CloseCause> failure_;
   OpenSslPointer<SSL> session_;
-  // What OpenSSL has yet to read of the last recv. It is empty between calls.
+  std::optional<crypto::Secret> send_secret_;
+  std::optional<crypto::Secret> receive_secret_;
+  // Set once the handshake is complete.
+  std::optional<RecordLayer> records_;
+  // `partial_record_` and the last recv, as far as they are unread. It is empty between calls.
   ByteView incoming_records_;
+  Bytes partial_record_;
   Bytes unconsumed_input_;
   // Ciphertext in chunks, so that a growing backlog is never copied. The owner limits it.
   std::list<Bytes> backlog_;
   size_t backlog_bytes_ = 0;
-  size_t bytes_under_key_ = 0;
 };
 
 }  // namespace fenceline::net
