@@ -176,14 +176,15 @@ TimePoint QueryChannel::poll_requests() {
       continue;
     }
     if (ingress && (!request.is_sent || request.timer.take_expiry(context_, now))) {
+      const sequencer::QueryRequest message{request_id, ingress->excluded_replicas,
+                                            request.get_current_query()};
       if (std::exchange(request.is_sent, true)) {
         ++context_.counters.retransmissions;
+        context_.host.send(ingress->link, message);
       } else {
         request.timer.start_timer(context_, now, latency_);
+        context_.host.send_unreliably(ingress->link, message);
       }
-      context_.host.send(ingress->link,
-                         sequencer::QueryRequest{request_id, ingress->excluded_replicas,
-                                                 request.get_current_query()});
     }
     next_time = std::min(
         {next_time, request.deadline, ingress ? request.timer.get_deadline() : kNoDeadline});

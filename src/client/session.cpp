@@ -314,7 +314,7 @@ TimePoint Session::poll() {
     return append_time;
   }
   if (retransmission_timer_.take_expiry(context_, now)) {
-    retransmit_entries(ingress->link);
+    retransmit_entries(*ingress);
   }
   return std::min(append_time, retransmission_timer_.get_deadline());
 }
@@ -377,30 +377,37 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
   return kNoDeadline;
 }
 
-void Session::retransmit_entries(wire::LinkId link) {
+void Session::retransmit_entries(const Ingress& ingress) {
+  const wire::LinkId link = ingress.link;
   // Frames that have not left the process are not lost.
   if (context_.host.get_backlog_bytes(link) >= sequencer::kMaxEntryRunBytes) {
     return;
   }
   ++context_.counters.retransmissions;
   if (move_) {
-    send_entries(move_->number, 0, move_->encoded_entry);
+    context_.host.send(link, make_submission(ingress, move_->number, 0, move_->encoded_entry));
   } else if (log_) {
     const uint64_t sequence = log_->get_first_sequence();
-    send_entries(log_move_number_, sequence, log_->get_run(sequence).bytes);
+    context_.host.send(
+        link, make_submission(ingress, log_move_number_, sequence, log_->get_run(sequence).bytes));
   }
 }
 
 void Session::send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries) {
   if (const std::optional<Ingress>& ingress = selector_.get_ingress()) {
-    context_.host.send(ingress->link,
-                       sequencer::Submission{.path = wire::CausalPath{}.add_message(),
-                                             .excluded_replicas = ingress->excluded_replicas,
-                                             .session = number_,
-                                             .move_number = move_number,
-                                             .first_sequence = first_sequence,
-                                             .entries = entries});
+    context_.host.send_unreliably(ingress->link,
+                                  make_submission(*ingress, move_number, first_sequence, entries));
   }
+}
+
+sequencer::Submission Session::make_submission(const Ingress& ingress, uint32_t move_number,
+                                               uint64_t first_sequence, ByteView entries) const {
+  return {.path = wire::CausalPath{}.add_message(),
+          .excluded_replicas = ingress.excluded_replicas,
+          .session = number_,
+          .move_number = move_number,
+          .first_sequence = first_sequence,
+          .entries = entries};
 }
 
 }  // namespace fenceline::client

@@ -91,7 +91,10 @@ class Session {
   // Returns the time at which the next renewal is due.
   TimePoint renew_lease(SessionLog& log, LeaseMember& lease, TimePoint now);
   void send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries);
-  void retransmit_entries(wire::LinkId link);
+  void retransmit_entries(const Ingress& ingress);
+  [[nodiscard]] sequencer::Submission make_submission(const Ingress& ingress, uint32_t move_number,
+                                                      uint64_t first_sequence,
+                                                      ByteView entries) const;
   [[nodiscard]] bool has_pending_entries() const { return log_ && log_->get_entry_count() > 0; }
 
   ClientContext& context_;

@@ -17,7 +17,6 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"closed_links_total", "Closed links, by cause."},
     {"committing", "1 if the log has advanced here, and a witness quorum has written, within 2 s."},
     {"cpu_microseconds_total", "User and system time of the process."},
-    {"moved_client_links_total", "Client links moved between I/O threads."},
     {"node_links_offloaded", "1 if an I/O thread serves the links to other nodes."},
     {"open_links", "Open links."},
     {"page_faults_total", "Page faults of the process."},

@@ -4,7 +4,8 @@
 
 namespace fenceline::net {
 
-Connection::Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup setup)
+Connection::Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup setup,
+                       DatagramPort* datagram_port)
     : observer_(observer),
       setup_(std::move(setup)),
       watch_(loop, setup_.stream->get_descriptor(),
@@ -12,8 +13,18 @@ Connection::Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup 
       // Frames that arrived together with the Admission byte are already in the stream.
       start_task_(loop, [this] { handle_events(EPOLLIN); }),
       heartbeat_timer_(loop, [this, &loop] { check_heartbeats(loop.get_time()); }) {
+  Bytes admission;
+  if (datagram_port != nullptr) {
+    datagram_path_ = datagram_port->create_path(setup_.id, *setup_.stream, *this);
+    admission = wire::encode(Admission::kRouteFollows, datagram_port->get_route(setup_.id));
+  } else if (setup_.datagram_route) {
+    DatagramObserver& datagram_observer = *this;
+    datagram_path_ = std::make_unique<DialedDatagramPath>(
+        loop, *setup_.stream, *setup_.datagram_route, datagram_observer);
+  }
   if (setup_.should_send_admission) {
-    setup_.stream->send(wire::encode(Admission::kAccepted));
+    wire::append_encoded(admission, Admission::kAccepted);
+    setup_.stream->send(admission);
   }
   start_task_.schedule();
   heartbeat_timer_.set_deadline(setup_.heartbeats->get_check_time());
@@ -21,12 +32,43 @@ Connection::Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup 
 
 Connection::~Connection() {
   watch_.clear_events();
+  datagram_path_.reset();
   setup_.cleanup_queue->post([stream = std::move(setup_.stream)]() mutable { stream.reset(); });
 }
 
 MutableByteView Connection::allocate_frame(size_t size) { return append_frame(output_, size); }
 
+MutableByteView Connection::allocate_unreliable_frame(size_t size) {
+  const size_t framed_size = sizeof(uint32_t) + size;
+  // Behind other frames of this round, the stream costs no further system call.
+  if (!datagram_path_ || framed_size > kMaxDatagramPayloadBytes || !output_.empty() ||
+      !datagram_path_->poll_usability()) {
+    return allocate_frame(size);
+  }
+  if (datagram_output_.size() + framed_size > kMaxDatagramPayloadBytes) {
+    send_datagram();
+  }
+  return append_frame(datagram_output_, size);
+}
+
+void Connection::send_datagram() {
+  if (!datagram_output_.empty() && !has_failed_) {
+    datagram_path_->send_datagram(datagram_output_);
+  }
+  datagram_output_.clear();
+}
+
+// Datagrams prove nothing about the stream, so they do not count for its heartbeats.
+void Connection::on_datagram(ByteView frames) {
+  std::ignore = split_frames(frames, frames.size(), [&](ByteView frame) {
+    if (!frame.empty() && is_reading_ && !has_failed_) {
+      observer_.on_frame(setup_.id, frame);
+    }
+  });
+}
+
 void Connection::flush() {
+  send_datagram();
   if (!output_.empty() && !has_failed_) {
     setup_.stream->send(output_);
     setup_.heartbeats->record_output();
@@ -66,6 +108,9 @@ void Connection::receive_frames() {
           if (frame.empty()) {
             has_heartbeat = true;
           } else if (!has_failed_) {
+            if (datagram_path_) {
+              datagram_path_->record_stream_frame();
+            }
             observer_.on_frame(setup_.id, frame);
           }
         });

@@ -3,6 +3,7 @@
 // Thread: the loop's.
 #pragma once
 
+#include "net/datagram_port.h"
 #include "net/heartbeat_monitor.h"
 #include "net/link.h"
 #include "net/loop_thread.h"
@@ -19,22 +20,30 @@ struct ConnectionSetup {
   std::shared_ptr<TlsStream> stream;
   // Like the stream, it passes from one connection to the next when the link changes threads.
   std::shared_ptr<HeartbeatMonitor> heartbeats;
+  // Set on the dialling side if the peer takes datagrams.
+  std::optional<DatagramRoute> datagram_route;
   // Releases the stream, so that thousands of links can close without delaying the others.
   CallQueue* cleanup_queue = nullptr;
 };
 
-class Connection final : public Link {
+class Connection final : public Link, DatagramObserver {
  public:
-  Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup setup);
+  // With a `datagram_port`, which must outlive it, it offers datagrams to the peer.
+  Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup setup,
+             DatagramPort* datagram_port = nullptr);
   ~Connection() override;
 
   [[nodiscard]] MutableByteView allocate_frame(size_t size) override;
+  [[nodiscard]] MutableByteView allocate_unreliable_frame(size_t size) override;
   void flush() override;
   [[nodiscard]] size_t get_backlog_bytes() const override;
   void set_reading(bool is_enabled) override;
   [[nodiscard]] LinkClass get_link_class() const { return setup_.link_class; }
 
  private:
+  void on_datagram(ByteView frames) override;
+
+  void send_datagram();
   void handle_events(uint32_t events);
   void receive_frames();
   void check_heartbeats(TimePoint now);
@@ -45,6 +54,9 @@ class Connection final : public Link {
 
   LinkObserver& observer_;
   ConnectionSetup setup_;
+  // Null if the link has no datagrams.
+  std::unique_ptr<DatagramPath> datagram_path_;
+  Bytes datagram_output_;
   Bytes output_;
   size_t reported_backlog_bytes_ = 0;
   bool is_reading_ = true;

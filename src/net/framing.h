@@ -1,6 +1,7 @@
 // The plaintext of a link. The accepting side first sends one Admission byte, possibly after
-// kTicketFollows and a Ticket. After it, both directions carry frames: a little-endian uint32
-// length, then that many bytes. An empty frame is a heartbeat, which no endpoint receives.
+// kTicketFollows and a Ticket, and kRouteFollows and a DatagramRoute. After it, both directions
+// carry frames: a little-endian uint32 length, then that many bytes. An empty frame is a heartbeat,
+// which no endpoint receives.
 //
 // Thread: any.
 #pragma once
@@ -9,7 +10,13 @@
 
 namespace fenceline::net {
 
-enum class Admission : uint8_t { kRefused, kAccepted, kTicketFollows, kMaxValue = kTicketFollows };
+enum class Admission : uint8_t {
+  kRefused,
+  kAccepted,
+  kTicketFollows,
+  kRouteFollows,
+  kMaxValue = kRouteFollows
+};
 
 // Appends a frame of `size` bytes to `output` and returns its body.
 [[nodiscard]] inline MutableByteView append_frame(Bytes& output, size_t size) {

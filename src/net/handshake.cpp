@@ -106,10 +106,12 @@ Result<> Handshake::read_admission() {
       Ticket ticket;
       if (!reader.read(value)) {
         admission = Admission::kRefused;
-      } else if (value != Admission::kTicketFollows) {
+      } else if (value == Admission::kAccepted || value == Admission::kRefused) {
         admission = value;
-      } else if (reader.read(ticket)) {
+      } else if (value == Admission::kTicketFollows && reader.read(ticket)) {
         identity_->get_ticket_store().store_ticket(peer_key_, ticket);
+      } else if (DatagramRoute route; value == Admission::kRouteFollows && reader.read(route)) {
+        datagram_route_ = route;
       } else {
         break;
       }
@@ -135,7 +137,7 @@ AuthenticatedStream Handshake::take_stream() {
   if (pinned_key_ && *pinned_key_ != peer_key_) {
     return {nullptr, peer_key_, find_certified_key(stream_->get_session())};
   }
-  return {std::move(stream_), peer_key_};
+  return {.stream = std::move(stream_), .peer_key = peer_key_, .datagram_route = datagram_route_};
 }
 
 void Handshake::finish(const Result<>& result) {

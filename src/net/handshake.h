@@ -5,6 +5,7 @@
 // Thread: the loop's.
 #pragma once
 
+#include "net/datagram_cipher.h"
 #include "net/event_loop.h"
 #include "net/tls_stream.h"
 
@@ -16,6 +17,8 @@ struct AuthenticatedStream {
   crypto::PublicKey peer_key{};
   // Set only if `stream` is null: the peer's unverified claim that its key was replaced.
   std::optional<wire::CertifiedKey> unexpected_key;
+  // Set on the dialling side if the peer takes datagrams.
+  std::optional<DatagramRoute> datagram_route;
 };
 
 class Handshake : Immovable {
@@ -48,6 +51,7 @@ class Handshake : Immovable {
   State state_ = State::kConnecting;
   std::unique_ptr<TlsStream> stream_;
   crypto::PublicKey peer_key_{};
+  std::optional<DatagramRoute> datagram_route_;
   DescriptorWatch watch_;
   Timer timeout_timer_;
 };

@@ -21,6 +21,11 @@ class IoThread::ProxyLink final : public Link {
     return append_command(IoCommand::kSendFrame, size);
   }
 
+  MutableByteView allocate_unreliable_frame(size_t size) override {
+    unflushed_bytes_ += size;
+    return append_command(IoCommand::kSendUnreliableFrame, size);
+  }
+
   void flush() override { unflushed_bytes_ = 0; }
 
   [[nodiscard]] size_t get_backlog_bytes() const override {
@@ -45,7 +50,8 @@ class IoThread::ProxyLink final : public Link {
 };
 
 IoThread::IoThread(EventLoop& host_loop, LinkObserver& observer,
-                   std::unique_ptr<EventLoop> thread_loop, size_t index)
+                   std::unique_ptr<EventLoop> thread_loop,
+                   std::unique_ptr<DatagramPort> datagram_port)
     : observer_(observer),
       thread_(std::move(thread_loop)),
       commands_(
@@ -54,8 +60,7 @@ IoThread::IoThread(EventLoop& host_loop, LinkObserver& observer,
       events_(
           thread_.get_loop(), [this] { worker_.schedule_flush(); }, host_loop,
           [this](ByteView batch) { handle_events(batch); }),
-      worker_(thread_.get_loop(), events_),
-      index_(index) {
+      worker_(thread_.get_loop(), events_, std::move(datagram_port)) {
   thread_.start("link-io", ThreadPriority::kNormal);
 }
 
@@ -109,14 +114,20 @@ void IoThread::handle_events(ByteView batch) {
 }
 
 Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,
-                                   const IoThreadOptions& options) {
+                                   const IoThreadOptions& options,
+                                   std::vector<FileDescriptor> datagram_sockets) {
   IoThreads threads;
   while (threads.size() < options.thread_count) {
     // An idle cluster's heartbeats reach no I/O thread, so sparse events already mean orders.
     auto loop = EventLoop::create({.busy_poll = options.busy_poll, .min_event_count = 3});
     FENCELINE_RETURN_IF_ERROR(loop);
+    std::unique_ptr<DatagramPort> port;
+    if (!datagram_sockets.empty()) {
+      port = std::make_unique<DatagramPort>(**loop, std::move(datagram_sockets[threads.size()]),
+                                            threads.size());
+    }
     threads.push_back(
-        std::make_unique<IoThread>(host_loop, observer, std::move(*loop), threads.size()));
+        std::make_unique<IoThread>(host_loop, observer, std::move(*loop), std::move(port)));
   }
   return threads;
 }

@@ -18,7 +18,7 @@ class IoThread : Immovable {
  public:
   // `observer` can still get the events that were in transit when a link was destroyed.
   IoThread(EventLoop& host_loop, LinkObserver& observer, std::unique_ptr<EventLoop> thread_loop,
-           size_t index);
+           std::unique_ptr<DatagramPort> datagram_port);
   ~IoThread();
 
   [[nodiscard]] std::unique_ptr<Link> create_link(ConnectionSetup setup);
@@ -28,8 +28,6 @@ class IoThread : Immovable {
   // got all earlier events.
   void publish_barrier(std::function<void()> callback);
   void set_polling_allowed(bool is_allowed) { thread_.get_loop().set_polling_allowed(is_allowed); }
-  // Its position in IoThreads.
-  [[nodiscard]] size_t get_index() const { return index_; }
   [[nodiscard]] size_t get_link_count() const { return links_.size(); }
 
  private:
@@ -43,7 +41,6 @@ class IoThread : Immovable {
   BatchChannel events_;
   IoWorker worker_;
   alignas(kCacheLineBytes) absl::flat_hash_map<wire::LinkId, ProxyLink*> links_;
-  size_t index_;
   size_t unpublished_bytes_ = 0;
   std::deque<std::function<void()>> barrier_callbacks_;
 };
@@ -55,7 +52,9 @@ struct IoThreadOptions {
 
 using IoThreads = std::vector<std::unique_ptr<IoThread>>;
 
+// `datagram_sockets` is empty, or has one socket for each thread.
 [[nodiscard]] Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,
-                                                 const IoThreadOptions& options);
+                                                 const IoThreadOptions& options,
+                                                 std::vector<FileDescriptor> datagram_sockets);
 
 }  // namespace fenceline::net

@@ -8,8 +8,12 @@ constexpr size_t kSendQueueDivisor = 16;
 
 }  // namespace
 
-IoWorker::IoWorker(EventLoop& loop, BatchChannel& events)
-    : loop_(loop), events_(events), flush_task_(loop, [this] {
+IoWorker::IoWorker(EventLoop& loop, BatchChannel& events,
+                   std::unique_ptr<DatagramPort> datagram_port)
+    : loop_(loop),
+      events_(events),
+      datagram_port_(std::move(datagram_port)),
+      flush_task_(loop, [this] {
         publish_events();
         flush_links();
       }) {}
@@ -43,12 +47,18 @@ void IoWorker::handle_command(IoCommand command, wire::LinkId id, ByteView body)
   switch (command) {
     case IoCommand::kOpen: {
       LinkObserver& observer = *this;
-      link.connection = std::make_unique<Connection>(loop_, observer, dequeue_setup());
+      ConnectionSetup setup = dequeue_setup();
+      DatagramPort* port = setup.link_class == LinkClass::kClient ? datagram_port_.get() : nullptr;
+      link.connection = std::make_unique<Connection>(loop_, observer, std::move(setup), port);
       break;
     }
     case IoCommand::kSendFrame:
+    case IoCommand::kSendUnreliableFrame:
       loop_.record_traffic();
-      wire::Writer(link.connection->allocate_frame(body.size())).write_raw(body);
+      wire::Writer(command == IoCommand::kSendFrame
+                       ? link.connection->allocate_frame(body.size())
+                       : link.connection->allocate_unreliable_frame(body.size()))
+          .write_raw(body);
       if (!std::exchange(link.is_unflushed, true)) {
         // A write to a memory node holds up a whole batch, an acknowledgment only one client.
         const bool is_urgent = link.connection->get_link_class() == LinkClass::kNode;
@@ -120,6 +130,9 @@ void IoWorker::flush_links() {
       link->second.is_unflushed = false;
       link->second.connection->flush();
     }
+  }
+  if (datagram_port_) {
+    datagram_port_->flush_datagrams();
   }
   if (!unflushed_links_.empty()) {
     schedule_flush();

@@ -17,6 +17,7 @@ namespace fenceline::net {
 enum class IoCommand : uint8_t {
   kOpen,       // Takes the oldest enqueued ConnectionSetup.
   kSendFrame,  // The body is the frame.
+  kSendUnreliableFrame,
   kStopReading,
   kResumeReading,
   kClose,
@@ -54,7 +55,8 @@ void visit_io_records(ByteView batch, const Visitor& visitor) {
 
 class IoWorker final : LinkObserver, Immovable {
  public:
-  IoWorker(EventLoop& loop, BatchChannel& events);
+  // `datagram_port` is null unless the thread serves a client port.
+  IoWorker(EventLoop& loop, BatchChannel& events, std::unique_ptr<DatagramPort> datagram_port);
 
   // Thread-safe. Precedes each kOpen command.
   void enqueue_setup(ConnectionSetup setup);
@@ -85,6 +87,7 @@ class IoWorker final : LinkObserver, Immovable {
 
   EventLoop& loop_;
   BatchChannel& events_;
+  std::unique_ptr<DatagramPort> datagram_port_;
   absl::flat_hash_map<wire::LinkId, LinkState> links_;
   // These two lists hold each link at most once.
   std::deque<wire::LinkId> unflushed_links_;

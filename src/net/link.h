@@ -71,6 +71,7 @@ class Link : Immovable {
   virtual ~Link() = default;
 
   [[nodiscard]] virtual MutableByteView allocate_frame(size_t size) = 0;
+  [[nodiscard]] virtual MutableByteView allocate_unreliable_frame(size_t size) = 0;
   // Sends the frames that were allocated since the last call.
   virtual void flush() = 0;
   [[nodiscard]] virtual size_t get_backlog_bytes() const = 0;

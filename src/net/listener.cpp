@@ -15,7 +15,12 @@ Result<uint16_t> Listener::start(const std::shared_ptr<TlsIdentity>& identity,
   Result<FileDescriptor> socket = open_listener(options_.address, options_.link_class);
   FENCELINE_RETURN_IF_ERROR(socket);
   socket_ = std::move(*socket);
-  Result<IoThreads> io_threads = start_io_threads(loop_, observer_, options_.io_threads);
+  auto datagram_sockets = open_datagram_sockets(
+      socket_.get(),
+      options_.link_class == LinkClass::kClient ? options_.io_threads.thread_count : 0);
+  FENCELINE_RETURN_IF_ERROR(datagram_sockets);
+  Result<IoThreads> io_threads =
+      start_io_threads(loop_, observer_, options_.io_threads, std::move(*datagram_sockets));
   FENCELINE_RETURN_IF_ERROR(io_threads);
   io_threads_ = std::move(*io_threads);
   while (acceptors_.size() < options_.handshake_thread_count) {

@@ -14,6 +14,10 @@ MutableByteView MovableLink::allocate_frame(size_t size) {
   return link_ ? link_->allocate_frame(size) : append_frame(deferred_frames_, size);
 }
 
+MutableByteView MovableLink::allocate_unreliable_frame(size_t size) {
+  return link_ ? link_->allocate_unreliable_frame(size) : allocate_frame(size);
+}
+
 void MovableLink::flush() {
   if (link_) {
     link_->flush();
@@ -32,6 +36,8 @@ void MovableLink::set_reading(bool is_enabled) {
 }
 
 void MovableLink::move_to(IoThread* thread) {
+  // A second datagram path would repeat the sequence numbers of the first.
+  FENCELINE_CHECK(setup_.link_class == LinkClass::kNode);
   IoThread* const previous_thread = std::exchange(thread_, thread);
   if (!link_ || previous_thread == thread) {
     return;

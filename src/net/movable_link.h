@@ -15,11 +15,12 @@ class MovableLink final : public Link, public std::enable_shared_from_this<Movab
               IoThread* thread);
 
   [[nodiscard]] MutableByteView allocate_frame(size_t size) override;
+  [[nodiscard]] MutableByteView allocate_unreliable_frame(size_t size) override;
   void flush() override;
   [[nodiscard]] size_t get_backlog_bytes() const override;
   void set_reading(bool is_enabled) override;
 
-  // It must not be called from the observer.
+  // Only for a node link. It must not be called from the observer.
   void move_to(IoThread* thread);
   // During a move, this is the destination.
   [[nodiscard]] IoThread* get_thread() const { return thread_; }

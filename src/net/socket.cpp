@@ -1,5 +1,6 @@
 #include "net/socket.h"
 
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -18,6 +19,35 @@ namespace {
 // replaces TCP's exponential backoff, which would delay recovery by as long as a partition lasted.
 constexpr std::chrono::milliseconds kDeadPeerTimeout(4000);
 
+// Holds a few milliseconds of a burst. The kernel limits it to net.core.rmem_max and wmem_max.
+constexpr int kDatagramBufferBytes = 4 * kMiB;
+
+template <typename Value>
+bool set_socket_option(const FileDescriptor& socket, int level, int name, const Value& value) {
+  return ::setsockopt(socket.get(), level, name, &value, sizeof(value)) == 0;
+}
+
+SocketAddress get_local_address(int socket) {
+  SocketAddress address{.size = sizeof(sockaddr_storage)};
+  ::getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size);
+  return address;
+}
+
+Result<FileDescriptor> create_datagram_socket(const SocketAddress& address) {
+  FileDescriptor socket(
+      ::socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) {
+    return make_descriptor_error("cannot create a datagram socket");
+  }
+  // Without fragmentation, the kernel needs no identifier for each IPv4 packet.
+  if (!set_socket_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO) ||
+      !set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, kDatagramBufferBytes) ||
+      !set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, kDatagramBufferBytes)) {
+    return make_system_error("cannot set UDP socket options");
+  }
+  return socket;
+}
+
 Result<FileDescriptor> create_socket(const SocketAddress& address, LinkClass link_class) {
   FileDescriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -25,7 +55,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, LinkClass lin
     return make_descriptor_error("cannot create a socket");
   }
   const auto set_option = [&](int level, int name, int value) {
-    return ::setsockopt(socket.get(), level, name, &value, sizeof(value)) == 0;
+    return set_socket_option(socket, level, name, value);
   };
   // Keepalive finds a dead host for the accepting side. It sends nothing while heartbeats flow.
   const auto keepalive_idle_time =
@@ -93,12 +123,41 @@ Result<> get_connect_result(int socket) {
   return {};
 }
 
-uint16_t get_local_port(int socket) {
-  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
-  sockaddr_in6 address{};
-  socklen_t size = sizeof(address);
-  ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
-  return ntohs(address.sin6_port);
+uint16_t get_local_port(int socket) { return get_local_address(socket).get_port(); }
+
+SocketAddress get_peer_address(int socket) {
+  SocketAddress address{.size = sizeof(sockaddr_storage)};
+  const int status =
+      ::getpeername(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size);
+  return status == 0 ? address : SocketAddress{};
+}
+
+Result<std::vector<FileDescriptor>> open_datagram_sockets(int listener, size_t count) {
+  // The kernel numbers the sockets of a port in the order of binding.
+  std::array<sock_filter, 2> select_by_first_byte{{{BPF_LD | BPF_B | BPF_ABS}, {BPF_RET | BPF_A}}};
+  const sock_fprog program{select_by_first_byte.size(), select_by_first_byte.data()};
+  const SocketAddress address = get_local_address(listener);
+  std::vector<FileDescriptor> sockets;
+  while (sockets.size() < count) {
+    Result<FileDescriptor> socket = create_datagram_socket(address);
+    FENCELINE_RETURN_IF_ERROR(socket);
+    if (!set_socket_option(*socket, SOL_SOCKET, SO_REUSEPORT, 1) ||
+        ::bind(socket->get(), address.get(), address.size) != 0 ||
+        !set_socket_option(*socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, program)) {
+      return make_listen_error({address.format_host(), address.get_port()});
+    }
+    sockets.push_back(std::move(*socket));
+  }
+  return sockets;
+}
+
+Result<FileDescriptor> connect_datagram_socket(int stream_socket) {
+  const SocketAddress address = get_peer_address(stream_socket);
+  Result<FileDescriptor> socket = create_datagram_socket(address);
+  if (socket && ::connect(socket->get(), address.get(), address.size) != 0) {
+    return make_connect_error(errno);
+  }
+  return socket;
 }
 
 tl::unexpected<Error> make_listen_error(const wire::Address& address) {

@@ -1,10 +1,11 @@
-// Non-blocking TCP sockets, configured for low latency and for the detection of dead peers.
+// Non-blocking sockets, configured for low latency and for the detection of dead peers.
 //
 // Thread: any.
 #pragma once
 
 #include "base/file_descriptor.h"
 #include "net/link.h"
+#include "net/socket_address.h"
 
 namespace fenceline::net {
 
@@ -19,6 +20,14 @@ namespace fenceline::net {
 // The outcome of start_connect, once the socket is writable.
 [[nodiscard]] Result<> get_connect_result(int socket);
 [[nodiscard]] uint16_t get_local_port(int socket);
+// Empty if `socket` is no longer connected.
+[[nodiscard]] SocketAddress get_peer_address(int socket);
+
+// `count` UDP sockets at the address and port of `listener`. A datagram arrives at the socket that
+// its first byte indexes.
+[[nodiscard]] Result<std::vector<FileDescriptor>> open_datagram_sockets(int listener, size_t count);
+// A UDP socket that exchanges datagrams with the address and port of the peer of `stream_socket`.
+[[nodiscard]] Result<FileDescriptor> connect_datagram_socket(int stream_socket);
 
 // Describes the errno of a failed bind or listen at `address`, with its remedy.
 [[nodiscard]] tl::unexpected<Error> make_listen_error(const wire::Address& address);

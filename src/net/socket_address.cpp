@@ -28,6 +28,25 @@ std::string SocketAddress::format_host() const {
   return text.data();
 }
 
+bool SocketAddress::has_host_of(const SocketAddress& other) const {
+  const bool is_ipv4 = storage.ss_family == AF_INET;
+  const size_t offset =
+      is_ipv4 ? offsetof(sockaddr_in, sin_addr) : offsetof(sockaddr_in6, sin6_addr);
+  return storage.ss_family == other.storage.ss_family &&
+         std::memcmp(reinterpret_cast<const char*>(&storage) + offset,
+                     reinterpret_cast<const char*>(&other.storage) + offset,
+                     is_ipv4 ? sizeof(in_addr) : sizeof(in6_addr)) == 0;
+}
+
+uint16_t SocketAddress::get_port() const {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  return ntohs(reinterpret_cast<const sockaddr_in*>(get())->sin_port);
+}
+
+void SocketAddress::set_port(uint16_t port) {
+  reinterpret_cast<sockaddr_in*>(&storage)->sin_port = htons(port);
+}
+
 bool SocketAddress::is_loopback() const {
   const std::string host = format_host();
   return host.starts_with("127.") || host == "::1";

@@ -12,13 +12,16 @@
 namespace fenceline::net {
 
 struct SocketAddress {
-  sockaddr_storage storage{};
   socklen_t size = 0;
+  sockaddr_storage storage{};
 
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   // The numeric form, without the port.
   [[nodiscard]] std::string format_host() const;
   [[nodiscard]] bool is_loopback() const;
+  [[nodiscard]] bool has_host_of(const SocketAddress& other) const;
+  [[nodiscard]] uint16_t get_port() const;
+  void set_port(uint16_t port);
 };
 
 // Fails unless the host of `address` is numeric. It never blocks.

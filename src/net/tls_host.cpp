@@ -39,7 +39,7 @@ Result<uint16_t> TlsHost::listen(const ListenOptions& options) {
       });
   FENCELINE_RETURN_IF_ERROR(port);
   if (listener->get_io_threads().size() > 1) {
-    shared_threads_ = std::make_unique<SharedThreads>(loop_, listener->get_io_threads());
+    offloader_ = std::make_unique<LinkOffloader>(loop_, listener->get_io_threads());
   }
   listeners_.push_back(std::move(listener));
   return port;
@@ -57,9 +57,7 @@ Metrics TlsHost::collect_metrics() const {
   Metrics metrics;
   endpoint_->collect_metrics(metrics);
   metrics.add_gauge("open_links", links_.size());
-  metrics.add_gauge("node_links_offloaded",
-                    shared_threads_ && shared_threads_->offloader.is_offloading());
-  metrics.add_counter("moved_client_links_total", moved_link_count_);
+  metrics.add_gauge("node_links_offloaded", offloader_ && offloader_->is_offloading());
   metrics.add_counter("sent_bytes_total", sent_bytes_);
   metrics.add_counter("sends_total", send_count_);
   metrics.add_counter("refused_connections_total", refusal_count_);
@@ -107,6 +105,15 @@ void TlsHost::disconnect(Principal peer) {
 void TlsHost::close_link(wire::LinkId link) { on_link_failed(link, CloseCause::kLocal); }
 
 MutableByteView TlsHost::allocate_frame(wire::LinkId link, size_t size) {
+  return queue_frame(link, size, &Link::allocate_frame);
+}
+
+MutableByteView TlsHost::allocate_unreliable_frame(wire::LinkId link, size_t size) {
+  return queue_frame(link, size, &Link::allocate_unreliable_frame);
+}
+
+MutableByteView TlsHost::queue_frame(wire::LinkId link, size_t size,
+                                     MutableByteView (Link::*allocate)(size_t)) {
   LinkRecord* record = find_open_link(link);
   if (record == nullptr) {
     discarded_frame_.resize(size);
@@ -116,7 +123,7 @@ MutableByteView TlsHost::allocate_frame(wire::LinkId link, size_t size) {
     unflushed_links_.push_back(link);
   }
   sent_bytes_ += size;
-  return record->link->allocate_frame(size);
+  return std::invoke(allocate, record->link, size);
 }
 
 size_t TlsHost::get_backlog_bytes(wire::LinkId link) const {
@@ -136,10 +143,9 @@ void TlsHost::on_frame(wire::LinkId link, ByteView frame) {
     return;
   }
   loop_.record_traffic();
-  record_transfer(link, *record);
-  if (shared_threads_ && latency_role_ == wire::LatencyRole::kOrderDestination &&
+  if (offloader_ && latency_role_ == wire::LatencyRole::kOrderDestination &&
       record->peer.role == Role::kClient) {
-    shared_threads_->offloader.record_client_frame(frame.size());
+    offloader_->record_client_frame(frame.size());
   }
   if (listeners_.empty() || frame.size() != 1 || frame[0] != wire::StatusRequest::kType) {
     endpoint_->on_frame(link, frame);
@@ -187,6 +193,7 @@ void TlsHost::handle_dial_result(Principal peer, Result<AuthenticatedStream> res
   add_link({.id = id,
             .link_class = options_.outgoing_link_class,
             .stream = std::move(result->stream),
+            .datagram_route = result->datagram_route,
             .cleanup_queue = &dialer_.get_cleanup_queue()},
            nullptr, peer, /*is_outgoing=*/true);
 }
@@ -237,7 +244,7 @@ void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal pee
   setup.heartbeats = std::make_shared<HeartbeatMonitor>(
       is_outgoing, get_link_limits(setup.link_class).heartbeat_interval, get_time());
   LinkOffloader* offloader =
-      shared_threads_ && io_thread == nullptr ? &shared_threads_->offloader : nullptr;
+      setup.link_class == LinkClass::kNode && io_thread == nullptr ? offloader_.get() : nullptr;
   LinkObserver& observer = *this;
   auto link = std::make_shared<MovableLink>(
       loop_, observer, std::move(setup),
@@ -290,26 +297,9 @@ void TlsHost::answer_status_requests() {
   request_poll();
 }
 
-void TlsHost::record_transfer(wire::LinkId link, const LinkRecord& record) {
-  if (const IoThread* thread = record.link->get_thread(); thread != nullptr && shared_threads_) {
-    shared_threads_->balancer.record_transfer(link, thread->get_index(),
-                                              record.peer.role == Role::kClient);
-  }
-}
-
-void TlsHost::move_links() {
-  shared_threads_->offloader.offload_if_loaded();
-  for (const LinkBalancer::Move& move : shared_threads_->balancer.plan_moves()) {
-    if (LinkRecord* record = find_open_link(move.link)) {
-      record->link->move_to(shared_threads_->threads[move.thread_index].get());
-      ++moved_link_count_;
-    }
-  }
-}
-
 void TlsHost::flush_links() {
-  if (shared_threads_) {
-    move_links();
+  if (offloader_) {
+    offloader_->offload_if_loaded();
   }
   // The I/O threads go first, so that their system calls overlap with this thread's.
   for (const std::unique_ptr<Listener>& listener : listeners_) {
@@ -319,7 +309,6 @@ void TlsHost::flush_links() {
     if (const auto record = links_.find(id); record != links_.end()) {
       record->second.is_unflushed = false;
       record->second.link->flush();
-      record_transfer(id, record->second);
       loop_.record_traffic();
     }
   }

@@ -13,7 +13,6 @@
 #include "config/cluster_config.h"
 #include "net/dialer.h"
 #include "net/event_loop.h"
-#include "net/link_balancer.h"
 #include "net/link_offloader.h"
 #include "net/listener.h"
 #include "net/redialer.h"
@@ -44,7 +43,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   // Attaches the endpoint before the loop's next round. Its constructor may already use the host.
   void start(wire::Endpoint& endpoint);
   // Accepts links at options.address and returns the port, which the system chooses if it is 0.
-  // At most one listener has several I/O threads. They share its clients by load, and also serve
+  // At most one listener has several I/O threads. They also serve
   // the node links that open later while clients load the host.
   [[nodiscard]] Result<uint16_t> listen(const ListenOptions& options);
   // Polls the endpoint and sends its frames at the end of this round, or in the next. Call it after
@@ -64,6 +63,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void request_restart() override { options_.request_restart(); }
   void close_link(wire::LinkId link) override;
   [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;
+  [[nodiscard]] MutableByteView allocate_unreliable_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
   void set_reading(wire::LinkId link, bool is_enabled) override;
 
@@ -74,15 +74,6 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
     bool is_unflushed = false;
     // A closing link takes and delivers no frames. It is removed before the next poll.
     std::optional<CloseCause> close_cause;
-  };
-
-  struct SharedThreads {
-    SharedThreads(EventLoop& loop, const IoThreads& io_threads)
-        : threads(io_threads), offloader(loop, threads), balancer(threads.size()) {}
-
-    const IoThreads& threads;
-    LinkOffloader offloader;
-    LinkBalancer balancer;
   };
 
   struct OutgoingPeer {
@@ -97,6 +88,8 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
 
   // Returns null if `link` is closing or down.
   [[nodiscard]] LinkRecord* find_open_link(wire::LinkId link);
+  [[nodiscard]] MutableByteView queue_frame(wire::LinkId link, size_t size,
+                                            MutableByteView (Link::*allocate)(size_t));
   void handle_dial_result(Principal peer, Result<AuthenticatedStream> result);
   void report_dial_failure(Principal peer, const Error& cause);
   void handle_accept_result(Listener& listener, Result<AuthenticatedStream> result);
@@ -106,8 +99,6 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void poll_endpoint();
   void remove_closing_links();
   void answer_status_requests();
-  void record_transfer(wire::LinkId link, const LinkRecord& record);
-  void move_links();
   void flush_links();
 
   EventLoop& loop_;
@@ -115,7 +106,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   wire::LatencyRole latency_role_ = wire::LatencyRole::kOrderDestination;
   std::vector<std::unique_ptr<Listener>> listeners_;
   // Null without a listener that has several I/O threads.
-  std::unique_ptr<SharedThreads> shared_threads_;
+  std::unique_ptr<LinkOffloader> offloader_;
   absl::flat_hash_map<wire::LinkId, LinkRecord> links_;
   // These three lists hold each link at most once.
   std::vector<wire::LinkId> unflushed_links_;
@@ -134,7 +125,6 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   std::array<uint64_t, static_cast<size_t>(CloseCause::kMaxValue) + 1> close_counts_{};
   uint64_t sent_bytes_ = 0;
   uint64_t send_count_ = 0;
-  uint64_t moved_link_count_ = 0;
   uint64_t refusal_count_ = 0;
   TimePoint next_refusal_log_time_;
 };

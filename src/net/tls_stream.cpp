@@ -42,6 +42,15 @@ ScratchBuffers& get_scratch_buffers() {
   return *buffers;
 }
 
+DatagramSecrets export_datagram_secrets(SSL& session) {
+  constexpr std::string_view kLabel = "EXPERIMENTAL fenceline datagrams";
+  DatagramSecrets secrets;
+  FENCELINE_CHECK(SSL_export_keying_material(&session, reinterpret_cast<uint8_t*>(&secrets),
+                                             sizeof(secrets), kLabel.data(), kLabel.size(), nullptr,
+                                             0, 0) == 1);
+  return secrets;
+}
+
 int get_bio_type() {
   static const int type = BIO_get_new_index() | BIO_TYPE_SOURCE_SINK;
   return type;
@@ -108,7 +117,8 @@ bool TlsStream::advance_handshake() {
   }
   FENCELINE_CHECK(send_secret_ && receive_secret_);
   records_.emplace(*send_secret_, *receive_secret_);
-  // Keeping them would undo the forward secrecy of key updates.
+  datagram_secrets_ = export_datagram_secrets(*session_);
+  // Keeping these would undo the forward secrecy of key updates.
   send_secret_ = receive_secret_ = crypto::Secret{};
   return true;
 }
@@ -124,13 +134,6 @@ void TlsStream::capture_secret(const SSL* session, const char* line) {
                                                                      : stream.receive_secret_;
     FENCELINE_CHECK(crypto::decode_hex(text.substr(text.rfind(' ') + 1), secret.emplace()));
   }
-}
-
-crypto::Secret TlsStream::export_secret(std::string_view label) const {
-  crypto::Secret secret;
-  FENCELINE_CHECK(SSL_export_keying_material(session_.get(), secret.data(), secret.size(),
-                                             label.data(), label.size(), nullptr, 0, 0) == 1);
-  return secret;
 }
 
 bool TlsStream::receive(Consumer consumer) {

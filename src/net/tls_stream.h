@@ -18,6 +18,12 @@
 
 namespace fenceline::net {
 
+// For what each side sends. They come from the session's exporter (RFC 8446 section 7.5).
+struct DatagramSecrets {
+  crypto::Secret client{};
+  crypto::Secret server{};
+};
+
 class TlsStream : Immovable {
  public:
   // Gets all the plaintext that is not consumed yet, and returns how many bytes it consumed.
@@ -43,8 +49,7 @@ class TlsStream : Immovable {
   [[nodiscard]] std::optional<CloseCause> get_failure() const { return failure_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] const SSL& get_session() const { return *session_; }
-  // The RFC 8446 exporter value for `label`, without a context.
-  [[nodiscard]] crypto::Secret export_secret(std::string_view label) const;
+  [[nodiscard]] const DatagramSecrets& get_datagram_secrets() const { return datagram_secrets_; }
 
   // The key log callback of the sessions' context. OpenSSL 3.0 has no other way to get the secrets.
   static void capture_secret(const SSL* session, const char* line);
@@ -64,7 +69,8 @@ class TlsStream : Immovable {
   OpenSslPointer<SSL> session_;
   std::optional<crypto::Secret> send_secret_;
   std::optional<crypto::Secret> receive_secret_;
-  // Set once the handshake is complete.
+  // These two are set once the handshake is complete.
+  DatagramSecrets datagram_secrets_;
   std::optional<RecordLayer> records_;
   // `partial_record_` and the last recv, as far as they are unread. It is empty between calls.
   ByteView incoming_records_;

@@ -165,7 +165,7 @@ void AcknowledgmentAssembler::send_if_complete(uint64_t index) {
   const uint32_t interval_us =
       get_submission_interval_(entry.client) / std::chrono::microseconds(1);
   ++context_.counters.relayed_acknowledgments;
-  context_.host.send(
+  context_.host.send_unreliably(
       destination.link,
       Acknowledgment{entry.path.add_message(), entry.move_number, entry.reference.sequence,
                      entry.reference.position.last_slot, entry.digest_tag, interval_us,

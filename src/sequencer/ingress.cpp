@@ -40,6 +40,7 @@ void Ingress::on_link_up(wire::LinkId link, ClientId client) {
 }
 
 void Ingress::on_link_down(wire::LinkId link) {
+  early_runs_.discard_runs(clients_.find_link(link)->client);
   queries_.on_link_down(link);
   clients_.remove_link(link);
 }
@@ -118,19 +119,28 @@ void Ingress::handle_entries(wire::LinkId link, ClientId client, const Submissio
     return;
   }
 
-  uint64_t& next_sequence = get_or_create(next_sequences_, client);
-  if (submission.first_sequence > next_sequence) {
-    ++context_.counters.refused_sequence_gap;
+  if (submission.first_sequence > get_or_create(next_sequences_, client)) {
+    context_.counters.refused_sequence_gap += early_runs_.store_run(client, submission) ? 0 : 1;
     return;
   }
+  enqueue_new_entries(client, submission.first_sequence, submission.entries, submission.path);
+  while (const auto run = early_runs_.take_run(client, next_sequences_[client.value])) {
+    const bool is_well_formed = decode_entries(run->entries, decoded_entries_);
+    FENCELINE_CHECK(is_well_formed);
+    enqueue_new_entries(client, run->first_sequence, run->entries, run->path);
+  }
+}
+
+void Ingress::enqueue_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
+                                  wire::CausalPath path) {
+  uint64_t& next_sequence = next_sequences_[client.value];
   const size_t known_count =
-      std::min<uint64_t>(next_sequence - submission.first_sequence, decoded_entries_.size());
+      std::min<uint64_t>(next_sequence - first_sequence, decoded_entries_.size());
   context_.counters.resent_submissions += known_count > 0 ? 1 : 0;
-  ByteView run = submission.entries;
   for (size_t index = 0; index < known_count; ++index) {
     run = run.subspan(get_entry_size(decoded_entries_[index]));
   }
-  if (!run.empty() && scheduler_.enqueue_entries(client, run, submission.path)) {
+  if (!run.empty() && scheduler_.enqueue_entries(client, run, path)) {
     next_sequence += decoded_entries_.size() - known_count;
   }
 }
@@ -158,6 +168,7 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
 
 void Ingress::on_move(const EntryRecord& record) {
   get_or_create(next_sequences_, record.client) = record.entry.sequence + 1;
+  early_runs_.discard_runs(record.client);
   assembler_.set_destination(record.client, {}, 0);
   for (const wire::LinkId link : clients_.get_links(record.client)) {
     const ClientLink& client_link = *clients_.find_link(link);

@@ -11,6 +11,7 @@
 #include "sequencer/bundle_sender.h"
 #include "sequencer/load_controller.h"
 #include "sequencer/query_relay.h"
+#include "sequencer/reorder_buffer.h"
 #include "sequencer/submission_scheduler.h"
 
 namespace fenceline::sequencer {
@@ -48,9 +49,11 @@ class Ingress {
   bool handle_message(wire::LinkId link, ClientLink& client_link, const QueryRequest& request);
   bool handle_message(wire::LinkId link, ClientLink& client_link,
                       const IngressStatusRequest& request);
-  // These two take the submission's entries from `decoded_entries_`.
+  // These three take the submission's entries from `decoded_entries_`.
   void handle_move(wire::LinkId link, ClientLink& client_link, const Submission& submission);
   void handle_entries(wire::LinkId link, ClientId client, const Submission& submission);
+  void enqueue_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
+                           wire::CausalPath path);
 
   [[nodiscard]] IngressStatus make_status(ClientId client) const {
     return {load_.choose_ingress(client), is_storage_full_, context_.state.get_generation()};
@@ -67,6 +70,7 @@ class Ingress {
 
   // For each client that is bound to this ingress, the sequence number after its last queued entry.
   std::vector<uint64_t> next_sequences_;
+  ReorderBuffer early_runs_;
   std::vector<Entry> decoded_entries_;
   BundleBuilder builder_;
   TimePoint last_bundle_time_;

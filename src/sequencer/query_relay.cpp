@@ -165,8 +165,9 @@ void QueryRelay::relay_answer(PendingQuery& pending) {
   const MacQuorum quorum(candidates, witness_quorum_,
                          [&](size_t replica) { return pending.answers[replica]->mac; });
   if (context_.host.get_backlog_bytes(pending.link) <= kMaxClientBacklogBytes) {
-    context_.host.send(pending.link, QueryReply{pending.request_id, pending.own_answer,
-                                                quorum.get_replicas(), quorum.get_macs()});
+    context_.host.send_unreliably(
+        pending.link, QueryReply{pending.request_id, pending.own_answer, quorum.get_replicas(),
+                                 quorum.get_macs()});
   }
   remove_query(pending.query.query_id);
 }
@@ -185,9 +186,9 @@ void QueryRelay::relay_statuses(PendingQuery& pending) {
   for (ReplicaId replica; replica.value < pending.answers.size(); ++replica.value) {
     if ((candidates & ~pending.relayed_replicas & to_mask(replica)) != 0) {
       const PeerAnswer& answer = *pending.answers[replica.value];
-      context_.host.send(pending.link,
-                         QueryReply{pending.request_id, wire::encode(Answer(*answer.status)),
-                                    to_mask(replica), answer.mac});
+      context_.host.send_unreliably(
+          pending.link, QueryReply{pending.request_id, wire::encode(Answer(*answer.status)),
+                                   to_mask(replica), answer.mac});
     }
   }
   pending.relayed_replicas = candidates;

@@ -69,6 +69,10 @@ class Host {
   // leave after Endpoint::poll returns, link by link in the order of first use. A frame for a link
   // that is down is discarded.
   [[nodiscard]] virtual MutableByteView allocate_frame(LinkId link, size_t size) = 0;
+  // Like allocate_frame, for a frame that may be lost, and may overtake or follow any other.
+  [[nodiscard]] virtual MutableByteView allocate_unreliable_frame(LinkId link, size_t size) {
+    return allocate_frame(link, size);
+  }
   // Bytes queued on `link` that the network has not accepted. A core stops producing bulk output
   // while this is high; the host polls the core again when a backlog shrinks, and closes a link
   // whose backlog passes its limit.
@@ -80,6 +84,12 @@ class Host {
   template <typename Message>
   void send(LinkId link, const Message& message) {
     Writer(allocate_frame(link, get_encoded_size(Message::kType, message)))
+        .write(Message::kType, message);
+  }
+
+  template <typename Message>
+  void send_unreliably(LinkId link, const Message& message) {
+    Writer(allocate_unreliable_frame(link, get_encoded_size(Message::kType, message)))
         .write(Message::kType, message);
   }
 

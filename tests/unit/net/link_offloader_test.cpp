@@ -56,31 +56,6 @@ TEST_F(LinkOffloaderTest, MovesKeepEveryFrameInOrder) {
   EXPECT_THAT(leader->closed_links, testing::IsEmpty());
 }
 
-TEST_F(LinkOffloaderTest, BusyClientLeavesTheThreadOfABusyNodeLinkWithEveryFrameInOrder) {
-  // The second client gets the last thread, as does a link to replica 0.
-  const std::unique_ptr<RecordingNode> busy_client = create_node();
-  busy_client->connect_to(*leader);
-  ASSERT_TRUE(run_until(
-      [&] { return leader->opened_links.size() == 3 && !busy_client->opened_links.empty(); }));
-  std::vector<Bytes> expected;
-  ASSERT_TRUE(run_until([&] {
-    for (size_t count = 0; count < LinkOffloader::kOffloadFrameCount; ++count) {
-      const Bytes& frame = expected.emplace_back(wire::encode(expected.size()));
-      busy_client->send_frame(frame);
-      leader->send_frame(frame);
-      peer->send_frame(kFillerFrame);
-    }
-    return leader->host.collect_metrics().get_value("moved_client_links_total") > 0;
-  }));
-  ASSERT_TRUE(run_until([&] {
-    std::erase(leader->frames, kFillerFrame);
-    return leader->frames.size() == expected.size() &&
-           busy_client->frames.size() == expected.size();
-  }));
-  EXPECT_TRUE(leader->frames == expected);
-  EXPECT_TRUE(busy_client->frames == expected);
-}
-
 TEST_F(LinkOffloaderTest, OffloadedLinkClosesAndIsRedialled) {
   ASSERT_TRUE(run_until_offloaded(true, [] {}));
   leader->host.close_link(leader->outgoing_link);

@@ -1,0 +1,72 @@
+#include "net/datagram_path.h"
+
+#include <sys/socket.h>
+
+#include "net/socket.h"
+
+namespace fenceline::net {
+
+DatagramCipher make_datagram_cipher(const TlsStream& stream, TlsRole role, DatagramRoute route) {
+  const DatagramSecrets& secrets = stream.get_datagram_secrets();
+  return role == TlsRole::kClient ? DatagramCipher(route, secrets.client, secrets.server)
+                                  : DatagramCipher(route, secrets.server, secrets.client);
+}
+
+DialedDatagramPath::Channel::Channel(DialedDatagramPath& path, FileDescriptor connected_socket)
+    : socket(std::move(connected_socket)),
+      cipher(make_datagram_cipher(path.stream_, TlsRole::kClient, path.route_)),
+      watch(path.loop_, socket.get(), [&path](uint32_t /*events*/) { path.receive_datagram(); }) {}
+
+bool DialedDatagramPath::poll_usability() {
+  const TimePoint now = loop_.get_time();
+  if (now < answer_deadline_) {
+    return true;
+  }
+  if (now >= next_probe_time_) {
+    next_probe_time_ = now + kAnswerTimeout;
+    send_probe();
+  }
+  return false;
+}
+
+// Without a descriptor to spare, the link simply has no datagrams.
+void DialedDatagramPath::send_probe() {
+  if (!channel_) {
+    Result<FileDescriptor> socket = connect_datagram_socket(stream_.get_descriptor());
+    if (!socket) {
+      return;
+    }
+    channel_ = std::make_unique<Channel>(*this, std::move(*socket));
+  }
+  if (channel_->watch.set_events(EPOLLIN)) {
+    send_datagram({});
+  }
+}
+
+void DialedDatagramPath::send_datagram(ByteView frames) {
+  // A forked child would repeat its parent's sequence numbers.
+  if (loop_.is_inherited()) {
+    return;
+  }
+  std::array<uint8_t, kMaxDatagramBytes> buffer;
+  const MutableByteView datagram =
+      MutableByteView(buffer).first(frames.size() + kDatagramOverheadBytes);
+  channel_->cipher.seal_datagram(frames, datagram);
+  ::send(channel_->socket.get(), datagram.data(), datagram.size(), 0);
+  answer_deadline_ = std::min(answer_deadline_, loop_.get_time() + kAnswerTimeout);
+}
+
+void DialedDatagramPath::receive_datagram() {
+  std::array<uint8_t, kMaxDatagramBytes> buffer;
+  const ssize_t size =
+      loop_.is_inherited() ? 0 : ::recv(channel_->socket.get(), buffer.data(), buffer.size(), 0);
+  if (size <= 0) {
+    return;
+  }
+  if (const auto frames = channel_->cipher.open_datagram(MutableByteView(buffer).first(size))) {
+    answer_deadline_ = kNoDeadline;
+    observer_.on_datagram(*frames);
+  }
+}
+
+}  // namespace fenceline::net

@@ -1,0 +1,74 @@
+// The datagram half of a client link. It only accelerates the link: while it is unusable, the TLS
+// stream carries every frame. See journal/datagrams.md.
+//
+// Thread: the one that serves the link.
+#pragma once
+
+#include "net/datagram_cipher.h"
+#include "net/event_loop.h"
+#include "net/tls_stream.h"
+
+namespace fenceline::net {
+
+class DatagramObserver {
+ public:
+  virtual ~DatagramObserver() = default;
+
+  // `frames` is authentic, and valid only during the call.
+  virtual void on_datagram(ByteView frames) = 0;
+};
+
+class DatagramPath : Immovable {
+ public:
+  virtual ~DatagramPath() = default;
+
+  // Whether the next frames should travel as a datagram. If not, it may send a probe.
+  [[nodiscard]] virtual bool poll_usability() = 0;
+  // `frames` has at most kMaxDatagramPayloadBytes.
+  virtual void send_datagram(ByteView frames) = 0;
+  // The peer has sent a frame on the stream.
+  virtual void record_stream_frame() {}
+};
+
+[[nodiscard]] DatagramCipher make_datagram_cipher(const TlsStream& stream, TlsRole role,
+                                                  DatagramRoute route);
+
+// The dialling side. It sends to the address and port of the stream's peer, from a socket that it
+// opens when first needed, and only while the peer answers with datagrams.
+class DialedDatagramPath final : public DatagramPath {
+ public:
+  // A commit normally takes less. If not, the stream costs no more time than a datagram.
+  static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(100);
+
+  // `stream` and `observer` must outlive the path.
+  DialedDatagramPath(EventLoop& loop, const TlsStream& stream, DatagramRoute route,
+                     DatagramObserver& observer)
+      : loop_(loop), observer_(observer), stream_(stream), route_(route) {}
+
+  [[nodiscard]] bool poll_usability() override;
+  void send_datagram(ByteView frames) override;
+
+ private:
+  struct Channel {
+    Channel(DialedDatagramPath& path, FileDescriptor connected_socket);
+
+    FileDescriptor socket;
+    DatagramCipher cipher;
+    DescriptorWatch watch;
+  };
+
+  void send_probe();
+  void receive_datagram();
+
+  EventLoop& loop_;
+  DatagramObserver& observer_;
+  // Created once, because its cipher holds the sequence numbers.
+  std::unique_ptr<Channel> channel_;
+  // The path is usable before this time: kAnswerTimeout after the oldest unanswered datagram.
+  TimePoint answer_deadline_;
+  TimePoint next_probe_time_;
+  const TlsStream& stream_;
+  DatagramRoute route_;
+};
+
+}  // namespace fenceline::net

@@ -1,0 +1,67 @@
+// Submissions that arrived before an earlier one of their session. A datagram can be lost, or
+// overtake a frame of the stream, and without this buffer its successors would be resent too.
+//
+// Limit: kMaxBytesPerClient; beyond it a submission is discarded. Thread: the core thread.
+#pragma once
+
+#include <map>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "session/client_protocol.h"
+
+namespace fenceline::sequencer {
+
+class ReorderBuffer {
+ public:
+  static constexpr size_t kMaxBytesPerClient = 2 * kMaxEntryRunBytes;
+
+  struct EarlyRun {
+    uint64_t first_sequence = 0;
+    wire::CausalPath path;
+    Bytes entries;
+  };
+
+  // Returns false if it discards `submission`.
+  bool store_run(ClientId client, const Submission& submission) {
+    ClientRuns& stored = clients_[client];
+    if (stored.runs.size() == kMaxAttestationCount ||
+        stored.byte_count + submission.entries.size() > kMaxBytesPerClient) {
+      return false;
+    }
+    const auto [run, is_new] = stored.runs.try_emplace(submission.first_sequence);
+    if (is_new) {
+      run->second = {submission.first_sequence, submission.path, copy_bytes(submission.entries)};
+      stored.byte_count += submission.entries.size();
+    }
+    return true;
+  }
+
+  // Removes the first run of `client` if it starts at or before `next_sequence`.
+  [[nodiscard]] std::optional<EarlyRun> take_run(ClientId client, uint64_t next_sequence) {
+    const auto found = clients_.empty() ? clients_.end() : clients_.find(client);
+    if (found == clients_.end() || found->second.runs.begin()->first > next_sequence) {
+      return std::nullopt;
+    }
+    ClientRuns& stored = found->second;
+    EarlyRun run = std::move(stored.runs.extract(stored.runs.begin()).mapped());
+    stored.byte_count -= run.entries.size();
+    if (stored.runs.empty()) {
+      clients_.erase(found);
+    }
+    return run;
+  }
+
+  void discard_runs(ClientId client) { clients_.erase(client); }
+
+ private:
+  struct ClientRuns {
+    // By first sequence number; never empty.
+    std::map<uint64_t, EarlyRun> runs;
+    size_t byte_count = 0;
+  };
+
+  absl::flat_hash_map<ClientId, ClientRuns> clients_;
+};
+
+}  // namespace fenceline::sequencer
