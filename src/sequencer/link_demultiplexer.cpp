@@ -43,6 +43,11 @@ MutableByteView LinkDemultiplexer::allocate_frame(wire::LinkId link, size_t size
   return frame;
 }
 
+MutableByteView LinkDemultiplexer::allocate_unreliable_frame(wire::LinkId link, size_t size) {
+  return is_channel(link) ? allocate_frame(link, size)
+                          : get_host().allocate_unreliable_frame(link, size);
+}
+
 size_t LinkDemultiplexer::get_backlog_bytes(wire::LinkId link) const {
   if (!is_channel(link)) {
     return get_host().get_backlog_bytes(link);

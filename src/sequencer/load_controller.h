@@ -21,10 +21,7 @@ class LoadController {
   LoadController(const ReplicaContext& context, const PeerTable& peers)
       : context_(context), peers_(peers), period_start_(context.host.get_time()) {}
 
-  void record_submission() {
-    ++submission_count_;
-    last_submission_time_ = context_.host.get_time();
-  }
+  void record_submission() { ++submission_count_; }
   // Returns true if a period has ended.
   bool poll_period(uint64_t term);
 
@@ -35,9 +32,6 @@ class LoadController {
   // Whether this replica, if it leads, should be the ingress of all clients.
   [[nodiscard]] bool can_serve_all_clients() const;
   [[nodiscard]] ReplicaId choose_ingress(ClientId client) const;
-  [[nodiscard]] bool has_recent_submission() const {
-    return context_.host.get_time() < last_submission_time_ + kStatusInterval;
-  }
 
  private:
   const ReplicaContext& context_;
@@ -48,7 +42,6 @@ class LoadController {
   uint64_t submission_count_ = 0;
   // Of the log, at the start of the period.
   uint64_t entry_count_ = 0;
-  TimePoint last_submission_time_ = TimePoint::min();
   TimePoint hold_down_end_ = TimePoint::min();
   // Keeps the submissions below Tuning::ingress_max_rate.
   Duration packet_interval_{};

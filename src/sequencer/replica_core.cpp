@@ -215,8 +215,8 @@ TimePoint ReplicaCore::propose_batches() {
 }
 
 wire::LatencyRole ReplicaCore::get_latency_role() const {
-  return ingress_.get_load().has_recent_submission() ? wire::LatencyRole::kOrderDestination
-                                                     : wire::LatencyRole::kOnCommitPath;
+  return log_.get_leader() == context_.self ? wire::LatencyRole::kOrderDestination
+                                            : wire::LatencyRole::kOnCommitPath;
 }
 
 void ReplicaCore::begin_shutdown() {

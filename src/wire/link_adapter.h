@@ -28,6 +28,9 @@ class LinkAdapter : public Host, public Endpoint {
   [[nodiscard]] MutableByteView allocate_frame(LinkId link, size_t size) override {
     return host_.allocate_frame(link, size);
   }
+  [[nodiscard]] MutableByteView allocate_unreliable_frame(LinkId link, size_t size) override {
+    return host_.allocate_unreliable_frame(link, size);
+  }
   [[nodiscard]] size_t get_backlog_bytes(LinkId link) const override {
     return host_.get_backlog_bytes(link);
   }
