@@ -134,6 +134,9 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
                           selector_.on_status(sender, body);
                           queries_.on_generation_hint(sender, body.generation);
                         },
+                        [&](const sequencer::DepositionHint& body) {
+                          selector_.on_deposition(sender, body.leader);
+                        },
                         [&](const config::ReplicaMoves& body) {
                           links_.redial_replicas(replicas_.apply_moves(body));
                         },

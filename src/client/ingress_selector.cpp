@@ -49,6 +49,16 @@ void IngressSelector::on_status(ReplicaId sender, const sequencer::IngressStatus
   }
 }
 
+void IngressSelector::on_deposition(ReplicaId sender, ReplicaId leader) {
+  const TimePoint now = context_.host.get_time();
+  // Avoiding `leader` keeps a liar from drawing the client away from it again and again.
+  if (is_ingress(leader) && sender != leader && !avoidance_.is_avoided(sender, now)) {
+    ++context_.counters.followed_hints;
+    avoidance_.record_failure(leader, now);
+    enter_ingress(sender, /*is_hinted=*/true);
+  }
+}
+
 ReplicaMask IngressSelector::verify_macs(ReplicaId sender, ByteView message, ReplicaMask replicas,
                                          ByteView macs) {
   const ReplicaMask valid_replicas = replicas_.verify_macs(message, replicas, macs);
@@ -77,6 +87,7 @@ void IngressSelector::redial_links() {
 
 TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
   const TimePoint now = context_.host.get_time();
+  is_idle_ = oldest_request_time == kNoDeadline;
   if (const std::optional<Duration> latency = timer_.update_requests(oldest_request_time, now)) {
     is_recovering_ = false;
     if (ingress_) {
@@ -222,7 +233,7 @@ std::optional<ReplicaId> IngressSelector::select_faster_replica(TimePoint now) c
 
 std::optional<ReplicaId> IngressSelector::select_hinted_replica(TimePoint now) const {
   // A move delays orders by round trips, which costs a distant client more than any hint gains.
-  if (!ingress_ || is_hint_unverified_ || min_latency_ > kLatencyMargin) {
+  if (!ingress_ || is_hint_unverified_ || (min_latency_ > kLatencyMargin && !is_idle_)) {
     return std::nullopt;
   }
   const std::optional<ReplicaId> hint = hints_[ingress_->replica.value];
@@ -240,11 +251,12 @@ void IngressSelector::try_candidate() {
     const sequencer::StatusQuery query{context_.host.generate_random<sequencer::Nonce>()};
     context_.host.send(*link,
                        sequencer::QueryRequest{.request_id = kProbeRequestId, .query = query});
-  } else if (timer_.get_deadline() - now > timer_.get_timeout() / 2) {
+  } else if (select_hinted_replica(now) == candidate_->replica &&
+             timer_.get_deadline() - now > timer_.get_timeout() / 2) {
     ++context_.counters.followed_hints;
     enter_ingress(candidate_->replica, /*is_hinted=*/true);
   } else {
-    // The timer keeps running, so the candidate would take the blame for the ingress's delay.
+    // The hint is obsolete, or the candidate would take the blame for the ingress's delay.
     candidate_.reset();
   }
 }

@@ -36,6 +36,7 @@ class IngressSelector {
   void on_link_up(ReplicaId replica);
   void on_link_down() { schedule_review(); }
   void on_status(ReplicaId sender, const sequencer::IngressStatus& status);
+  void on_deposition(ReplicaId sender, ReplicaId leader);
   void on_probe_reply(ReplicaId sender, const sequencer::QueryReply& reply);
   // `oldest_request_time` is when the client accepted its oldest pending request, or kNoDeadline.
   TimePoint poll(TimePoint oldest_request_time);
@@ -93,6 +94,8 @@ class IngressSelector {
   bool has_standby_link_;
   bool has_new_ingress_ = false;
   bool has_new_exclusion_ = false;
+  // Whether no request was pending at the last poll.
+  bool is_idle_ = false;
   // Whether an ingress has failed since the oldest request last completed. Further failures then
   // suggest an outage, and earn no avoidance.
   bool is_recovering_ = false;

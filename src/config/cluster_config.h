@@ -81,10 +81,11 @@ struct Tuning {
   // Threads of a replica that serve client sockets; 0 chooses by the number of cores.
   uint64_t client_io_threads = 0;
   // Submissions per second above which an ingress makes its clients merge more orders into each.
-  uint64_t ingress_max_rate = 250'000;
-  // Entries per second up to which the leader is the ingress of all clients, which saves them one
-  // message delay. Above it, or with 0, the clients spread evenly over the replicas.
-  uint64_t leader_ingress_max_rate = 20'000;
+  uint64_t ingress_max_rate = 500'000;
+  // While some commits take less than this, the leader is the ingress of all clients, which saves
+  // them one message delay. Otherwise its machine or network has no spare capacity, and they spread
+  // evenly.
+  Duration leader_ingress_commit_time = std::chrono::milliseconds(2);
   // A leader that commits this much counts as overloaded, and not as slow. The default fits a link
   // of 1 Gbit/s, which carries each batch five times. Above this load, a liar can feign overload.
   uint64_t min_leader_bytes_per_second = 15'000'000;

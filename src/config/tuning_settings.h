@@ -35,6 +35,7 @@ inline constexpr auto kTuningSettings = std::to_array<TuningSetting>({
     {"abort_timeout_us", 1, 2'000'000, nullptr, &Tuning::abort_timeout},
     {"ingress_timeout_us", 1, 60'000'000, nullptr, &Tuning::ingress_timeout,
      "escalation_timeout_us"},
+    {"leader_ingress_commit_time_us", 0, 10'000'000, &Tuning::leader_ingress_commit_time},
     {"busy_poll_us", 0, 60'000'000, nullptr, &Tuning::busy_poll},
     {"min_batch_interval_us", 0, 10'000, nullptr, &Tuning::min_batch_interval},
     // With its term, a batch must fit a register of 4 MiB.
@@ -46,7 +47,6 @@ inline constexpr auto kTuningSettings = std::to_array<TuningSetting>({
     {"segment_bytes", 4096, 1024 * kMiB, &Tuning::segment_bytes},
     {"client_io_threads", 0, 64, &Tuning::client_io_threads},
     {"ingress_max_rate", 1, 100'000'000, &Tuning::ingress_max_rate},
-    {"leader_ingress_max_rate", 0, 100'000'000, &Tuning::leader_ingress_max_rate},
     {"min_leader_bytes_per_second", kMiB, 100'000'000'000, &Tuning::min_leader_bytes_per_second},
 });
 

@@ -229,7 +229,11 @@ TimePoint Ingress::get_next_bundle_time() const {
 
 void Ingress::update_hints(uint64_t term, bool is_storage_full) {
   is_storage_full_ = is_storage_full;
-  if (!load_.poll_period(term)) {
+  if (const uint64_t previous_term = std::exchange(term_, term); previous_term != term) {
+    load_.on_term_change();
+    report_deposition(context_.config.get_leader(previous_term));
+  }
+  if (!load_.poll_period()) {
     return;
   }
   const size_t client_count = context_.state.get_clients().size();
@@ -240,6 +244,20 @@ void Ingress::update_hints(uint64_t term, bool is_storage_full) {
       ClientLink& client_link = *clients_.find_link(link);
       if (std::as_const(client_link.status).tie_fields() != status.tie_fields()) {
         send_status(link, client_link);
+      }
+    }
+  }
+}
+
+void Ingress::report_deposition(ReplicaId previous_leader) {
+  if (previous_leader == context_.self || previous_leader == context_.config.get_leader(term_)) {
+    return;
+  }
+  const std::vector<ClientState>& states = context_.state.get_clients();
+  for (ClientId client; client.value < states.size(); ++client.value) {
+    if (states[client.value].ingress == previous_leader) {
+      for (const wire::LinkId link : clients_.get_links(client)) {
+        context_.host.send(link, DepositionHint{previous_leader});
       }
     }
   }

@@ -40,7 +40,7 @@ class Ingress {
   [[nodiscard]] bool has_queued_entries() const { return !scheduler_.is_empty(); }
   void update_hints(uint64_t term, bool is_storage_full);
 
-  [[nodiscard]] const LoadController& get_load() const { return load_; }
+  [[nodiscard]] LoadController& get_load() { return load_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -56,8 +56,10 @@ class Ingress {
                            wire::CausalPath path);
 
   [[nodiscard]] IngressStatus make_status(ClientId client) const {
-    return {load_.choose_ingress(client), is_storage_full_, context_.state.get_generation()};
+    return {load_.choose_ingress(client, context_.config.get_leader(term_)), is_storage_full_,
+            context_.state.get_generation()};
   }
+  void report_deposition(ReplicaId previous_leader);
   void send_status(wire::LinkId link, ClientLink& client_link);
 
   const ReplicaContext& context_;
@@ -78,6 +80,7 @@ class Ingress {
 
   // The registry number of the last node replacement that clients were told of.
   uint64_t published_replacement_number_ = 0;
+  uint64_t term_ = 0;
   bool is_storage_full_ = false;
   // The next client whose links update_hints visits.
   ClientId hint_cursor_;

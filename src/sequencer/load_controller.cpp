@@ -2,26 +2,26 @@
 
 namespace fenceline::sequencer {
 
-bool LoadController::poll_period(uint64_t term) {
+// Judging by the fastest commit tells a standing queue from a burst.
+void LoadController::record_commit(Duration commit_time) {
   const TimePoint now = context_.host.get_time();
-  if (std::exchange(term_, term) != term) {
+  slow_commit_start_ = commit_time < context_.config.tuning.leader_ingress_commit_time
+                           ? kNoDeadline
+                           : std::min(slow_commit_start_, now);
+  if (slow_commit_start_ < now - 2 * kStatusInterval) {
     hold_down_end_ = now + kPlacementHoldDown;
   }
+}
+
+bool LoadController::poll_period() {
+  const TimePoint now = context_.host.get_time();
   if (now < period_start_ + kLoadPeriod) {
     return false;
   }
   const std::chrono::duration<double> elapsed = now - std::exchange(period_start_, now);
-  const auto exceeds_rate = [&](uint64_t count, uint64_t rate) {
-    return static_cast<double>(count) > static_cast<double>(rate) * elapsed.count();
-  };
-  const config::Tuning& tuning = context_.config.tuning;
-  const uint64_t previous_count = std::exchange(entry_count_, context_.state.get_entry_count());
-  if (exceeds_rate(entry_count_ - previous_count, tuning.leader_ingress_max_rate)) {
-    hold_down_end_ = now + kPlacementHoldDown;
-  }
-
+  const double rate = static_cast<double>(std::exchange(submission_count_, 0)) / elapsed.count();
   constexpr Duration kMinInterval = kMaxSubmissionInterval / 256;
-  if (exceeds_rate(std::exchange(submission_count_, 0), tuning.ingress_max_rate)) {
+  if (rate > static_cast<double>(context_.config.tuning.ingress_max_rate)) {
     packet_interval_ = std::clamp(packet_interval_ * 3 / 2, kMinInterval, kMaxSubmissionInterval);
   } else {
     packet_interval_ =
@@ -31,13 +31,12 @@ bool LoadController::poll_period(uint64_t term) {
 }
 
 bool LoadController::can_serve_all_clients() const {
-  return context_.config.tuning.leader_ingress_max_rate > 0 &&
+  return context_.config.tuning.leader_ingress_commit_time > Duration::zero() &&
          context_.host.get_time() >= hold_down_end_;
 }
 
-ReplicaId LoadController::choose_ingress(ClientId client) const {
-  const ReplicaId leader = context_.config.get_leader(term_);
-  if (context_.config.tuning.leader_ingress_max_rate > 0 &&
+ReplicaId LoadController::choose_ingress(ClientId client, ReplicaId leader) const {
+  if (context_.config.tuning.leader_ingress_commit_time > Duration::zero() &&
       peers_.get_capacity(leader) == ClientCapacity::kAllClients) {
     return leader;
   }

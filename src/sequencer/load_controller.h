@@ -22,8 +22,11 @@ class LoadController {
       : context_(context), peers_(peers), period_start_(context.host.get_time()) {}
 
   void record_submission() { ++submission_count_; }
+  // One of this replica's own proposals is decided.
+  void record_commit(Duration commit_time);
+  void on_term_change() { hold_down_end_ = context_.host.get_time() + kPlacementHoldDown; }
   // Returns true if a period has ended.
-  bool poll_period(uint64_t term);
+  bool poll_period();
 
   // `round_duration` is that of the scheduler: submitting more often only lengthens the queue.
   [[nodiscard]] Duration get_submission_interval(Duration round_duration) const {
@@ -31,17 +34,16 @@ class LoadController {
   }
   // Whether this replica, if it leads, should be the ingress of all clients.
   [[nodiscard]] bool can_serve_all_clients() const;
-  [[nodiscard]] ReplicaId choose_ingress(ClientId client) const;
+  [[nodiscard]] ReplicaId choose_ingress(ClientId client, ReplicaId leader) const;
 
  private:
   const ReplicaContext& context_;
   const PeerTable& peers_;
-  uint64_t term_ = 0;
   TimePoint period_start_;
   // Of this ingress, in the current period.
   uint64_t submission_count_ = 0;
-  // Of the log, at the start of the period.
-  uint64_t entry_count_ = 0;
+  // Since when every commit has exceeded Tuning::leader_ingress_commit_time.
+  TimePoint slow_commit_start_ = kNoDeadline;
   TimePoint hold_down_end_ = TimePoint::min();
   // Keeps the submissions below Tuning::ingress_max_rate.
   Duration packet_interval_{};

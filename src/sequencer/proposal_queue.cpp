@@ -62,7 +62,7 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
   if (bundle_count == 0 && header.clocks.empty()) {
     return std::nullopt;
   }
-  undecided_batches_.push_back(bundle_count);
+  undecided_batches_.push_back({bundle_count, context_.host.get_time()});
   next_batch_time_ = context_.host.get_time();
   if (is_full) {
     return Proposal{batch_, path_};
@@ -156,15 +156,17 @@ bool ProposalQueue::has_room(const QueuedBundle& bundle) const {
           batch_counts_.entry_count + bundle.counts.entry_count <= tuning.max_batch_entries);
 }
 
-void ProposalQueue::on_batch_decided() {
+std::optional<Duration> ProposalQueue::on_batch_decided() {
   if (undecided_batches_.empty()) {
-    return;
+    return std::nullopt;
   }
-  for (size_t count = undecided_batches_.front(); count > 0; --count) {
+  const UndecidedBatch batch = undecided_batches_.front();
+  for (size_t count = batch.bundle_count; count > 0; --count) {
     undecided_bundles_.front().queue->undecided_cost -= undecided_bundles_.front().cost;
     undecided_bundles_.pop_front();
   }
   undecided_batches_.pop_front();
+  return context_.host.get_time() - batch.proposal_time;
 }
 
 void ProposalQueue::on_leadership_lost() {

@@ -39,8 +39,8 @@ class ProposalQueue {
   // Returns nullopt if there is nothing to propose. The caller must propose the result.
   [[nodiscard]] std::optional<Proposal> build_batch(uint64_t decided_batch_count,
                                                     bool can_append_bundles);
-  // The oldest undecided result of build_batch is decided.
-  void on_batch_decided();
+  // The oldest undecided result of build_batch is decided. Returns the time that it took.
+  std::optional<Duration> on_batch_decided();
   void on_leadership_lost();
 
  private:
@@ -66,6 +66,11 @@ class ProposalQueue {
     size_t cost;
   };
 
+  struct UndecidedBatch {
+    size_t bundle_count = 0;
+    TimePoint proposal_time;
+  };
+
   struct ReplicaInput {
     std::optional<ClockStatement> clock;
     TimePoint next_clock_time = TimePoint::min();
@@ -89,8 +94,7 @@ class ProposalQueue {
   std::map<ReplicaId, ClockStatement> first_clocks_;
 
   std::deque<UndecidedBundle> undecided_bundles_;
-  // The number of bundles in each.
-  std::deque<size_t> undecided_batches_;
+  std::deque<UndecidedBatch> undecided_batches_;
   TimePoint next_batch_time_;
 
   Bytes batch_;

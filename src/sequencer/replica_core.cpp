@@ -279,7 +279,9 @@ void ReplicaCore::apply_batch(const consensus::DecidedBatch& batch) {
   }
   assembler_.apply_early_macs();
   count_commit(state_.get_last_slot() - previous_slot, batch.path);
-  proposals_.on_batch_decided();
+  if (const std::optional<Duration> commit_time = proposals_.on_batch_decided()) {
+    ingress_.get_load().record_commit(*commit_time);
+  }
 }
 
 void ReplicaCore::count_commit(uint64_t order_count, wire::CausalPath path) {

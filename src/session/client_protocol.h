@@ -120,8 +120,16 @@ struct NodeReplacements {
   FENCELINE_FIELDS(changes)
 };
 
-using ReplicaMessage = std::variant<Acknowledgment, QueryReply, IngressStatus, SessionEndHint,
-                                    NodeReplacements, config::ReplicaMoves>;
+// A hint to the clients of `leader` that it has lost its term. It may hang, and its clients would
+// otherwise wait for their timeout.
+struct DepositionHint {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 21;
+  ReplicaId leader;
+  FENCELINE_FIELDS(leader)
+};
+
+using ReplicaMessage = std::variant<Acknowledgment, DepositionHint, QueryReply, IngressStatus,
+                                    SessionEndHint, NodeReplacements, config::ReplicaMoves>;
 
 // ---- Operator and replica, on the node port ----
 

@@ -5,7 +5,7 @@ namespace fenceline::simulation {
 SimulationOptions make_spread_options(uint32_t client_count) {
   SimulationOptions options;
   options.cluster.client_count = client_count;
-  options.cluster.tuning.leader_ingress_max_rate = 0;
+  options.cluster.tuning.leader_ingress_commit_time = {};
   return options;
 }
 

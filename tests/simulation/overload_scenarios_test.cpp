@@ -17,7 +17,7 @@ void submit_from_all_clients(Simulation& simulation, size_t order_count, size_t 
 
 TEST(OverloadScenario, LeaderWhoseLinkIsSaturatedEarnsNoVote) {
   SimulationOptions options = make_spread_options(100);
-  options.cluster.tuning = {.leader_ingress_max_rate = 0};
+  options.cluster.tuning = {.leader_ingress_commit_time = {}};
   Simulation simulation(options);
   wait_for_placement(simulation);
   // Five copies of 50 MB then take 2 s.
@@ -74,7 +74,7 @@ TEST(OverloadScenario, TwoLeadersInARowThatServeOnlyRelayedBundlesLateDelayNoCro
 
 TEST(PlacementScenario, ClientsLeaveABusyLeaderAndReturnAfterTheHoldDown) {
   SimulationOptions options = make_spread_options();
-  options.cluster.tuning.leader_ingress_max_rate = 1000;
+  options.cluster.tuning.leader_ingress_commit_time = 2ms;
   Simulation simulation(options);
   const auto count_sessions = [&] {
     return simulation.get_replica(1).get_metric("ingress_sessions", "0");
@@ -82,7 +82,10 @@ TEST(PlacementScenario, ClientsLeaveABusyLeaderAndReturnAfterTheHoldDown) {
   wait_for_placement(simulation);
   EXPECT_EQ(count_sessions(), 5U);
   simulation.start_load({.mean_interval = 500us});
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_memory_nodes(),
+                                           2ms);
   EXPECT_TRUE(simulation.wait_until([&] { return count_sessions() == 1; }));
+  simulation.heal();
   simulation.start_load({.mean_interval = 50ms});
   simulation.run_for(sequencer::kPlacementHoldDown - 1s);
   EXPECT_EQ(count_sessions(), 1U);

@@ -54,7 +54,7 @@ SimulationOptions draw_simulation_options(Random& random, bool is_verbose) {
   options.clients_per_lease = options.seed % 4;
   options.sharing_client_count = options.seed % 3 == 0 ? 3 : 0;
   if (options.seed % 2 == 0) {
-    options.cluster.tuning.leader_ingress_max_rate = 0;
+    options.cluster.tuning.leader_ingress_commit_time = {};
   }
   return options;
 }
