@@ -72,6 +72,9 @@ TimePoint ReplicatedLog::poll() {
     // While this replica catches up, the leader may be waiting for its checkpoint signature.
     election_.restart_timeout();
   }
+  if (checkpointer_.continue_signing()) {
+    deadline = context_.host.get_time();
+  }
   round_trip_probe_.poll(echo_writer_.get_last_echo(), learner_.get_delivered_count());
   deadline = std::min(deadline, leader_.poll());
   deadline = std::min(deadline, election_.poll());

@@ -51,6 +51,8 @@ void Checkpointer::on_state_request(MemoryNodeId node, const memory::StateReques
 }
 
 void Checkpointer::request_trim(const memory::LogPrefix& prefix, const Certificate& certificate) {
+  while (continue_signing()) {
+  }
   const Snapshot snapshot = listener_.create_snapshot();
   Bytes state = wire::encode(CheckpointState{
       .term = term_, .history_bytes = history_bytes_, .listener_state = snapshot.state});
@@ -58,9 +60,26 @@ void Checkpointer::request_trim(const memory::LogPrefix& prefix, const Certifica
                                       .certificate = wire::encode(certificate),
                                       .batch_count = batch_count_,
                                       .history_digest = history_digest_,
-                                      .state_digest = crypto::compute_digest(state),
                                       .seek_key = snapshot.seek_key,
                                       .timestamp = snapshot.timestamp};
+  unsigned_state_ = std::make_unique<UnsignedState>(UnsignedState{checkpoint, std::move(state)});
+  continue_signing();
+}
+
+bool Checkpointer::continue_signing() {
+  // About 20 microseconds.
+  constexpr size_t kBytesPerStep = 32 * kKiB;
+  if (!unsigned_state_) {
+    return false;
+  }
+  auto& [checkpoint, state, hasher, hashed_size] = *unsigned_state_;
+  const size_t size = std::min(kBytesPerStep, state.size() - hashed_size);
+  hasher.update(ByteView(state).subspan(hashed_size, size));
+  hashed_size += size;
+  if (hashed_size < state.size()) {
+    return true;
+  }
+  checkpoint.state_digest = hasher.finish();
   if (states_.size() == memory::kMaxPendingTrims) {
     states_.pop_front();
   }
@@ -70,6 +89,8 @@ void Checkpointer::request_trim(const memory::LogPrefix& prefix, const Certifica
   remote.set_standing_request(memory::TrimRequest{
       checkpoint, memory::sign_checkpoint(checkpoint, remote.get_config().id, key_)});
   ++signed_count_;
+  unsigned_state_.reset();
+  return false;
 }
 
 }  // namespace fenceline::consensus

@@ -26,6 +26,10 @@ class Checkpointer {
   // Requests a trim at the learner's position if one is due there.
   void poll();
 
+  // Hashes the next part of the newest state, and signs it after the last part. Returns whether
+  // more remains. Hashing a whole state at once would stall every replica at the same batch.
+  bool continue_signing();
+
   void on_state_request(MemoryNodeId node, const memory::StateRequest& request);
   [[nodiscard]] uint64_t get_signed_count() const { return signed_count_; }
 
@@ -33,6 +37,13 @@ class Checkpointer {
   struct SignedState {
     crypto::Digest digest;
     Bytes bytes;
+  };
+
+  struct UnsignedState {
+    memory::Checkpoint checkpoint;
+    Bytes bytes;
+    crypto::Hasher hasher;
+    size_t hashed_size = 0;
   };
 
   void request_trim(const memory::LogPrefix& prefix, const Certificate& certificate);
@@ -50,6 +61,7 @@ class Checkpointer {
   // The last decided epoch whose opening the learner has reached.
   std::optional<Epoch> opened_epoch_;
 
+  std::unique_ptr<UnsignedState> unsigned_state_;
   std::deque<SignedState> states_;
   uint64_t signed_count_ = 0;
 };
