@@ -35,7 +35,7 @@ inline constexpr auto kTuningSettings = std::to_array<TuningSetting>({
     {"abort_timeout_us", 1, 2'000'000, nullptr, &Tuning::abort_timeout},
     {"ingress_timeout_us", 1, 60'000'000, nullptr, &Tuning::ingress_timeout,
      "escalation_timeout_us"},
-    {"leader_ingress_commit_time_us", 0, 10'000'000, &Tuning::leader_ingress_commit_time},
+    {"leader_ingress_commit_time_us", 0, 10'000'000, nullptr, &Tuning::leader_ingress_commit_time},
     {"busy_poll_us", 0, 60'000'000, nullptr, &Tuning::busy_poll},
     {"min_batch_interval_us", 0, 10'000, nullptr, &Tuning::min_batch_interval},
     // With its term, a batch must fit a register of 4 MiB.

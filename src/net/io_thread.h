@@ -27,7 +27,6 @@ class IoThread : Immovable {
   // Publishes the commands. `callback` runs once the thread has executed them and the observer has
   // got all earlier events.
   void publish_barrier(std::function<void()> callback);
-  void set_polling_allowed(bool is_allowed) { thread_.get_loop().set_polling_allowed(is_allowed); }
   [[nodiscard]] size_t get_link_count() const { return links_.size(); }
 
  private:

@@ -41,12 +41,17 @@ ConnectionSetup Listener::accept_stream(wire::LinkId id, std::unique_ptr<TlsStre
           .cleanup_queue = &acceptors_.front()->get_cleanup_queue()};
 }
 
-IoThread* Listener::choose_io_thread() {
-  const auto least_loaded = std::min_element(
-      io_threads_.begin(), io_threads_.end(), [](const auto& left, const auto& right) {
-        return left->get_link_count() < right->get_link_count();
-      });
-  return least_loaded == io_threads_.end() ? nullptr : least_loaded->get();
+IoThread* Listener::choose_io_thread(bool serves_all_clients) {
+  if (io_threads_.empty()) {
+    return nullptr;
+  }
+  const size_t count =
+      serves_all_clients ? io_threads_.size() : std::max<size_t>(io_threads_.size() / 4, 1);
+  return std::min_element(io_threads_.begin(), io_threads_.begin() + count,
+                          [](const auto& left, const auto& right) {
+                            return left->get_link_count() < right->get_link_count();
+                          })
+      ->get();
 }
 
 void Listener::refuse_stream(std::unique_ptr<TlsStream> stream) {
@@ -56,12 +61,6 @@ void Listener::refuse_stream(std::unique_ptr<TlsStream> stream) {
 void Listener::publish_commands() {
   for (const std::unique_ptr<IoThread>& thread : io_threads_) {
     thread->publish_commands();
-  }
-}
-
-void Listener::set_polling_allowed(bool is_allowed) {
-  for (const std::unique_ptr<IoThread>& thread : io_threads_) {
-    thread->set_polling_allowed(is_allowed);
   }
 }
 

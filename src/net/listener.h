@@ -27,11 +27,12 @@ class Listener : Immovable {
 
   [[nodiscard]] ConnectionSetup accept_stream(wire::LinkId id, std::unique_ptr<TlsStream> stream);
   void refuse_stream(std::unique_ptr<TlsStream> stream);
-  // The I/O thread with the fewest links, or null if the listener has none.
-  [[nodiscard]] IoThread* choose_io_thread();
+  // The I/O thread with the fewest links, or null if the listener has none. A host that serves only
+  // a share of the clients uses a quarter of its threads: few busy threads, which poll, answer
+  // sooner than many that sleep between packets.
+  [[nodiscard]] IoThread* choose_io_thread(bool serves_all_clients);
   // Hands the I/O threads all that was done with their links since the last call.
   void publish_commands();
-  void set_polling_allowed(bool is_allowed);
   [[nodiscard]] const IoThreads& get_io_threads() const { return io_threads_; }
   [[nodiscard]] LinkClass get_link_class() const { return options_.link_class; }
 

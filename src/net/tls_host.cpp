@@ -226,8 +226,9 @@ void TlsHost::handle_accept_result(Listener& listener, Result<AuthenticatedStrea
     return;
   }
   const wire::LinkId id{++last_link_id_};
-  add_link(listener.accept_stream(id, std::move(result->stream)), listener.choose_io_thread(),
-           *peer, /*is_outgoing=*/false);
+  add_link(listener.accept_stream(id, std::move(result->stream)),
+           listener.choose_io_thread(latency_role_ == wire::LatencyRole::kOrderDestination), *peer,
+           /*is_outgoing=*/false);
 }
 
 void TlsHost::record_refusal(std::string_view reason) {
@@ -260,13 +261,7 @@ void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal pee
 void TlsHost::poll_endpoint() {
   remove_closing_links();
   poll_timer_.set_deadline(endpoint_->poll());
-  if (const wire::LatencyRole role = endpoint_->get_latency_role();
-      std::exchange(latency_role_, role) != role) {
-    loop_.set_polling_allowed(role != wire::LatencyRole::kSpare);
-    for (const std::unique_ptr<Listener>& listener : listeners_) {
-      listener->set_polling_allowed(role == wire::LatencyRole::kOrderDestination);
-    }
-  }
+  latency_role_ = endpoint_->get_latency_role();
   flush_links();
 }
 
