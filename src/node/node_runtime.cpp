@@ -42,7 +42,7 @@ size_t choose_handshake_thread_count() {
 }
 
 size_t choose_client_thread_count(const config::Tuning& tuning) {
-  constexpr size_t kMaxDefaultCount = 8;
+  constexpr size_t kMaxDefaultCount = 5;
   return tuning.client_io_threads != 0
              ? tuning.client_io_threads
              : std::clamp<size_t>(net::get_usable_core_count() / 2, 1, kMaxDefaultCount);

@@ -39,7 +39,8 @@ class ProposalQueue {
   // Returns nullopt if there is nothing to propose. The caller must propose the result.
   [[nodiscard]] std::optional<Proposal> build_batch(uint64_t decided_batch_count,
                                                     bool can_append_bundles);
-  // The oldest undecided result of build_batch is decided. Returns the time that it took.
+  // The oldest undecided result of build_batch is decided. Returns the time that it took, unless it
+  // has signed entries, whose checks say nothing about capacity.
   std::optional<Duration> on_batch_decided();
   void on_leadership_lost();
 
@@ -69,6 +70,7 @@ class ProposalQueue {
   struct UndecidedBatch {
     size_t bundle_count = 0;
     TimePoint proposal_time;
+    bool has_signed_entries = false;
   };
 
   struct ReplicaInput {
