@@ -14,6 +14,7 @@ generations. Each fault below failed its test before the fix. The two about stal
 | `add-client` reported success for another client's key, and revoking the first client then left the key usable | The state machine refuses it |
 | With f = 0 and one replica left, a lost acknowledgment stalled a client for over 10 s: only a move recovers it, and that waited for five timeouts, each of which doubled | A timeout that doubles moves at once |
 | The last two nodes of an `accept-loss` joined through their peers just before the command reached them, and discarded its copy. Losing the other three 50 ms later left a gap | A node with a copy waits up to 1 s for the command |
+| `restore` from a copied data directory silently dropped the records in its partial-page file | It copies that file too |
 
 The first two are of one kind: bytes that an old release ignored must not gain a meaning in its history.
 

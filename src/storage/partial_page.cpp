@@ -90,4 +90,14 @@ Result<> reset_partial_page_file(Disk& disk, const FileSizes& files) {
   return {};
 }
 
+Result<> copy_partial_page_file(Disk& source, Disk& destination) {
+  Result<Bytes> contents =
+      source.execute({DiskOperation::kRead, kPartialPageFileName, 0, kFileBytes});
+  FENCELINE_RETURN_IF_ERROR(contents);
+  contents->resize(kFileBytes);
+  FENCELINE_RETURN_IF_ERROR(destination.execute(
+      {DiskOperation::kCreate, kPartialPageFileName, 0, kFileBytes, *contents}));
+  return {};
+}
+
 }  // namespace fenceline::storage

@@ -38,5 +38,6 @@ struct LoadedPartialPage {
 [[nodiscard]] Result<LoadedPartialPage> load_partial_page(Disk& disk, uint64_t salt);
 // Clears the file, or creates it if it is short or not among `files`.
 [[nodiscard]] Result<> reset_partial_page_file(Disk& disk, const FileSizes& files);
+[[nodiscard]] Result<> copy_partial_page_file(Disk& source, Disk& destination);
 
 }  // namespace fenceline::storage

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "storage/log_scanner.h"
+#include "storage/partial_page.h"
 
 namespace fenceline::storage {
 namespace {
@@ -54,8 +55,9 @@ Result<> copy_store(Disk& source, Disk& destination, const StoreOptions& options
   }
   manifest->node = options.node;
   manifest->condition = DiskCondition::kDamaged;
-  // A backup ends with a full page.
-  manifest->has_partial_page_file = false;
+  if (manifest->has_partial_page_file) {
+    FENCELINE_RETURN_IF_ERROR(copy_partial_page_file(source, destination));
+  }
   return store_manifest(destination, {}, {*manifest});
 }
 
