@@ -193,6 +193,8 @@ void IngressSelector::review_placement(ReplicaId ingress, TimePoint now) {
   links_.retain_replicas(to_mask(ingress) | to_mask(standby.value_or(ingress)) |
                          to_mask(candidate_ ? candidate_->replica : ingress));
   if (candidate_) {
+    // A hint is not urgent, and its handshake may queue behind those of all other clients.
+    review_time_ = candidate_->is_hinted ? now + AvoidanceList::kMinDuration / 2 : kNoDeadline;
     schedule_review();
     try_candidate();
   } else if (has_standby_link_ && !standby) {
