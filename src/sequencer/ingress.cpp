@@ -230,7 +230,9 @@ TimePoint Ingress::get_next_bundle_time() const {
 void Ingress::update_hints(uint64_t term, bool is_storage_full) {
   is_storage_full_ = is_storage_full;
   if (const uint64_t previous_term = std::exchange(term_, term); previous_term != term) {
-    load_.on_term_change();
+    if (context_.state.get_entry_count() > 0) {
+      load_.on_term_change();
+    }
     report_deposition(context_.config.get_leader(previous_term));
   }
   if (!load_.poll_period()) {

@@ -62,8 +62,10 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
   if (bundle_count == 0 && header.clocks.empty()) {
     return std::nullopt;
   }
-  undecided_batches_.push_back({bundle_count, context_.host.get_time(),
-                                batch_counts_.signature_count > header.clocks.size()});
+  undecided_batches_.push_back({bundle_count, context_.host.get_time()});
+  if (batch_counts_.signature_count > header.clocks.size()) {
+    last_signed_entry_time_ = context_.host.get_time();
+  }
   next_batch_time_ = context_.host.get_time();
   if (is_full) {
     return Proposal{batch_, path_};
@@ -167,8 +169,10 @@ std::optional<Duration> ProposalQueue::on_batch_decided() {
     undecided_bundles_.pop_front();
   }
   undecided_batches_.pop_front();
-  return batch.has_signed_entries ? std::nullopt
-                                  : std::optional(context_.host.get_time() - batch.proposal_time);
+  if (batch.proposal_time < last_signed_entry_time_ + kStatusInterval / 5) {
+    return std::nullopt;
+  }
+  return context_.host.get_time() - batch.proposal_time;
 }
 
 void ProposalQueue::on_leadership_lost() {

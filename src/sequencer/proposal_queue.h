@@ -39,8 +39,9 @@ class ProposalQueue {
   // Returns nullopt if there is nothing to propose. The caller must propose the result.
   [[nodiscard]] std::optional<Proposal> build_batch(uint64_t decided_batch_count,
                                                     bool can_append_bundles);
-  // The oldest undecided result of build_batch is decided. Returns the time that it took, unless it
-  // has signed entries, whose checks say nothing about capacity.
+  // The oldest undecided result of build_batch is decided. Returns the time that it took, unless
+  // sessions are opening: their handshakes and signatures say nothing about the capacity for
+  // orders.
   std::optional<Duration> on_batch_decided();
   void on_leadership_lost();
 
@@ -70,7 +71,6 @@ class ProposalQueue {
   struct UndecidedBatch {
     size_t bundle_count = 0;
     TimePoint proposal_time;
-    bool has_signed_entries = false;
   };
 
   struct ReplicaInput {
@@ -98,6 +98,7 @@ class ProposalQueue {
   std::deque<UndecidedBundle> undecided_bundles_;
   std::deque<UndecidedBatch> undecided_batches_;
   TimePoint next_batch_time_;
+  TimePoint last_signed_entry_time_ = TimePoint::min();
 
   Bytes batch_;
   BundleCounts batch_counts_;
