@@ -15,7 +15,7 @@ DatagramCipher make_datagram_cipher(const TlsStream& stream, TlsRole role, Datag
 DialedDatagramPath::Channel::Channel(DialedDatagramPath& path, FileDescriptor connected_socket)
     : socket(std::move(connected_socket)),
       cipher(make_datagram_cipher(path.stream_, TlsRole::kClient, path.route_)),
-      watch(path.loop_, socket.get(), [&path](uint32_t /*events*/) { path.receive_datagram(); }) {}
+      watch(path.loop_, socket.get(), [&path](uint32_t /*events*/) { path.receive_datagrams(); }) {}
 
 bool DialedDatagramPath::poll_usability() {
   const TimePoint now = loop_.get_time();
@@ -56,16 +56,30 @@ void DialedDatagramPath::send_datagram(ByteView frames) {
   answer_deadline_ = std::min(answer_deadline_, loop_.get_time() + kAnswerTimeout);
 }
 
-void DialedDatagramPath::receive_datagram() {
-  std::array<uint8_t, kMaxDatagramBytes> buffer;
-  const ssize_t size =
-      loop_.is_inherited() ? 0 : ::recv(channel_->socket.get(), buffer.data(), buffer.size(), 0);
-  if (size <= 0) {
-    return;
+// A busy client gets many datagrams in each round, so this empties the socket.
+void DialedDatagramPath::receive_datagrams() {
+  constexpr int kBatchSize = 4;
+  constexpr int kMaxBatchCount = 64;
+  std::array<std::array<uint8_t, kMaxDatagramBytes>, kBatchSize> buffers;
+  std::array<iovec, kBatchSize> vectors;
+  std::array<mmsghdr, kBatchSize> headers;
+  for (int index = 0; index < kBatchSize; ++index) {
+    vectors[index] = {buffers[index].data(), kMaxDatagramBytes};
+    headers[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
   }
-  if (const auto frames = channel_->cipher.open_datagram(MutableByteView(buffer).first(size))) {
-    answer_deadline_ = kNoDeadline;
-    observer_.on_datagram(*frames);
+  int count = kBatchSize;
+  for (int batch_index = 0;
+       count == kBatchSize && batch_index < kMaxBatchCount && !loop_.is_inherited();
+       ++batch_index) {
+    count = ::recvmmsg(channel_->socket.get(), headers.data(), kBatchSize, 0, nullptr);
+    for (int index = 0; index < count; ++index) {
+      const MutableByteView datagram =
+          MutableByteView(buffers[index]).first(headers[index].msg_len);
+      if (const std::optional<ByteView> frames = channel_->cipher.open_datagram(datagram)) {
+        answer_deadline_ = kNoDeadline;
+        observer_.on_datagram(*frames);
+      }
+    }
   }
 }
 

@@ -58,7 +58,7 @@ class DialedDatagramPath final : public DatagramPath {
   };
 
   void send_probe();
-  void receive_datagram();
+  void receive_datagrams();
 
   EventLoop& loop_;
   DatagramObserver& observer_;
