@@ -1,7 +1,8 @@
 // Submissions that arrived before an earlier one of their session. A datagram can be lost, or
 // overtake a frame of the stream, and without this buffer its successors would be resent too.
 //
-// Limit: kMaxBytesPerClient; beyond it a submission is discarded. Thread: the core thread.
+// Limits: kMaxBytesPerClient and kMaxTotalBytes; beyond them a submission is discarded.
+// Thread: the core thread.
 #pragma once
 
 #include <map>
@@ -15,6 +16,7 @@ namespace fenceline::sequencer {
 class ReorderBuffer {
  public:
   static constexpr size_t kMaxBytesPerClient = 2 * kMaxEntryRunBytes;
+  static constexpr size_t kMaxTotalBytes = 32 * kMiB;
 
   struct EarlyRun {
     uint64_t first_sequence = 0;
@@ -22,8 +24,11 @@ class ReorderBuffer {
     Bytes entries;
   };
 
-  // Returns false if it discards `submission`.
+  // Returns false if it discards `submission`, whose entries have at most kMaxBytesPerClient.
   bool store_run(ClientId client, const Submission& submission) {
+    if (total_bytes_ + submission.entries.size() > kMaxTotalBytes) {
+      return false;
+    }
     ClientRuns& stored = clients_[client];
     if (stored.runs.size() == kMaxAttestationCount ||
         stored.byte_count + submission.entries.size() > kMaxBytesPerClient) {
@@ -33,6 +38,7 @@ class ReorderBuffer {
     if (is_new) {
       run->second = {submission.first_sequence, submission.path, copy_bytes(submission.entries)};
       stored.byte_count += submission.entries.size();
+      total_bytes_ += submission.entries.size();
     }
     return true;
   }
@@ -46,13 +52,18 @@ class ReorderBuffer {
     ClientRuns& stored = found->second;
     EarlyRun run = std::move(stored.runs.extract(stored.runs.begin()).mapped());
     stored.byte_count -= run.entries.size();
+    total_bytes_ -= run.entries.size();
     if (stored.runs.empty()) {
       clients_.erase(found);
     }
     return run;
   }
 
-  void discard_runs(ClientId client) { clients_.erase(client); }
+  void discard_runs(ClientId client) {
+    if (const auto stored = clients_.extract(client)) {
+      total_bytes_ -= stored.mapped().byte_count;
+    }
+  }
 
  private:
   struct ClientRuns {
@@ -62,6 +73,7 @@ class ReorderBuffer {
   };
 
   absl::flat_hash_map<ClientId, ClientRuns> clients_;
+  size_t total_bytes_ = 0;
 };
 
 }  // namespace fenceline::sequencer

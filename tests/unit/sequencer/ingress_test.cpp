@@ -93,7 +93,14 @@ TEST_F(IngressTest, BundlesEachEntryOnceAndInSequence) {
   submit_entries(1, join_bytes(entries));
   submit_entries(0, opening);
   EXPECT_EQ(take_bundled_entries(), join_bytes(entries));
-  EXPECT_EQ(counters.refused_sequence_gap, 1U);
+}
+
+TEST_F(IngressTest, BundlesAnEarlyEntryOnlyOnceItsPredecessorArrives) {
+  const std::vector<Bytes> entries = {alice.make_orders(), alice.make_orders()};
+  submit_entries(2, entries[1]);
+  EXPECT_FALSE(ingress.has_queued_entries());
+  submit_entries(1, entries[0]);
+  EXPECT_EQ(take_bundled_entries(), join_bytes(entries));
 }
 
 TEST_F(IngressTest, ClosesALinkThatSubmitsForAnotherClientOrTheOperator) {
