@@ -21,8 +21,17 @@ class RetransmissionTimer {
       return false;
     }
     delay_ *= 2;
+    expiry_time_ = now;
     deadline_ = now + context.add_jitter(delay_);
     return true;
+  }
+
+  // Of a request that began at `start_time` and is answered `now`. A prompt answer to a
+  // retransmission shows a loss. Counting that wait would double the delay with every loss.
+  [[nodiscard]] Duration measure_latency(TimePoint start_time, TimePoint now) const {
+    const bool was_lost =
+        expiry_time_ > start_time && 4 * (now - expiry_time_) < expiry_time_ - start_time;
+    return now - (was_lost ? expiry_time_ : start_time);
   }
 
   void force_expiry() { deadline_ = {}; }
@@ -30,6 +39,7 @@ class RetransmissionTimer {
 
  private:
   TimePoint deadline_ = kNoDeadline;
+  TimePoint expiry_time_ = TimePoint::min();
   Duration delay_{};
 };
 
