@@ -35,6 +35,19 @@ void reset_link(Socket& socket) {
   }
 }
 
+// Inserts `frame` before the packets that are still in flight.
+void receive_datagram(Socket& socket, TimePoint now, const Bytes& frame) {
+  if (socket.is_closed || socket.is_held || socket.cut_time || !socket.is_reading) {
+    return;
+  }
+  const auto is_in_flight = [&](const Socket::Packet& packet) { return packet.arrival_time > now; };
+  socket.packets.insert(std::ranges::find_if(socket.packets, is_in_flight),
+                        {now, frame, /*is_datagram=*/true});
+  socket.queued_bytes += frame.size();
+  socket.window_bytes += frame.size();
+  socket.owner->activate_socket(socket);
+}
+
 std::string join_names(const ProcessGroup& group) {
   std::string names;
   for (const Process* process : group) {
@@ -185,12 +198,7 @@ void Network::send_frame(Socket& source, Bytes frame, TimePoint departure_time) 
   if (!destination) {
     return;
   }
-  traffic_hash_ = traffic_hash_ * 31 + scheduler_.get_elapsed_time().count() +
-                  std::hash<std::string_view>()(to_string_view(frame));
-  if (frame_filter_ &&
-      frame_filter_(*source.owner, *destination->owner, frame) == FrameAction::kHold) {
-    destination->is_held = true;
-  }
+  observe_frame(source, *destination, frame);
   const bool is_from_client = destination->peer.role == Role::kClient;
   if (frame.size() > (is_from_client ? wire::kMaxClientFrameBytes : wire::kMaxFrameBytes) ||
       get_backlog_bytes(source) > options_.max_backlog_bytes) {
@@ -200,6 +208,30 @@ void Network::send_frame(Socket& source, Bytes frame, TimePoint departure_time) 
   }
   destination->queued_bytes += frame.size();
   enqueue_packet(*destination, std::move(frame), departure_time - scheduler_.get_time());
+}
+
+void Network::send_datagram(Socket& source, const Bytes& frame, TimePoint departure_time) {
+  const std::shared_ptr<Socket> destination = source.remote_socket.lock();
+  if (!destination) {
+    return;
+  }
+  observe_frame(source, *destination, frame);
+  const DatagramOptions options = options_.datagrams.value_or(DatagramOptions{});
+  if (random_.draw_chance(options.loss_percent)) {
+    return;
+  }
+  const int copy_count = random_.draw_chance(options.duplication_percent) ? 2 : 1;
+  for (int index = 0; index < copy_count; ++index) {
+    const TimePoint earliest_time = departure_time + draw_delay(*destination);
+    const TimePoint arrival_time =
+        earliest_time + random_.draw_duration({}, options.max_extra_delay);
+    scheduler_.schedule_after(arrival_time - scheduler_.get_time(),
+                              [weak_socket = source.remote_socket, arrival_time, frame] {
+                                if (const std::shared_ptr<Socket> socket = weak_socket.lock()) {
+                                  receive_datagram(*socket, arrival_time, frame);
+                                }
+                              });
+  }
 }
 
 void Network::send_end_of_stream(Socket& source, Duration extra_delay, bool is_lossy) {
@@ -237,6 +269,15 @@ Process* Network::find_listener(const wire::Address& address) {
   std::copy_if(listeners_.begin(), listeners_.end(), std::back_inserter(listeners),
                [&](const Process* process) { return process->is_listening(address); });
   return listeners.empty() ? nullptr : random_.draw_element(listeners);
+}
+
+void Network::observe_frame(const Socket& source, Socket& destination, ByteView frame) {
+  traffic_hash_ = traffic_hash_ * 31 + scheduler_.get_elapsed_time().count() +
+                  std::hash<std::string_view>()(to_string_view(frame));
+  if (frame_filter_ &&
+      frame_filter_(*source.owner, *destination.owner, frame) == FrameAction::kHold) {
+    destination.is_held = true;
+  }
 }
 
 Duration Network::draw_delay(const Socket& destination) {

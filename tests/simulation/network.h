@@ -1,6 +1,7 @@
 // The simulated network. It has the semantics of TLS over TCP: a link delivers a prefix of the
 // frames sent on it, in order, after arbitrary delays. A cut stalls frames without a signal, and
-// breaks the link only if it outlasts the dead-link timeout.
+// breaks the link only if it outlasts the dead-link timeout. With DatagramOptions, small unreliable
+// frames travel outside that order, and a cut loses them.
 #pragma once
 
 #include <deque>
@@ -20,6 +21,13 @@ namespace fenceline::simulation {
 class Process;
 using ProcessGroup = std::vector<Process*>;
 
+struct DatagramOptions {
+  uint32_t loss_percent = 0;
+  uint32_t duplication_percent = 0;
+  // Each copy takes up to this much longer than a frame of the stream.
+  Duration max_extra_delay{};
+};
+
 struct NetworkOptions {
   Duration min_delay = std::chrono::microseconds(20);
   Duration max_delay = std::chrono::microseconds(200);
@@ -38,6 +46,8 @@ struct NetworkOptions {
   size_t receive_window_bytes = 6 * kMiB;
   // A link with a larger backlog is reset.
   size_t max_backlog_bytes = 64 * kMiB;
+  // If unset, the stream carries unreliable frames too, as where UDP is blocked.
+  std::optional<DatagramOptions> datagrams;
 };
 
 // One end of a link, with the frames that travel towards it.
@@ -46,6 +56,7 @@ struct Socket {
     TimePoint arrival_time;
     // nullopt is the end of the stream.
     std::optional<Bytes> frame;
+    bool is_datagram = false;
   };
 
   Process* owner = nullptr;
@@ -65,7 +76,10 @@ struct Socket {
   size_t queued_bytes = 0;
   // What the owner has queued in the other direction during its current round.
   std::vector<Bytes> unsent_frames;
+  std::vector<Bytes> unsent_datagrams;
   size_t unsent_bytes = 0;
+  // Like net::DatagramPort, the accepting end sends datagrams only while this holds.
+  bool was_last_input_datagram = false;
   // The endpoint has seen on_link_up.
   bool is_announced = false;
   bool is_reading = true;
@@ -134,6 +148,7 @@ class Network {
                                                      const wire::Address& address,
                                                      const crypto::PublicKey& key);
   void send_frame(Socket& source, Bytes frame, TimePoint departure_time);
+  void send_datagram(Socket& source, const Bytes& frame, TimePoint departure_time);
   // Ends the stream from `source`. If `is_lossy`, a random suffix of the frames in flight is lost.
   void send_end_of_stream(Socket& source, Duration extra_delay, bool is_lossy);
   // Transmits the blocked packets for which the receive window has room.
@@ -145,6 +160,8 @@ class Network {
   using Route = std::pair<const Process*, const Process*>;
 
   [[nodiscard]] Process* find_listener(const wire::Address& address);
+  // Updates the traffic hash and applies the frame filter.
+  void observe_frame(const Socket& source, Socket& destination, ByteView frame);
   [[nodiscard]] Duration draw_delay(const Socket& destination);
   void enqueue_packet(Socket& destination, std::optional<Bytes> frame, Duration extra_delay);
   void start_dead_link_timer(const std::shared_ptr<Socket>& socket);

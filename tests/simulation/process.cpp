@@ -18,6 +18,7 @@ constexpr Duration kMaxHandshakeTime = 2ms;
 constexpr WallTime kStartWallTime{1'800'000'000s};
 // A core that queued this much in one round may be waiting for the backlog to shrink.
 constexpr size_t kMinBulkBytes = 4 * kKiB;
+constexpr size_t kMaxDatagramFrameBytes = 1400;
 
 }  // namespace
 
@@ -151,6 +152,17 @@ MutableByteView Process::allocate_frame(wire::LinkId link, size_t size) {
   return socket->unsent_frames.emplace_back(size);
 }
 
+MutableByteView Process::allocate_unreliable_frame(wire::LinkId link, size_t size) {
+  const MutableByteView frame = allocate_frame(link, size);
+  if (Socket* socket = find_socket(link);
+      network_.get_options().datagrams && size <= kMaxDatagramFrameBytes && socket != nullptr &&
+      !socket->is_closed && (socket->is_outgoing || socket->was_last_input_datagram)) {
+    socket->unsent_datagrams.push_back(std::move(socket->unsent_frames.back()));
+    socket->unsent_frames.pop_back();
+  }
+  return frame;
+}
+
 size_t Process::get_backlog_bytes(wire::LinkId link) const {
   const Socket* socket = find_socket(link);
   return socket == nullptr ? 0 : socket->unsent_bytes + network_.get_backlog_bytes(*socket);
@@ -278,6 +290,7 @@ void Process::deliver_events(wire::LinkId link, Socket& socket) {
   size_t byte_count = 0;
   while (!socket.is_closed && socket.get_ready_time() <= get_time()) {
     const std::optional<Bytes> frame = std::move(socket.packets.front().frame);
+    socket.was_last_input_datagram = socket.packets.front().is_datagram;
     socket.packets.pop_front();
     if (frame) {
       socket.queued_bytes -= frame->size();
@@ -312,7 +325,7 @@ void Process::remove_socket(wire::LinkId link, Socket& socket) {
 }
 
 void Process::flush_frames(Socket& socket) {
-  if (socket.unsent_frames.empty()) {
+  if (socket.unsent_frames.empty() && socket.unsent_datagrams.empty()) {
     return;
   }
   if (socket.unsent_bytes >= kMinBulkBytes) {
@@ -323,6 +336,10 @@ void Process::flush_frames(Socket& socket) {
   for (Bytes& frame : socket.unsent_frames) {
     on_frame_sent(frame);
     network_.send_frame(socket, std::move(frame), departure_time);
+  }
+  for (const Bytes& frame : std::exchange(socket.unsent_datagrams, {})) {
+    on_frame_sent(frame);
+    network_.send_datagram(socket, frame, departure_time);
   }
   socket.unsent_frames.clear();
   socket.unsent_bytes = 0;

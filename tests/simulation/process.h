@@ -81,6 +81,7 @@ class Process : public wire::Host {
   void disconnect(Principal peer) override;
   void close_link(wire::LinkId link) override;
   [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;
+  [[nodiscard]] MutableByteView allocate_unreliable_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
   void set_reading(wire::LinkId link, bool is_enabled) override;
 

@@ -43,6 +43,13 @@ NetworkOptions draw_network_options(Random& random) {
           .receive_window_bytes = random.draw_element<size_t>({16 * kKiB, 6 * kMiB})};
 }
 
+DatagramOptions draw_datagram_options(uint64_t seed) {
+  Random random(seed);
+  return {.loss_percent = random.draw_element<uint32_t>({0, 1, 10, 30}),
+          .duplication_percent = random.draw_element<uint32_t>({0, 10}),
+          .max_extra_delay = random.draw_element<Duration>({0us, 500us, 20ms})};
+}
+
 SimulationOptions draw_simulation_options(Random& random, bool is_verbose) {
   SimulationOptions options{.seed = random.draw_integer(),
                             .scripted_client_count = 1,
@@ -53,6 +60,9 @@ SimulationOptions draw_simulation_options(Random& random, bool is_verbose) {
   draw_tuning(options.cluster.tuning, random);
   options.clients_per_lease = options.seed % 4;
   options.sharing_client_count = options.seed % 3 == 0 ? 3 : 0;
+  if (options.seed % 5 != 0) {
+    options.network.datagrams = draw_datagram_options(options.seed);
+  }
   if (options.seed % 2 == 0) {
     options.cluster.tuning.leader_ingress_commit_time = {};
   }
@@ -64,13 +74,14 @@ std::string describe_options(const SimulationOptions& options) {
   return fmt::format(
       "n={} m={} f={} durability={} checkpoint_interval_bytes={} max_batches_in_flight={} "
       "leader_timeout_ms={} max_delay_us={} delay_spike_period={} dead_link_timeout_ms={} "
-      "clients={} loss_period={} receive_window_bytes={}",
+      "clients={} loss_period={} receive_window_bytes={} datagram_loss_percent={}",
       cluster.replica_count, cluster.memory_node_count, cluster.max_byzantine_replicas,
       cluster.durability == config::Durability::kDisk ? "disk" : "memory",
       cluster.tuning.checkpoint_interval_bytes, cluster.tuning.max_batches_in_flight,
       cluster.tuning.leader_timeout / 1ms, options.network.max_delay / 1us,
       options.network.delay_spike_period, options.network.dead_link_timeout / 1ms,
-      cluster.client_count, options.network.loss_period, options.network.receive_window_bytes);
+      cluster.client_count, options.network.loss_period, options.network.receive_window_bytes,
+      options.network.datagrams.value_or(DatagramOptions{}).loss_percent);
 }
 
 // The load of a run is far below peak, so a machine must be slow for its queues to form.
