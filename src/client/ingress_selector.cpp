@@ -103,7 +103,7 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
   }
   if (ingress_ && now >= timer_.get_deadline()) {
     ++context_.counters.ingress_timeouts;
-    // A doubled timeout already allows for a long queue, and five of them would take 15 s.
+    // A longer timeout already allows for a long queue, and five of them would take minutes.
     if (timer_.record_timeout(ingress_->replica)) {
       ingress_->timeout_count = kTimeoutsPerRepeatedMove;
     }

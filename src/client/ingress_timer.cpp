@@ -1,6 +1,15 @@
 #include "client/ingress_timer.h"
 
 namespace fenceline::client {
+namespace {
+
+// After a move, an order takes three round trips: the move, the attestations and the order. A
+// timeout below that makes each move cause the next.
+constexpr int kGrowthFactor = 4;
+// That is eight messages between replicas, and the fastest request, an order at the leader, is one.
+constexpr int kMaxLatencyRatio = 8;
+
+}  // namespace
 
 std::optional<Duration> IngressTimer::update_requests(TimePoint oldest_request_time,
                                                       TimePoint now) {
@@ -10,7 +19,7 @@ std::optional<Duration> IngressTimer::update_requests(TimePoint oldest_request_t
   }
   const Duration latency = now - std::exchange(request_time_, oldest_request_time);
   if (latency < timeout_) {
-    timeout_ = std::clamp(4 * latency, min_timeout_, timeout_);
+    timeout_ = std::clamp(kMaxLatencyRatio * latency, min_timeout_, timeout_);
     replying_replicas_ = late_replicas_ = 0;
   }
   return latency;
@@ -20,7 +29,7 @@ bool IngressTimer::record_timeout(ReplicaId ingress) {
   request_time_ = kNoDeadline;
   late_replicas_ |= sequencer::to_mask(ingress);
   if (replicas_.is_quorum(late_replicas_ & replying_replicas_)) {
-    timeout_ *= 2;
+    timeout_ *= kGrowthFactor;
     replying_replicas_ = late_replicas_ = 0;
     return true;
   }

@@ -2,7 +2,7 @@
 // arrival at the current ingress if that is later, so an ingress cannot extend it by answering in
 // part.
 //
-// It doubles only when a witness quorum of ingresses has replied and yet timed out, since a correct
+// It grows only when a witness quorum of ingresses has replied and yet timed out, since a correct
 // one is then slower than the timeout. Neither f liars nor an outage, in which none replies, can
 // therefore delay recovery. Thread: the core's.
 #pragma once
@@ -23,7 +23,7 @@ class IngressTimer {
   // `oldest_request_time` is kNoDeadline if no request is pending. Returns the latency of the
   // request that was the oldest, if it has completed since the last call.
   std::optional<Duration> update_requests(TimePoint oldest_request_time, TimePoint now);
-  // The deadline has passed at `ingress`. Returns whether the timeout has doubled.
+  // The deadline has passed at `ingress`. Returns whether the timeout has grown.
   [[nodiscard]] bool record_timeout(ReplicaId ingress);
   void restart_timer(TimePoint now) { start_time_ = now; }
 
@@ -40,7 +40,7 @@ class IngressTimer {
   TimePoint start_time_;
   TimePoint request_time_ = kNoDeadline;
   bool has_completion_ = false;
-  // These two cover the time since the timeout last doubled, or a request last met it.
+  // These two cover the time since the timeout last grew, or a request last met it.
   sequencer::ReplicaMask replying_replicas_ = 0;
   sequencer::ReplicaMask late_replicas_ = 0;
 };

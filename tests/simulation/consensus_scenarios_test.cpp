@@ -268,9 +268,28 @@ TEST_F(ConsensusScenario, OpeningSlowerThanTheTimeoutCausesNoElectionLoop) {
 
   simulation.run_for(6s);
   EXPECT_EQ(simulation.get_epoch().term, settled_term);
-  // All five replicas are slow, so only the recovery from this load is timed.
+  // The load reads 20 old slots per second, and at this distance from the memory nodes a replica
+  // replays 6. Only the recovery from that overload is timed.
   simulation.stop_load();
   simulation.end_outage();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(ConsensusScenario, ClientsStopMovingThoughReplicasAreSlowerThanTheirTimeout) {
+  Simulation& simulation = start_cluster({}, {.mean_interval = 1ms, .read_percent = 1});
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_replicas(),
+                                           260ms);
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_memory_nodes(),
+                                           40ms);
+  simulation.run_for(200ms);
+  simulation.get_leader().crash();
+  // Five slow replicas are no tolerated fault, so waits count from the end of the election.
+  simulation.run_for(2s);
+  simulation.end_outage();
+  simulation.run_for(8s);
+  const uint64_t timeout_count = sum_metric(simulation.get_clients(), "ingress_timeouts_total");
+  simulation.run_for(8s);
+  EXPECT_EQ(sum_metric(simulation.get_clients(), "ingress_timeouts_total"), timeout_count);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
