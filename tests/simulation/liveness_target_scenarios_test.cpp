@@ -161,6 +161,22 @@ TEST(LivenessTarget, LeaderAndSuccessorAreCutOffFromAllClients) {
   cluster.expect_bounded_waits();
 }
 
+TEST(LivenessTarget, AnyTwoReplicasAreCutOffFromAllOrSomeClients) {
+  for (uint32_t first = 0; first < 5; ++first) {
+    for (uint32_t second = 0; second < first; ++second) {
+      for (const std::vector<uint32_t>& clients : {std::vector<uint32_t>{}, {0, 1, 2, 3, 4}}) {
+        SCOPED_TRACE(testing::PrintToString(std::tie(first, second, clients)));
+        SmallMachineCluster cluster(10);
+        cluster.start_load({.mean_interval = 20ms});
+        cluster.run_for(200ms);
+        cluster.get_network().cut_both_ways(cluster.get_replicas({first, second}),
+                                            cluster.get_clients(clients));
+        cluster.expect_bounded_waits();
+      }
+    }
+  }
+}
+
 TEST(LivenessTarget, ThreeNodesOfEachKindReturnFromAPowerCut) {
   SmallMachineCluster cluster(2000);
   cluster.start_load(kCrowdLoad);
@@ -222,6 +238,34 @@ INSTANTIATE_TEST_SUITE_P(LivenessTarget, FavoritismTarget,
                          testing::Values(std::pair(15, 0), std::pair(15, 15), std::pair(40, 40),
                                          std::pair(240, 0), std::pair(240, 15),
                                          std::pair(240, 240)));
+
+TEST(LivenessTarget, ClientWithLargeOrdersGetsAFairShare) {
+  constexpr size_t kClientCount = 20;
+  SmallMachineCluster cluster(kClientCount);
+  // All clients share replica 0, whose interface is the bottleneck.
+  cluster.get_network().disconnect_groups(cluster.get_replicas({1, 2, 3, 4}),
+                                          cluster.get_clients());
+  cluster.get_replica(0).set_machine_costs({.transmit_byte_time = 40ns});
+  std::vector<size_t> committed_bytes(kClientCount);
+  for (int step = 0; step < 3000; ++step) {
+    for (size_t index = 0; index < kClientCount; ++index) {
+      ClientProcess& client = cluster.get_client(index);
+      client.submit_orders(128 - client.get_pending_count(), index == 0 ? 8000 : 1000);
+    }
+    cluster.run_for(1ms);
+  }
+  size_t total_bytes = 0;
+  for (const OrderRecord& order : cluster.get_history().get_orders()) {
+    if (order.status == OrderStatus::kCommitted) {
+      committed_bytes[order.client] += order.payload.size();
+      total_bytes += order.payload.size();
+    }
+  }
+  EXPECT_GT(std::ranges::min(committed_bytes), 0U);
+  EXPECT_LE(std::ranges::max(committed_bytes), total_bytes / kClientCount * 3 / 2)
+      << "in term " << cluster.get_epoch().term << ": " << testing::PrintToString(committed_bytes);
+  EXPECT_THAT(check_promises(cluster), testing::IsEmpty());
+}
 
 TEST(LivenessTarget, RepairOfAForgedEntryClosesNoSession) {
   SmallMachineCluster cluster(4);

@@ -1,7 +1,10 @@
 // A registered client that breaks the protocol harms no other client.
+#include <numeric>
+
 #include <gmock/gmock.h>
 
 #include "session/session_crypto.h"
+#include "simulation/lying_client.h"
 #include "simulation/promises.h"
 
 namespace fenceline::simulation {
@@ -14,39 +17,54 @@ using testing::IsEmpty;
 
 constexpr ClientId kLiar{3};
 
-class LyingClientScenario : public testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(simulation.wait_until_ready());
-    first_term = simulation.get_epoch().term;
-    send_move(simulation.get_leader(), issuer.issue_move({simulation.get_leader().get_index()}));
-    ASSERT_TRUE(simulation.wait_until(
-        [&] { return !liar.get_received<sequencer::Acknowledgment>().empty(); }));
-    simulation.start_load();
-  }
-
+// A scripted client's first session.
+struct ScriptedSession {
   void send_move(Process& replica, const sequencer::SessionMove& move) {
     Bytes run;
     sequencer::append_entry(
-        run, {.kind = EntryKind::kMove, .client = kLiar, .payload = wire::encode(move)});
-    liar.send_to(
+        run, {.kind = EntryKind::kMove, .client = id, .payload = wire::encode(move)});
+    peer.send_to(
         {&replica},
         sequencer::Submission{.session = move.session, .move_number = move.number, .entries = run});
   }
-  // Sends the leader void entries that continue the digest of the first move.
-  void submit_run(uint64_t first_sequence, size_t entry_count, ClientId client = kLiar) {
-    const Bytes payload(1000);
+  [[nodiscard]] bool open_session() {
+    send_move(simulation.get_leader(), issuer.issue_move({simulation.get_leader().get_index()}));
+    return simulation.wait_until(
+        [&] { return !peer.get_received<sequencer::Acknowledgment>().empty(); });
+  }
+  // Sends the leader void entries of `client` that continue the digest of the first move.
+  void submit_run(uint64_t first_sequence, size_t entry_count, ClientId client = kLiar,
+                  size_t payload_bytes = 1000) {
+    const Bytes payload(payload_bytes);
     Bytes run;
     for (size_t index = 0; index < entry_count; ++index) {
       const Entry entry{EntryKind::kOrders, client, 1, sequencer::get_digest_tag(digest), payload};
       digest = sequencer::extend_session_digest(digest, entry);
       sequencer::append_entry(run, entry);
     }
-    liar.send_to(
+    peer.send_to(
         {&simulation.get_leader()},
         sequencer::Submission{
             .session = 1, .move_number = 1, .first_sequence = first_sequence, .entries = run});
   }
+
+  Simulation& simulation;
+  ClientId id;
+  ScriptedPeer& peer = simulation.add_scripted_peer(to_principal(id));
+  sequencer::MoveIssuer issuer{
+      simulation.get_config(), peer.get_key(), id, 1, {}, sequencer::Numbering::kRestart, {}};
+  crypto::Digest digest = sequencer::compute_move_digest(simulation.get_config().id, id, 1, {}, 1);
+};
+
+class LyingClientScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(simulation.wait_until_ready());
+    first_term = simulation.get_epoch().term;
+    ASSERT_TRUE(liar.open_session());
+    simulation.start_load();
+  }
+
   const sequencer::ClientState& get_client_state(ClientId client) {
     return simulation.get_leader().get_core().get_state_machine().get_clients().at(client.value);
   }
@@ -57,18 +75,14 @@ class LyingClientScenario : public testing::Test {
   }
 
   Simulation simulation{{.scripted_client_count = 1, .network = {.max_backlog_bytes = 2 * kMiB}}};
-  ScriptedPeer& liar = simulation.add_scripted_peer(to_principal(kLiar));
-  sequencer::MoveIssuer issuer{
-      simulation.get_config(), liar.get_key(), kLiar, 1, {}, sequencer::Numbering::kRestart, {}};
-  crypto::Digest digest =
-      sequencer::compute_move_digest(simulation.get_config().id, kLiar, 1, {}, 1);
+  ScriptedSession liar{simulation, kLiar};
   uint64_t first_term = 0;
 };
 
 TEST_F(LyingClientScenario, SequenceGapDeposesNoLeader) {
   for (int attempt = 0; attempt < 200; ++attempt) {
-    digest = {};
-    submit_run(2, 3);
+    liar.digest = {};
+    liar.submit_run(2, 3);
     simulation.run_for(10ms);
   }
   expect_others_unharmed();
@@ -79,8 +93,8 @@ TEST_F(LyingClientScenario, EntryInAnotherClientsNameIsRefused) {
   simulation.stop_load();
   ASSERT_TRUE(simulation.wait_until_ready());
   ASSERT_EQ(get_client_state({0}).ingress, get_client_state(kLiar).ingress);
-  digest = get_client_state({0}).digest;
-  submit_run(1, 1, ClientId{0});
+  liar.digest = get_client_state({0}).digest;
+  liar.submit_run(1, 1, ClientId{0});
   simulation.run_for(10ms);
   expect_others_unharmed();
   EXPECT_EQ(simulation.get_history().count_void_slots(), 0U);
@@ -89,10 +103,10 @@ TEST_F(LyingClientScenario, EntryInAnotherClientsNameIsRefused) {
 TEST_F(LyingClientScenario, EndlessMovesDeposeNoLeader) {
   for (int attempt = 0; attempt < 300; ++attempt) {
     for (Process* replica : simulation.get_replicas()) {
-      sequencer::SessionMove move = issuer.issue_move({replica->get_index()});
+      sequencer::SessionMove move = liar.issuer.issue_move({replica->get_index()});
       // Every other move has a signature that does not cover its tokens.
       move.tokens.front().front() ^= attempt % 2;
-      send_move(*replica, move);
+      liar.send_move(*replica, move);
     }
     simulation.run_for(5ms);
   }
@@ -109,7 +123,7 @@ TEST_F(LyingClientScenario, FloodBeyondTheClientsWindowIsDiscarded) {
     if (sequence % 1500 == 1) {
       simulation.run_for(50ms);
     }
-    submit_run(sequence, 60);
+    liar.submit_run(sequence, 60);
   }
   simulation.run_for(1s);
   expect_others_unharmed();
@@ -118,17 +132,81 @@ TEST_F(LyingClientScenario, FloodBeyondTheClientsWindowIsDiscarded) {
 }
 
 TEST_F(LyingClientScenario, ClientThatNeverReadsIsDisconnected) {
-  submit_run(1, 60);
+  liar.submit_run(1, 60);
   simulation.run_for(20ms);
-  liar.stop_reading();
+  liar.peer.stop_reading();
   const auto count_links = [&] { return simulation.get_leader().get_metric("client_links"); };
   const uint64_t link_count = count_links();
   EXPECT_TRUE(simulation.wait_until([&] {
-    submit_run(1, 60);
+    liar.submit_run(1, 60);
     return count_links() < link_count;
   }));
   expect_others_unharmed();
 }
+
+// The parameter is the number of clients that keep their queues full of the largest entries. As
+// many others tell random lies to all replicas.
+class LyingCrowdScenario : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(LyingCrowdScenario, ChangesNoLeaderAndGetsAtMostAFairShare) {
+  constexpr uint32_t kCorrectCount = 5;
+  constexpr size_t kPayloadBytes = sequencer::kMaxEntryPayloadBytes;
+  constexpr size_t kWindowEntryCount = sequencer::kClientQueueLimitBytes / kPayloadBytes;
+  SimulationOptions options{.cluster = {}, .scripted_client_count = 2 * GetParam()};
+  options.cluster.client_count = kCorrectCount + options.scripted_client_count;
+  Simulation simulation(options);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  // All sessions share replica 0, whose window of 16 MB/s is the bottleneck.
+  ReplicaProcess& ingress = simulation.get_replica(0);
+  simulation.get_network().disconnect_groups(simulation.get_replicas({1, 2, 3, 4}),
+                                             simulation.get_clients());
+  std::deque<ScriptedSession> flooders;
+  std::deque<LyingClient> liars;
+  for (uint32_t id = kCorrectCount; id < options.cluster.client_count; id += 2) {
+    flooders.push_back({simulation, ClientId{id}});
+    ASSERT_TRUE(flooders.back().open_session());
+    liars.emplace_back(simulation, ClientId{id + 1});
+  }
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_memory_nodes(),
+                                           16ms);
+  const auto count_decided_entries = [&](const ScriptedSession& session) {
+    return ingress.get_core().get_state_machine().find_client(session.id)->last_entry.sequence;
+  };
+
+  std::vector<uint64_t> sent_counts(flooders.size());
+  for (size_t step = 0; step < 2000; ++step) {
+    for (size_t index = 0; index < kCorrectCount; ++index) {
+      ClientProcess& client = simulation.get_client(index);
+      client.submit_orders(256 - client.get_pending_count(), 1000);
+    }
+    for (size_t index = 0; index < flooders.size(); ++index) {
+      if (sent_counts[index] < count_decided_entries(flooders[index]) + kWindowEntryCount) {
+        flooders[index].submit_run(++sent_counts[index], 1, flooders[index].id, kPayloadBytes);
+      }
+    }
+    liars[step % liars.size()].send_random_lie();
+    simulation.run_for(1ms);
+  }
+
+  std::vector<size_t> decided_bytes(kCorrectCount);
+  for (const OrderRecord& order : simulation.get_history().get_orders()) {
+    decided_bytes[order.client] +=
+        order.status == OrderStatus::kCommitted ? order.payload.size() : 0;
+  }
+  for (const ScriptedSession& flooder : flooders) {
+    decided_bytes.push_back(count_decided_entries(flooder) * kPayloadBytes);
+  }
+  SCOPED_TRACE(testing::PrintToString(decided_bytes));
+  const size_t fair_bytes =
+      std::reduce(decided_bytes.begin(), decided_bytes.end()) / decided_bytes.size();
+  EXPECT_GT(ingress.get_metric("queued_submission_bytes"), 0U);
+  EXPECT_LE(std::ranges::max(decided_bytes), fair_bytes * 3 / 2);
+  EXPECT_GT(std::ranges::min(decided_bytes), fair_bytes * 2 / 3);
+  EXPECT_EQ(simulation.get_epoch().term, 0U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Flooders, LyingCrowdScenario, testing::Values(1, 50));
 
 }  // namespace
 }  // namespace fenceline::simulation

@@ -208,6 +208,10 @@ TEST_F(LyingLeaderScenario, OpeningsWithFalseSignaturesEndNoSession) {
   simulation.get_leader().set_behavior(Behavior::kRewriteHistory);
   run_load(500ms);
   EXPECT_GT(get_later_leader(1).get_metric("skipped_entries_total"), 0U);
+  const sequencer::StateMachine& state = get_later_leader(1).get_core().get_state_machine();
+  for (const Process* client : simulation.get_clients()) {
+    EXPECT_TRUE(state.get_clients()[client->get_index()].has_open_session(1));
+  }
 }
 
 TEST_F(LyingLeaderScenario, LeaderThatWritesAMalformedBatchIsDeposed) {

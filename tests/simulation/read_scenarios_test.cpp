@@ -263,7 +263,8 @@ TEST(ReadScenario, FollowersServeTheReadsOfManyClientsAtOnce) {
   for (size_t index = 0; index < options.cluster.client_count; ++index) {
     simulation.get_client(index).read_latest_slot();
   }
-  simulation.run_for(simulation.get_config().tuning.ingress_timeout + 50ms);
+  // One timeout, and 50 ms for all reads.
+  simulation.run_for(550ms);
   EXPECT_EQ(simulation.get_history().get_completed_read_count(), options.cluster.client_count);
   EXPECT_EQ(simulation.get_epoch().term, 0U);
   simulation.heal();
