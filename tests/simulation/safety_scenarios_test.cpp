@@ -304,8 +304,9 @@ TEST_F(SafetyScenario, CheckpointOnOneNodeOutranksAnOlderLogOnTwo) {
   network.disconnect_groups(simulation.get_memory_nodes({0, 1, 2}),
                             simulation.get_memory_nodes({3, 4}));
   crash_all(simulation.get_memory_nodes({3, 4}));
+  // Node 2 must hold no batch after the checkpoint, since that would be recovered instead.
+  rewrite_frames(leader, write_certificates_only);
   start_all(simulation.get_replicas());
-  // This comes before the first heartbeat, so node 2 holds nothing but the checkpoint.
   ASSERT_TRUE(simulation.wait_until(
       [&] { return simulation.get_memory_node(2).get_metric("trim_slot") == 1; }));
   crash_all(simulation.get_replicas());
