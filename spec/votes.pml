@@ -3,7 +3,8 @@
  * votes, so one correct vote can depose a correct leader, and a lying one needs all three.
  * README.md explains the abstractions.
  *
- * A timer expires only when no other step is left, which is what a fair deadline means.
+ * A timer expires only when no other step is left, which is what a fair deadline means. As in
+ * LeaderMonitor, an ingress relays before it votes, and a vote lasts only while a bundle is late.
  */
 
 #ifndef LEADER_LIES
@@ -15,7 +16,7 @@
 
 mtype = {
   NO_MUTANT, NO_RELAY, NO_SIGNING_TERM, RELAY_UNVERIFIED, LEADER_DROPS_DUPLICATES,
-  FOREIGN_BYTES_EARN_A_VOTE
+  FOREIGN_BYTES_EARN_A_VOTE, UNSIGNED_COPY_COUNTS, ANY_DECISION_STOPS_TIMERS
 };
 
 #define CORRECT 3
@@ -39,13 +40,20 @@ inline submit_bundle() {
   in_transit[replica] = in_transit[replica] | BIT(bundle)
 }
 
+inline stop_timers() {
+  for (peer : 0 .. CORRECT - 1) {
+    timed[peer] = (MUTANT == ANY_DECISION_STOPS_TIMERS -> 0 : timed[peer] & ~BIT(bundle));
+    votes = votes & ~(timed[peer] -> 0 : BIT(peer))
+  }
+}
+
 inline decide_bundle() {
   if
   :: bundle != INVALID_BUNDLE &&
      !(MUTANT == LEADER_DROPS_DUPLICATES && (decided & BIT(bundle))) ->
     decided = decided | BIT(bundle);
     signing_in_log = signing_in_log | (signing & BIT(bundle));
-    for (peer : 0 .. CORRECT - 1) { timed[peer] = timed[peer] & ~BIT(bundle) }
+    stop_timers()
   :: else
   fi
 }
@@ -90,21 +98,27 @@ end:
         offered[replica] = offered[replica] | BIT(bundle)
       :: in_transit[replica] & BIT(bundle) ->
         in_transit[replica] = in_transit[replica] & ~BIT(bundle);
-        if :: decide_bundle() :: LEADER_LIES fi
+        if
+        :: decide_bundle()
+        /* The leader drops the bundle, or decides a copy without the signing term. */
+        :: LEADER_LIES
+        :: LEADER_LIES && MUTANT == UNSIGNED_COPY_COUNTS && (signing & BIT(bundle)) ->
+          decided = decided | BIT(bundle);
+          stop_timers()
+        fi
       :: LEADER_LIES && !(saw_foreign_bytes & BIT(replica)) -> find_foreign_bytes()
       /* A second process with the replica's key has a bundle decided. */
       :: !LEADER_LIES && !has_second_process && !(saw_foreign_bytes & BIT(replica)) ->
         has_second_process = 1;
         find_foreign_bytes()
       :: IS_QUIET && HAS_TIMER(replica) ->
-        votes = votes | BIT(replica);
         if
-        :: timed[replica] & BIT(replica) ->
+        :: timed[replica] & BIT(replica) & ~relayed ->
           relayed = relayed | BIT(replica);
           for (peer : 0 .. CORRECT - 1) {
             offered[peer] = offered[peer] | (peer == replica || MUTANT == NO_RELAY -> 0 : BIT(replica))
           }
-        :: else
+        :: else -> votes = votes | BIT(replica)
         fi
       /* At the end, the leader is deposed, or has served every ingress and can forge no more. */
       :: IS_QUIET && !HAS_TIMER(0) && !HAS_TIMER(1) && !HAS_TIMER(2) ->
