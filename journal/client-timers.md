@@ -1,0 +1,46 @@
+# The client's timers under loss and distance
+
+A review gave the simulator datagrams, and ran distant replicas under continuing load. Both of the client's timers
+turned out to feed on their own effects.
+
+## The retransmission delay doubled with every loss
+
+The delay is twice the last latency, and that latency included the wait for a retransmission. With every datagram
+lost, five clients had 39 ingress timeouts and missed the 5 s of P5. A path MTU below 1,500 bytes does the same to large
+entries, since the small probes still pass.
+
+| Option | Result |
+|---|---|
+| Karn's rule: no sample from a resent request | Not built. A distant client resends before every answer, so it would never get a sample |
+| Measure from the retransmission | Not built. The delay would converge to 0.7 to 0.8 of the true latency, so a distant client would resend every entry |
+| Measure from the retransmission only if its answer took under a quarter of the wait before it | Chosen: no timeout in `DatagramScenario.StreamRepairsTheLossOfAllDatagrams` |
+
+## Distant clients never stopped moving
+
+With 260 ms between replicas and 40 ms to the memory nodes, a read waited 12 s. There were three causes.
+
+1. The load read about 20 old slots per second, and each replica replayed 6 (116 replays in 18 s). This is overload,
+   and remains. With a fifth of the reads, the longest wait was still 5.6 s.
+2. After a move, an order takes 2.2 s there. Doubling from 0.5 s needs nine timeouts to pass that. Fourfold growth
+   alone, the first guess, still left 5.2 s.
+3. The timeout shrank to four times the latency of the fastest request, an order at the leader (300 ms), while a read
+   of the latest slot takes up to 1,202 ms. It now shrinks to eight times, and no timeout follows the first 10 s.
+
+## Floods and blocked UDP
+
+One run each on a busy machine, over loopback, with 200 clients and 5,000 orders/s. The flood is forged datagrams of 64 bytes.
+
+| Case | p99 | Longest |
+|---|---|---|
+| No fault | 6.0 ms | 17 ms |
+| UDP blocked from the start | 4.2 ms | 12 ms |
+| 910,000 datagrams/s over five socket indexes; none dropped | 4.8 ms | 22 ms |
+| 1,470,000 datagrams/s at one socket; a third dropped | 69 ms | 113 ms |
+
+## Open: a flood can depose a leader on a slow link
+
+`LyingCrowdScenario` first limited the leader's interface to 1 Gbit/s instead of its window. The leader was deposed
+after 0.5 s. Five copies of its own full window take 10 ms to send, and the followers' small bundles wait behind them
+with no allowance. An allowance for the bytes decided meanwhile would let a lying leader pad the log and delay everyone by
+87 ms. The remaining option is a window that the leader sizes by its queueing delay. It needs measurements on noisy
+machines, where jitter could shrink it below the peak rate.
