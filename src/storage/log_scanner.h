@@ -31,10 +31,10 @@ class LogScanner {
   [[nodiscard]] Result<LogTail> inspect_tail(Position begin);
   // Replaces the log bytes at `begin`, with no alignment requirement.
   [[nodiscard]] Result<> overwrite_bytes(Position begin, ByteView bytes);
-
- private:
   // Reads within one segment. The result is short at the segment's end and at damage.
   [[nodiscard]] Result<Bytes> read_bytes(Position begin, size_t size);
+
+ private:
   [[nodiscard]] Position skip_gaps(Position position) const;
   [[nodiscard]] Result<bool> has_unwritten_part(Position record_position);
 

@@ -32,7 +32,7 @@ std::optional<PartialPage> decode_slot(ByteView slot, uint64_t salt) {
     const ByteView sector = slot.subspan(index * kSectorBytes, kSectorBytes);
     const std::optional<Record> record = decode_record(sector, index, salt);
     SectorContents contents;
-    if (record ? !wire::Reader(record->payload).read(contents) : !is_all_zeros(sector)) {
+    if (!record || !wire::Reader(record->payload).read(contents)) {
       return std::nullopt;
     }
     is_torn |= index > 0 && contents.end != end;
@@ -79,14 +79,20 @@ Result<LoadedPartialPage> load_partial_page(Disk& disk, uint64_t salt) {
   return loaded;
 }
 
-Result<> reset_partial_page_file(Disk& disk, const FileSizes& files) {
+Result<> reset_partial_page_file(Disk& disk, const FileSizes& files, uint64_t salt) {
   const auto file = files.find(kPartialPageFileName);
   // An overwrite succeeds on a full disk too.
   const DiskOperation operation = file != files.end() && file->second >= kFileBytes
                                       ? DiskOperation::kWrite
                                       : DiskOperation::kCreate;
-  const Bytes zeros(kFileBytes);
-  FENCELINE_RETURN_IF_ERROR(disk.execute({operation, kPartialPageFileName, 0, kFileBytes, zeros}));
+  Bytes slot;
+  encode_partial_page(slot, 0, {}, salt);
+  Bytes contents;
+  while (contents.size() < kFileBytes) {
+    append_bytes(contents, slot);
+  }
+  FENCELINE_RETURN_IF_ERROR(
+      disk.execute({operation, kPartialPageFileName, 0, kFileBytes, contents}));
   return {};
 }
 

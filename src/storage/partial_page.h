@@ -1,7 +1,7 @@
 // The partial-page file makes the records of the log's last page durable before that page is full,
 // so that small commits, such as heartbeats, share a page of the log and yet never rewrite one.
-// It has two slots of one page. Each sector of a slot has its own checksum, which tells a torn
-// write from damage.
+// It has two slots of one page. Each sector, even of an empty slot, has its own checksum, which
+// tells a torn write from damage.
 //
 // Invariant: writes alternate between the slots, so the latest committed version is never in
 // flight. Recovery moves that version into the log and clears the file.
@@ -37,7 +37,7 @@ struct LoadedPartialPage {
 
 [[nodiscard]] Result<LoadedPartialPage> load_partial_page(Disk& disk, uint64_t salt);
 // Clears the file, or creates it if it is short or not among `files`.
-[[nodiscard]] Result<> reset_partial_page_file(Disk& disk, const FileSizes& files);
+[[nodiscard]] Result<> reset_partial_page_file(Disk& disk, const FileSizes& files, uint64_t salt);
 [[nodiscard]] Result<> copy_partial_page_file(Disk& source, Disk& destination);
 
 }  // namespace fenceline::storage

@@ -90,20 +90,20 @@ DiskCondition compare_with_mark(const RecoveredStore& store) {
   return store.mark.get_identifier() == 0 ? DiskCondition::kMarkMissing : DiskCondition::kOld;
 }
 
-// Whether `page` continues a log that ends at `end`. A short segment must remain evidence of
-// damage.
-bool can_restore_page(const RecoveredStore& store, const PartialPage& page, Position end) {
-  const LogLayout& layout = store.manifest.layout;
-  const auto file = store.files.find(get_segment_file_name(layout.get_segment(end)));
-  return page.begin <= end && end < page.get_end() && file != store.files.end() &&
-         file->second >= layout.segment_bytes;
+// Copies `page` into the log. A missing or unreadable page can have held later records, so it
+// remains as evidence of damage.
+Result<> restore_page(LogScanner& scanner, const PartialPage& page) {
+  const Result<Bytes> stored = scanner.read_bytes(page.begin, kPageBytes);
+  FENCELINE_RETURN_IF_ERROR(stored);
+  return stored->size() == kPageBytes ? scanner.overwrite_bytes(page.begin, page.records)
+                                      : Result<>();
 }
 
 // Sets store.log_end, after extending the log with what `page` and the runtime file hold beyond it.
 Result<> find_log_end(LogScanner& scanner, RecoveredStore& store, const PartialPage& page) {
   Result<Position> end = scanner.scan_records(store.manifest.replay_position);
-  if (end && can_restore_page(store, page, *end)) {
-    FENCELINE_RETURN_IF_ERROR(scanner.overwrite_bytes(page.begin, page.records));
+  if (end && page.begin <= *end && *end < page.get_end()) {
+    FENCELINE_RETURN_IF_ERROR(restore_page(scanner, page));
     end = scanner.scan_records(*end);
   }
   if (end && is_own_mark(store) &&
@@ -197,7 +197,7 @@ Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_ind
   // The file exists before a manifest lists it, so a listed file that is missing is damage.
   const bool had_partial_page_file = std::exchange(manifest.has_partial_page_file, true);
   if (!had_partial_page_file) {
-    FENCELINE_RETURN_IF_ERROR(reset_partial_page_file(disk, store.files));
+    FENCELINE_RETURN_IF_ERROR(reset_partial_page_file(disk, store.files, manifest.layout.salt));
   }
   const Result<LoadedPartialPage> partial_page = load_partial_page(disk, manifest.layout.salt);
   FENCELINE_RETURN_IF_ERROR(partial_page);
@@ -228,7 +228,7 @@ Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_ind
   // The condition is stored before the evidence for it is erased.
   FENCELINE_RETURN_IF_ERROR(save_manifest(disk, store, manifest_copy_index));
   if (had_partial_page_file) {
-    FENCELINE_RETURN_IF_ERROR(reset_partial_page_file(disk, store.files));
+    FENCELINE_RETURN_IF_ERROR(reset_partial_page_file(disk, store.files, manifest.layout.salt));
   }
   return is_tail_reusable ? erase_tail(disk, store, tail->written_end, manifest_copy_index)
                           : Result<>();

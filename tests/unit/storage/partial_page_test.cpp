@@ -1,11 +1,44 @@
 #include "storage/partial_page.h"
 
+#include "base/error.h"
 #include "store_fixture.h"
 
 namespace fenceline::storage {
 namespace {
 
 using testing::ElementsAre;
+
+// Reads of a file's first page fail until it is written, as with a drive that remaps bad sectors.
+class UnreadablePageDisk final : public Disk {
+ public:
+  UnreadablePageDisk(Disk& disk, std::string file_name)
+      : disk_(disk), unreadable_file_name_(std::move(file_name)) {}
+
+  Result<Bytes> execute(const DiskRequest& request) override {
+    if (request.file_name == unreadable_file_name_ && request.offset < kPageBytes) {
+      if (request.operation == DiskOperation::kRead) {
+        return make_error(ErrorCode::kCorrupt, "Input/output error");
+      }
+      if (request.operation == DiskOperation::kWrite) {
+        unreadable_file_name_.reset();
+      }
+    }
+    return disk_.execute(request);
+  }
+  Result<FileSizes> list_files() override { return disk_.list_files(); }
+  Result<MutableByteView> map_runtime_file(size_t size) override {
+    return disk_.map_runtime_file(size);
+  }
+  void submit(DiskQueue queue, DiskRequest request, DiskCallback callback) override {
+    disk_.submit(queue, std::move(request), std::move(callback));
+  }
+  void run_callbacks() override { disk_.run_callbacks(); }
+  void cancel_requests() override { disk_.cancel_requests(); }
+
+ private:
+  Disk& disk_;
+  std::optional<std::string> unreadable_file_name_;
+};
 
 class PartialPageTest : public testing::Test, public StoreFixture {
  protected:
@@ -80,6 +113,27 @@ TEST_F(PartialPageTest, FlippedBitOrMissingFileIsDamageEvenWithoutTheMark) {
   disk.restore_snapshot(snapshot);
   disk.get_files().erase(kPartialPageFileName);
   EXPECT_EQ(open_disk(), DiskCondition::kDamaged);
+}
+
+TEST_F(PartialPageTest, UnreadablePageIsDamageAndNotReplacedByItsOlderVersion) {
+  commit_text("first");
+  append_and_sync("second");
+  // The power cut precedes any manifest that states the page to be durable.
+  cut_power();
+  UnreadablePageDisk faulty_disk(disk, get_segment_file_name(0));
+  EXPECT_EQ(open_store(faulty_disk, options).value()->get_condition(), DiskCondition::kDamaged);
+}
+
+TEST_F(PartialPageTest, ZeroedSectorOfASlotIsDamageAndNotATornWrite) {
+  commit_text("order");
+  cut_power();
+  const auto snapshot = disk.take_snapshot();
+  for (const size_t zeroed_bytes : {kSectorBytes, kPageBytes, kPartialPageSlotCount * kPageBytes}) {
+    disk.restore_snapshot(snapshot);
+    get_file().contents.resize(get_file().size);
+    std::fill_n(get_file().contents.begin(), zeroed_bytes, 0);
+    EXPECT_EQ(open_disk(), DiskCondition::kDamaged) << "zeroed_bytes " << zeroed_bytes;
+  }
 }
 
 TEST_F(PartialPageTest, ZeroedPageBeforeThePartialOneIsDamage) {
