@@ -164,7 +164,8 @@ template <typename Message>
 void Mirror::send_request(Message request) {
   const TimePoint now = context_.host.get_time();
   const auto peer = peers_.find(source_);
-  if (peer == peers_.end() || now - peer->second.status_time > reply_timeout_) {
+  if (peer == peers_.end() || now - peer->second.status_time > reply_timeout_ ||
+      peer->second.status.generation.get_number() != context_.state.get_generation().get_number()) {
     fail_request(std::nullopt);
     return;
   }
@@ -249,7 +250,7 @@ void Mirror::apply_checkpoint(const Goal& goal, const std::optional<StoredCheckp
     repair_count_ += state.add_mirrored_checkpoint(*stored) ? 1 : 0;
     end_task({});
   } else if (std::holds_alternative<FetchNewest>(goal) && stored &&
-             state.get_trim_point().is_before(checkpoint.prefix)) {
+             state.can_trim_to(checkpoint.prefix)) {
     fetched_trim_count_ += context_.install_checkpoint(checkpoint, wire::encode(*stored)) ? 1 : 0;
     end_task({});
   } else {

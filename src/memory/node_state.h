@@ -78,6 +78,12 @@ class NodeState {
   [[nodiscard]] LogPrefix get_trim_point() const {
     return checkpoint_ ? checkpoint_->prefix : LogPrefix{};
   }
+  // Whether a checkpoint at `prefix` is newer than the installed one and of this generation. One of
+  // an earlier generation can cover abandoned batches.
+  [[nodiscard]] bool can_trim_to(const LogPrefix& prefix) const {
+    return get_trim_point().is_before(prefix) &&
+           prefix.epoch.term >= generation_.current.statement.first_term;
+  }
   [[nodiscard]] const RegionSet& get_regions() const { return regions_; }
   [[nodiscard]] HistoryIndex& get_history() { return history_; }
   [[nodiscard]] RangeResolver& get_resolver() { return resolver_; }

@@ -52,8 +52,7 @@ TimePoint TrimService::poll() {
   if (context_.state.get_control().is_waiting) {
     return kNoDeadline;
   }
-  if (pending_ &&
-      !context_.state.get_trim_point().is_before(pending_->certified.checkpoint.prefix)) {
+  if (pending_ && !context_.state.can_trim_to(pending_->certified.checkpoint.prefix)) {
     end_trim();
   }
   const TimePoint now = context_.host.get_time();
@@ -134,10 +133,11 @@ void TrimService::schedule_selection() {
 void TrimService::select_checkpoint() {
   selection_time_ = kNoDeadline;
   const TimePoint now = context_.host.get_time();
-  LogPrefix newest = context_.state.get_trim_point();
+  LogPrefix newest;
   for (std::deque<Vote>& votes : votes_) {
     for (auto vote = votes.rbegin(); vote != votes.rend(); ++vote) {
-      if (!newest.is_before(vote->request.checkpoint.prefix)) {
+      const LogPrefix& prefix = vote->request.checkpoint.prefix;
+      if (!newest.is_before(prefix) || !context_.state.can_trim_to(prefix)) {
         continue;
       }
       if (std::optional<CertifiedCheckpoint> certified = certify_checkpoint(*vote)) {

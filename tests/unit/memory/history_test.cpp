@@ -94,6 +94,27 @@ TEST_F(LargeCheckpointTest, ForgedStatesDoNotDisplaceTheValidOne) {
   EXPECT_TRUE(copy_bytes(seek_checkpoint(0, checkpoint.seek_key).state) == state);
 }
 
+TEST_F(LargeCheckpointTest, InstallationDoesNotContinueInAGenerationThatAbandonedIt) {
+  constexpr uint64_t kNumber = config::kMinGenerationNumber;
+  constexpr uint64_t kFirstTerm = kNumber * config::kMaxTermsPerSecond;
+  send_state(1, state);
+  ASSERT_TRUE(get_simulation().run_until(
+      [&] { return get_node(0).get_metric("storage_unsynced_bytes") > 0; }));
+  for (uint32_t node = 0; node < 5; ++node) {
+    ASSERT_TRUE(run_command(node, {SealGeneration{kNumber}}).is_accepted);
+  }
+  const Checkpoint start{.prefix = {{kFirstTerm, 1}, 1, {}},
+                         .state_digest = crypto::compute_digest({})};
+  const auto generation = sign_statement(config::Generation{kNumber, kFirstTerm});
+  for (uint32_t node = 1; node < 4; ++node) {
+    ASSERT_TRUE(run_command(node, {EnterGeneration{generation, start, {}}}).is_accepted);
+  }
+  ASSERT_TRUE(wait_until_metric(0, "history_generation", kNumber));
+  run_for(1s);
+  EXPECT_EQ(get_node(0).get_metric("trims_total"), 0);
+  EXPECT_THAT(read_history(0), testing::IsEmpty());
+}
+
 TEST_F(HistoryTest, TrimKeepsTheCertificateAndDropsUndecidedSuffixes) {
   const ScriptedLog first = start_log(6);
   ScriptedLog second = first.make_successor({1, 0}, 4);
