@@ -42,7 +42,8 @@ class StoredHistoryTest : public DiskTest {
     require_value(snapshot.visit_batches(
         0, checkpoint.batch_count, [&](ByteView batch) { return writer.write_batch(batch); }));
     require_value(writer.write_checkpoint(loaded));
-    require_value(writer.finish_backup({.epoch = checkpoint.prefix.epoch, .is_waiting = false}));
+    require_value(writer.finish_backup({.epoch = checkpoint.prefix.epoch, .is_waiting = false},
+                                       snapshot.get_generation()));
   }
 };
 
