@@ -102,6 +102,7 @@ wire::Endpoint* ClientProcess::create_endpoint() {
   options.on_outcome = [this](const OrderOutcome& outcome) { record_outcome(outcome); };
   options.on_closed = [this](const Error& error) {
     write_trace("closed: " + error.message);
+    record_lease_release();
     close_error_ = error;
     session_timer_.reset();
     for (auto& [order_number, order] : pending_orders_) {
@@ -130,11 +131,16 @@ wire::Endpoint* ClientProcess::create_endpoint() {
   return core_.get();
 }
 
-void ClientProcess::destroy_endpoint() {
-  if (lease_) {
+// A core releases its lease once: when it closes, or else when it is destroyed.
+void ClientProcess::record_lease_release() {
+  if (lease_ && !close_error_) {
     environment_.history.get_sessions().record_cause(get_index(),
                                                      SessionCloseCause::kClosedByClient);
   }
+}
+
+void ClientProcess::destroy_endpoint() {
+  record_lease_release();
   core_.reset();
   shared_links_.reset();
   session_timer_.reset();

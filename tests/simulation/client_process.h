@@ -71,6 +71,7 @@ class ClientProcess final : public Process {
     return environment_.history.get_waits().start_timer(operation, get_index());
   }
   void record_outcome(const OrderOutcome& outcome);
+  void record_lease_release();
 
   Environment environment_;
   std::shared_ptr<client::Lease> lease_;
