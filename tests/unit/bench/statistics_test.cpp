@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "bench/order_statistics.h"
 #include "bench/sampling.h"
 #include "bench/server_statistics.h"
@@ -64,13 +65,18 @@ TEST(OrderStatisticsTest, LateOrderAndLateReadBreakP5) {
 TEST(ServerStatisticsTest, StealTimeIsAnErrorWithoutAFreeDescriptor) {
   const Result<MachineCpuTime> start = read_machine_cpu_time();
   ASSERT_TRUE(measure_steal_percent(start));
+  // UndefinedBehaviorSanitizer needs descriptors the first time that it checks a type, so the first
+  // error is formatted while some are free.
+  errno = EMFILE;
+  const Error expected_error = make_system_error("cannot read /proc/stat").value();
   rlimit limit{};
   ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &limit), 0);
   const rlimit exhausted_limit{0, limit.rlim_max};
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &exhausted_limit), 0);
   const Result<double> steal_percent = measure_steal_percent(start);
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
-  EXPECT_FALSE(steal_percent);
+  ASSERT_FALSE(steal_percent);
+  EXPECT_EQ(steal_percent.error().message, expected_error.message);
 }
 
 TEST(ServerStatisticsTest, CountersStartAtFirstSampleAndSurviveRestart) {
