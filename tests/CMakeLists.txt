@@ -5,7 +5,8 @@ include(GoogleTest)
 # fenceline_add_test(<name> LABEL <unit|simulation|cluster> [SOURCES ...] DEPENDS ...)
 # SOURCES defaults to the directory's .cpp files.
 # Builds a GoogleTest program and registers each of its tests with CTest. A cluster test runs ten
-# or more processes, so CTest counts it as four processors.
+# or more processes, so CTest counts it as four processors. A simulation suite whose name ends in
+# AtScale gets the label `scale`, which the sanitizer stages omit.
 function(fenceline_add_test name)
   cmake_parse_arguments(ARG "" "LABEL" "SOURCES;DEPENDS" ${ARGN})
   if(NOT ARG_SOURCES)
@@ -17,9 +18,12 @@ function(fenceline_add_test name)
   if(ARG_LABEL STREQUAL "cluster")
     set(processor_count 4)
   endif()
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-                       PROPERTIES LABELS ${ARG_LABEL} PROCESSORS ${processor_count} TIMEOUT 600
-                                  ENVIRONMENT RC_PARAMS=seed=1)
+  set(options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+              PROPERTIES PROCESSORS ${processor_count} TIMEOUT 600 ENVIRONMENT RC_PARAMS=seed=1)
+  gtest_discover_tests(${name} TEST_FILTER -*AtScale.* ${options} LABELS ${ARG_LABEL})
+  if(ARG_LABEL STREQUAL "simulation")
+    gtest_discover_tests(${name} TEST_FILTER *AtScale.* ${options} LABELS scale)
+  endif()
 endfunction()
 
 foreach(module wire crypto config net storage memory broadcast consensus session sequencer client

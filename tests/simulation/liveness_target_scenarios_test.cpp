@@ -153,7 +153,7 @@ constexpr LoadOptions kCrowdLoad{.mean_interval = 200us, .read_percent = 0};  //
 constexpr LoadOptions kPeakLoad{
     .mean_interval = 3333ns, .max_orders_per_step = 1, .read_percent = 0};
 
-TEST(LivenessTarget, LeaderAndSuccessorAreCutOffFromAllClients) {
+TEST(LivenessTargetAtScale, LeaderAndSuccessorAreCutOffFromAllClients) {
   SmallMachineCluster cluster(2000);
   cluster.start_load(kCrowdLoad);
   cluster.run_for(200ms);
@@ -177,7 +177,7 @@ TEST(LivenessTarget, AnyTwoReplicasAreCutOffFromAllOrSomeClients) {
   }
 }
 
-TEST(LivenessTarget, ThreeNodesOfEachKindReturnFromAPowerCut) {
+TEST(LivenessTargetAtScale, ThreeNodesOfEachKindReturnFromAPowerCut) {
   SmallMachineCluster cluster(2000);
   cluster.start_load(kCrowdLoad);
   cluster.run_for(200ms);
@@ -187,7 +187,7 @@ TEST(LivenessTarget, ThreeNodesOfEachKindReturnFromAPowerCut) {
   cluster.expect_bounded_waits(cluster.get_time());
 }
 
-TEST(LivenessTarget, PeakLoadChangesNoLeader) {
+TEST(LivenessTargetAtScale, PeakLoadChangesNoLeader) {
   SmallMachineCluster cluster(2000);
   cluster.start_load(kPeakLoad);
   cluster.run_for(1500ms);
@@ -196,7 +196,7 @@ TEST(LivenessTarget, PeakLoadChangesNoLeader) {
   EXPECT_LE(cluster.get_wait_ms(0.99, cluster.get_clients()), 50);
 }
 
-TEST(LivenessTarget, FailoverOfACrowdTakesOneLeaderChange) {
+TEST(LivenessTargetAtScale, FailoverOfACrowdTakesOneLeaderChange) {
   SmallMachineCluster cluster(2000);
   cluster.start_load(kCrowdLoad);
   cluster.run_for(200ms);
