@@ -61,7 +61,7 @@ void Connection::send_datagram() {
 // Datagrams prove nothing about the stream, so they do not count for its heartbeats.
 void Connection::on_datagram(ByteView frames) {
   std::ignore = split_frames(frames, frames.size(), [&](ByteView frame) {
-    if (!frame.empty() && is_reading_ && !has_failed_) {
+    if (!frame.empty() && !has_failed_) {
       observer_.on_frame(setup_.id, frame);
     }
   });

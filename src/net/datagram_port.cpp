@@ -66,8 +66,12 @@ DatagramPort::DatagramPort(EventLoop& loop, FileDescriptor socket, uint8_t socke
     : socket_(std::move(socket)),
       socket_index_(socket_index),
       watch_(loop, socket_.get(), [this](uint32_t /*events*/) { receive_datagrams(); }) {
+  set_reading(true);
+}
+
+void DatagramPort::set_reading(bool is_enabled) {
   // If this fails, no probe is answered, and the streams carry everything.
-  std::ignore = watch_.set_events(EPOLLIN);
+  std::ignore = watch_.set_events(is_enabled ? uint32_t{EPOLLIN} : 0);
 }
 
 std::unique_ptr<DatagramPath> DatagramPort::create_path(wire::LinkId link, const TlsStream& stream,

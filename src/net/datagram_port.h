@@ -21,6 +21,8 @@ class DatagramPort : Immovable {
   [[nodiscard]] std::unique_ptr<DatagramPath> create_path(wire::LinkId link,
                                                           const TlsStream& stream,
                                                           DatagramObserver& observer);
+  // While it is not read, the socket's buffer fills, and then datagrams are lost.
+  void set_reading(bool is_enabled);
   // Sends the datagrams that the paths have queued. Those that the socket refuses are lost.
   void flush_datagrams();
 

@@ -109,7 +109,11 @@ wire::Writer IoWorker::append_event(IoEvent event, wire::LinkId link, size_t bod
 }
 
 void IoWorker::publish_events() {
-  if (events_.publish()) {
+  const bool is_published = events_.publish();
+  if (datagram_port_) {
+    datagram_port_->set_reading(events_.get_pending_batch().size() <= kMaxPendingBatchBytes);
+  }
+  if (is_published) {
     for (const wire::LinkId id : std::exchange(throttled_links_, {})) {
       if (const auto link = links_.find(id); link != links_.end()) {
         link->second.is_throttled = false;

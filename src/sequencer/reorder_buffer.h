@@ -15,7 +15,8 @@ namespace fenceline::sequencer {
 
 class ReorderBuffer {
  public:
-  static constexpr size_t kMaxBytesPerClient = 2 * kMaxEntryRunBytes;
+  // Above a correct client's window. With less, each resend would advance it by only one run.
+  static constexpr size_t kMaxBytesPerClient = 8 * kMaxEntryRunBytes;
   static constexpr size_t kMaxTotalBytes = 32 * kMiB;
 
   struct EarlyRun {
