@@ -22,7 +22,7 @@ With 260 ms between replicas and 40 ms to the memory nodes, a read waited 12 s. 
 1. The load read about 20 old slots per second, and each replica replayed 6 (116 replays in 18 s). This is overload,
    and remains. With a fifth of the reads, the longest wait was still 5.6 s.
 2. After a move, an order takes 2.2 s there. Doubling from 0.5 s needs nine timeouts to pass that. Fourfold growth
-   alone, the first guess, still left 5.2 s.
+   alone, the first guess, still left 5.2 s. With f = 0 it also reaches 8 s after two timeouts, so the factor is w + 1.
 3. The timeout shrank to four times the latency of the fastest request, an order at the leader (300 ms), while a read
    of the latest slot takes up to 1,202 ms. It now shrinks to eight times, and no timeout follows the first 10 s.
 

@@ -3,10 +3,8 @@
 namespace fenceline::client {
 namespace {
 
-// After a move, an order takes three round trips: the move, the attestations and the order. A
-// timeout below that makes each move cause the next.
-constexpr int kGrowthFactor = 4;
-// That is eight messages between replicas, and the fastest request, an order at the leader, is one.
+// After a move, an order takes eight messages between replicas: the move, the attestations and the
+// order. The fastest request takes one. With a shorter timeout, each move would cause the next.
 constexpr int kMaxLatencyRatio = 8;
 
 }  // namespace
@@ -29,7 +27,8 @@ bool IngressTimer::record_timeout(ReplicaId ingress) {
   request_time_ = kNoDeadline;
   late_replicas_ |= sequencer::to_mask(ingress);
   if (replicas_.is_quorum(late_replicas_ & replying_replicas_)) {
-    timeout_ *= kGrowthFactor;
+    // It grows by the time that the quorum took to time out.
+    timeout_ += replicas_.get_quorum_size() * timeout_;
     replying_replicas_ = late_replicas_ = 0;
     return true;
   }
