@@ -1,5 +1,7 @@
 # Client design
 
+This entry began before [the ingress design](ingress.md), which removed escalations, complaints and spare followers.
+
 The client is the only party that can tell whether its orders were altered, and it acts on the word
 of replicas that may lie. These are the decisions that were not obvious. Unless a run is named, a
 counterexample came from reasoning about the design; the named tests replay them.

@@ -1,5 +1,7 @@
 # Congestion at a saturated leader
 
+This entry began before [the ingress design](ingress.md), which removed escalations, complaints and spare followers.
+
 **Problem.** On small machines, clients waited up to 8.3 s ([failure 8](multi-machine.md#failure-8-saturated-machines)).
 
 **Method.** [The emulation](reads-behind-a-backlog.md#reproduction) runs 14 nodes in network namespaces on one machine:

@@ -93,5 +93,6 @@ the client (`QueryServiceTest.IngressCannotPassOffOneClientsAnswerAsAnothers`).
 
 ## Placement
 
-Both policies exist: `leader_ingress_max_rate = 0` is the even spread. The default of 20,000 entries/s is a fifth of the
-rate at which the leader's machine saturated in [multi-machine.md](multi-machine.md). It is not yet chosen by measurement.
+At first, clients left the leader above `leader_ingress_max_rate`. Its default of 20,000 entries/s was a fifth of the
+rate at which the leader's machine saturated in [multi-machine.md](multi-machine.md). It was not chosen by measurement, and
+`leader_ingress_commit_time_us` replaced it.

@@ -2,7 +2,7 @@
 
 **Problem.** Loopback has no delay, loss or power cut, and the existing checkers share code and authors with
 the product. `tests/black_box` was written from the requirements, the docs and the public headers alone.
-[docs/multi-machine.md](../docs/multi-machine.md) has the method and the last results.
+[docs/multi-machine.md](../docs/multi-machine.md) has the method. Every run here predates [the ingress design](ingress.md).
 
 ## The checker's design
 
@@ -57,8 +57,8 @@ reverted. Sanitizer builds now allow 60 s, like the other cluster tests.
 ## Failure 8: saturated machines
 
 The fix of failure 6 was checked at `62881a1` with the same load, schedule and seeds, but on 28 cores in all, a
-quarter of one earlier cluster. A full repeat takes about 85 core-hours, and 19 remained of the 600 allotted to these
-checks; this run took 16. The wipes and replacements began 25 s earlier, and a replaced node was down for 47 s instead
+quarter of one earlier cluster. A full repeat takes about 85 core-hours;
+this run took 16. The wipes and replacements began 25 s earlier, and a replaced node was down for 47 s instead
 of 5 to 8 s. **It failed P5 in all three clusters**, mostly on orders, and lost none of 345 million.
 
 **Wrong guess:** that 28 cores would carry the load. An emulation with 30% of each core taken away had resumed
@@ -90,6 +90,121 @@ or the client's own `close_session`.
 
 `GhostWritesTest` failed once on a loaded machine, with no write in flight. The cluster had started on the backup path, and the
 test cut the leader's links just before its return to the fast path. Forcing that order reproduced it; the test now waits.
+
+## The last measurements before the ingress design
+
+### Machines
+
+A cluster is 14 virtual machines, with default tuning and disk durability. Clusters A and B have f = 2, and C has
+f = 0.
+
+| Measurement | Commit | Cores: 5 replicas | 5 memory nodes | 4 load machines |
+|---|---|---|---|---|
+| Latencies | `f9e0854` | 8 | 8; 4 in C | 8; 4 in C |
+| Black-box check | `62881a1` | 2 | 1 | 3 or 4 |
+
+The network is a user-space tunnel that uses the machines' own cores. A round trip takes 2 to 3 ms, and
+a machine with 8 cores drops packets beyond about 85,000 a second. Steal time reached 35%, and speeds vary between
+machines and runs. The latencies below therefore describe this network;
+[performance.md](performance.md) has those on loopback.
+
+### The main job
+
+`fenceline-bench --cluster DIR --shard-count 4 --shard-index I --threads 2` with the 2,000 clients of
+`workloads/peak.json`, for 6 to 15 s. Ranges cover the four load machines in one run per cluster, or two at
+30,000 orders/s.
+
+| f | Offered orders/s | Achieved | p50 | p99 | Fast path |
+|---|---|---|---|---|---|
+| 2 | 30,000 | 30,000 | 13 to 19 ms | 21 to 56 ms | 100% |
+| 2 | 100,000 | 100,000 | 36 to 100 ms | 0.2 to 1.2 s | 91 to 100% |
+| 2 | 300,000 | 283,000 to 286,000 | 145 to 200 ms | 0.7 to 9.3 s | 15 to 22% |
+| 2 | 600,000 | 421,000 to 478,000 | 236 to 877 ms | 6.7 to 10.7 s | 16 to 23% |
+| 0 | 30,000 | 30,000 | 8 to 11 ms | 15 to 23 ms | 100% |
+| 0 | 100,000 | 98,000 | 74 to 112 ms | 0.2 to 1.7 s | 100% |
+| 0 | 300,000 | 285,000 | 164 to 193 ms | 2.5 to 8.9 s | 100% |
+| 0 | 600,000 | 459,000 | 234 to 361 ms | 7.3 to 9.7 s | 100% |
+
+This network does not carry the main job. Small clients send about one packet per order, so the leader's
+tunnel saturates near 100,000 orders/s. At higher offered rates a backlog grows.
+
+When the leader's machine is cut off silently, the longest acknowledgment gap on any load machine is:
+
+| f | 30,000 orders/s, one run per cluster | 300,000 orders/s offered, two runs per cluster |
+|---|---|---|
+| 2 | 181 to 214 ms | 205 to 223 ms |
+| 0 | 163 ms | 332 to 407 ms |
+
+### Message delays
+
+The load is 1,000 orders/s from 20 clients. Every machine delays what it sends by half of the added round
+trip. Each cell is the median p50 of three 3 s runs. The slope is the rise from 1 ms to 5 ms, divided by the
+2 ms that it adds to each message.
+
+| Cluster | +0 ms | +1 ms | +5 ms | Slope | Counted message delays |
+|---|---|---|---|---|---|
+| A | 8.6 ms | 11.5 ms | 21.4 ms | 5.0 | 5 |
+| B | 9.2 ms | 11.3 ms | 21.9 ms | 5.3 | 5 |
+| C | 4.7 ms | 7.5 ms | 16.1 ms | 4.3 | 4 |
+
+### The black-box check
+
+The three clusters ran one after another, once, each with 9.5 to 10.5 minutes of faults and 1.5 GB of
+retention. Each had 2,000 Zipf-distributed clients that offered 300,000 orders, 200 reads and 5 restarts or
+reconnections a second. `--submit-interval-us 80000` lowered the packet rate, and
+orders beyond 1,024 pending per client were not submitted. Three subscribers followed the stream, and a
+fourth restarted repeatedly to read it from the history (`--subscriber-downtime 15`).
+
+The faults below came in one random order for all clusters, about 4 to 11 s apart, with the wipes and
+replacements last. Process faults and most targets were drawn separately for each cluster. Four of the 49
+process faults missed their replica, and two hit others than drawn. One of those paused three replicas at once for
+1.2 s; it was not counted as an outage.
+
+| Kind | Tolerated | Outage |
+|---|---|---|
+| Processes | kills and pauses of up to 2 replicas and 2 memory nodes, the leader included; reboots; SIGTERM | two power cuts of all 10 nodes, which drop unsynced writes |
+| Partitions | 2 replicas and 2 memory nodes; the leader from everything, or from all clients; one way, from the memory nodes to 2 replicas | 3 memory nodes for 8 s; all clients for 14 s; a four-way split for 28 s; the clients with a minority for 60 s |
+| Network | 5 to 10 ms of delay and 1% loss on every node | |
+| Disks | one at 20 IOPS; one wiped (B and C) | all five at 100 IOPS |
+| Clocks | steps of 60 s on the leader and on a memory node | |
+| Machines | a memory node (A) and a replica (B) replaced by empty ones | |
+| Lies (A and B) | the leader and its successor, with all eight behaviours | |
+
+### Its results
+
+In a sample of 130 s, the median processor load, steal included, was 95% on the busiest replica, and 66 to 82% on the
+busiest memory node and load machine. The clusters acknowledged 181,000 to 186,000 orders/s on average, outages included.
+
+| | A | B | C |
+|---|---|---|---|
+| Acknowledged orders | 117,625,001 | 120,821,420 | 106,145,466 |
+| Answered reads | 117,668 | 119,655 | 108,253 |
+| Failed reads | 310 | 230 | 110 |
+| Sessions opened | 4,212 | 4,309 | 4,004 |
+| Void slots | 1,496 | 316 | 0 |
+| Violations of P1 to P4, P6 and P7, or acknowledgments within an outage | 0 | 0 | 0 |
+| P5: late orders, sessions and reads, at least | **47, 43**, 0 | **90, 38, 12** | **87, 6**, 0 |
+| P5: failed calls of `read_order_history` | **1** | **2** | **1** |
+| Longest wait outside an outage: a client's next acknowledgment | **8.2 s** | **7.9 s** | **8.3 s** |
+| a new session | **6.2 s** | **7.0 s** | **6.8 s** |
+| a read | 4.3 s | **5.5 s** | 3.8 s |
+| a subscriber's next slot | 1.0 s | 1.4 s | 1.0 s |
+| Longest wait that overlapped an outage, from its end: power cuts | **5.4**, 4.8 s | **7.0, 5.3 s** | 4.2, 3.9 s |
+| 3 memory nodes cut off | 3.7 s | 1.8 s | 1.4 s |
+| all clients cut off for 14 s | 2.8 s | 3.0 s | 3.1 s |
+| four-way split | 3.8 s | **5.1 s** | 4.1 s |
+| 60 s partition | 4.99 s | 4.2 s | 3.3 s |
+| all disks at 100 IOPS | 2.2 s | 2.1 s | 3.8 s |
+| `fenceline verify` of the retained history | passes in 33 s | passes in 32 s | passes in 31 s |
+
+A power cut ends when the command that launches all nodes has returned, 0.6 to 0.8 s after it began.
+
+Most late orders began to wait seconds after a repair or under packet loss, so the rows for outages omit them. Of the late sessions, 71 belong to
+the first connection of all 2,000 clients, before any fault. Three of the failed calls timed out in the 60 s partition,
+and the recorder's own `close_session` ended the fourth. The checker now accepts both, and times these calls instead.
+
+No node exited by itself, and no memory node's files held plaintext. At the same commit,
+`fenceline-simulator` passes seeds 1 to 100,000.
 
 ## Simulator seeds 1 to 100,000
 

@@ -1,5 +1,7 @@
 # Overload and escalation
 
+This entry began before [the ingress design](ingress.md), which removed escalations, complaints and spare followers.
+
 **Problem.** A client cannot tell an overloaded leader from a censor, so under overload all clients run
 the censorship protocol at once, and that adds load.
 

@@ -1,5 +1,7 @@
 # Reads and restarts behind a backlog
 
+This entry began before [the ingress design](ingress.md), which removed escalations, complaints and spare followers.
+
 **Problem.** On separate machines, reads took 5.1 to 6.3 s after a power cut, while no client waited over 3.8 s for
 an order ([multi-machine.md](multi-machine.md), failure 6).
 

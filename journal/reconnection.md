@@ -1,5 +1,7 @@
 # Reconnecting thousands of clients
 
+This entry began before [the ingress design](ingress.md), which removed escalations, complaints and spare followers.
+
 **Problem.** Every client holds a link to every replica, so 2,000 clients need 10,000 TLS handshakes after an
 outage. On separate machines, orders resumed only 3.9 s after healing. On one machine, a storm of 1,900
 clients delayed the others.

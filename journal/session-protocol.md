@@ -1,5 +1,7 @@
 # The session protocol: departures and holes
 
+This entry began before [the ingress design](ingress.md), which removed escalations, complaints and spare followers.
+
 The session layer of the original design was argued and not modelled. These points came up while turning it into
 code. The costs are estimates from 50 us per signature check, unless marked as measured.
 

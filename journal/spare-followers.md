@@ -1,5 +1,7 @@
 # Spare followers
 
+This entry began before [the ingress design](ingress.md), which removed escalations, complaints and spare followers.
+
 **Problem.** An acknowledgment needs the MACs of two followers, but all four polled, and each memory node
 reported every batch to all four. The cluster used 21 cores at peak against a budget of 16. That matters for
 latency too: on this virtual machine, 29 bare spinning threads lose 1 to 9% of their time to stalls over 500 µs,
