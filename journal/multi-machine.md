@@ -106,7 +106,7 @@ f = 0.
 The network is a user-space tunnel that uses the machines' own cores. A round trip takes 2 to 3 ms, and
 a machine with 8 cores drops packets beyond about 85,000 a second. Steal time reached 35%, and speeds vary between
 machines and runs. The latencies below therefore describe this network;
-[performance.md](performance.md) has those on loopback.
+[docs/performance.md](../docs/performance.md) has those on loopback.
 
 ### The main job
 
