@@ -40,19 +40,35 @@ uint32_t compute_surplus(uint32_t node_count, uint32_t quorum_size) {
   return std::max(node_count, quorum_size) - quorum_size;
 }
 
-void add_memory_node(ClusterStatus& status, const Metrics& metrics) {
-  const uint64_t first_slot = metrics.get_value("retention_slot") + 1;
-  // A node that rejoins claims the whole history until it has mirrored what is retained.
-  const bool is_whole = metrics.get_value("healthy") != 0;
-  const Epoch epoch{metrics.get_value("term"), static_cast<uint32_t>(metrics.get_value("round"))};
-  if (!status.epoch || (is_whole && (first_slot < status.first_slot ||
-                                     count_nodes_in_state(status, "healthy") == 0))) {
-    status.first_slot = first_slot;
-    status.retention = {
-        metrics.get_value("retention_max_bytes"),
-        std::chrono::microseconds(metrics.get_value("retention_max_age_microseconds"))};
+void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
+  std::vector<const Metrics*> nodes;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.role == Role::kMemoryNode && node.metrics) {
+      const Metrics& metrics = *nodes.emplace_back(&*node.metrics);
+      const Epoch epoch{metrics.get_value("term"),
+                        static_cast<uint32_t>(metrics.get_value("round"))};
+      status.epoch = std::max(status.epoch.value_or(epoch), epoch);
+      status.trim_slot = std::max(status.trim_slot, metrics.get_value("trim_slot"));
+    }
   }
-  status.epoch = std::max(status.epoch.value_or(epoch), epoch);
+  if (nodes.empty()) {
+    return;
+  }
+  // A subscriber fails once a majority has removed its slot. A node that rejoins claims the whole
+  // history until it has mirrored what is retained.
+  const auto is_unhealthy = [](const Metrics* metrics) {
+    return metrics->get_value("healthy") == 0;
+  };
+  if (!std::ranges::all_of(nodes, is_unhealthy)) {
+    std::erase_if(nodes, is_unhealthy);
+  }
+  std::ranges::sort(nodes, std::greater(),
+                    [](const Metrics* metrics) { return metrics->get_value("retention_slot"); });
+  const Metrics& metrics = *nodes.at(std::min(majority, nodes.size()) - 1);
+  status.first_slot = metrics.get_value("retention_slot") + 1;
+  status.retention = {
+      metrics.get_value("retention_max_bytes"),
+      std::chrono::microseconds(metrics.get_value("retention_max_age_microseconds"))};
 }
 
 }  // namespace
@@ -99,12 +115,10 @@ ClusterStatus StatusReader::read_status() const {
   std::vector<Result<Metrics>> replies = net::query_status(config_, key_, nodes, kStatusTimeout);
   ClusterStatus status;
   for (size_t index = 0; index < nodes.size(); ++index) {
-    if (nodes[index].role == Role::kMemoryNode && replies[index]) {
-      add_memory_node(status, *replies[index]);
-    }
     status.nodes.push_back({nodes[index], std::move(replies[index])});
   }
   const config::Quorums quorums = config_.get_quorums();
+  summarize_memory_nodes(status, quorums.memory_majority);
   status.last_slot = get_witnessed_value(status, "last_slot", quorums.witness);
   status.registry_number = get_witnessed_value(status, "registry_number", quorums.witness);
   const std::vector<uint64_t> committing = collect_replica_values(status, "committing");

@@ -24,9 +24,12 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   // Empty if no memory node answered.
   std::optional<Epoch> epoch;
-  // The lowest slot that a healthy memory node retains, and the rule of that node.
+  // The lowest slot that a healthy memory node retains and no majority has removed, and the rule of
+  // that node.
   uint64_t first_slot = 1;
   memory::RetentionRule retention;
+  // The slot of the newest checkpoint on any memory node.
+  uint64_t trim_slot = 0;
   uint64_t last_slot = 0;
   // The number of the last applied config::RegistryChange.
   uint64_t registry_number = 0;

@@ -73,7 +73,7 @@ Result<> set_retention(const OperatorClient& client, const RetentionOptions& opt
       (rule.max_bytes > 0 && rule.max_bytes < kMinPlausibleBytes) ||
       (rule.max_age > Duration::zero() && rule.max_age < kMinPlausibleAge) ||
       (removed_count > 0 &&
-       estimate->seek_key_after + removed_count > client.get_status().last_slot);
+       estimate->seek_key_after + removed_count > client.get_status().trim_slot);
   if (is_implausible && !options.is_forced) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the rule was not set: it {}. A limit below {} bytes or {} seconds, or one "

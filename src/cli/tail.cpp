@@ -45,12 +45,10 @@ Result<> print_stream(const TailOptions& options) {
            [&](const DeliveredOrder& order) {
              print_record(order, format_generation_member(*subscriber));
            },
-       .on_session_event =
-           [&](const SessionEvent& event) {
-             if (options.should_print_events) {
-               print_record(event);
-             }
-           },
+       // With events, the slot before from_slot must be retained too.
+       .on_session_event = options.should_print_events
+                               ? std::function<void(const SessionEvent&)>(print_record)
+                               : nullptr,
        .on_error = [&](const Error& error) { result = tl::make_unexpected(error); },
        .generation = options.generation});
   FENCELINE_RETURN_IF_ERROR(subscriber);
