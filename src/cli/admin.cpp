@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/operator_client.h"
 #include "cli/output.h"
+#include "cli/record_registry.h"
 #include "cli/retention.h"
 #include "config/cluster_directory.h"
 #include "config/config_signatures.h"
@@ -214,7 +215,7 @@ void print_loss_report(const std::optional<history::LossReport>& report) {
   if (report->incomplete_history_slot != 0) {
     write_output(
         fmt::format("No node holds a part of the history before slot {}. Consumers must start "
-                    "after that slot, unless you restore a backup that has the part.\n",
+                    "after that slot; one that reaches the missing part gets an error.\n",
                     report->incomplete_history_slot));
   }
   for (const uint64_t number : report->lost_change_numbers) {
@@ -274,6 +275,10 @@ void add_admin_command(CLI::App& app) {
                         "Give an existing or revoked client a new key");
   add_client_option(add_action("revoke-client", "Lock a client out", revoke_client),
                     options->client_id);
+  add_action("record-registry", "Add the keys and revocations in effect to the operator's log",
+             [](const OperatorClient& client, const AdminOptions& parsed) {
+               return record_registry(client, parsed.directory);
+             });
 
   for (CLI::App* parser :
        {&add_action("replace-replica", "Give a replica a new key and host",

@@ -19,6 +19,7 @@ class StateReplay {
   // Fails with kCorrupt unless `loaded` is the checkpoint of the batches so far.
   [[nodiscard]] Result<> check_checkpoint(const LoadedCheckpoint& loaded) const;
 
+  [[nodiscard]] const sequencer::StateMachine& get_state() const { return state_; }
   [[nodiscard]] uint64_t get_batch_count() const { return batch_count_; }
   [[nodiscard]] const crypto::Digest& get_history_digest() const { return history_digest_; }
 

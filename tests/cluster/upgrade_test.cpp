@@ -103,6 +103,29 @@ TEST_P(UpgradeTest, BackupRestoresWholeAndTradingContinues) {
   expect_whole_history_and_trading();
 }
 
+TEST_P(UpgradeTest, RecordedKeysAndRevocationsSurviveTheLossOfTheirHistory) {
+  require_value(
+      harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
+  require_value(get_cluster().start_all_nodes());
+  submit_lines(0, "upgraded\n");
+  EXPECT_THAT(run_successfully({"admin", "record-registry"}), HasSubstr(": 4."));
+  EXPECT_THAT(run_successfully({"admin", "record-registry"}), HasSubstr(": 0."));
+
+  get_cluster().kill_nodes(get_cluster().get_config().list_nodes());
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    require_value(get_cluster().erase_disk({node.index}));
+    require_value(get_cluster().start_node(node));
+    wait_for_metric(node, "open_links", 1);
+  }
+  EXPECT_THAT(run_successfully({"admin", "accept-loss"}), HasSubstr("keeps the first 0 slots"));
+  require_value(get_cluster().start_all_nodes());
+  // A replaced key and an added client.
+  EXPECT_EQ(Json::parse(submit_lines(1, "restored\n"))["slot"], 1);
+  EXPECT_EQ(Json::parse(submit_lines(4, "restored\n"))["slot"], 2);
+  EXPECT_THAT(run_expecting_error({"submit", "--client", "3", "--timeout", "2"}, "refused\n"),
+              HasSubstr("revoked"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Version1, UpgradeTest, testing::Values("granted", "revoked"),
                          [](const auto& stage) { return stage.param; });
 
