@@ -26,6 +26,13 @@ struct SharedPrefix {
   FENCELINE_FIELDS(generation, batch_count, last_slot)
 };
 
+// The oldest checkpoint after which every batch survived. The default is the start of the log.
+struct SurvivingOrigin {
+  uint64_t batch_count = 0;
+  uint64_t last_slot = 0;
+  FENCELINE_FIELDS(batch_count, last_slot)
+};
+
 // The default value describes generation 0, which needs no signature.
 struct Generation {
   static constexpr std::string_view kDomain = "fenceline history generation v1";
@@ -33,7 +40,8 @@ struct Generation {
   uint64_t first_term = 0;
   // One for each earlier generation that the operator knew.
   std::vector<SharedPrefix> shared_prefixes;
-  FENCELINE_FIELDS(number, first_term, shared_prefixes)
+  SurvivingOrigin surviving_origin;
+  FENCELINE_FIELDS(number, first_term, shared_prefixes, surviving_origin)
 
   // Unbounded for this generation, and empty for an unknown one.
   [[nodiscard]] SharedPrefix get_shared_prefix(uint64_t generation) const {

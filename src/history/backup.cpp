@@ -98,10 +98,12 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   FENCELINE_RETURN_IF_ERROR(snapshot);
   Result<BackupWriter> writer = BackupWriter::create(snapshot->get_config(), directory);
   FENCELINE_RETURN_IF_ERROR(writer);
+  const config::SurvivingOrigin surviving_origin =
+      snapshot->get_generation().statement.surviving_origin;
   // A subscriber that starts at `from_slot` needs a checkpoint before the preceding slot.
   Result<LoadedCheckpoint> origin =
-      from_slot < 2
-          ? snapshot->read_checkpoint(kByBatchCount, 0)
+      from_slot < surviving_origin.last_slot + 2
+          ? snapshot->read_checkpoint(kByBatchCount, surviving_origin.batch_count)
           : snapshot->read_checkpoint(memory::CheckpointSelector::kSeekKeyAtMost, from_slot - 2);
   FENCELINE_RETURN_IF_ERROR(origin);
   auto batch_counts = list_checkpoints_from(*snapshot, origin->certified.checkpoint.batch_count);

@@ -68,6 +68,9 @@ class CheckpointBuilder {
 
 // The newest checkpoint of a node that holds all history below it, or else the oldest of any node.
 Result<LoadedCheckpoint> read_base_checkpoint(ClusterSnapshot& snapshot) {
+  if (snapshot.get_newest_checkpoint().prefix.length == 0) {
+    return LoadedCheckpoint{};
+  }
   std::optional<uint64_t> newest_complete;
   uint64_t oldest = snapshot.get_newest_checkpoint().batch_count;
   for (size_t node = 0; node < snapshot.get_views().size(); ++node) {
@@ -84,19 +87,40 @@ Result<LoadedCheckpoint> read_base_checkpoint(ClusterSnapshot& snapshot) {
                                   newest_complete.value_or(oldest));
 }
 
-// Whether the nodes together hold every retained batch below `base`.
-bool is_history_readable(ClusterSnapshot& snapshot, const LoadedCheckpoint& base) {
-  const uint64_t end_batch = base.certified.checkpoint.batch_count;
+// The oldest checkpoint from which the nodes together hold every batch up to `base`.
+config::SurvivingOrigin find_surviving_origin(ClusterSnapshot& snapshot,
+                                              const memory::Checkpoint& base) {
+  constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
+  config::SurvivingOrigin origin{base.batch_count, base.seek_key};
+  const auto find_earlier =
+      [&](uint64_t max_batch_count,
+          consensus::NodeSet nodes) -> std::optional<config::SurvivingOrigin> {
+    const auto loaded = snapshot.read_checkpoint(kByBatchCount, max_batch_count, nodes);
+    if (!loaded || loaded->certified.checkpoint.batch_count >= origin.batch_count) {
+      return std::nullopt;
+    }
+    return {{loaded->certified.checkpoint.batch_count, loaded->certified.checkpoint.seek_key}};
+  };
+  // The batches of a node without gaps need not be read.
+  const config::SurvivingOrigin& parent_origin =
+      snapshot.get_generation().statement.surviving_origin;
   for (size_t node = 0; node < snapshot.get_views().size(); ++node) {
     const Result<NodeSource>& source = snapshot.get_sources()[node];
     if (source && source->reader.get_generation_report().has_complete_history &&
-        snapshot.get_views()[node].get_checkpoint().batch_count >= end_batch) {
-      return true;
+        snapshot.get_views()[node].get_checkpoint().batch_count >= base.batch_count) {
+      origin =
+          find_earlier(parent_origin.batch_count, consensus::NodeSet().set(node)).value_or(origin);
     }
   }
-  const auto origin = snapshot.read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost, 0);
-  return origin && snapshot.visit_batches(origin->certified.checkpoint.batch_count, end_batch,
-                                          [](ByteView /*batch*/) { return Result<>(); });
+  while (origin.batch_count > 0) {
+    const auto earlier = find_earlier(origin.batch_count - 1, consensus::NodeSet().set());
+    if (!earlier || !snapshot.visit_batches(earlier->batch_count, origin.batch_count,
+                                            [](ByteView /*batch*/) { return Result<>(); })) {
+      break;
+    }
+    origin = *earlier;
+  }
+  return origin;
 }
 
 // `kept` is the decided prefix that the new generation keeps of `parent`. Two generations share at
@@ -170,13 +194,13 @@ Result<GenerationPlan> plan_generation(ClusterSnapshot& snapshot, uint64_t numbe
         }
         return Result<>();
       });
+  const config::SurvivingOrigin origin =
+      find_surviving_origin(snapshot, plan.base.certified.checkpoint);
   plan.report = {.generation = number,
                  .last_kept_slot = machine.get_last_slot(),
                  .last_decided_slot = decided.last_slot,
                  .last_checkpoint_slot = snapshot.get_newest_checkpoint().seek_key,
-                 .incomplete_history_slot = is_history_readable(snapshot, plan.base)
-                                                ? 0
-                                                : plan.base.certified.checkpoint.seek_key + 1,
+                 .incomplete_history_slot = origin.batch_count == 0 ? 0 : origin.last_slot + 1,
                  .last_kept_time = machine.get_timestamp()};
 
   const uint64_t first_term = number * config::kMaxTermsPerSecond;
@@ -194,8 +218,8 @@ Result<GenerationPlan> plan_generation(ClusterSnapshot& snapshot, uint64_t numbe
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));
   plan.start = builder.make_checkpoint({first_term, 1});
   plan.generation = config::sign_statement(
-      config::Generation{number, first_term, list_shared_prefixes(parent, decided, log)}, config.id,
-      operator_key);
+      config::Generation{number, first_term, list_shared_prefixes(parent, decided, log), origin},
+      config.id, operator_key);
   return plan;
 }
 

@@ -33,6 +33,13 @@ VerifiedHistory make_history(const memory::Checkpoint& origin) {
   return {origin.seek_key + 1, origin.batch_count, origin.history_digest};
 }
 
+// The checkpoint after which `node` must hold every batch.
+Result<LoadedCheckpoint> read_first_checkpoint(ClusterSnapshot& snapshot, size_t node) {
+  return snapshot.read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost,
+                                  snapshot.get_generation().statement.surviving_origin.batch_count,
+                                  consensus::NodeSet().set(node));
+}
+
 Result<VerifiedHistory> read_origin(ClusterSnapshot& snapshot, size_t node) {
   FENCELINE_RETURN_IF_ERROR(snapshot.get_sources()[node]);
   if (snapshot.get_sources()[node]->is_damaged) {
@@ -40,8 +47,7 @@ Result<VerifiedHistory> read_origin(ClusterSnapshot& snapshot, size_t node) {
         ErrorCode::kCorrupt,
         "the data directory is damaged; run the node together with its peers, which repair it");
   }
-  const Result<LoadedCheckpoint> origin = snapshot.read_checkpoint(
-      memory::CheckpointSelector::kBatchCountAtMost, 0, consensus::NodeSet().set(node));
+  const Result<LoadedCheckpoint> origin = read_first_checkpoint(snapshot, node);
   FENCELINE_RETURN_IF_ERROR(origin);
   return make_history(origin->certified.checkpoint);
 }
@@ -51,11 +57,12 @@ Result<> replay_history(ClusterSnapshot& snapshot, size_t node, const DigestClai
                         VerifiedHistory& history) {
   constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
   const consensus::NodeSet nodes = consensus::NodeSet().set(node);
-  const auto batch_counts =
-      list_checkpoints(snapshot, 0, snapshot.get_views()[node].get_checkpoint().batch_count, nodes);
-  FENCELINE_RETURN_IF_ERROR(batch_counts);
-  const Result<LoadedCheckpoint> origin = snapshot.read_checkpoint(kByBatchCount, 0, nodes);
+  const Result<LoadedCheckpoint> origin = read_first_checkpoint(snapshot, node);
   FENCELINE_RETURN_IF_ERROR(origin);
+  const auto batch_counts =
+      list_checkpoints(snapshot, origin->certified.checkpoint.batch_count,
+                       snapshot.get_views()[node].get_checkpoint().batch_count, nodes);
+  FENCELINE_RETURN_IF_ERROR(batch_counts);
   StateReplay replay(snapshot.get_config());
   FENCELINE_RETURN_IF_ERROR(replay.restore_checkpoint(*origin));
   history = make_history(origin->certified.checkpoint);

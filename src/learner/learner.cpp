@@ -160,9 +160,10 @@ void Learner::fail_out_of_retention() {
   state_ = State::kFailed;
   listener_.on_learner_error(
       {ErrorCode::kOutOfRetention,
-       fmt::format("the retention rule removed the history at {}; start from a later slot, or "
-                   "restore a backup",
-                   missing)});
+       fmt::format(
+           "a loss or the retention rule removed the history at {}; start from a later slot, or "
+           "restore a backup",
+           missing)});
 }
 
 }  // namespace fenceline::consensus

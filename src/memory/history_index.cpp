@@ -189,6 +189,12 @@ void HistoryIndex::extend_origin(const Interval& origin) {
   update_totals();
 }
 
+void HistoryIndex::set_surviving_origin(const config::SurvivingOrigin& origin) {
+  if (std::exchange(surviving_origin_, origin).batch_count != origin.batch_count) {
+    update_totals();
+  }
+}
+
 bool HistoryIndex::can_retain_more(const RetentionRule& rule, WallTime log_time) const {
   return (rule.max_bytes == 0 || disk_bytes_ < rule.max_bytes / 2) &&
          !is_expired(get_origin(), rule, log_time);
@@ -292,7 +298,10 @@ void HistoryIndex::merge_into_next(size_t index) {
 
 void HistoryIndex::merge_smallest_intervals() {
   const auto get_merged_bytes = [&](size_t index) {
-    return intervals_[index].disk_bytes + intervals_[index + 1].disk_bytes;
+    // No earlier checkpoint leads to the batches after the surviving origin.
+    return intervals_[index].batch_count == surviving_origin_.batch_count
+               ? UINT64_MAX
+               : intervals_[index].disk_bytes + intervals_[index + 1].disk_bytes;
   };
   size_t smallest = 1;
   for (size_t index = 2; index < intervals_.size() / 2; ++index) {
@@ -319,7 +328,7 @@ void HistoryIndex::update_totals() {
   intervals_.front().disk_bytes = 0;
   uint64_t next_batch = get_origin().batch_count;
   const auto skip_to = [&](uint64_t batch) {
-    if (next_batch < batch) {
+    if (std::max(next_batch, surviving_origin_.batch_count) < batch) {
       gaps_.push_back({next_batch, batch});
     }
     next_batch = batch;
@@ -330,7 +339,8 @@ void HistoryIndex::update_totals() {
       next_batch = extent.batches.end;
     }
     skip_to(interval.batch_count);
-    if (interval.batch_count > 0 && interval.checkpoint_parts.is_empty()) {
+    if (interval.batch_count > 0 && interval.batch_count >= surviving_origin_.batch_count &&
+        interval.checkpoint_parts.is_empty()) {
       lost_checkpoints_.push_back(interval.batch_count);
     }
     disk_bytes_ += interval.disk_bytes;

@@ -45,12 +45,21 @@ class HistoryIndex {
                                                      WallTime log_time) const;
   // Starts the history at a peer's earlier `origin`. All that this adds is missing.
   void extend_origin(const Interval& origin);
+  // Nothing below `origin` counts as missing any more. What is stored there stays.
+  void set_surviving_origin(const config::SurvivingOrigin& origin);
   // Whether `rule` clearly keeps the batches before the origin. Nodes need different amounts of
   // disk space for the same batches, so only a history below half of the size limit counts.
   [[nodiscard]] bool can_retain_more(const RetentionRule& rule, WallTime log_time) const;
 
   [[nodiscard]] const std::vector<Interval>& get_intervals() const { return intervals_; }
   [[nodiscard]] const Interval& get_origin() const { return intervals_.front(); }
+  [[nodiscard]] const config::SurvivingOrigin& get_surviving_origin() const {
+    return surviving_origin_;
+  }
+  // The seek key after which the node stores or mirrors every batch.
+  [[nodiscard]] uint64_t get_retained_seek_key() const {
+    return std::max(get_origin().seek_key, surviving_origin_.last_slot);
+  }
   // The index of the first interval whose batch_count exceeds `batch`, which is the one that
   // contains it; 0 below the origin and the number of intervals beyond the last.
   [[nodiscard]] size_t find_interval(uint64_t batch) const;
@@ -92,6 +101,7 @@ class HistoryIndex {
   void update_totals();
 
   std::vector<Interval> intervals_;
+  config::SurvivingOrigin surviving_origin_;
   // The oldest is dropped at kMaxSeekHints.
   std::deque<SeekHint> seek_hints_;
   std::vector<BatchRange> gaps_;

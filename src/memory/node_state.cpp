@@ -60,6 +60,7 @@ Result<> NodeState::load_state() {
       return make_format_error("the snapshot");
     }
   }
+  history_.set_surviving_origin(snapshot->generation.current.statement.surviving_origin);
   saved_history_version_ = history_.get_version();
   accounted_position_ = snapshot->accounted_position;
   control_ = snapshot->control;
@@ -238,6 +239,7 @@ void NodeState::apply_record(const NodeRecord& record, storage::Position positio
 
 void NodeState::apply_generation(const GenerationRecord& record, storage::Position position) {
   generation_ = record.generation;
+  history_.set_surviving_origin(generation_.current.statement.surviving_origin);
   apply_record(record.control, position, {});
   if (record.trim) {
     apply_trim(*record.trim, position);

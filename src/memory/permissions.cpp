@@ -58,7 +58,7 @@ PermissionTable Permissions::make_table() const {
           .restart_epoch = control.restart_epoch,
           .abstention_epoch = control.abstention_epoch,
           .is_disk_full = context_.state.is_disk_full(),
-          .retained_seek_key = context_.state.get_history().get_origin().seek_key,
+          .retained_seek_key = context_.state.get_history().get_retained_seek_key(),
           .health = health_};
 }
 

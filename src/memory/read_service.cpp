@@ -21,6 +21,24 @@ size_t count_candidates(const HistoryIndex& history, const CheckpointRequest& re
   return history.get_intervals().size();
 }
 
+// The status for a checkpoint that the node cannot serve. It mirrors none below `origin`.
+ReadStatus get_missing_status(const config::SurvivingOrigin& origin,
+                              const CheckpointRequest& request) {
+  const bool is_below_origin = (request.selector == CheckpointSelector::kSeekKeyAtMost &&
+                                request.value < origin.last_slot) ||
+                               (request.selector == CheckpointSelector::kBatchCountAtMost &&
+                                request.value < origin.batch_count);
+  return is_below_origin ? ReadStatus::kOutOfRetention : ReadStatus::kUnavailable;
+}
+
+// Whether a replay from the checkpoint before interval `index` can meet a gap that no mirror
+// closes, although a checkpoint that the node lacks lies behind that gap.
+bool lacks_surviving_origin(const HistoryIndex& history, size_t index) {
+  const BatchRange batches{history.get_intervals()[index - 1].batch_count,
+                           history.get_intervals()[index].batch_count};
+  return batches.first < history.get_surviving_origin().batch_count && history.find_gap(batches);
+}
+
 }  // namespace
 
 template <typename Message>
@@ -153,18 +171,19 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
   const ControlState& control = context_.state.get_published_control();
   const bool may_lack_closer_checkpoint =
       candidate_count < history.get_intervals().size()
-          ? !history.locate_batch(interval.batch_count)
+          ? !history.locate_batch(interval.batch_count) ||
+                lacks_surviving_origin(history, candidate_count)
           : !context_.state.get_checkpoint() && control.get_voting_state() != VotingState::kVoting;
+  const ReadStatus missing_status = get_missing_status(history.get_surviving_origin(), request);
   if (may_lack_closer_checkpoint) {
-    send_status(link, request, ReadStatus::kUnavailable);
+    send_status(link, request, missing_status);
   } else if (interval.checkpoint_parts.is_empty()) {
-    send_status(link, request,
-                interval.batch_count == 0 ? ReadStatus::kOk : ReadStatus::kUnavailable);
+    send_status(link, request, interval.batch_count == 0 ? ReadStatus::kOk : missing_status);
   } else {
     const auto send_reply = [this, link, request, &history](const StoredCheckpoint& stored) {
       context_.host.send(
           link, CheckpointReply{request.request_id, ReadStatus::kOk, stored.certified, stored.state,
-                                history.get_origin().seek_key});
+                                history.get_retained_seek_key()});
     };
     context_.reader.read_checkpoint(interval.checkpoint_parts,
                                     make_disk_callback(link, request, send_reply));
@@ -174,7 +193,8 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
 void ReadService::serve_request(wire::LinkId link, const HistoryRequest& request) {
   const HistoryIndex& history = context_.state.get_history();
   const std::optional<Extent> extent = history.locate_batch(request.first_batch);
-  if (request.first_batch < history.get_origin().batch_count) {
+  if (request.first_batch < history.get_origin().batch_count ||
+      (!extent && request.first_batch < history.get_surviving_origin().batch_count)) {
     send_status(link, request, ReadStatus::kOutOfRetention);
   } else if (!extent || request.end_batch <= request.first_batch) {
     send_status(link, request, ReadStatus::kUnavailable);
@@ -212,7 +232,7 @@ void ReadService::send_status(wire::LinkId link, const ReadRequest& request, Rea
 
 void ReadService::send_status(wire::LinkId link, const CheckpointRequest& request,
                               ReadStatus status) {
-  const uint64_t retained_seek_key = context_.state.get_history().get_origin().seek_key;
+  const uint64_t retained_seek_key = context_.state.get_history().get_retained_seek_key();
   context_.host.send(link, CheckpointReply{request.request_id, status, {}, {}, retained_seek_key});
 }
 

@@ -3,6 +3,7 @@
 
 #include "simulation/loss_operator.h"
 #include "simulation/promises.h"
+#include "storage/layout.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -94,6 +95,41 @@ TEST_F(GenerationScenario, NodeKeepsItsCopyWhenItsPeersEnterTheGenerationFirst) 
   for (const Process* node : simulation_.get_memory_nodes()) {
     EXPECT_EQ(node->get_metric("mirrored_bytes_total"), 0) << node->get_name();
   }
+}
+
+TEST_F(GenerationScenario, BatchesThatEveryNodeLacksFailEarlierSubscribersAndKeepNoNodeUnhealthy) {
+  trade_for(2s);
+  for (uint32_t index = 0; index < 3; ++index) {
+    simulation_.get_memory_node(index).crash();
+  }
+  for (uint32_t index = 3; index < 5; ++index) {
+    MemoryProcess& node = simulation_.get_memory_node(index);
+    Bytes& segment = node.get_disk().get_files().at(storage::get_segment_file_name(0)).contents;
+    std::fill_n(segment.begin() + 48 * kKiB, 16 * kKiB, 1);
+    ASSERT_TRUE(simulation_.wait_until([&] { return !node.is_healthy(); }, 120s));
+  }
+  for (uint32_t index = 0; index < 3; ++index) {
+    simulation_.get_memory_node(index).restart_empty();
+  }
+  const uint64_t last_slot = get_known_slot();
+  const history::LossReport report = operator_.accept_loss().value().value();
+  EXPECT_EQ(report.last_kept_slot, last_slot);
+  EXPECT_LT(report.incomplete_history_slot, report.last_checkpoint_slot);
+  simulation_.get_subscriber(2).get_core().resume_delivery();
+  const uint64_t first_slot = operator_.resume_consumers();
+
+  SubscriberProcess& subscriber = simulation_.add_subscriber(1);
+  ASSERT_TRUE(simulation_.wait_until([&] { return subscriber.get_error().has_value(); }));
+  EXPECT_EQ(subscriber.get_error()->code, ErrorCode::kOutOfRetention);
+  simulation_.get_memory_node(4).restart();
+  for (uint32_t index = 0; index < 5; ++index) {
+    MemoryProcess& node = simulation_.get_memory_node(index);
+    EXPECT_TRUE(simulation_.wait_until([&] { return node.is_healthy(); })) << node.get_name();
+    EXPECT_EQ(node.get_metric("retention_slot") + 1, report.incomplete_history_slot);
+  }
+  EXPECT_TRUE(simulation_.get_memory_node(4).get_disk().get_files().contains(
+      storage::get_segment_file_name(0)));
+  EXPECT_THAT(check_promises(simulation_, {.first_retained_slot = first_slot}), IsEmpty());
 }
 
 // The parameter is the number of frames that `accept-loss` sends before the stall.

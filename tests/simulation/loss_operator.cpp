@@ -50,18 +50,6 @@ Result<> copy_backup(const config::ClusterConfig& config, const SimulatedDisk::S
   return storage::copy_store(source, destination, storage::make_store_options(config, id));
 }
 
-// `backup` writes only complete stores. A node's disk can instead hold a damaged segment, or lack
-// history that the node has just mirrored.
-bool is_complete_backup(const config::ClusterConfig& config,
-                        const SimulatedDisk::Snapshot& backup) {
-  SimulatedDisk disk = make_disk();
-  if (!copy_backup(config, backup, {}, disk)) {
-    return false;
-  }
-  const auto store = storage::open_store(disk, storage::make_store_options(config, {})).value();
-  return memory::NodeState::recover(config, *store).value()->get_history().is_complete();
-}
-
 void damage_memory_majority(Simulation& simulation, LossOperator& loss_operator,
                             const SimulatedDisk::Snapshot& backup) {
   Random& random = simulation.get_random();
@@ -141,13 +129,17 @@ Result<std::optional<history::LossReport>> LossOperator::accept_loss(bool can_om
                                .save_record = save_record});
 }
 
-void LossOperator::resume_consumers(uint64_t first_slot) {
+uint64_t LossOperator::resume_consumers(uint64_t first_slot) {
   if (next_slots_.empty()) {
     simulation_.get_history().report_violation("P1: the loss started no generation");
-    return;
+    return first_slot;
   }
   simulation_.end_outage();
   const config::Generation& generation = log_.generations.rbegin()->second;
+  if (generation.surviving_origin.batch_count > 0) {
+    // The subscribers also read the session events before their first slot.
+    first_slot = std::max(first_slot, generation.surviving_origin.last_slot + 2);
+  }
   const uint64_t last_slot =
       generation.get_shared_prefix(std::exchange(consumer_generation_, generation.number))
           .last_slot;
@@ -182,9 +174,10 @@ void LossOperator::resume_consumers(uint64_t first_slot) {
     }
     client.restart();
   }
+  return first_slot;
 }
 
-void run_random_loss(Simulation& simulation, uint64_t first_retained_slot) {
+uint64_t run_random_loss(Simulation& simulation, uint64_t first_retained_slot) {
   Random& random = simulation.get_random();
   LossOperator loss_operator(simulation);
   simulation.heal();
@@ -195,8 +188,9 @@ void run_random_loss(Simulation& simulation, uint64_t first_retained_slot) {
     simulation.get_history().report_violation("P5: {} did not become healthy", source.get_name());
   }
   const SimulatedDisk::Snapshot backup = source.get_disk().take_snapshot();
-  if (!is_complete_backup(simulation.get_config(), backup)) {
-    return;
+  // `restore` refuses a disk with a damaged segment.
+  if (SimulatedDisk disk = make_disk(); !copy_backup(simulation.get_config(), backup, {}, disk)) {
+    return first_retained_slot;
   }
   // A second loss restores the same backup, which is then one generation old.
   for (uint64_t loss_count = random.draw_between(1, 2); loss_count > 0; --loss_count) {
@@ -209,8 +203,9 @@ void run_random_loss(Simulation& simulation, uint64_t first_retained_slot) {
     // Acknowledgments and deliveries of the ending generation arrive.
     simulation.run_for(2s);
     accept_loss_with_fault(simulation, loss_operator);
-    loss_operator.resume_consumers(first_retained_slot);
+    first_retained_slot = loss_operator.resume_consumers(first_retained_slot);
   }
+  return first_retained_slot;
 }
 
 }  // namespace fenceline::simulation

@@ -19,8 +19,9 @@ class LossOperator {
   void restore_node(MemoryProcess& node, const SimulatedDisk::Snapshot& backup);
   [[nodiscard]] Result<std::optional<history::LossReport>> accept_loss(bool can_omit_nodes = false);
   // Reports a violation unless exactly the subscribers that have passed the shared history fail.
-  // So must every client. Restarts all of them, the subscribers from `first_slot`.
-  void resume_consumers(uint64_t first_slot = 1);
+  // So must every client. Restarts all of them, the subscribers from `first_slot` or, if that is
+  // lost, from a later slot. Returns that slot.
+  uint64_t resume_consumers(uint64_t first_slot = 1);
 
  private:
   Simulation& simulation_;
@@ -33,7 +34,8 @@ class LossOperator {
 };
 
 // Under load, damages a random memory majority and recovers by the runbook, with crashes and stalls
-// during `accept-loss`. The history before `first_retained_slot` may be out of retention.
-void run_random_loss(Simulation& simulation, uint64_t first_retained_slot);
+// during `accept-loss`. The history before `first_retained_slot` may be out of retention. Returns
+// the first retained slot afterwards.
+[[nodiscard]] uint64_t run_random_loss(Simulation& simulation, uint64_t first_retained_slot);
 
 }  // namespace fenceline::simulation
