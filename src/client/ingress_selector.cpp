@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "session/session_crypto.h"
+
 namespace fenceline::client {
 namespace {
 
@@ -250,9 +252,9 @@ void IngressSelector::try_candidate() {
     links_.dial_replica(candidate_->replica);
   } else if (!candidate_->is_hinted) {
     candidate_->probe_time = now;
-    const sequencer::StatusQuery query{context_.host.generate_random<sequencer::Nonce>()};
-    context_.host.send(*link,
-                       sequencer::QueryRequest{.request_id = kProbeRequestId, .query = query});
+    candidate_->probe = {context_.host.generate_random<sequencer::Nonce>()};
+    context_.host.send(
+        *link, sequencer::QueryRequest{.request_id = kProbeRequestId, .query = candidate_->probe});
   } else if (select_hinted_replica(now) == candidate_->replica &&
              timer_.get_deadline() - now > timer_.get_timeout() / 2) {
     ++context_.counters.followed_hints;
@@ -263,17 +265,38 @@ void IngressSelector::try_candidate() {
   }
 }
 
-// The MACs need no check: a liar can as well answer probes promptly and delay orders.
+// A read waits for no interval, queue or disk, so under load it would beat every ingress. Each
+// replica therefore states that difference, which also spares the client a handshake with it.
 void IngressSelector::on_probe_reply(ReplicaId sender, const sequencer::QueryReply& reply) {
-  if (!ingress_ || !candidate_ || candidate_->replica != sender || !candidate_->probe_time) {
+  const auto answer = wire::decode<sequencer::Answer>(reply.answer);
+  const auto* status = answer ? std::get_if<sequencer::ClientStatus>(&*answer) : nullptr;
+  if (!ingress_ || !candidate_ || candidate_->replica != sender || !candidate_->probe_time ||
+      status == nullptr) {
     return;
   }
   const TimePoint now = context_.host.get_time();
-  const Duration latency = now - *candidate_->probe_time;
-  candidate_->probe_repliers |= reply.replicas;
-  if (!replicas_.is_quorum(candidate_->probe_repliers)) {
+  const ReplicaMask repliers = replicas_.verify_macs(
+      sequencer::compute_answer_digest(
+          context_.id, wire::encode(sequencer::Query(candidate_->probe)), reply.answer, 0),
+      reply.replicas, reply.macs);
+  const Duration margin = std::chrono::microseconds(status->latency_margin_us);
+  for (const ReplicaId id : links_.get_order()) {
+    if ((repliers & to_mask(id)) == 0 || is_ingress(id)) {
+      continue;
+    }
+    if (id == sender) {
+      candidate_->latency_margin = std::max(margin, kLatencyMargin);
+    } else if (margin + kLatencyMargin >= median_latency_ && !avoidance_.has_failed(id, now)) {
+      avoidance_.record_latency(id, margin, now);
+    }
+  }
+  candidate_->probe_repliers |= repliers;
+  if (!replicas_.is_quorum(candidate_->probe_repliers) ||
+      (candidate_->probe_repliers & to_mask(sender)) == 0) {
     return;
   }
+  const Duration latency =
+      now - *candidate_->probe_time + candidate_->latency_margin - kLatencyMargin;
   if (latency + kLatencyMargin < median_latency_) {
     ++context_.counters.slow_ingresses;
     avoidance_.record_latency(ingress_->replica, median_latency_, now);

@@ -75,7 +75,10 @@ class IngressSelector {
     ReplicaId replica;
     bool is_hinted = false;
     std::optional<TimePoint> probe_time;
+    sequencer::StatusQuery probe;
     sequencer::ReplicaMask probe_repliers = 0;
+    // The candidate's own ClientStatus::latency_margin_us.
+    Duration latency_margin{};
   };
 
   void leave_failed_ingress(ReplicaId replica, TimePoint now);

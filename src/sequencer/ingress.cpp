@@ -235,7 +235,7 @@ void Ingress::update_hints(uint64_t term, bool is_storage_full) {
     }
     report_deposition(context_.config.get_leader(previous_term));
   }
-  if (!load_.poll_period()) {
+  if (!load_.poll_period(bundles_.get_timing(context_.self))) {
     return;
   }
   const size_t client_count = context_.state.get_clients().size();

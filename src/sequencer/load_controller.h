@@ -1,8 +1,13 @@
 // Measures the load, and derives what an ingress tells its clients: the interval between their
 // submissions, and the ingress that they should prefer.
+//
+// The interval bounds both the rate of submissions and, by Little's law, the number that are
+// queued: the rate times the commit time. So a machine or network that cannot carry the packets
+// lowers their rate by delaying them. See journal/ingress-on-separate-machines.md.
 // Thread: the core thread.
 #pragma once
 
+#include "sequencer/delay_meter.h"
 #include "sequencer/peer_table.h"
 
 namespace fenceline::sequencer {
@@ -26,12 +31,14 @@ class LoadController {
   void record_commit(Duration commit_time);
   void on_term_change() { hold_down_end_ = context_.host.get_time() + kPlacementHoldDown; }
   // Returns true if a period has ended.
-  bool poll_period();
+  bool poll_period(const BundleTiming& own_bundles);
 
   // `round_duration` is that of the scheduler: submitting more often only lengthens the queue.
   [[nodiscard]] Duration get_submission_interval(Duration round_duration) const {
     return std::min(std::max(packet_interval_, round_duration), kMaxSubmissionInterval);
   }
+  // See ClientStatus::latency_margin_us.
+  [[nodiscard]] Duration get_latency_margin() const { return 2 * commit_time_ + packet_interval_; }
   // Whether this replica, if it leads, should be the ingress of all clients.
   [[nodiscard]] bool can_serve_all_clients() const;
   [[nodiscard]] ReplicaId choose_ingress(ClientId client, ReplicaId leader) const;
@@ -45,7 +52,8 @@ class LoadController {
   // Since when every commit has exceeded Tuning::leader_ingress_commit_time.
   TimePoint slow_commit_start_ = kNoDeadline;
   TimePoint hold_down_end_ = TimePoint::min();
-  // Keeps the submissions below Tuning::ingress_max_rate.
+  // The moving average over this ingress's bundles. A period without a commit counts as 0.
+  Duration commit_time_{};
   Duration packet_interval_{};
 };
 

@@ -41,6 +41,9 @@ class QueryService {
   void on_entry(const EntryRecord& record) { finder_.get_recent_entries().append_record(record); }
   void on_restore() { finder_.get_recent_entries().reset(context_.state.get_entry_count()); }
   TimePoint poll();
+  void set_latency_margin(Duration margin) {
+    latency_margin_us_ = margin / std::chrono::microseconds(1);
+  }
 
  private:
   struct StatusRead {
@@ -76,6 +79,7 @@ class QueryService {
   bool has_new_barrier_ = false;
   // The work so far, other than key agreements, in the unit of bundle_limits.h.
   uint64_t cost_ = 0;
+  uint32_t latency_margin_us_ = 0;
 };
 
 }  // namespace fenceline::sequencer

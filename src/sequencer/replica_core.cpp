@@ -162,6 +162,7 @@ TimePoint ReplicaCore::poll() {
       {log_.poll(), publish_status(), submit_bundles(), propose_batches(), leader_monitor_.poll(),
        query_relay_.poll(), query_service_.poll(), clients_.poll(), advance_shutdown()});
   ingress_.update_hints(log_.get_epoch().term, log_.is_storage_full());
+  query_service_.set_latency_margin(ingress_.get_load().get_latency_margin());
   return std::max(deadline, context_.host.get_time());
 }
 

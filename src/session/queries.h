@@ -68,8 +68,10 @@ struct ClientStatus {
   bool is_lease_expired = false;
   // The history generation. The MACs of all other answers cover it implicitly.
   uint64_t generation = 0;
+  // How much longer than a read an order can take at this replica, under its present load.
+  uint32_t latency_margin_us = 0;
   FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
-                   is_lease_expired, generation)
+                   is_lease_expired, generation, latency_margin_us)
 };
 
 struct Attestations {

@@ -55,6 +55,39 @@ TEST(OverloadScenario, IngressLimitsItsPacketRateAndWithdrawsTheLimit) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+TEST(OverloadScenario, IngressFindsThePacketRateOfASlowMachine) {
+  SimulationOptions options = make_spread_options(100);
+  options.cluster.tuning = {.leader_ingress_commit_time = {}};
+  Simulation simulation(options);
+  wait_for_placement(simulation);
+  // Its 20 clients offer 40,000 orders a second, which is twice the rate of frames that it takes.
+  simulation.get_replica(1).set_machine_costs({.frame_time = 50us});
+  // The load ends before a client has a median for which it would move.
+  for (size_t order = 0; order < 36'000; ++order) {
+    simulation.get_client(1 + 5 * (order % 20)).submit_orders(1);
+    simulation.run_for(25us);
+  }
+  if (const Duration latency = get_median_latency(simulation, 500ms); latency > 50ms) {
+    simulation.get_history().report_violation("P5: the median latency is {} ms", latency / 1ms);
+  }
+  check_waits(simulation, kMaxWait);
+  EXPECT_EQ(sum_metric(simulation.get_clients(), "ingress_timeouts_total"), 0U);
+  EXPECT_THAT(simulation.get_history().get_violations(), IsEmpty());
+}
+
+TEST(PlacementScenario, NoClientMovesWhileOrdersAreEquallySlowAtEveryIngress) {
+  Simulation simulation(make_spread_options());
+  wait_for_placement(simulation);
+  for (size_t index = 0; index < simulation.get_memory_nodes().size(); ++index) {
+    simulation.get_memory_node(index).get_disk().set_latency(20ms, 30ms);
+  }
+  simulation.start_load();
+  simulation.run_for(10s);
+  EXPECT_GT(get_median_latency(simulation, 5s), 20ms);
+  EXPECT_EQ(sum_metric(simulation.get_clients(), "slow_ingresses_total"), 0U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 TEST(OverloadScenario, TwoLeadersInARowThatServeOnlyRelayedBundlesLateDelayNoCrowdForLong) {
   Simulation simulation(make_spread_options(600));
   wait_for_placement(simulation);

@@ -15,21 +15,23 @@ class IngressChoiceTest : public ClientTest {
  protected:
   // Commits orders with `latency` for `duration`. Each other replica answers a probe as late as the
   // next acknowledgment. Returns the replicas that were probed.
-  ReplicaIndexes trade_for(Duration duration, Duration latency) {
+  ReplicaIndexes trade_for(Duration duration, Duration latency, uint32_t latency_margin_us = 0) {
     ReplicaIndexes probed_replicas;
     for (Duration elapsed{}; elapsed < duration; elapsed += latency) {
       cluster.connect_dialed_replicas();
       submit_orders({"a"});
-      const size_t first_index = probed_replicas.size();
+      std::map<uint32_t, QueryRequest> probes;
       for (uint32_t replica = 1; replica < ScriptedCluster::kReplicaCount; ++replica) {
-        if (!cluster.take_messages<QueryRequest>(replica).empty()) {
-          probed_replicas.push_back(replica);
+        for (const QueryRequest& probe : cluster.take_messages<QueryRequest>(replica)) {
+          probes.emplace(replica, probe);
         }
       }
       cluster.advance_time(latency);
-      cluster.deliver_message(
-          {probed_replicas.begin() + first_index, probed_replicas.end()},
-          sequencer::QueryReply{.request_id = kProbeRequestId, .replicas = 0b111});
+      for (const auto& [replica, probe] : probes) {
+        probed_replicas.push_back(replica);
+        cluster.send_answer(probe, sequencer::ClientStatus{.latency_margin_us = latency_margin_us},
+                            {0, 1, 2, 3, 4}, replica);
+      }
       cluster.serve_requests();
     }
     return probed_replicas;
@@ -125,6 +127,11 @@ TEST_F(IngressChoiceTest, ProbesBecomeRareWhileAQuorumIsEquallySlow) {
   EXPECT_LE(trade_for(60s, 100ms).size(), 2 * (ScriptedCluster::kReplicaCount - 1));
   EXPECT_EQ(cluster.get_ingress(), 0);
   EXPECT_THAT(cluster.dialed_keys, testing::SizeIs(2));
+}
+
+TEST_F(IngressChoiceTest, ReplicasThatStateAnEqualLatencyAreNotDialed) {
+  cluster.start_ready_client();
+  EXPECT_THAT(trade_for(3s, 100ms, /*latency_margin_us=*/100'000), ElementsAre(1));
 }
 
 }  // namespace

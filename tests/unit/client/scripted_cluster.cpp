@@ -264,12 +264,12 @@ Answer ScriptedCluster::compute_answer(const sequencer::Query& query) const {
 }
 
 void ScriptedCluster::send_answer(const sequencer::QueryRequest& request, const Answer& answer,
-                                  const ReplicaIndexes& witnesses) {
+                                  const ReplicaIndexes& witnesses, std::optional<uint32_t> sender) {
   const Bytes encoded_answer = wire::encode(answer);
   const auto [replicas, macs] = compute_macs(
       sequencer::compute_answer_digest(kClient, wire::encode(request.query), encoded_answer),
       witnesses);
-  deliver_message({get_ingress()},
+  deliver_message({sender ? *sender : get_ingress()},
                   sequencer::QueryReply{request.request_id, encoded_answer, replicas, macs});
 }
 

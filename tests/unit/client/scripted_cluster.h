@@ -80,8 +80,10 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
                            const ReplicaIndexes& witnesses = {0, 1, 2});
   // What a correct replica answers.
   [[nodiscard]] sequencer::Answer compute_answer(const sequencer::Query& query) const;
+  // `sender` defaults to the ingress.
   void send_answer(const sequencer::QueryRequest& request, const sequencer::Answer& answer,
-                   const ReplicaIndexes& witnesses = {0, 1, 2});
+                   const ReplicaIndexes& witnesses = {0, 1, 2},
+                   std::optional<uint32_t> sender = std::nullopt);
   // Returns whether the client had sent any query.
   bool answer_queries();
   // Acts as a correct ingress until the client sends nothing more.
