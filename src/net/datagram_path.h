@@ -37,8 +37,9 @@ class DatagramPath : Immovable {
 // opens when first needed, and only while the peer answers with datagrams.
 class DialedDatagramPath final : public DatagramPath {
  public:
-  // A commit normally takes less. If not, the stream costs no more time than a datagram.
-  static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(100);
+  // Longer than a commit under overload or a leader change. The stream needs more packets than
+  // datagrams do, so a fallback for mere delay would sustain the congestion that caused it.
+  static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(400);
 
   // `stream` and `observer` must outlive the path.
   DialedDatagramPath(EventLoop& loop, const TlsStream& stream, DatagramRoute route,
