@@ -174,10 +174,16 @@ uint64_t LossOperator::resume_consumers(uint64_t first_slot) {
     }
     client.restart();
   }
+  if (first_slot == generation.surviving_origin.last_slot + 2) {
+    SubscriberProcess& subscriber = simulation_.add_subscriber(first_slot - 1);
+    subscriber.disable_session_events();
+    subscriber.restart_from(first_slot - 1);
+  }
   return first_slot;
 }
 
-uint64_t run_random_loss(Simulation& simulation, uint64_t first_retained_slot) {
+uint64_t run_random_loss(Simulation& simulation, uint64_t first_retained_slot,
+                         const std::vector<config::SignedRegistryChange>& logged_changes) {
   Random& random = simulation.get_random();
   LossOperator loss_operator(simulation);
   simulation.heal();
@@ -202,6 +208,9 @@ uint64_t run_random_loss(Simulation& simulation, uint64_t first_retained_slot) {
     damage_memory_majority(simulation, loss_operator, backup);
     // Acknowledgments and deliveries of the ending generation arrive.
     simulation.run_for(2s);
+    for (const config::SignedRegistryChange& change : logged_changes) {
+      loss_operator.get_log().changes.emplace(change.statement.number, change);
+    }
     accept_loss_with_fault(simulation, loss_operator);
     first_retained_slot = loss_operator.resume_consumers(first_retained_slot);
   }

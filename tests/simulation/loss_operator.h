@@ -36,6 +36,8 @@ class LossOperator {
 // Under load, damages a random memory majority and recovers by the runbook, with crashes and stalls
 // during `accept-loss`. The history before `first_retained_slot` may be out of retention. Returns
 // the first retained slot afterwards.
-[[nodiscard]] uint64_t run_random_loss(Simulation& simulation, uint64_t first_retained_slot);
+[[nodiscard]] uint64_t run_random_loss(
+    Simulation& simulation, uint64_t first_retained_slot,
+    const std::vector<config::SignedRegistryChange>& logged_changes);
 
 }  // namespace fenceline::simulation

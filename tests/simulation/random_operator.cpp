@@ -95,6 +95,7 @@ void RandomOperator::poll_change() {
         ->restart_with_key(crypto::PrivateKey(new_key_seed_),
                            /*keeps_retired_key=*/random_.draw_chance(70));
   }
+  completed_changes_.push_back(*pending_change_);
   pending_change_.reset();
 }
 

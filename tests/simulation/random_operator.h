@@ -26,6 +26,10 @@ class RandomOperator {
 
   // Meanwhile the process with the old key may be closed.
   [[nodiscard]] bool is_replacing_client_key() const { return rekeyed_client_ != nullptr; }
+  // As the operator's log records them.
+  [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
+    return completed_changes_;
+  }
 
  private:
   [[nodiscard]] ProcessGroup choose_recipients(const ProcessGroup& nodes);
@@ -41,6 +45,7 @@ class RandomOperator {
   ScriptedPeer& peer_;
   uint64_t change_count_ = 0;
   std::optional<config::SignedRegistryChange> pending_change_;
+  std::vector<config::SignedRegistryChange> completed_changes_;
   ClientProcess* rekeyed_client_ = nullptr;
   bool is_change_decided_ = false;
   crypto::Secret new_key_seed_{};

@@ -157,7 +157,8 @@ RunResult run_seed(uint64_t seed, bool is_verbose) {
       random.draw_chance(10)) {
     check_leases(simulation);
   } else if (simulation.get_history().get_violations().empty() && random.draw_chance(15)) {
-    promises.first_retained_slot = run_random_loss(simulation, promises.first_retained_slot);
+    promises.first_retained_slot =
+        run_random_loss(simulation, promises.first_retained_slot, injector.get_completed_changes());
     std::ignore = check_promises(simulation, promises);
   }
   return {.violations = simulation.get_history().get_violations(),

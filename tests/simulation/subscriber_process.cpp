@@ -31,10 +31,12 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
   write_trace(fmt::format("the checker calls it subscriber {}", stream_index_));
   SubscriberOptions options{.from_slot = next_slot_, .generation = generation_};
   options.on_order = [this](const DeliveredOrder& order) { record_delivery(order); };
-  options.on_session_event = [this](const SessionEvent& event) {
-    session_events_[event.client_id] = event;
-    environment_.history.get_sessions().record_event(select_session_stream(), event);
-  };
+  if (has_session_events_) {
+    options.on_session_event = [this](const SessionEvent& event) {
+      session_events_[event.client_id] = event;
+      environment_.history.get_sessions().record_event(select_session_stream(), event);
+    };
+  }
   options.on_error = [this](const Error& error) {
     write_trace("error: " + error.message);
     error_ = error;

@@ -16,6 +16,8 @@ class SubscriberProcess final : public Process {
 
   // Starts again without state, in the current history generation.
   void restart_from(uint64_t slot);
+  // Takes effect at the next start.
+  void disable_session_events() { has_session_events_ = false; }
   // Starts a fresh read, unless the process is stopped or paused.
   void catch_up();
 
@@ -43,6 +45,7 @@ class SubscriberProcess final : public Process {
   uint32_t stream_index_ = 0;
   uint64_t generation_ = kCurrentGeneration;
   size_t pending_read_count_ = 0;
+  bool has_session_events_ = true;
   std::optional<Error> error_;
   std::map<uint32_t, SessionEvent> session_events_;
   SessionStream session_stream_;
