@@ -43,6 +43,28 @@ Only the last one was built. The others were rejected by argument, so they have 
 | Healthy nodes logged that their history was abandoned | A restored node of generation 0 had been given a checkpoint of generation 1 and kept its label. After an interrupted command, that could have spliced. The copy now carries its generation. |
 | Subscribers stalled at a gap that all nodes shared | The simulated backup was a disk whose repair was not yet saved. A power cut can leave the same state, so the command now reports such a gap. |
 
+## A gap on every node
+
+Reporting the gap was not enough: subscribers waited at it for ever, and no node became healthy.
+
+| Option | Verdict |
+|---|---|
+| A reader gives up when all nodes answer "unavailable" | A full read queue gives the same answer, and the nodes stay unhealthy |
+| Delete the history before the gap, as retention does | One damaged batch would erase all that precedes it |
+| **The operator signs the first checkpoint after the gap** | It has just read every sealed node. The nodes stop counting older gaps, and delete nothing |
+
+## Changes of release 0.1.0
+
+Replaying the history would find their signed originals, but only within retention. The current state has each
+key with the number of its change, so `record-registry` signs the same statement again. It has no number for a
+revocation, which is therefore made anew.
+
+## A trim that outlived its generation
+
+A node that was sealed while it appended a checkpoint finished that trim after it had joined the next generation,
+and served the abandoned batches. Cancelling work at the seal would have left late requests and mirror replies,
+so a node now refuses every checkpoint whose term precedes its generation.
+
 ## Logins at the gateway
 
 Each login used to start its own client at once, and kept it after the member had disconnected. After an outage

@@ -43,6 +43,13 @@ One run each on a shared 32-vCPU machine, from `storage_synced_bytes_total`:
 The latencies are within that machine's noise. The idle cost is real: 50 heartbeats a second take a page each,
 19 GB a day, which counts against retention by size. Heartbeats that are not log records would remove it.
 
+### Damage that the partial-page file hid
+
+That file later removed the idle cost ([disk-writes.md](disk-writes.md)). A review reproduced two silent losses after a reboot.
+Recovery wrote a slot over an unreadable page of the log; a drive then remaps the sector, and the page's later
+records are gone without a trace. And a cleared slot was zeros, so a zeroed sector passed for a torn write. Recovery
+now leaves an unreadable page alone, and clears a slot with checksummed sectors.
+
 ## A mark that outlived its boot
 
 The design assumed a tmpfs, but `runtime_directory` accepts any path. On a disk, the kernel writes the mark's

@@ -1,5 +1,6 @@
 // The stored history under retention, false checkpoints and deployment mistakes.
 #include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
 
 #include "disk_fixture.h"
 #include "history/backup_writer.h"
@@ -109,6 +110,22 @@ TEST_F(StoredHistoryTest, MistypedRetentionRuleIsRefusedAndRemovesNothing) {
               HasSubstr("removes slots 1 to "));
   EXPECT_THAT(run_cli({"status", "--json"}).output,
               testing::ContainsRegex(R"("first_slot":[0-9]{5})"));
+}
+
+TEST_F(StoredHistoryTest, TailStartsAtTheFirstSlotThatStatusReports) {
+  start_cluster(make_small_options());
+  submit_orders();
+  run_cli({"admin", "set-retention", "--max-bytes", "1MB", "--force"});
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    wait_for_metric(node, "retention_slot", 1);
+  }
+  run_cli({"admin", "set-retention"});
+  const uint64_t first_slot =
+      nlohmann::json::parse(run_cli({"status", "--json"}).output)["first_slot"];
+  ASSERT_GT(first_slot, 1);
+  const std::string stream =
+      run_cli({"tail", "--from", std::to_string(first_slot), "--no-follow", "--json"}).output;
+  EXPECT_EQ(nlohmann::json::parse(stream.substr(0, stream.find('\n')))["slot"], first_slot);
 }
 
 TEST_F(StoredHistoryTest, DeployingTheBundlesAgainLosesNothing) {
