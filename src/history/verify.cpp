@@ -101,7 +101,9 @@ Result<VerifiedHistory> verify_node(ClusterSnapshot& snapshot, size_t node,
   if (!result && result.error().code != ErrorCode::kNotFound) {
     return tl::make_unexpected(result.error());
   }
-  if (snapshot.get_views()[node].get_table().voting_state == memory::VotingState::kWaiting) {
+  // A stopped node shows all of its logs.
+  if (!snapshot.get_sources()[node]->is_offline &&
+      snapshot.get_views()[node].get_table().voting_state == memory::VotingState::kWaiting) {
     return make_error(
         ErrorCode::kUnavailable,
         "the node has not rejoined since its restart and shows only {} batches; run it "
