@@ -24,6 +24,9 @@ Correct replicas see different outages, so one can be ahead for good; its lead d
 A 40 s pause of three followers showed a fault in the existing vote: the remaining follower blamed the leader for clocks
 that no leader could advance. It now judges them only while it hears from a witness quorum.
 
+In 3 of 7,350 random runs, a session expired 10.6 to 10.9 s after the cluster's start. A replica measured its first batch
+from the origin of the monotonic clock, and so counted 500 ms that it had not seen. The count now starts at that batch.
+
 ## The renewal
 
 | Option | Verdict |

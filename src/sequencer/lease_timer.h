@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "sequencer/peer_table.h"
@@ -16,7 +17,8 @@ class LeaseTimer {
   // A batch or a heartbeat has been applied, and the log's lease time is `log_time`.
   void record_batch(TimePoint now, Duration log_time) {
     // A longer interval between two batches is an outage.
-    Duration elapsed = std::min(now - std::exchange(last_batch_time_, now), kStatusInterval);
+    Duration elapsed =
+        std::min(now - std::exchange(last_batch_time_, now).value_or(now), kStatusInterval);
     // Replicas see different outages, so a lead must decay.
     elapsed -= lead_ > 2 * kStatusInterval ? elapsed / 32 : Duration::zero();
     const Duration log_advance = log_time - std::exchange(log_time_, log_time);
@@ -33,7 +35,7 @@ class LeaseTimer {
   static constexpr Duration kToleratedLead = 4 * kStatusInterval;
   static constexpr Duration kMaxLead = 6 * kStatusInterval;
 
-  TimePoint last_batch_time_;
+  std::optional<TimePoint> last_batch_time_;
   Duration log_time_{};
   Duration lead_{};
 };

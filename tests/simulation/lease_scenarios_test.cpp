@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "faulty/log_rewriting.h"
+#include "session/lease_table.h"
 #include "simulation/lease_promises.h"
 #include "simulation/promises.h"
 #include "simulation/scripted_ingress.h"
@@ -211,6 +212,21 @@ TEST_F(LeaseScenario, AbortInAnOutageRefusesTheUnsentOrders) {
       simulation.wait_until([&] { return get_close_cause(1) && client.get_close_error(); }));
   EXPECT_EQ(get_close_cause(1), SessionCloseCause::kClosedByClient);
   EXPECT_THAT(check_promises(simulation, {.closed_client_count = 1}), IsEmpty());
+}
+
+TEST(LeaseTimeScenario, TimeBeforeTheFirstBatchDoesNotCount) {
+  Simulation simulation({.clients_per_lease = 1});
+  const TimePoint start_time = simulation.get_time();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  std::ranges::for_each(simulation.get_clients(), &Process::cut_power);
+  // A clock step shifts the statements, so that one is signed 250 ms before the expiry.
+  simulation.run_for(250ms);
+  for (Process* replica : simulation.get_replicas()) {
+    replica->set_clock_skew(1s);
+  }
+  check_leases_end(simulation, simulation.get_subscriber(0), simulation.get_clients());
+  EXPECT_GE(simulation.get_time() - start_time, sequencer::kLeaseDuration);
+  EXPECT_THAT(simulation.get_history().get_violations(), IsEmpty());
 }
 
 TEST(SharedLeaseScenario, LastsAlthoughALiarHidesTheEndOfAllOlderSessions) {
