@@ -61,7 +61,9 @@ void SubscriberProcess::on_round_end() {
 void SubscriberProcess::record_delivery(const DeliveredOrder& order) {
   next_slot_ = order.slot + 1;
   environment_.history.record_delivery(stream_index_, order);
-  environment_.history.get_sessions().record_order(select_session_stream(), order);
+  if (has_session_events_) {
+    environment_.history.get_sessions().record_order(select_session_stream(), order);
+  }
 }
 
 SessionStream& SubscriberProcess::select_session_stream() {
