@@ -93,6 +93,10 @@ void Election::collect_metrics(Metrics& metrics) const {
 }
 
 void Election::count_leader_change(uint64_t term) {
+  // The resignation and the new term can arrive between two calls of update_suspicions.
+  if (context_.links.has_resigned(context_.config.get_leader(*term_))) {
+    set_suspicion(Suspicion::kTransfer, true);
+  }
   const size_t cause = std::countr_zero(suspicions_.to_ulong());
   ++(suspicions_.any() ? leader_change_counts_[cause] : joined_term_count_);
   context_.host.write_log(

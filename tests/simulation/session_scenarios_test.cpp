@@ -145,6 +145,19 @@ TEST_F(SessionScenario, CleanShutdownTransfersLeadershipWithoutATimeout) {
             simulation.get_config().tuning.leader_timeout / 2);
 }
 
+TEST_F(SessionScenario, FollowerThatReadsTheResignationWithTheNewTermCountsATransfer) {
+  ReplicaProcess& leader = simulation.get_leader();
+  ReplicaProcess& follower = simulation.get_replica((leader.get_index() + 4) % 5);
+  follower.pause();
+  leader.get_core().begin_shutdown();
+  leader.request_round();
+  ASSERT_TRUE(simulation.run_until([&] { return leader.get_core().is_shutdown_complete(); }));
+  simulation.run_for(5ms);
+  follower.resume();
+  simulation.run_for(10ms);
+  EXPECT_EQ(follower.get_metric("leader_changes_total", "transfer"), 1U);
+}
+
 TEST(OverloadScenario, BacklogCausesTimeoutsButNoLeaderChange) {
   SimulationOptions options;
   options.cluster.client_count = 21;
