@@ -70,7 +70,8 @@ class FuzzedCluster {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace fenceline::simulation;
-  static std::unique_ptr<FuzzedCluster> cluster;
+  // Never destroyed: a simulation uses thread-local state, which exit() destroys before statics.
+  static auto& cluster = *new std::unique_ptr<FuzzedCluster>;
   static size_t input_count = 0;
   if (input_count++ % kInputsPerCluster == 0) {
     cluster = std::make_unique<FuzzedCluster>();
