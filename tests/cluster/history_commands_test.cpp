@@ -159,7 +159,7 @@ TEST_F(HistoryCommandsTest, VerifyDetectsADiskFromAnAbandonedHistory) {
   const harness::CommandResult result =
       require_value(get_cluster().run_cli({"verify", "--offline"}));
   EXPECT_EQ(result.exit_code, 1);
-  EXPECT_THAT(result.output, HasSubstr("differs from the one on memory-"));
+  EXPECT_THAT(result.output, HasSubstr("memory-0: failed: it is in history generation 0"));
 }
 
 TEST_F(HistoryCommandsTest, InspectReadsStoppedNodesWithoutChangingThem) {
