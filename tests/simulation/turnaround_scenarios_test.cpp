@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using faulty::Behavior;
-using faulty::decode_frame;
 using testing::IsEmpty;
 
 // Votes against the leader, and tries to make a correct replica join it. It floods the leader with

@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 using sequencer::Submission;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using testing::SizeIs;
 
 class AcknowledgmentTest : public ClientTest {
  protected:

@@ -3,8 +3,6 @@
 namespace fenceline::memory {
 namespace {
 
-using testing::HasSubstr;
-
 using PermissionsTest = MemoryFixture;
 
 TEST_F(PermissionsTest, TermRisesToTheThirdHighestRequestAndNeverFalls) {
