@@ -24,12 +24,12 @@ struct EchoFrame {
 class EchoClient final : public wire::Endpoint {
  public:
   EchoClient(net::EventLoop& loop, net::Dialer& dialer, const config::ClusterConfig& config,
-             const crypto::PrivateKey& key, uint32_t kServerCount,
+             const crypto::PrivateKey& key, uint32_t server_count,
              std::function<void(const OrderOutcome&)> on_outcome)
       : host_(loop, dialer, key, {config.id, net::LinkClass::kClient}),
         on_outcome_(std::move(on_outcome)),
-        missing_link_count_(kServerCount) {
-    for (uint32_t index = 0; index < kServerCount; ++index) {
+        missing_link_count_(server_count) {
+    for (uint32_t index = 0; index < server_count; ++index) {
       const config::NodeConfig& server = config.replicas[index];
       host_.connect({Role::kReplica, index}, server.get_client_address(), server.key);
     }
