@@ -44,7 +44,7 @@ void Dialer::add_request(DialRequest request) {
   Destination& destination = destinations_[to_string(address)];
   // A host can replace its request any number of times during one lookup.
   std::erase_if(destination.unresolved_requests,
-                [](const DialRequest& earlier) { return earlier.callback.expired(); });
+                [](const DialRequest& earlier) { return earlier.receiver.expired(); });
   destination.unresolved_requests.push_back(std::move(request));
   if (parse_address(address)) {
     finish_lookup(destination, address.host);
@@ -71,7 +71,7 @@ void Dialer::finish_lookup(Destination& destination, const Result<std::string>& 
 void Dialer::start_waiting_requests(Destination& destination) {
   while (!destination.waiting_requests.empty() &&
          destination.handshakes.size() < kMaxHandshakesPerAddress) {
-    if (!destination.waiting_requests.front().callback.expired()) {
+    if (!destination.waiting_requests.front().receiver.expired()) {
       start_handshake(destination, destination.waiting_requests.front());
     }
     destination.waiting_requests.pop_front();
@@ -96,9 +96,12 @@ void Dialer::start_handshake(Destination& destination, const DialRequest& reques
 }
 
 void Dialer::complete_request(const DialRequest& request, Result<AuthenticatedStream> result) {
-  results_.post([weak_callback = request.callback, result = std::move(result)]() mutable {
-    if (const std::shared_ptr<DialCallback> callback = weak_callback.lock()) {
-      (*callback)(std::move(result));
+  if (const std::shared_ptr<DialReceiver> receiver = request.receiver.lock()) {
+    receiver->result = std::move(result);
+  }
+  results_.post([weak_receiver = request.receiver] {
+    if (const std::shared_ptr<DialReceiver> receiver = weak_receiver.lock()) {
+      receiver->callback(std::move(receiver->result));
     }
   });
 }

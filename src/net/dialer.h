@@ -17,13 +17,24 @@ namespace fenceline::net {
 
 using DialCallback = std::function<void(Result<AuthenticatedStream>)>;
 
+// Serves one request at a time. It owns the result until the callback runs, so its destruction
+// closes the connection even if the loop never runs again. The dialer's thread can be its last
+// owner.
+struct DialReceiver {
+  explicit DialReceiver(DialCallback callback) : callback(std::move(callback)) {}
+
+  // Runs on the loop, once per request.
+  DialCallback callback;
+  Result<AuthenticatedStream> result;
+};
+
 struct DialRequest {
   wire::Address address;
   crypto::PublicKey pinned_key{};
   LinkClass link_class = LinkClass::kNode;
   std::shared_ptr<TlsIdentity> identity;
-  // Runs once on the loop. Destroying the callback cancels the request.
-  std::weak_ptr<DialCallback> callback;
+  // Destroying the receiver cancels the request.
+  std::weak_ptr<DialReceiver> receiver;
 };
 
 class Dialer : Immovable {

@@ -17,13 +17,13 @@ constexpr Duration get_min_delay(LinkClass link_class) {
 Redialer::Redialer(EventLoop& loop, Dialer& dialer, DialRequest request, DialCallback callback)
     : loop_(loop),
       request_(std::move(request)),
-      callback_(std::make_shared<DialCallback>(
+      receiver_(std::make_shared<DialReceiver>(
           [this, callback = std::move(callback)](Result<AuthenticatedStream> result) {
             record_attempt(result && result->stream);
             callback(std::move(result));
           })),
       redial_timer_(loop, [this, &dialer] { start_attempt(dialer); }) {
-  request_.callback = callback_;
+  request_.receiver = receiver_;
   start_attempt(dialer);
 }
 

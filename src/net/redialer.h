@@ -24,7 +24,7 @@ class Redialer : Immovable {
 
   EventLoop& loop_;
   DialRequest request_;
-  std::shared_ptr<DialCallback> callback_;
+  std::shared_ptr<DialReceiver> receiver_;
   Timer redial_timer_;
   // Counts from attempt_time_, so that an attempt that timed out is repeated at once.
   Duration next_delay_{0};

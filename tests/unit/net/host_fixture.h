@@ -117,9 +117,9 @@ class HostTest : public testing::Test {
   }
   Result<AuthenticatedStream> dial_stream(DialRequest request) {
     std::deque<Result<AuthenticatedStream>> results;
-    const auto callback = std::make_shared<DialCallback>(
+    const auto receiver = std::make_shared<DialReceiver>(
         [&](Result<AuthenticatedStream> result) { results.push_back(std::move(result)); });
-    request.callback = callback;
+    request.receiver = receiver;
     dialer->dial(std::move(request));
     EXPECT_TRUE(run_until([&] { return !results.empty(); }));
     return std::move(results.at(0));
