@@ -137,10 +137,14 @@ TEST_F(LyingClientScenario, ClientThatNeverReadsIsDisconnected) {
   liar.peer.stop_reading();
   const auto count_links = [&] { return simulation.get_leader().get_metric("client_links"); };
   const uint64_t link_count = count_links();
+  ASSERT_EQ(liar.peer.get_lost_link_count(), 0U);
+  // The liar can redial between two samples of client_links.
   EXPECT_TRUE(simulation.wait_until([&] {
     liar.submit_run(1, 60);
-    return count_links() < link_count;
+    return liar.peer.get_lost_link_count() > 0;
   }));
+  simulation.run_for(20ms);
+  EXPECT_LE(count_links(), link_count);
   expect_others_unharmed();
 }
 
