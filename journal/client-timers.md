@@ -44,3 +44,13 @@ after 0.5 s. Five copies of its own full window take 10 ms to send, and the foll
 with no allowance. An allowance for the bytes decided meanwhile would let a lying leader pad the log and delay everyone by
 87 ms. The remaining option is a window that the leader sizes by its queueing delay. It needs measurements on noisy
 machines, where jitter could shrink it below the peak rate.
+
+## An outage set the retransmission delay
+
+In a random run with 30% datagram loss, an order waited 5.9 s after the last fault. A move had waited 0.7 s for a leader,
+which made the next delay 1.85 s, and three lost datagrams in a row each cost that or an ingress timeout.
+
+| Option | Result |
+|---|---|
+| Let the estimate at most double with each sample | Not built. After an outage, a burst of acknowledgments gives many equal samples |
+| Limit the first delay to half of `ingress_timeout` | Chosen: `DatagramScenario.LossAfterAnOutageIsRepairedBeforeTheIngressTimeout`. A client that hears nothing for 250 to 500 ms now resends one run, even if none was lost |

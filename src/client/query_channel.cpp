@@ -148,8 +148,7 @@ void QueryChannel::finish_request(Requests::iterator position,
   activate_requests();
   if (result) {
     ++context_.counters.answered_queries;
-    latency_ = std::min(request.timer.measure_latency(request.start_time, context_.host.get_time()),
-                        selector_.get_timer().get_timeout());
+    latency_ = request.timer.measure_latency(request.start_time, context_.host.get_time());
     selector_.get_timer().record_completion();
   }
   request.callback(result);

@@ -51,5 +51,22 @@ TEST_F(DatagramScenario, StreamRepairsTheLossOfAllDatagrams) {
   EXPECT_GT(count_retransmissions(), 0U);
 }
 
+TEST_F(DatagramScenario, LossAfterAnOutageIsRepairedBeforeTheIngressTimeout) {
+  wait_for_placement(simulation);
+  ClientProcess& client = simulation.get_client(0);
+  std::ranges::for_each(simulation.get_memory_nodes(), &Process::pause);
+  client.submit_orders(1);
+  simulation.run_for(350ms);
+  simulation.heal();
+  simulation.end_outage();
+  ASSERT_TRUE(simulation.wait_until_ready());
+
+  simulation.get_network().get_options().datagrams = DatagramOptions{.loss_percent = 100};
+  client.submit_orders(1);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 0U);
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace fenceline::simulation
