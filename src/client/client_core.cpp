@@ -121,8 +121,7 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
                           if (body.request_id == kProbeRequestId) {
                             selector_.on_probe_reply(sender, body);
                           } else {
-                            selector_.get_timer().record_reply(sender);
-                            queries_.on_reply(sender, body);
+                            handle_query_reply(sender, body);
                           }
                         },
                         [&](const sequencer::SessionEndHint& body) {
@@ -144,6 +143,14 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
                           links_.redial_replicas(replicas_.apply_replacements(body));
                         }},
              *message);
+}
+
+void ClientCore::handle_query_reply(ReplicaId sender, const sequencer::QueryReply& reply) {
+  // Replicas answer reads in an outage too, so an answer cannot show that an entry is merely late.
+  if (!session_ || !session_->is_awaiting_acknowledgment()) {
+    selector_.get_timer().record_reply(sender);
+  }
+  queries_.on_reply(sender, reply);
 }
 
 TimePoint ClientCore::get_oldest_request_time() const {

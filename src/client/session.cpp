@@ -310,7 +310,7 @@ TimePoint Session::poll() {
     const TimePoint renewal_time = lease_ ? renew_lease(*log_, *lease_, now) : kNoDeadline;
     append_time = std::min(renewal_time, append_entries(*log_, now));
   }
-  if (move_ ? move_->attestation.has_value() : !has_pending_entries()) {
+  if (!is_awaiting_acknowledgment()) {
     return append_time;
   }
   if (retransmission_timer_.take_expiry(context_, now)) {

@@ -57,6 +57,9 @@ class Session {
     return std::min(
         {orders_.get_acceptance_time(0), move_start_time_, renewal_start_time_, close_time_});
   }
+  [[nodiscard]] bool is_awaiting_acknowledgment() const {
+    return !end_cause_ && (move_ ? !move_->attestation : has_pending_entries());
+  }
   // Names the latest confirmed entry or move. Requires on_session_opened.
   [[nodiscard]] sequencer::EntryQuery make_last_entry_query() const {
     return {number_, last_confirmed_sequence_};

@@ -1,6 +1,7 @@
 // When a client leaves its ingress, and when it stays.
 #include <gmock/gmock.h>
 
+#include "simulation/ingress_scenario.h"
 #include "simulation/promises.h"
 #include "simulation/scripted_ingress.h"
 
@@ -193,6 +194,26 @@ TEST(SingleIngressScenario, ClientRecoversALostAcknowledgmentFromTheLastReplica)
   }
   check_waits(simulation, 3s);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(IngressTimeoutScenario, ReadsAnsweredInAnOutageDoNotRaiseTheTimeout) {
+  Simulation simulation(make_spread_options());
+  wait_for_placement(simulation);
+  ClientProcess& client = simulation.get_client(0);
+  client.submit_orders(1);
+  ASSERT_TRUE(simulation.wait_until_ready());
+
+  std::ranges::for_each(simulation.get_memory_nodes(), &Process::pause);
+  client.submit_orders(1);
+  for (size_t step = 0; step < 100; ++step) {
+    client.read_slot(1);
+    simulation.run_for(100ms);
+  }
+  EXPECT_GE(client.get_metric("answered_queries_total"), 100U);
+  EXPECT_GE(client.get_metric("ingress_timeouts_total"), 19U);
+  simulation.heal();
+  simulation.end_outage();
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
 }
 
 }  // namespace
