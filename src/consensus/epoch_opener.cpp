@@ -115,7 +115,11 @@ void EpochOpener::request_signatures(const RecoveryPlan& plan) {
     signer_.emplace(context_, epoch_, plan, &tail_);
   }
   if (context_.get_quorums().witness > 1) {
-    context_.links.send_to_all(CertifyRequest{epoch_, static_cast<uint16_t>(read_set_.to_ulong())});
+    const CertifyRequest request{epoch_, static_cast<uint16_t>(read_set_.to_ulong())};
+    context_.links.send_to_all(request);
+    if (attempt_count_ > 0) {
+      context_.links.send_on_incoming_links(request);
+    }
   }
 }
 

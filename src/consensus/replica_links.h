@@ -33,6 +33,16 @@ class ReplicaLinks {
       }
     }
   }
+  // After a replica's host reboots, the link to it stays half-open until the transport notices,
+  // while the link that it has dialed already works.
+  template <typename Message>
+  void send_on_incoming_links(const Message& message) const {
+    for (const auto& [link, peer] : peers_) {
+      if (peer.principal.role == Role::kReplica && link != outgoing_links_[peer.principal.index]) {
+        memory_.get_host().send(link, message);
+      }
+    }
+  }
 
   void set_resigned(ReplicaId replica) { resigned_.set(replica.value); }
   [[nodiscard]] bool has_resigned(ReplicaId replica) const { return resigned_[replica.value]; }

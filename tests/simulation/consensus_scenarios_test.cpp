@@ -469,5 +469,19 @@ TEST_F(ConsensusScenario, ReplacedReplicaKeyIsLockedOutAndOldCertificatesStillVe
   EXPECT_EQ(sum_replica_metric("lies_detected_total", "bad_certificate"), 0);
 }
 
+TEST(HalfOpenLinkScenario, LeaderGetsTheSignatureOfARebootedWitness) {
+  Simulation simulation({.network = {.dead_link_timeout = 3s}});
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.run_for(500ms);
+  simulation.get_replica(4).cut_power();
+  simulation.get_replica(4).start();
+  simulation.run_for(200ms);
+  std::ranges::for_each(simulation.get_replicas({0, 3}), &Process::crash);
+  EXPECT_TRUE(simulation.wait_until(
+      [&] { return simulation.get_replica(1).get_metric("openings_total") > 0; }));
+  EXPECT_EQ(simulation.get_epoch().term, 1U);
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace fenceline::simulation
