@@ -26,6 +26,7 @@ class RandomOperator {
 
   // Meanwhile the process with the old key may be closed.
   [[nodiscard]] bool is_replacing_client_key() const { return rekeyed_client_ != nullptr; }
+  [[nodiscard]] bool has_pending_change() const { return pending_change_.has_value(); }
   // As the operator's log records them.
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
     return completed_changes_;
