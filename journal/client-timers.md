@@ -54,3 +54,13 @@ which made the next delay 1.85 s, and three lost datagrams in a row each cost th
 |---|---|
 | Let the estimate at most double with each sample | Not built. After an outage, a burst of acknowledgments gives many equal samples |
 | Limit the first delay to half of `ingress_timeout` | Chosen: `DatagramScenario.LossAfterAnOutageIsRepairedBeforeTheIngressTimeout`. A client that hears nothing for 250 to 500 ms now resends one run, even if none was lost |
+
+## What counts as a late reply
+
+A timeout that an outage has raised makes each silent ingress cost seconds. One that never rises lets each move supersede the last.
+
+| Change | Result |
+|---|---|
+| An answer does not count while an entry or an older query is pending | Kept. Replicas answer reads of old slots in an outage too |
+| An ingress also acknowledges a move that the client has superseded there | Kept. With a timeout of 83 ms and slower commits, clients had no session after 10 s |
+| Count one new replier per timeout, since all reply together at the end of an outage | Dropped. The timeout of distant clients grew too slowly: a read waited 14 s |

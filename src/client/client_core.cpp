@@ -146,8 +146,9 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
 }
 
 void ClientCore::handle_query_reply(ReplicaId sender, const sequencer::QueryReply& reply) {
-  // Replicas answer reads in an outage too, so an answer cannot show that an entry is merely late.
-  if (!session_ || !session_->is_awaiting_acknowledgment()) {
+  // Some reads succeed in an outage, so an answer cannot show that another request is merely late.
+  if (!queries_.has_older_request(reply.request_id) &&
+      !(session_ && session_->is_awaiting_acknowledgment())) {
     selector_.get_timer().record_reply(sender);
   }
   queries_.on_reply(sender, reply);

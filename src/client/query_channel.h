@@ -56,6 +56,9 @@ class QueryChannel {
   [[nodiscard]] TimePoint get_oldest_request_time() const {
     return active_requests_.empty() ? kNoDeadline : active_requests_.begin()->second.start_time;
   }
+  [[nodiscard]] bool has_older_request(uint64_t request_id) const {
+    return !active_requests_.empty() && active_requests_.begin()->first < request_id;
+  }
 
  private:
   struct Request {

@@ -172,8 +172,12 @@ void Ingress::on_move(const EntryRecord& record) {
   assembler_.set_destination(record.client, {}, 0);
   for (const wire::LinkId link : clients_.get_links(record.client)) {
     const ClientLink& client_link = *clients_.find_link(link);
-    if (std::ranges::equal(record.payload, client_link.move)) {
+    // A superseded move is acknowledged too, or the client would never raise a short timeout.
+    if (client_link.session == record.entry.session) {
       assembler_.set_destination(record.client, link, client_link.excluded_replicas);
+    }
+    if (std::ranges::equal(record.payload, client_link.move)) {
+      break;
     }
   }
 }

@@ -216,5 +216,17 @@ TEST(IngressTimeoutScenario, ReadsAnsweredInAnOutageDoNotRaiseTheTimeout) {
   EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
 }
 
+TEST(IngressTimeoutScenario, SessionOpensAlthoughACommitOutlastsATimeoutAtEveryIngress) {
+  SimulationOptions options = make_spread_options();
+  options.cluster.tuning.ingress_timeout = 5ms;
+  Simulation simulation(options);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.get_network().set_extra_delay(simulation.get_memory_nodes(), simulation.get_replicas(),
+                                           40ms);
+  simulation.get_client(0).restart();
+  EXPECT_TRUE(simulation.wait_until_ready());
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace fenceline::simulation
