@@ -53,7 +53,8 @@ which made the next delay 1.85 s, and three lost datagrams in a row each cost th
 | Option | Result |
 |---|---|
 | Let the estimate at most double with each sample | Not built. After an outage, a burst of acknowledgments gives many equal samples |
-| Limit the first delay to half of `ingress_timeout` | Chosen: `DatagramScenario.LossAfterAnOutageIsRepairedBeforeTheIngressTimeout`. A client that hears nothing for 250 to 500 ms now resends one run, even if none was lost |
+| Limit every first delay to half of `ingress_timeout` | Dropped. A repeated query is forwarded again, and a distant read waited 13 s |
+| Limit it only for entries and moves | Chosen: `DatagramScenario.LossAfterAnOutageIsRepairedBeforeTheIngressTimeout`. A client that hears nothing for 250 to 500 ms now resends one run, even if none was lost |
 
 ## What counts as a late reply
 

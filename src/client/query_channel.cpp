@@ -148,7 +148,8 @@ void QueryChannel::finish_request(Requests::iterator position,
   activate_requests();
   if (result) {
     ++context_.counters.answered_queries;
-    latency_ = request.timer.measure_latency(request.start_time, context_.host.get_time());
+    latency_ = std::min(request.timer.measure_latency(request.start_time, context_.host.get_time()),
+                        selector_.get_timer().get_timeout());
     selector_.get_timer().record_completion();
   }
   request.callback(result);

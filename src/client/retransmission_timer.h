@@ -9,10 +9,8 @@ namespace fenceline::client {
 class RetransmissionTimer {
  public:
   // `latency` is that of a recent request. The minimum allows three attempts at each ingress.
-  // The maximum allows two, even if `latency` includes an outage.
   void start_timer(const ClientContext& context, TimePoint now, Duration latency) {
-    const Duration timeout = context.config.tuning.ingress_timeout;
-    delay_ = std::clamp(2 * latency, timeout / 10, timeout / 2);
+    delay_ = std::max(context.config.tuning.ingress_timeout / 10, 2 * latency);
     // Every acknowledgment restarts the timer, so this jitter must not cost a random number.
     deadline_ = now + delay_ + delay_ * (context.id.value % 64) / 64;
   }

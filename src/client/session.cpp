@@ -16,6 +16,11 @@ Error make_lost_evidence_error() {
           "orders in a backup, and connect again"};
 }
 
+// Even if `latency` includes an outage, a lost entry is resent before the ingress timeout.
+Duration limit_latency(const ClientContext& context, Duration latency) {
+  return std::min(latency, context.config.tuning.ingress_timeout / 4);
+}
+
 }  // namespace
 
 Error make_session_closed_error() {
@@ -224,14 +229,16 @@ void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgmen
     }
     entry->confirmation = Confirmation{acknowledgment.last_slot, acknowledgment.path};
     if (!move_ && acknowledgment.sequence == log_->get_first_sequence()) {
-      latency_ = retransmission_timer_.measure_latency(entry->append_time, now);
+      latency_ =
+          limit_latency(context_, retransmission_timer_.measure_latency(entry->append_time, now));
       retransmission_timer_.start_timer(context_, now, latency_);
     }
     commit_confirmed_entries();
   } else if (issuer_ && move_ && acknowledgment.move_number == move_->number &&
              !move_->attestation && verify_acknowledgment(sender, acknowledgment, move_->digest)) {
     move_->attestation = {acknowledgment.sequence, acknowledgment.last_slot, move_->digest};
-    latency_ = retransmission_timer_.measure_latency(move_->send_time, now);
+    latency_ =
+        limit_latency(context_, retransmission_timer_.measure_latency(move_->send_time, now));
     issuer_->confirm_move();
     queries_.record_assigned_slot(acknowledgment.last_slot);
     resolve_entries(acknowledgment.sequence);

@@ -216,14 +216,15 @@ TEST(IngressTimeoutScenario, ReadsAnsweredInAnOutageDoNotRaiseTheTimeout) {
   EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
 }
 
-TEST(IngressTimeoutScenario, SessionOpensAlthoughACommitOutlastsATimeoutAtEveryIngress) {
+TEST(IngressTimeoutScenario, OrderCommitsAlthoughACommitOutlastsATimeoutAtEveryIngress) {
   SimulationOptions options = make_spread_options();
   options.cluster.tuning.ingress_timeout = 5ms;
   Simulation simulation(options);
   ASSERT_TRUE(simulation.wait_until_ready());
   simulation.get_network().set_extra_delay(simulation.get_memory_nodes(), simulation.get_replicas(),
                                            40ms);
-  simulation.get_client(0).restart();
+  simulation.get_client(0).reconnect();
+  simulation.get_client(0).submit_orders(1);
   EXPECT_TRUE(simulation.wait_until_ready());
   EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
 }
