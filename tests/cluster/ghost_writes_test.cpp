@@ -35,6 +35,8 @@ class GhostWritesTest : public ClusterTest {
     config::Tuning tuning{.leader_timeout = 2s, .abort_timeout = 2s, .ingress_timeout = 60s};
     tuning.max_batch_entries = 1;
     tuning.max_batches_in_flight = kWriteCount;
+    // A client that is moving to the leader sends no orders until its move is decided.
+    tuning.leader_ingress_commit_time = {};
     start_cluster({.cluster = {.client_count = kClientCount, .tuning = tuning},
                    .proxy_scope = harness::ProxyScope::kNodePorts});
 
