@@ -80,7 +80,12 @@ TEST_P(FaultImpact, EveryOrderIsAcknowledgedWithinTheRecoveryTimeout) {
   const Fault& fault = GetParam();
   Duration max_latency{};
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    Simulation simulation({.seed = seed});
+    SimulationOptions options{.seed = seed};
+    // This lie drops the bundles of other ingresses, so those must have clients.
+    if (fault.name == "isolate_two_leaders") {
+      options.cluster.tuning.leader_ingress_commit_time = 0us;
+    }
+    Simulation simulation(options);
     simulation.run_for(200ms);
     simulation.start_load({.read_percent = 20});
     fault.inject(simulation);
