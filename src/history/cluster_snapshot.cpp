@@ -21,6 +21,27 @@ tl::unexpected<Error> make_absence_error() {
   return make_error(ErrorCode::kNotFound, "the node does not hold the registers");
 }
 
+// Nodes that may lack writes can be copies of one backup, whose undecided tail a later epoch has
+// replaced. So at most one of them counts towards a quorum.
+uint64_t count_decided_batches(const config::ClusterConfig& config, std::span<const NodeView> views,
+                               consensus::NodeSet lossy_nodes) {
+  std::vector<NodeView> voters(views.size());
+  for (size_t node = 0; node < views.size(); ++node) {
+    if (!lossy_nodes[node]) {
+      voters[node] = views[node];
+    }
+  }
+  consensus::Decision decision = consensus::find_decision(config, voters, {});
+  for (size_t node = 0; node < views.size(); ++node) {
+    if (lossy_nodes[node]) {
+      voters[node] = views[node];
+      decision = consensus::find_decision(config, voters, decision);
+      voters[node] = {};
+    }
+  }
+  return decision.position.batch_count;
+}
+
 }  // namespace
 
 Result<ClusterSnapshot> ClusterSnapshot::take(const SourceOptions& options) {
@@ -169,13 +190,13 @@ Result<> ClusterSnapshot::check_tail(LogView& log) {
 
 void ClusterSnapshot::choose_history() {
   consensus::Position end = consensus::find_decision(config_, views_, {}).position;
-  decided_batch_count_ = end.batch_count;
   consensus::NodeSet readable_nodes;
   consensus::NodeSet lossy_nodes;
   for (size_t node = 0; node < sources_.size(); ++node) {
     readable_nodes[node] = views_[node].is_active();
     lossy_nodes[node] = sources_[node] && sources_[node]->may_lack_writes;
   }
+  decided_batch_count_ = count_decided_batches(config_, views_, lossy_nodes);
   for (const consensus::RecoveryPlan& plan :
        consensus::list_recovery_plans(config_, views_, readable_nodes, consensus::kMaxEpoch)) {
     is_complete_ |= (plan.read_set & lossy_nodes).none();

@@ -132,6 +132,21 @@ TEST_F(GenerationScenario, BatchesThatEveryNodeLacksFailEarlierSubscribersAndKee
   EXPECT_THAT(check_promises(simulation_, {.first_retained_slot = first_slot}), IsEmpty());
 }
 
+TEST_F(GenerationScenario, CopiesOfOneBackupDoNotProveItsUndecidedTailShared) {
+  const uint64_t last_slot = get_known_slot();
+  for (Process* node : simulation_.get_memory_nodes({1, 2, 3, 4})) {
+    node->pause();
+  }
+  simulation_.start_load();
+  simulation_.run_for(50ms);
+  simulation_.stop_load();
+  backup_ = simulation_.get_memory_node(0).get_disk().take_snapshot();
+  restore_nodes(5);
+  const history::LossReport report = operator_.accept_loss().value().value();
+  EXPECT_GT(report.last_kept_slot, last_slot);
+  EXPECT_EQ(report.last_decided_slot, last_slot);
+}
+
 // The parameter is the number of frames that `accept-loss` sends before the stall.
 class StallScenario : public GenerationScenario, public testing::WithParamInterface<int> {};
 
