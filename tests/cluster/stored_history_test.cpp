@@ -120,9 +120,11 @@ TEST_F(StoredHistoryTest, TailStartsAtTheFirstSlotThatStatusReports) {
     wait_for_metric(node, "retention_slot", 1);
   }
   run_cli({"admin", "set-retention"});
-  const uint64_t first_slot =
-      nlohmann::json::parse(run_cli({"status", "--json"}).output)["first_slot"];
-  ASSERT_GT(first_slot, 1);
+  uint64_t first_slot = 0;
+  ASSERT_TRUE(harness::wait_until([&] {
+    first_slot = nlohmann::json::parse(run_cli({"status", "--json"}).output)["first_slot"];
+    return first_slot > 1;
+  }));
   const std::string stream =
       run_cli({"tail", "--from", std::to_string(first_slot), "--no-follow", "--json"}).output;
   EXPECT_EQ(nlohmann::json::parse(stream.substr(0, stream.find('\n')))["slot"], first_slot);
