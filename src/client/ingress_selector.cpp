@@ -147,6 +147,7 @@ void IngressSelector::enter_ingress(ReplicaId replica, bool is_hinted) {
   ingress_ = Ingress{replica, links_.find_link(replica).value_or(wire::LinkId{})};
   has_new_ingress_ = true;
   is_hint_unverified_ = is_hinted;
+  was_hinted_while_idle_ = is_hinted && is_idle_;
   sampler_.restart_window(now);
   median_latency_ = {};
   candidate_.reset();
@@ -237,7 +238,8 @@ std::optional<ReplicaId> IngressSelector::select_faster_replica(TimePoint now) c
 
 std::optional<ReplicaId> IngressSelector::select_hinted_replica(TimePoint now) const {
   // A move delays orders by round trips, which costs a distant client more than any hint gains.
-  if (!ingress_ || is_hint_unverified_ || (min_latency_ > kLatencyMargin && !is_idle_)) {
+  const bool is_distant = min_latency_ > kLatencyMargin;
+  if (!ingress_ || is_hint_unverified_ || (is_distant && !is_idle_ && !was_hinted_while_idle_)) {
     return std::nullopt;
   }
   const std::optional<ReplicaId> hint = hints_[ingress_->replica.value];

@@ -105,6 +105,9 @@ class IngressSelector {
   // Whether a hint led to the ingress, and its latency is still unknown. Following a further hint
   // would let two liars pass the client back and forth unmeasured.
   bool is_hint_unverified_ = false;
+  // An ingress that attracted idle clients must be able to shed them, although its overload makes
+  // them appear distant.
+  bool was_hinted_while_idle_ = false;
   sequencer::ReplicaMask storage_full_reporters_ = 0;
   // The ingresses that have failed since the last review.
   sequencer::ReplicaMask failed_replicas_ = 0;

@@ -80,16 +80,18 @@ class SessionObserver final : public Process {
   std::unique_ptr<client::SubscriberCore> core_;
 };
 
-SimulationOptions make_options(uint32_t client_count) {
+SimulationOptions make_options(uint32_t client_count, const config::Tuning& tuning) {
   SimulationOptions options{.cluster = {}};
   options.cluster.client_count = client_count;
+  options.cluster.tuning = tuning;
   return options;
 }
 
-// A ready cluster with the default tuning, whose nodes have kSmallMachineCosts.
+// A ready cluster whose nodes have kSmallMachineCosts.
 class SmallMachineCluster : public Simulation {
  public:
-  explicit SmallMachineCluster(uint32_t client_count) : Simulation(make_options(client_count)) {
+  explicit SmallMachineCluster(uint32_t client_count, const config::Tuning& tuning = {})
+      : Simulation(make_options(client_count, tuning)) {
     for (Process* node : get_nodes()) {
       node->set_machine_costs(kSmallMachineCosts);
     }
@@ -187,8 +189,21 @@ TEST(LivenessTargetAtScale, ThreeNodesOfEachKindReturnFromAPowerCut) {
   cluster.expect_bounded_waits(cluster.get_time());
 }
 
-TEST(LivenessTargetAtScale, PeakLoadChangesNoLeader) {
+// The idle leader has attracted all clients, and its machine can carry a third of their packets.
+TEST(LivenessTargetAtScale, PeakLoadOutOfSilenceChangesNoLeaderAndSettlesInTwoSeconds) {
   SmallMachineCluster cluster(2000);
+  cluster.start_load(kPeakLoad);
+  cluster.run_for(2s);
+  const size_t first_order_index = cluster.get_order_count();
+  cluster.run_for(300ms);
+  EXPECT_THAT(check_promises(cluster), testing::IsEmpty());
+  EXPECT_EQ(cluster.get_epoch().term, 0U);
+  EXPECT_LE(cluster.get_wait_ms(1.0, cluster.get_clients()), 1000);
+  EXPECT_LE(cluster.get_wait_ms(0.99, cluster.get_clients(), first_order_index), 50);
+}
+
+TEST(LivenessTargetAtScale, PeakLoadOnAllIngressesChangesNoLeader) {
+  SmallMachineCluster cluster(2000, {.leader_ingress_commit_time = {}});
   cluster.start_load(kPeakLoad);
   cluster.run_for(1500ms);
   EXPECT_THAT(check_promises(cluster), testing::IsEmpty());
