@@ -1,0 +1,54 @@
+# Placement, threads and bursts on one machine
+
+Unless stated, a figure is from one or two runs of 2 to 3 s at `peak` with memory durability, in µs.
+
+## Clients on the leader, or spread evenly
+
+| Placement | p50 | p99 | Server cores |
+|---|---|---|---|
+| On the leader, 5 I/O threads | 205 to 215 | 400 to 490 | 15 |
+| Spread | 355 to 390 | 640 | 19 |
+| Spread, 8 sleeping threads per replica | 1,100 | 5,000 to 22,000 | 17 |
+| Spread, 8 polling threads per replica, which exceeds the cores | | 11,000 to 432,000 | |
+| 0.1.0 | 305 | 745 to 860 | 16 |
+
+The spread adds a message delay. So the leader attracts the clients while its commits are fast, and a follower uses a
+quarter of the threads. Batch intervals of 50, 75 and 100 µs did not differ: a memory node is saturated by its six
+TCP sends per batch.
+
+Two mistakes on the way: standby handshakes after a client became ready disturbed the first second, and a storm of session
+openings passed for overload and spread the clients for 10 s.
+
+## Checkpoints
+
+Hashing a checkpoint in steps shortened the spikes but did not remove them. About every 0.9 s, latency reaches 2 to
+10 ms. With 15,000 clients a checkpoint has 5 MB and the spikes last 15 to 40 ms: p99 is 9,000 to 12,000, although the
+median window has 634. Staggering the memory nodes' requests for the state is untried.
+
+## Bursts
+
+`news_burst` and `few_clients_2m` have a worse p99 than in 0.1.0. My guess was that the ingress's submission interval
+rises too slowly. So a client was made to wait an eighth of its oldest order's age between partial entries.
+Three runs each, in ms:
+
+| p99 | With that rule | Without |
+|---|---|---|
+| `few_clients_2m` | 246, 180, 375 | 302, 151, 348 |
+| `news_burst` | 136, 126, 120 | 133, 125, 115 |
+
+It gained nothing, and in the simulator it caused a leader change, so it was dropped.
+
+The simulator shows the same transient when `peak` starts on an idle leader with a small machine. Over the first 0.7 s:
+
+| Variant | p99 (ms) |
+|---|---|
+| As built | 245 |
+| The rule above, with an eighth; with a half | 184; 169 |
+| Steps up to 8 times larger, and smoothing over 2 periods instead of 8 | 227 |
+| Both changes, with 32; 128; 512 hints per period | 172; 186; 189 |
+
+In every variant the interval stayed below 1 ms for the first 150 ms, while orders already waited. The queue is therefore
+in front of the core, where the commit time does not show it. A signal from the receive queue is the next design to try.
+
+The p99 also stayed at 107 ms after 2 s. Clients had followed the leader's hint while idle, but ignored its later
+hints, because they had never had an answer within 8 ms. Such a client now follows one more hint.
