@@ -50,5 +50,9 @@ The simulator shows the same transient when `peak` starts on an idle leader with
 In every variant the interval stayed below 1 ms for the first 150 ms, while orders already waited. The queue is therefore
 in front of the core, where the commit time does not show it. A signal from the receive queue is the next design to try.
 
-The p99 also stayed at 107 ms after 2 s. Clients had followed the leader's hint while idle, but ignored its later
-hints, because they had never had an answer within 8 ms. Such a client now follows one more hint.
+The p99 was still 107 ms after 2 s. By the code, a client that had followed the leader's hint while idle ignored its later
+hints unless it had once had an answer within 8 ms. Such a client now follows one more hint, and the p99 falls to about 20 ms
+after 2.4 s. The code without this change was not run for that long.
+
+In a profile of `few_clients_2m`, the kernel dropped no datagram. The largest cost was its zeroing of fresh pages in the
+nodes, at 4% of the machine. Throughput halves from 0.1 to 0.5 s, and the clients leave the leader.

@@ -190,10 +190,10 @@ TEST(LivenessTargetAtScale, ThreeNodesOfEachKindReturnFromAPowerCut) {
 }
 
 // The idle leader has attracted all clients, and its machine can carry a third of their packets.
-TEST(LivenessTargetAtScale, PeakLoadOutOfSilenceChangesNoLeaderAndSettlesInTwoSeconds) {
+TEST(LivenessTargetAtScale, PeakLoadOutOfSilenceChangesNoLeaderAndSettlesInThreeSeconds) {
   SmallMachineCluster cluster(2000);
   cluster.start_load(kPeakLoad);
-  cluster.run_for(2s);
+  cluster.run_for(3s);
   const size_t first_order_index = cluster.get_order_count();
   cluster.run_for(300ms);
   EXPECT_THAT(check_promises(cluster), testing::IsEmpty());

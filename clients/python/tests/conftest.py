@@ -21,7 +21,7 @@ def create_cluster(directory: Path) -> Iterator[Path]:
     finally:
         runtime_pattern = f"fenceline-{config['cluster_id']}-*"
         for path in [directory, *Path(config["runtime_directory"]).glob(runtime_pattern)]:
-            shutil.rmtree(path)
+            shutil.rmtree(path, ignore_errors=True)
 
 
 @pytest.fixture(scope="session")
