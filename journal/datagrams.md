@@ -7,7 +7,7 @@ lets `recvmmsg` and `sendmmsg` serve many clients per call.
 
 ## Measurement
 
-Three alternating runs of `7d18316` and `6976987` at `peak` with memory durability, clients spread evenly, and one I/O thread
+Three alternating runs of `7d18316` and a draft at `peak` with memory durability, clients spread evenly, and one I/O thread
 per replica. The gain includes that of [the record layer](record-layer.md); datagrams were not measured alone.
 
 | | p99 of each run (ms) |

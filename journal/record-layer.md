@@ -13,7 +13,7 @@ OpenSSL as the peer.
 
 ## Measurement
 
-Three alternating runs of `7d18316` and `6976987`, with 2,000 clients at 300,000 orders/s. The second commit also has
+Three alternating runs of `7d18316` and a draft, with 2,000 clients at 300,000 orders/s. The draft also has
 [datagrams](datagrams.md), but the echo target uses only TCP, so it isolates the records.
 
 | Echo | p99 of each run (µs) |
