@@ -54,7 +54,6 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
                                                          Principal self,
                                                          const crypto::PrivateKey& key,
                                                          const std::string& listen_host) {
-  const bool is_replica = self.role == Role::kReplica;
   const config::NodeConfig& node = config.get_node(self);
   if (node.key != key.get_public_key()) {
     return make_error(ErrorCode::kUnauthorized,
@@ -62,14 +61,21 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
                       "key file and cluster.toml to this host",
                       to_string(self));
   }
-  FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(
-      kBaseDescriptorCount + (is_replica ? config.initial_client_keys.size() : 0)));
+  FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kBaseDescriptorCount));
   auto loop = net::EventLoop::create({.busy_poll = config.tuning.busy_poll});
   FENCELINE_RETURN_IF_ERROR(loop);
   auto dialer = net::Dialer::create(**loop);
   FENCELINE_RETURN_IF_ERROR(dialer);
   std::unique_ptr<NodeRuntime> runtime(
       new NodeRuntime(std::move(*loop), std::move(*dialer), config, self, key));
+  // Clients that share links, as a gateway's accounts do, need no descriptor of their own.
+  const size_t client_count = self.role == Role::kReplica ? config.initial_client_keys.size() : 0;
+  if (const Result<> result = net::raise_descriptor_limit(kBaseDescriptorCount + client_count);
+      !result) {
+    runtime->log_.write(wire::LogLevel::kWarning,
+                        fmt::format("unless some of the {} clients share links, {}", client_count,
+                                    result.error().message));
+  }
   const Result<std::string> numeric_host = runtime->resolve_listen_host(node.host, listen_host);
   FENCELINE_RETURN_IF_ERROR(numeric_host);
   FENCELINE_RETURN_IF_ERROR(runtime->open_ports(*numeric_host, node, config.tuning));

@@ -1,4 +1,5 @@
 // The contracts of `submit`, `tail`, `read` and `status`, and the errors of common mistakes.
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
@@ -147,6 +148,22 @@ TEST_F(CommandTest, CrashOnlyClusterTradesOnOneReplicaAndThreeMemoryNodes) {
   get_cluster().kill_nodes({find_leader(), find_follower(1), find_follower(2), find_follower(3),
                             make_memory_node(1), make_memory_node(2)});
   EXPECT_EQ(submit_lines(0, "after\n"), "{\"line\": 1, \"slot\": 2}\n");
+}
+
+TEST_F(CommandTest, ReplicaRunsWithFewerDescriptorsThanClients) {
+  start_cluster();
+  const Principal node = harness::make_replica(0);
+  get_cluster().kill_nodes({node});
+  const std::filesystem::path log_path = get_cluster().get_directory() / "limited.log";
+  const harness::Process replica = require_value(harness::Process::start(
+      {.arguments = {"prlimit", "--nofile=128", harness::get_program_path("fenceline"), "replica",
+                     "--cluster", get_cluster().get_directory(), "--id", "0"},
+       .error_path = log_path}));
+  ASSERT_TRUE(harness::wait_until([&] {
+    return read_status().at("replicas").at(0).at("state") != "down" &&
+           absl::StrContains(harness::read_file_or_empty(log_path), "share links");
+  }));
+  EXPECT_THAT(harness::read_file_or_empty(log_path), HasSubstr("ulimit"));
 }
 
 TEST_F(CommandTest, CommonMistakesNameTheirCauseAndRemedy) {
