@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fenceline/subscriber_types.h"
 #include "record_checker.h"
 #include "verdict.h"
 
@@ -26,24 +27,44 @@ Event make_event(Kind kind, int64_t order_number = 0, int64_t slot = 0, int64_t 
           .time_ms = time_ms};
 }
 
-// Checks `events` after a prefix in which order 1 is complete at slot 1 and order 2 is pending.
-Summary summarize_events(const Events& events) {
+Event make_close(SessionCloseCause cause, int64_t next_slot = 2, int64_t time_ms = 0) {
+  return {.kind = Kind::kSessionClosed,
+          .order_number = 1,
+          .slot = next_slot,
+          .time_ms = time_ms,
+          .detail = static_cast<int64_t>(cause)};
+}
+
+Event make_feed_message(int64_t slot, int64_t time_ms = 0) {
+  Event event = make_event(Kind::kFeedMessage, 1, slot, time_ms);
+  event.detail = slot;
+  return event;
+}
+
+const Event kFirstOpening = {Kind::kSessionOpened, 0, 1, 1};
+
+Summary summarize_parts(const std::vector<Events>& parts) {
   RecordChecker checker;
-  for (const Events& part : {Events{{Kind::kSubscribed, kSubscriberId},
-                                    {Kind::kConnecting},
-                                    {Kind::kReady},
-                                    {Kind::kSessionOpened},
-                                    make_event(Kind::kSubmitted, 1),
-                                    make_event(Kind::kCommitted, 1, 1),
-                                    make_event(Kind::kDelivered, 1, 1),
-                                    make_event(Kind::kSubmitted, 2)},
-                             events, Events{{Kind::kRecordingFinished}}}) {
+  for (const Events& part : parts) {
     for (const Event& event : part) {
       checker.check_event(event);
     }
   }
+  checker.check_event({Kind::kRecordingFinished});
   return nlohmann::json(checker.finish_summary()).get<Summary>();
 }
+
+// Order 1 is complete at slot 1, and order 2 is pending.
+const Events kPrefix = {{Kind::kSubscribed, kSubscriberId},
+                        {Kind::kConnecting},
+                        {Kind::kReady},
+                        kFirstOpening,
+                        make_event(Kind::kSubmitted, 1),
+                        make_event(Kind::kCommitted, 1, 1),
+                        make_event(Kind::kDelivered, 1, 1),
+                        make_event(Kind::kSubmitted, 2)};
+
+Summary summarize_events(const Events& events) { return summarize_parts({kPrefix, events}); }
 
 // The default `nodes` make it an outage.
 Fault make_fault(int64_t start_ms, int64_t end_ms,
@@ -61,6 +82,9 @@ const Event kDelivery = make_event(Kind::kDelivered, 2, 2);
 const Event kRefusal = make_event(Kind::kRefused, 2);
 const Event kRead = {Kind::kReadIssued};
 const Event kRestart = {Kind::kConnecting};
+const Event kRequestedClose = make_close(SessionCloseCause::kClosedByClient);
+const Event kStop = make_event(Kind::kStopped, 0, 1);
+const Event kRestore = {Kind::kHistoryChanged, kSubscriberId};
 const Event kHistoryRequest = {Kind::kHistoryRequested};
 const Event kHistoryFailure = make_event(Kind::kHistoryFailed);
 
@@ -113,7 +137,8 @@ const std::vector<PlantedViolation> kPlantedViolations = {
      {kRefusal, kHistoryRequest, make_event(Kind::kHistoryReceived, 0, 0, 5001)}},
     {"P5",
      "StalledHistoryBeforeClose",
-     {kRefusal, kHistoryRequest, kHistoryFailure, make_event(Kind::kCloseCompleted, 0, 0, 5001)}},
+     {kRefusal, kHistoryRequest, kHistoryFailure, kRequestedClose,
+      make_event(Kind::kCloseCompleted, 0, 0, 5001)}},
     {"P5",
      "StalledHistoryBeforeRestart",
      {kRefusal, kHistoryRequest, make_event(Kind::kConnecting, 0, 0, 5001),
@@ -135,6 +160,7 @@ const std::vector<PlantedViolation> kPlantedViolations = {
      {kRefusal,
       kHistoryRequest,
       kHistoryFailure,
+      kRequestedClose,
       {.kind = Kind::kCloseCompleted, .payload_hash = 1}}},
     {"P5", "UnexpectedError", {kRefusal, {Kind::kUnexpectedError}}},
     {"P6", "DuplicateDelivery", {kCommit, kDelivery, make_event(Kind::kDelivered, 2, 3)}},
@@ -144,7 +170,9 @@ const std::vector<PlantedViolation> kPlantedViolations = {
      {make_event(Kind::kSubmitted, 3), make_event(Kind::kDelivered, 3, 2),
       make_event(Kind::kDelivered, 2, 3), kRestart, make_event(Kind::kReady, 3)}},
     {"P6", "DeliveryAfterRefusal", {kRefusal, kDelivery}},
-    {"P6", "DeliveryOutsideSession", {{Kind::kSessionClosed}, kCommit, kDelivery}},
+    {"P6",
+     "DeliveryOutsideSession",
+     {make_close(SessionCloseCause::kSuperseded), kCommit, kDelivery}},
     {"P6", "ResumptionBelowDelivery", {kDelivery, kRestart, make_event(Kind::kReady, 1)}},
     {"P6",
      "IncompleteHistory",
@@ -157,11 +185,48 @@ const std::vector<PlantedViolation> kPlantedViolations = {
     {"P7",
      "OrderOfUnusedClient",
      {kRefusal,
-      {Kind::kSessionOpened, 9},
+      {Kind::kSessionOpened, 9, 1, 2},
       {.kind = Kind::kDelivered, .client_id = 9, .order_number = 1, .slot = 2}}},
     {"P7",
      "ReadOfAnotherClientsOrder",
      {kRefusal, {Kind::kReadIssued, 9}, make_event(Kind::kSlotRead, 1, 1)}},
+    {"P7", "HistoryBeforeAnyLoad", {kRefusal, {Kind::kLoadStarted}}},
+    {"P5",
+     "LateOrderBeforeStop",
+     {make_event(Kind::kStopped, 0, 1, 5001), make_close(SessionCloseCause::kLeaseExpired)}},
+    {"sessions",
+     "OpeningWithoutClose",
+     {kRestart, make_event(Kind::kReady, 1), {Kind::kSessionOpened, 0, 2, 2}}},
+    {"sessions",
+     "RepeatedClose",
+     {kRefusal, make_close(SessionCloseCause::kSuperseded),
+      make_close(SessionCloseCause::kSuperseded)}},
+    {"sessions",
+     "CloseAtAnotherPosition",
+     {kRefusal, make_close(SessionCloseCause::kSuperseded, 3)}},
+    {"sessions",
+     "MoveShownAsClose",
+     {kRefusal, make_close(SessionCloseCause::kSuperseded), {Kind::kSessionOpened, 0, 2, 2}}},
+    {"sessions", "MissingClose", {kRefusal, {Kind::kCloseCompleted}}},
+    {"sessions",
+     "WrongCause",
+     {kRefusal, {Kind::kCloseCompleted}, make_close(SessionCloseCause::kLeaseExpired)}},
+    {"sessions", "InventedGeneration", {kRefusal, make_close(SessionCloseCause::kNewGeneration)}},
+    {"leases", "DeadSessionStaysOpen", {kStop}},
+    {"leases", "LateExpiry", {kStop, make_close(SessionCloseCause::kLeaseExpired, 2, 15001)}},
+    {"leases", "LiveSessionExpires", {kRefusal, {Kind::kLeaseLost}}},
+    {"time",
+     "TimestampAhead",
+     {kRefusal, {.kind = Kind::kDelivered, .slot = 2, .timestamp_ns = 2'501'000'000}}},
+    {"time",
+     "TimestampBehind",
+     {kRefusal, make_event(Kind::kSubmitted, 3, 0, 5501), make_event(Kind::kDelivered, 3, 2, 5501),
+      make_event(Kind::kCommitted, 3, 2, 5501)}},
+    {"keys", "ValidKeyRefused", {kRefusal, {Kind::kKeyRefused}}},
+    {"keys", "InventedRevocation", {kRefusal, make_close(SessionCloseCause::kRevoked)}},
+    {"keys", "ReplacedKeyOpensSession", {kRefusal, {Kind::kOldKeyAccepted}}},
+    {"restore", "InventedRestore", {kRestore}},
+    {"restore", "OnlyClientsSeeRestore", {kRefusal, {Kind::kHistoryChanged}}},
 };
 
 class BlackBoxViolationTest : public testing::TestWithParam<PlantedViolation> {};
@@ -177,6 +242,14 @@ TEST(BlackBoxCheckerTest, AcceptsCorrectRuns) {
   EXPECT_THAT(find_violations({kCommit, kDelivery}), IsEmpty());
   EXPECT_THAT(find_violations({kDelivery, {Kind::kUnknown}, kCommit}), IsEmpty());
   EXPECT_THAT(find_violations({kRefusal, {.kind = Kind::kDelivered, .slot = 2}}), IsEmpty());
+  EXPECT_THAT(find_violations({kStop, make_close(SessionCloseCause::kLeaseExpired, 2, 15000)}),
+              IsEmpty());
+  EXPECT_THAT(find_violations({kRefusal,
+                               {Kind::kCloseCompleted},
+                               kRequestedClose,
+                               {Kind::kSubscribed, kSubscriberId},
+                               kRequestedClose}),
+              IsEmpty());
   EXPECT_THAT(find_violations({kRead, kRestart, make_event(Kind::kReady, 1)}), IsEmpty());
   EXPECT_THAT(find_violations({kRestart, make_event(Kind::kReady, 2), kDelivery}), IsEmpty());
   EXPECT_THAT(find_violations({kCommit, kRead, make_event(Kind::kSlotRead, 2, 2), kDelivery}),
@@ -185,16 +258,90 @@ TEST(BlackBoxCheckerTest, AcceptsCorrectRuns) {
 
 // Equivocation (P2) and a stale write into a decided slot (P3) look alike from outside.
 TEST(BlackBoxCheckerTest, ReportsReplayThatDiffersFromLiveStream) {
-  RecordChecker replay;
-  for (const Event& event : Events{{Kind::kSessionOpened},
-                                   make_event(Kind::kDelivered, 1, 1),
-                                   {.kind = Kind::kDelivered, .slot = 2},
-                                   {Kind::kRecordingFinished}}) {
-    replay.check_event(event);
+  const auto judge_replay = [](const Events& events) {
+    return judge_run(
+               {summarize_events({kCommit, kDelivery}),
+                summarize_parts({{kFirstOpening, make_event(Kind::kDelivered, 1, 1)}, events})},
+               {})
+        .violations.evidence;
+  };
+  EXPECT_THAT(judge_replay({kDelivery}), IsEmpty());
+  EXPECT_THAT(judge_replay({{.kind = Kind::kDelivered, .slot = 2}}), ElementsAre(Key("P2")));
+  EXPECT_THAT(
+      judge_replay(
+          {make_close(SessionCloseCause::kSuperseded), {Kind::kSessionOpened, 0, 2, 2}, kDelivery}),
+      ElementsAre(Key("P2")));
+}
+
+TEST(BlackBoxCheckerTest, ComparesTheFeedWithTheStream) {
+  const auto judge_feed = [](const Events& messages) {
+    const Events start = {{Kind::kFeedStarted}, make_feed_message(1)};
+    return judge_run({summarize_parts({start, kPrefix, {kCommit, kDelivery}, messages})}, {})
+        .violations.evidence;
+  };
+  EXPECT_THAT(judge_feed({make_feed_message(2, 5000)}), IsEmpty());
+  Event altered = make_feed_message(2);
+  altered.payload_hash = 1;
+  Event misnumbered = make_feed_message(2);
+  misnumbered.detail = 3;
+  for (const Events& messages : std::vector<Events>{{},
+                                                    {altered},
+                                                    {misnumbered},
+                                                    {make_feed_message(3)},
+                                                    {make_feed_message(1), make_feed_message(2)},
+                                                    {make_feed_message(2, 5001)}}) {
+    EXPECT_THAT(judge_feed(messages), ElementsAre(Key("gateway")));
   }
-  const Verdict verdict =
-      judge_run({summarize_events({kCommit, kDelivery}), replay.finish_summary()}, {});
-  EXPECT_THAT(verdict.violations.evidence, ElementsAre(Key("P2")));
+}
+
+TEST(BlackBoxCheckerTest, OnlyClientsThatAreCutOffMayLoseALease) {
+  const Events events = {kRefusal, make_event(Kind::kLeaseLost, 0, 0, 20000)};
+  const std::vector<std::string> replicas = {"replica-0", "replica-1", "replica-2"};
+  EXPECT_THAT(find_violations(events, {make_fault(10, 19000, replicas, "unreachable")}), IsEmpty());
+  for (const Fault& fault :
+       {make_fault(10, 19000, replicas), make_fault(10, 4999, replicas, "unreachable"),
+        make_fault(10, 19000, {"replica-0", "replica-1"}, "unreachable")}) {
+    EXPECT_THAT(find_violations(events, {fault}), ElementsAre(Key("leases")));
+  }
+}
+
+TEST(BlackBoxCheckerTest, AReplacedKeyEndsItsSession) {
+  const auto judge_events = [](const Events& events) {
+    return judge_run({summarize_events(events)}, {.key_replacements = {{0, 10, 20}}})
+        .violations.evidence;
+  };
+  const Event close = make_close(SessionCloseCause::kRevoked, 2, 15);
+  EXPECT_THAT(judge_events({kRefusal, close, make_event(Kind::kKeyRefused, 0, 0, 15)}), IsEmpty());
+  EXPECT_THAT(judge_events({kRefusal, make_event(Kind::kSubmitted, 3, 0, 21),
+                            make_event(Kind::kCommitted, 3, 2, 22),
+                            make_event(Kind::kDelivered, 3, 2, 22)}),
+              ElementsAre(Key("keys")));
+}
+
+// The backup holds slot 1, and the restore abandons slot 2.
+TEST(BlackBoxCheckerTest, ChecksBothSidesOfARestore) {
+  const auto judge_restore = [](const Events& old_events, const Events& kept_events,
+                                int64_t resumed_number) {
+    const Events load = {{.kind = Kind::kLoadStarted, .detail = 7},
+                         kRestart,
+                         make_event(Kind::kReady, resumed_number)};
+    return judge_run({summarize_events(old_events), summarize_parts({kept_events, load})},
+                     {.backup_slot = 1})
+        .violations.evidence;
+  };
+  const Events kept = {kFirstOpening, make_event(Kind::kDelivered, 1, 1),
+                       make_close(SessionCloseCause::kNewGeneration)};
+  EXPECT_THAT(judge_restore({kCommit, kRestore}, kept, 1), IsEmpty());
+  EXPECT_THAT(judge_restore({kCommit, {Kind::kHistoryContinued, kSubscriberId}}, kept, 1),
+              IsEmpty());
+  EXPECT_THAT(judge_restore({kCommit, kDelivery}, kept, 1), ElementsAre(Key("restore")));
+  EXPECT_THAT(
+      judge_restore({kCommit, kDelivery, {Kind::kHistoryContinued, kSubscriberId}}, kept, 1),
+      ElementsAre(Key("restore")));
+  EXPECT_THAT(judge_restore({kRestore}, {}, 0), ElementsAre(Key("restore")));
+  EXPECT_THAT(judge_restore({kRestore}, kept, 0), ElementsAre(Key("P6")));
+  EXPECT_THAT(judge_restore({kRestore}, {kFirstOpening, {Kind::kDelivered, 0, 1, 1, 5}}, 1),
+              ElementsAre(Key("P2")));
 }
 
 TEST(BlackBoxCheckerTest, AllowsFiveSecondsAfterAnOutage) {
@@ -216,8 +363,8 @@ TEST(BlackBoxCheckerTest, AllowsHistoryTimeoutOnlyInAnOutage) {
 }
 
 TEST(BlackBoxCheckerTest, AllowsCloseSessionToCancelHistory) {
-  EXPECT_THAT(find_violations(
-                  {kRefusal, kHistoryRequest, kHistoryFailure, make_event(Kind::kCloseCompleted)}),
+  EXPECT_THAT(find_violations({kRefusal, kHistoryRequest, kHistoryFailure, kRequestedClose,
+                               make_event(Kind::kCloseCompleted)}),
               IsEmpty());
 }
 
@@ -267,7 +414,7 @@ TEST(BlackBoxCheckerTest, RejectsTruncatedAndEmptyRuns) {
 }
 
 TEST(BlackBoxCheckerTest, ReadsTheCompleteEventsOfARecord) {
-  const Events events = {{Kind::kDelivered, 1999, 5, 1, 0xffffffff, int64_t{1} << 61, 3},
+  const Events events = {{Kind::kDelivered, 1999, 5, 1, 0xffffffff, int64_t{1} << 61, 3, 0, -1},
                          {Kind::kDelivered, kSubscriberId},
                          kCommit};
   std::ostringstream output;

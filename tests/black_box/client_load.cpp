@@ -1,11 +1,12 @@
 // The open-loop load of one thread: Zipf-distributed orders, with reads and client restarts.
 #include <algorithm>
 #include <cmath>
-#include <deque>
+#include <memory>
 #include <numeric>
 #include <random>
 
 #include "recorded_client.h"
+#include "recorded_member.h"
 #include "recording.h"
 
 namespace fenceline::black_box {
@@ -16,6 +17,7 @@ constexpr double kZipfExponent = 0.8;
 constexpr std::string_view kPlaintextMarker = "PLAINTEXT";
 // Further back than a replica caches entries.
 constexpr int64_t kOldReadDistanceSlots = 1000000;
+constexpr std::chrono::milliseconds kUpdateInterval(50);
 
 class ClientLoad {
  public:
@@ -23,6 +25,8 @@ class ClientLoad {
     const RecorderOptions& options = recording.options;
     const uint32_t stride = options.shard_count * options.thread_count;
     const uint32_t first_id = thread_index * options.shard_count + options.shard_index;
+    const Passwords passwords =
+        options.order_ports.empty() ? Passwords() : load_passwords(options.cluster_directory);
     std::vector<double> weights;
     double total_weight = 0;
     for (uint32_t client_id = 0; client_id < options.client_count; ++client_id) {
@@ -30,7 +34,7 @@ class ClientLoad {
       total_weight += weight;
       if (client_id % stride == first_id) {
         weights.push_back(weight);
-        clients_.emplace_back(recording, poller_, client_id);
+        clients_.push_back(create_client(client_id, passwords));
       }
     }
     load_share_ = std::accumulate(weights.begin(), weights.end(), 0.0) / total_weight;
@@ -48,6 +52,7 @@ class ClientLoad {
       if (now < deadline) {
         continue;
       }
+      service_clients();
       const double seconds = Seconds(now - std::exchange(previous_time, now)).count();
       repeat_action(seconds * options.orders_per_second, &ClientLoad::submit_order);
       repeat_action(seconds * options.reads_per_second, &ClientLoad::issue_read);
@@ -56,22 +61,53 @@ class ClientLoad {
   }
 
   void drain_clients() {
-    const auto is_drained = [this] {
-      return std::all_of(clients_.begin(), clients_.end(), std::mem_fn(&RecordedClient::is_idle));
-    };
-    if (!poller_.poll_until(is_drained, kDrainTimeout)) {
-      std::cerr << "clients are busy " << kDrainTimeout.count() << " s after the load\n";
-      recording_.writer.append_event({.kind = EventKind::kUnexpectedError});
+    const auto deadline = Clock::now() + kDrainTimeout;
+    while (!std::all_of(clients_.begin(), clients_.end(), std::mem_fn(&LoadClient::is_idle))) {
+      if (Clock::now() > deadline) {
+        std::cerr << "clients are busy " << kDrainTimeout.count() << " s after the load\n";
+        return recording_.writer.append_event({.kind = EventKind::kUnexpectedError});
+      }
+      poller_.poll(std::chrono::milliseconds(1));
+      service_clients();
     }
   }
 
  private:
+  // The kinds of client alternate within each shard, so that each has busy and quiet ones.
+  std::unique_ptr<LoadClient> create_client(uint32_t client_id, const Passwords& passwords) {
+    const RecorderOptions& options = recording_.options;
+    const uint32_t index = client_id / options.shard_count;
+    if (client_id + options.shard_count >= options.client_count && recording_.can_clients_stop()) {
+      auto client = std::make_unique<RecordedClient>(recording_, nullptr, client_id, true);
+      crashing_client_ = client.get();
+      return client;
+    }
+    if (index % 5 == 3 && !options.order_ports.empty()) {
+      return std::make_unique<RecordedMember>(recording_, poller_, client_id, passwords,
+                                              /*should_fail_over=*/index % 10 == 3);
+    }
+    return std::make_unique<RecordedClient>(recording_, &poller_, client_id,
+                                            /*has_lease=*/index % 3 == 1);
+  }
+
+  void service_clients() {
+    if (crashing_client_ != nullptr) {
+      crashing_client_->poll_own_poller();
+    }
+    if (const auto now = Clock::now(); now >= update_time_) {
+      update_time_ = now + kUpdateInterval;
+      for (const auto& client : clients_) {
+        client->update_state();
+      }
+    }
+  }
+
   int64_t draw_integer(int64_t minimum, int64_t maximum) {
     return std::uniform_int_distribution<int64_t>(minimum, maximum)(random_);
   }
 
   // Runs this thread's share of `total_mean_count` Poisson arrivals.
-  void repeat_action(double total_mean_count, void (ClientLoad::*action)(RecordedClient&)) {
+  void repeat_action(double total_mean_count, void (ClientLoad::*action)(LoadClient&)) {
     const double mean_count = total_mean_count * load_share_;
     if (mean_count <= 0) {
       return;
@@ -80,7 +116,7 @@ class ClientLoad {
     std::exponential_distribution<double> draw_gap(mean_count);
     double time = draw_gap(random_);
     while (time < 1) {
-      (this->*action)(clients_[client_distribution_(random_)]);
+      (this->*action)(*clients_[client_distribution_(random_)]);
       time += draw_gap(random_);
     }
   }
@@ -98,7 +134,7 @@ class ClientLoad {
     }
   }
 
-  void submit_order(RecordedClient& client) {
+  void submit_order(LoadClient& client) {
     std::string payload(draw_payload_size(), '\0');
     std::generate(payload.begin(), payload.end(), std::ref(random_));
     if (payload.size() >= 16) {
@@ -107,7 +143,7 @@ class ClientLoad {
     client.submit_order(payload);
   }
 
-  void issue_read(RecordedClient& client) {
+  void issue_read(LoadClient& client) {
     if (!client.is_ready()) {
       return;
     }
@@ -126,7 +162,7 @@ class ClientLoad {
     client.read_slot(std::max<int64_t>(slot, 1));
   }
 
-  void disrupt_client(RecordedClient& client) {
+  void disrupt_client(LoadClient& client) {
     if (!client.is_ready()) {
       return;
     }
@@ -142,7 +178,9 @@ class ClientLoad {
 
   Recording& recording_;
   Poller poller_ = get_value_or_exit(Poller::create());
-  std::deque<RecordedClient> clients_;
+  std::vector<std::unique_ptr<LoadClient>> clients_;
+  RecordedClient* crashing_client_ = nullptr;
+  Clock::time_point update_time_;
   double load_share_ = 0;
   std::discrete_distribution<size_t> client_distribution_;
   std::mt19937_64 random_;

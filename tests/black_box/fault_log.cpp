@@ -24,8 +24,9 @@ void validate_fault(const Fault& fault, const NodeNames& replicas, const NodeNam
   const auto reject_fault = [&](const std::string& reason) {
     throw std::invalid_argument(fmt::format("the fault at {} ms {}", fault.start_ms, reason));
   };
-  if (fault.effect != "down" && fault.effect != "impaired") {
-    reject_fault("has the effect '" + fault.effect + "'; expected 'down' or 'impaired'");
+  if (fault.effect != "down" && fault.effect != "unreachable" && fault.effect != "impaired") {
+    reject_fault("has the effect '" + fault.effect +
+                 "'; expected 'down', 'unreachable' or 'impaired'");
   }
   const std::array times = {fault.start_ms, fault.certain_start_ms, fault.certain_end_ms,
                             fault.end_ms};
@@ -47,7 +48,7 @@ checker::NodeCounts count_nodes(const NodeNames& nodes, const FaultLog& log, int
       if (fault.start_ms <= time_ms && time_ms < fault.end_ms) {
         correct_nodes.erase(node);
       }
-      if (fault.effect == "down" && fault.certain_start_ms <= time_ms &&
+      if (fault.effect != "impaired" && fault.certain_start_ms <= time_ms &&
           time_ms < fault.certain_end_ms) {
         reachable_nodes.erase(node);
       }

@@ -13,8 +13,8 @@ namespace fenceline::black_box {
 // Times are Unix times. Injection and repair take time, so the fault may be in force from
 // `start_ms` to `end_ms`, and certainly is in the inner interval.
 struct Fault {
-  // "down": killed, paused or cut off from everything. "impaired": lying, partly cut off, or
-  // recovering a lost disk.
+  // "down": killed, paused or cut off from everything. "unreachable": cut off from all clients
+  // only. "impaired": lying, partly cut off, or recovering a lost disk.
   std::string effect;
   // Such as "replica-0" and "memory-4".
   std::vector<std::string> nodes;
@@ -24,8 +24,18 @@ struct Fault {
   int64_t end_ms = 0;
 };
 
+// One successful run of `fenceline admin add-client --replace-key`.
+struct KeyReplacement {
+  int64_t client_id = 0;
+  int64_t start_ms = 0;
+  int64_t end_ms = 0;
+};
+
 struct FaultLog {
   std::vector<Fault> faults;
+  std::vector<KeyReplacement> key_replacements;
+  // If the cluster was restored: a slot that was acknowledged before its backup began. Otherwise 0.
+  int64_t backup_slot = 0;
   size_t replica_count = 5;
   size_t memory_node_count = 5;
   size_t max_byzantine_replicas = 2;
@@ -36,7 +46,9 @@ std::vector<checker::ServicePeriod> derive_service_periods(const FaultLog& log);
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, effect, nodes, start_ms, certain_start_ms, certain_end_ms,
                                    end_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultLog, faults, replica_count, memory_node_count,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyReplacement, client_id, start_ms, end_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FaultLog, faults, key_replacements, backup_slot,
+                                                replica_count, memory_node_count,
                                                 max_byzantine_replicas)
 
 }  // namespace fenceline::black_box

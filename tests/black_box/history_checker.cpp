@@ -26,11 +26,11 @@ void HistoryChecker::finish_request(const Event& event) {
     return;
   }
   const Request& request = node.mapped();
-  summary_.add_wait(Operation::kRead, event.client_id, request.first_call_ms, event.time_ms);
+  add_wait(summary_.waits, Operation::kRead, event.client_id, request.first_call_ms, event.time_ms);
   if (!request.error_hash) {
     return;
   }
-  if (event.kind == EventKind::kCloseCompleted && request.error_hash == event.payload_hash) {
+  if (event.kind != EventKind::kConnecting && request.error_hash == event.payload_hash) {
     ++summary_.counts["cancelled_history_reads"];
   } else {
     summary_.violations.add_violation(

@@ -1,7 +1,7 @@
 // Checks that each call of read_order_history completes (P5). OrderChecker checks its result.
 //
-// A call may time out, which the recorder answers by repeating it, and the client's own
-// close_session may cancel it. Neither excuses the wait, which counts from the first call. Any
+// A call may time out, which the recorder answers by repeating it, and the end of the client's
+// session may cancel it. Neither excuses the wait, which counts from the first call. Any
 // other failure is a violation.
 #pragma once
 
@@ -21,7 +21,7 @@ class HistoryChecker {
   void add_request(const Event& event);
   void check_timeout(const Event& event);
   void add_failure(const Event& event);
-  // Takes kHistoryReceived, kCloseCompleted or kConnecting.
+  // Takes kHistoryReceived, or an event that ends the client's instance.
   void finish_request(const Event& event);
   void check_completion();
 

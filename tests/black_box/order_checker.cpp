@@ -4,12 +4,36 @@
 
 namespace fenceline::black_box {
 
+void OrderChecker::start_instance(int64_t time_ms) {
+  time_pending_orders(time_ms);
+  connect_ms_ = time_ms;
+  instance_index_.reset();
+  start_waiting(time_ms);
+}
+
+void OrderChecker::stop_instance(int64_t time_ms) {
+  time_pending_orders(time_ms);
+  stop_waiting(Operation::kProgress, time_ms);
+}
+
+void OrderChecker::time_pending_orders(int64_t time_ms) {
+  if (std::exchange(pending_count_, 0) == 0) {
+    return;
+  }
+  for (const auto& [number, order] : orders_) {
+    if (order.state == State::kPending) {
+      return add_wait(summary_.waits, Operation::kOrder, client_id_, order.submission_time_ms,
+                      time_ms);
+    }
+  }
+}
+
 void OrderChecker::start_waiting(int64_t time_ms) {
   wait_start_ms_ = wait_start_ms_.value_or(time_ms);
 }
 
 void OrderChecker::stop_waiting(Operation operation, int64_t time_ms) {
-  summary_.add_wait(operation, client_id_, wait_start_ms_.value_or(time_ms), time_ms);
+  add_wait(summary_.waits, operation, client_id_, wait_start_ms_.value_or(time_ms), time_ms);
   wait_start_ms_.reset();
 }
 
@@ -32,7 +56,6 @@ void OrderChecker::check_resumption(const Event& event) {
     report_violation("P6", event.order_number, "was not pending, but on_ready reported it");
   }
   last_submitted_number_ = last_committed_number_ = event.order_number;
-  pending_count_ = 0;
   stop_waiting(Operation::kSession, event.time_ms);
 }
 
@@ -42,6 +65,7 @@ void OrderChecker::check_submission(const Event& event, int64_t acknowledged_slo
                      fmt::format("was submitted after order {}", last_submitted_number_));
   }
   last_submitted_number_ = event.order_number;
+  highest_number_ = std::max(highest_number_, event.order_number);
   orders_[event.order_number] = {event.payload_hash, event.time_ms, acknowledged_slot};
   ++pending_count_;
   start_waiting(event.time_ms);
@@ -69,11 +93,17 @@ void OrderChecker::check_outcome(const Event& event) {
                       order.preceding_slot));
     }
     last_committed_number_ = event.order_number;
+    if (!instance_index_) {
+      instance_index_ = summary_.instances.size();
+      summary_.instances.push_back({client_id_, connect_ms_});
+    }
+    summary_.instances[*instance_index_].submission_ms = order.submission_time_ms;
     summary_.waits.add_commit({Operation::kOrder, client_id_,
                                to_time_point(order.submission_time_ms),
                                to_time_point(event.time_ms)});
   } else {
-    summary_.add_wait(Operation::kOrder, client_id_, order.submission_time_ms, event.time_ms);
+    add_wait(summary_.waits, Operation::kOrder, client_id_, order.submission_time_ms,
+             event.time_ms);
   }
   // The client's timer also covers a series of refusals, which is not progress.
   if (order.state == State::kCommitted || pending_count_ == 0) {
@@ -109,6 +139,8 @@ void OrderChecker::check_delivery(const Event& event) {
     return;
   }
   iterator->second.delivered_slot = event.slot;
+  add_wait(summary_.timestamp_lags, Operation::kOrder, client_id_, event.timestamp_ns / 1'000'000,
+           iterator->second.submission_time_ms);
   compare_outcome_with_delivery(iterator);
 }
 
@@ -129,13 +161,14 @@ void OrderChecker::compare_outcome_with_delivery(Orders::iterator iterator) {
   orders_.erase(iterator);
 }
 
-void OrderChecker::check_completion() {
+void OrderChecker::check_completion(int64_t last_slot) {
   if (wait_start_ms_) {
     summary_.violations.add_violation("P5", "client {} has waited since {} ms, with {} orders",
                                       client_id_, *wait_start_ms_, pending_count_);
   }
   for (const auto& [number, order] : orders_) {
-    if (order.delivered_slot == 0 &&
+    const int64_t slot = order.state == State::kCommitted ? order.committed_slot : INT64_MAX;
+    if (order.delivered_slot == 0 && slot <= last_slot &&
         (order.state == State::kCommitted || order.state == State::kReportedDelivered)) {
       report_violation(
           "P1", number,

@@ -14,9 +14,13 @@ namespace fenceline::black_box {
 
 class OrderChecker {
  public:
-  OrderChecker(int64_t client_id, Summary& summary) : client_id_(client_id), summary_(summary) {}
+  // `inherited_number` is the client's last order in the history before the load.
+  OrderChecker(int64_t client_id, int64_t inherited_number, Summary& summary)
+      : client_id_(client_id), summary_(summary), last_delivered_number_(inherited_number) {}
 
-  void start_waiting(int64_t time_ms);
+  void start_instance(int64_t time_ms);
+  // The client waits for nothing until its next instance starts.
+  void stop_instance(int64_t time_ms);
   void check_resumption(const Event& event);
   // `acknowledged_slot` is the highest slot that any client had been acknowledged before `event`.
   void check_submission(const Event& event, int64_t acknowledged_slot);
@@ -25,7 +29,9 @@ class OrderChecker {
   // Takes kHistoryEntry or kHistoryOmission.
   void check_history(const Event& event);
   void check_delivery(const Event& event);
-  void check_completion();
+  // Orders beyond `last_slot` need no delivery.
+  void check_completion(int64_t last_slot);
+  int64_t get_highest_number() const { return highest_number_; }
 
  private:
   enum class State {
@@ -47,6 +53,8 @@ class OrderChecker {
   using Orders = std::map<int64_t, Order>;
 
   void compare_outcome_with_delivery(Orders::iterator iterator);
+  void time_pending_orders(int64_t time_ms);
+  void start_waiting(int64_t time_ms);
   void stop_waiting(Operation operation, int64_t time_ms);
   void report_violation(const char* promise, int64_t order_number, std::string_view description);
 
@@ -56,7 +64,11 @@ class OrderChecker {
   int64_t last_submitted_number_ = 0;
   int64_t last_committed_number_ = 0;
   int64_t last_delivered_number_ = 0;
+  int64_t highest_number_ = last_delivered_number_;
   int64_t pending_count_ = 0;
+  int64_t connect_ms_ = 0;
+  // Into Summary::instances.
+  std::optional<size_t> instance_index_;
   std::optional<int64_t> wait_start_ms_;
 };
 

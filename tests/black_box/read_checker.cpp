@@ -27,7 +27,7 @@ void ReadChecker::add_stall(const Request& request, int64_t end_ms) {
   const int64_t start_ms = request.client_id == kSubscriberId
                                ? std::max(request.time_ms, catch_up_progress_ms_)
                                : request.time_ms;
-  summary_.add_wait(Operation::kRead, request.client_id, start_ms, end_ms);
+  add_wait(summary_.waits, Operation::kRead, request.client_id, start_ms, end_ms);
 }
 
 void ReadChecker::check_reply(const Event& event) {
@@ -98,7 +98,7 @@ void ReadChecker::check_delivery(const Event& event) {
 }
 
 void ReadChecker::check_completion() {
-  if (highest_read_slot_ > get_last_slot()) {
+  if (highest_read_slot_ > get_last_slot() && !summary_.has_seen_restore) {
     summary_.violations.add_violation("P4", "a read reported slot {}, but the stream ends at {}",
                                       highest_read_slot_, get_last_slot());
   }

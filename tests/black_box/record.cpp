@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::array kFields = {&Event::client_id,    &Event::order_number, &Event::slot,
                                 &Event::payload_hash, &Event::timestamp_ns, &Event::read_id,
-                                &Event::time_ms};
+                                &Event::time_ms,      &Event::detail};
 constexpr size_t kMaxVarintBytes = 10;
 
 }  // namespace

@@ -28,6 +28,12 @@ enum class EventKind : uint8_t {
   kRefused,           // order_number
   kUnknown,           // order_number
   kCloseCompleted,    // payload_hash: of the error that on_closed reported after close_session
+  kLeaseLost,         // payload_hash: of the error. The lease of a running client has expired.
+  kKeyRefused,        // payload_hash: of the error. The cluster refuses the client's key.
+  kHistoryChanged,    // payload_hash: of the error. A client or the subscriber learns of a restore.
+  kStopped,           // slot: of an order of its session. The client waits until that has closed.
+  kOldKeyTried,       // A second client connects with this client's replaced key.
+  kOldKeyAccepted,    // That client has opened a session.
   kHistoryRequested,  // The client calls read_order_history.
   kHistoryTimedOut,   // The call reported kTimeout.
   kHistoryFailed,     // payload_hash: of any other error of the call
@@ -43,8 +49,12 @@ enum class EventKind : uint8_t {
   kSubscribed,        // A subscriber starts after the last delivered slot.
   kUnsubscribed,      // The recorder has destroyed its subscriber.
   kDelivered,         // slot, timestamp_ns, payload_hash, order_number (0 if the slot is void)
-  kSessionOpened,     // The stream reports it.
-  kSessionClosed,     // The stream reports it.
+  kSessionOpened,     // slot: the next one; order_number: the session's number
+  kSessionClosed,     // the same, and detail: the SessionCloseCause
+  kLoadStarted,       // detail: the generation. The subscriber has caught up, and no client exists.
+  kHistoryContinued,  // The subscriber has entered another generation without an error.
+  kFeedStarted,       // The recorder follows a gateway's feed from slot 1.
+  kFeedMessage,       // As kDelivered, with order_number 1 for any order; detail: sequence number
   kUnexpectedError,   // A failure that no fault justifies. The recorder logs its cause.
   kRecordingFinished  // The last event.
 };
@@ -65,6 +75,7 @@ struct Event {
   int64_t read_id = 0;
   // Unix time at the start of the recording plus monotonic time, so a clock step has no effect.
   int64_t time_ms = 0;
+  int64_t detail = 0;
 
   bool operator==(const Event&) const = default;
 };

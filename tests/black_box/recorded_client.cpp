@@ -5,31 +5,103 @@
 namespace fenceline::black_box {
 namespace {
 
-constexpr size_t kMaxPendingOrders = 1024;
 // Every tenth client times out within an outage, which yields refused and unknown outcomes.
 constexpr uint32_t kShortTimeoutClientStride = 10;
 constexpr std::chrono::milliseconds kShortTimeout(300);
+constexpr std::chrono::seconds kCrashInterval(30);
+// The operator installs a new key only after the cluster has locked the old one out.
+constexpr std::chrono::milliseconds kKeyReloadInterval(300);
 
 }  // namespace
 
-RecordedClient::RecordedClient(Recording& recording, Poller& poller, uint32_t client_id)
-    : recording_(recording), poller_(poller), client_id_(client_id) {
+RecordedClient::RecordedClient(Recording& recording, Poller* poller, uint32_t client_id,
+                               bool has_lease)
+    : LoadClient(recording, client_id), shared_poller_(poller), has_lease_(has_lease) {
   restart_client();
+  try_old_key();
 }
 
 void RecordedClient::restart_client() {
   client_.reset();
-  is_closing_ = false;
+  is_closing_ = is_key_refused_ = false;
   pending_read_count_ = 0;
-  record_event(EventKind::kConnecting);
+  connect_time_ = Clock::now();
+  if (shared_poller_ == nullptr && !own_poller_) {
+    own_poller_ = std::make_unique<Poller>(get_value_or_exit(Poller::create()));
+  }
+  record_connection();
   client_ = std::make_unique<Client>(get_value_or_exit(Client::connect(
-      poller_, recording_.cluster, client_id_,
+      get_poller(), recording_.cluster, client_id_,
       {.on_ready = [this](uint64_t last_order_number) { record_ready(last_order_number); },
        .on_outcome = [this](const OrderOutcome& outcome) { record_outcome(outcome); },
        .on_closed = [this](const Error& error) { record_closure(error); },
        .should_resume = true,
        .timeout = kReadTimeout,
-       .max_pending_orders = kMaxPendingOrders})));
+       .max_pending_orders = kMaxPendingOrders,
+       .has_lease = has_lease_})));
+}
+
+void RecordedClient::poll_own_poller() {
+  if (own_poller_) {
+    own_poller_->poll({});
+  }
+}
+
+void RecordedClient::update_state() {
+  const auto now = Clock::now();
+  if (has_history_changed_) {
+    return;
+  }
+  if (!client_) {
+    if (!is_awaiting_close()) {
+      crash_time_ = now + kCrashInterval;
+      restart_client();
+    }
+    return;
+  }
+  if (own_poller_ && now >= crash_time_ && is_ready() && record_stop()) {
+    client_.reset();
+    own_poller_.reset();
+    return;
+  }
+  if (now >= connect_time_ + kKeyReloadInterval) {
+    // A client that was disconnected at the revocation gets no on_closed.
+    if (const auto error = client_->get_connection_error();
+        !is_key_refused_ && error && error->code == ErrorCode::kUnauthorized &&
+        std::filesystem::exists(get_old_key_path())) {
+      record_closure(*error);
+    }
+    if (is_key_refused_) {
+      restart_client();
+    }
+  }
+  if (was_key_refused_) {
+    try_old_key();
+  }
+}
+
+bool RecordedClient::is_idle() const {
+  if (recording_.has_history_changed) {
+    return has_history_changed_ || !client_;
+  }
+  return is_ready() && client_->get_pending_count() == 0 && pending_read_count_ == 0;
+}
+
+std::filesystem::path RecordedClient::get_old_key_path() const {
+  return fmt::format("{}/retired/keys/client-{}.key", recording_.options.cluster_directory,
+                     client_id_);
+}
+
+void RecordedClient::try_old_key() {
+  if (old_key_client_ || shared_poller_ == nullptr ||
+      !std::filesystem::exists(get_old_key_path())) {
+    return;
+  }
+  record_event(EventKind::kOldKeyTried);
+  old_key_client_ = std::make_unique<Client>(get_value_or_exit(Client::connect(
+      *shared_poller_,
+      get_value_or_exit(Cluster::load(recording_.options.cluster_directory + "/retired")),
+      client_id_, {.on_ready = [this](uint64_t) { record_event(EventKind::kOldKeyAccepted); }})));
 }
 
 void RecordedClient::close_session() {
@@ -45,10 +117,7 @@ void RecordedClient::submit_order(std::string_view payload) {
                                 ? client_->submit(payload, kShortTimeout)
                                 : client_->submit(payload);
   if (order_number) {
-    recording_.writer.append_event({.kind = EventKind::kSubmitted,
-                                    .client_id = client_id_,
-                                    .order_number = static_cast<int64_t>(*order_number),
-                                    .payload_hash = hash_payload(payload)});
+    record_submission(*order_number, payload);
   } else if (order_number.error().code == ErrorCode::kBackPressure) {
     record_event(EventKind::kHeld);
   } else {
@@ -58,9 +127,13 @@ void RecordedClient::submit_order(std::string_view payload) {
 }
 
 void RecordedClient::record_ready(int64_t last_order_number) {
+  if (client_->get_generation() != recording_.generation) {
+    is_closing_ = true;
+    return record_closure({ErrorCode::kHistoryChanged, "the session is in another generation"});
+  }
   record_event(EventKind::kReady, last_order_number);
-  if (last_order_number > last_committed_number_) {
-    read_history(last_committed_number_ + 1, last_order_number);
+  if (last_committed_number_ && last_order_number > *last_committed_number_) {
+    read_history(*last_committed_number_ + 1, last_order_number);
   }
   last_committed_number_ = last_order_number;
 }
@@ -68,11 +141,8 @@ void RecordedClient::record_ready(int64_t last_order_number) {
 void RecordedClient::record_outcome(const OrderOutcome& outcome) {
   switch (outcome.status) {
     case OrderStatus::kCommitted:
-      record_event(EventKind::kCommitted, outcome.order_number, outcome.slot);
       last_committed_number_ = outcome.order_number;
-      last_slot_ = outcome.slot;
-      recording_.acknowledged_slot = last_slot_;
-      return;
+      return record_commit(outcome.order_number, outcome.slot);
     case OrderStatus::kRefused:
       return record_event(EventKind::kRefused, outcome.order_number);
     case OrderStatus::kUnknown:
@@ -85,6 +155,16 @@ void RecordedClient::record_closure(const Error& error) {
   if (is_closing_ && error.message.starts_with("close_session ended the session")) {
     record_error(EventKind::kCloseCompleted, error);
     restart_client();
+  } else if (has_lease_ && error.code == ErrorCode::kTimeout) {
+    record_error(EventKind::kLeaseLost, error);
+    restart_client();
+  } else if (error.code == ErrorCode::kUnauthorized) {
+    record_error(EventKind::kKeyRefused, error);
+    is_key_refused_ = was_key_refused_ = is_closing_ = true;
+  } else if (error.code == ErrorCode::kHistoryChanged) {
+    record_error(EventKind::kHistoryChanged, error);
+    has_history_changed_ = true;
+    recording_.end_generation();
   } else {
     log_error("session", error);
     record_event(EventKind::kUnexpectedError);
@@ -164,10 +244,6 @@ void RecordedClient::finish_read(const Event& event) {
 void RecordedClient::fail_read(int64_t read_id, const Error& error) {
   log_error("read", error);
   finish_read({.kind = EventKind::kReadFailed, .read_id = read_id});
-}
-
-void RecordedClient::record_event(EventKind kind, int64_t order_number, int64_t slot) {
-  recording_.writer.append_event({kind, client_id_, order_number, slot});
 }
 
 void RecordedClient::record_error(EventKind kind, const Error& error) {

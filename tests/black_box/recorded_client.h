@@ -4,36 +4,33 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "fenceline/client.h"
-#include "recording.h"
+#include "load_client.h"
 
 namespace fenceline::black_box {
 
-class RecordedClient {
+class RecordedClient final : public LoadClient {
  public:
-  RecordedClient(Recording& recording, Poller& poller, uint32_t client_id);
-  RecordedClient(const RecordedClient&) = delete;
-  RecordedClient& operator=(const RecordedClient&) = delete;
+  // If `poller` is null, the client has its own. It then crashes with it from time to time, and
+  // restarts when its lease has expired.
+  RecordedClient(Recording& recording, Poller* poller, uint32_t client_id, bool has_lease);
 
-  // An order that meets back-pressure or finds no session is recorded as such, and dropped.
-  void submit_order(std::string_view payload);
-  // The requests below need is_ready().
-  void read_slot(int64_t slot);
-  void read_latest_slot();
-  void reconnect_links() { client_->reconnect(); }
-  // Destroys the Client with its pending orders, as a crash does, and resumes with a new one.
-  void restart_client();
-  // Closes the session, then restarts.
-  void close_session();
+  void submit_order(std::string_view payload) override;
+  void read_slot(int64_t slot) override;
+  void read_latest_slot() override;
+  void reconnect_links() override { client_->reconnect(); }
+  void restart_client() override;
+  void close_session() override;
+  void update_state() override;
+  void poll_own_poller();
 
-  bool is_ready() const { return client_->is_ready() && !is_closing_; }
-  bool is_idle() const {
-    return is_ready() && client_->get_pending_count() == 0 && pending_read_count_ == 0;
-  }
-  int64_t get_last_slot() const { return last_slot_; }
+  bool is_ready() const override { return client_ && client_->is_ready() && !is_closing_; }
+  bool is_idle() const override;
 
  private:
   void record_ready(int64_t last_order_number);
@@ -43,18 +40,28 @@ class RecordedClient {
   int64_t begin_read();
   void finish_read(const Event& event);
   void fail_read(int64_t read_id, const Error& error);
-  void record_event(EventKind kind, int64_t order_number = 0, int64_t slot = 0);
+  std::filesystem::path get_old_key_path() const;
+  // Connects with the key in `retired`, which needs its own copy of cluster.toml.
+  void try_old_key();
   void record_error(EventKind kind, const Error& error);
   void log_error(std::string_view operation, const Error& error) const;
 
-  Recording& recording_;
-  Poller& poller_;
-  uint32_t client_id_;
+  Poller& get_poller() { return shared_poller_ != nullptr ? *shared_poller_ : *own_poller_; }
+
+  Poller* shared_poller_;
+  std::unique_ptr<Poller> own_poller_;
+  bool has_lease_;
   std::unique_ptr<Client> client_;
+  std::unique_ptr<Client> old_key_client_;
+  Clock::time_point connect_time_;
+  Clock::time_point crash_time_ = Clock::now() + std::chrono::seconds(1);
   bool is_closing_ = false;
+  bool is_key_refused_ = false;
+  bool was_key_refused_ = false;
+  bool has_history_changed_ = false;
   int64_t pending_read_count_ = 0;
-  int64_t last_committed_number_ = 0;
-  int64_t last_slot_ = 0;
+  // Absent before the first session.
+  std::optional<int64_t> last_committed_number_;
 };
 
 }  // namespace fenceline::black_box

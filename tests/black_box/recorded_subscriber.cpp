@@ -19,7 +19,8 @@ class RecordedSubscriber {
             {.from_slot = from_slot,
              .on_order = [this](const DeliveredOrder& order) { record_order(order); },
              .on_session_event = [this](const SessionEvent& event) { record_session(event); },
-             .on_error = [this](const Error& error) { record_error(error.message); }}))) {
+             .on_error = [this](const Error& error) { record_failure(error); },
+             .generation = recording.generation}))) {
     recording_.writer.append_event({EventKind::kSubscribed, kSubscriberId});
   }
 
@@ -27,7 +28,7 @@ class RecordedSubscriber {
     recording_.writer.append_event({EventKind::kUnsubscribed, kSubscriberId});
   }
 
-  // Returns false if the stream has failed, or delivers nothing for kDrainTimeout after the load.
+  // Returns false if the stream has ended, or delivers nothing for kDrainTimeout after the load.
   bool read_to_end() {
     bool is_caught_up = false;
     subscriber_.catch_up([&, read_id = recording_.begin_read(kSubscriberId)](uint64_t last_slot) {
@@ -37,24 +38,49 @@ class RecordedSubscriber {
       is_caught_up = true;
     });
     uint64_t previous_slot = get_next_slot();
-    while (!poller_.poll_until([&] { return is_caught_up || has_failed_; }, kDrainTimeout)) {
+    while (!poller_.poll_until([&] { return is_caught_up || has_ended_; }, kDrainTimeout)) {
       if (!recording_.has_clients && previous_slot == get_next_slot()) {
         record_error("catch_up timed out at slot " + std::to_string(previous_slot));
       }
       previous_slot = get_next_slot();
     }
-    return !has_failed_;
+    return !has_ended_;
   }
 
-  // Returns false if the stream has failed.
+  // Returns false if the stream has ended.
   bool follow_stream(std::chrono::nanoseconds duration) {
-    return !poller_.poll_until([this] { return has_failed_; }, duration);
+    return !poller_.poll_until([this] { return has_ended_; }, duration);
   }
 
   uint64_t get_next_slot() const { return subscriber_.get_next_slot(); }
 
+  void start_load() {
+    recording_.generation = subscriber_.get_generation().value_or(0);
+    recording_.writer.append_event(
+        {.kind = EventKind::kLoadStarted, .detail = static_cast<int64_t>(recording_.generation)});
+    recording_.load_start.count_down();
+  }
+
  private:
+  // Returns false once the stream is beyond the recording's generation.
+  bool check_generation() {
+    if (!has_ended_ && recording_.generation != kCurrentGeneration &&
+        subscriber_.get_generation().value_or(recording_.generation) != recording_.generation) {
+      end_generation(EventKind::kHistoryContinued);
+    }
+    return !has_ended_;
+  }
+
+  void end_generation(EventKind kind) {
+    recording_.writer.append_event({kind, kSubscriberId});
+    recording_.end_generation();
+    has_ended_ = true;
+  }
+
   void record_order(const DeliveredOrder& order) {
+    if (!check_generation()) {
+      return;
+    }
     recording_.writer.append_event({.kind = EventKind::kDelivered,
                                     .client_id = order.client_id,
                                     .order_number = static_cast<int64_t>(order.order_number),
@@ -64,19 +90,36 @@ class RecordedSubscriber {
   }
 
   void record_session(const SessionEvent& event) {
+    if (!check_generation()) {
+      return;
+    }
     const bool is_opened = event.kind == SessionEventKind::kOpened;
     recording_.writer.append_event(
-        {is_opened ? EventKind::kSessionOpened : EventKind::kSessionClosed, event.client_id});
+        {.kind = is_opened ? EventKind::kSessionOpened : EventKind::kSessionClosed,
+         .client_id = event.client_id,
+         .order_number = static_cast<int64_t>(event.session_number),
+         .slot = static_cast<int64_t>(event.next_slot),
+         .detail = event.cause ? static_cast<int64_t>(*event.cause) : -1});
+    if (!is_opened && event.client_id < recording_.close_slots.size()) {
+      recording_.close_slots[event.client_id] = event.next_slot;
+    }
+  }
+
+  void record_failure(const Error& error) {
+    if (error.code == ErrorCode::kHistoryChanged) {
+      return end_generation(EventKind::kHistoryChanged);
+    }
+    record_error(error.message);
   }
 
   void record_error(const std::string& message) {
     std::cerr << "subscriber failed: " + message + '\n';
     recording_.writer.append_event({EventKind::kUnexpectedError, kSubscriberId});
-    has_failed_ = true;
+    has_ended_ = true;
   }
 
   Recording& recording_;
-  bool has_failed_ = false;
+  bool has_ended_ = false;
   Poller poller_ = get_value_or_exit(Poller::create());
   Subscriber subscriber_;
 };
@@ -86,6 +129,8 @@ class RecordedSubscriber {
 void run_subscriber(Recording& recording) {
   const Seconds downtime(recording.options.subscriber_downtime_seconds);
   auto subscriber = std::make_unique<RecordedSubscriber>(recording, 1);
+  subscriber->read_to_end();
+  subscriber->start_load();
   while (recording.has_clients) {
     if (!subscriber->read_to_end() || !subscriber->follow_stream(kCatchUpInterval)) {
       return;

@@ -1,4 +1,5 @@
-// fenceline-recorder: one shard of the load, with one subscriber, on a cluster without history.
+// fenceline-recorder: one shard of the load, with one subscriber, on a new or just restored
+// cluster.
 #include <sys/resource.h>
 
 #include <csignal>
@@ -31,6 +32,11 @@ void add_options(CLI::App& app, RecorderOptions& options) {
                  "The orders of one interval are submitted together, which limits the packet rate");
   app.add_option("--subscriber-downtime", options.subscriber_downtime_seconds,
                  "Restart the subscriber repeatedly, after this many seconds without one");
+  app.add_option("--order-ports", options.order_ports,
+                 "HOST:PORT of each gateway, comma-separated; a fifth of the clients use them")
+      ->delimiter(',');
+  app.add_option("--feed-ports", options.feed_ports, "The same for the gateways' feed")
+      ->delimiter(',');
 }
 
 void raise_descriptor_limit() {
@@ -46,8 +52,13 @@ void run_threads(Recording& recording) {
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
+  if (!recording.options.feed_ports.empty()) {
+    recording.writer.append_event({.kind = EventKind::kFeedStarted});
+  }
   const std::jthread subscriber_thread(run_subscriber, std::ref(recording));
   const std::jthread exchange_thread(run_slot_exchange, std::ref(recording));
+  const std::jthread feed_thread(run_feed, std::ref(recording));
+  recording.load_start.wait();
   std::vector<std::jthread> client_threads;
   client_threads.reserve(recording.options.thread_count);
   for (uint32_t index = 0; index < recording.options.thread_count; ++index) {
@@ -55,7 +66,8 @@ void run_threads(Recording& recording) {
   }
   const auto deadline = Clock::now() + Seconds(recording.options.duration_seconds);
   const timespec signal_timeout{.tv_nsec = 100'000'000};
-  while (Clock::now() < deadline && sigtimedwait(&signals, nullptr, &signal_timeout) != SIGTERM) {
+  while (recording.is_load_running && Clock::now() < deadline &&
+         sigtimedwait(&signals, nullptr, &signal_timeout) != SIGTERM) {
   }
   recording.is_load_running = false;
   client_threads.clear();
@@ -68,10 +80,9 @@ void run_threads(Recording& recording) {
 int main(int argc, char** argv) {
   using namespace fenceline::black_box;
   CLI::App app("Drives clients and a subscriber on a new cluster, for fenceline-checker.");
-  std::string cluster_directory;
   std::string output_path;
   RecorderOptions options;
-  app.add_option("--cluster", cluster_directory, "Cluster directory")->required();
+  app.add_option("--cluster", options.cluster_directory, "Cluster directory")->required();
   app.add_option("--output", output_path, "Record file")->required();
   add_options(app, options);
   CLI11_PARSE(app, argc, argv);
@@ -86,8 +97,8 @@ int main(int argc, char** argv) {
   std::ofstream output(output_path, std::ios::binary);
   if (output) {
     RecordWriter writer(output);
-    Recording recording{options, get_value_or_exit(fenceline::Cluster::load(cluster_directory)),
-                        writer};
+    Recording recording{
+        options, get_value_or_exit(fenceline::Cluster::load(options.cluster_directory)), writer};
     run_threads(recording);
     writer.append_event({.kind = EventKind::kRecordingFinished});
   }

@@ -9,10 +9,12 @@
 #include <cstdint>
 #include <cstdlib>
 #include <iostream>
+#include <latch>
 #include <string>
 #include <vector>
 
 #include "fenceline/cluster.h"
+#include "fenceline/subscriber_types.h"
 #include "record.h"
 
 namespace fenceline::black_box {
@@ -38,6 +40,10 @@ struct RecorderOptions {
   double subscriber_downtime_seconds = 0;
   std::vector<std::string> shard_hosts;
   uint16_t base_port = 7450;
+  std::string cluster_directory;
+  // Each as HOST:PORT.
+  std::vector<std::string> order_ports;
+  std::vector<std::string> feed_ports;
 };
 
 struct Recording {
@@ -49,6 +55,22 @@ struct Recording {
   // A recently acknowledged slot. Threads overwrite it, so it can decrease slightly.
   std::atomic<int64_t> acknowledged_slot = 0;
   std::atomic<int64_t> last_read_id = 0;
+  // The subscriber sets `generation` and counts down once it has first caught up.
+  std::latch load_start{1};
+  uint64_t generation = kCurrentGeneration;
+  std::atomic<bool> has_history_changed = false;
+  // By client: the slot that follows the last close in the stream.
+  std::vector<std::atomic<int64_t>> close_slots =
+      std::vector<std::atomic<int64_t>>(options.client_count);
+
+  // A client can stop until its session closes only if the subscriber reports that without delay.
+  bool can_clients_stop() const { return options.subscriber_downtime_seconds == 0; }
+
+  // A record covers one generation, so a restore ends the load.
+  void end_generation() {
+    has_history_changed = true;
+    is_load_running = false;
+  }
 
   // Records that `client_id` is about to read, and returns the read's identifier.
   int64_t begin_read(int64_t client_id) {
@@ -73,6 +95,8 @@ T get_value_or_exit(Result<T> result) {
 void run_clients(Recording& recording, uint32_t thread_index);
 // Follows the stream from slot 1 while `has_clients`, then catches up.
 void run_subscriber(Recording& recording);
+// Follows the gateways' feed from slot 1 while `has_clients`, and then to `acknowledged_slot`.
+void run_feed(Recording& recording);
 // Exchanges acknowledged slots with the other shards over UDP while `has_clients`. That orders a
 // request on this machine after an acknowledgment on another, without comparing their clocks.
 void run_slot_exchange(Recording& recording);

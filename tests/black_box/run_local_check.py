@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs two recorders against a local cluster under faults, and judges their records.
 
-Usage: run_local_check.py PROGRAM_DIRECTORY [JUDGE_OPTION...]
+Usage: run_local_check.py PROGRAM_DIRECTORY faults|restore [JUDGE_OPTION...]
 """
 import contextlib
 import json
@@ -14,17 +14,22 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 Node = tuple[str, int]
 NodeAction = Callable[[list[Node]], object]
+Status = dict[str, Any]
 Fault = contextlib.AbstractContextManager[None]
 
 NODES_PER_ROLE = 5
 SHARD_COUNT = 2
 NODE_PORT_COUNT = 50
+ORDER_PORT_OFFSET = NODE_PORT_COUNT + SHARD_COUNT
+FEED_PORT_OFFSET = ORDER_PORT_OFFSET + SHARD_COUNT
 TIMEOUT_SECONDS = 120
 REPLICAS = [("replica", index) for index in range(NODES_PER_ROLE)]
 MEMORY_NODES = [("memory", index) for index in range(NODES_PER_ROLE)]
+GATEWAYS = [("gateway", index) for index in range(SHARD_COUNT)]
 CLUSTER_OPTION = "--cluster=cluster"
 
 
@@ -36,17 +41,30 @@ def get_time_ms() -> int:
     return time.time_ns() // 1_000_000
 
 
-def wait_until_healthy() -> int:
-    """Waits until all nodes take part, and returns the leader's index."""
+def wait_for_status(condition: Callable[[Status], bool]) -> Status:
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    status = None
+    status: Status = {}
     while time.monotonic() < deadline:
         time.sleep(0.2)
         with contextlib.suppress(subprocess.CalledProcessError):
             status = json.loads(run_command("fenceline", "status", CLUSTER_OPTION, "--json"))
-            if status["committing"] and set(status["tolerable_failures"].values()) == {2}:
-                return int(status["leader"])
-    raise TimeoutError(f"the cluster is not healthy after {TIMEOUT_SECONDS} s: {status}")
+            if condition(status):
+                return status
+    raise TimeoutError(f"the expected status is not reached after {TIMEOUT_SECONDS} s: {status}")
+
+
+def wait_until_healthy() -> int:
+    """Waits until all nodes take part, and returns the leader's index."""
+    return int(wait_for_status(lambda status: status["committing"] and set(
+        status["tolerable_failures"].values()) == {2})["leader"])
+
+
+def wait_for_orders(order_count: int) -> int:
+    """Waits until the log has grown by order_count slots, and returns an acknowledged slot."""
+    start_slot = wait_for_status(lambda status: bool(status["committing"]))["last_slot"]
+    wait_for_status(lambda status: int(status["last_slot"] or 0) - int(start_slot) >= order_count)
+    return int(json.loads(
+        run_command("fenceline", "read", CLUSTER_OPTION, "--client=1"))["last_slot"])
 
 
 class LocalRun:
@@ -61,7 +79,10 @@ class LocalRun:
         self.exit_stack = contextlib.ExitStack()
         self.base_port = 0
         self.nodes: dict[Node, subprocess.Popen[bytes]] = {}
+        self.recorders: list[subprocess.Popen[bytes]] = []
         self.faults: list[dict[str, object]] = []
+        self.key_replacements: list[dict[str, int]] = []
+        self.backup_slot = 0
 
     def get_host(self, machine: Node) -> str:
         return "127.0.0.1"
@@ -81,7 +102,7 @@ class LocalRun:
         os.mkdir("runtime")
         config = Path("cluster/cluster.toml")
         config.write_text(config.read_text().replace("/dev/shm", os.path.abspath("runtime")))
-        self.start_nodes(MEMORY_NODES + REPLICAS)
+        self.start_nodes(MEMORY_NODES + REPLICAS + GATEWAYS)
 
     def start_process(self, machine: Node, *arguments: str) -> subprocess.Popen[bytes]:
         process = self.exit_stack.enter_context(
@@ -91,17 +112,51 @@ class LocalRun:
 
     def start_nodes(self, nodes: list[Node]) -> None:
         for role, index in nodes:
+            machine, options = (role, index), [f"--id={index}"]
+            if role == "gateway":
+                machine = ("recorder", index)
+                options = [f"--listen-host={self.get_host(machine)}", "--threads=1",
+                           f"--order-port={self.base_port + ORDER_PORT_OFFSET + index}",
+                           f"--feed-port={self.base_port + FEED_PORT_OFFSET + index}"]
             self.nodes[role, index] = self.start_process(
-                (role, index), "fenceline", role, CLUSTER_OPTION, f"--id={index}")
+                machine, "fenceline", role, CLUSTER_OPTION, *options)
 
-    def start_recorder(self, index: int) -> subprocess.Popen[bytes]:
-        return self.start_process(
-            ("recorder", index), "fenceline-recorder", CLUSTER_OPTION, f"--output=record-{index}",
-            f"--clients={self.client_count}", *self.load_options,
-            "--duration=600", f"--subscriber-downtime={2 * index}",
-            f"--shard-count={SHARD_COUNT}", f"--shard-index={index}",
-            f"--shard-hosts={self.join_hosts('recorder', SHARD_COUNT)}",
-            f"--base-port={self.base_port + NODE_PORT_COUNT}")
+    def join_gateway_addresses(self, port_offset: int) -> str:
+        return ",".join(
+            f"{self.get_host(('recorder', index))}:{self.base_port + port_offset + index}"
+            for _, index in GATEWAYS)
+
+    def start_recorders(self, downtimes: list[int]) -> None:
+        """Starts one shard for each subscriber's downtime in seconds. Shard 0 reads the feed."""
+        feed_options = [f"--feed-ports={self.join_gateway_addresses(FEED_PORT_OFFSET)}"]
+        for index, downtime in enumerate(downtimes):
+            self.recorders.append(self.start_process(
+                ("recorder", index), "fenceline-recorder", CLUSTER_OPTION,
+                f"--output=record-{len(self.recorders)}", f"--clients={self.client_count}",
+                *self.load_options, "--duration=600", f"--subscriber-downtime={downtime}",
+                f"--shard-count={SHARD_COUNT}", f"--shard-index={index}",
+                f"--shard-hosts={self.join_hosts('recorder', SHARD_COUNT)}",
+                f"--base-port={self.base_port + NODE_PORT_COUNT}",
+                f"--order-ports={self.join_gateway_addresses(ORDER_PORT_OFFSET)}",
+                *(feed_options if index == 0 else [])))
+
+    def wait_for_recorders(self) -> None:
+        for recorder in self.recorders:
+            exit_code = recorder.wait(TIMEOUT_SECONDS)
+            assert exit_code == 0, f"a recorder exited with {exit_code}"
+
+    def replace_client_key(self, client_id: int) -> None:
+        """Leaves the old key where the client's recorder tries to connect with it."""
+        key_path = f"keys/client-{client_id}.key"
+        os.makedirs("cluster/retired/keys", exist_ok=True)
+        shutil.copy("cluster/cluster.toml", "cluster/retired")
+        shutil.copy(f"cluster/{key_path}", "old.key")
+        start_ms = get_time_ms()
+        run_command("fenceline", "admin", "add-client", CLUSTER_OPTION, f"--client={client_id}",
+                    "--replace-key")
+        self.key_replacements.append(
+            {"client_id": client_id, "start_ms": start_ms, "end_ms": get_time_ms()})
+        os.rename("old.key", f"cluster/retired/{key_path}")
 
     def kill_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
@@ -173,7 +228,9 @@ class LocalRun:
 
     def inject_all_faults(self) -> None:
         leader = self.inject_fault(self.erase_directory(MEMORY_NODES[:1], "cluster/data/memory-0"))
+        self.restart_nodes(GATEWAYS[:1])
         leader = self.inject_fault(self.pause_nodes([leader]))
+        self.replace_client_key(2)
         self.inject_fault(self.crash_nodes([leader] + MEMORY_NODES[3:]))
         self.inject_fault(self.pause_nodes(MEMORY_NODES[:3]))
         self.inject_fault(self.run_liars(["equivocate", "forge"]))
@@ -181,9 +238,37 @@ class LocalRun:
         self.inject_fault(self.erase_directory(MEMORY_NODES + REPLICAS, "runtime"))
 
 
-def judge_records(faults: list[dict[str, object]], options: list[str]) -> None:
-    Path("faults.json").write_text(json.dumps({"faults": faults}))
-    summaries = [Path(f"summary-{index}.json") for index in range(SHARD_COUNT)]
+class RestoreRun(LocalRun):
+    """Loses all disks under load, restores a backup, and records the new generation too."""
+
+    def inject_all_faults(self) -> None:
+        self.backup_slot = wait_for_orders(500)
+        run_command("fenceline", "backup", CLUSTER_OPTION, "--output=backup")
+        self.replace_client_key(0)
+        wait_for_orders(500)
+        with self.record_fault("down", MEMORY_NODES, self.kill_nodes, self.restore_nodes):
+            shutil.rmtree("runtime")
+            os.mkdir("runtime")
+        self.wait_for_recorders()
+        wait_until_healthy()
+        self.start_recorders(downtimes=[1] * SHARD_COUNT)
+        wait_for_orders(1000)
+
+    def restore_nodes(self, nodes: list[Node]) -> None:
+        for _, index in nodes:
+            shutil.rmtree(f"cluster/data/memory-{index}")
+            run_command("fenceline", "restore", CLUSTER_OPTION, f"--id={index}", "--input=backup")
+        self.start_nodes(nodes)
+        wait_for_status(
+            lambda status: all(node["state"] == "waiting" for node in status["memory_nodes"]))
+        run_command("fenceline", "admin", "accept-loss", CLUSTER_OPTION)
+
+
+def judge_records(run: LocalRun, options: list[str]) -> None:
+    Path("faults.json").write_text(json.dumps({
+        "faults": run.faults, "key_replacements": run.key_replacements,
+        "backup_slot": run.backup_slot}))
+    summaries = [Path(f"summary-{index}.json") for index in range(len(run.recorders))]
     for index, summary in enumerate(summaries):
         summary.write_text(run_command("fenceline-checker", "summarize", f"record-{index}"))
     subprocess.run(
@@ -196,18 +281,17 @@ def run_check(run: LocalRun, program_directory: str, judge_options: list[str]) -
         os.chdir(exit_stack.enter_context(tempfile.TemporaryDirectory()))
         run.start_cluster()
         wait_until_healthy()
-        recorders = [run.start_recorder(index) for index in range(SHARD_COUNT)]
+        run.start_recorders(downtimes=[2 * index for index in range(SHARD_COUNT)])
         run.inject_all_faults()
-        for recorder in recorders:
+        for recorder in run.recorders:
             recorder.terminate()
-            exit_code = recorder.wait(TIMEOUT_SECONDS)
-            assert exit_code == 0, f"a recorder exited with {exit_code}"
+        run.wait_for_recorders()
         run_command("fenceline", "verify", CLUSTER_OPTION)
-        run.kill_nodes(REPLICAS + MEMORY_NODES)
-        judge_records(run.faults, judge_options)
-        for path in Path("cluster/data").glob("*/*"):
+        run.kill_nodes(GATEWAYS + REPLICAS + MEMORY_NODES)
+        judge_records(run, judge_options)
+        for path in Path("cluster/data").glob("memory-*/*"):
             assert b"PLAINTEXT" not in path.read_bytes(), f"P7: {path} holds an unencrypted order"
 
 
 if __name__ == "__main__":
-    run_check(LocalRun(), sys.argv[1], sys.argv[2:])
+    run_check({"faults": LocalRun, "restore": RestoreRun}[sys.argv[2]](), sys.argv[1], sys.argv[3:])

@@ -1,6 +1,5 @@
 // Shard N listens on UDP port `base_port` + N. A datagram is one slot number in host byte order. A
 // lost datagram only weakens the check.
-#include <netdb.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -10,24 +9,13 @@
 
 #include <fmt/format.h>
 
+#include "address.h"
 #include "recording.h"
 
 namespace fenceline::black_box {
 namespace {
 
 constexpr std::chrono::milliseconds kExchangeInterval(1);
-
-Result<sockaddr> resolve_address(const std::string& host, size_t port) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
-  addrinfo* results = nullptr;
-  if (const int code = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &results)) {
-    return tl::unexpected(Error{ErrorCode::kInvalidArgument,
-                                fmt::format("cannot resolve {}: {}", host, gai_strerror(code))});
-  }
-  const sockaddr address = *results->ai_addr;
-  freeaddrinfo(results);
-  return address;
-}
 
 Result<int> bind_socket(const sockaddr& address) {
   const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
@@ -48,8 +36,8 @@ void run_slot_exchange(Recording& recording) {
   }
   std::vector<sockaddr> peers(options.shard_hosts.size());
   for (size_t index = 0; index < peers.size(); ++index) {
-    peers[index] =
-        get_value_or_exit(resolve_address(options.shard_hosts[index], options.base_port + index));
+    peers[index] = get_value_or_exit(resolve_address(
+        fmt::format("{}:{}", options.shard_hosts[index], options.base_port + index)));
   }
   const int descriptor = get_value_or_exit(bind_socket(peers[options.shard_index]));
   peers.erase(peers.begin() + options.shard_index);

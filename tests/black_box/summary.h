@@ -53,7 +53,27 @@ inline TimePoint to_time_point(int64_t time_ms) {
   return TimePoint(std::chrono::milliseconds(time_ms));
 }
 
+inline void add_wait(checker::WaitLog& log, Operation operation, int64_t client_id,
+                     int64_t start_ms, int64_t end_ms) {
+  log.add_wait({operation, client_id, to_time_point(start_ms), to_time_point(end_ms)});
+}
+
+struct ClientEvent {
+  int64_t client_id = 0;
+  int64_t time_ms = 0;
+};
+
+// One Client object or login that has had an order acknowledged.
+struct ClientInstance {
+  int64_t client_id = 0;
+  int64_t connect_ms = 0;
+  // Of its last acknowledged order.
+  int64_t submission_ms = 0;
+};
+
 struct Summary {
+  static constexpr std::chrono::milliseconds kResolution{10};
+
   Violations violations;
   std::map<std::string, int64_t> counts;
   // The clients that this recorder drove.
@@ -62,15 +82,32 @@ struct Summary {
   std::map<int64_t, int64_t> last_delivered_numbers;
   // The running digest of the stream, by slot.
   std::map<int64_t, uint64_t> stream_digests;
-  checker::WaitLog waits{.resolution = std::chrono::milliseconds(10)};
-
-  void add_wait(Operation operation, int64_t client_id, int64_t start_ms, int64_t end_ms) {
-    waits.add_wait({operation, client_id, to_time_point(start_ms), to_time_point(end_ms)});
-  }
+  checker::WaitLog waits{kResolution};
+  checker::WaitLog feed_waits{kResolution};
+  // From a client's stop until the stream closes its session.
+  checker::WaitLog close_waits{kResolution};
+  // From an order's timestamp until its submission.
+  checker::WaitLog timestamp_lags{kResolution};
+  // The most that a timestamp was ahead of the recorder's clock.
+  int64_t timestamp_lead_ms = 0;
+  std::vector<ClientEvent> lost_leases;
+  // As a client or the stream reported them.
+  std::vector<ClientEvent> key_refusals;
+  std::vector<ClientInstance> instances;
+  int64_t generation = 0;
+  // The end of the stream when the load started.
+  int64_t start_slot = 0;
+  bool has_seen_restore = false;
+  // The last slot of a subscriber that then entered the next generation without an error.
+  int64_t continued_slot = 0;
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations, evidence)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientEvent, client_id, time_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientInstance, client_id, connect_ms, submission_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, violations, counts, client_ids, last_delivered_numbers,
-                                   stream_digests, waits)
+                                   stream_digests, waits, feed_waits, close_waits, timestamp_lags,
+                                   timestamp_lead_ms, lost_leases, key_refusals, instances,
+                                   generation, start_slot, has_seen_restore, continued_slot)
 
 }  // namespace fenceline::black_box

@@ -1,5 +1,5 @@
-// The checks across the summaries of one run: agreement (P2, P3), availability (P5), and orders
-// that no recorder submitted (P7). Only P5 compares times from different machines.
+// The checks across the summaries of one run: agreement (P2, P3), orders that no recorder submitted
+// (P7), and all that depends on the log of faults. Only the latter compares different clocks.
 #pragma once
 
 #include <cstdint>
@@ -15,7 +15,7 @@ namespace fenceline::black_box {
 struct Verdict {
   Violations violations;
   std::map<std::string, int64_t> counts;
-  // By operation: the longest wait outside the outages.
+  // Outside the outages, by operation; and the extremes of the timestamps.
   std::map<std::string, int64_t> longest_waits_ms;
   // The time with more faults than the cluster tolerates.
   int64_t outage_ms = 0;
