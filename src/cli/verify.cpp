@@ -39,9 +39,15 @@ std::string format_text(size_t node, const Result<history::VerifiedHistory>& his
 Result<> verify_cluster(const VerifyOptions& options) {
   Result<history::ClusterSnapshot> snapshot = history::ClusterSnapshot::take(options.source);
   FENCELINE_RETURN_IF_ERROR(snapshot);
-  const auto histories = history::verify_histories(*snapshot);
+  auto histories = history::verify_histories(*snapshot);
   size_t failure_count = 0;
   for (size_t node = 0; node < histories.size(); ++node) {
+    if (const auto& source = snapshot->get_sources()[node];
+        !histories[node] && source && source->is_offline && !options.source.is_offline) {
+      std::string& message = histories[node].error().message;
+      message = fmt::format("the node does not answer, so its directory under {} was read: {}",
+                            (options.source.cluster_directory / "data").string(), message);
+    }
     write_output((options.is_json ? format_json : format_text)(node, histories[node]));
     failure_count += histories[node] ? 0 : 1;
   }
