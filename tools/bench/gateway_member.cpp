@@ -140,7 +140,9 @@ void GatewayMember::fail_connection(std::string cause) {
   failure_cause_ = std::move(cause);
   socket_.reset();
   is_trading_ = false;
-  ++address_index_;
+  // The members of a failed gateway spread over all others.
+  const size_t address_count = target_.addresses.size();
+  address_index_ += 1 + address_index_ / address_count % std::max<size_t>(address_count - 1, 1);
 }
 
 }  // namespace fenceline::bench
