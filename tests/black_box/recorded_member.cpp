@@ -99,7 +99,7 @@ void RecordedMember::handle_loss(const std::string& cause) {
   if (!cause.empty() && state_ != State::kLoggingOut) {
     fmt::print(stderr, "member {}: {}\n", client_id_, cause);
   }
-  if (cause.find(" lease ") != std::string::npos) {
+  if (cause.starts_with("the session expired")) {
     record_event(EventKind::kLeaseLost);
   } else if (state_ == State::kLoggingOut || !should_fail_over_) {
     record_stop();
