@@ -126,7 +126,7 @@ void check_leases(Simulation& simulation) {
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed, bool is_verbose) {
+RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshold) {
   Random random(seed);
   const SimulationOptions options = draw_simulation_options(random, is_verbose);
   Simulation simulation(options);
@@ -152,9 +152,17 @@ RunResult run_seed(uint64_t seed, bool is_verbose) {
   promises.closed_client_count = injector.is_replacing_client_key() ? 1 : 0;
   simulation.get_network().get_options().delay_spike_period = 0;
 
+  std::vector<std::string> long_waits;
+  const auto check_run = [&] {
+    const bool has_passed = check_promises(simulation, promises).empty();
+    for (const checker::Violation& wait :
+         simulation.get_history().get_waits().check_waits(wait_report_threshold).violations) {
+      long_waits.push_back(wait.evidence);
+    }
+    return has_passed;
+  };
   // The lease checks take several times the virtual time of the rest of the run.
-  if (check_promises(simulation, promises).empty() && options.clients_per_lease > 0 &&
-      random.draw_chance(10)) {
+  if (check_run() && options.clients_per_lease > 0 && random.draw_chance(10)) {
     check_leases(simulation);
   } else if (simulation.get_history().get_violations().empty() && random.draw_chance(15)) {
     // accept-loss would take the number of a pending change, which the operator reads as success.
@@ -163,9 +171,10 @@ RunResult run_seed(uint64_t seed, bool is_verbose) {
     }
     promises.first_retained_slot =
         run_random_loss(simulation, promises.first_retained_slot, injector.get_completed_changes());
-    std::ignore = check_promises(simulation, promises);
+    check_run();
   }
   return {.violations = simulation.get_history().get_violations(),
+          .long_waits = long_waits,
           .acknowledged_count = simulation.get_history().get_acknowledged_count(),
           .traffic_hash = simulation.get_network().get_traffic_hash()};
 }

@@ -5,15 +5,20 @@
 #include <string>
 #include <vector>
 
+#include "checker/availability.h"
+
 namespace fenceline::simulation {
 
 struct RunResult {
   std::vector<std::string> violations;
+  // The longest waits of each operation that exceed `wait_report_threshold`.
+  std::vector<std::string> long_waits;
   size_t acknowledged_count = 0;
   // Equal for equal seeds.
   uint64_t traffic_hash = 0;
 };
 
-[[nodiscard]] RunResult run_seed(uint64_t seed, bool is_verbose);
+[[nodiscard]] RunResult run_seed(uint64_t seed, bool is_verbose,
+                                 Duration wait_report_threshold = checker::kMaxWaitTime);
 
 }  // namespace fenceline::simulation

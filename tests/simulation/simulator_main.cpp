@@ -25,23 +25,28 @@ int report_seed(uint64_t seed, const RunResult& result) {
   for (const std::string& violation : result.violations) {
     fmt::print("seed {}: {}\n", seed, violation);
   }
+  if (result.violations.empty()) {
+    for (const std::string& wait : result.long_waits) {
+      fmt::print("seed {} passed, but {}\n", seed, wait);
+    }
+  }
   return result.violations.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
-pid_t start_seed_process(uint64_t seed) {
+pid_t start_seed_process(uint64_t seed, Duration wait_report_threshold) {
   std::fflush(stdout);
   const pid_t pid = ::fork();
   FENCELINE_CHECK(pid >= 0);
   if (pid == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     ::alarm(kSeedTimeoutSeconds);
-    std::exit(report_seed(seed, run_seed(seed, /*is_verbose=*/false)));
+    std::exit(report_seed(seed, run_seed(seed, /*is_verbose=*/false, wait_report_threshold)));
   }
   return pid;
 }
 
 int run_seed_range(uint64_t first_seed, uint64_t last_seed, size_t job_count,
-                   uint64_t max_failure_count) {
+                   uint64_t max_failure_count, Duration wait_report_threshold) {
   std::map<pid_t, uint64_t> running_seeds;
   uint64_t next_seed = first_seed;
   uint64_t failure_count = 0;
@@ -49,7 +54,7 @@ int run_seed_range(uint64_t first_seed, uint64_t last_seed, size_t job_count,
     for (; running_seeds.size() < job_count && next_seed <= last_seed &&
            failure_count < max_failure_count;
          ++next_seed) {
-      running_seeds.emplace(start_seed_process(next_seed), next_seed);
+      running_seeds.emplace(start_seed_process(next_seed, wait_report_threshold), next_seed);
     }
     int status = 0;
     const auto finished = running_seeds.extract(::wait(&status));
@@ -72,17 +77,22 @@ int run_command_line(int argc, char** argv) {
   std::string seed_range;
   size_t job_count = 1;
   uint64_t max_failure_count = 100;
+  int64_t wait_report_threshold_ms = checker::kMaxWaitTime / std::chrono::milliseconds(1);
   bool is_verbose = false;
   CLI::Option* range_option = app.add_option("--seeds", seed_range, "Run FIRST..LAST, inclusive");
   app.add_option("--jobs", job_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", max_failure_count, "Start no seed after this many failures")
       ->check(CLI::PositiveNumber);
+  app.add_option("--report-waits-ms", wait_report_threshold_ms,
+                 "Print the waits of passing seeds that exceed this")
+      ->check(CLI::PositiveNumber);
   app.add_option("--seed", seed, "Run one seed in this process")->excludes(range_option);
   app.add_flag("--verbose", is_verbose, "Print faults, logs and metrics")->excludes(range_option);
   CLI11_PARSE(app, argc, argv);
 
+  const std::chrono::milliseconds wait_report_threshold(wait_report_threshold_ms);
   if (range_option->empty()) {
-    const RunResult result = run_seed(seed, is_verbose);
+    const RunResult result = run_seed(seed, is_verbose, wait_report_threshold);
     fmt::print("seed {}: {} orders acknowledged, traffic hash {:016x}\n", seed,
                result.acknowledged_count, result.traffic_hash);
     return report_seed(seed, result);
@@ -94,7 +104,7 @@ int run_command_line(int argc, char** argv) {
     return EXIT_FAILURE;
   }
   return run_seed_range(std::stoull(bounds[1]), std::stoull(bounds[2]), job_count,
-                        max_failure_count);
+                        max_failure_count, wait_report_threshold);
 }
 
 }  // namespace

@@ -11,13 +11,13 @@ WaitTimer WaitTracker::start_timer(checker::Operation operation, uint32_t client
           }};
 }
 
-checker::AvailabilityVerdict WaitTracker::check_waits() const {
+checker::AvailabilityVerdict WaitTracker::check_waits(Duration max_wait_time) const {
   checker::WaitLog log = log_;
   for (const checker::Wait& wait : pending_waits_) {
     log.add_wait(end_wait(wait));
   }
   return check_availability(
-      log, {{start_time_, checker::ServiceExpectation::kOptional}, {repair_time_}});
+      log, {{start_time_, checker::ServiceExpectation::kOptional}, {repair_time_}}, max_wait_time);
 }
 
 checker::Wait WaitTracker::end_wait(checker::Wait wait) const {

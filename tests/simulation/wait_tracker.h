@@ -25,7 +25,8 @@ class WaitTracker {
   }
   void end_outage() { repair_time_ = scheduler_.get_time(); }
   // Requires service since the last end_outage, or the start. A pending wait counts until now.
-  [[nodiscard]] checker::AvailabilityVerdict check_waits() const;
+  [[nodiscard]] checker::AvailabilityVerdict check_waits(
+      Duration max_wait_time = checker::kMaxWaitTime) const;
 
  private:
   [[nodiscard]] checker::Wait end_wait(checker::Wait wait) const;
