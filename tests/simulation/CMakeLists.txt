@@ -9,8 +9,12 @@ set(encrypt_symbol
     _ZNK9fenceline6crypto7AeadKey7encryptEmSt4spanIKhLm18446744073709551615EES4_S2_IhLm18446744073709551615EE)
 set_source_files_properties(nonce_monitor.cpp PROPERTIES
                             COMPILE_DEFINITIONS FENCELINE_ENCRYPT_SYMBOL="${encrypt_symbol}")
-target_link_options(fenceline_simulation INTERFACE LINKER:--wrap=${encrypt_symbol}
-                    LINKER:--undefined=__wrap_${encrypt_symbol})
+# crypto_cache.cpp wraps the others.
+foreach(symbol ${encrypt_symbol} crypto_sign_detached crypto_sign_verify_detached
+               crypto_sign_ed25519_pk_to_curve25519 crypto_box_beforenm)
+  target_link_options(fenceline_simulation INTERFACE LINKER:--wrap=${symbol}
+                      LINKER:--undefined=__wrap_${symbol})
+endforeach()
 
 add_executable(fenceline-simulator simulator_main.cpp)
 target_link_libraries(fenceline-simulator PRIVATE fenceline_simulation CLI11::CLI11)
