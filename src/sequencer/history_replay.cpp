@@ -2,6 +2,14 @@
 
 namespace fenceline::sequencer {
 
+const EntryRecord* EntryLocation::find_record(const EntryCache& cache,
+                                              std::optional<ClientId> payload_client) const {
+  const EntryRecord* record = number != 0 ? cache.find_by_number(number) : cache.find_by_slot(slot);
+  const bool lacks_payload = record != nullptr && record->client == payload_client &&
+                             record->entry.position.number < cache.get_first_payload_number();
+  return lacks_payload ? nullptr : record;
+}
+
 HistoryReplay::HistoryReplay(const config::ClusterConfig& config, EntryCache& cache,
                              EntryLocation target, uint64_t last_number)
     : state_(config),

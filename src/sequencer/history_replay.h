@@ -21,9 +21,9 @@ struct EntryLocation {
 
   friend bool operator==(EntryLocation, EntryLocation) = default;
 
-  [[nodiscard]] const EntryRecord* find_record(const EntryCache& cache) const {
-    return number != 0 ? cache.find_by_number(number) : cache.find_by_slot(slot);
-  }
+  // Returns null on a miss. A record of `payload_client` must have its payload.
+  [[nodiscard]] const EntryRecord* find_record(
+      const EntryCache& cache, std::optional<ClientId> payload_client = std::nullopt) const;
 };
 
 // Makes a bounded number of its listener's callbacks, and returns the time of its next call.

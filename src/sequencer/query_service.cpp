@@ -110,21 +110,35 @@ void QueryService::start_lookup(ReplicaId ingress, const PeerQuery& query, Entry
   if (!lookups.emplace(query.client, query.query_id).second) {
     return;
   }
-  const auto shared_builder = std::make_shared<AnswerBuilder>(std::move(builder));
-  const auto finish_lookup = [=, this](bool has_answer) {
+  // A client that changes its ingress repeats its queries there.
+  const auto [shared, is_new] = shared_lookups_.try_emplace(
+      {query.client, wire::encode(query.query)}, SharedLookup{std::move(builder)});
+  shared->second.queries.emplace_back(ingress, query);
+  if (!is_new) {
+    return;
+  }
+  const auto add_record = [this, position = shared](const EntryRecord& record) {
+    position->second.builder.add_record(record);
+    const std::optional<EntryLocation> next = position->second.builder.get_next_location();
+    if (!next) {
+      finish_lookup(position, /*has_answer=*/true);
+    }
+    return next;
+  };
+  finder_.start_lookup({location, add_record,
+                        std::bind_front(&QueryService::finish_lookup, this, shared),
+                        shared->second.builder.get_payload_client()});
+}
+
+void QueryService::finish_lookup(SharedLookups::iterator position, bool has_answer) {
+  const SharedLookup lookup = std::move(shared_lookups_.extract(position).mapped());
+  const Bytes encoded = lookup.builder.encode_answer();
+  for (const auto& [ingress, query] : lookup.queries) {
     ingresses_[ingress.value].lookups.erase({query.client, query.query_id});
     if (has_answer) {
-      send_answer(ingress, query, shared_builder->encode_answer());
+      send_answer(ingress, query, encoded);
     }
-  };
-  const auto add_record = [=](const EntryRecord& record) {
-    shared_builder->add_record(record);
-    if (!shared_builder->get_next_location()) {
-      finish_lookup(true);
-    }
-    return shared_builder->get_next_location();
-  };
-  finder_.start_lookup({location, add_record, finish_lookup, shared_builder->get_payload_client()});
+  }
 }
 
 void QueryService::send_answer(ReplicaId ingress, const PeerQuery& query, ByteView encoded,

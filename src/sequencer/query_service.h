@@ -9,6 +9,7 @@
 // Thread: the core thread.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "sequencer/answer_builder.h"
@@ -58,12 +59,21 @@ class QueryService {
     std::set<std::pair<ClientId, uint64_t>> lookups;
   };
 
+  // The equal queries of one client, each with its ingress.
+  struct SharedLookup {
+    AnswerBuilder builder;
+    std::vector<std::pair<ReplicaId, PeerQuery>> queries;
+  };
+  // By client and encoded query.
+  using SharedLookups = std::map<std::pair<ClientId, Bytes>, SharedLookup>;
+
   // Returns false if no query of `ingress` can be answered now.
   bool serve_ingress(ReplicaId ingress);
   void answer_status(ReplicaId ingress, const PeerQuery& query);
   void answer_from_records(ReplicaId ingress, const PeerQuery& query);
   void start_lookup(ReplicaId ingress, const PeerQuery& query, EntryLocation location,
                     AnswerBuilder builder);
+  void finish_lookup(SharedLookups::iterator position, bool has_answer);
   void send_answer(ReplicaId ingress, const PeerQuery& query, ByteView encoded,
                    const std::optional<ClientStatus>& status = std::nullopt);
   [[nodiscard]] uint64_t get_total_cost() const;
@@ -75,6 +85,7 @@ class QueryService {
   AnswerSink send_answer_;
   // Indexed by replica.
   std::vector<IngressQueries> ingresses_;
+  SharedLookups shared_lookups_;
   // The learner begins a barrier's read in its next poll.
   bool has_new_barrier_ = false;
   // The work so far, other than key agreements, in the unit of bundle_limits.h.

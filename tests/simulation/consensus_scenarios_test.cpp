@@ -260,7 +260,9 @@ TEST_F(ConsensusScenario, OpeningSlowerThanTheTimeoutCausesNoElectionLoop) {
                                            40ms);
   simulation.run_for(200ms);
   simulation.get_leader().crash();
+  // Five slow replicas are no tolerated fault, so waits count from the end of the election.
   simulation.run_for(2s);
+  simulation.end_outage();
   const uint64_t settled_term = simulation.get_epoch().term;
   EXPECT_GT(settled_term, 1);
   EXPECT_LE(settled_term, 4);
@@ -268,10 +270,6 @@ TEST_F(ConsensusScenario, OpeningSlowerThanTheTimeoutCausesNoElectionLoop) {
 
   simulation.run_for(6s);
   EXPECT_EQ(simulation.get_epoch().term, settled_term);
-  // The load reads 20 old slots per second, and at this distance from the memory nodes a replica
-  // replays 6. Only the recovery from that overload is timed.
-  simulation.stop_load();
-  simulation.end_outage();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

@@ -271,6 +271,49 @@ TEST_F(QueryServiceTest, OneReplayAlsoCoversThePayloadsThatAreEvictedNext) {
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
+// Alice's entries span 40 checkpoint intervals, and no cache holds them.
+class LongWalkTest : public QueryServiceTest {
+ protected:
+  static constexpr uint32_t kEntryCount = 120;
+
+  LongWalkTest() {
+    for (uint32_t sequence = 1; sequence <= kEntryCount; ++sequence) {
+      indexes.push_back(records.size());
+      apply_entries({alice.make_orders()});
+      if (sequence % 3 == 0) {
+        checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+      }
+    }
+    apply_other_traffic();
+  }
+
+  std::vector<size_t> indexes;
+};
+
+TEST_F(LongWalkTest, EachReplayDoublesTheLengthOfTheWalk) {
+  EXPECT_EQ(run_query(AttestationQuery{1, 1, kEntryCount}), encode_attestations(indexes));
+  EXPECT_LE(counters.history_replays, 7U);
+}
+
+TEST_F(LongWalkTest, QueryThatIsRepeatedAtAnotherIngressJoinsTheWalk) {
+  const AttestationQuery query{1, 1, kEntryCount};
+  enqueue_query(query);
+  while (counters.history_replays < 5) {
+    queries->poll();
+  }
+  enqueue_query(query, kOtherIngress);
+  poll_until_answered(1);
+  EXPECT_THAT(answers, ElementsAre(encode_attestations(indexes), encode_attestations(indexes)));
+}
+
+TEST_F(LongWalkTest, RemovedHistoryBeforeTheEndOfTheWalkDoesNotFailIt) {
+  // The replica has not yet learned that slots 1 to 30 are removed.
+  checkpoints.erase(checkpoints.begin(), checkpoints.begin() + 10);
+  EXPECT_EQ(run_query(AttestationQuery{1, 31, kEntryCount - 30}),
+            encode_attestations({indexes.begin() + 30, indexes.end()}));
+  EXPECT_EQ(run_query(AttestationQuery{1, 30, 1}), out_of_retention);
+}
+
 class SlowReplayTest : public QueryServiceTest {
  protected:
   static constexpr uint64_t kSlotsPerInterval = 50;
@@ -301,10 +344,10 @@ TEST_F(SlowReplayTest, ReadsWaitForNoBatchBeyondTheirSlotsAndForNoPause) {
 
 TEST_F(SlowReplayTest, SustainedReplaysRunHalfOfTheTime) {
   const TimePoint start_time = host.time;
-  // No entry has this position, so each query needs a replay.
-  const SeriesQuery query{{.number = 1, .last_slot = 4 * kSlotsPerInterval + 1}};
+  // No entry has this position, so each distinct query needs a replay.
+  const EntryPosition start{.number = 1, .last_slot = 4 * kSlotsPerInterval + 1};
   for (size_t query_count = 1; query_count <= 10000; ++query_count) {
-    enqueue_query(query);
+    enqueue_query(SeriesQuery{start, /*max_slot=*/query_count});
     for (TimePoint deadline = host.time; counters.history_replays < query_count;
          deadline = queries->poll()) {
       host.time = deadline == kNoDeadline ? host.time : deadline;
