@@ -12,6 +12,8 @@ uint64_t count_nanoseconds(TimePoint time) { return time.time_since_epoch().coun
 
 void PeerTable::on_link_up(wire::LinkId link, ReplicaId replica, bool is_outgoing) {
   Peer& peer = peers_[replica.value];
+  peer.may_have_rebooted =
+      !is_outgoing && (peer.may_have_rebooted || peer.incoming_link.value != 0);
   (is_outgoing ? peer.outgoing_link : peer.incoming_link) = link;
   send_status(link, peer);
 }
@@ -34,6 +36,7 @@ void PeerTable::on_status(wire::LinkId link, ReplicaId replica, const PeerStatus
   Peer& peer = peers_[replica.value];
   const TimePoint now = context_.host.get_time();
   peer.status_link = link;
+  peer.may_have_rebooted = peer.may_have_rebooted && link != peer.outgoing_link;
   peer.status_expiry = now + kStatusExpiry;
   peer.capacity = status.capacity;
   peer.clock_offset_ns = count_nanoseconds(status.send_time) - count_nanoseconds(now);
@@ -46,7 +49,8 @@ void PeerTable::on_status(wire::LinkId link, ReplicaId replica, const PeerStatus
 
 wire::LinkId PeerTable::get_request_link(ReplicaId replica) const {
   const Peer& peer = peers_[replica.value];
-  return peer.outgoing_link.value != 0 ? peer.outgoing_link : peer.incoming_link;
+  return peer.outgoing_link.value == 0 || peer.may_have_rebooted ? get_reply_link(replica)
+                                                                 : peer.outgoing_link;
 }
 
 wire::LinkId PeerTable::get_reply_link(ReplicaId replica) const {

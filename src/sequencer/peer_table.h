@@ -45,6 +45,8 @@ class PeerTable {
   struct Peer {
     wire::LinkId outgoing_link;
     wire::LinkId incoming_link;
+    // The peer has dialled again without closing its link, so `outgoing_link` may be half-open too.
+    bool may_have_rebooted = false;
     // The last status counts until its link closes, or until `status_expiry`.
     wire::LinkId status_link;
     TimePoint status_expiry = TimePoint::min();
