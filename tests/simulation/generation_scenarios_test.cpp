@@ -26,9 +26,9 @@ class GenerationScenario : public testing::Test {
 
   uint64_t get_known_slot() { return simulation_.get_history().get_known_slot(); }
 
-  void trade_for(Duration duration) {
+  void trade_for(Duration duration, const LoadOptions& load = {}) {
     ASSERT_TRUE(simulation_.wait_until_ready());
-    simulation_.start_load();
+    simulation_.start_load(load);
     simulation_.run_for(duration);
     simulation_.stop_load();
     ASSERT_TRUE(simulation_.wait_until_ready());
@@ -168,8 +168,13 @@ TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
   }
   EXPECT_EQ(report.value().value().last_decided_slot, last_slot);
   resume_consumers();
-  trade_for(200ms);
+  // Only the stalled nodes may hold the slots between the backup and the last checkpoint.
+  trade_for(200ms, {.read_percent = 0});
+  simulation_.get_client(0).read_latest_slot();
+  simulation_.get_client(0).read_slot(last_slot);
+  ASSERT_TRUE(simulation_.wait_until_ready());
   simulation_.heal();
+  simulation_.get_client(0).read_slot(backup_slot_ + 1);
   trade_for(500ms);
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }
