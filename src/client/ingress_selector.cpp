@@ -46,6 +46,7 @@ void IngressSelector::on_status(ReplicaId sender, const sequencer::IngressStatus
   storage_full_reporters_ &= ~to_mask(sender);
   storage_full_reporters_ |= status.is_storage_full ? to_mask(sender) : 0;
   hints_[sender.value] = status.preferred_ingress;
+  timer_.record_term(sender, status.term);
   if (select_hinted_replica(context_.host.get_time())) {
     schedule_review();
   }

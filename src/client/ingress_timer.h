@@ -4,7 +4,8 @@
 //
 // It grows only when a witness quorum of ingresses has replied and yet timed out, since a correct
 // one is then slower than the timeout. Neither f liars nor an outage, in which none replies, can
-// therefore delay recovery. Thread: the core's.
+// therefore delay recovery. A lying leader makes correct ingresses late too, so each withdraws from
+// that quorum when it reports a new term. Thread: the core's.
 #pragma once
 
 #include "client/replica_set.h"
@@ -18,6 +19,9 @@ class IngressTimer {
 
   // `sender` has sent an acknowledgment or an answer, which may be late or invalid.
   void record_reply(ReplicaId sender) { replying_replicas_ |= sequencer::to_mask(sender); }
+  // A superseded move has committed. The slower moves before it are then skipped without a reply.
+  void record_late_commit() { replying_replicas_ |= late_replicas_; }
+  void record_term(ReplicaId sender, uint64_t term);
   // A request has completed. A request that only expires stops no timer.
   void record_completion() { has_completion_ = true; }
   // `oldest_request_time` is kNoDeadline if no request is pending. Returns the latency of the
@@ -27,15 +31,19 @@ class IngressTimer {
   [[nodiscard]] bool record_timeout(ReplicaId ingress);
   void restart_timer(TimePoint now) { start_time_ = now; }
 
-  [[nodiscard]] Duration get_timeout() const { return timeout_; }
+  [[nodiscard]] Duration get_timeout() const {
+    // It grows by the time that the quorum took to time out.
+    return growth_quorum_ == 0 ? timeout_ : (replicas_.get_quorum_size() + 1) * timeout_;
+  }
   [[nodiscard]] TimePoint get_deadline() const {
     return request_time_ == kNoDeadline ? kNoDeadline
-                                        : std::max(request_time_, start_time_) + timeout_;
+                                        : std::max(request_time_, start_time_) + get_timeout();
   }
 
  private:
   const ReplicaSet& replicas_;
   Duration min_timeout_;
+  // Without the growth that `growth_quorum_` supports.
   Duration timeout_;
   TimePoint start_time_;
   TimePoint request_time_ = kNoDeadline;
@@ -43,6 +51,10 @@ class IngressTimer {
   // These two cover the time since the timeout last grew, or a request last met it.
   sequencer::ReplicaMask replying_replicas_ = 0;
   sequencer::ReplicaMask late_replicas_ = 0;
+  // The ingresses that caused the latest growth, until a request has met the timeout.
+  sequencer::ReplicaMask growth_quorum_ = 0;
+  // The low bits of each replica's latest IngressStatus::term.
+  std::array<uint16_t, kMaxNodeCount> terms_{};
 };
 
 }  // namespace fenceline::client

@@ -148,8 +148,10 @@ void QueryChannel::finish_request(Requests::iterator position,
   activate_requests();
   if (result) {
     ++context_.counters.answered_queries;
+    // Even if the latency includes an outage or a replay, a lost query is resent before the
+    // timeout.
     latency_ = std::min(request.timer.measure_latency(request.start_time, context_.host.get_time()),
-                        selector_.get_timer().get_timeout());
+                        context_.config.tuning.ingress_timeout / 8);
     selector_.get_timer().record_completion();
   }
   request.callback(result);

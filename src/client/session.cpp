@@ -103,6 +103,7 @@ void Session::open_session(uint64_t number) {
                   lease_ ? std::optional(lease_->get_key()) : std::nullopt,
                   queries_.get_generation().value_or(0));
   move_.reset();
+  first_fresh_move_number_ = 0;
   move_session();
 }
 
@@ -240,8 +241,27 @@ void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgmen
     latency_ =
         limit_latency(context_, retransmission_timer_.measure_latency(move_->send_time, now));
     issuer_->confirm_move();
+    first_fresh_move_number_ = move_->number + 1;
     queries_.record_assigned_slot(acknowledgment.last_slot);
     resolve_entries(acknowledgment.sequence);
+  } else {
+    handle_late_acknowledgment(acknowledgment);
+  }
+}
+
+void Session::handle_late_acknowledgment(const sequencer::Acknowledgment& acknowledgment) {
+  if (!move_ || acknowledgment.move_number < first_fresh_move_number_ ||
+      acknowledgment.move_number >= move_->number) {
+    return;
+  }
+  const sequencer::MacInput input = sequencer::make_mac_input(
+      {acknowledgment.sequence, acknowledgment.last_slot,
+       sequencer::compute_move_digest(context_.config.id, context_.id, number_, nonce_,
+                                      acknowledgment.move_number)});
+  if (replicas_.is_quorum(
+          replicas_.verify_macs(input, acknowledgment.replicas, acknowledgment.macs))) {
+    first_fresh_move_number_ = move_->number;
+    selector_.get_timer().record_late_commit();
   }
 }
 

@@ -82,6 +82,7 @@ class Session {
   [[nodiscard]] bool verify_acknowledgment(ReplicaId sender,
                                            const sequencer::Acknowledgment& acknowledgment,
                                            const crypto::Digest& digest);
+  void handle_late_acknowledgment(const sequencer::Acknowledgment& acknowledgment);
   void commit_confirmed_entries();
   // Determines the outcome of the pending entries, none of which can be applied at or above
   // `fence_sequence`.
@@ -112,6 +113,9 @@ class Session {
   bool is_resolving_ = false;
   // The move that `log_` follows.
   uint32_t log_move_number_ = 0;
+  // Earlier moves were superseded before the last acknowledgment of a move. A liar could release
+  // their acknowledgments in an outage.
+  uint32_t first_fresh_move_number_ = 0;
   std::optional<SessionLog> log_;
   uint64_t last_confirmed_sequence_ = 0;
   RetransmissionTimer retransmission_timer_;

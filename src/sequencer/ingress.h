@@ -57,7 +57,7 @@ class Ingress {
 
   [[nodiscard]] IngressStatus make_status(ClientId client) const {
     return {load_.choose_ingress(client, context_.config.get_leader(term_)), is_storage_full_,
-            context_.state.get_generation()};
+            context_.state.get_generation(), term_};
   }
   void report_deposition(ReplicaId previous_leader);
   void send_status(wire::LinkId link, ClientLink& client_link);

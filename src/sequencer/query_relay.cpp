@@ -39,7 +39,8 @@ void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
     pending->answers.resize(context_.config.get_replica_count());
   }
   pending->excluded_replicas = request.excluded_replicas;
-  if (std::ranges::count(queries.unsent, pending->query.query_id) == 0) {
+  if (context_.host.get_time() >= pending->repeat_time &&
+      std::ranges::count(queries.unsent, pending->query.query_id) == 0) {
     queries.unsent.push_back(pending->query.query_id);
   }
   if (!std::exchange(queries.is_in_rotation, true)) {
@@ -105,7 +106,7 @@ TimePoint QueryRelay::poll() {
 }
 
 bool QueryRelay::forward_next_query(LinkQueries& queries) {
-  const PendingQuery& pending = queries_.at(queries.unsent.front());
+  PendingQuery& pending = queries_.at(queries.unsent.front());
   const PeerQuery& query = pending.query;
   std::rotate(queries.unsent.begin(), queries.unsent.begin() + 1, queries.unsent.end());
   if (!can_answer_query(context_.state, query.client, query.query) ||
@@ -113,6 +114,7 @@ bool QueryRelay::forward_next_query(LinkQueries& queries) {
     return false;
   }
   queries.unsent.pop_back();
+  pending.repeat_time = context_.host.get_time() + 2 * peers_.get_round_trip(context_.self);
   // A query that takes longer waits for the history or for an outage, and loads no link.
   window_.try_emplace(query.query_id, context_.host.get_time() + config::Tuning().leader_timeout);
   for (ReplicaId replica; replica.value < pending.answers.size(); ++replica.value) {

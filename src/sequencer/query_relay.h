@@ -34,6 +34,8 @@ class QueryRelay {
     uint64_t request_id = 0;
     ReplicaMask excluded_replicas = 0;
     PeerQuery query;
+    // Answers may be in flight until then, and their replicas would repeat the work.
+    TimePoint repeat_time = TimePoint::min();
     // Indexed by replica.
     std::vector<std::optional<PeerAnswer>> answers;
     Bytes own_answer;

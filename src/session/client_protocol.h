@@ -101,7 +101,9 @@ struct IngressStatus {
   bool is_storage_full = false;
   // The history generation. A client confirms a change with a StatusQuery.
   uint64_t generation = 0;
-  FENCELINE_FIELDS(preferred_ingress, is_storage_full, generation)
+  // After a change, the sender's late replies no longer raise the client's timeout.
+  uint64_t term = 0;
+  FENCELINE_FIELDS(preferred_ingress, is_storage_full, generation, term)
 };
 
 // A hint that `session` has ended, or that another process has taken its number. The client

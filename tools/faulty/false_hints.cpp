@@ -39,7 +39,8 @@ class FalseHints final : public Lie {
           static_cast<uint32_t>(draw_below(get_context().config.get_replica_count() + 1))};
       broadcast_lie(Role::kClient,
                     sequencer::IngressStatus{draw_below(2) == 0 ? get_context().self : other,
-                                             /*is_storage_full=*/true});
+                                             /*is_storage_full=*/true, /*generation=*/0,
+                                             /*term=*/draw_below(2)});
     }
     return next_hint_time_;
   }

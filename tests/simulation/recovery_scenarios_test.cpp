@@ -1,0 +1,91 @@
+// Combinations of tolerated faults in which one delay used to cause the next. Random seeds found
+// each of them; see journal/slow-recoveries.md.
+#include <gmock/gmock.h>
+
+#include "simulation/ingress_scenario.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+TEST(RecoveryScenario, QueryLostAfterAnOutageIsRepeatedBeforeTheIngressTimeout) {
+  Simulation simulation(make_spread_options());
+  wait_for_placement(simulation);
+  ClientProcess& client = simulation.get_client(0);
+  std::ranges::for_each(simulation.get_memory_nodes(), &Process::pause);
+  client.read_latest_slot();
+  simulation.run_for(450ms);
+  simulation.heal();
+  simulation.end_outage();
+  ASSERT_TRUE(simulation.wait_until_ready());
+
+  simulation.get_network().get_options().datagrams = DatagramOptions{.loss_percent = 100};
+  client.read_latest_slot();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 0U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+// As leaders, the liars make every correct ingress reply late. As ingresses, they reply never.
+TEST(RecoveryScenario, TimeoutThatLyingLeadersRaisedIsNotSpentAtLyingIngresses) {
+  Simulation simulation(make_spread_options(/*client_count=*/20));
+  wait_for_placement(simulation);
+  for (const uint32_t index : {0, 1}) {
+    set_delay(simulation.get_replica(index), [](const faulty::Request& request) {
+      return request.ingress ? 520ms : faulty::kDropFrame;
+    });
+  }
+  for (size_t index = 0; index < simulation.get_clients().size(); ++index) {
+    simulation.get_client(index).submit_orders(1);
+  }
+  check_waits(simulation, kMaxWait);
+  check_term(simulation, 2);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+// Only three replicas run. A move through the slowest is always overtaken by the next one, so that
+// replica never has an acknowledgment to send.
+TEST(RecoveryScenario, TimeoutGrowsAlthoughAllMovesThroughOneIngressAreSkipped) {
+  SimulationOptions options = make_spread_options();
+  options.cluster.tuning.ingress_timeout = 5ms;
+  Simulation simulation(options);
+  std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.run_for(3s);
+  Network& network = simulation.get_network();
+  network.set_extra_delay(simulation.get_memory_nodes(), simulation.get_replicas(), 40ms);
+  network.set_extra_delay(simulation.get_replicas({2}), simulation.get_replicas({0}), 100ms);
+  simulation.get_client(0).submit_orders(1);
+  check_waits(simulation, kMaxWait);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(RecoveryScenario, HalfOpenLinkToARebootedReplicaDelaysNoRead) {
+  Simulation simulation(make_spread_options());
+  std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);
+  wait_for_placement(simulation);
+  simulation.get_replica(2).cut_power();
+  simulation.get_replica(2).start();
+  simulation.get_client(0).read_latest_slot();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  EXPECT_EQ(simulation.get_client(0).get_metric("ingress_timeouts_total"), 0U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+// Each replay takes several round trips, so one at a time would fall behind.
+TEST(RecoveryScenario, ScatteredReadsKeepUpAtADistanceFromTheMemoryNodes) {
+  Simulation simulation;
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_memory_nodes(),
+                                           40ms);
+  simulation.start_load({.mean_interval = 1ms, .read_percent = 10});
+  simulation.run_for(12s);
+  EXPECT_GT(simulation.get_replica(0).get_metric("history_replays_total"), 100U);
+  EXPECT_THAT(simulation.get_history().get_waits().check_waits(kMaxWait).violations, IsEmpty());
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+}  // namespace
+}  // namespace fenceline::simulation
