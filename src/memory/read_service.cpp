@@ -175,7 +175,13 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
                 lacks_surviving_origin(history, candidate_count)
           : !context_.state.get_checkpoint() && control.get_voting_state() != VotingState::kVoting;
   const ReadStatus missing_status = get_missing_status(history.get_surviving_origin(), request);
-  if (may_lack_closer_checkpoint) {
+  // A node that joined a generation late can have only checkpoints from before the lost batches.
+  const config::SurvivingOrigin& origin = history.get_surviving_origin();
+  const bool is_before_loss = candidate_count == history.get_intervals().size() &&
+                              request.selector == CheckpointSelector::kSeekKeyAtMost &&
+                              request.value >= origin.last_slot &&
+                              interval.batch_count < origin.batch_count;
+  if (may_lack_closer_checkpoint || is_before_loss) {
     send_status(link, request, missing_status);
   } else if (interval.checkpoint_parts.is_empty()) {
     send_status(link, request, interval.batch_count == 0 ? ReadStatus::kOk : missing_status);

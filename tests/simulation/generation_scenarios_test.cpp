@@ -41,6 +41,23 @@ class GenerationScenario : public testing::Test {
     }
   }
 
+  // Nodes 0 to 2 lose their disks, and the others the batches at `offset` of their first segment.
+  void lose_early_batches(size_t offset) {
+    trade_for(2s);
+    for (uint32_t index = 0; index < 3; ++index) {
+      simulation_.get_memory_node(index).crash();
+    }
+    for (uint32_t index = 3; index < 5; ++index) {
+      MemoryProcess& node = simulation_.get_memory_node(index);
+      Bytes& segment = node.get_disk().get_files().at(storage::get_segment_file_name(0)).contents;
+      std::fill_n(segment.begin() + offset, 16 * kKiB, 1);
+      ASSERT_TRUE(simulation_.wait_until([&] { return !node.is_healthy(); }, 120s));
+    }
+    for (uint32_t index = 0; index < 3; ++index) {
+      simulation_.get_memory_node(index).restart_empty();
+    }
+  }
+
   void resume_consumers() {
     operator_.resume_consumers();
     simulation_.get_subscriber(2).get_core().resume_delivery();
@@ -98,19 +115,7 @@ TEST_F(GenerationScenario, NodeKeepsItsCopyWhenItsPeersEnterTheGenerationFirst) 
 }
 
 TEST_F(GenerationScenario, BatchesThatEveryNodeLacksFailEarlierSubscribersAndKeepNoNodeUnhealthy) {
-  trade_for(2s);
-  for (uint32_t index = 0; index < 3; ++index) {
-    simulation_.get_memory_node(index).crash();
-  }
-  for (uint32_t index = 3; index < 5; ++index) {
-    MemoryProcess& node = simulation_.get_memory_node(index);
-    Bytes& segment = node.get_disk().get_files().at(storage::get_segment_file_name(0)).contents;
-    std::fill_n(segment.begin() + 48 * kKiB, 16 * kKiB, 1);
-    ASSERT_TRUE(simulation_.wait_until([&] { return !node.is_healthy(); }, 120s));
-  }
-  for (uint32_t index = 0; index < 3; ++index) {
-    simulation_.get_memory_node(index).restart_empty();
-  }
+  lose_early_batches(/*offset=*/48 * kKiB);
   const uint64_t last_slot = get_known_slot();
   const history::LossReport report = operator_.accept_loss().value().value();
   EXPECT_EQ(report.last_kept_slot, last_slot);
@@ -130,6 +135,32 @@ TEST_F(GenerationScenario, BatchesThatEveryNodeLacksFailEarlierSubscribersAndKee
   EXPECT_TRUE(simulation_.get_memory_node(4).get_disk().get_files().contains(
       storage::get_segment_file_name(0)));
   EXPECT_THAT(check_promises(simulation_, {.first_retained_slot = first_slot}), IsEmpty());
+}
+
+// A subscriber that started there would meet the gap, although its slots are all retained.
+TEST_F(GenerationScenario, NodeThatJoinsLateOffersNoCheckpointFromBeforeLostBatches) {
+  lose_early_batches(/*offset=*/160 * kKiB);
+  MemoryProcess& node = simulation_.get_memory_node(0);
+  operator_.restore_node(node, backup_);
+  node.crash();
+  const history::LossReport report = operator_.accept_loss(/*can_omit_nodes=*/true).value().value();
+  ASSERT_GT(report.incomplete_history_slot, backup_slot_ + 1);
+  simulation_.get_network().set_frame_filter([&](Process&, Process& receiver, ByteView frame) {
+    const bool is_checkpoint = faulty::decode_frame<memory::CheckpointReply>(frame).has_value();
+    return &receiver == &node && is_checkpoint ? FrameAction::kHold : FrameAction::kDeliver;
+  });
+  node.start();
+  ASSERT_TRUE(simulation_.wait_until(
+      [&] { return node.get_metric("history_generation") == report.generation; }));
+
+  ScriptedPeer& reader = simulation_.add_scripted_peer(kOperatorPrincipal);
+  reader.send_to({&node},
+                 memory::CheckpointRequest{.selector = memory::CheckpointSelector::kSeekKeyAtMost,
+                                           .value = report.last_kept_slot});
+  simulation_.run_for(20ms);
+  EXPECT_THAT(reader.get_received<memory::CheckpointReply>(),
+              testing::ElementsAre(testing::Field(&memory::CheckpointReply::status,
+                                                  memory::ReadStatus::kUnavailable)));
 }
 
 TEST_F(GenerationScenario, CopiesOfOneBackupDoNotProveItsUndecidedTailShared) {
