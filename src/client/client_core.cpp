@@ -178,6 +178,8 @@ TimePoint ClientCore::poll() {
   }
 
   const TimePoint oldest_request_time = get_oldest_request_time();
+  const TimePoint move_time = get_move_time();
+  selector_.get_timer().set_move_time(move_time);
   const TimePoint selector_time = selector_.poll(oldest_request_time);
   const bool has_new_ingress = selector_.take_ingress_change();
   if (selector_.take_exclusion_change() || has_new_ingress) {
@@ -196,7 +198,7 @@ TimePoint ClientCore::poll() {
   }
   const TimePoint session_time = session_ ? session_->poll() : kNoDeadline;
   // A request that has just begun needs its timer.
-  if (get_oldest_request_time() < oldest_request_time) {
+  if (get_oldest_request_time() < oldest_request_time || get_move_time() != move_time) {
     return now;
   }
   return std::min({read_time, selector_time, query_time, session_time, orders_.get_expiry_time()});

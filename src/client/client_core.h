@@ -71,6 +71,9 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   void on_session_ended(const Error& cause) override { enter_closed_state(cause); }
 
   [[nodiscard]] TimePoint get_oldest_request_time() const;
+  [[nodiscard]] TimePoint get_move_time() const {
+    return session_ ? session_->get_move_time() : kNoDeadline;
+  }
   void handle_query_reply(ReplicaId sender, const sequencer::QueryReply& reply);
   void finish_resumption(const Result<const SeriesWalk*>& walk);
   void enter_ready_state();

@@ -105,15 +105,10 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
     }
   }
   if (ingress_ && now >= timer_.get_deadline()) {
-    ++context_.counters.ingress_timeouts;
-    // A longer timeout already allows for a long queue, and five of them would take minutes.
-    if (timer_.record_timeout(ingress_->replica)) {
-      ingress_->timeout_count = kTimeoutsPerRepeatedMove;
-    }
-    timer_.update_requests(oldest_request_time, now);
-    leave_failed_ingress(ingress_->replica, now);
-  } else if (ingress_ &&
-             (ingress_->is_rejected || links_.find_link(ingress_->replica) != ingress_->link)) {
+    handle_timeout(*ingress_, oldest_request_time, now);
+  }
+  if (ingress_ &&
+      (ingress_->is_rejected || links_.find_link(ingress_->replica) != ingress_->link)) {
     context_.counters.rejected_ingresses += ingress_->is_rejected ? 1 : 0;
     leave_failed_ingress(ingress_->replica, now);
   } else if (ingress_ && now >= review_time_) {
@@ -121,6 +116,23 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
   }
   const TimePoint link_time = links_.poll();
   return ingress_ ? std::min({link_time, timer_.get_deadline(), review_time_}) : link_time;
+}
+
+void IngressSelector::handle_timeout(Ingress& ingress, TimePoint oldest_request_time,
+                                     TimePoint now) {
+  ++context_.counters.ingress_timeouts;
+  const bool has_grown = timer_.record_timeout(ingress.replica);
+  timer_.update_requests(oldest_request_time, now);
+  if (has_grown) {
+    // A longer timeout already allows for a long queue, and five of them would take minutes.
+    ingress.timeout_count = kTimeoutsPerRepeatedMove;
+  }
+  // A correct ingress was late too, so this one may be about to reply. The next may be a liar.
+  if (has_grown && !std::exchange(ingress.is_extended, true)) {
+    restart_timers(now, /*keeps_deadline=*/true);
+  } else {
+    leave_failed_ingress(ingress.replica, now);
+  }
 }
 
 void IngressSelector::leave_failed_ingress(ReplicaId replica, TimePoint now) {

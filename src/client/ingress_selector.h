@@ -23,6 +23,8 @@ struct Ingress {
   wire::LinkId link;
   sequencer::ReplicaMask excluded_replicas = 0;
   bool is_rejected = false;
+  // Whether the timeout has grown during this stay.
+  bool is_extended = false;
   // Since the oldest request last completed.
   uint8_t timeout_count = 0;
 };
@@ -81,6 +83,7 @@ class IngressSelector {
     Duration latency_margin{};
   };
 
+  void handle_timeout(Ingress& ingress, TimePoint oldest_request_time, TimePoint now);
   void leave_failed_ingress(ReplicaId replica, TimePoint now);
   void enter_ingress(ReplicaId replica, bool is_hinted = false);
   void restart_timers(TimePoint now, bool keeps_deadline = false);

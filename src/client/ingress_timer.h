@@ -29,6 +29,8 @@ class IngressTimer {
   std::optional<Duration> update_requests(TimePoint oldest_request_time, TimePoint now);
   // The deadline has passed at `ingress`. Returns whether the timeout has grown.
   [[nodiscard]] bool record_timeout(ReplicaId ingress);
+  // When the unacknowledged move was sent, or kNoDeadline.
+  void set_move_time(TimePoint time) { move_time_ = time; }
   void restart_timer(TimePoint now) { start_time_ = now; }
 
   [[nodiscard]] Duration get_timeout() const {
@@ -36,17 +38,27 @@ class IngressTimer {
     return growth_quorum_ == 0 ? timeout_ : (replicas_.get_quorum_size() + 1) * timeout_;
   }
   [[nodiscard]] TimePoint get_deadline() const {
-    return request_time_ == kNoDeadline ? kNoDeadline
-                                        : std::max(request_time_, start_time_) + get_timeout();
+    const TimePoint deadline = compute_deadline(request_time_, get_timeout());
+    // The move is the first of three steps, so a raised timeout need not be spent on it alone.
+    return move_time_ == kNoDeadline
+               ? deadline
+               : std::min(deadline,
+                          compute_deadline(move_time_, std::max(get_timeout() / 2, min_timeout_)));
   }
 
  private:
+  [[nodiscard]] TimePoint compute_deadline(TimePoint request_time, Duration timeout) const {
+    return request_time == kNoDeadline ? kNoDeadline
+                                       : std::max(request_time, start_time_) + timeout;
+  }
+
   const ReplicaSet& replicas_;
   Duration min_timeout_;
   // Without the growth that `growth_quorum_` supports.
   Duration timeout_;
   TimePoint start_time_;
   TimePoint request_time_ = kNoDeadline;
+  TimePoint move_time_ = kNoDeadline;
   bool has_completion_ = false;
   // These two cover the time since the timeout last grew, or a request last met it.
   sequencer::ReplicaMask replying_replicas_ = 0;

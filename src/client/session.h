@@ -60,6 +60,10 @@ class Session {
   [[nodiscard]] bool is_awaiting_acknowledgment() const {
     return !end_cause_ && (move_ ? !move_->attestation : has_pending_entries());
   }
+  // When the unacknowledged move was sent, or kNoDeadline.
+  [[nodiscard]] TimePoint get_move_time() const {
+    return move_ && !move_->attestation ? move_->send_time : kNoDeadline;
+  }
   // Names the latest confirmed entry or move. Requires on_session_opened.
   [[nodiscard]] sequencer::EntryQuery make_last_entry_query() const {
     return {number_, last_confirmed_sequence_};

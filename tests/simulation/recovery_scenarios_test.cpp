@@ -28,19 +28,26 @@ TEST(RecoveryScenario, QueryLostAfterAnOutageIsRepeatedBeforeTheIngressTimeout) 
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-// As leaders, the liars make every correct ingress reply late. As ingresses, they reply never.
+// As leaders, the liars make every correct ingress reply late. As ingresses, they serve only moves.
 TEST(RecoveryScenario, TimeoutThatLyingLeadersRaisedIsNotSpentAtLyingIngresses) {
-  Simulation simulation(make_spread_options(/*client_count=*/20));
+  SimulationOptions options = make_spread_options(/*client_count=*/20);
+  // Each liar then leads for 1 s, as on a lossy network.
+  options.cluster.tuning.leader_timeout = 200ms;
+  Simulation simulation(options);
   wait_for_placement(simulation);
   for (const uint32_t index : {0, 1}) {
     set_delay(simulation.get_replica(index), [](const faulty::Request& request) {
-      return request.ingress ? 520ms : faulty::kDropFrame;
+      const bool is_move =
+          !request.entries.empty() && request.entries.front().kind == sequencer::EntryKind::kMove;
+      return request.ingress ? 520ms : (is_move ? 0ms : faulty::kDropFrame);
     });
   }
   for (size_t index = 0; index < simulation.get_clients().size(); ++index) {
     simulation.get_client(index).submit_orders(1);
+    simulation.run_for(10ms);
   }
-  check_waits(simulation, kMaxWait);
+  // The two terms, and the configured timeout at each liar.
+  check_waits(simulation, 3200ms);
   check_term(simulation, 2);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
@@ -59,6 +66,52 @@ TEST(RecoveryScenario, TimeoutGrowsAlthoughAllMovesThroughOneIngressAreSkipped) 
   network.set_extra_delay(simulation.get_replicas({2}), simulation.get_replicas({0}), 100ms);
   simulation.get_client(0).submit_orders(1);
   check_waits(simulation, kMaxWait);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+// Replies take 600 ms to reach the client, so its first order raises the timeout to 2 s.
+class RaisedTimeoutScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    wait_for_placement(simulation);
+    simulation.get_network().set_extra_delay(simulation.get_replicas(), {&client}, 600ms);
+    client.reconnect();
+    client.submit_orders(1);
+  }
+
+  uint64_t count_timeouts() { return client.get_metric("ingress_timeouts_total"); }
+
+  Simulation simulation{make_spread_options(/*client_count=*/1)};
+  ClientProcess& client = simulation.get_client(0);
+};
+
+TEST_F(RaisedTimeoutScenario, ClientStaysAtTheIngressAtWhichItsTimeoutGrows) {
+  std::optional<ReplicaId> last_late_ingress;
+  for (int step = 0; step < 5000 && client.is_waiting(); ++step) {
+    const std::optional<ReplicaId> ingress = client.get_core().get_ingress();
+    const uint64_t timeout_count = count_timeouts();
+    simulation.run_for(1ms);
+    last_late_ingress = count_timeouts() > timeout_count ? ingress : last_late_ingress;
+  }
+  EXPECT_EQ(client.get_core().get_ingress(), last_late_ingress);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(RaisedTimeoutScenario, IngressThatIgnoresAMoveGetsHalfOfTheTimeout) {
+  ASSERT_TRUE(simulation.wait_until_ready());
+  const ReplicaId ingress = client.get_core().get_ingress().value();
+  simulation.get_replica(ingress.value).crash();
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return client.get_core().get_ingress().value_or(ingress) != ingress; }));
+  // The client may prefer a link that it is still dialing.
+  simulation.run_for(10ms);
+  simulation.get_network().hold_frames(simulation.get_replicas(), {&client});
+  const uint64_t timeout_count = count_timeouts();
+  simulation.run_for(950ms);
+  EXPECT_EQ(count_timeouts(), timeout_count);
+  simulation.run_for(100ms);
+  EXPECT_EQ(count_timeouts(), timeout_count + 1);
+  simulation.heal();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

@@ -302,8 +302,9 @@ TEST_F(LongWalkTest, QueryThatIsRepeatedAtAnotherIngressJoinsTheWalk) {
     queries->poll();
   }
   enqueue_query(query, kOtherIngress);
-  poll_until_answered(1);
+  poll_until_idle();
   EXPECT_THAT(answers, ElementsAre(encode_attestations(indexes), encode_attestations(indexes)));
+  EXPECT_LE(counters.history_replays, 7U);
 }
 
 TEST_F(LongWalkTest, RemovedHistoryBeforeTheEndOfTheWalkDoesNotFailIt) {
