@@ -7,8 +7,8 @@ namespace fenceline::gateway {
 namespace {
 
 constexpr size_t kMaxUnansweredRanges = size_t{1} << 20;
-// A replay of up to this many answers, as after a gateway's failure, does not wait for a rebuild of
-// the index.
+// A replay of up to this many answers, as after a gateway's failure, does not wait for an index
+// that lags or is being rebuilt.
 constexpr uint64_t kMaxShortReplayCount = 4096;
 
 }  // namespace
@@ -24,12 +24,17 @@ void AnswerSession::on_ready(uint64_t last_order_number) {
     return;
   }
   replay_state_ = ReplayState::kReading;
-  if (context_.index != nullptr &&
-      (context_.index->is_ready() || replay_count > kMaxShortReplayCount)) {
-    open_stream(replay_end_number_);
+  can_read_index_ = context_.index != nullptr;
+  if (can_read_index_ && (context_.index->is_ready() || replay_count > kMaxShortReplayCount)) {
+    read_index();
   } else {
     read_history();
   }
+}
+
+void AnswerSession::read_index() {
+  can_read_index_ = false;
+  open_stream(replay_end_number_);
 }
 
 void AnswerSession::on_packets_queued(std::string_view /*packets*/, uint64_t end_number) {
@@ -50,6 +55,8 @@ void AnswerSession::prepend_history(const Result<std::vector<OrderRange>>& range
     replay_state_ = ReplayState::kComplete;
     unanswered_ranges_.insert(unanswered_ranges_.begin(), ranges->begin(), ranges->end());
     context_.schedule_update();
+  } else if (can_read_index_ && ranges.error().code == ErrorCode::kOutOfRetention) {
+    read_index();
   } else {
     replay_state_ = ReplayState::kFailed;
     set_error(ranges.error());

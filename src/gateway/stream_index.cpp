@@ -15,6 +15,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kStoreInterval(5);
 constexpr size_t kMaxUnstoredBytes = 32 * kMiB;
 constexpr std::chrono::seconds kRetryInterval(1);
+// The index catches up at least this often, and is not ready if that takes longer.
+constexpr std::chrono::seconds kMaxLag(1);
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& index_path) {
   const std::filesystem::path directory = index_path.parent_path();
@@ -79,8 +81,11 @@ void StreamIndex::finish_round() {
   }
   const uint64_t next_slot = table_.get_state().next_slot;
   last_slot_.store(next_slot - 1, std::memory_order_relaxed);
-  if (!is_catching_up_ && (!is_ready_ || !queued_openings_.empty())) {
+  const bool is_overdue = now >= catch_up_start_time_ + kMaxLag;
+  if (!is_catching_up_ && (is_overdue || !is_ready_ || !queued_openings_.empty())) {
     start_catch_up();
+  } else if (is_overdue && is_ready_.exchange(false)) {
+    write_log_(LogLevel::kWarning, fmt::format("the index lags at slot {}", next_slot - 1));
   }
   if (!is_storing_ && next_slot != stored_next_slot_ &&
       (now >= store_time_ || table_.get_unstored_bytes() >= kMaxUnstoredBytes)) {
@@ -194,12 +199,13 @@ void StreamIndex::resume_reader(const std::shared_ptr<StreamReader>& reader) {
 
 void StreamIndex::start_catch_up() {
   is_catching_up_ = true;
+  catch_up_start_time_ = Clock::now();
   std::ranges::move(std::exchange(queued_openings_, {}), std::back_inserter(current_openings_));
   subscriber_->catch_up([this](uint64_t last_slot) {
     follow_generation();
     is_catching_up_ = false;
     can_number_messages_ = table_.get_state().first_slot <= options_.rule.first_slot;
-    if (!is_ready_.exchange(true)) {
+    if (Clock::now() < catch_up_start_time_ + kMaxLag && !is_ready_.exchange(true)) {
       write_log_(LogLevel::kInfo, fmt::format("the index is ready at slot {}", last_slot));
     }
     for (const Opening& opening : std::exchange(current_openings_, {})) {

@@ -40,7 +40,7 @@ class StreamIndex {
                    uint64_t min_end_number);
   void resume_reader(const std::shared_ptr<StreamReader>& reader);
 
-  // False during a rebuild and after a failure.
+  // False during a rebuild, after a failure, and while the index lags behind the log.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // False if retention removed MessageRule::first_slot before the index read it.
   [[nodiscard]] bool can_number_messages() const { return can_number_messages_; }
@@ -90,6 +90,7 @@ class StreamIndex {
   std::vector<Opening> queued_openings_;
   std::vector<Opening> current_openings_;
   bool is_catching_up_ = false;
+  TimePoint catch_up_start_time_;
   bool is_storing_ = false;
   uint64_t stored_next_slot_ = 0;
   TimePoint store_time_;

@@ -128,8 +128,8 @@ INSTANTIATE_TEST_SUITE_P(
                     "deliverFillsOnceAcrossEngineTakeoverAndGatewayRestart",
                     "deliverOnlyOwnMessagesOfConfiguredEngines",
                     "resendExactlyOnceOnCombinedStream", "commitOrdersDuringUnfinishedReplay",
-                    "tradeAndReplayWithoutStreamKey", "continueStoredIndexAndRebuildDamagedOne",
-                    "addAndRemoveMembersWithoutRestart",
+                    "replayFromReplicasWhileIndexLags", "tradeAndReplayWithoutStreamKey",
+                    "continueStoredIndexAndRebuildDamagedOne", "addAndRemoveMembersWithoutRestart",
                     "exportValidMetricsAndFollowOutageInHealth", "throttleWrongPasswords",
                     "useOneDescriptorPerMember", "keepLocalPathsInTheLog"),
     get_scenario_name);

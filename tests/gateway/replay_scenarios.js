@@ -1,6 +1,8 @@
 // Replays of an account's answers, from the index and from the replicas.
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
 import { readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import net from 'node:net';
 import {
   account, connectRaw, directory, exchangePackets, formatLogin, formatPacket, getSlot, listNumbers,
   logIn, logInAndOut, runCommand, sendOrders, startGateway, waitForIndex, waitForMessages, waitUntil,
@@ -40,7 +42,41 @@ async function replaySlots(port, firstNumber, count) {
   return member.messages.map(getSlot);
 }
 
+// Gives a new gateway a proxy to each memory node. Only its index uses them.
+async function startGatewayWithMemoryProxies() {
+  const proxy = { isStalled: false };
+  const path = `${directory}/cluster.toml`;
+  const original = readFileSync(path, 'utf8');
+  let edited = original;
+  for (const [line, port] of original.matchAll(/(?<=\[\[memory_nodes]][^[]*)\nport = (\d+)/g)) {
+    const server = net.createServer((client) => {
+      const node = net.connect({ host: '127.0.0.1', port: Number(port) });
+      for (const [source, target] of [[client, node], [node, client]]) {
+        source.on('data', (chunk) => (proxy.isStalled ? source.destroy() : target.write(chunk)));
+        source.on('error', () => {}).on('close', () => target.destroy());
+      }
+    });
+    await once(server.listen(0, '127.0.0.1'), 'listening');
+    edited = edited.replace(line, `\nport = ${server.address().port}`);
+  }
+  writeFileSync(path, edited);
+  const gateway = await startGateway();
+  writeFileSync(path, original);
+  return { gateway, proxy };
+}
+
 export default {
+  async replayFromReplicasWhileIndexLags() {
+    const { gateway, proxy } = await startGatewayWithMemoryProxies();
+    await waitForIndex(gateway);
+    proxy.isStalled = true;
+    await trade(gateway.orderPort, 1, 3);
+    await waitUntil(() => gateway.log.split('the index is ready').at(-1).includes('the index lags'));
+    assert.deepEqual(await replaySlots(gateway.orderPort, 1, 3), [1, 2, 3]);
+    proxy.isStalled = false;
+    await waitUntil(() => gateway.log.includes('the index is ready at slot 3'));
+  },
+
   // The member reads nothing, so its replay of 12 MB cannot end.
   async commitOrdersDuringUnfinishedReplay() {
     const orderCount = 1_000_000;
