@@ -64,6 +64,10 @@ auto ReadService::make_disk_callback(wire::LinkId link, const Message& request,
     queue->second.is_reading_disk = false;
     if (result) {
       send_reply(*result);
+    } else if (result.error().code == ErrorCode::kOutOfRetention) {
+      // Retention overtook the read. The index no longer names these records, so the second attempt
+      // answers from it.
+      queue->second.requests.emplace_front(request);
     } else {
       send_status(link, request, ReadStatus::kUnavailable);
     }
