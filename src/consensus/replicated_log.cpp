@@ -72,7 +72,7 @@ TimePoint ReplicatedLog::poll() {
     // While this replica catches up, the leader may be waiting for its checkpoint signature.
     election_.restart_timeout();
   }
-  if (checkpointer_.continue_signing()) {
+  if (checkpointer_.continue_work()) {
     deadline = context_.host.get_time();
   }
   round_trip_probe_.poll(echo_writer_.get_last_echo(), learner_.get_delivered_count());

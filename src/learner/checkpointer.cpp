@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace fenceline::consensus {
+namespace {
+
+// Hashing or sending this much takes about 20 microseconds.
+constexpr size_t kBytesPerStep = 32 * kKiB;
+// The node's other requests wait behind this.
+constexpr size_t kMaxTransferBacklogBytes = 8 * kBytesPerStep;
+
+}  // namespace
 
 void Checkpointer::on_restore(const RestorePoint& point) {
   batch_count_ = point.checkpoint.batch_count;
@@ -44,35 +52,72 @@ void Checkpointer::poll() {
 }
 
 void Checkpointer::on_state_request(MemoryNodeId node, const memory::StateRequest& request) {
-  const auto state = std::ranges::find(states_, request.state_digest, &SignedState::digest);
-  if (state != states_.end()) {
-    memory_.get_remote().send(node, memory::StateReply{state->bytes});
+  Transfer& transfer = transfers_[node];
+  // A repeated request must not restart a transfer on a slow link.
+  if (const wire::LinkId link = memory_.get_remote().get_link(node);
+      transfer.digest != request.state_digest || transfer.link != link) {
+    transfer = {request.state_digest, link};
   }
+}
+
+bool Checkpointer::continue_work() {
+  const bool is_signing = continue_signing();
+  return continue_transfers() || is_signing;
+}
+
+bool Checkpointer::continue_transfers() {
+  RemoteMemory& remote = memory_.get_remote();
+  for (auto entry = transfers_.begin(); entry != transfers_.end(); ++entry) {
+    auto& [node, transfer] = *entry;
+    const auto state = std::ranges::find(states_, transfer.digest, &SignedState::digest);
+    if (state == states_.end() || transfer.link != remote.get_link(node)) {
+      transfers_.erase(entry);
+      return true;
+    }
+    if (remote.get_host().get_backlog_bytes(transfer.link) < kMaxTransferBacklogBytes) {
+      const ByteView rest = ByteView(state->bytes).subspan(transfer.sent_size);
+      const ByteView part = rest.first(std::min(rest.size(), kBytesPerStep));
+      const bool is_last = part.size() == rest.size();
+      remote.send(node, memory::StateReply{part, transfer.sent_size, is_last});
+      transfer.sent_size += part.size();
+      if (is_last) {
+        transfers_.erase(entry);
+      }
+      return true;
+    }
+  }
+  return false;
 }
 
 void Checkpointer::request_trim(const memory::LogPrefix& prefix, const Certificate& certificate) {
   while (continue_signing()) {
   }
-  const Snapshot snapshot = listener_.create_snapshot();
-  Bytes state = wire::encode(CheckpointState{
-      .term = term_, .history_bytes = history_bytes_, .listener_state = snapshot.state});
+  Snapshot snapshot = listener_.create_snapshot();
+  Bytes state = wire::encode(CheckpointState{.term = term_, .history_bytes = history_bytes_});
   const memory::Checkpoint checkpoint{.prefix = prefix,
                                       .certificate = wire::encode(certificate),
                                       .batch_count = batch_count_,
                                       .history_digest = history_digest_,
                                       .seek_key = snapshot.seek_key,
                                       .timestamp = snapshot.timestamp};
-  unsigned_state_ = std::make_unique<UnsignedState>(UnsignedState{checkpoint, std::move(state)});
-  continue_signing();
+  unsigned_state_ = std::make_unique<UnsignedState>(
+      UnsignedState{checkpoint, std::move(state), std::move(snapshot.append_state)});
 }
 
 bool Checkpointer::continue_signing() {
-  // About 20 microseconds.
-  constexpr size_t kBytesPerStep = 32 * kKiB;
   if (!unsigned_state_) {
     return false;
   }
-  auto& [checkpoint, state, hasher, hashed_size] = *unsigned_state_;
+  auto& [checkpoint, state, append_state, hasher, hashed_size] = *unsigned_state_;
+  if (append_state) {
+    if (append_state(state)) {
+      return true;
+    }
+    append_state = nullptr;
+    const size_t header_size = wire::get_encoded_size(CheckpointState{});
+    wire::Writer(MutableByteView(state).first(header_size).last(sizeof(uint32_t)))
+        .write(static_cast<uint32_t>(state.size() - header_size));
+  }
   const size_t size = std::min(kBytesPerStep, state.size() - hashed_size);
   hasher.update(ByteView(state).subspan(hashed_size, size));
   hashed_size += size;

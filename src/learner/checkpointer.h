@@ -8,6 +8,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "learner/history_reader.h"
 #include "learner/log_listener.h"
@@ -26,9 +27,9 @@ class Checkpointer {
   // Requests a trim at the learner's position if one is due there.
   void poll();
 
-  // Hashes the next part of the newest state, and signs it after the last part. Returns whether
-  // more remains. Hashing a whole state at once would stall every replica at the same batch.
-  bool continue_signing();
+  // Takes one short step in signing the newest state and in sending the requested ones. Returns
+  // whether it can take another at once. Long steps would stall every replica at the same batch.
+  bool continue_work();
 
   void on_state_request(MemoryNodeId node, const memory::StateRequest& request);
   [[nodiscard]] uint64_t get_signed_count() const { return signed_count_; }
@@ -42,10 +43,21 @@ class Checkpointer {
   struct UnsignedState {
     memory::Checkpoint checkpoint;
     Bytes bytes;
+    // Empty once `bytes` is complete.
+    std::function<bool(Bytes&)> append_state;
     crypto::Hasher hasher;
     size_t hashed_size = 0;
   };
 
+  struct Transfer {
+    crypto::Digest digest;
+    wire::LinkId link;
+    uint32_t sent_size = 0;
+  };
+
+  // Each returns whether it can take another step at once.
+  bool continue_signing();
+  bool continue_transfers();
   void request_trim(const memory::LogPrefix& prefix, const Certificate& certificate);
 
   MemoryClient& memory_;
@@ -63,6 +75,8 @@ class Checkpointer {
 
   std::unique_ptr<UnsignedState> unsigned_state_;
   std::deque<SignedState> states_;
+  // The latest request of each node.
+  std::map<MemoryNodeId, Transfer> transfers_;
   uint64_t signed_count_ = 0;
 };
 

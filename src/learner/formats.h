@@ -30,7 +30,7 @@ struct CheckpointState {
   uint64_t term = 0;
   // The size of the history, with memory::kRegisterOverheadBytes for each batch.
   uint64_t history_bytes = 0;
-  // Snapshot::state.
+  // What Snapshot::append_state yields. It is the last field, so it can be appended in parts.
   ByteView listener_state;
   FENCELINE_FIELDS(version, term, history_bytes, listener_state)
 };

@@ -2,6 +2,8 @@
 // bytes here. Every callback runs on the core thread, inside the poll of the object that makes it.
 #pragma once
 
+#include <functional>
+
 #include "base/bytes.h"
 #include "base/time.h"
 #include "fenceline/result.h"
@@ -41,7 +43,8 @@ struct Snapshot {
   uint64_t seek_key = 0;
   // For retention by age.
   WallTime timestamp;
-  Bytes state;
+  // Appends the next part of the state as it was at the snapshot. Returns whether more remains.
+  std::function<bool(Bytes&)> append_state;
 };
 
 class ReplicaListener : public LearnerListener {

@@ -32,10 +32,29 @@ bool TrimService::handle_trim(wire::LinkId link, ReplicaId replica, const TrimRe
 }
 
 void TrimService::handle_state(wire::LinkId link, const StateReply& reply) {
-  if (!pending_ || std::erase(pending_->asked_links, link) == 0) {
+  if (!pending_ || std::ranges::count(pending_->asked_links, link) == 0) {
     return;
   }
-  if (reply.state.size() > kMaxCheckpointStateBytes) {
+  Bytes& partial_state = pending_->partial_states[link];
+  if (reply.offset == 0) {
+    partial_state.clear();
+    // Growth would copy the state several times.
+    partial_state.reserve(installer_buffer_.size());
+  }
+  // The rest of the answer to an earlier request.
+  if (reply.offset != partial_state.size()) {
+    return;
+  }
+  const bool is_too_large = reply.offset + reply.part.size() > kMaxCheckpointStateBytes;
+  if (!is_too_large) {
+    append_bytes(partial_state, reply.part);
+    if (!reply.is_last) {
+      return;
+    }
+  }
+  const Bytes state = std::exchange(partial_state, {});
+  std::erase(pending_->asked_links, link);
+  if (is_too_large) {
     ++bad_state_count_;
     return;
   }
@@ -44,8 +63,7 @@ void TrimService::handle_state(wire::LinkId link, const StateReply& reply) {
     return;
   }
   bad_state_count_ += installer_ ? 1 : 0;
-  installer_.emplace(context_, StoredCheckpoint{pending_->certified, reply.state},
-                     installer_buffer_);
+  installer_.emplace(context_, StoredCheckpoint{pending_->certified, state}, installer_buffer_);
 }
 
 TimePoint TrimService::poll() {
@@ -142,7 +160,7 @@ void TrimService::select_checkpoint() {
       }
       if (std::optional<CertifiedCheckpoint> certified = certify_checkpoint(*vote)) {
         newest = certified->checkpoint.prefix;
-        pending_ = PendingTrim{std::move(*certified), now + kLogTimeout, now, 0, {}};
+        pending_ = PendingTrim{std::move(*certified), now + kLogTimeout, now};
       }
     }
   }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -49,6 +50,8 @@ class TrimService {
     size_t request_count = 0;
     // Only these links' replies are hashed, one for each request.
     std::vector<wire::LinkId> asked_links;
+    // What they have sent of the state so far.
+    std::map<wire::LinkId, Bytes> partial_states;
   };
 
   [[nodiscard]] std::vector<Vote*> find_votes(const Checkpoint& checkpoint);

@@ -325,8 +325,11 @@ struct StateRequest {
 // A replica that no longer has the state does not reply.
 struct StateReply {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 22;
-  ByteView state;
-  FENCELINE_FIELDS(state)
+  // The state arrives in consecutive parts, because a large frame would stall both nodes.
+  ByteView part;
+  uint32_t offset = 0;
+  bool is_last = true;
+  FENCELINE_FIELDS(part, offset, is_last)
 };
 
 // ---- Operator commands. Each gets one OperatorReply, after its effect is durable. ----

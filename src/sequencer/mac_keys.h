@@ -29,6 +29,8 @@ class MacKeys {
     return mac_key ? mac_key->compute_mac(message) : crypto::Mac{};
   }
 
+  void prefetch_key(ClientId client) const { prefetch_element(keys_, client); }
+
   [[nodiscard]] uint64_t get_key_agreement_count() const { return key_agreement_count_; }
 
  private:

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/prefetch.h"
 
 namespace fenceline::sequencer {
 
@@ -14,6 +15,13 @@ T& get_or_create(std::vector<T>& table, ClientId client) {
     table.resize(client.value + 1);
   }
   return table[client.value];
+}
+
+template <typename T>
+[[gnu::always_inline]] inline void prefetch_element(const std::vector<T>& table, ClientId client) {
+  if (client.value < table.size()) {
+    prefetch_object(table[client.value]);
+  }
 }
 
 }  // namespace fenceline::sequencer

@@ -295,7 +295,8 @@ void ReplicaCore::count_commit(uint64_t order_count, wire::CausalPath path) {
 }
 
 consensus::Snapshot ReplicaCore::create_snapshot() {
-  return {state_.get_last_slot(), state_.get_timestamp(), state_.encode_checkpoint()};
+  return {state_.get_last_slot(), state_.get_timestamp(),
+          std::bind_front(&CheckpointEncoder::append_part, state_.create_encoder())};
 }
 
 void ReplicaCore::on_term_change(uint64_t /*term*/) {
@@ -312,6 +313,8 @@ void ReplicaCore::on_bundle_begin(const Bundle& bundle) {
   entry_count_before_bundle_ = state_.get_entry_count();
   bundle_macs_.clear();
 }
+
+void ReplicaCore::on_upcoming_entry(ClientId client) { mac_keys_.prefetch_key(client); }
 
 void ReplicaCore::on_entry(const EntryRecord& record) {
   query_service_.on_entry(record);

@@ -49,6 +49,7 @@ class ReplicaCore final : public wire::Endpoint,
 
   void on_bundle_begin(const Bundle& bundle) override;
   void on_bundle_end(const Bundle& bundle) override;
+  void on_upcoming_entry(ClientId client) override;
   void on_entry(const EntryRecord& record) override;
   void on_session_closed(ClientId client, uint64_t session, CloseCause cause) override;
   void on_registry_change(const config::SignedRegistryChange& change) override;

@@ -6,7 +6,7 @@
 // Thread: that of its owner.
 #pragma once
 
-#include "session/log_state.h"
+#include "session/checkpoint_encoder.h"
 
 namespace fenceline::sequencer {
 
@@ -21,6 +21,7 @@ class StateMachine {
   bool apply_batch(uint64_t term, ByteView batch, StateObserver& observer);
 
   [[nodiscard]] Bytes encode_checkpoint() const;
+  [[nodiscard]] CheckpointEncoder create_encoder() const { return CheckpointEncoder(state_); }
   // Replaces the state; an empty `checkpoint` is the state before the first batch. Returns false,
   // and changes nothing, if it is malformed or has an unknown format version.
   [[nodiscard]] bool restore_checkpoint(ByteView checkpoint);

@@ -209,7 +209,7 @@ TEST_F(Follower, SignsACheckpointAtADecidedOpeningAndServesItsState) {
   EXPECT_EQ(checkpoint.batch_count, 3);
 
   receive_message(get_memory_link(0), memory::StateRequest{checkpoint.state_digest});
-  const ByteView state = host.take_sent<memory::StateReply>(get_memory_link(0)).at(0).state;
+  const ByteView state = host.take_sent<memory::StateReply>(get_memory_link(0)).at(0).part;
   EXPECT_EQ(crypto::compute_digest(state), checkpoint.state_digest);
   EXPECT_EQ(to_string_view(decode_checkpoint_state(state).value().listener_state), "abc");
 }

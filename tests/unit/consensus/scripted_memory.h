@@ -92,7 +92,10 @@ struct RecordingListener final : ReplicaListener {
   void on_batch(const DecidedBatch& batch) override { history += to_string_view(batch.payload); }
   void on_learner_error(const Error& reported) override { error = reported; }
   Snapshot create_snapshot() override {
-    return {history.size(), {}, copy_bytes(to_byte_view(history))};
+    return {history.size(), {}, [state = history](Bytes& output) {
+              append_bytes(output, to_byte_view(state));
+              return false;
+            }};
   }
   void on_term_change(uint64_t /*term*/) override {}
   void on_leadership_gained() override {}

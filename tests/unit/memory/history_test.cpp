@@ -82,6 +82,21 @@ TEST_F(LargeCheckpointTest, RegistersAreCommittedBetweenItsParts) {
   EXPECT_TRUE(copy_bytes(seek_checkpoint(0, checkpoint.seek_key).state) == state);
 }
 
+TEST_F(LargeCheckpointTest, PartsOfSeveralSendersAreAssembledSeparately) {
+  const Bytes forged_part(kMiB);
+  // The end of the answer to an earlier request.
+  get_replica(2).send_to(get_nodes({0}), StateReply{forged_part, 2 * kMiB, true});
+  for (uint32_t offset = 0; offset < state.size(); offset += kMiB) {
+    get_replica(1).send_to(get_nodes({0}), StateReply{forged_part, offset, false});
+    get_replica(2).send_to(get_nodes({0}), StateReply{ByteView(state).subspan(offset, kMiB), offset,
+                                                      offset + kMiB == state.size()});
+    run_for(5ms);
+  }
+  ASSERT_TRUE(wait_until_metric(0, "trims_total", 1));
+  EXPECT_EQ(get_node(0).get_metric("rejected_trims_total", "state"), 0);
+  EXPECT_TRUE(copy_bytes(seek_checkpoint(0, checkpoint.seek_key).state) == state);
+}
+
 TEST_F(LargeCheckpointTest, ForgedStatesDoNotDisplaceTheValidOne) {
   const Bytes forged_state(state.size());
   send_state(1, forged_state);
@@ -271,6 +286,19 @@ TEST_F(HistoryTest, RetentionBySizeFreesSegmentsAndReadersGetAnError) {
   EXPECT_EQ(query_node<HistoryReply>(3, HistoryRequest{1, 139, 160, 1}).status,
             ReadStatus::kOutOfRetention);
   EXPECT_EQ(read_history(3, 140).size(), 20);
+}
+
+TEST_F(HistoryTest, DiskReadThatRetentionOvertakesIsNotReportedAsDamage) {
+  ScriptedLog log = start_log(0);
+  write_intervals(log, 64);
+  get_node(3).get_disk().set_latency(2s, 2s);
+  get_replica(1).send_to(get_nodes({3}), HistoryRequest{1, 0, 10, 1});
+  run_for(1ms);
+  get_node(3).get_disk().set_latency(100us, 500us);
+  set_retention({.max_bytes = kMiB});
+  run_for(3s);
+  EXPECT_EQ(get_replica(1).get_received<HistoryReply>().at(0).status, ReadStatus::kOutOfRetention);
+  EXPECT_EQ(get_node(3).get_metric("damaged_ranges_total"), 0);
 }
 
 TEST_F(HistoryTest, WipedNodeBecomesHealthyWithTheHistoryThatRetentionByAgeLeft) {

@@ -233,6 +233,22 @@ TEST_F(StateMachineTest, KeepsTheLatestReplacementOfEachNode) {
   EXPECT_EQ(state.get_node_replacements()[0].statement.number, 2U);
 }
 
+TEST(CheckpointEncoder, EncodesTheStateAsItWasAtConstruction) {
+  for (const size_t client_count : {0, 1, 128, 1000}) {
+    LogState state{.registry_number = 3, .generation = 7};
+    while (state.clients.size() < client_count) {
+      state.clients.push_back({.key_number = state.clients.size()});
+    }
+    const Bytes expected = wire::encode(state);
+    CheckpointEncoder encoder(state);
+    state = {};
+    Bytes encoded;
+    while (encoder.append_part(encoded)) {
+    }
+    EXPECT_EQ(encoded, expected);
+  }
+}
+
 TEST_F(StateMachineTest, RejectsDamagedCheckpointWithoutChange) {
   Bytes checkpoint = state.encode_checkpoint();
   apply_entries({alice.make_move()});

@@ -1,0 +1,26 @@
+// Encodes a LogState in short steps, from a copy. All replicas take a checkpoint at the same batch,
+// so the time of a single step would delay every order; copying takes a fifth of it.
+//
+// Thread: that of its owner.
+#pragma once
+
+#include "session/log_state.h"
+
+namespace fenceline::sequencer {
+
+class CheckpointEncoder {
+ public:
+  explicit CheckpointEncoder(const LogState& state);
+
+  // Appends the next part of wire::encode(state) to `output`. Returns whether more remains.
+  bool append_part(Bytes& output);
+
+ private:
+  // The encodings of the fields before and after the clients.
+  Bytes head_;
+  Bytes tail_;
+  std::vector<ClientState> clients_;
+  size_t encoded_count_ = 0;
+};
+
+}  // namespace fenceline::sequencer
