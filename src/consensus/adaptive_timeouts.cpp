@@ -14,7 +14,7 @@ constexpr Duration kMinHeartbeatInterval = std::chrono::milliseconds(2);
 }  // namespace
 
 void AdaptiveTimeouts::record_failure() {
-  if (2 * get_leader_timeout() <= kMaxLeaderTimeout) {
+  if (!std::exchange(is_stream_dense_, false) && 2 * get_leader_timeout() <= kMaxLeaderTimeout) {
     factor_ *= 2;
   }
   period_.reset();
@@ -26,9 +26,12 @@ void AdaptiveTimeouts::record_progress(TimePoint now) {
   }
   period_->longest_gap = std::max(period_->longest_gap, now - period_->last_progress);
   period_->last_progress = now;
+  const bool has_gap = 2 * period_->longest_gap >= get_heartbeat_interval();
+  is_stream_dense_ = is_stream_dense_ && !has_gap;
   if (now - period_->start < kShrinkPeriod) {
     return;
   }
+  is_stream_dense_ = factor_ == 1 && !has_gap;
   if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= get_leader_timeout() / 2) {
     factor_ /= 2;
   }

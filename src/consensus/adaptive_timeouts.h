@@ -2,7 +2,9 @@
 // the leader timeout, and an abort completes before followers suspect the leader.
 //
 // Invariant: the factor doubles on a failure and halves only after sustained progress with a wide
-// margin. Slow progress never raises it, so a leader cannot increase it gradually.
+// margin. Slow progress never raises it, so a leader cannot increase it gradually. While decisions
+// form a dense stream, a shorter silence already shows a failure, and the timeouts are 2/5 of the
+// configured ones.
 // Thread: the core thread.
 #pragma once
 
@@ -24,8 +26,8 @@ class AdaptiveTimeouts {
   // A decision arrived.
   void record_progress(TimePoint now);
 
-  [[nodiscard]] Duration get_leader_timeout() const { return min_leader_timeout_ * factor_; }
-  [[nodiscard]] Duration get_abort_timeout() const { return min_abort_timeout_ * factor_; }
+  [[nodiscard]] Duration get_leader_timeout() const { return scale_timeout(min_leader_timeout_); }
+  [[nodiscard]] Duration get_abort_timeout() const { return scale_timeout(min_abort_timeout_); }
   // For heartbeats and lazy echoes. It does not adapt, since the receivers' factors may be lower.
   [[nodiscard]] Duration get_heartbeat_interval() const;
 
@@ -36,9 +38,15 @@ class AdaptiveTimeouts {
     Duration longest_gap{};
   };
 
+  [[nodiscard]] Duration scale_timeout(Duration timeout) const {
+    return is_stream_dense_ ? timeout * 2 / 5 : timeout * factor_;
+  }
+
   Duration min_leader_timeout_;
   Duration min_abort_timeout_;
   int64_t factor_ = 1;
+  // Whether a whole period, and the time since, had no gap of half a heartbeat interval.
+  bool is_stream_dense_ = false;
   std::optional<Period> period_;
 };
 

@@ -45,6 +45,19 @@ TEST(AdaptiveTimeouts, SlowProgressDoesNotRaiseThem) {
   EXPECT_EQ(timeouts.get_leader_timeout(), 100ms);
 }
 
+TEST(AdaptiveTimeouts, AreShorterOnlyWhileDecisionsHaveNoGap) {
+  AdaptiveTimeouts timeouts({.leader_timeout = 100ms, .abort_timeout = 40ms});
+  record_steady_progress(timeouts, 1ms, 3s);
+  EXPECT_EQ(timeouts.get_leader_timeout(), 40ms);
+  EXPECT_EQ(timeouts.get_abort_timeout(), 16ms);
+  timeouts.record_progress(TimePoint(3s + 10ms));
+  EXPECT_EQ(timeouts.get_leader_timeout(), 100ms);
+  for (TimePoint now(3s + 10ms); now < TimePoint(5s); now += 1ms) {
+    timeouts.record_progress(now);
+  }
+  EXPECT_EQ(timeouts.get_leader_timeout(), 100ms);
+}
+
 TEST(HoldDown, GrowsWhileTheFastPathFlapsAndResetsAfterwards) {
   HoldDown hold_down;
   const TimePoint start;
