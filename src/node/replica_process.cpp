@@ -1,12 +1,16 @@
 #include "node/replica_process.h"
 
 #include "base/error.h"
+#include "node/memory_teardown.h"
 #include "node/node_process.h"
 
 namespace fenceline::node {
 
 Result<> run_replica(const std::filesystem::path& directory, ReplicaId id,
                      const EndpointFactory& create_endpoint, const std::string& listen_host) {
+#ifndef FENCELINE_HAS_SANITIZER  // Its runtime cannot follow a process that shares its memory.
+  defer_memory_teardown();
+#endif
   bool should_restart = true;
   const auto run_core = [&](NodeRuntime& runtime, const config::ClusterConfig& config,
                             const crypto::PrivateKey& key) -> Result<> {
