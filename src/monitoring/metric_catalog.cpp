@@ -18,6 +18,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"committing", "1 if the log has advanced here, and a witness quorum has written, within 2 s."},
     {"cpu_microseconds_total", "User and system time of the process."},
     {"node_links_offloaded", "1 if an I/O thread serves the links to other nodes."},
+    {"node_links_on_datagrams", "Links to nodes and subscribers on which this node now sends UDP."},
     {"open_links", "Open links."},
     {"page_faults_total", "Page faults of the process."},
     {"peak_resident_bytes", "Highest resident memory of the process."},

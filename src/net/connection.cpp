@@ -6,13 +6,23 @@ namespace fenceline::net {
 
 Connection::Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup setup,
                        DatagramPort* datagram_port)
-    : observer_(observer),
+    : loop_(loop),
+      observer_(observer),
       setup_(std::move(setup)),
       watch_(loop, setup_.stream->get_descriptor(),
              [this](uint32_t events) { handle_events(events); }),
       // Frames that arrived together with the Admission byte are already in the stream.
       start_task_(loop, [this] { handle_events(EPOLLIN); }),
-      heartbeat_timer_(loop, [this, &loop] { check_heartbeats(loop.get_time()); }) {
+      heartbeat_timer_(loop, [this, &loop] { check_heartbeats(loop.get_time()); }),
+      channel_timer_(loop, [this] {
+        setup_.node_channel->channel.poll(*this, loop_.get_time());
+        update_state();
+      }) {
+  if (setup_.node_channel && setup_.node_channel->socket.get_descriptor() >= 0) {
+    datagram_watch_ = std::make_unique<DescriptorWatch>(
+        loop, setup_.node_channel->socket.get_descriptor(),
+        [this](uint32_t /*events*/) { receive_node_datagrams(); });
+  }
   Bytes admission;
   if (datagram_port != nullptr) {
     datagram_path_ = datagram_port->create_path(setup_.id, *setup_.stream, *this);
@@ -31,12 +41,20 @@ Connection::Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup 
 }
 
 Connection::~Connection() {
+  // The peer may see the end of the stream before the last datagram.
+  if (setup_.node_channel) {
+    setup_.node_channel->channel.return_to_stream(*this);
+  }
   watch_.clear_events();
+  datagram_watch_.reset();
   datagram_path_.reset();
   setup_.cleanup_queue->post([stream = std::move(setup_.stream)]() mutable { stream.reset(); });
 }
 
-MutableByteView Connection::allocate_frame(size_t size) { return append_frame(output_, size); }
+MutableByteView Connection::allocate_frame(size_t size) {
+  // The peer would take an empty frame for a heartbeat, which has no offset in an OrderedChannel.
+  return size > 0 ? append_frame(output_, size) : MutableByteView();
+}
 
 MutableByteView Connection::allocate_unreliable_frame(size_t size) {
   const size_t framed_size = sizeof(uint32_t) + size;
@@ -61,8 +79,8 @@ void Connection::send_datagram() {
 // Datagrams prove nothing about the stream, so they do not count for its heartbeats.
 void Connection::on_datagram(ByteView frames) {
   std::ignore = split_frames(frames, frames.size(), [&](ByteView frame) {
-    if (!frame.empty() && !has_failed_) {
-      observer_.on_frame(setup_.id, frame);
+    if (!frame.empty()) {
+      deliver_frame(frame);
     }
   });
 }
@@ -70,11 +88,38 @@ void Connection::on_datagram(ByteView frames) {
 void Connection::flush() {
   send_datagram();
   if (!output_.empty() && !has_failed_) {
-    setup_.stream->send(output_);
-    setup_.heartbeats->record_output();
+    if (setup_.node_channel) {
+      setup_.node_channel->channel.send_frames(*this, output_, loop_.get_time());
+    } else {
+      write_stream(output_);
+    }
     update_state();
   }
   recycle_buffer(output_, get_link_limits(setup_.link_class).max_retained_bytes);
+}
+
+void Connection::write_stream(ByteView bytes) {
+  setup_.stream->send(bytes);
+  setup_.heartbeats->record_output();
+}
+
+bool Connection::has_stream_backlog() const { return setup_.stream->get_backlog_bytes() > 0; }
+
+void Connection::write_datagram(const ChannelHeader& header, ByteView frames) {
+  setup_.node_channel->socket.send_datagram(header, frames);
+}
+
+void Connection::deliver_frame(ByteView frame) {
+  if (!has_failed_) {
+    observer_.on_frame(setup_.id, frame);
+  }
+}
+
+void Connection::receive_node_datagrams() {
+  setup_.node_channel->socket.receive_datagrams([this](ByteView payload) {
+    setup_.node_channel->channel.receive_datagram(*this, payload, loop_.get_time());
+  });
+  update_state();
 }
 
 size_t Connection::get_backlog_bytes() const { return output_.size() + reported_backlog_bytes_; }
@@ -89,31 +134,37 @@ void Connection::handle_events(uint32_t events) {
     setup_.stream->send_backlog();
   }
   if ((events & EPOLLIN) != 0) {
-    receive_frames();
+    read_stream();
   } else if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
     fail(CloseCause::kPeer);
   }
   update_state();
 }
 
-void Connection::receive_frames() {
+bool Connection::read_stream() {
   if (has_failed_) {
-    return;
+    return false;
   }
   const LinkLimits limits = get_link_limits(setup_.link_class);
   bool has_heartbeat = false;
+  const auto handle_frame = [&](ByteView frame) {
+    if (frame.empty()) {
+      has_heartbeat = true;
+    } else if (setup_.node_channel) {
+      setup_.node_channel->channel.receive_stream_frame(*this, frame);
+    } else {
+      if (datagram_path_) {
+        datagram_path_->record_stream_frame();
+      }
+      deliver_frame(frame);
+    }
+  };
+  const auto handle_rewind = [this](uint64_t offset) {
+    return setup_.node_channel && setup_.node_channel->channel.rewind_input(offset);
+  };
   const bool has_input = setup_.stream->receive([&](ByteView input) {
     const std::optional<size_t> consumed_size =
-        split_frames(input, limits.max_frame_bytes, [&](ByteView frame) {
-          if (frame.empty()) {
-            has_heartbeat = true;
-          } else if (!has_failed_) {
-            if (datagram_path_) {
-              datagram_path_->record_stream_frame();
-            }
-            observer_.on_frame(setup_.id, frame);
-          }
-        });
+        split_frames(input, limits.max_frame_bytes, handle_frame, handle_rewind);
     if (!consumed_size) {
       fail(CloseCause::kOversizedFrame);
     }
@@ -127,13 +178,14 @@ void Connection::receive_frames() {
     send_heartbeat();
     setup_.heartbeats->record_output();
   }
+  return has_input;
 }
 
 void Connection::check_heartbeats(TimePoint now) {
   HeartbeatMonitor& heartbeats = *setup_.heartbeats;
   // An overloaded loop can leave a readable socket unserved for several rounds.
   if (is_reading_ && heartbeats.is_expiring()) {
-    receive_frames();
+    read_stream();
   }
   const HeartbeatMonitor::Action action = heartbeats.finish_interval(now, is_reading_);
   if (action == HeartbeatMonitor::Action::kCloseLink) {
@@ -171,12 +223,21 @@ void Connection::update_state() {
   const uint32_t read_events = is_reading_ ? EPOLLIN : EPOLLRDHUP;
   if (!watch_.set_events(backlog_bytes > 0 ? read_events | EPOLLOUT : read_events)) {
     fail(CloseCause::kSystemError);
+  } else if (datagram_watch_) {
+    // Unread datagrams count as lost, which returns the peer to the stream.
+    std::ignore = datagram_watch_->set_events(is_reading_ ? uint32_t{EPOLLIN} : 0);
+    NodeChannel& node = *setup_.node_channel;
+    channel_timer_.set_deadline(node.channel.get_deadline());
+    node.is_sending_datagrams.store(node.channel.is_sending_datagrams(), std::memory_order_relaxed);
   }
 }
 
 void Connection::fail(CloseCause cause) {
   if (!std::exchange(has_failed_, true)) {
     watch_.clear_events();
+    if (datagram_watch_) {
+      datagram_watch_->clear_events();
+    }
     observer_.on_link_failed(setup_.id, cause);
   }
 }

@@ -7,9 +7,19 @@
 #include "net/heartbeat_monitor.h"
 #include "net/link.h"
 #include "net/loop_thread.h"
+#include "net/node_datagram_socket.h"
 #include "net/tls_stream.h"
 
 namespace fenceline::net {
+
+struct NodeChannel {
+  NodeChannel(const TlsStream& stream, TlsRole role) : socket(stream, role) {}
+
+  NodeDatagramSocket socket;
+  OrderedChannel channel;
+  // The only member that other threads read.
+  std::atomic<bool> is_sending_datagrams = false;
+};
 
 struct ConnectionSetup {
   wire::LinkId id;
@@ -20,13 +30,15 @@ struct ConnectionSetup {
   std::shared_ptr<TlsStream> stream;
   // Like the stream, it passes from one connection to the next when the link changes threads.
   std::shared_ptr<HeartbeatMonitor> heartbeats;
+  // Set for a node link, and passed on likewise.
+  std::shared_ptr<NodeChannel> node_channel;
   // Set on the dialling side if the peer takes datagrams.
   std::optional<DatagramRoute> datagram_route;
   // Releases the stream, so that thousands of links can close without delaying the others.
   CallQueue* cleanup_queue = nullptr;
 };
 
-class Connection final : public Link, DatagramObserver {
+class Connection final : public Link, DatagramObserver, ChannelTransport {
  public:
   // With a `datagram_port`, which must outlive it, it offers datagrams to the peer.
   Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup setup,
@@ -43,15 +55,22 @@ class Connection final : public Link, DatagramObserver {
  private:
   void on_datagram(ByteView frames) override;
 
+  void write_stream(ByteView bytes) override;
+  bool read_stream() override;
+  [[nodiscard]] bool has_stream_backlog() const override;
+  void write_datagram(const ChannelHeader& header, ByteView frames) override;
+  void deliver_frame(ByteView frame) override;
+
+  void receive_node_datagrams();
   void send_datagram();
   void handle_events(uint32_t events);
-  void receive_frames();
   void check_heartbeats(TimePoint now);
   void send_heartbeat() const;
   // Reports a failure or a new backlog, and selects the events to wait for.
   void update_state();
   void fail(CloseCause cause);
 
+  EventLoop& loop_;
   LinkObserver& observer_;
   ConnectionSetup setup_;
   // Null if the link has no datagrams.
@@ -64,6 +83,9 @@ class Connection final : public Link, DatagramObserver {
   DescriptorWatch watch_;
   Task start_task_;
   Timer heartbeat_timer_;
+  // These two serve setup_.node_channel.
+  std::unique_ptr<DescriptorWatch> datagram_watch_;
+  Timer channel_timer_;
 };
 
 }  // namespace fenceline::net

@@ -3,9 +3,12 @@
 namespace fenceline::net {
 
 void DatagramCipher::seal_datagram(ByteView payload, MutableByteView datagram) {
-  wire::Writer writer(datagram);
-  writer.write(next_header_);
-  writer.write_raw(payload);
+  wire::Writer(datagram.subspan(DatagramHeader::kEncodedBytes)).write_raw(payload);
+  seal_in_place(datagram);
+}
+
+void DatagramCipher::seal_in_place(MutableByteView datagram) {
+  wire::Writer(datagram).write(next_header_);
   send_key_.encrypt(next_header_.sequence, datagram.first(DatagramHeader::kEncodedBytes),
                     datagram.subspan(DatagramHeader::kEncodedBytes));
   if (++next_header_.sequence % kDatagramsPerKey == 0) {

@@ -1,4 +1,4 @@
-// The format and protection of a client link's datagrams: a DatagramHeader, then frames, encrypted
+// The format and protection of a link's datagrams: a DatagramHeader, then frames, encrypted
 // under keys from the link's TLS exporter. A datagram without frames is a probe.
 //
 // Invariants: each direction has its own key, and a sequence number is sealed and accepted at most
@@ -47,6 +47,8 @@ class DatagramCipher {
 
   // `datagram` is kDatagramOverheadBytes longer than `payload`.
   void seal_datagram(ByteView payload, MutableByteView datagram);
+  // As seal_datagram, for a payload that already follows the space for the header.
+  void seal_in_place(MutableByteView datagram);
   // Decrypts in place and returns the payload, or nullopt for a forged, repeated or old datagram.
   [[nodiscard]] std::optional<ByteView> open_datagram(MutableByteView datagram);
 

@@ -92,6 +92,10 @@ void DatagramPort::flush_datagrams() {
 void DatagramPort::receive_datagrams() {
   const int count =
       ::recvmmsg(socket_.get(), incoming_.headers.data(), Batch::kCapacity, 0, nullptr);
+  receive_delay_.store(count == Batch::kCapacity && is_readable(socket_.get())
+                           ? get_last_datagram_age(socket_.get())
+                           : Duration::zero(),
+                       std::memory_order_relaxed);
   for (int index = 0; index < count; ++index) {
     const MutableByteView datagram =
         MutableByteView(incoming_.buffers[index]).first(incoming_.headers[index].msg_len);

@@ -25,6 +25,8 @@ class DatagramPort : Immovable {
   void set_reading(bool is_enabled);
   // Sends the datagrams that the paths have queued. Those that the socket refuses are lost.
   void flush_datagrams();
+  // Thread-safe. How long the last datagram waited in the socket, or 0 if that left it empty.
+  [[nodiscard]] Duration get_receive_delay() const { return receive_delay_; }
 
  private:
   class AcceptedPath;
@@ -50,6 +52,7 @@ class DatagramPort : Immovable {
   Batch outgoing_;
   size_t outgoing_count_ = 0;
   DescriptorWatch watch_;
+  std::atomic<Duration> receive_delay_{};
 };
 
 }  // namespace fenceline::net

@@ -129,8 +129,6 @@ class EventLoop : Immovable {
   void stop();
   // Thread-safe. Makes the current or next call of run_once return.
   void wake();
-  // Thread-safe. With false, the loop sleeps whatever its traffic.
-  void set_polling_allowed(bool is_allowed) { poll_policy_.set_allowed(is_allowed); }
 
   // Reports a frame of the current round to the PollPolicy. Timers and disk completions also occur
   // in an idle cluster, so only frames make the loop poll.

@@ -1,7 +1,8 @@
 // The plaintext of a link. The accepting side first sends one Admission byte, possibly after
 // kTicketFollows and a Ticket, and kRouteFollows and a DatagramRoute. After it, both directions
 // carry frames: a little-endian uint32 length, then that many bytes. An empty frame is a heartbeat,
-// which no endpoint receives.
+// which no endpoint receives. On a node link, kRewindMarker and a uint64 offset can take the
+// position of a frame; see ordered_channel.h.
 //
 // Thread: any.
 #pragma once
@@ -18,6 +19,8 @@ enum class Admission : uint8_t {
   kMaxValue = kRouteFollows
 };
 
+inline constexpr uint32_t kRewindMarker = UINT32_MAX;
+
 // Appends a frame of `size` bytes to `output` and returns its body.
 [[nodiscard]] inline MutableByteView append_frame(Bytes& output, size_t size) {
   const size_t offset = output.size();
@@ -28,25 +31,40 @@ enum class Admission : uint8_t {
 }
 
 // Calls handle_frame(body) for each complete frame at the start of `input`, and returns the bytes
-// that they occupy. Returns nullopt at the first length above `max_frame_bytes`.
-template <typename Handler>
+// that they occupy. Returns nullopt at the first length above `max_frame_bytes`, or rewind for
+// which handle_rewind(offset) returns false.
+template <typename FrameHandler, typename RewindHandler>
 [[nodiscard]] std::optional<size_t> split_frames(ByteView input, size_t max_frame_bytes,
-                                                 const Handler& handle_frame) {
+                                                 const FrameHandler& handle_frame,
+                                                 const RewindHandler& handle_rewind) {
   wire::Reader reader(input);
   size_t consumed_size = 0;
   uint32_t size = 0;
-  ByteView frame;
-  while (reader.read(size)) {
-    if (size > max_frame_bytes) {
+  for (; reader.read(size); consumed_size = input.size() - reader.get_remaining().size()) {
+    if (size == kRewindMarker) {
+      uint64_t offset = 0;
+      if (!reader.read(offset)) {
+        break;
+      }
+      if (!handle_rewind(offset)) {
+        return std::nullopt;
+      }
+    } else if (size > max_frame_bytes) {
       return std::nullopt;
-    }
-    if (!reader.read_raw(size, frame)) {
+    } else if (ByteView frame; reader.read_raw(size, frame)) {
+      handle_frame(frame);
+    } else {
       break;
     }
-    handle_frame(frame);
-    consumed_size += sizeof(size) + size;
   }
   return consumed_size;
+}
+
+template <typename FrameHandler>
+[[nodiscard]] std::optional<size_t> split_frames(ByteView input, size_t max_frame_bytes,
+                                                 const FrameHandler& handle_frame) {
+  return split_frames(input, max_frame_bytes, handle_frame,
+                      [](uint64_t /*offset*/) { return false; });
 }
 
 }  // namespace fenceline::net

@@ -1,6 +1,7 @@
 #include "net/io_thread.h"
 
 #include "base/error.h"
+#include "base/heap.h"
 
 namespace fenceline::net {
 
@@ -40,7 +41,7 @@ class IoThread::ProxyLink final : public Link {
 
  private:
   MutableByteView append_command(IoCommand command, size_t body_size = 0) {
-    return append_io_record(owner_.commands_.get_pending_batch(), command, id_, body_size);
+    return owner_.append_command(command, id_, body_size);
   }
 
   IoThread& owner_;
@@ -51,7 +52,7 @@ class IoThread::ProxyLink final : public Link {
 
 IoThread::IoThread(EventLoop& host_loop, LinkObserver& observer,
                    std::unique_ptr<EventLoop> thread_loop,
-                   std::unique_ptr<DatagramPort> datagram_port)
+                   std::unique_ptr<DatagramPort> datagram_port, size_t heap_bytes)
     : observer_(observer),
       thread_(std::move(thread_loop)),
       commands_(
@@ -61,6 +62,9 @@ IoThread::IoThread(EventLoop& host_loop, LinkObserver& observer,
           thread_.get_loop(), [this] { worker_.schedule_flush(); }, host_loop,
           [this](ByteView batch) { handle_events(batch); }),
       worker_(thread_.get_loop(), events_, std::move(datagram_port)) {
+  if (heap_bytes > 0) {
+    thread_.get_calls().post([heap_bytes] { reserve_heap(heap_bytes); });
+  }
   thread_.start("link-io", ThreadPriority::kNormal);
 }
 
@@ -86,7 +90,7 @@ void IoThread::publish_commands() {
 
 void IoThread::publish_barrier(std::function<void()> callback) {
   barrier_callbacks_.push_back(std::move(callback));
-  append_io_record(commands_.get_pending_batch(), IoCommand::kBarrier, {}, 0);
+  append_command(IoCommand::kBarrier, {});
   publish_commands();
 }
 
@@ -113,6 +117,17 @@ void IoThread::handle_events(ByteView batch) {
   });
 }
 
+size_t count_needed_threads(const IoThreads& threads) {
+  // These send the writes of a batch in parallel.
+  constexpr size_t kMinThreadCount = 3;
+  constexpr size_t kLinksPerFurtherThread = 32;
+  size_t link_count = 0;
+  for (const std::unique_ptr<IoThread>& thread : threads) {
+    link_count += thread->get_link_count();
+  }
+  return std::min(threads.size(), kMinThreadCount + link_count / kLinksPerFurtherThread);
+}
+
 Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,
                                    const IoThreadOptions& options,
                                    std::vector<FileDescriptor> datagram_sockets) {
@@ -126,8 +141,8 @@ Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,
       port = std::make_unique<DatagramPort>(**loop, std::move(datagram_sockets[threads.size()]),
                                             threads.size());
     }
-    threads.push_back(
-        std::make_unique<IoThread>(host_loop, observer, std::move(*loop), std::move(port)));
+    threads.push_back(std::make_unique<IoThread>(host_loop, observer, std::move(*loop),
+                                                 std::move(port), options.heap_bytes));
   }
   return threads;
 }

@@ -18,15 +18,20 @@ class IoThread : Immovable {
  public:
   // `observer` can still get the events that were in transit when a link was destroyed.
   IoThread(EventLoop& host_loop, LinkObserver& observer, std::unique_ptr<EventLoop> thread_loop,
-           std::unique_ptr<DatagramPort> datagram_port);
+           std::unique_ptr<DatagramPort> datagram_port, size_t heap_bytes);
   ~IoThread();
 
   [[nodiscard]] std::unique_ptr<Link> create_link(ConnectionSetup setup);
+  // Returns the command's body. `link` must exist.
+  MutableByteView append_command(IoCommand command, wire::LinkId link, size_t body_size = 0) {
+    return append_io_record(commands_.get_pending_batch(), command, link, body_size);
+  }
   // Hands over all that was done with this thread's links since the last call.
   void publish_commands();
   // Publishes the commands. `callback` runs once the thread has executed them and the observer has
   // got all earlier events.
   void publish_barrier(std::function<void()> callback);
+  [[nodiscard]] Duration get_receive_delay() const { return worker_.get_receive_delay(); }
   [[nodiscard]] size_t get_link_count() const { return links_.size(); }
 
  private:
@@ -47,9 +52,15 @@ class IoThread : Immovable {
 struct IoThreadOptions {
   size_t thread_count = 0;
   Duration busy_poll{0};
+  // Unless it is 0, each thread passes this to reserve_heap.
+  size_t heap_bytes = 0;
 };
 
 using IoThreads = std::vector<std::unique_ptr<IoThread>>;
+
+// The first this many of `threads` should take new links. Every thread with traffic polls, so a few
+// links, however busy, must not occupy a core each.
+[[nodiscard]] size_t count_needed_threads(const IoThreads& threads);
 
 // `datagram_sockets` is empty, or has one socket for each thread.
 [[nodiscard]] Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,

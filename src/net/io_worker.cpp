@@ -3,8 +3,8 @@
 namespace fenceline::net {
 namespace {
 
-constexpr size_t kMinSendsPerRound = 2;
-constexpr size_t kSendQueueDivisor = 16;
+constexpr size_t kMinSendsPerRound = 6;
+constexpr size_t kSendQueueDivisor = 4;
 
 }  // namespace
 
@@ -82,10 +82,6 @@ void IoWorker::handle_command(IoCommand command, wire::LinkId id, ByteView body)
 void IoWorker::on_frame(wire::LinkId link, ByteView frame) {
   loop_.record_traffic();
   append_event(IoEvent::kFrame, link, frame.size()).write_raw(frame);
-  // The host's thread starts on a link's first frame while this thread reads the other links.
-  if (std::exchange(last_read_link_, link) != link) {
-    events_.publish();
-  }
   if (events_.get_pending_batch().size() > kMaxPendingBatchBytes) {
     LinkState& state = links_.at(link);
     if (!std::exchange(state.is_throttled, true)) {

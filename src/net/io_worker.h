@@ -1,7 +1,7 @@
 // The part of an IoThread that runs on it, and the records that the two exchange. A record is a
 // kind, a link and a length-prefixed body.
 //
-// Thread: the I/O thread, except for enqueue_setup.
+// Thread: the I/O thread, except where noted.
 #pragma once
 
 #include <deque>
@@ -60,6 +60,10 @@ class IoWorker final : LinkObserver, Immovable {
 
   // Thread-safe. Precedes each kOpen command.
   void enqueue_setup(ConnectionSetup setup);
+  // Thread-safe.
+  [[nodiscard]] Duration get_receive_delay() const {
+    return datagram_port_ ? datagram_port_->get_receive_delay() : Duration::zero();
+  }
   void handle_commands(ByteView batch);
   // Publishes the events and starts to send the frames at the end of this round.
   void schedule_flush() { flush_task_.schedule(); }
@@ -92,7 +96,6 @@ class IoWorker final : LinkObserver, Immovable {
   // These two lists hold each link at most once.
   std::deque<wire::LinkId> unflushed_links_;
   std::vector<wire::LinkId> throttled_links_;
-  wire::LinkId last_read_link_;
   Task flush_task_;
   std::mutex setup_mutex_;
   std::deque<ConnectionSetup> setups_;

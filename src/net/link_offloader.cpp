@@ -10,8 +10,8 @@ LinkOffloader::LinkOffloader(EventLoop& loop, const IoThreads& threads)
 IoThread* LinkOffloader::choose_thread(Principal peer) const {
   // Memory nodes count from the first thread and replicas from the last, so the writes of a batch
   // leave in parallel and few threads serve two busy peers.
-  const size_t offset = peer.index % threads_.size();
-  const size_t index = peer.role == Role::kMemoryNode ? offset : threads_.size() - 1 - offset;
+  const size_t offset = peer.index % thread_count_;
+  const size_t index = peer.role == Role::kMemoryNode ? offset : thread_count_ - 1 - offset;
   return is_offloading_ ? threads_[index].get() : nullptr;
 }
 
@@ -30,11 +30,14 @@ void LinkOffloader::finish_interval() {
   interval_timer_.set_deadline(loop_.get_time() + kLoadInterval);
   if (std::exchange(client_frame_count_, 0) < kOffloadFrameCount / 4 && is_offloading_) {
     set_offloading(false);
+  } else if (is_offloading_ && count_needed_threads(threads_) > thread_count_) {
+    set_offloading(true);
   }
 }
 
 void LinkOffloader::set_offloading(bool is_offloading) {
   is_offloading_ = is_offloading;
+  thread_count_ = count_needed_threads(threads_);
   for (const auto& [peer, reference] : links_) {
     if (const std::shared_ptr<MovableLink> link = reference.lock()) {
       link->move_to(choose_thread(peer));

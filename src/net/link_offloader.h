@@ -37,6 +37,7 @@ class LinkOffloader : Immovable {
   const IoThreads& threads_;
   std::vector<std::pair<Principal, std::weak_ptr<MovableLink>>> links_;
   bool is_offloading_ = false;
+  size_t thread_count_ = 1;
   size_t client_frame_count_ = 0;
   Timer interval_timer_;
 };

@@ -24,6 +24,9 @@ class MovableLink final : public Link, public std::enable_shared_from_this<Movab
   void move_to(IoThread* thread);
   // During a move, this is the destination.
   [[nodiscard]] IoThread* get_thread() const { return thread_; }
+  [[nodiscard]] bool is_node_sending_datagrams() const {
+    return setup_.node_channel && setup_.node_channel->is_sending_datagrams;
+  }
 
  private:
   void open_link();

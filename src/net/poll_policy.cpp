@@ -34,7 +34,7 @@ PollPolicy::PollPolicy(PollOptions options)
       should_avoid_polled_cores_(options.should_avoid_polled_cores) {}
 
 bool PollPolicy::should_poll(TimePoint now) {
-  if (!is_allowed_ || now < suspended_until_ || !traffic_.is_dense(now)) {
+  if (now < suspended_until_ || !traffic_.is_dense(now)) {
     stop_polling(suspended_until_);
   } else if (!core_claim_.occupy_core(now)) {
     stop_polling(now + kClaimRetryDelay);

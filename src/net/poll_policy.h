@@ -5,7 +5,6 @@
 // Thread: the loop's.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 
 #include "base/core_claim.h"
@@ -44,8 +43,6 @@ class PollPolicy {
   explicit PollPolicy(PollOptions options);
 
   void record_event(TimePoint now) { traffic_.record_event(now); }
-  // Thread-safe.
-  void set_allowed(bool is_allowed) { is_allowed_ = is_allowed; }
   [[nodiscard]] bool should_poll(TimePoint now);
 
  private:
@@ -58,7 +55,6 @@ class PollPolicy {
   TimePoint last_check_time_;
   Duration last_run_queue_delay_{0};
   TimePoint suspended_until_;
-  std::atomic<bool> is_allowed_ = true;
   bool is_polling_ = false;
   CoreClaim core_claim_;
   bool should_avoid_polled_cores_;

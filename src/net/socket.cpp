@@ -1,9 +1,11 @@
 #include "net/socket.h"
 
 #include <linux/filter.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -158,6 +160,34 @@ Result<FileDescriptor> connect_datagram_socket(int stream_socket) {
     return make_connect_error(errno);
   }
   return socket;
+}
+
+Result<FileDescriptor> open_paired_datagram_socket(int stream_socket) {
+  const SocketAddress local = get_local_address(stream_socket);
+  const SocketAddress peer = get_peer_address(stream_socket);
+  Result<FileDescriptor> socket = create_datagram_socket(local);
+  // All links that a listener has accepted share its port.
+  if (socket && (!set_socket_option(*socket, SOL_SOCKET, SO_REUSEADDR, 1) ||
+                 !set_socket_option(*socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT) ||
+                 ::bind(socket->get(), local.get(), local.size) != 0 ||
+                 ::connect(socket->get(), peer.get(), peer.size) != 0)) {
+    return make_system_error("cannot open the UDP socket of a link");
+  }
+  return socket;
+}
+
+bool is_readable(int socket) {
+  pollfd request{.fd = socket, .events = POLLIN};
+  return ::poll(&request, 1, 0) == 1;
+}
+
+Duration get_last_datagram_age(int socket) {
+  timespec stamp{};
+  if (::ioctl(socket, SIOCGSTAMPNS, &stamp) != 0) {
+    return Duration::zero();
+  }
+  const WallTime arrival_time(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
+  return std::max<Duration>(std::chrono::system_clock::now() - arrival_time, Duration::zero());
 }
 
 tl::unexpected<Error> make_listen_error(const wire::Address& address) {

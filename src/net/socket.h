@@ -28,6 +28,11 @@ namespace fenceline::net {
 [[nodiscard]] Result<std::vector<FileDescriptor>> open_datagram_sockets(int listener, size_t count);
 // A UDP socket that exchanges datagrams with the address and port of the peer of `stream_socket`.
 [[nodiscard]] Result<FileDescriptor> connect_datagram_socket(int stream_socket);
+// A UDP socket with the local and remote addresses and ports of `stream_socket`. It may fragment.
+[[nodiscard]] Result<FileDescriptor> open_paired_datagram_socket(int stream_socket);
+[[nodiscard]] bool is_readable(int socket);
+// The time since the last datagram that was read from `socket` arrived. The first call returns 0.
+[[nodiscard]] Duration get_last_datagram_age(int socket);
 
 // Describes the errno of a failed bind or listen at `address`, with its remedy.
 [[nodiscard]] tl::unexpected<Error> make_listen_error(const wire::Address& address);

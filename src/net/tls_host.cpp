@@ -56,8 +56,13 @@ void TlsHost::close_all_links() {
 Metrics TlsHost::collect_metrics() const {
   Metrics metrics;
   endpoint_->collect_metrics(metrics);
+  const size_t datagram_link_count = std::ranges::count_if(links_, [](const auto& entry) {
+    return entry.second.peer.role != Role::kClient &&
+           entry.second.link->is_node_sending_datagrams();
+  });
   metrics.add_gauge("open_links", links_.size());
   metrics.add_gauge("node_links_offloaded", offloader_ && offloader_->is_offloading());
+  metrics.add_gauge("node_links_on_datagrams", datagram_link_count);
   metrics.add_counter("sent_bytes_total", sent_bytes_);
   metrics.add_counter("sends_total", send_count_);
   metrics.add_counter("refused_connections_total", refusal_count_);
@@ -74,6 +79,16 @@ TimePoint TlsHost::get_time() const { return loop_.get_time(); }
 WallTime TlsHost::get_wall_time() const { return std::chrono::system_clock::now(); }
 
 void TlsHost::fill_random(MutableByteView output) { crypto::fill_random(output); }
+
+Duration TlsHost::get_receive_delay() const {
+  Duration delay{};
+  for (const std::unique_ptr<Listener>& listener : listeners_) {
+    for (const std::unique_ptr<IoThread>& thread : listener->get_io_threads()) {
+      delay = std::max(delay, thread->get_receive_delay());
+    }
+  }
+  return delay;
+}
 
 void TlsHost::write_log(wire::LogLevel level, std::string_view message) {
   if (options_.write_log) {
@@ -105,16 +120,22 @@ void TlsHost::disconnect(Principal peer) {
 void TlsHost::close_link(wire::LinkId link) { on_link_failed(link, CloseCause::kLocal); }
 
 MutableByteView TlsHost::allocate_frame(wire::LinkId link, size_t size) {
-  return queue_frame(link, size, &Link::allocate_frame);
+  return queue_frame(link, find_open_link(link), size, &Link::allocate_frame);
 }
 
 MutableByteView TlsHost::allocate_unreliable_frame(wire::LinkId link, size_t size) {
-  return queue_frame(link, size, &Link::allocate_unreliable_frame);
+  LinkRecord* record = find_open_link(link);
+  // With thousands of clients, each object of a link that an acknowledgment visits is a cache miss.
+  if (record != nullptr && record->fixed_thread != nullptr && size <= kMaxDatagramPayloadBytes) {
+    sent_bytes_ += size;
+    ++send_count_;
+    return record->fixed_thread->append_command(IoCommand::kSendUnreliableFrame, link, size);
+  }
+  return queue_frame(link, record, size, &Link::allocate_unreliable_frame);
 }
 
-MutableByteView TlsHost::queue_frame(wire::LinkId link, size_t size,
+MutableByteView TlsHost::queue_frame(wire::LinkId link, LinkRecord* record, size_t size,
                                      MutableByteView (Link::*allocate)(size_t)) {
-  LinkRecord* record = find_open_link(link);
   if (record == nullptr) {
     discarded_frame_.resize(size);
     return discarded_frame_;
@@ -244,6 +265,10 @@ void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal pee
   const wire::LinkId id = setup.id;
   setup.heartbeats = std::make_shared<HeartbeatMonitor>(
       is_outgoing, get_link_limits(setup.link_class).heartbeat_interval, get_time());
+  if (setup.link_class == LinkClass::kNode) {
+    setup.node_channel = std::make_shared<NodeChannel>(
+        *setup.stream, is_outgoing ? TlsRole::kClient : TlsRole::kServer);
+  }
   LinkOffloader* offloader =
       setup.link_class == LinkClass::kNode && io_thread == nullptr ? offloader_.get() : nullptr;
   LinkObserver& observer = *this;
@@ -253,7 +278,7 @@ void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal pee
   if (offloader != nullptr) {
     offloader->add_link(peer, link);
   }
-  links_.emplace(id, LinkRecord{std::move(link), peer});
+  links_.emplace(id, LinkRecord{std::move(link), peer, io_thread});
   endpoint_->on_link_up(id, peer, is_outgoing);
   request_poll();
 }

@@ -57,6 +57,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
   void fill_random(MutableByteView output) override;
+  [[nodiscard]] Duration get_receive_delay() const override;
   void write_log(wire::LogLevel level, std::string_view message) override;
   void connect(Principal peer, const wire::Address& address, const crypto::PublicKey& key) override;
   void disconnect(Principal peer) override;
@@ -71,6 +72,8 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   struct LinkRecord {
     std::shared_ptr<MovableLink> link;
     Principal peer;
+    // Set if the link stays on this I/O thread.
+    IoThread* fixed_thread = nullptr;
     bool is_unflushed = false;
     // A closing link takes and delivers no frames. It is removed before the next poll.
     std::optional<CloseCause> close_cause;
@@ -88,7 +91,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
 
   // Returns null if `link` is closing or down.
   [[nodiscard]] LinkRecord* find_open_link(wire::LinkId link);
-  [[nodiscard]] MutableByteView queue_frame(wire::LinkId link, size_t size,
+  [[nodiscard]] MutableByteView queue_frame(wire::LinkId link, LinkRecord* record, size_t size,
                                             MutableByteView (Link::*allocate)(size_t));
   void handle_dial_result(Principal peer, Result<AuthenticatedStream> result);
   void report_dial_failure(Principal peer, const Error& cause);

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "base/heap.h"
 #include "base/version.h"
 #include "net/listen_host.h"
 #include "net/system_limits.h"
@@ -31,9 +32,13 @@ void handle_signal(int /*signal_number*/) {
 
 // A node's buffers hold a few checkpoint intervals.
 size_t estimate_heap_bytes(const config::Tuning& tuning, Role role) {
-  const size_t interval_count = role == Role::kReplica ? 6 : 2;
+  const size_t interval_count = role == Role::kReplica ? 10 : 3;
   return interval_count *
          std::min(tuning.checkpoint_interval_bytes, config::Tuning().checkpoint_interval_bytes);
+}
+
+size_t estimate_io_heap_bytes(const config::Tuning& tuning) {
+  return estimate_heap_bytes(tuning, Role::kReplica) / 40;
 }
 
 size_t choose_handshake_thread_count() {
@@ -42,7 +47,7 @@ size_t choose_handshake_thread_count() {
 }
 
 size_t choose_client_thread_count(const config::Tuning& tuning) {
-  constexpr size_t kMaxDefaultCount = 5;
+  constexpr size_t kMaxDefaultCount = 6;
   return tuning.client_io_threads != 0
              ? tuning.client_io_threads
              : std::clamp<size_t>(net::get_usable_core_count() / 2, 1, kMaxDefaultCount);
@@ -62,6 +67,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
                       to_string(self));
   }
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kBaseDescriptorCount));
+  reserve_heap(estimate_heap_bytes(config.tuning, self.role));
   auto loop = net::EventLoop::create({.busy_poll = config.tuning.busy_poll});
   FENCELINE_RETURN_IF_ERROR(loop);
   auto dialer = net::Dialer::create(**loop);
@@ -88,7 +94,6 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
     : role_(self.role),
       log_(self),
       loop_(std::move(loop)),
-      heap_(*loop_, estimate_heap_bytes(config.tuning, self.role)),
       dialer_(std::move(dialer)),
       host_(*loop_, *dialer_, key,
             {.cluster_id = config.id,
@@ -167,7 +172,8 @@ Result<> NodeRuntime::open_ports(const std::string& numeric_host, const config::
     FENCELINE_RETURN_IF_ERROR(
         host_.listen({.address = {numeric_host, node.client_port},
                       .link_class = net::LinkClass::kClient,
-                      .io_threads = {choose_client_thread_count(tuning), tuning.busy_poll},
+                      .io_threads = {choose_client_thread_count(tuning), tuning.busy_poll,
+                                     estimate_io_heap_bytes(tuning)},
                       .handshake_thread_count = choose_handshake_thread_count()}));
   }
   const wire::Address metrics_address{numeric_host, node.metrics_port};

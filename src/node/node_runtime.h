@@ -11,7 +11,6 @@
 #include "monitoring/node_health.h"
 #include "net/event_loop.h"
 #include "net/tls_host.h"
-#include "node/heap.h"
 #include "node/node_log.h"
 
 namespace fenceline::node {
@@ -62,7 +61,6 @@ class NodeRuntime : net::Immovable {
   Role role_;
   NodeLog log_;
   std::unique_ptr<net::EventLoop> loop_;
-  Heap heap_;
   std::unique_ptr<net::Dialer> dialer_;
   net::TlsHost host_;
   net::CallQueue metrics_requests_;

@@ -21,12 +21,6 @@ EntryCache::EntryCache(CacheCapacity capacity)
   payload_positions_.reserve(capacity.record_count);
 }
 
-void EntryCache::prefault_memory() {
-  records_.resize(capacity_.record_count);
-  payload_positions_.resize(capacity_.record_count);
-  std::fill_n(payloads_.get(), capacity_.payload_bytes, 0);
-}
-
 void EntryCache::reset(uint64_t entry_count) {
   base_number_ = first_number_ = first_payload_number_ = end_number_ = entry_count + 1;
 }

@@ -26,8 +26,6 @@ class EntryCache {
  public:
   explicit EntryCache(CacheCapacity capacity);
 
-  // Touches all of the memory of a new cache, so that appending causes no page faults.
-  void prefault_memory();
   // Empties the cache. The next record has the number `entry_count` + 1.
   void reset(uint64_t entry_count);
   void append_record(const EntryRecord& record);

@@ -22,7 +22,6 @@ EntryFinder::EntryFinder(const ReplicaContext& context, HistorySource history)
       history_(std::move(history)),
       recent_entries_(compute_cache_capacity(context.config.tuning)),
       slots_per_range_(compute_cache_capacity(context.config.tuning).record_count) {
-  recent_entries_.prefault_memory();
   while (replay_queues_.size() < compute_replay_count(context.config.tuning)) {
     replay_queues_.emplace_back(context, history_);
   }

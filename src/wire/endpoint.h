@@ -51,6 +51,8 @@ class Host {
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
   virtual void fill_random(MutableByteView output) = 0;
+  // How long the frames of clients now wait on this machine before they are read.
+  [[nodiscard]] virtual Duration get_receive_delay() const { return {}; }
   // Records a rare event for the operator. Never blocks.
   virtual void write_log(LogLevel level, std::string_view message) = 0;
 
@@ -104,7 +106,6 @@ class Host {
 
 // How much an endpoint's response time adds to the latency of orders.
 enum class LatencyRole {
-  kSpare,             // Nothing: all of its threads may sleep.
   kOnCommitPath,      // Through its node links.
   kOrderDestination,  // Through its node links and its client links.
 };

@@ -277,6 +277,11 @@ void Process::dial_peers() {
   }
 }
 
+Duration Process::get_receive_delay() const {
+  const bool has_queue = machine_.get_client_read_time() > get_time();
+  return has_queue ? std::max(receive_delay_, Duration::zero()) : Duration::zero();
+}
+
 void Process::deliver_events(wire::LinkId link, Socket& socket) {
   if (!socket.is_announced) {
     socket.is_announced = true;
@@ -285,6 +290,9 @@ void Process::deliver_events(wire::LinkId link, Socket& socket) {
   }
   if (socket.queued_bytes > network_.get_options().socket_buffer_bytes) {
     socket.remote_process->request_round();  // Its backlog shrinks.
+  }
+  if (socket.peer.role == Role::kClient && !socket.packets.empty()) {
+    receive_delay_ = get_time() - socket.get_ready_time();
   }
   size_t frame_count = 0;
   size_t byte_count = 0;

@@ -75,6 +75,7 @@ class Process : public wire::Host {
   // wire::Host.
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
+  [[nodiscard]] Duration get_receive_delay() const override;
   void fill_random(MutableByteView output) override;
   void write_log(wire::LogLevel level, std::string_view message) override;
   void connect(Principal peer, const wire::Address& address, const crypto::PublicKey& key) override;
@@ -144,6 +145,8 @@ class Process : public wire::Host {
   // The links with an event or a frame pending in either direction. A round visits only these.
   std::map<wire::LinkId, Socket*> active_sockets_;
   Machine machine_;
+  // Of the last read from a client.
+  Duration receive_delay_{};
   std::map<Principal, DialTarget> dial_targets_;
   Bytes discarded_frame_;
   size_t peak_backlog_bytes_ = 0;

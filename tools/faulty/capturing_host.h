@@ -38,6 +38,7 @@ class CapturingHost final : public wire::Host {
 
   [[nodiscard]] TimePoint get_time() const override { return host_.get_time(); }
   [[nodiscard]] WallTime get_wall_time() const override { return host_.get_wall_time(); }
+  [[nodiscard]] Duration get_receive_delay() const override { return host_.get_receive_delay(); }
   void fill_random(MutableByteView output) override { host_.fill_random(output); }
   void write_log(wire::LogLevel level, std::string_view message) override {
     host_.write_log(level, message);

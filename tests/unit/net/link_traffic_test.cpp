@@ -205,6 +205,62 @@ TEST_P(LinkTrafficTest, OnlyTouchedOrDueEndpointsArePolled) {
   EXPECT_EQ(idle_node->poll_count, 1U);
 }
 
+class NodeLinkTest : public HostTest {
+ protected:
+  // Another process can hold the UDP port that has the number of the link's TCP port.
+  void SetUp() override {
+    for (int attempt_count = 0; attempt_count < 10 && !is_on_datagrams(); ++attempt_count) {
+      server = create_node();
+      client = create_node();
+      expected.clear();
+      server->listen();
+      client->connect_to(*server);
+      ASSERT_TRUE(run_until([&] { return !client->opened_links.empty(); }));
+      send_dense_traffic(std::chrono::seconds(3));
+    }
+    ASSERT_TRUE(is_on_datagrams());
+  }
+
+  [[nodiscard]] bool is_on_datagrams() const {
+    return server && server->host.collect_metrics().get_value("node_links_on_datagrams") == 1;
+  }
+  void send_frame(size_t size) {
+    Bytes& frame = expected.emplace_back(size);
+    wire::Writer(frame).write(expected.size());
+    server->send_frame(frame);
+  }
+  void send_dense_traffic(Duration timeout) {
+    for (const TimePoint deadline = loop->get_time() + timeout;
+         !is_on_datagrams() && loop->get_time() < deadline;) {
+      for (int index = 0; index < 4 * OrderedChannel::kMinDenseSendCount; ++index) {
+        send_frame(100);
+        loop->run_once(TimePoint{});
+      }
+    }
+  }
+
+  std::unique_ptr<RecordingNode> server;
+  std::unique_ptr<RecordingNode> client;
+  std::vector<Bytes> expected;
+};
+
+TEST_F(NodeLinkTest, LargeFrameReturnsItToTheStreamForAWhile) {
+  send_frame(OrderedChannel::kMaxFrameRunBytes);
+  ASSERT_TRUE(run_until([&] { return client->frames.size() == expected.size(); }));
+  EXPECT_FALSE(is_on_datagrams());
+  send_dense_traffic(std::chrono::seconds(60));
+  EXPECT_TRUE(is_on_datagrams());
+  ASSERT_TRUE(run_until([&] { return client->frames.size() == expected.size(); }));
+  EXPECT_TRUE(client->frames == expected);
+}
+
+TEST_F(NodeLinkTest, CloseDeliversTheFramesOfTheLastDatagram) {
+  send_frame(100);
+  server->host.close_link(server->opened_links[0]);
+  ASSERT_TRUE(run_until([&] { return !client->closed_links.empty(); }));
+  EXPECT_TRUE(client->frames == expected);
+}
+
 INSTANTIATE_TEST_SUITE_P(IoThreads, LinkTrafficTest, testing::Values(0, 2),
                          testing::PrintToStringParamName());
 
