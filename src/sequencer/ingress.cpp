@@ -9,6 +9,8 @@ namespace {
 constexpr int kBundlesPerTurnaround = 16;
 // Spreads the handshakes and moves that a change of placement causes: 2,000 clients take 0.3 s.
 constexpr size_t kHintedClientsPerPeriod = 128;
+// A move to the leader only saves a message delay, so these hints get a sixteenth of that rate.
+constexpr size_t kLeaderHintCost = 16;
 
 }  // namespace
 
@@ -67,7 +69,7 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
       (is_move && decoded_entries_.size() > 1)) {
     return false;
   }
-  load_.record_submission();
+  load_.record_submission(submission.entries.size());
   if (client_link.is_revoked) {
     ++context_.counters.refused_revoked_key;
     context_.host.send(link, SessionEndHint{submission.session});
@@ -239,17 +241,22 @@ void Ingress::update_hints(uint64_t term, bool is_storage_full) {
     }
     report_deposition(context_.config.get_leader(previous_term));
   }
-  if (!load_.poll_period(bundles_.get_timing(context_.self))) {
+  load_.update_interval(bundles_.get_timing(context_.self));
+  if (context_.host.get_time() < next_hint_time_) {
     return;
   }
+  next_hint_time_ = context_.host.get_time() + kLoadPeriod;
   const size_t client_count = context_.state.get_clients().size();
-  for (size_t step = 0; step < std::min(client_count, kHintedClientsPerPeriod); ++step) {
+  const bool is_leader_attracting = load_.is_attracting_clients(context_.config.get_leader(term_));
+  size_t cost = 0;
+  for (size_t step = 0; step < client_count && cost < kHintedClientsPerPeriod; ++step, ++cost) {
     hint_cursor_.value = (hint_cursor_.value + 1) % client_count;
     const IngressStatus status = make_status(hint_cursor_);
     for (const wire::LinkId link : clients_.get_links(hint_cursor_)) {
       ClientLink& client_link = *clients_.find_link(link);
       if (std::as_const(client_link.status).tie_fields() != status.tie_fields()) {
         send_status(link, client_link);
+        cost += is_leader_attracting ? kLeaderHintCost : 0;
       }
     }
   }

@@ -84,6 +84,7 @@ class Ingress {
   bool is_storage_full_ = false;
   // The next client whose links update_hints visits.
   ClientId hint_cursor_;
+  TimePoint next_hint_time_;
   config::ReplicaMoves moves_;
   std::optional<size_t> membership_version_;
 };

@@ -9,7 +9,10 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kUnloadedCommitTime = std::chrono::milliseconds(1);
 // The submissions that may be queued, as a time at Tuning::ingress_max_rate.
 constexpr Seconds kQueueDuration = std::chrono::microseconds(350);
-constexpr int kSmoothingPeriodCount = 8;
+constexpr Seconds kCommitTimeSmoothing = 8 * kLoadPeriod;
+// A sample ends early once it gives the rate to within about 3%, so a burst meets a quick reaction.
+constexpr double kSubmissionsPerSample = 1000;
+constexpr Duration kMinSampleDuration = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -24,25 +27,28 @@ void LoadController::record_commit(Duration commit_time) {
   }
 }
 
-bool LoadController::poll_period(const BundleTiming& own_bundles) {
+void LoadController::update_interval(const BundleTiming& own_bundles) {
   const TimePoint now = context_.host.get_time();
-  if (now < period_start_ + kLoadPeriod) {
-    return false;
+  const Duration elapsed = now - sample_start_;
+  if (elapsed < (submission_count_ < kSubmissionsPerSample ? kLoadPeriod : kMinSampleDuration)) {
+    return;
   }
-  const bool has_commit = own_bundles.decision_time > period_start_;
-  const Duration sample = has_commit ? own_bundles.turnaround : Duration::zero();
-  commit_time_ += (sample - commit_time_) / kSmoothingPeriodCount;
+  sample_start_ = now;
+  const Duration weight = std::min(elapsed, kLoadPeriod);
+  const bool has_commit = own_bundles.decision_time > now - std::max(elapsed, kLoadPeriod);
+  const Duration sample = (has_commit ? std::max(own_bundles.turnaround, Duration{}) : Duration{}) +
+                          std::min(context_.host.get_receive_delay(), kLoadPeriod);
+  commit_time_ +=
+      std::chrono::floor<Duration>((sample - commit_time_) * (weight / kCommitTimeSmoothing));
 
-  const Seconds elapsed = now - std::exchange(period_start_, now);
-  const double rate = static_cast<double>(std::exchange(submission_count_, 0)) / elapsed.count();
+  const double rate = std::exchange(submission_count_, 0) / Seconds(elapsed).count();
   const double max_rate = static_cast<double>(context_.config.tuning.ingress_max_rate) /
                           std::max((commit_time_ - kUnloadedCommitTime) / kQueueDuration, 1.0);
   // Clients react after an interval and a commit. Larger steps would make the interval oscillate.
-  const Duration max_step = std::min(kLoadPeriod, packet_interval_ + commit_time_) / 4;
+  const Duration max_step = std::min(weight, packet_interval_ + commit_time_) / 4;
   const double excess = std::min(rate / max_rate - 1, 1.0);
   packet_interval_ = std::clamp(packet_interval_ + std::chrono::floor<Duration>(max_step * excess),
                                 Duration::zero(), kMaxSubmissionInterval);
-  return true;
 }
 
 bool LoadController::can_serve_all_clients() const {
@@ -50,9 +56,13 @@ bool LoadController::can_serve_all_clients() const {
          context_.host.get_time() >= hold_down_end_;
 }
 
+bool LoadController::is_attracting_clients(ReplicaId leader) const {
+  return context_.config.tuning.leader_ingress_commit_time > Duration::zero() &&
+         peers_.get_capacity(leader) == ClientCapacity::kAllClients;
+}
+
 ReplicaId LoadController::choose_ingress(ClientId client, ReplicaId leader) const {
-  if (context_.config.tuning.leader_ingress_commit_time > Duration::zero() &&
-      peers_.get_capacity(leader) == ClientCapacity::kAllClients) {
+  if (is_attracting_clients(leader)) {
     return leader;
   }
   const ReplicaId assigned{client.value % context_.config.get_replica_count()};

@@ -24,14 +24,17 @@ inline constexpr Duration kPlacementHoldDown = std::chrono::seconds(10);
 class LoadController {
  public:
   LoadController(const ReplicaContext& context, const PeerTable& peers)
-      : context_(context), peers_(peers), period_start_(context.host.get_time()) {}
+      : context_(context), peers_(peers), sample_start_(context.host.get_time()) {}
 
-  void record_submission() { ++submission_count_; }
+  // A large submission counts as up to 2.5, because the core thread also hashes and copies it.
+  void record_submission(size_t size_bytes) {
+    submission_count_ += std::clamp(static_cast<double>(size_bytes) / 256, 1.0, 2.5);
+  }
   // One of this replica's own proposals is decided.
   void record_commit(Duration commit_time);
   void on_term_change() { hold_down_end_ = context_.host.get_time() + kPlacementHoldDown; }
-  // Returns true if a period has ended.
-  bool poll_period(const BundleTiming& own_bundles);
+  // Call in every round.
+  void update_interval(const BundleTiming& own_bundles);
 
   // `round_duration` is that of the scheduler: submitting more often only lengthens the queue.
   [[nodiscard]] Duration get_submission_interval(Duration round_duration) const {
@@ -41,18 +44,20 @@ class LoadController {
   [[nodiscard]] Duration get_latency_margin() const { return 2 * commit_time_ + packet_interval_; }
   // Whether this replica, if it leads, should be the ingress of all clients.
   [[nodiscard]] bool can_serve_all_clients() const;
+  [[nodiscard]] bool is_attracting_clients(ReplicaId leader) const;
   [[nodiscard]] ReplicaId choose_ingress(ClientId client, ReplicaId leader) const;
 
  private:
   const ReplicaContext& context_;
   const PeerTable& peers_;
-  TimePoint period_start_;
-  // Of this ingress, in the current period.
-  uint64_t submission_count_ = 0;
+  TimePoint sample_start_;
+  // Of this ingress, since sample_start_.
+  double submission_count_ = 0;
   // Since when every commit has exceeded Tuning::leader_ingress_commit_time.
   TimePoint slow_commit_start_ = kNoDeadline;
   TimePoint hold_down_end_ = TimePoint::min();
-  // The moving average over this ingress's bundles. A period without a commit counts as 0.
+  // The moving average over this ingress's bundles, with the wait in its sockets. A kLoadPeriod
+  // without a commit counts as 0.
   Duration commit_time_{};
   Duration packet_interval_{};
 };

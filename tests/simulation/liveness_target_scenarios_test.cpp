@@ -190,15 +190,15 @@ TEST(LivenessTargetAtScale, ThreeNodesOfEachKindReturnFromAPowerCut) {
 }
 
 // The idle leader has attracted all clients, and its machine can carry a third of their packets.
-TEST(LivenessTargetAtScale, PeakLoadOutOfSilenceChangesNoLeaderAndSettlesInThreeSeconds) {
+TEST(LivenessTargetAtScale, PeakLoadOutOfSilenceChangesNoLeaderAndSettles) {
   SmallMachineCluster cluster(2000);
   cluster.start_load(kPeakLoad);
-  cluster.run_for(3s);
+  cluster.run_for(1500ms);
   const size_t first_order_index = cluster.get_order_count();
   cluster.run_for(300ms);
   EXPECT_THAT(check_promises(cluster), testing::IsEmpty());
   EXPECT_EQ(cluster.get_epoch().term, 0U);
-  EXPECT_LE(cluster.get_wait_ms(1.0, cluster.get_clients()), 1000);
+  EXPECT_LE(cluster.get_wait_ms(1.0, cluster.get_clients()), 500);
   EXPECT_LE(cluster.get_wait_ms(0.99, cluster.get_clients(), first_order_index), 50);
 }
 

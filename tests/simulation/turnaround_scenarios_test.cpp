@@ -97,6 +97,8 @@ class TurnaroundScenario : public testing::Test {
 TEST_F(TurnaroundScenario, LeaderThatHarmsOnlyTwoCorrectIngressesIsDeposed) {
   add_silent_accomplice();
   simulation.get_leader().set_behavior(Behavior::kIsolate);
+  // The time runs from the first dropped bundle, and the load seldom chooses this client.
+  simulation.get_client(3).submit_orders(1);
   simulation.run_for(750ms);
   expect_term(1);
 }
