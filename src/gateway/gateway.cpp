@@ -40,7 +40,8 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   FENCELINE_RETURN_IF_ERROR(gateway->start_workers(
       options.thread_count > 0
           ? options.thread_count
-          : std::clamp<size_t>(net::get_usable_core_count() / 2, 1, kMaxDefaultThreadCount)));
+          : std::clamp<size_t>(net::get_usable_core_count() / 2, 1, kMaxDefaultThreadCount),
+      config->tuning.busy_poll));
   if (options.metrics_port != 0) {
     gateway->probe_ = std::make_unique<ClusterProbe>();
     gateway->metrics_server_ = std::make_unique<monitoring::MetricsServer>(
@@ -92,13 +93,12 @@ Result<> Gateway::start_index(const GatewayOptions& options) {
   return {};
 }
 
-Result<> Gateway::start_workers(size_t count_per_port) {
+Result<> Gateway::start_workers(size_t count_per_port, Duration busy_poll) {
   while (workers_.size() < 2 * count_per_port) {
-    Result<Poller> poller = Poller::create();
+    const PortKind port = workers_.size() < count_per_port ? PortKind::kOrder : PortKind::kFeed;
+    Result<Poller> poller = Poller::create(port == PortKind::kOrder ? busy_poll : Duration::zero());
     FENCELINE_RETURN_IF_ERROR(poller);
-    workers_.push_back(std::make_unique<Worker>(
-        service_, std::move(*poller),
-        workers_.size() < count_per_port ? "order-worker" : "feed-worker"));
+    workers_.push_back(std::make_unique<Worker>(service_, std::move(*poller), port));
   }
   return {};
 }

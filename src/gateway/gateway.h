@@ -49,7 +49,7 @@ class Gateway {
   Gateway(std::filesystem::path directory, Service service, Logins logins, Poller poller);
 
   [[nodiscard]] Result<> start_index(const GatewayOptions& options);
-  [[nodiscard]] Result<> start_workers(size_t count_per_port);
+  [[nodiscard]] Result<> start_workers(size_t count_per_port, Duration busy_poll);
   void assign_worker(AuthenticatedSocket socket);
   [[nodiscard]] uint64_t sum_counter(std::atomic<uint64_t> Counters::*counter) const;
   // Empty if the gateway is healthy.

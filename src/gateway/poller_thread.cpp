@@ -2,12 +2,17 @@
 
 #include <pthread.h>
 
+#include "base/heap.h"
+
 namespace fenceline::gateway {
 
-void PollerThread::start(const char* name, Task finish_round) {
-  thread_ =
-      std::jthread([this, finish_round = std::move(finish_round)](const std::stop_token& token) {
+void PollerThread::start(const char* name, Task finish_round, size_t heap_bytes) {
+  thread_ = std::jthread(
+      [this, heap_bytes, finish_round = std::move(finish_round)](const std::stop_token& token) {
         const std::stop_callback wake_up(token, [this] { poller_.wake_up(); });
+        if (heap_bytes > 0) {
+          reserve_heap(heap_bytes);
+        }
         while (!token.stop_requested()) {
           poller_.poll(kTickInterval);
           run_tasks();

@@ -22,7 +22,7 @@ class PollerThread {
   explicit PollerThread(Poller poller) : poller_(std::move(poller)) {}
 
   // `finish_round` runs after every poll and its tasks, so at least every kTickInterval.
-  void start(const char* name, Task finish_round);
+  void start(const char* name, Task finish_round, size_t heap_bytes = 0);
   // Runs the tasks that were posted before the call, and joins the thread.
   void stop();
   void post_task(Task task);

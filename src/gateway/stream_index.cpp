@@ -57,7 +57,8 @@ StreamIndex::StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_
       table_(options_.rule, {}) {
   file_thread_.post_task([this] { open_file(); });
   file_thread_.start("index-file", [] {});
-  log_thread_.start("index-log", [this] { finish_round(); });
+  log_thread_.start(
+      "index-log", [this] { finish_round(); }, kMaxUnstoredBytes + kMaxUnstoredBytes / 2);
 }
 
 StreamIndex::~StreamIndex() {

@@ -6,12 +6,17 @@ namespace {
 // A login costs about 0.6 ms of key agreements. Thousands in one round would stall the orders and
 // heartbeats of all members, and would make each other time out.
 constexpr size_t kMaxLoginsPerRound = 2;
+// Holds a few hundred members.
+constexpr size_t kOrderHeapBytes = 16 * kMiB;
 
 }  // namespace
 
-Worker::Worker(const Service& service, Poller poller, const char* thread_name)
+Worker::Worker(const Service& service, Poller poller, PortKind port)
     : thread_(std::move(poller)), context_{service, thread_.get_poller()} {
-  thread_.start(thread_name, [this] { finish_round(); });
+  const bool takes_orders = port == PortKind::kOrder;
+  thread_.start(
+      takes_orders ? "order-worker" : "feed-worker", [this] { finish_round(); },
+      takes_orders ? kOrderHeapBytes : 0);
 }
 
 void Worker::add_connection(AuthenticatedSocket socket) {

@@ -13,7 +13,7 @@ namespace fenceline::gateway {
 
 class Worker {
  public:
-  Worker(const Service& service, Poller poller, const char* thread_name);
+  Worker(const Service& service, Poller poller, PortKind port);
   ~Worker() { stop(); }
 
   void add_connection(AuthenticatedSocket socket);

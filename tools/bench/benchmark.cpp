@@ -223,6 +223,7 @@ Result<BenchmarkResult> run_on_local_cluster(const Workload& workload,
     FENCELINE_RETURN_IF_ERROR(
         gateway::write_initial_logins(cluster.get_directory(), workload.client_count));
     FENCELINE_RETURN_IF_ERROR(gateway.start_process());
+    ++load_options.cores_per_thread;
   }
   const TimePoint start_time = Clock::now();
   const auto load = LoadRun::connect(workload, load_options);

@@ -3,6 +3,9 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
+#include "base/bytes.h"
+#include "base/heap.h"
+
 namespace fenceline::bench {
 namespace {
 
@@ -10,6 +13,8 @@ namespace {
 constexpr Duration kConnectTimeout = std::chrono::seconds(120);
 // The longest delay of a command.
 constexpr Duration kMaxWait = std::chrono::milliseconds(2);
+// Holds the clients and the backlog of a burst, whose page faults would count as latency.
+constexpr size_t kHeapBytes = 48 * kMiB;
 
 }  // namespace
 
@@ -25,6 +30,7 @@ GeneratorThread::GeneratorThread(const Workload& workload, TransportFactory crea
         ::pthread_setname_np(::pthread_self(), "generator");
         // The default slack would submit an order up to 50 microseconds late after a sleep.
         ::prctl(PR_SET_TIMERSLACK, 1);
+        reserve_heap(kHeapBytes);
         const Result<uint64_t> result =
             descriptor_table == DescriptorTable::kPrivate && ::unshare(CLONE_FILES) != 0
                 ? make_system_error("cannot create a descriptor table")

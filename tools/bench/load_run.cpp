@@ -17,17 +17,16 @@ namespace {
 constexpr Duration kStartDelay = std::chrono::milliseconds(50);
 // An unbatched order costs a generator about 15 microseconds, so this keeps it half idle.
 constexpr double kOrdersPerSecondPerThread = 37'500;
-constexpr size_t kCoresPerGeneratorThread = 4;
 constexpr size_t kReservedDescriptorCount = 512;
 // Links to the ingress, the standby and a replica to which the client moves, and a datagram socket.
 constexpr size_t kDescriptorsPerClient = 4;
 
-size_t choose_thread_count(const Workload& workload) {
+size_t choose_thread_count(const Workload& workload, size_t cores_per_thread) {
   double peak_rate = 1;
   for (const Phase& phase : workload.phases) {
     peak_rate = std::max(peak_rate, phase.orders_per_second);
   }
-  const size_t limit = std::max<size_t>(1, net::get_usable_core_count() / kCoresPerGeneratorThread);
+  const size_t limit = std::max<size_t>(1, net::get_usable_core_count() / cores_per_thread);
   return std::min<size_t>(limit, std::ceil(peak_rate / kOrdersPerSecondPerThread));
 }
 
@@ -87,9 +86,10 @@ Result<> LoadRun::connect_clients() {
   FENCELINE_RETURN_IF_ERROR(
       net::raise_descriptor_limit(kReservedDescriptorCount + kDescriptorsPerClient));
   const size_t table_count = count_descriptor_tables(workload_, options_.shard);
-  const size_t thread_count =
-      std::max<size_t>(table_count, options_.thread_count > 0 ? options_.thread_count
-                                                              : choose_thread_count(workload_));
+  const size_t thread_count = std::max<size_t>(
+      table_count, options_.thread_count > 0
+                       ? options_.thread_count
+                       : choose_thread_count(workload_, options_.cores_per_thread));
   for (std::vector<uint32_t>& client_ids :
        assign_clients(workload_, options_.shard, thread_count)) {
     generators_.push_back(std::make_unique<GeneratorThread>(

@@ -22,6 +22,8 @@ struct LoadOptions {
   // Generator threads; 0 chooses by the rate and the number of cores. There are more if the
   // descriptor limit requires it.
   uint32_t thread_count = 0;
+  // Limits the default number of threads, so that the servers have cores too.
+  size_t cores_per_thread = 4;
   // Of the generators and of a sole subscriber; see Poller::create.
   Duration busy_poll{};
 };
