@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "memory/memory_core.h"
+#include "node/interrupt_core_poller.h"
 #include "node/node_process.h"
 #include "storage/posix_store.h"
 #include "storage/runtime_directory.h"
@@ -24,9 +25,18 @@ Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id
     const auto runtime_directory_lock = storage::lock_runtime_directory(directory, config, id);
     FENCELINE_RETURN_IF_ERROR(runtime_directory_lock);
     storage::remove_orphaned_runtime_directories(config);
-    net::DescriptorWatch disk_watch(
-        runtime.get_loop(), (*disk)->get_completion_descriptor(),
-        [&](uint32_t /*events*/) { runtime.get_host().request_poll(); });
+    Result<std::unique_ptr<InterruptCorePoller>> poller =
+        config.durability == config::Durability::kDisk
+            ? InterruptCorePoller::start(config.tuning.busy_poll)
+            : nullptr;
+    FENCELINE_RETURN_IF_ERROR(poller);
+    net::DescriptorWatch disk_watch(runtime.get_loop(), (*disk)->get_completion_descriptor(),
+                                    [&](uint32_t /*events*/) {
+                                      runtime.get_host().request_poll();
+                                      if (*poller) {
+                                        (*poller)->record_sync(runtime.get_loop().get_time());
+                                      }
+                                    });
     FENCELINE_RETURN_IF_ERROR(disk_watch.set_events(EPOLLIN | EPOLLET));
     const auto store = storage::open_store(**disk, storage::make_salted_options(config, id));
     FENCELINE_RETURN_IF_ERROR(store);
