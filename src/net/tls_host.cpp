@@ -263,8 +263,12 @@ void TlsHost::record_refusal(std::string_view reason) {
 void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal peer,
                        bool is_outgoing) {
   const wire::LinkId id = setup.id;
-  setup.heartbeats = std::make_shared<HeartbeatMonitor>(
-      is_outgoing, get_link_limits(setup.link_class).heartbeat_interval, get_time());
+  const Duration interval = get_link_limits(setup.link_class).heartbeat_interval;
+  // Thousands of client links open in one round, and their heartbeats must not share one too.
+  const Duration phase = setup.link_class == LinkClass::kClient
+                             ? Duration(generate_random<uint64_t>() % interval.count())
+                             : Duration::zero();
+  setup.heartbeats = std::make_shared<HeartbeatMonitor>(is_outgoing, interval, get_time() - phase);
   if (setup.link_class == LinkClass::kNode) {
     setup.node_channel = std::make_shared<NodeChannel>(
         *setup.stream, is_outgoing ? TlsRole::kClient : TlsRole::kServer);
