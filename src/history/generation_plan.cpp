@@ -7,6 +7,8 @@
 namespace fenceline::history {
 namespace {
 
+constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
+
 // Applies batches to a checkpoint, to compute a later one as a replica would.
 class CheckpointBuilder {
  public:
@@ -66,6 +68,24 @@ class CheckpointBuilder {
   uint64_t history_bytes_ = 0;
 };
 
+// A checkpoint from which a replay reaches the one after `batch_count` batches, which no node can
+// read. A failed read does not name the previous checkpoint, so the distance doubles.
+Result<LoadedCheckpoint> read_earlier_checkpoint(ClusterSnapshot& snapshot, uint64_t batch_count) {
+  for (uint64_t distance = 1;; distance *= 2) {
+    Result<LoadedCheckpoint> earlier =
+        snapshot.read_checkpoint(kByBatchCount, batch_count - std::min(distance, batch_count));
+    if (earlier) {
+      // A gap would silently shorten the kept history.
+      FENCELINE_RETURN_IF_ERROR(
+          snapshot.visit_batches(earlier->certified.checkpoint.batch_count, batch_count,
+                                 [](ByteView /*batch*/) { return Result<>(); }));
+    }
+    if (earlier || distance >= batch_count) {
+      return earlier;
+    }
+  }
+}
+
 // The newest checkpoint of a node that holds all history below it, or else the oldest of any node.
 Result<LoadedCheckpoint> read_base_checkpoint(ClusterSnapshot& snapshot) {
   if (snapshot.get_newest_checkpoint().prefix.length == 0) {
@@ -83,14 +103,14 @@ Result<LoadedCheckpoint> read_base_checkpoint(ClusterSnapshot& snapshot) {
       newest_complete = std::max(newest_complete.value_or(0), checkpoint.batch_count);
     }
   }
-  return snapshot.read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost,
-                                  newest_complete.value_or(oldest));
+  const uint64_t batch_count = newest_complete.value_or(oldest);
+  Result<LoadedCheckpoint> base = snapshot.read_checkpoint(kByBatchCount, batch_count);
+  return base ? base : read_earlier_checkpoint(snapshot, batch_count);
 }
 
 // The oldest checkpoint from which the nodes together hold every batch up to `base`.
 config::SurvivingOrigin find_surviving_origin(ClusterSnapshot& snapshot,
                                               const memory::Checkpoint& base) {
-  constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
   config::SurvivingOrigin origin{base.batch_count, base.seek_key};
   const auto find_earlier =
       [&](uint64_t max_batch_count,

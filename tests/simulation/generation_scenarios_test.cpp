@@ -163,6 +163,40 @@ TEST_F(GenerationScenario, NodeThatJoinsLateOffersNoCheckpointFromBeforeLostBatc
                                                   memory::ReadStatus::kUnavailable)));
 }
 
+TEST_F(GenerationScenario, CheckpointThatIsDamagedOnEveryNodeIsRebuiltFromAnEarlierOne) {
+  ScriptedPeer& reader = simulation_.add_scripted_peer(kOperatorPrincipal);
+  reader.send_to(simulation_.get_memory_nodes({4}),
+                 memory::CheckpointRequest{.selector = memory::CheckpointSelector::kNewest});
+  simulation_.run_for(5ms);
+  const ByteView state = reader.get_received<memory::CheckpointReply>().at(0).state;
+  const uint64_t last_slot = get_known_slot();
+  std::ranges::for_each(simulation_.get_memory_nodes({0, 1, 2}), &Process::crash);
+  simulation_.run_for(100ms);
+  for (uint32_t index = 3; index < 5; ++index) {
+    Bytes& segment = simulation_.get_memory_node(index)
+                         .get_disk()
+                         .get_files()
+                         .at(storage::get_segment_file_name(0))
+                         .contents;
+    const auto copy = std::search(segment.begin(), segment.end(), state.begin(), state.end());
+    ASSERT_TRUE(copy != segment.end());
+    *copy ^= 1;
+  }
+  for (uint32_t index = 0; index < 3; ++index) {
+    simulation_.get_memory_node(index).restart_empty();
+  }
+  const auto report = operator_.accept_loss();
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_EQ(report->value().last_decided_slot, last_slot);
+  EXPECT_EQ(report->value().incomplete_history_slot, 0U);
+  resume_consumers();
+  for (uint32_t index = 0; index < 5; ++index) {
+    MemoryProcess& node = simulation_.get_memory_node(index);
+    EXPECT_TRUE(simulation_.wait_until([&] { return node.is_healthy(); })) << node.get_name();
+  }
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
 TEST_F(GenerationScenario, CopiesOfOneBackupDoNotProveItsUndecidedTailShared) {
   const uint64_t last_slot = get_known_slot();
   for (Process* node : simulation_.get_memory_nodes({1, 2, 3, 4})) {
