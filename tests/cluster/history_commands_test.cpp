@@ -162,6 +162,41 @@ TEST_F(HistoryCommandsTest, VerifyDetectsADiskFromAnAbandonedHistory) {
   EXPECT_THAT(result.output, HasSubstr("memory-0: failed: it is in history generation 0"));
 }
 
+// A rollback of the whole site starts no generation, so only the digests tell the histories apart.
+TEST_F(HistoryCommandsTest, VerifyDetectsADiskFromAnotherHistoryOfTheSameGeneration) {
+  start_cluster(make_small_options());
+  const std::filesystem::path directory = get_cluster().get_directory();
+  const auto save_disk = [&](uint32_t id, const std::string& name) {
+    std::filesystem::copy(config::get_data_directory(directory, {id}), directory / name);
+  };
+  const auto restore_disk = [&](uint32_t id, const std::string& name) {
+    erase_disks({id});
+    std::filesystem::copy(directory / name, config::get_data_directory(directory, {id}));
+  };
+  submit_orders(10);
+  cut_power();
+  for (uint32_t id = 0; id < 5; ++id) {
+    save_disk(id, fmt::format("early-{}", id));
+  }
+  start_nodes(get_cluster().get_config().list_nodes());
+  submit_orders(5000);
+  wait_for_metric(make_memory_node(0), "trim_slot", 11);
+  cut_power();
+  save_disk(0, "abandoned");
+
+  for (uint32_t id = 0; id < 5; ++id) {
+    restore_disk(id, fmt::format("early-{}", id));
+  }
+  start_nodes(get_cluster().get_config().list_nodes());
+  submit_orders();
+  cut_power();
+  restore_disk(0, "abandoned");
+  const harness::CommandResult result =
+      require_value(get_cluster().run_cli({"verify", "--offline"}));
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("batches differs from the one on memory-"));
+}
+
 TEST_F(HistoryCommandsTest, InspectReadsStoppedNodesWithoutChangingThem) {
   start_cluster(make_small_options());
   const Orders acknowledged = submit_during([&] { cut_power(); });
