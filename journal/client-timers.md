@@ -54,7 +54,7 @@ which made the next delay 1.85 s, and three lost datagrams in a row each cost th
 |---|---|
 | Let the estimate at most double with each sample | Not built. After an outage, a burst of acknowledgments gives many equal samples |
 | Limit every first delay to half of `ingress_timeout` | Dropped. A repeated query is forwarded again, and a distant read waited 13 s |
-| Limit it only for entries and moves | Chosen: `DatagramScenario.LossAfterAnOutageIsRepairedBeforeTheIngressTimeout`. A client that hears nothing for 250 to 500 ms now resends one run, even if none was lost |
+| Limit it only for entries and moves | Chosen at first; [queries followed](slow-recoveries.md): `DatagramScenario.LossAfterAnOutageIsRepairedBeforeTheIngressTimeout`. A client that hears nothing for 250 to 500 ms now resends one run, even if none was lost |
 
 ## What counts as a late reply
 

@@ -1,0 +1,65 @@
+# The waits of 5 to 8 s in random runs
+
+## Problem
+
+About one seed in 2,500 missed the 5 s of P5. Every change reshuffles all schedules, so single seeds prove nothing. The
+measure is the tail: `--report-waits-ms` prints the longest waits of passing seeds too, and a few thousand seeds show each cause.
+
+| Code | Seeds | Over 3 s | Over 4 s | Failed |
+|---|---|---|---|---|
+| Before | 6,000 | 7 | 5 | 3 |
+| Causes 1 to 5 fixed | 100,800 | 27 | 5 | 1 of P5, and 2 of cause 7 |
+
+The fixes were measured together on random seeds. Each has a scenario that fails without it.
+
+## A faster simulator
+
+libsodium took 46% of the time, because every learner verifies the same signatures. Memoizing verifications and key
+agreements at link time cut seeds 1 to 200 from 104 to 55 s of CPU time, with an equal traffic hash for seed 7. The rest of
+the profile is flat: no function exceeds 3%.
+
+## Causes
+
+| | Cause | Fix |
+|---|---|---|
+| 1 | A query's retransmission delay was twice the last latency, up to twice the timeout. After one slow read, each lost datagram cost a move, and the timeouts raised both timers further | The first delay is at most a quarter of `ingress_timeout`. The ingress forwards a repetition only after two round trips between replicas |
+| 2 | Lying leaders made three correct ingresses late, and the timeout of 2 s was then spent at both liars | `IngressStatus` carries the term. An ingress that reports a new one withdraws from the quorum that raised the timeout |
+| 3 | With exactly w replicas, moves through the slowest were overtaken and skipped. It never replied, so a timeout of 83 ms never grew | A verified acknowledgment of a superseded move counts as a reply of the ingresses that timed out before |
+| 4 | An attestation of 256 entries walked back through about 50 checkpoint intervals, one replay each, and began again at every ingress. Scattered reads queued behind one replay | A walk's replay starts as far before its target as the walk has come. Equal queries share a walk. Short intervals allow up to 8 replays at once |
+| 5 | Queries and bundles used the half-open link to a rebooted replica for 3 s, although it had dialled again | Requests use the new link until the old one delivers a status |
+| 6 | A lossy network raised the timeout rightly, and the next two ingresses were the liars | The client stays where its timeout grows. A move gets half of a raised timeout |
+| 7 | After `accept-loss`, a node that joined late offered its old checkpoint. A subscriber replayed from there into the lost batches, and failed with `kOutOfRetention` | The node refuses to seek to such a checkpoint |
+
+The two liars of cause 2 serve moves and nothing else. With them, an order waits over 5 s without the withdrawal and
+3.0 s with it, of which their terms take 2 s.
+
+## Options for the raised timeout
+
+All but the chosen ones were only argued.
+
+| Option | Why not |
+|---|---|
+| Grow by a factor of 2 | A distant client then needs nine timeouts; see [client-timers.md](client-timers.md) |
+| Grow to a multiple of the late moves' latency | A stalled leader yields latencies of 0.9 s, like a slow network |
+| Probe other replicas while a raised timeout runs | A read bypasses the leader and the ingress's queue, and 15,000 waiting clients would add load in an overload |
+| Alternate one long stay with w short ones | On a network that is really slow, the short stays waste 1.5 s each round |
+| Raise it only for ingresses that have replied | Liars reply. Halving the time for the move has the same effect on silent ones, without state per replica |
+
+Against liars that ignore moves too, the withdrawal costs time: staying at a correct ingress with the raised timeout took
+2.0 s, and visiting both liars takes 3.0 s. The bound against the worse liars decided.
+
+## Options for replays
+
+| Option | Result |
+|---|---|
+| Only shorten the retransmission delay of queries | `OpeningSlowerThanTheTimeoutCausesNoElectionLoop` failed. It read 20 old slots per second while a replica replayed 6, and passed only if few reads were repeated |
+| Also share walks, and limit repeated forwarding | The same test still failed |
+| One forward sweep over all waiting reads | Not built. It pays only when round trips dominate, and must serve reads before the cache evicts their records |
+| Attest forwards from the client's last confirmed slot | Not built. That slot can be hours old |
+| Concurrent replays, each for its own ranges of slots | Chosen. That test now also times the reads under load. Their number is the default interval divided by the configured one, so the default keeps one replay and its memory |
+
+## What remains
+
+- The leader timeout can reach 1.6 s in an outage, so two liars that lead next and decide nothing cost 3.2 s.
+- A lying leader lasts 1 to 2 s on a network that loses 1% of the frames, and clusters of seven have three of them.
+- The simulator keeps a dead link open for up to 3 s. If it leads to one of exactly three memory nodes, all else adds to that.
