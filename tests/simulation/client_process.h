@@ -39,6 +39,7 @@ class ClientProcess final : public Process {
     restart();
   }
 
+  [[nodiscard]] bool is_read_only() const { return is_read_only_; }
   [[nodiscard]] bool is_ready() const { return core_ && (is_read_only_ || core_->is_ready()); }
   // Orders without a final outcome, plus unanswered reads.
   [[nodiscard]] size_t get_pending_count() const {

@@ -285,8 +285,11 @@ TEST(LivenessTarget, ClientWithLargeOrdersGetsAFairShare) {
 TEST(LivenessTarget, RepairOfAForgedEntryClosesNoSession) {
   SmallMachineCluster cluster(4);
   SessionObserver live_observer(cluster);
-  cluster.get_leader().set_behavior(faulty::Behavior::kForge);
+  // A leader that also rewrites history can lose its term before it has voided an entry.
+  cluster.get_leader().set_behavior(faulty::Behavior::kVoid);
   cluster.start_load();
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_history().count_void_slots() > 0; }));
+  cluster.get_leader().set_behavior(faulty::Behavior::kForge);
   cluster.expect_bounded_waits();
   SessionObserver replaying_observer(cluster);
   cluster.run_for(1s);

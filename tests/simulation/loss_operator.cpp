@@ -166,9 +166,10 @@ uint64_t LossOperator::resume_consumers(uint64_t first_slot) {
   for (size_t index = 0; index < simulation_.get_clients().size(); ++index) {
     ClientProcess& client = simulation_.get_client(index);
     if (client.is_ready() && !simulation_.wait_until([&] {
-          // A read-only client has no generation before its first read.
-          return client.get_close_error() || client.get_core().get_generation().value_or(
-                                                 generation.number) == generation.number;
+          const std::optional<uint64_t> known = client.get_core().get_generation();
+          // Only a read-only client has no generation, before its first read.
+          return client.get_close_error() ||
+                 (known ? known == generation.number : client.is_read_only());
         })) {
       simulation_.get_history().report_violation("P6: {} kept its session of an ended generation",
                                                  client.get_name());

@@ -45,8 +45,11 @@ class IngressTest : public SequencerTest {
   Bytes take_bundled_entries() {
     host.frames.erase(get_peer_link(1));
     ingress.submit_bundles(nullptr);
-    const auto submissions = host.get_messages<BundleSubmission>(get_peer_link(1));
-    return submissions.empty() ? Bytes() : copy_bytes(submissions.front().bundle.entries);
+    Bytes entries;
+    for (const auto& submission : host.get_messages<BundleSubmission>(get_peer_link(1))) {
+      append_bytes(entries, submission.bundle.entries);
+    }
+    return entries;
   }
   void add_macs(const std::vector<uint32_t>& replicas, uint64_t first_number, size_t mac_count) {
     for (const uint32_t replica : replicas) {
@@ -101,6 +104,20 @@ TEST_F(IngressTest, BundlesAnEarlyEntryOnlyOnceItsPredecessorArrives) {
   EXPECT_FALSE(ingress.has_queued_entries());
   submit_entries(1, entries[0]);
   EXPECT_EQ(take_bundled_entries(), join_bytes(entries));
+}
+
+TEST_F(IngressTest, RefusesEarlyEntriesBeyondTheLimitAndBundlesThemOnlyIfResent) {
+  std::vector<Bytes> entries = {alice.make_orders()};
+  for (size_t index = 1; counters.refused_sequence_gap == 0; ++index) {
+    ASSERT_LE(index, kMaxAttestationCount + 1);
+    submit_entries(index + 1, entries.emplace_back(alice.make_orders()));
+  }
+  const Bytes refused_entry = entries.back();
+  entries.pop_back();
+  submit_entries(1, entries[0]);
+  EXPECT_EQ(take_bundled_entries(), join_bytes(entries));
+  submit_entries(entries.size() + 1, refused_entry);
+  EXPECT_EQ(take_bundled_entries(), refused_entry);
 }
 
 TEST_F(IngressTest, ClosesALinkThatSubmitsForAnotherClientOrTheOperator) {
