@@ -37,13 +37,10 @@ One run each on a busy machine, over loopback, with 200 clients and 5,000 orders
 | 910,000 datagrams/s over five socket indexes; none dropped | 4.8 ms | 22 ms |
 | 1,470,000 datagrams/s at one socket; a third dropped | 69 ms | 113 ms |
 
-## Open: a flood can depose a leader on a slow link
+## A flood could depose a leader on a slow link
 
 `LyingCrowdScenario` first limited the leader's interface to 1 Gbit/s instead of its window. The leader was deposed
-after 0.5 s. Five copies of its own full window take 10 ms to send, and the followers' small bundles wait behind them
-with no allowance. An allowance for the bytes decided meanwhile would let a lying leader pad the log and delay everyone by
-87 ms. The remaining option is a window that the leader sizes by its queueing delay. It needs measurements on noisy
-machines, where jitter could shrink it below the peak rate.
+after 0.5 s. [saturated-leader.md](saturated-leader.md) has the remedy.
 
 ## An outage set the retransmission delay
 

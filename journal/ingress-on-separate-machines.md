@@ -132,7 +132,7 @@ below include that.
 In the three runs that recovered, every reported order was acknowledged, and no promise but P5 was violated. After the power cut,
 one sampled replica took 1 s to listen and 1 s more to enter a term. The last 3.2 s are the same in both timed runs, and
 fit the backlog: 2,000 clients accept up to 1,024 orders each, and in the first run the six nodes carried about 400,000
-orders/s on the backup path, while also feeding four subscribers. What limits that rate was not found.
+orders/s on the backup path, while also feeding four subscribers. [outage-backlog.md](outage-backlog.md) has two limits of that rate.
 
 ## Open
 

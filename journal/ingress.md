@@ -62,7 +62,7 @@ a time, and the leader shrank all windows once w ingresses relayed. On a busy ma
 Now full bundles stay pipelined, and a nearly full window earns the time that its bytes take at
 `min_leader_bytes_per_second`. With a leader on 1 Gbit/s and 50 MB offered at once, the simulator shows no vote. The
 price is that above this rate a liar can pose as a slower machine. I found no test that separates the two, so the rate
-is the operator's statement about the hardware.
+is the operator's statement about the hardware. [saturated-leader.md](saturated-leader.md) replaces this rule.
 
 Five fixed windows of 256 KiB also carry only 170,000 orders/s at a commit time of 100 ms, so a window grows with the
 allowed turnaround. The leader follows the w-th fullest, which liars cannot raise. Sizing the leader's own window by

@@ -12,6 +12,7 @@ RemoteMemory::RemoteMemory(wire::Host& host, const config::ClusterConfig& config
                            uint32_t reader_index, WriterListener* writer)
     : host_(host),
       config_(config),
+      reader_index_(reader_index),
       writer_(writer),
       membership_(config),
       connections_(config.get_memory_node_count()),
@@ -37,6 +38,7 @@ void RemoteMemory::on_link_down(wire::LinkId link) {
   if (const auto node = find_node(link)) {
     connections_[node->value] = {};
     views_[node->value] = {};
+    update_watches();
     mark_views_changed();
   }
 }
@@ -89,6 +91,20 @@ TimePoint RemoteMemory::get_deadline() const {
 uint64_t RemoteMemory::start_sync(MemoryNodeId node) {
   send(node, memory::SyncRequest{++last_request_id_});
   return last_request_id_;
+}
+
+uint64_t RemoteMemory::start_ping(ByteView padding) {
+  ++last_request_id_;
+  for (const MemoryNodeId node : node_ids_) {
+    send(node, memory::PingRequest{last_request_id_, padding});
+  }
+  return last_request_id_;
+}
+
+size_t RemoteMemory::count_ping_replies(uint64_t request_id) const {
+  return std::ranges::count_if(connections_, [request_id](const Connection& connection) {
+    return connection.last_ping_id >= request_id;
+  });
 }
 
 std::shared_ptr<PendingRead> RemoteMemory::start_read(NodeSet candidates) {
@@ -164,12 +180,23 @@ void RemoteMemory::update_watch(MemoryNodeId node) {
   const config::Quorums quorums = config_.get_quorums();
   const bool is_backup = !table.epoch.is_fast() && table.grant_holder.value != 0;
   const uint32_t quorum = is_backup ? quorums.memory_majority : quorums.fast;
-  const size_t rank = std::ranges::find(node_ids_, node) - node_ids_.begin();
-  const bool is_source = rank <= node_ids_.size() - quorum;
+  // The backup path usually runs because nodes are down, and those are in no quorum.
+  const NodeSet candidates =
+      select_nodes([&](const NodeView& view) { return !is_backup || view.is_active(); });
+  const size_t count = std::max<size_t>(candidates.count(), 1);
+  const size_t index = count - std::min((candidates >> node.value).count(), count);
+  const size_t rank = (index + count - reader_index_ % count) % count;
+  const bool is_source = rank + quorum <= std::max<size_t>(count, quorum);
   const memory::WatchRequest request{is_source ? memory::WatchMode::kBytes
                                                : memory::WatchMode::kDigests};
   if (is_connected(node) && std::exchange(connections_[node.value].watch, request) != request) {
     send(node, request);
+  }
+}
+
+void RemoteMemory::update_watches() {
+  for (const MemoryNodeId node : node_ids_) {
+    update_watch(node);
   }
 }
 
@@ -196,6 +223,10 @@ bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& m
           },
           [&](const memory::SyncReply& reply) {
             connections_[node.value].last_synced_id = reply.request_id;
+            return true;
+          },
+          [&](const memory::PingReply& reply) {
+            connections_[node.value].last_ping_id = reply.request_id;
             return true;
           },
           [&](const memory::WriteRefusal& refusal) {
@@ -253,7 +284,7 @@ bool RemoteMemory::apply_table(MemoryNodeId node, const memory::PermissionTable&
 
   epoch_ = std::max(epoch_, table.epoch);
 
-  update_watch(node);
+  update_watches();
   if (!was_active) {
     for (const auto& [type, frame] : standing_requests_) {
       send_frame(node, frame);

@@ -74,6 +74,11 @@ class RemoteMemory {
     return connections_[node.value].last_synced_id >= request_id;
   }
 
+  // Sends every node a PingRequest, and returns its identifier.
+  uint64_t start_ping(ByteView padding);
+  // The nodes that have answered that request, or a later one.
+  [[nodiscard]] size_t count_ping_replies(uint64_t request_id) const;
+
   // Registers a read from the one of `candidates` whose last failed read is the oldest.
   [[nodiscard]] std::shared_ptr<PendingRead> start_read(NodeSet candidates);
   void record_failed_read(MemoryNodeId node);
@@ -135,6 +140,7 @@ class RemoteMemory {
     memory::WatchRequest watch;
     uint64_t generation = 0;
     uint64_t last_synced_id = 0;
+    uint64_t last_ping_id = 0;
     // The value of `failed_read_count_` after this node's last failed read.
     uint64_t last_failed_read = 0;
   };
@@ -143,6 +149,7 @@ class RemoteMemory {
   void dial_nodes();
   void send_frame(MemoryNodeId node, ByteView frame);
   void update_watch(MemoryNodeId node);
+  void update_watches();
   bool apply_message(MemoryNodeId node, const memory::NodeMessage& message, ByteView frame);
   bool apply_generation(MemoryNodeId node, const config::SignedGeneration& generation);
   bool apply_table(MemoryNodeId node, const memory::PermissionTable& table);
@@ -151,6 +158,7 @@ class RemoteMemory {
 
   wire::Host& host_;
   const config::ClusterConfig& config_;
+  uint32_t reader_index_;
   WriterListener* writer_;
   Membership membership_;
   std::vector<MemoryNodeId> node_ids_;

@@ -129,6 +129,20 @@ struct SyncReply {
   FENCELINE_FIELDS(request_id)
 };
 
+// From a replica, which measures its link. The node replies at once, and ignores `padding`.
+struct PingRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 50;
+  uint64_t request_id = 0;
+  ByteView padding;
+  FENCELINE_FIELDS(request_id, padding)
+};
+
+struct PingReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 51;
+  uint64_t request_id = 0;
+  FENCELINE_FIELDS(request_id)
+};
+
 struct GenerationState {
   config::SignedGeneration current;
   // The highest generation for which the node was sealed. It enters no lower one.
@@ -416,11 +430,12 @@ struct OperatorReply {
 using NodeMessage =
     std::variant<LogReport, TableReport, CheckpointReport, NodeChangesReport, WriteRefusal,
                  SummaryReply, ReadReply, CheckpointReply, HistoryReply, StateRequest,
-                 OperatorReply, SyncReply, GenerationReport>;
+                 OperatorReply, SyncReply, GenerationReport, PingReply>;
 
 // Everything that they send to one.
-using Request = std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest,
-                             SummaryRequest, ReadRequest, CheckpointRequest, HistoryRequest,
-                             TrimRequest, StateReply, OperatorRequest, RetentionQuery, SyncRequest>;
+using Request =
+    std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest, SummaryRequest,
+                 ReadRequest, CheckpointRequest, HistoryRequest, TrimRequest, StateReply,
+                 OperatorRequest, RetentionQuery, SyncRequest, PingRequest>;
 
 }  // namespace fenceline::memory

@@ -61,6 +61,8 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"last_slot", "Last applied slot."},
     {"leader_changes_total", "Terms entered, by this replica's cause."},
     {"leader_delay_microseconds", "Accumulated lateness of the leader, by the bundles' ingress."},
+    {"leader_rate_limit_bytes_per_second",
+     "The rate to which a leader with a saturated link limits its batches; otherwise 0."},
     {"leader_timeout_microseconds", "Current leader timeout."},
     {"lies_detected_total", "Misbehaviour of other replicas, by kind."},
     {"openings_total", "Epochs opened as leader."},

@@ -15,6 +15,7 @@ BundleSender::BundleSender(const ReplicaContext& context, const PeerTable& peers
 
 void BundleSender::poll(const BundleRoute& route, uint64_t applied_batch_count) {
   applied_batch_count_ = applied_batch_count;
+  local_queue_.set_own_window_demand(get_window_demand());
   const uint64_t term = route.epoch.term;
   const bool is_signing_in_log = context_.state.requires_signed_bundles(context_.self, term);
   const std::optional<uint64_t> signing_term =
@@ -35,13 +36,10 @@ void BundleSender::poll(const BundleRoute& route, uint64_t applied_batch_count) 
   }
 }
 
-// At this size, one ingress alone can load the slowest acceptable leader.
-void BundleSender::set_max_turnaround(Duration turnaround) {
-  const config::Tuning& tuning = context_.config.tuning;
-  const size_t cost = tuning.min_leader_bytes_per_second / std::milli::den *
-                      (turnaround / std::chrono::milliseconds(1));
-  window_cost_ =
-      std::clamp(cost, get_window_cost(tuning), kMaxWindowGrowth * get_window_cost(tuning));
+// While the window limits the rate, it grows until bundles take the allowed turnaround.
+size_t BundleSender::get_window_demand() const {
+  const size_t min_cost = get_window_cost(context_.config.tuning);
+  return std::clamp(static_cast<size_t>(recent_cost_), min_cost, kMaxWindowGrowth * min_cost);
 }
 
 bool BundleSender::has_room(bool is_bundle_full) const {
@@ -52,39 +50,52 @@ bool BundleSender::has_room(bool is_bundle_full) const {
   const config::Tuning& tuning = context_.config.tuning;
   const size_t sender_count = is_own_term() ? 1 : peers_.size() - 1;
   // The leader's round trip includes its own queue, so a window sized by it would feed itself.
-  return own_cost_ < (is_own_term() ? local_queue_.compute_window_cost() : window_cost_) &&
+  return own_cost_ < get_window_demand() &&
+         (!is_own_term() || own_cost_ < local_queue_.compute_window_cost()) &&
          own_bundles_.size() * sender_count < tuning.max_batches_in_flight;
 }
 
 void BundleSender::submit_bundle(const BundleBuilder& builder) {
-  own_bundles_.push_back(
-      {.number = next_number_++,
-       .entries = builder.entries,
-       .path = builder.path,
-       .cost = compute_bundle_cost(builder.entries.size(), builder.signature_count),
-       .submit_time = context_.host.get_time()});
-  own_cost_ += own_bundles_.back().cost;
-  // Below a nearly full window, a leader could use this time to delay a load that it can carry.
-  if (4 * own_cost_ >= 3 * get_window_cost(context_.config.tuning)) {
-    own_bundles_.back().transfer_time = compute_transfer_time(own_cost_);
-  }
-  timings_[context_.self.value].oldest_start_time = get_own_start_time();
+  const TimePoint now = context_.host.get_time();
+  const size_t cost = compute_bundle_cost(builder.entries.size(), builder.signature_count);
+  update_fair_backlog(cost);
+  own_bundles_.push_back({.number = next_number_++,
+                          .entries = builder.entries,
+                          .path = builder.path,
+                          .cost = cost,
+                          .submit_time = now,
+                          .previous_decided_cost = decided_cost_,
+                          .max_competing_cost = static_cast<size_t>(fair_backlog_cost_)});
+  own_cost_ += cost;
+  time_oldest_own_bundle();
   send_own_bundle(own_bundles_.back());
   if (route_.should_relay) {
     relay_oldest_bundle();
   }
 }
 
-Duration BundleSender::compute_transfer_time(size_t cost) const {
-  return std::chrono::microseconds(cost * peers_.size() * std::micro::den /
-                                   context_.config.tuning.min_leader_bytes_per_second);
+// Fair queueing gives each of n ingresses 1/n of the rate. Below that load a bundle waits for n
+// times its own size, and above it for at most n times the undecided bundles.
+void BundleSender::update_fair_backlog(size_t new_bundle_cost) {
+  double remaining_cost = 0;
+  if (!own_bundles_.empty()) {
+    const std::chrono::duration<double> elapsed =
+        context_.host.get_time() - own_bundles_.back().submit_time;
+    const size_t undecided_cost = own_cost_ - own_bundles_.size() * kEmptyBundleCost;
+    remaining_cost = std::clamp(fair_backlog_cost_ - required_rate_ * elapsed.count(), 0.0,
+                                static_cast<double>(peers_.size() * undecided_cost));
+  }
+  fair_backlog_cost_ =
+      remaining_cost + static_cast<double>(peers_.size() * (new_bundle_cost - kEmptyBundleCost));
 }
 
-std::optional<TimePoint> BundleSender::get_own_start_time() const {
-  if (own_bundles_.empty()) {
-    return std::nullopt;
+void BundleSender::time_oldest_own_bundle() {
+  if (!own_bundles_.empty()) {
+    const StoredBundle& oldest = own_bundles_.front();
+    BundleTiming& timing = timings_[context_.self.value];
+    timing.oldest_start_time = oldest.submit_time;
+    timing.oldest_work = {decided_cost_ - oldest.previous_decided_cost, oldest.max_competing_cost};
   }
-  return own_bundles_.front().submit_time + own_bundles_.front().transfer_time;
 }
 
 void BundleSender::resend_bundles() {
@@ -165,9 +176,8 @@ void BundleSender::forward_next_bundle(ReplicaId ingress) {
     return;
   }
   ++context_.counters.forwarded_bundles;
-  const bool is_large = 2 * bundle.entries.size() >= kMaxBundleBytes;
-  timings_[ingress.value].oldest_start_time =
-      context_.host.get_time() + compute_transfer_time(is_large ? bundle.entries.size() : 0);
+  timings_[ingress.value].oldest_start_time = context_.host.get_time();
+  timings_[ingress.value].oldest_work = {.max_cost = peers_.size() * bundle.entries.size()};
   send_to_leader(ingress, bundle, /*is_oldest=*/true);
   peer.forwarded = std::move(bundle);
 }
@@ -180,6 +190,13 @@ void BundleSender::on_link_down(wire::LinkId link) {
       peers_[index] = {};
       timings_[index] = {};
     }
+  }
+}
+
+void BundleSender::record_decided_cost(size_t cost) {
+  decided_cost_ += cost;
+  for (BundleTiming& timing : timings_) {
+    timing.oldest_work.cost += cost;
   }
 }
 
@@ -201,7 +218,7 @@ void BundleSender::on_bundle_decided(uint64_t term, const Bundle& bundle,
   }
   if (is_decided(peer.forwarded)) {
     peer.forwarded.reset();
-    record_decision(bundle.ingress, std::nullopt);
+    record_decision(bundle.ingress);
   }
 }
 
@@ -226,17 +243,25 @@ void BundleSender::on_own_bundle_decided(uint64_t term, const Bundle& bundle,
     return;
   }
   has_decided_own_bundle_ = true;
-  own_cost_ -= own_bundles_.front().cost;
-  context_.counters.commit_latency.record_sample(context_.host.get_time() -
-                                                 own_bundles_.front().submit_time);
+  const TimePoint now = context_.host.get_time();
+  const StoredBundle& oldest = own_bundles_.front();
+  const TimePoint previous_time =
+      std::max(timings_[context_.self.value].decision_time, now - max_turnaround_);
+  recent_cost_ *= 1 - (now - previous_time) / (1.0 * max_turnaround_ + Duration(1));
+  recent_cost_ += static_cast<double>(oldest.cost);
+  own_cost_ -= oldest.cost;
+  context_.counters.commit_latency.record_sample(now - oldest.submit_time);
   own_bundles_.pop_front();
-  record_decision(context_.self, get_own_start_time());
+  record_decision(context_.self);
+  time_oldest_own_bundle();
 }
 
-void BundleSender::record_decision(ReplicaId ingress, std::optional<TimePoint> next_start_time) {
+void BundleSender::record_decision(ReplicaId ingress) {
   const TimePoint now = context_.host.get_time();
   BundleTiming& timing = timings_[ingress.value];
-  timing = {next_start_time, now, now - timing.oldest_start_time.value_or(now)};
+  timing = {.decision_time = now,
+            .turnaround = now - timing.oldest_start_time.value_or(now),
+            .decided_work = timing.oldest_work};
 }
 
 }  // namespace fenceline::sequencer

@@ -33,14 +33,21 @@ class BundleSender {
 
   // Sends what is due. Call it before submit_bundle in each round of events.
   void poll(const BundleRoute& route, uint64_t applied_batch_count);
-  // Sizes the window for the turnaround that a correct leader may need.
-  void set_max_turnaround(Duration turnaround);
+  // What a correct leader may need, and what it commits per second if it is saturated.
+  void set_expectation(Duration max_turnaround, double required_rate) {
+    max_turnaround_ = max_turnaround;
+    required_rate_ = required_rate;
+  }
+  // What this ingress needs to have undecided, at its current rate.
+  [[nodiscard]] size_t get_window_demand() const;
   [[nodiscard]] bool has_room(bool is_bundle_full) const;
   void submit_bundle(const BundleBuilder& builder);
 
   // Returns false unless `bundle` is a well-formed, signed bundle of `sender`.
   [[nodiscard]] bool on_relay(wire::LinkId link, ReplicaId sender, const Bundle& bundle);
   void on_link_down(wire::LinkId link);
+  // The log has decided work of `cost`, of any ingress.
+  void record_decided_cost(size_t cost);
   void on_bundle_decided(uint64_t term, const Bundle& bundle, bool has_applied_entries);
 
   [[nodiscard]] const BundleTiming& get_timing(ReplicaId ingress) const {
@@ -52,12 +59,14 @@ class BundleSender {
     uint64_t number = 0;
     std::optional<BundleSignature> signature;
     Bytes entries;
-    // These four are set for own bundles only.
+    // These five are set for own bundles only.
     wire::CausalPath path;
     size_t cost = 0;
     TimePoint submit_time;
-    // The time that the leader may need for this bundle and the earlier undecided ones.
-    Duration transfer_time{};
+    // `decided_cost_` at that time.
+    uint64_t previous_decided_cost = 0;
+    // See CompetingWork.
+    size_t max_competing_cost = 0;
 
     [[nodiscard]] Bundle get_bundle(ReplicaId ingress) const {
       return {ingress, number, signature, entries};
@@ -82,9 +91,8 @@ class BundleSender {
   [[nodiscard]] bool is_own_term() const {
     return context_.config.get_leader(route_.epoch.term) == context_.self;
   }
-  // At this ingress's share of Tuning::min_leader_bytes_per_second.
-  [[nodiscard]] Duration compute_transfer_time(size_t cost) const;
-  [[nodiscard]] std::optional<TimePoint> get_own_start_time() const;
+  void update_fair_backlog(size_t new_bundle_cost);
+  void time_oldest_own_bundle();
   void resend_bundles();
   void send_own_bundle(StoredBundle& bundle);
   void send_to_leader(ReplicaId ingress, const StoredBundle& bundle, bool is_oldest);
@@ -92,7 +100,7 @@ class BundleSender {
   void relay_oldest_bundle();
   void forward_next_bundle(ReplicaId ingress);
   void on_own_bundle_decided(uint64_t term, const Bundle& bundle, bool has_applied_entries);
-  void record_decision(ReplicaId ingress, std::optional<TimePoint> next_start_time);
+  void record_decision(ReplicaId ingress);
 
   const ReplicaContext& context_;
   const PeerTable& peer_table_;
@@ -103,7 +111,13 @@ class BundleSender {
   // With consecutive numbers.
   std::deque<StoredBundle> own_bundles_;
   size_t own_cost_ = 0;
-  size_t window_cost_ = get_window_cost(context_.config.tuning);
+  Duration max_turnaround_{};
+  double required_rate_ = 0;
+  // The competing cost that a fair leader at that rate had left to decide at the last submission.
+  double fair_backlog_cost_ = 0;
+  // The cost of the own bundles that were decided in about the last `max_turnaround_`.
+  double recent_cost_ = 0;
+  uint64_t decided_cost_ = 0;
   uint64_t next_number_;
   // Before that, unknown bundles under this replica's name can be those of its previous process.
   bool has_decided_own_bundle_ = false;

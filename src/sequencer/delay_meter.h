@@ -7,6 +7,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 
 #include "base/time.h"
@@ -17,22 +18,42 @@ namespace fenceline::sequencer {
 // therefore judged by the number of its late bundles, and not only by their excess.
 inline constexpr Duration kSampleDuration = std::chrono::milliseconds(20);
 
+// The work that the log has decided while a bundle waited. It explains the wait up to `max_cost`,
+// which is what a fair leader can decide before that bundle.
+struct CompetingWork {
+  size_t cost = 0;
+  size_t max_cost = 0;
+
+  [[nodiscard]] Duration get_duration(double bytes_per_second) const {
+    return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(
+        static_cast<double>(std::min(cost, max_cost)) / bytes_per_second));
+  }
+};
+
 // What a replica has seen of the bundles of one ingress.
 struct BundleTiming {
-  // When the oldest undecided one was submitted, plus the time that its size explains.
+  // When the oldest undecided one was submitted.
   std::optional<TimePoint> oldest_start_time;
   // Of the last decided one.
   TimePoint decision_time = TimePoint::min();
   Duration turnaround{};
+  // For the same two.
+  CompetingWork oldest_work;
+  CompetingWork decided_work;
 };
 
 enum class Timeliness : uint8_t { kIdle, kTimely, kLate };
 
-[[nodiscard]] inline Timeliness classify_timing(const BundleTiming& timing, TimePoint now,
-                                                Duration max_turnaround) {
+// A bundle may take `max_turnaround`, plus the time of the competing work at `bytes_per_second`.
+[[nodiscard]] inline Timeliness classify_timing(
+    const BundleTiming& timing, TimePoint now, Duration max_turnaround,
+    double bytes_per_second = std::numeric_limits<double>::infinity()) {
+  const auto is_late = [&](Duration wait, const CompetingWork& work) {
+    return wait > max_turnaround && wait > max_turnaround + work.get_duration(bytes_per_second);
+  };
   const bool has_sample = now < timing.decision_time + kSampleDuration;
-  if (now - timing.oldest_start_time.value_or(now) > max_turnaround ||
-      (has_sample && timing.turnaround > max_turnaround)) {
+  if (is_late(now - timing.oldest_start_time.value_or(now), timing.oldest_work) ||
+      (has_sample && is_late(timing.turnaround, timing.decided_work))) {
     return Timeliness::kLate;
   }
   return has_sample ? Timeliness::kTimely : Timeliness::kIdle;

@@ -18,6 +18,9 @@ constexpr Duration kVoteLevel = std::chrono::milliseconds(500);
 constexpr Duration kRelayLevel = kVoteLevel / 5;
 // The excess over kVoteLevel keeps a vote up until the peers' votes join it.
 constexpr Duration kMaxLevel = kVoteLevel + 2 * kRelayLevel;
+// A leader that is overloaded for this long must match this replica's own link. Bursts are shorter,
+// and a liar is still gone within 5 s if it harms only the ingresses that have to relay first.
+constexpr Duration kLastingOverloadLevel = 4 * kVoteLevel;
 // The log's time trails a correct clock by a status interval and the skew of the other clocks.
 constexpr Duration kMaxClockLag = 2 * kMaxClockLead;
 constexpr uint32_t kMaxFloorDoublings = 6;
@@ -32,13 +35,14 @@ LeaderMonitor::LeaderMonitor(const ReplicaContext& context, consensus::Replicate
       bundles_(bundles),
       peers_(peers),
       lease_timer_(lease_timer),
-      bundle_meters_(context.config.get_replica_count()) {}
+      bundle_meters_(context.config.get_replica_count()),
+      link_rate_probe_(log.get_memory_client().get_remote()) {}
 
 void LeaderMonitor::on_term_change() {
   slow_term_count_ += suspects_censorship_ || should_relay_ ? 1 : 0;
   last_delay_time_ = context_.host.get_time();
   std::ranges::fill(bundle_meters_, DelayMeter());
-  clock_meter_ = {};
+  clock_meter_ = overload_meter_ = {};
   should_relay_ = suspects_censorship_ = suspects_clock_ = false;
 }
 
@@ -66,26 +70,53 @@ TimePoint LeaderMonitor::poll() {
   const bool is_leader_accountable = can_judge && probe.get_pending_duration() <= max_turnaround_;
   // This process polls once per kSampleDuration while it matters, unless it is paused.
   const Duration elapsed = std::min(now - std::exchange(last_poll_time_, now), kSampleDuration);
-  const auto advance_meter = [&](DelayMeter& meter, Timeliness timeliness) {
+  const auto advance_meter = [&](DelayMeter& meter, Timeliness timeliness,
+                                 Duration max_level = kMaxLevel) {
     meter.advance_time(elapsed, is_leader_accountable ? timeliness : Timeliness::kIdle,
-                       scale_duration(kMaxLevel));
+                       scale_duration(max_level));
   };
 
   const Duration clock_lag = get_excess_clock_lag();
   advance_meter(clock_meter_,
                 clock_lag > max_turnaround_ ? Timeliness::kLate : Timeliness::kTimely);
   bool needs_probe = clock_lag > floor;
+  required_rate_ = compute_required_rate();
+  Timeliness overload = Timeliness::kIdle;
   for (ReplicaId ingress; ingress.value < bundle_meters_.size(); ++ingress.value) {
     const BundleTiming& timing = bundles_.get_timing(ingress);
-    advance_meter(bundle_meters_[ingress.value], classify_timing(timing, now, max_turnaround_));
+    advance_meter(bundle_meters_[ingress.value],
+                  classify_timing(timing, now, max_turnaround_, required_rate_));
+    overload = std::max(overload, classify_timing(timing, now, max_turnaround_));
     needs_probe = needs_probe || classify_timing(timing, now, floor) == Timeliness::kLate;
   }
+  advance_meter(overload_meter_, overload, kLastingOverloadLevel + kMaxLevel);
+  link_rate_probe_.poll(2 * overload_meter_.get_level() >= scale_duration(kLastingOverloadLevel));
   update_suspicions();
-  if (can_judge && needs_probe) {
+  // The leader needs the round trip for its window.
+  if ((can_judge || log_.is_leading()) && needs_probe) {
     probe.request_sample();
+    last_probe_time_ = now;
     return now + floor;
   }
   return kNoDeadline;
+}
+
+Duration LeaderMonitor::get_recent_round_trip() const {
+  const bool is_recent = context_.host.get_time() < last_probe_time_ + 2 * kStatusInterval;
+  return is_recent ? log_.get_round_trip_probe().get_round_trip() : Duration::zero();
+}
+
+// A correct leader on equal hardware has other traffic too, so half of the measured rate suffices.
+double LeaderMonitor::compute_required_rate() const {
+  const config::Tuning& tuning = context_.config.tuning;
+  const auto min_rate = static_cast<double>(tuning.min_leader_bytes_per_second);
+  const std::optional<Duration> link_time = link_rate_probe_.get_batch_duration();
+  if (!link_time || overload_meter_.get_level() < scale_duration(kLastingOverloadLevel)) {
+    return min_rate;
+  }
+  const std::chrono::duration<double> batch_time =
+      (*link_time + log_.get_round_trip_probe().get_round_trip()) * (2 << count_doublings());
+  return std::max(static_cast<double>(tuning.max_batch_bytes) / batch_time.count(), min_rate);
 }
 
 bool LeaderMonitor::can_judge_leader() const {
@@ -99,7 +130,7 @@ void LeaderMonitor::update_suspicions() {
   const Duration level = std::ranges::max(bundle_meters_, {}, &DelayMeter::get_level).get_level();
   // Relaying lasts until the meter has drained, or a leader could serve only relayed bundles.
   should_relay_ = own_level > (should_relay_ ? Duration::zero() : kRelayLevel);
-  if (level > kRelayLevel) {
+  if (std::max(level, overload_meter_.get_level()) > kRelayLevel) {
     last_delay_time_ = now;
   } else if (slow_term_count_ > 0 &&
              now - last_delay_time_ > (slow_term_count_ * slow_term_count_) * kMaxLevel) {
@@ -131,9 +162,12 @@ Duration LeaderMonitor::scale_duration(Duration duration) const {
 }
 
 // A witness quorum of slow leaders includes a correct one, so the floor is too low for this site.
+uint32_t LeaderMonitor::count_doublings() const {
+  return std::min(slow_term_count_ / context_.config.get_quorums().witness, kMaxFloorDoublings);
+}
+
 Duration LeaderMonitor::get_turnaround_floor() const {
-  const uint32_t doubling_count = slow_term_count_ / context_.config.get_quorums().witness;
-  return scale_duration(kTurnaroundFloor) * (1 << std::min(doubling_count, kMaxFloorDoublings));
+  return scale_duration(kTurnaroundFloor) * (1 << count_doublings());
 }
 
 // With f = 0 one vote deposes, and it could come from the replica whose clock is wrong. Without a

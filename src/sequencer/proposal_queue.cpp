@@ -1,6 +1,5 @@
 #include "sequencer/proposal_queue.h"
 
-#include "sequencer/bundle_limits.h"
 #include "sequencer/peer_table.h"
 
 namespace fenceline::sequencer {
@@ -27,6 +26,9 @@ bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submiss
   }
   BundleQueue& queue = queues_[sender.value * replicas_.size() + bundle.ingress.value];
   queue.is_forwarded = bundle.ingress != sender;
+  if (queue.bundles.empty()) {
+    queue.start_tag = std::max(queue.start_tag, virtual_time_);
+  }
   if (submission.is_oldest) {
     queue.bundles.clear();
     queue.queued_cost = 0;
@@ -49,7 +51,7 @@ void ProposalQueue::add_clock(const ClockStatement& statement) {
 }
 
 std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
-                                                   bool can_append_bundles) {
+                                                   size_t budget_bytes) {
   BatchHeader header{.timestamp = context_.host.get_wall_time()};
   collect_clocks(header.clocks);
   batch_.clear();
@@ -57,7 +59,8 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
   batch_counts_ = {.signature_count = header.clocks.size()};
 
   const size_t previous_bundle_count = undecided_bundles_.size();
-  const bool is_full = can_append_bundles && !append_bundles(decided_batch_count);
+  const bool is_full = !append_bundles(
+      decided_batch_count, std::min<size_t>(budget_bytes, context_.config.tuning.max_batch_bytes));
   const size_t bundle_count = undecided_bundles_.size() - previous_bundle_count;
   if (bundle_count == 0 && header.clocks.empty()) {
     return std::nullopt;
@@ -106,28 +109,43 @@ size_t ProposalQueue::compute_window_cost() const {
     const BundleQueue& queue = queues_[sender * replicas_.size() + sender];
     costs[sender] = queue.queued_cost + queue.undecided_cost;
   }
+  // The leader fills its own window only as far as this result.
+  costs[context_.self.value] = own_window_demand_;
   std::ranges::sort(costs, std::greater());
   const size_t min_cost = get_window_cost(context_.config.tuning);
   return std::clamp(costs[context_.config.get_quorums().witness - 1], min_cost,
                     kMaxWindowGrowth * min_cost);
 }
 
-bool ProposalQueue::append_bundles(uint64_t decided_batch_count) {
-  const size_t own_window_cost = compute_window_cost();
-  for (size_t idle_count = 0; idle_count < queues_.size();
-       next_queue_index_ = next_queue_index_ + 1 == queues_.size() ? 0 : next_queue_index_ + 1) {
-    BundleQueue& queue = queues_[next_queue_index_];
-    const size_t window_cost = queue.is_forwarded ? 1 : own_window_cost;
-    if (queue.bundles.empty() || queue.undecided_cost >= window_cost) {
-      ++idle_count;
+ProposalQueue::BundleQueue* ProposalQueue::select_queue(size_t window_cost) {
+  BundleQueue* selected = nullptr;
+  uint64_t min_finish_tag = UINT64_MAX;
+  for (BundleQueue& queue : queues_) {
+    if (queue.bundles.empty() || queue.undecided_cost >= (queue.is_forwarded ? 1 : window_cost)) {
       continue;
     }
-    idle_count = 0;
+    // A queue that has waited for its window has no claim to that time.
+    queue.start_tag = std::max(queue.start_tag, virtual_time_ - kMaxBundleCost);
+    if (const uint64_t finish_tag = queue.start_tag + queue.bundles.front().get_share_cost();
+        finish_tag < min_finish_tag) {
+      min_finish_tag = finish_tag;
+      selected = &queue;
+    }
+  }
+  return selected;
+}
+
+bool ProposalQueue::append_bundles(uint64_t decided_batch_count, size_t max_bytes) {
+  const size_t window_cost = compute_window_cost();
+  while (BundleQueue* selected = select_queue(window_cost)) {
+    BundleQueue& queue = *selected;
     QueuedBundle& bundle = queue.bundles.front();
     if (!queue.is_forwarded || !is_redundant_copy(bundle)) {
-      if (!has_room(bundle)) {
+      if (!has_room(bundle, max_bytes)) {
         return false;
       }
+      virtual_time_ = std::max(virtual_time_, queue.start_tag);
+      queue.start_tag += bundle.get_share_cost();
       append_bytes(batch_, bundle.encoded);
       batch_counts_.entry_count += bundle.counts.entry_count;
       batch_counts_.signature_count += bundle.counts.signature_count;
@@ -151,9 +169,9 @@ bool ProposalQueue::is_redundant_copy(const QueuedBundle& bundle) const {
          bundle.encoded == ingress.signed_bundle;
 }
 
-bool ProposalQueue::has_room(const QueuedBundle& bundle) const {
+bool ProposalQueue::has_room(const QueuedBundle& bundle, size_t max_bytes) const {
   const config::Tuning& tuning = context_.config.tuning;
-  return batch_.size() + bundle.encoded.size() <= tuning.max_batch_bytes &&
+  return batch_.size() + bundle.encoded.size() <= max_bytes &&
          batch_counts_.signature_count + bundle.counts.signature_count <= kMaxSignaturesPerBatch &&
          (batch_counts_.entry_count == 0 ||
           batch_counts_.entry_count + bundle.counts.entry_count <= tuning.max_batch_entries);

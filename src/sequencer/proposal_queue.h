@@ -1,8 +1,9 @@
 // The leader's input: bundles and clock statements, from which it builds batches. Every replica has
 // one, because a submission can arrive before the term that it is meant for.
 //
-// Each pair of a sender and an ingress has a FIFO queue, and batches take from the queues round
-// robin. A sender may have one window of its own bundles undecided, and one bundle of each peer.
+// Each pair of a sender and an ingress has a FIFO queue. Batches take from the queues by fair
+// queueing, so a small bundle does not wait for large ones. A sender may have one window of its own
+// bundles undecided, and one bundle of each peer.
 // Limit: a queue holds the largest window, and some slack. It drops further bundles.
 // Thread: the core thread.
 #pragma once
@@ -10,6 +11,7 @@
 #include <deque>
 #include <map>
 
+#include "sequencer/bundle_limits.h"
 #include "sequencer/peer_protocol.h"
 #include "sequencer/replica_context.h"
 
@@ -30,15 +32,17 @@ class ProposalQueue {
   // `statement.replica` is the sender. The signature is checked when a batch takes the statement.
   void add_clock(const ClockStatement& statement);
 
+  void set_own_window_demand(size_t cost) { own_window_demand_ = cost; }
   // What each sender may have undecided of its own bundles.
   [[nodiscard]] size_t compute_window_cost() const;
   // The time from which the next batch may follow.
   [[nodiscard]] TimePoint get_ready_time() const {
     return undecided_batches_.empty() ? TimePoint::min() : next_batch_time_;
   }
-  // Returns nullopt if there is nothing to propose. The caller must propose the result.
+  // Returns nullopt if there is nothing to propose. The caller must propose the result. No bundle
+  // takes it beyond `budget_bytes`.
   [[nodiscard]] std::optional<Proposal> build_batch(uint64_t decided_batch_count,
-                                                    bool can_append_bundles);
+                                                    size_t budget_bytes);
   // The oldest undecided result of build_batch is decided. Returns the time that it took, unless
   // sessions are opening: their handshakes and signatures say nothing about the capacity for
   // orders.
@@ -53,12 +57,19 @@ class ProposalQueue {
     BundleCounts counts;
     size_t cost = 0;
     uint64_t applied_batch_count = 0;
+
+    // What the bundle takes of its queue's share. An ingress with many small ones pays no more.
+    [[nodiscard]] size_t get_share_cost() const {
+      return encoded.size() + counts.signature_count * kSignatureCost;
+    }
   };
 
   struct BundleQueue {
     std::deque<QueuedBundle> bundles;
     size_t queued_cost = 0;
     size_t undecided_cost = 0;
+    // The virtual time from which the first bundle is due.
+    uint64_t start_tag = 0;
     // Whether the sender is not the ingress.
     bool is_forwarded = false;
   };
@@ -83,14 +94,18 @@ class ProposalQueue {
 
   void collect_clocks(std::vector<ClockStatement>& clocks);
   // Returns false if the batch is full.
-  bool append_bundles(uint64_t decided_batch_count);
+  bool append_bundles(uint64_t decided_batch_count, size_t max_bytes);
+  // Returns the queue whose first bundle would finish first if all were served at equal rates.
+  [[nodiscard]] BundleQueue* select_queue(size_t window_cost);
   [[nodiscard]] bool is_redundant_copy(const QueuedBundle& bundle) const;
-  [[nodiscard]] bool has_room(const QueuedBundle& bundle) const;
+  [[nodiscard]] bool has_room(const QueuedBundle& bundle, size_t max_bytes) const;
 
   const ReplicaContext& context_;
   // Indexed by sender * replica count + ingress.
   std::vector<BundleQueue> queues_;
-  size_t next_queue_index_ = 0;
+  // The highest start tag of a proposed bundle. It counts cost.
+  uint64_t virtual_time_ = kMaxBundleCost;
+  size_t own_window_demand_ = 0;
   std::vector<ReplicaInput> replicas_;
   // Authentic and not yet proposed, until StateMachine::has_clock_quorum.
   std::map<ReplicaId, ClockStatement> first_clocks_;

@@ -167,9 +167,8 @@ void QueryRelay::relay_answer(PendingQuery& pending) {
   const MacQuorum quorum(candidates, witness_quorum_,
                          [&](size_t replica) { return pending.answers[replica]->mac; });
   if (context_.host.get_backlog_bytes(pending.link) <= kMaxClientBacklogBytes) {
-    context_.host.send_unreliably(
-        pending.link, QueryReply{pending.request_id, pending.own_answer, quorum.get_replicas(),
-                                 quorum.get_macs()});
+    replies_.send_reply(pending.link, QueryReply{pending.request_id, pending.own_answer,
+                                                 quorum.get_replicas(), quorum.get_macs()});
   }
   remove_query(pending.query.query_id);
 }

@@ -12,6 +12,7 @@
 #include "sequencer/client_table.h"
 #include "sequencer/peer_table.h"
 #include "sequencer/query_service.h"
+#include "sequencer/reply_sender.h"
 
 namespace fenceline::sequencer {
 
@@ -27,6 +28,8 @@ class QueryRelay {
   // `encoded` is empty unless `replica` is this one.
   void on_answer(ReplicaId replica, const PeerAnswer& answer, ByteView encoded);
   TimePoint poll();
+  // Call after QueryService::poll, which can complete replies.
+  TimePoint send_replies() { return replies_.poll(); }
 
  private:
   struct PendingQuery {
@@ -64,6 +67,7 @@ class QueryRelay {
   const ReplicaContext& context_;
   const PeerTable& peers_;
   QueryService& local_service_;
+  ReplySender replies_{context_};
   int witness_quorum_;
   // It starts at random, so that an answer to an earlier process matches no query.
   uint64_t next_query_id_;

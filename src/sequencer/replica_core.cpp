@@ -41,6 +41,7 @@ ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, 
       log_(host, config_, id, key_, *this),
       peers_(context_),
       proposals_(context_),
+      rate_limiter_(log_.get_memory_client().get_remote()),
       bundles_(context_, peers_, proposals_),
       leader_monitor_(context_, log_, bundles_, peers_, lease_timer_),
       mac_keys_(context_),
@@ -121,7 +122,12 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
 bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame) {
   const Overloaded handle{
       [&](const MacRun& run) { return assembler_.add_mac_run(sender, run); },
-      [&](const BundleSubmission& submission) { return proposals_.add_bundle(sender, submission); },
+      [&](const BundleSubmission& submission) {
+        if (submission.bundle.ingress != sender && log_.is_leading()) {
+          rate_limiter_.on_forwarded_bundle();
+        }
+        return proposals_.add_bundle(sender, submission);
+      },
       [&](const BundleRelay& relay) { return bundles_.on_relay(link, sender, relay.bundle); },
       [&](const PeerStatus& status) {
         if (status.clock.replica != sender) {
@@ -159,10 +165,13 @@ TimePoint ReplicaCore::poll() {
   ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
   // The elements of a braced list are evaluated in order, the most urgent first.
   const TimePoint deadline = std::min(
-      {log_.poll(), publish_status(), submit_bundles(), propose_batches(), leader_monitor_.poll(),
-       query_relay_.poll(), query_service_.poll(), clients_.poll(), advance_shutdown()});
+      {log_.poll(), publish_status(), submit_bundles(), rate_limiter_.poll(), propose_batches(),
+       leader_monitor_.poll(), query_relay_.poll(), query_service_.poll(),
+       query_relay_.send_replies(), clients_.poll(), advance_shutdown()});
   ingress_.update_hints(log_.get_epoch().term, log_.is_storage_full());
-  query_service_.set_latency_margin(ingress_.get_load().get_latency_margin());
+  // The load's commit time is too low if commits are sparse.
+  query_service_.set_latency_margin(std::max(ingress_.get_load().get_latency_margin(),
+                                             2 * leader_monitor_.get_recent_round_trip()));
   return std::max(deadline, context_.host.get_time());
 }
 
@@ -181,7 +190,8 @@ TimePoint ReplicaCore::publish_status() {
 }
 
 TimePoint ReplicaCore::submit_bundles() {
-  bundles_.set_max_turnaround(leader_monitor_.get_max_turnaround());
+  bundles_.set_expectation(leader_monitor_.get_max_turnaround(),
+                           leader_monitor_.get_required_rate());
   bundles_.poll({log_.get_epoch(), peers_.get_request_link(log_.get_leader()), restore_count_,
                  leader_monitor_.should_relay()},
                 log_.get_delivered_batch_count());
@@ -205,12 +215,13 @@ TimePoint ReplicaCore::propose_batches() {
     }
     // Without a witness quorum, subscribers would get orders that nobody can acknowledge.
     const bool can_append_bundles = peers_.has_witness_quorum() && state_.has_clock_quorum();
-    const std::optional<Proposal> proposal =
-        proposals_.build_batch(log_.get_decided_batch_count(), can_append_bundles);
+    const std::optional<Proposal> proposal = proposals_.build_batch(
+        log_.get_decided_batch_count(), can_append_bundles ? rate_limiter_.get_budget_bytes() : 0);
     if (!proposal) {
       break;
     }
     log_.propose(proposal->batch, proposal->path);
+    rate_limiter_.record_proposal(proposal->batch.size());
   }
   return kNoDeadline;
 }
@@ -275,9 +286,12 @@ void ReplicaCore::apply_batch(const consensus::DecidedBatch& batch) {
   batch_term_ = batch.term;
   batch_path_ = batch.path;
   const uint64_t previous_slot = state_.get_last_slot();
+  rate_limiter_.record_decision(batch.payload.size());
+  bundles_.record_decided_cost(batch.payload.size());
   if (!state_.apply_batch(batch.term, batch.payload, *this)) {
     leader_monitor_.on_malformed_batch(batch.term);
   }
+  bundles_.record_decided_cost(state_.get_batch_signature_count() * kSignatureCost);
   assembler_.apply_early_macs();
   count_commit(state_.get_last_slot() - previous_slot, batch.path);
   if (const std::optional<Duration> commit_time = proposals_.on_batch_decided()) {
@@ -365,6 +379,7 @@ void ReplicaCore::collect_metrics(Metrics& metrics) const {
   counters_.collect_metrics(metrics);
   metrics.add_gauge("last_slot", state_.get_last_slot());
   metrics.add_gauge("registry_number", state_.get_registry_number());
+  metrics.add_gauge("leader_rate_limit_bytes_per_second", rate_limiter_.get_rate());
   ingress_.collect_metrics(metrics);
   statistics_.collect_metrics(metrics);
   leader_monitor_.collect_metrics(metrics);

@@ -7,6 +7,7 @@
 #include "sequencer/ingress.h"
 #include "sequencer/ingress_statistics.h"
 #include "sequencer/leader_monitor.h"
+#include "sequencer/link_rate_limiter.h"
 #include "sequencer/registry_requests.h"
 
 namespace fenceline::sequencer {
@@ -75,6 +76,7 @@ class ReplicaCore final : public wire::Endpoint,
 
   PeerTable peers_;
   ProposalQueue proposals_;
+  LinkRateLimiter rate_limiter_;
   BundleSender bundles_;
   LeaseTimer lease_timer_;
   LeaderMonitor leader_monitor_;

@@ -38,7 +38,7 @@ bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
   if (!reader.read(header_) || header_.version != kBatchFormatVersion) {
     return false;
   }
-  size_t signature_count = header_.clocks.size();
+  signature_count_ = header_.clocks.size();
   while (!reader.is_at_end()) {
     if (!reader.read(bundles_.emplace_back())) {
       return false;
@@ -48,10 +48,10 @@ bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
     if (!count) {
       return false;
     }
-    signature_count += count->signature_count;
+    signature_count_ += count->signature_count;
     entry_offsets_.push_back(entries_.size());
   }
-  return signature_count <= kMaxSignaturesPerBatch;
+  return signature_count_ <= kMaxSignaturesPerBatch;
 }
 
 }  // namespace fenceline::sequencer

@@ -82,6 +82,7 @@ class BatchDecoder {
 
   // These describe the batch of the last call, if it returned true.
   [[nodiscard]] const BatchHeader& get_header() const { return header_; }
+  [[nodiscard]] size_t get_signature_count() const { return signature_count_; }
   [[nodiscard]] std::span<const Bundle> get_bundles() const { return bundles_; }
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
   [[nodiscard]] std::span<const Entry> get_entries(size_t bundle_index) const {
@@ -92,6 +93,7 @@ class BatchDecoder {
 
  private:
   BatchHeader header_;
+  size_t signature_count_ = 0;
   std::vector<Bundle> bundles_;
   std::vector<Entry> entries_;
   // The index in `entries_` at which each bundle starts, then the entry count.

@@ -66,6 +66,8 @@ class StateMachine {
   }
   // Entries that this object skipped. It is a local statistic, outside the checkpoint.
   [[nodiscard]] uint64_t get_skipped_entry_count() const { return skipped_entry_count_; }
+  // Of the last batch that had bundles or clock statements.
+  [[nodiscard]] size_t get_batch_signature_count() const { return decoder_.get_signature_count(); }
 
  private:
   [[nodiscard]] bool is_clock_quorum(std::span<const ClockStatement> statements) const;

@@ -16,6 +16,8 @@ struct Fault {
   std::function<void(Simulation&)> inject;
   // A counter of the replicas that shows that the fault took effect; empty if there is none.
   std::string expected_counter;
+  // Whether clients spread over all ingresses instead of gathering on the leader.
+  bool is_spread = false;
 };
 
 void PrintTo(const Fault& fault, std::ostream* output) { *output << fault.name; }
@@ -47,8 +49,7 @@ std::function<void(Simulation&)> start_lies(const std::vector<uint32_t>& indexes
 
 bool needs_leadership(faulty::Behavior behavior) {
   using enum faulty::Behavior;
-  return behavior == kIsolate || behavior == kImpersonate || behavior == kMalform ||
-         behavior == kStopTime;
+  return behavior == kImpersonate || behavior == kMalform || behavior == kStopTime;
 }
 
 std::vector<Fault> list_faults() {
@@ -66,6 +67,13 @@ std::vector<Fault> list_faults() {
   for (size_t index = 1; index < faulty::kBehaviorNames.size(); ++index) {
     const auto behavior = static_cast<faulty::Behavior>(index);
     const std::string name(to_string(behavior));
+    // These two affect only the bundles of other ingresses, which need clients for that.
+    if (behavior == faulty::Behavior::kIsolate || behavior == faulty::Behavior::kFeignOverload) {
+      faults.push_back({name + "_two_leaders", start_lies({0, 1}, behavior)});
+      faults.push_back({name + "_two_leaders_spread", start_lies({0, 1}, behavior),
+                        "lies_told_total", /*is_spread=*/true});
+      continue;
+    }
     faults.push_back({name + "_two_leaders", start_lies({0, 1}, behavior), "lies_told_total"});
     if (!needs_leadership(behavior)) {
       faults.push_back({name + "_two_followers", start_lies({1, 2}, behavior), "lies_told_total"});
@@ -81,8 +89,7 @@ TEST_P(FaultImpact, EveryOrderIsAcknowledgedWithinTheRecoveryTimeout) {
   Duration max_latency{};
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     SimulationOptions options{.seed = seed};
-    // This lie drops the bundles of other ingresses, so those must have clients.
-    if (fault.name == "isolate_two_leaders") {
+    if (fault.is_spread) {
       options.cluster.tuning.leader_ingress_commit_time = 0us;
     }
     Simulation simulation(options);

@@ -44,4 +44,15 @@ Duration get_median_latency(Simulation& simulation, Duration period,
   return latencies.empty() ? Duration::max() : latencies[latencies.size() / 2];
 }
 
+void check_equal_latencies(Simulation& simulation, Duration period) {
+  const Duration favored_latency = get_median_latency(simulation, period, 0);
+  for (uint32_t client = 1; client < simulation.get_clients().size(); ++client) {
+    const Duration excess = get_median_latency(simulation, period, client) - favored_latency;
+    if (excess > std::chrono::milliseconds(10)) {
+      simulation.get_history().report_violation("P5: client {} is {} us behind client 0", client,
+                                                excess / std::chrono::microseconds(1));
+    }
+  }
+}
+
 }  // namespace fenceline::simulation

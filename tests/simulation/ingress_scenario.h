@@ -24,5 +24,7 @@ void check_term(Simulation& simulation, uint64_t expected_term);
 // Of the acknowledged orders submitted in the last `period`, by `client` or by all clients.
 [[nodiscard]] Duration get_median_latency(Simulation& simulation, Duration period,
                                           std::optional<uint32_t> client = std::nullopt);
+// Reports a violation of P5 if a client's median of the last `period` exceeds client 0's by 10 ms.
+void check_equal_latencies(Simulation& simulation, Duration period);
 
 }  // namespace fenceline::simulation

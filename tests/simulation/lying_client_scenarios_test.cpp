@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "session/session_crypto.h"
+#include "simulation/ingress_scenario.h"
 #include "simulation/lying_client.h"
-#include "simulation/promises.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -135,32 +135,73 @@ TEST_F(LyingClientScenario, ClientThatNeverReadsIsDisconnected) {
   liar.submit_run(1, 60);
   simulation.run_for(20ms);
   liar.peer.stop_reading();
-  const auto count_links = [&] { return simulation.get_leader().get_metric("client_links"); };
+  ReplicaProcess& leader = simulation.get_leader();
+  const auto count_links = [&] { return leader.get_metric("client_links"); };
   const uint64_t link_count = count_links();
-  ASSERT_EQ(liar.peer.get_lost_link_count(), 0U);
-  // The liar can redial between two samples of client_links.
-  EXPECT_TRUE(simulation.wait_until([&] {
+  const auto socket = std::ranges::find(leader.get_sockets(), &liar.peer, [](const auto& entry) {
+    return entry.second->remote_process;
+  });
+  ASSERT_NE(socket, leader.get_sockets().end());
+  // The liar can redial between two samples of client_links, but gets another link.
+  EXPECT_TRUE(simulation.wait_until([&, link = socket->first] {
     liar.submit_run(1, 60);
-    return liar.peer.get_lost_link_count() > 0;
+    return !leader.get_sockets().contains(link);
   }));
   simulation.run_for(20ms);
   EXPECT_LE(count_links(), link_count);
   expect_others_unharmed();
 }
 
-// The parameter is the number of clients that keep their queues full of the largest entries. As
-// many others tell random lies to all replicas.
-class LyingCrowdScenario : public testing::TestWithParam<uint32_t> {};
+TEST(ReadFloodScenario, LargeAnswersOnTheLeadersLinkChangeNoLeader) {
+  SimulationOptions options{.cluster = {}, .scripted_client_count = 20};
+  options.cluster.client_count = 5 + options.scripted_client_count;
+  Simulation simulation(options);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  ReplicaProcess& leader = simulation.get_leader();
+  // Each reads its own entry of 40 KiB with a request of a few bytes.
+  std::deque<ScriptedSession> readers;
+  std::vector<uint64_t> slots;
+  for (ClientId id{5}; id.value < options.cluster.client_count; ++id.value) {
+    readers.push_back({simulation, id});
+    ASSERT_TRUE(readers.back().open_session());
+    readers.back().submit_run(1, 1, id, sequencer::kMaxEntryPayloadBytes);
+    simulation.run_for(10ms);
+    slots.push_back(leader.get_metric("last_slot"));
+  }
+  leader.set_machine_costs({.transmit_byte_time = 8ns});
+  simulation.start_load();
+  for (uint64_t request_id = 1; request_id <= 1500; ++request_id) {
+    for (size_t index = 0; index < readers.size(); ++index) {
+      readers[index].peer.send_to(
+          {&leader}, sequencer::QueryRequest{.request_id = request_id,
+                                             .query = sequencer::SlotQuery{slots[index]}});
+    }
+    simulation.run_for(1ms);
+  }
+  const auto replies = readers.front().peer.get_received<sequencer::QueryReply>();
+  ASSERT_GT(replies.size(), 10U);
+  EXPECT_GT(replies.back().answer.size(), sequencer::kMaxEntryPayloadBytes);
+  check_term(simulation, 0);
+  check_waits(simulation, kMaxWait);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+enum class Bottleneck : uint8_t { kWindow, kLink };
+
+// The first parameter is the number of clients that keep their queues full of the largest entries.
+// As many others tell random lies to all replicas.
+class LyingCrowdScenario : public testing::TestWithParam<std::tuple<uint32_t, Bottleneck>> {};
 
 TEST_P(LyingCrowdScenario, ChangesNoLeaderAndGetsAtMostAFairShare) {
   constexpr uint32_t kCorrectCount = 5;
   constexpr size_t kPayloadBytes = sequencer::kMaxEntryPayloadBytes;
   constexpr size_t kWindowEntryCount = sequencer::kClientQueueLimitBytes / kPayloadBytes;
-  SimulationOptions options{.cluster = {}, .scripted_client_count = 2 * GetParam()};
+  const auto [flooder_count, bottleneck] = GetParam();
+  SimulationOptions options{.cluster = {}, .scripted_client_count = 2 * flooder_count};
   options.cluster.client_count = kCorrectCount + options.scripted_client_count;
   Simulation simulation(options);
   ASSERT_TRUE(simulation.wait_until_ready());
-  // All sessions share replica 0, whose window of 16 MB/s is the bottleneck.
+  // All sessions share replica 0, whose window carries 16 MB/s, or whose link 25 MB/s.
   ReplicaProcess& ingress = simulation.get_replica(0);
   simulation.get_network().disconnect_groups(simulation.get_replicas({1, 2, 3, 4}),
                                              simulation.get_clients());
@@ -171,8 +212,12 @@ TEST_P(LyingCrowdScenario, ChangesNoLeaderAndGetsAtMostAFairShare) {
     ASSERT_TRUE(flooders.back().open_session());
     liars.emplace_back(simulation, ClientId{id + 1});
   }
-  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_memory_nodes(),
-                                           16ms);
+  if (bottleneck == Bottleneck::kWindow) {
+    simulation.get_network().set_extra_delay(simulation.get_replicas(),
+                                             simulation.get_memory_nodes(), 16ms);
+  } else {
+    ingress.set_machine_costs({.transmit_byte_time = 8ns});
+  }
   const auto count_decided_entries = [&](const ScriptedSession& session) {
     return ingress.get_core().get_state_machine().find_client(session.id)->last_entry.sequence;
   };
@@ -204,13 +249,18 @@ TEST_P(LyingCrowdScenario, ChangesNoLeaderAndGetsAtMostAFairShare) {
   const size_t fair_bytes =
       std::reduce(decided_bytes.begin(), decided_bytes.end()) / decided_bytes.size();
   EXPECT_GT(ingress.get_metric("queued_submission_bytes"), 0U);
-  EXPECT_LE(std::ranges::max(decided_bytes), fair_bytes * 3 / 2);
+  if (const size_t max_bytes = std::ranges::max(decided_bytes); max_bytes > fair_bytes * 3 / 2) {
+    simulation.get_history().report_violation("P5: a client got {} bytes, and a fair share is {}",
+                                              max_bytes, fair_bytes);
+  }
   EXPECT_GT(std::ranges::min(decided_bytes), fair_bytes * 2 / 3);
-  EXPECT_EQ(simulation.get_epoch().term, 0U);
+  check_term(simulation, 0);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Flooders, LyingCrowdScenario, testing::Values(1, 50));
+INSTANTIATE_TEST_SUITE_P(Flooders, LyingCrowdScenario,
+                         testing::Combine(testing::Values(1, 50),
+                                          testing::Values(Bottleneck::kWindow, Bottleneck::kLink)));
 
 }  // namespace
 }  // namespace fenceline::simulation

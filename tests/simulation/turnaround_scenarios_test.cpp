@@ -74,16 +74,6 @@ class TurnaroundScenario : public testing::Test {
       simulation.run_for(30ms);
     }
   }
-  void check_equal_latencies() {
-    const Duration favored_latency = get_median_latency(simulation, 2s, 0);
-    for (uint32_t client = 1; client < 5; ++client) {
-      const Duration excess = get_median_latency(simulation, 2s, client) - favored_latency;
-      if (excess > 10ms) {
-        simulation.get_history().report_violation("P5: client {} is {} us behind client 0", client,
-                                                  excess / 1us);
-      }
-    }
-  }
   void expect_term(uint64_t term) {
     check_term(simulation, term);
     check_waits(simulation, kMaxWait);
@@ -109,7 +99,7 @@ TEST_F(TurnaroundScenario, TwoLeadersInARowThatFavorOneClientAreDeposed) {
   simulation.run_for(1500ms);
   check_term(simulation, 2);
   simulation.run_for(5500ms);
-  check_equal_latencies();
+  check_equal_latencies(simulation, 2s);
   expect_term(2);
 }
 
@@ -130,7 +120,7 @@ TEST_F(TurnaroundScenario, LeaderThatStaysInsideEveryDeadlineIsHarmless) {
   simulation.get_leader().set_behavior(Behavior::kMarginal);
   simulation.get_replica(2).set_behavior(Behavior::kMarginal);
   simulation.run_for(7s);
-  check_equal_latencies();
+  check_equal_latencies(simulation, 2s);
   expect_term(0);
 }
 
@@ -140,7 +130,7 @@ TEST_F(TurnaroundScenario, LeaderThatServesOnlyRelayedBundlesIsHarmless) {
     return request.ingress == ReplicaId{request.sender.index} ? faulty::kDropFrame : 0ns;
   });
   simulation.run_for(7s);
-  check_equal_latencies();
+  check_equal_latencies(simulation, 2s);
   expect_term(0);
 }
 
@@ -154,7 +144,7 @@ TEST_P(DelayedTurnaroundScenario, LeaderThatDelaysEveryBundleIsDeposedOrHarmless
     return request.ingress ? GetParam() * 1ms : 0ms;
   });
   simulation.run_for(5s);
-  check_equal_latencies();
+  check_equal_latencies(simulation, 2s);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

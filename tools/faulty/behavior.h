@@ -31,14 +31,15 @@ enum class Behavior : uint8_t {
   kMalform,
   kFutureTime,
   kStopTime,
+  kFeignOverload,
 };
 
 // Indexed by Behavior.
-inline constexpr std::array<std::string_view, 21> kBehaviorNames = {
-    "honest",      "equivocate",   "forge",    "censor",         "slow",        "silent",
-    "false_ack",   "depose",       "garbage",  "marginal",       "favor",       "isolate",
-    "impersonate", "slow_ingress", "void",     "withhold_moves", "false_hints", "rewrite_history",
-    "malform",     "future_time",  "stop_time"};
+inline constexpr std::array<std::string_view, 22> kBehaviorNames = {
+    "honest",      "equivocate",   "forge",     "censor",         "slow",        "silent",
+    "false_ack",   "depose",       "garbage",   "marginal",       "favor",       "isolate",
+    "impersonate", "slow_ingress", "void",      "withhold_moves", "false_hints", "rewrite_history",
+    "malform",     "future_time",  "stop_time", "feign_overload"};
 
 inline std::string_view to_string(Behavior behavior) {
   return kBehaviorNames[static_cast<size_t>(behavior)];

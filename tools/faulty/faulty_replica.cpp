@@ -1,5 +1,6 @@
 #include "faulty/faulty_replica.h"
 
+#include "faulty/feigned_overload.h"
 #include "memory_protocol/protocol.h"
 
 namespace fenceline::faulty {
@@ -44,6 +45,10 @@ LieFactory get_lie_factory(Behavior behavior) {
     case Behavior::kFutureTime:
     case Behavior::kStopTime:
       return std::bind_front(make_false_batches, behavior);
+    case Behavior::kFeignOverload:
+      return [](LieContext& context) {
+        return make_feigned_overload(context, std::chrono::milliseconds(45), /*padding_factor=*/4);
+      };
     case Behavior::kHonest:
       break;
   }

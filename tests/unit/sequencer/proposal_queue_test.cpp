@@ -16,7 +16,7 @@ class ProposalQueueTest : public SequencerTest {
   // Returns the ingresses of the next batch's bundles.
   std::vector<uint32_t> build_batch(uint64_t decided_batch_count = 0) {
     std::vector<uint32_t> ingresses;
-    if (const std::optional<Proposal> proposal = queue.build_batch(decided_batch_count, true)) {
+    if (const std::optional<Proposal> proposal = queue.build_batch(decided_batch_count, SIZE_MAX)) {
       EXPECT_LE(proposal->batch.size(), config.tuning.max_batch_bytes);
       EXPECT_TRUE(decoder.decode_batch(proposal->batch, config.get_replica_count()));
       for (const Bundle& bundle : decoder.get_bundles()) {
@@ -39,6 +39,27 @@ TEST_F(ProposalQueueTest, TakesBundlesRoundRobin) {
   add_bundles({1}, 3);
   add_bundles({2}, 2);
   EXPECT_THAT(build_batch(), ElementsAre(1, 2, 1, 2, 1));
+}
+
+TEST_F(ProposalQueueTest, SmallBundlesPassLargeOnesOnlyUpToAnEqualShare) {
+  add_bundles({1}, 2, alice.make_orders(1, 10 * kKiB));
+  add_bundles({2}, 5, bob.make_orders(1, 3 * kKiB));
+  EXPECT_THAT(build_batch(), ElementsAre(2, 2, 2, 1, 2, 2, 1));
+}
+
+TEST_F(ProposalQueueTest, BundleBeyondTheBudgetWaits) {
+  add_bundles({1}, 1, alice.make_orders(1, 10 * kKiB));
+  EXPECT_FALSE(queue.build_batch(0, 10 * kKiB));
+  EXPECT_TRUE(queue.build_batch(0, 11 * kKiB));
+}
+
+TEST_F(ProposalQueueTest, LeadersOwnDemandCountsTowardsTheWitnessQuorum) {
+  add_bundles({1}, 20, alice.make_orders(1, 32 * kKiB));
+  add_bundles({2}, 20, bob.make_orders(1, 32 * kKiB));
+  const size_t min_cost = get_window_cost(config.tuning);
+  EXPECT_EQ(queue.compute_window_cost(), min_cost);
+  queue.set_own_window_demand(2 * min_cost);
+  EXPECT_EQ(queue.compute_window_cost(), 2 * min_cost);
 }
 
 TEST_F(ProposalQueueTest, FloodFillsOnlyItsSendersWindow) {
@@ -94,10 +115,10 @@ TEST_F(ProposalQueueTest, DropsAForwardedCopyOnlyIfItsSenderWillSeeTheProposedOn
 TEST_F(ProposalQueueTest, ProposesTheFirstClocksInOneBatch) {
   ASSERT_TRUE(state.restore_checkpoint({}));
   for (ReplicaId replica; replica.value < config.get_quorums().witness; ++replica.value) {
-    EXPECT_FALSE(queue.build_batch(0, false));
+    EXPECT_FALSE(queue.build_batch(0, 0));
     queue.add_clock(make_signer(replica).sign_clock(1, kStartTime));
   }
-  apply_batch(copy_bytes(queue.build_batch(0, false).value().batch));
+  apply_batch(copy_bytes(queue.build_batch(0, 0).value().batch));
   EXPECT_TRUE(state.has_clock_quorum());
 }
 
@@ -109,7 +130,7 @@ TEST_F(ProposalQueueTest, ProposesOnlyAuthenticClocksAtALimitedRate) {
   queue.add_clock(clock);
   clock.replica = {2};
   queue.add_clock(clock);
-  EXPECT_FALSE(queue.build_batch(0, true));
+  EXPECT_FALSE(queue.build_batch(0, SIZE_MAX));
 }
 
 }  // namespace
