@@ -250,6 +250,10 @@ TEST(BlackBoxCheckerTest, AcceptsCorrectRuns) {
                                {Kind::kSubscribed, kSubscriberId},
                                kRequestedClose}),
               IsEmpty());
+  EXPECT_THAT(find_violations({kRefusal,
+                               make_close(SessionCloseCause::kLeaseExpired),
+                               {Kind::kSessionOpened, 0, 2, 2}}),
+              IsEmpty());
   EXPECT_THAT(find_violations({kRead, kRestart, make_event(Kind::kReady, 1)}), IsEmpty());
   EXPECT_THAT(find_violations({kRestart, make_event(Kind::kReady, 2), kDelivery}), IsEmpty());
   EXPECT_THAT(find_violations({kCommit, kRead, make_event(Kind::kSlotRead, 2, 2), kDelivery}),
@@ -271,6 +275,15 @@ TEST(BlackBoxCheckerTest, ReportsReplayThatDiffersFromLiveStream) {
       judge_replay(
           {make_close(SessionCloseCause::kSuperseded), {Kind::kSessionOpened, 0, 2, 2}, kDelivery}),
       ElementsAre(Key("P2")));
+}
+
+TEST(BlackBoxCheckerTest, PendingOrderInALongerStreamIsLateAndNotForged) {
+  const Summary longer =
+      summarize_parts({{kFirstOpening, make_event(Kind::kDelivered, 1, 1), kDelivery}});
+  EXPECT_THAT(judge_run({summarize_events({}), longer}, {}).violations.evidence,
+              ElementsAre(Key("P5")));
+  EXPECT_THAT(judge_run({summarize_events({kRefusal}), longer}, {}).violations.evidence,
+              ElementsAre(Key("P7")));
 }
 
 TEST(BlackBoxCheckerTest, ComparesTheFeedWithTheStream) {

@@ -55,6 +55,9 @@ void SessionChecker::check_close(const Event& event, Client& client) {
   }
   if (cause == SessionCloseCause::kClosedByClient) {
     --client.missing_close_count;
+  } else if (cause == SessionCloseCause::kLeaseExpired) {
+    // A client opens another session if this one expired before it was confirmed.
+    ++client.instance_count;
   } else if (cause == SessionCloseCause::kRevoked) {
     summary_.key_refusals.push_back({event.client_id, event.time_ms});
   }
