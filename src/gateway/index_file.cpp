@@ -2,14 +2,20 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 
+#include "base/bytes.h"
 #include "base/error.h"
 
 namespace fenceline::gateway {
 namespace {
 
 using Row = Database::Row;
+
+// An update reaches the disk in parts of this size. One sync of all of it would delay the commits
+// of a memory node on the same disk by tens of milliseconds.
+constexpr size_t kTransactionBytes = 128 * kKiB;
 
 // SQLite does not detect damage inside a row.
 uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
@@ -24,6 +30,7 @@ IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes)
     : database_(path), max_bytes_(max_bytes) {
   database_.run_statement("PRAGMA journal_mode = WAL");
   database_.run_statement("PRAGMA synchronous = NORMAL");
+  database_.run_statement("PRAGMA wal_autocheckpoint = 32");
   database_.run_statement(
       "CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY, first_slot, next_slot, "
       "generation)");
@@ -32,6 +39,10 @@ IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes)
   database_.run_statement(
       "CREATE TABLE IF NOT EXISTS chunks (stream, first_number, first_packet_number, end_number, "
       "checksum, packets, UNIQUE (stream, end_number))");
+  // The chunks of an incomplete update.
+  database_.run_statement(
+      "DELETE FROM chunks WHERE rowid IN (SELECT chunks.rowid FROM streams CROSS JOIN chunks "
+      "ON stream = id AND chunks.end_number > streams.end_number)");
 }
 
 Result<IndexUpdate> IndexFile::read_summary() {
@@ -56,17 +67,31 @@ Result<> IndexFile::write_update(const IndexUpdate& update) {
     database_.run_statement("DELETE FROM streams");
   }
   delete_oldest_chunks();
+  // The deletions of a restart could not be undone.
+  const bool is_divisible =
+      !update.is_restarted && std::ranges::none_of(update.streams, &StreamUpdate::is_restarted);
+  size_t uncommitted_bytes = 0;
   for (const StreamUpdate& stream : update.streams) {
     if (stream.is_restarted) {
       database_.run_statement("DELETE FROM chunks WHERE stream = ?", {stream.id});
     }
-    database_.run_statement("REPLACE INTO streams VALUES (?, ?)", {stream.id, stream.end_number});
+    database_.run_statement("INSERT OR IGNORE INTO streams VALUES (?, 1)", {stream.id});
     for (const Chunk& chunk : stream.chunks) {
       database_.run_statement(
           "INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?)",
           {stream.id, chunk.first_number, chunk.first_packet_number, chunk.end_number,
            compute_checksum(stream.id, chunk), chunk.packets});
+      // Each chunk also rewrites about half a page of the B-tree.
+      uncommitted_bytes += chunk.packets.size() + 2 * kKiB;
+      if (is_divisible && uncommitted_bytes >= kTransactionBytes) {
+        uncommitted_bytes = 0;
+        database_.run_statement("COMMIT");
+        database_.run_statement("BEGIN");
+      }
     }
+  }
+  for (const StreamUpdate& stream : update.streams) {
+    database_.run_statement("REPLACE INTO streams VALUES (?, ?)", {stream.id, stream.end_number});
   }
   database_.run_statement(
       "REPLACE INTO state VALUES (0, ?, ?, ?)",

@@ -43,7 +43,7 @@ class IndexFile {
 
   // The state and the end of every stream, without chunks.
   [[nodiscard]] Result<IndexUpdate> read_summary();
-  // Atomic. After an error, every method fails.
+  // Atomic for whoever opens the file next. After an error, every method fails.
   [[nodiscard]] Result<> write_update(const IndexUpdate& update);
   // Adds stored messages to `reader`, and leaves it suspended or failed. On an error, the caller
   // must fail it.

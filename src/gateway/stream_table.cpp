@@ -92,6 +92,8 @@ IndexUpdate StreamTable::take_update() {
                                 std::exchange(stream.chunks, {})});
     }
   }
+  // The file then changes each page of its index once.
+  std::ranges::sort(update.streams, {}, &StreamUpdate::id);
   unstored_bytes_ = 0;
   return update;
 }

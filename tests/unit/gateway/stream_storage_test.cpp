@@ -98,6 +98,23 @@ TEST_F(StreamStorageTest, ReaderStartsAnywhereInTheFileOrInMemory) {
   }
 }
 
+TEST_F(StreamStorageTest, UpdateThatEndsAfterSeveralTransactionsLeavesNothing) {
+  for (const uint64_t first_number : {1, 100'001}) {
+    add_orders(first_number, 100'000);
+    IndexUpdate update = table.take_update();
+    std::vector<Chunk>& chunks = update.streams.at(0).chunks;
+    chunks.push_back(chunks.back());
+    ASSERT_FALSE(file->write_update(update));
+
+    reopen_file();
+    EXPECT_EQ(table.get_state().next_slot, first_number);
+    EXPECT_EQ(read_from(1).value(), list_slots(1, first_number - 1));
+    add_orders(first_number, 100'000);
+    store_update();
+  }
+  EXPECT_EQ(read_from(1).value(), list_slots(1, 200'000));
+}
+
 TEST_F(StreamStorageTest, SlowLiveReaderContinuesFromTheFile) {
   EXPECT_THAT(read_from(1).value(), ElementsAre());
   add_orders(1, 50'000);
