@@ -108,9 +108,15 @@ Result<LoadedCheckpoint> read_base_checkpoint(ClusterSnapshot& snapshot) {
   return base ? base : read_earlier_checkpoint(snapshot, batch_count);
 }
 
-// The oldest checkpoint from which the nodes together hold every batch up to `base`.
+// The oldest checkpoint from which the nodes together hold every batch up to `base`. A node whose
+// checkpoint lies beyond `shared_batch_count` does not count, since it cannot enter the generation.
 config::SurvivingOrigin find_surviving_origin(ClusterSnapshot& snapshot,
-                                              const memory::Checkpoint& base) {
+                                              const memory::Checkpoint& base,
+                                              uint64_t shared_batch_count) {
+  consensus::NodeSet members;
+  for (size_t node = 0; node < snapshot.get_views().size(); ++node) {
+    members[node] = snapshot.get_views()[node].get_checkpoint().batch_count <= shared_batch_count;
+  }
   config::SurvivingOrigin origin{base.batch_count, base.seek_key};
   const auto find_earlier =
       [&](uint64_t max_batch_count,
@@ -126,16 +132,17 @@ config::SurvivingOrigin find_surviving_origin(ClusterSnapshot& snapshot,
       snapshot.get_generation().statement.surviving_origin;
   for (size_t node = 0; node < snapshot.get_views().size(); ++node) {
     const Result<NodeSource>& source = snapshot.get_sources()[node];
-    if (source && source->reader.get_generation_report().has_complete_history &&
+    if (members[node] && source && source->reader.get_generation_report().has_complete_history &&
         snapshot.get_views()[node].get_checkpoint().batch_count >= base.batch_count) {
       origin =
           find_earlier(parent_origin.batch_count, consensus::NodeSet().set(node)).value_or(origin);
     }
   }
   while (origin.batch_count > 0) {
-    const auto earlier = find_earlier(origin.batch_count - 1, consensus::NodeSet().set());
-    if (!earlier || !snapshot.visit_batches(earlier->batch_count, origin.batch_count,
-                                            [](ByteView /*batch*/) { return Result<>(); })) {
+    const auto earlier = find_earlier(origin.batch_count - 1, members);
+    if (!earlier || !snapshot.visit_batches(
+                        earlier->batch_count, origin.batch_count,
+                        [](ByteView /*batch*/) { return Result<>(); }, members)) {
       break;
     }
     origin = *earlier;
@@ -215,7 +222,7 @@ Result<GenerationPlan> plan_generation(ClusterSnapshot& snapshot, uint64_t numbe
         return Result<>();
       });
   const config::SurvivingOrigin origin =
-      find_surviving_origin(snapshot, plan.base.certified.checkpoint);
+      find_surviving_origin(snapshot, plan.base.certified.checkpoint, decided.batch_count);
   plan.report = {.generation = number,
                  .last_kept_slot = machine.get_last_slot(),
                  .last_decided_slot = decided.last_slot,

@@ -163,6 +163,39 @@ TEST_F(GenerationScenario, NodeThatJoinsLateOffersNoCheckpointFromBeforeLostBatc
                                                   memory::ReadStatus::kUnavailable)));
 }
 
+// Node 4 holds the batches that the others lack, but also a checkpoint behind a batch that is lost.
+TEST_F(GenerationScenario, HistoryOnANodeThatCannotEnterTheGenerationDoesNotCountAsSurviving) {
+  const auto damage_segment = [](SimulatedDisk& disk, size_t offset) {
+    Bytes& segment = disk.get_files().at(storage::get_segment_file_name(0)).contents;
+    std::fill_n(segment.begin() + offset, 16 * kKiB, 1);
+  };
+  MemoryProcess& lagging_node = simulation_.get_memory_node(3);
+  MemoryProcess& current_node = simulation_.get_memory_node(4);
+  lagging_node.pause();
+  trade_for(2s);
+  std::ranges::for_each(simulation_.get_memory_nodes({0, 1, 2}), &Process::crash);
+  current_node.pause();
+  simulation_.get_network().disconnect_groups({&lagging_node}, {&current_node});
+  simulation_.get_network().disconnect_groups(simulation_.get_replicas(), {&lagging_node});
+  lagging_node.resume();
+  current_node.resume();
+  damage_segment(lagging_node.get_disk(), 16 * kKiB);
+  damage_segment(current_node.get_disk(), 128 * kKiB);
+  ASSERT_TRUE(simulation_.wait_until(
+      [&] { return !lagging_node.is_healthy() && !current_node.is_healthy(); }, 120s));
+  for (uint32_t index = 0; index < 3; ++index) {
+    simulation_.get_memory_node(index).restart_empty();
+  }
+  const history::LossReport report = operator_.accept_loss().value().value();
+  ASSERT_LT(report.last_kept_slot, report.last_checkpoint_slot);
+  EXPECT_GT(report.incomplete_history_slot, 0U);
+  simulation_.heal();
+  for (uint32_t index = 0; index < 4; ++index) {
+    MemoryProcess& node = simulation_.get_memory_node(index);
+    EXPECT_TRUE(simulation_.wait_until([&] { return node.is_healthy(); })) << node.get_name();
+  }
+}
+
 TEST_F(GenerationScenario, CheckpointThatIsDamagedOnEveryNodeIsRebuiltFromAnEarlierOne) {
   ScriptedPeer& reader = simulation_.add_scripted_peer(kOperatorPrincipal);
   reader.send_to(simulation_.get_memory_nodes({4}),
