@@ -110,9 +110,8 @@ std::optional<ByteView> HistoryReader::read_batch(uint64_t batch_count) {
 
 bool HistoryReader::is_out_of_retention() const {
   // Nodes keep different checkpoints, so only its source may hold the batches that follow one.
-  const bool may_source_retain = checkpoint_source_ &&
-                                 !out_of_retention_nodes_[checkpoint_source_->value] &&
-                                 memory_.get_views()[checkpoint_source_->value].is_active();
+  const bool may_source_retain =
+      checkpoint_source_ && memory_.get_views()[checkpoint_source_->value].is_active();
   return !may_source_retain &&
          out_of_retention_nodes_.count() >= memory_.get_config().get_quorums().memory_majority;
 }
@@ -121,6 +120,9 @@ void HistoryReader::take_batch_replies() {
   while (const auto reply = batch_channel_.take_reply<memory::HistoryReply>()) {
     if (reply->status != memory::ReadStatus::kOk ||
         reply->first_batch != batches_.get_end_index()) {
+      if (checkpoint_source_ == batch_channel_.get_node()) {
+        checkpoint_source_.reset();
+      }
       fail_read(batch_channel_, reply->status);
       return;
     }

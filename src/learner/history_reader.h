@@ -48,6 +48,7 @@ class HistoryReader {
   // Indexed by the count of preceding batches.
   RegisterQueue batches_;
   size_t delivered_bytes_ = 0;
+  // Reset once that node has refused to serve a batch.
   std::optional<MemoryNodeId> checkpoint_source_;
   NodeSet out_of_retention_nodes_;
 };

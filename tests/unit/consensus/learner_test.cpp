@@ -40,8 +40,9 @@ struct LearnerTest : ReaderFixture, testing::Test {
   }
 
   // Answers the next CheckpointRequest with `state`, in a checkpoint of `certified_state`.
-  void answer_checkpoint(const ScriptedLog& log, std::string_view state,
-                         std::string_view certified_state, const Nodes& signers) {
+  // Returns the node that was asked.
+  uint32_t answer_checkpoint(const ScriptedLog& log, std::string_view state,
+                             std::string_view certified_state, const Nodes& signers) {
     const auto encode_state = [](std::string_view text) {
       return wire::encode(CheckpointState{.listener_state = to_byte_view(text)});
     };
@@ -58,6 +59,7 @@ struct LearnerTest : ReaderFixture, testing::Test {
                                               .certified = certified,
                                               .state = encode_state(state)});
     learner.poll();
+    return node;
   }
 
   RecordingListener listener;
@@ -159,6 +161,22 @@ TEST_F(LearnerTest, ReportsAnErrorWhenAMajorityHasRemovedTheHistory) {
   }
   EXPECT_EQ(listener.error.value().code, ErrorCode::kOutOfRetention);
   EXPECT_EQ(listener.history, "");
+}
+
+TEST_F(LearnerTest, ReportsRemovedHistoryAlthoughTheSourceOfItsCheckpointHasOnlyAGap) {
+  const ScriptedLog log = fast_log.add_batches("ab");
+  send_from(kAllNodes, memory::CheckpointReport{log.make_checkpoint()});
+  const uint32_t source = answer_checkpoint(log, "[ab]", "[ab]", {0, 1, 2});
+  send_from(kAllNodes, memory::CheckpointReport{log.add_batches("cd").make_checkpoint()});
+  for (size_t count = 0; count < kAllNodes.size() && !listener.error; ++count) {
+    const auto [node, request] = take_request<memory::HistoryRequest>();
+    const auto status =
+        node == source ? memory::ReadStatus::kUnavailable : memory::ReadStatus::kOutOfRetention;
+    send_from({node}, memory::HistoryReply{.request_id = request.request_id, .status = status});
+    learner.poll();
+    host.advance_time(1s);
+  }
+  EXPECT_EQ(listener.error.value().code, ErrorCode::kOutOfRetention);
 }
 
 TEST_F(LearnerTest, DeliversNothingWhilePaused) {
