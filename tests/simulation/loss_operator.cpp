@@ -67,8 +67,8 @@ void damage_memory_majority(Simulation& simulation, LossOperator& loss_operator,
   }
 }
 
-// The first attempt can meet one crash or stall.
-void accept_loss_with_fault(Simulation& simulation, LossOperator& loss_operator) {
+// The first attempt can meet one crash or stall. Returns the last kept slot.
+uint64_t accept_loss_with_fault(Simulation& simulation, LossOperator& loss_operator) {
   Random& random = simulation.get_random();
   Process& victim = *random.draw_element(simulation.get_memory_nodes());
   loss_operator.set_frame_hook([&, remaining_count = random.draw_below(150)]() mutable {
@@ -86,6 +86,7 @@ void accept_loss_with_fault(Simulation& simulation, LossOperator& loss_operator)
   if (!result) {
     simulation.get_history().report_violation("P5: accept-loss failed: {}", result.error().message);
   }
+  return result && *result ? (*result)->last_kept_slot : 0;
 }
 
 }  // namespace
@@ -200,6 +201,7 @@ uint64_t run_random_loss(Simulation& simulation, uint64_t first_retained_slot,
   if (SimulatedDisk disk = make_disk(); !copy_backup(simulation.get_config(), backup, {}, disk)) {
     return first_retained_slot;
   }
+  uint64_t first_slot = first_retained_slot;
   // A second loss restores the same backup, which is then one generation old.
   for (uint64_t loss_count = random.draw_between(1, 2); loss_count > 0; --loss_count) {
     simulation.run_for(random.draw_log_duration(10ms, 1s));
@@ -213,10 +215,20 @@ uint64_t run_random_loss(Simulation& simulation, uint64_t first_retained_slot,
     for (const config::SignedRegistryChange& change : logged_changes) {
       loss_operator.get_log().changes.emplace(change.statement.number, change);
     }
-    accept_loss_with_fault(simulation, loss_operator);
-    first_retained_slot = loss_operator.resume_consumers(first_retained_slot);
+    const uint64_t last_kept_slot = accept_loss_with_fault(simulation, loss_operator);
+    // A second process with a replica's key is one more fault, and so ends with the outage.
+    for (size_t index = simulation.get_config().get_replica_count();
+         index < simulation.get_replicas().size(); ++index) {
+      simulation.get_replica(index).crash();
+    }
+    // The backup can bring back history that the previous generation lacked.
+    first_slot = loss_operator.resume_consumers(first_retained_slot);
+    // The checker learns the kept slots that are not shared only from a subscriber.
+    const auto& slots = simulation.get_history().get_slots();
+    std::ignore = simulation.wait_until(
+        [&] { return loss_count == 1 || last_kept_slot == 0 || slots.contains(last_kept_slot); });
   }
-  return first_retained_slot;
+  return first_slot;
 }
 
 }  // namespace fenceline::simulation
