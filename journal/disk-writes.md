@@ -236,3 +236,25 @@ With 4 KiB commits, each of the 50 heartbeats a second took a page of history.
 | with `partial-page` (`a2e8bf2`) | 2.14 | 2.19 |
 
 The number of syncs is unchanged, and each still writes 4 KiB to the device.
+
+## The interrupt core
+
+On this device all five nodes share one queue, and a sync cycle takes 300 to 400 µs. The skeleton had the same median as the
+product on the same day (1,081 and 1,114 µs).
+
+Sending a batch only after the previous decision, so that the five nodes would share one flush, was worse: p50 1,778 against 1,155 µs.
+Batches 300 µs apart gained nothing.
+
+A sync interrupts one core twice, and that core sleeps in between. `peak`, alternating runs of 2.5 to 7 s, p50 / p99 in µs:
+
+| The interrupt core | | | | | |
+|---|---|---|---|---|---|
+| sleeps | 811 / 3,047 | 868 / 2,032 | 844 / 2,032 | 786 / 1,376 | 672 / 1,098 |
+| polls with the idle policy | 705 / 1,221 | 815 / 1,851 | 786 / 1,311 | 696 / 1,253 | 705 / 1,212 |
+| **polls with the normal policy** | | | | 688 / 1,245 | 643 / 1,147 |
+
+The gain is about a tenth, for one core, and p99.9 did not improve. A pinned thread with the idle policy could starve on a busy core, and
+with it the exit of its process.
+
+With a retention rule on a file system mounted with `discard`, p99 reaches 15 to 30 ms about every 2 s, which is how often the nodes delete a
+segment. Recycling segments would avoid the deletions, and is not built.

@@ -78,3 +78,20 @@ All on a 32-vCPU machine shared with compilers, at a load average of 65 to 115. 
 The replay figure is the best case, since those answers were dense. A quiet member has one row per five seconds.
 Latency could not be compared: the generator itself was seconds late, with the library too. Two overloaded gateway runs, at
 300,000 and 150,000 orders/s, had orders that waited 6 s and 14 s; none was lost or doubled.
+
+## Latency at peak
+
+Memory durability, single runs of 2 to 3 s; p50 and the p99 of the median window, in µs.
+
+| Change | |
+|---|---|
+| None | 1,229 / 5,472 |
+| The order threads poll | 930 / 6,324 |
+| The leader uses 2 I/O threads instead of 6 | 602 / 4,841 |
+| 3 I/O threads, 6 generator threads, and resident heaps | 471 / 985 |
+
+Nodes, gateway and generators had 34 busy threads on 32 cores, while the leader's six I/O threads were 70% idle. An ingress now uses further
+threads only as it gets more links. An order costs the gateway 17 µs, three quarters of it in the kernel's TCP.
+
+With disk durability, ten minutes had a p99 of 21 ms although the median window had 1.9. Every 5 s the index wrote and synced
+18 MB twice, on the memory nodes' disk. In transactions of 128 KiB, those spikes are 2 to 4 ms instead of 15 to 20.

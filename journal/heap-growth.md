@@ -1,5 +1,7 @@
 # Keeping RSS flat across failovers
 
+The policy that this entry ends with was [later deleted](heap.md#never-map-never-return).
+
 ## Problem
 
 The bound is that RSS stays within 10% of its second minute over `workloads/soak.json`: ten minutes

@@ -17,3 +17,25 @@ arenas and for the generator as well gave a p50 of 370 and 376 µs against 407, 
 
 **What failed.** A heap that never shrinks keeps the high-water mark of every overload, so RSS rose in steps
 during the ten-minute run. [heap-growth.md](heap-growth.md) has the fix.
+
+## Never map, never return
+
+With the ingress's tables, a leader no longer fitted its 192 MiB. A log of every event-loop round over 400 µs, with its page faults,
+showed what I had taken for the cost of hashing a checkpoint: 238 faults for each encoded state, and then 30 ms of faults and
+`munmap` in all of the leader's threads. The same mechanism halved the rate for the first 0.5 s of `few_clients_2m`.
+
+Memory durability, single runs of 2 to 5 s with 0.8 to 2.3% steal; p99 in ms:
+
+| malloc | `peak` | `few_clients_2m` | `news_burst` |
+|---|---|---|---|
+| maps what does not fit ([heap-growth.md](heap-growth.md)) | 3.2 | 246 | 126 |
+| **twice the heap, and never maps** | 0.65 | 3.5 | 33 |
+| tcmalloc, twice the heap, never releasing | 3.4, mostly in the first 200 ms | | |
+
+The policy that chose when to map is deleted. The ingress's windows now bound the backlog that it was meant to return. In ten minutes
+at peak, no node's RSS changed by 1 MiB after the second minute; that run had no failover.
+
+**What failed.** Populating 320 MiB before the node starts took 1.5 s, which an outage would have paid; a thread now does it.
+Huge pages that are faulted on first use made a burst three times slower, since each fault takes milliseconds on this virtual machine.
+
+The I/O threads, the gateway's threads and the benchmark's generators reserve their own arenas in the same way.

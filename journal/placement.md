@@ -56,3 +56,41 @@ after 2.4 s. The code without this change was not run for that long.
 
 In a profile of `few_clients_2m`, the kernel dropped no datagram. The largest cost was its zeroing of fresh pages in the
 nodes, at 4% of the machine. Throughput halves from 0.1 to 0.5 s, and the clients leave the leader.
+
+The page faults were the cause; see [heap.md](heap.md#never-map-never-return).
+
+## After the page faults
+
+One run has phases of 300,000, 2,500,000 (for 40 ms), 600,000 and 1,200,000 orders/s. Pairs are p50 and the p99 of the median window, in
+µs, from single runs with 0.1 to 0.6% steal. Each row includes the kept ones above it.
+
+| Change | 600,000/s | Burst, p99 | 1,200,000/s |
+|---|---|---|---|
+| Acknowledgments skip two objects of their link | 651 / 1,294 | 17,957 | 4,063 / 9,961 |
+| Dropped: an interval of 4 times the event loops' round time | 831 / 1,720 | 22,020 | 3,965 / 12,517 |
+| Dropped: that, and each round empties the socket and the send queue | 1,606 / 3,310 | 55,312 | 10,813 / 61,342 |
+| The interval is updated every 1,000 submissions; limit 400,000/s | 680 / 3,391 | 16,712 | 2,753 / 8,012 |
+| 6 I/O threads, 6 or more sends a round, one hand-over to the core per round | 455 / 1,417 | 18,874 | 2,097 / 4,243 |
+| The limit back at 500,000/s, and resident heaps for the I/O and generator threads | 537 / 1,032 | 16,253 | 2,146 / 5,882 |
+
+**Wrong guess:** that the servers limit a burst. A log of each thread's rounds showed generator rounds of 2 to 5 ms while the ingress got only
+330,000 submissions a second. A generator thread spends about 18 µs on each exchange of a client whose state is not in its cache, and an
+eighth of its time on drawing the schedule. With Zipf clients, a limit of 400,000/s needs an interval of 1 ms at `twice_peak`, which is then the p99.
+
+`few_clients_2m` had 823 / 1,376 at 500,000 entries a second, 446 / 799 at 200,000 and 549 / 1,311 at 100,000. So a large submission now counts
+up to 2.5 times: 379 / 672.
+
+A signal from the receive queue does help where the machine is too small for the limit. In the simulated small machine, with the
+age of the last datagram added to the commit time, the followers' delay meters stay at 0 instead of reaching 455 ms, and p99 is 9 ms after
+1.25 s. Smoothing over 20 to 320 ms changed little. Without the signal, only a tenfold slower decrease of the interval was stable.
+
+## 15,000 clients
+
+| Change | p99 (µs), single runs |
+|---|---|
+| After the page faults | 25,690 and 82,313 |
+| The leader attracts 400 clients a second instead of 6,400; a checkpoint is copied, then encoded and sent in steps; node datagrams | 1,548 |
+| Heartbeats of client links get a random phase | 420 |
+
+The hints had caused thousands of handshakes when the hold-down ended. Links that had opened in one long round sent their heartbeats in
+one round too, which stalled a generator for up to 64 ms. The three changes of the second row were not measured apart.

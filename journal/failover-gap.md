@@ -1,0 +1,34 @@
+# The gap at a failover
+
+Figures are the longest gap between acknowledgments at `peak`, from single runs.
+
+## A crash
+
+The gap was 22 ms, and 35 ms once a replica's heap had grown to 320 MiB. The logs showed the next term 1 ms after the followers'
+links closed, and its opening 3 to 5 ms later. **Wrong guess:** that the leader's 2,000 client sockets closed first. The kernel
+does close descriptors in descending order, 21 µs each, but the node links already had the highest numbers.
+
+A profile of the dying process showed 20 ms in `exit_mm` before the first socket closed, although 88% of its memory was in huge pages.
+
+| Option | Result |
+|---|---|
+| A smaller heap | Not tried. It brings back [the page faults](heap.md) |
+| **A second process holds the address space, so the memory is freed last** | 35 ms fell to 15. QEMU's asynchronous teardown works the same way |
+| The same for memory nodes, whose AIO context delays their exit by 100 ms | Refused. A write could then outlive the lock on the data directory |
+
+What remains is the opening, and three exchanges of each client: the move, the attestations and the resubmission. A generator thread
+needs 2 to 4 ms to take its 250 clients through one of them.
+
+About a second later the clients replace their standby links, within 0.5 s. On one machine those 2,000 handshakes take five cores, and
+p99 is 13 to 33 ms meanwhile. That is left as it is: a longer period would leave clients without a standby for longer.
+
+## A pause
+
+The gap was the timeout of 100 ms plus 16.
+
+| Option | Decision |
+|---|---|
+| A default of 50 ms | Refused. It doubles an idle cluster's heartbeats, or leaves them 30 ms of slack, and it applies on slow networks too |
+| **2/5 of the timeouts after 2 s without a gap of 10 ms** | 63 ms. An idle cluster and a network with jitter never qualify |
+
+In ten minutes at peak through the gateway, with disk durability and gaps of up to 46 ms, no leader was deposed. The fast path aborted once.
