@@ -93,5 +93,5 @@ Memory durability, single runs of 2 to 3 s; p50 and the p99 of the median window
 Nodes, gateway and generators had 34 busy threads on 32 cores, while the leader's six I/O threads were 70% idle. An ingress now uses further
 threads only as it gets more links. An order costs the gateway 17 µs, three quarters of it in the kernel's TCP.
 
-With disk durability, ten minutes had a p99 of 21 ms although the median window had 1.9. Every 5 s the index wrote and synced
+With disk durability, ten minutes had a p99 of 21 ms although the median window had 1.9. One cause was [retention](disk-writes.md#the-interrupt-core). And every 5 s the index wrote and synced
 18 MB twice, on the memory nodes' disk. In transactions of 128 KiB, those spikes are 2 to 4 ms instead of 15 to 20.
