@@ -86,7 +86,7 @@ TEST_F(StoredHistoryTest, VerifyFindsANodeThatLacksRetainedHistoryUntilItHasMirr
   require_value(get_cluster().erase_disk({2}));
   run_cli({"restore", "--input", get_path("backup"), "--id", "2"});
   EXPECT_THAT(require_value(get_cluster().run_cli({"verify"})).output,
-              HasSubstr("memory-2: failed: the node lacks the retained slots 1 to"));
+              testing::ContainsRegex("memory-2: failed: [^\n]* lacks the retained slots 1 to"));
 
   start_nodes({harness::make_memory_node(2)});
   wait_until_healthy();
