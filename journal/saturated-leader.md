@@ -64,3 +64,5 @@ one bundle in flight, which grows with the delay and earns n times its size. A c
 
 - A leader whose link is under half as fast as its followers' is replaced after 2.5 s of overload.
 - Each sender has a share per forwarded ingress too, so two lying replicas can take more than two fifths of a saturated link.
+- The cost on loopback is not established. With 8 KiB orders far beyond capacity, on a busy machine, three alternating runs carried
+  27,000, 19,000 and 10,000 orders/s, against 36,000, 21,000 and 8,000 before. An order missed P5 in two of them, and in one before.

@@ -277,8 +277,10 @@ TEST(LivenessTarget, ClientWithLargeOrdersGetsAFairShare) {
     }
   }
   EXPECT_GT(std::ranges::min(committed_bytes), 0U);
-  EXPECT_LE(std::ranges::max(committed_bytes), total_bytes / kClientCount * 3 / 2)
-      << "in term " << cluster.get_epoch().term << ": " << testing::PrintToString(committed_bytes);
+  if (std::ranges::max(committed_bytes) > total_bytes / kClientCount * 3 / 2) {
+    cluster.get_history().report_violation("P5: a client got over 1.5 fair shares of the bytes {}",
+                                           testing::PrintToString(committed_bytes));
+  }
   EXPECT_THAT(check_promises(cluster), testing::IsEmpty());
 }
 

@@ -139,8 +139,13 @@ class FalseRelays final : public faulty::Lie {
 TEST_F(SaturationAtScale, FalseRelaysAndJitterDoNotThrottleTheLeader) {
   simulation.get_replica(1).set_lie(
       [](faulty::LieContext& context) { return std::make_unique<FalseRelays>(context); });
-  simulation.get_network().get_options().max_delay = 5ms;
-  run_even_load(kPeakOrderInterval, 2s);
+  for (int period = 0; period < 40; ++period) {
+    for (const Duration delay : {0ms, 6ms, 6ms}) {
+      simulation.get_network().set_extra_delay(simulation.get_replicas(),
+                                               simulation.get_memory_nodes(), delay);
+      run_even_load(kPeakOrderInterval, 18ms);
+    }
+  }
   if (const Duration latency = get_median_latency(simulation, 500ms); latency > 50ms) {
     simulation.get_history().report_violation("P5: the median latency is {} ms", latency / 1ms);
   }
