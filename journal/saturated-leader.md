@@ -66,3 +66,17 @@ one bundle in flight, which grows with the delay and earns n times its size. A c
 - Each sender has a share per forwarded ingress too, so two lying replicas can take more than two fifths of a saturated link.
 - The cost on loopback is not established. With 8 KiB orders far beyond capacity, on a busy machine, three alternating runs carried
   27,000, 19,000 and 10,000 orders/s, against 36,000, 21,000 and 8,000 before. An order missed P5 in two of them, and in one before.
+
+## A network below the minimum rate
+
+On separate machines with an MTU of 1,500, 1% loss, 2% duplicates and 5% reordering, the leader changed every second for five minutes at only
+8,000 orders/s. The floor had doubled to its limit, but the required rate had stayed. A simulated link of 500 KB/s reproduces that:
+
+| At each doubling of the floor, the rate is divided by | Terms in 60 s | The last change |
+|---|---|---|
+| 1 | 46 | none |
+| 2 | 29 | after 40 to 45 s |
+| **4** | 19 | after 15 to 20 s |
+| 8; 16 | 18; 12 | after 15 to 20 s; 5 to 10 s |
+
+A larger divisor also gives a later liar more room, so the smallest one that ends the changes in 20 s was chosen.

@@ -109,7 +109,9 @@ Duration LeaderMonitor::get_recent_round_trip() const {
 // A correct leader on equal hardware has other traffic too, so half of the measured rate suffices.
 double LeaderMonitor::compute_required_rate() const {
   const config::Tuning& tuning = context_.config.tuning;
-  const auto min_rate = static_cast<double>(tuning.min_leader_bytes_per_second);
+  // Under loss, TCP can carry a hundredth of the link's rate, for any leader.
+  const auto min_rate =
+      static_cast<double>(tuning.min_leader_bytes_per_second >> (2 * count_doublings()));
   const std::optional<Duration> link_time = link_rate_probe_.get_batch_duration();
   if (!link_time || overload_meter_.get_level() < scale_duration(kLastingOverloadLevel)) {
     return min_rate;

@@ -1,0 +1,39 @@
+// A network that carries far less than Tuning::min_leader_bytes_per_second, as TCP does under loss
+// and reordering, makes every leader slow. The replicas must stop deposing them.
+#include <gmock/gmock.h>
+
+#include "simulation/ingress_scenario.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(SlowNetworkScenario, LeaderChangesEndAndTheLinkIsUsed) {
+  SimulationOptions options = make_spread_options();
+  options.cluster.tuning = {.leader_ingress_commit_time = {}};
+  Simulation simulation(options);
+  wait_for_placement(simulation);
+  // Five copies of 500 KB/s.
+  for (Process* replica : simulation.get_replicas()) {
+    replica->set_machine_costs({.transmit_byte_time = 400ns});
+  }
+  const auto run_saturating_load = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += 10ms) {
+      for (size_t index = 0; index < 5; ++index) {
+        ClientProcess& client = simulation.get_client(index);
+        client.submit_orders(100 - client.get_pending_count(), 1000);
+      }
+      simulation.run_for(10ms);
+    }
+  };
+  run_saturating_load(30s);
+  const uint64_t term = simulation.get_epoch().term;
+  const size_t slot_count = simulation.get_history().get_slots().size();
+  run_saturating_load(20s);
+  EXPECT_EQ(simulation.get_epoch().term, term);
+  EXPECT_GT(simulation.get_history().get_slots().size() - slot_count, 20 * 300U);
+}
+
+}  // namespace
+}  // namespace fenceline::simulation
