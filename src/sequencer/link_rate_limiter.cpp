@@ -23,7 +23,9 @@ constexpr Duration kHoldDown = std::chrono::seconds(10);
 TimePoint LinkRateLimiter::poll() {
   const TimePoint now = memory_.get_time();
   const Duration elapsed = now - std::exchange(poll_time_, now);
-  const bool has_relays = now < relay_time_ + 5 * kSampleDuration && now >= hold_down_end_;
+  // Far below the lowest limit, none can help, and each ping would expose a lossy link to a stall.
+  const bool has_relays = now < relay_time_ + 5 * kSampleDuration && now >= hold_down_end_ &&
+                          now < busy_time_ + kStatusInterval;
   poll_ping(elapsed, has_relays ? 2 * kMaxQueueDelay : kStatusInterval);
   if (now >= period_start_ + kSampleDuration) {
     finish_period(has_relays);
@@ -63,9 +65,10 @@ void LinkRateLimiter::finish_period(bool has_relays) {
   // Weighted by time, as a follower's lateness is: the shortest ping would miss large bursts.
   const bool has_queue = 4 * std::exchange(overdue_ping_time_, {}) > duration;
   futile_period_count_ = std::max(futile_period_count_ - 1 / kMaxFutilePeriodCount, 0.0);
+  const auto min_rate =
+      static_cast<double>(memory_.get_config().tuning.min_leader_bytes_per_second);
+  busy_time_ = 2 * decided_rate >= min_rate ? poll_time_ : busy_time_;
   if (has_relays && has_queue) {
-    const auto min_rate =
-        static_cast<double>(memory_.get_config().tuning.min_leader_bytes_per_second);
     const double rate = std::min(rate_.value_or(decided_rate), decided_rate) * 7 / 8;
     rate_ = std::max(rate, min_rate);
     futile_period_count_ += rate < min_rate ? 1 : 0;

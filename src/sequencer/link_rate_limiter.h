@@ -35,6 +35,8 @@ class LinkRateLimiter {
 
   consensus::RemoteMemory& memory_;
   TimePoint poll_time_;
+  // The end of the last period that decided at least half of the lowest limit.
+  TimePoint busy_time_ = TimePoint::min();
   TimePoint relay_time_ = TimePoint::min();
 
   std::optional<MemoryPing> ping_;
