@@ -9,6 +9,7 @@ measure is the tail: `--report-waits-ms` prints the longest waits of passing see
 |---|---|---|---|---|
 | Before | 6,000 | 7 | 5 | 3 |
 | Causes 1 to 5 fixed | 100,800 | 27 | 5 | 1 of P5, and 2 of cause 7 |
+| Causes 1 to 7 fixed | 300,000 | 65 | 13 | 4 of P5 on lossy networks, 4 of causes 8 and 9, and 5 through faults of the harness |
 
 The fixes were measured together on random seeds. Each has a scenario that fails without it.
 
@@ -29,6 +30,9 @@ the profile is flat: no function exceeds 3%.
 | 5 | Queries and bundles used the half-open link to a rebooted replica for 3 s, although it had dialled again | Requests use the new link until the old one delivers a status |
 | 6 | A lossy network raised the timeout rightly, and the next two ingresses were the liars | The client stays where its timeout grows. A move gets half of a raised timeout |
 | 7 | After `accept-loss`, a node that joined late offered its old checkpoint. A subscriber replayed from there into the lost batches, and failed with `kOutOfRetention` | The node refuses to seek to such a checkpoint |
+| 8 | `accept-loss` counted the history of a node that its own checkpoint kept out of the generation. The others never became healthy | Only nodes that can enter count toward the surviving history |
+| 9 | A subscriber's checkpoint came from a node with a gap that a majority had removed. It retried without end | Any refusal of that node lets the majority's answer stand |
+| 10 | While bundles were relayed, the leader pinged the memory nodes every 2 ms, which kept lossy links in retransmission | It pings that often only under a load that a rate limit could reduce |
 
 The two liars of cause 2 serve moves and nothing else. With them, an order waits over 5 s without the withdrawal and
 3.0 s with it, of which their terms take 2 s.
@@ -48,6 +52,31 @@ All but the chosen ones were only argued.
 Against liars that ignore moves too, the withdrawal costs time: staying at a correct ingress with the raised timeout took
 2.0 s, and visiting both liars takes 3.0 s. The bound against the worse liars decided.
 
+## Lossy networks
+
+The remaining failures of P5 all have 1% loss per frame, a stall of 200 ms per loss, and over 40 clients. A commit then takes
+0.3 to 1.3 s, and a client needs two in one stay. Forcing such a network and 24 to 60 clients on every seed, and stopping spare
+nodes in 70% of them, made variants comparable. One run of 2,500 seeds each, so small differences are noise:
+
+| Variant | Over 3 s | Over 4 s | Failed |
+|---|---|---|---|
+| As chosen | 37 | 12 | 2 |
+| Without staying where the timeout grows | 52 | 22 | 2 |
+| Without halving the time for a move | 41 | 11 | 4 |
+| Without the withdrawal | 33 | 7 | 2 |
+| A timeout that shrinks by at most half of the elapsed time | 40 | 11 | 1 |
+| Entries resent after at most a quarter of the timeout | 26 | 10 | 4 |
+| With cause 10, which a later change added | 95 | 32 | 15 |
+
+For cause 10, the first guess was the smaller window of the same change. Restoring it left 5 failures in 1,200 seeds, as did
+the unchanged code; the fix left none.
+
+## Faults of the harness
+
+- After a second loss, the checker reported gaps at kept slots that no subscriber had been given in between, or that the
+  second backup had brought back.
+- Healing before a loss restarted a replica's twin. With two liars, that was a third faulty replica.
+
 ## Options for replays
 
 | Option | Result |
@@ -60,6 +89,9 @@ Against liars that ignore moves too, the withdrawal costs time: staying at a cor
 
 ## What remains
 
+- On the lossy networks above, about one seed in 75,000 misses P5.
+- A node whose gap a majority has removed stays unhealthy until its own retention passes the gap, if a second node offers the
+  same old checkpoint.
 - The leader timeout can reach 1.6 s in an outage, so two liars that lead next and decide nothing cost 3.2 s.
 - A lying leader lasts 1 to 2 s on a network that loses 1% of the frames, and clusters of seven have three of them.
 - The simulator keeps a dead link open for up to 3 s. If it leads to one of exactly three memory nodes, all else adds to that.
