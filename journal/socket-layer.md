@@ -55,8 +55,9 @@ asks for that every 256 MiB.
 | `TCP_QUICKACK` off before each send (shared, 2 runs) | 1 to 2% fewer segments; p50 146, 313 | 133, 146 |
 
 epoll stays: the cost is the TCP stack, not entering the kernel. [trade-offs.md](trade-offs.md) has io_uring
-receives and datagrams. **Wrong guess:** that BBR's pacing timer would show. Sockets still ask
-for CUBIC, as a precaution with no measured gain on loopback.
+receives and datagrams. **Wrong guess:** that BBR's pacing timer would show. Sockets still asked
+for CUBIC, as a precaution with no measured gain on loopback. That [failed under packet loss](multi-machine.md#cubic-under-packet-loss),
+so they now ask for BBR.
 
 ## A killed leader closes its node links last
 

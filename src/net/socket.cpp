@@ -70,14 +70,11 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, LinkClass lin
       !set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadPeerTimeout.count())) {
     return make_system_error("cannot set TCP socket options");
   }
-  // BBR, a common default, paces small writes with a timer. If neither algorithm is permitted, the
-  // default stays. See journal/socket-layer.md.
-  for (const std::string_view algorithm : {"cubic", "reno"}) {
-    if (::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, algorithm.data(),
-                     algorithm.size()) == 0) {
-      break;
-    }
-  }
+  // Under random packet loss, CUBIC carries too little for the log. If BBR is not permitted, the
+  // system's default stays. See journal/socket-layer.md.
+  constexpr std::string_view kAlgorithm = "bbr";
+  std::ignore =
+      ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   return socket;
 }
 
