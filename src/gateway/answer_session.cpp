@@ -45,7 +45,18 @@ void AnswerSession::on_packets_queued(std::string_view /*packets*/, uint64_t end
   }
 }
 
+void AnswerSession::leave_lagging_index() {
+  if (is_stream_open() && !has_read_history_ && !context_.index->is_ready() &&
+      next_sequence_number_ == context_.requested_sequence_number &&
+      replay_end_number_ - next_sequence_number_ <= kMaxShortReplayCount) {
+    close_stream();
+    can_read_index_ = true;
+    read_history();
+  }
+}
+
 void AnswerSession::read_history() {
+  has_read_history_ = true;
   client_->read_order_history(next_sequence_number_,
                               [this](const auto& ranges) { prepend_history(ranges); });
 }
@@ -73,6 +84,7 @@ bool AnswerSession::receive_message(std::string_view payload) {
 
 void AnswerSession::produce_messages() {
   OrderSession::produce_messages();
+  leave_lagging_index();
   PacketSocket& socket = context_.socket;
   while (replay_state_ == ReplayState::kComplete && !unanswered_ranges_.empty() &&
          !socket.is_output_full()) {

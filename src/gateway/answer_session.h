@@ -25,14 +25,17 @@ class AnswerSession final : public OrderSession {
   void on_packets_queued(std::string_view packets, uint64_t end_number) override;
   void on_stream_error(const Error& /*error*/) override { read_history(); }
   void read_index();
+  // Moves a short replay that has got nothing from the index to the replicas.
+  void leave_lagging_index();
   void read_history();
   void prepend_history(const Result<std::vector<OrderRange>>& ranges);
 
   enum class ReplayState { kReading, kComplete, kFailed };
 
   ReplayState replay_state_ = ReplayState::kComplete;
-  // The replay has not yet tried the index.
+  // The index has not yet failed or started to serve the replay.
   bool can_read_index_ = false;
+  bool has_read_history_ = false;
   // The number of this connection's first order.
   uint64_t replay_end_number_ = 0;
   uint64_t next_sequence_number_ = 0;

@@ -71,6 +71,8 @@ export default {
     await waitForIndex(gateway);
     proxy.isStalled = true;
     await trade(gateway.orderPort, 1, 3);
+    // The first replay normally starts before the gateway notices the lag.
+    assert.deepEqual(await replaySlots(gateway.orderPort, 1, 3), [1, 2, 3]);
     await waitUntil(() => gateway.log.split('the index is ready').at(-1).includes('the index lags'));
     assert.deepEqual(await replaySlots(gateway.orderPort, 1, 3), [1, 2, 3]);
     proxy.isStalled = false;
