@@ -2,7 +2,7 @@
 
 **Problem.** Loopback has no delay, loss or power cut, and the existing checkers share code and authors with
 the product. `tests/black_box` was written from the requirements, the docs and the public headers alone.
-[docs/multi-machine.md](../docs/multi-machine.md) has the method. Every run here predates [the ingress design](ingress.md).
+[docs/multi-machine.md](../docs/multi-machine.md) has the method. Only [the second check](#the-second-check) follows [the ingress design](ingress.md).
 
 ## The checker's design
 
@@ -231,3 +231,81 @@ No node exited by itself, and no memory node's files held plaintext. At the same
 - With f = 0 at `f9e0854`, in two of three cut-offs the old leader took the lead back from a working
   successor within a second of healing, with the cause `disconnected`. The leader also changed once without
   a fault, at an offered 300,000 orders/s. Neither broke a promise, and neither is fixed.
+
+## The second check
+
+The recorder gained gateway members, the feed, leases, crashing clients, replaced keys and restores.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A gateway member | the events of a library client, so one checker covers both; its own SoupBinTCP code | the gateway's packet code, which would share its faults |
+| A restore | one record per generation, compared up to the kept slot | one record that the checker rolls back |
+| A live lease that expires | the client reports it, and only a partition from a committing cluster excuses it | the stream's cause, which races with the client's restart |
+
+### Every run
+
+A row is one cluster with 2,000 clients. Orders are the acknowledged ones, in millions. None was lost, moved or doubled.
+
+| Commit | Cluster | Orders/s | Faults; minutes | Orders | Longest wait | Verdict |
+|---|---|---|---|---|---|---|
+| `70ea8ab` | f = 2 | 300,000 | 30; 9 | 153 | 4.5 s | passed; members' expired leases were not yet recorded |
+| `fe30053` | f = 2, MTU 1,500 | 150,000 | 25; 7 | 63 | 12.7 s | failed: 1, 2 and 3; the feed waited 5.8 s at a paused gateway, 3 s of it the recorder's timeout |
+| `fe30053` | f = 0, MTU 1,500 | 150,000 | 25; 7 | 64 | 21.5 s | failed: 1, 2 and 3 |
+| `cf6bc8a` | f = 2, lossy | 8,000 | 17; 4 | 0.6 | 187 s | failed: 2 |
+| `cf6bc8a` | f = 2, lossy | 30,000 | 17; 4 | 1.1 | 185 s | failed: 2 |
+| `a1b62ef` | f = 2 | 300,000 | 29; 9 | 154 | 3.04 s | passed |
+| `a1b62ef` | f = 0, without lies | 300,000 | 29; 9 | 155 | 3.4 s | incomplete: one of four summaries was lost; the others show no violation |
+| `a1b62ef` | f = 2, small machines | 300,000 | 29; 9 | 121 | 133 s | failed: 4 |
+| `e5824ab` | f = 2 | 300,000 | 21; 6 | 103 | 4.95 s | passed |
+| `e5824ab` | f = 0, without lies | 300,000 | 21; 6 | 103 | 6.8 s | failed: 5 |
+
+| | Failure | State |
+|---|---|---|
+| 1 | A member's answers waited behind its replay, which waited for an index that had fallen behind: 5 to 21 s here, and 51 s with 20,000 members. The index stayed ready once it had caught up. | It now catches up every second, and short replays use the replicas while it lags (`052d229`). Test: `replayFromReplicasWhileIndexLags`. |
+| 2 | Packet loss at an MTU of 1,500 stalled trading and expired live leases. | See below. |
+| 3 | After a power cut of all nodes, orders waited 5.3 s and 7.1 s. | The windows have [grown](outage-backlog.md) since. Not repeated at that MTU. |
+| 4 | On small machines, tolerated faults cost at most 4.9 s until the first outage. From then on, resumptions and order histories took 20 to 133 s, orders up to 104 s, and live leases expired. The earlier check there had no gateways and waited 8.3 s. | Not analysed. The load is above their capacity. |
+| 5 | One member's replay took 6.8 s after a power cut. It had chosen the index 0.3 s before that was found to lag. | Such a replay now moves to the replicas; the test of failure 1 covers it. Not repeated on separate machines. |
+| 6 | `verify` called the data of five stopped nodes damaged. It had read their unused local directories. | It says so now. Test: `CommandTest.CommonMistakes*`. |
+
+With f = 2, the power cut from which 3 + 3 nodes return took 4.5, 3.04 and 4.95 s, so P5 has no slack there.
+
+The runs at `cf6bc8a` also showed two faults of the checker. It took a second session after an unconfirmed one had expired for a
+violation. It also reported seven orders as unaccounted for, in runs whose clients never drained: another recorder's stream had
+ended later. That explanation is inferred, because the records were gone. Both cases are tests now.
+
+### CUBIC under packet loss
+
+"Lossy" is an MTU of 1,500 with 1% loss, 2% duplicates, and 5% of packets 10 ms late, on every machine and all the time.
+**Wrong guess:** that the first failure only showed a rate above what the network carries. At 8,000 orders/s the cluster ran
+for 9 s, and then changed leader about every second. The sockets asked for CUBIC, whose window shrinks at every loss.
+Four clusters ran side by side at `a1b62ef`, once, with 5 faults in 90 s:
+
+| Algorithm | Orders/s | Longest order | Longest session | Terms entered | Verdict |
+|---|---|---|---|---|---|
+| CUBIC | 2,000 | 10.2 s | 10.3 s | 6 | failed |
+| CUBIC | 8,000 | 40.3 s | 47.1 s | 17 | failed |
+| **BBR** | 8,000 | 1.4 s | 1.6 s | 4 | passed |
+| **BBR** | 30,000 | 2.6 s | 2.4 s | 6 | passed |
+
+Sockets now ask for BBR. No test covers it, because the test machines lack `netem`. The highest rate that BBR carries there is unknown.
+
+### 20,000 members
+
+| Commit | Gateways | Window | Result |
+|---|---|---|---|
+| `70ea8ab` | 3 | 1,024 | 175,000 of 300,000 orders/s, at 120,000 to 220,000 packets a second per gateway |
+| `b3b8134` | 10 | 1,024 | all acknowledged; p99 0.6 to 4.3 s at first, and up to 24 s for the busiest members, whose windows were full |
+| `b3b8134` | 10 | 16,384 | failure 1; 4,533 orders were unanswered at the end |
+| `e5824ab` | 10 | 16,384 | all acknowledged; p99 128 to 134 ms at first, and 5.0 s at most. The leader was deposed under 17% steal, so its kill hit a follower |
+| `e5824ab` | 10 | 16,384 | the run in [the docs](../docs/multi-machine.md#20000-gateway-members), with a transfer before the kill |
+
+No run had a violation, but `fenceline-bench --cluster` does not judge P5. In the last one, the followers deposed the leader for
+`censorship` within a second of the gateway's kill, while 2,000 members logged in again. A replica used to refuse to start with
+fewer descriptors than clients; it now warns.
+
+### The upgrade
+
+Two clusters traded 601,000 orders on `2706372`, with a leader kill, a revocation and a key replacement; one also held a trust
+grant. After the steps of the changelog, at `70ea8ab`, `tail --json` printed the same bytes, trading continued, `verify` passed and
+both old keys were refused. They stayed refused after the first cluster was restored from a 0.1.0 backup that predated both changes.
