@@ -292,7 +292,8 @@ void Process::deliver_events(wire::LinkId link, Socket& socket) {
     socket.remote_process->request_round();  // Its backlog shrinks.
   }
   if (socket.peer.role == Role::kClient && !socket.packets.empty()) {
-    receive_delay_ = get_time() - socket.get_ready_time();
+    const TimePoint ready_time = socket.get_ready_time();
+    receive_delay_ = ready_time == TimePoint::min() ? Duration::zero() : get_time() - ready_time;
   }
   size_t frame_count = 0;
   size_t byte_count = 0;
