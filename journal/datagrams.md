@@ -25,7 +25,7 @@ per replica. The gain includes that of [the record layer](record-layer.md); data
 - Falling back to the stream after 100 ms without an answer prolonged every overload
   [on separate machines](ingress-on-separate-machines.md#a-crowd).
 
-## Open
+## Limits
 
-- A path MTU below 1,500 bytes costs each large datagram a retransmission. This is read from the code.
-- Datagrams between nodes were not built.
+A path MTU below 1,500 bytes costs each large datagram a retransmission. This is read from the code.
+[Datagrams between nodes](node-datagrams.md) have another design, and may fragment.

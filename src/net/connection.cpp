@@ -27,7 +27,8 @@ Connection::Connection(EventLoop& loop, LinkObserver& observer, ConnectionSetup 
   if (datagram_port != nullptr) {
     datagram_path_ = datagram_port->create_path(setup_.id, *setup_.stream, *this);
     admission = wire::encode(Admission::kRouteFollows, datagram_port->get_route(setup_.id));
-  } else if (setup_.datagram_route) {
+  } else if (setup_.datagram_route && !setup_.node_channel) {
+    // A node channel has the same key, so both together would repeat nonces.
     DatagramObserver& datagram_observer = *this;
     datagram_path_ = std::make_unique<DialedDatagramPath>(
         loop, *setup_.stream, *setup_.datagram_route, datagram_observer);

@@ -32,7 +32,7 @@ struct ConnectionSetup {
   std::shared_ptr<HeartbeatMonitor> heartbeats;
   // Set for a node link, and passed on likewise.
   std::shared_ptr<NodeChannel> node_channel;
-  // Set on the dialling side if the peer takes datagrams.
+  // Set on the dialling side if the peer takes datagrams. A node link ignores it.
   std::optional<DatagramRoute> datagram_route;
   // Releases the stream, so that thousands of links can close without delaying the others.
   CallQueue* cleanup_queue = nullptr;

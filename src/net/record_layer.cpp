@@ -46,6 +46,7 @@ void RecordLayer::seal_record(ContentType type, ByteView content, Bytes& output)
 
 RecordLayer::Opened RecordLayer::open_records(ByteView input, MutableByteView output) {
   Opened opened;
+  key_update_count_ = 0;
   for (ByteView rest = input; rest.size() >= kHeaderBytes && !alert_;) {
     const size_t size = kHeaderBytes + (size_t{rest[3]} << 8U | rest[4]);
     if (static_cast<ContentType>(rest[0]) != ContentType::kApplicationData) {
@@ -110,6 +111,10 @@ void RecordLayer::receive_handshake_bytes(ByteView content) {
   // A message that changes the key must end its record.
   if (content.size() > 1 || content[0] > 1) {
     alert_ = content.size() > 1 ? Alert::kUnexpectedMessage : Alert::kIllegalParameter;
+    return;
+  }
+  if (++key_update_count_ > kMaxKeyUpdatesPerInput) {
+    alert_ = Alert::kUnexpectedMessage;
     return;
   }
   is_key_update_requested_ |= content[0] == 1;

@@ -17,6 +17,9 @@ class RecordLayer {
   static constexpr size_t kMaxRecordBytes = kHeaderBytes + kMaxContentBytes + 256;
   // Far below the usage limit of AES-GCM.
   static constexpr size_t kMaxBytesPerKey = 256 * kMiB;
+  // An update costs 100 times as much as another record of its size. More of them in one call of
+  // open_records end the link, so that a peer cannot hold the thread.
+  static constexpr size_t kMaxKeyUpdatesPerInput = 8;
 
   struct Opened {
     // What remains of the input is one incomplete record.
@@ -64,6 +67,8 @@ class RecordLayer {
   size_t bytes_under_key_ = 0;
   // A KeyUpdate message may span records. This counts its bytes so far.
   uint8_t key_update_offset_ = 0;
+  // In the current call of open_records.
+  uint8_t key_update_count_ = 0;
   bool is_key_update_requested_ = false;
   // Set by the first failure.
   std::optional<Alert> alert_;

@@ -118,7 +118,6 @@ bool TlsStream::advance_handshake() {
   FENCELINE_CHECK(send_secret_ && receive_secret_);
   records_.emplace(*send_secret_, *receive_secret_);
   datagram_secrets_ = export_datagram_secrets(*session_);
-  // Keeping these would undo the forward secrecy of key updates.
   send_secret_ = receive_secret_ = crypto::Secret{};
   return true;
 }

@@ -48,10 +48,29 @@ struct ModelPeer {
       handshake_message.clear();
       key = key.derive_next_key();
       sequence = 0;
+      key_updates.push_back({stream.size(), expected_plaintext.size()});
     }
     return to_string_view(Bytes{24, 0, 0, 1}).starts_with(to_string_view(handshake_message));
   }
 
+  // The receiver gets `size` bytes from `offset` of the stream as one input.
+  void apply_key_update_limit(size_t offset, size_t size) {
+    size_t update_count = 0;
+    for (const KeyUpdate& update : key_updates) {
+      if (update.end_offset > offset && update.end_offset <= offset + size &&
+          ++update_count > RecordLayer::kMaxKeyUpdatesPerInput) {
+        expected_plaintext.resize(std::min(expected_plaintext.size(), update.plaintext_size));
+        has_failed = true;
+      }
+    }
+  }
+
+  struct KeyUpdate {
+    size_t end_offset;
+    size_t plaintext_size;
+  };
+
+  std::vector<KeyUpdate> key_updates;
   TrafficKey key{kPeerSecret};
   uint64_t sequence = 0;
   Bytes stream;
@@ -95,7 +114,7 @@ void check_output(RecordLayer& sender, RecordLayer& receiver, ByteView plaintext
 }
 
 void check_records(ByteView script, size_t chunk_size) {
-  const ModelPeer peer = run_script(script);
+  ModelPeer peer = run_script(script);
   RecordLayer layer(kOwnSecret, kPeerSecret, /*max_bytes_per_key=*/100);
   RecordLayer echo_receiver(kPeerSecret, kOwnSecret);
   Bytes input;
@@ -104,6 +123,7 @@ void check_records(ByteView script, size_t chunk_size) {
   for (ByteView rest = peer.stream; !rest.empty();) {
     // A long record takes few calls, so that the fuzzer stays fast.
     const size_t size = std::min(std::max(chunk_size, input.size() / 8), rest.size());
+    peer.apply_key_update_limit(peer.stream.size() - rest.size(), size);
     append_bytes(input, rest.first(size));
     rest = rest.subspan(size);
     Bytes output(input.size());

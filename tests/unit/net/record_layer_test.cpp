@@ -151,6 +151,17 @@ TEST(RecordLayerTest, RejectsAuthenticRecordsThatBreakTheProtocol) {
   }
 }
 
+TEST(RecordLayerTest, FloodOfKeyUpdatesEndsTheLink) {
+  RecordLayer peer(kPeerSecret, kOwnSecret, /*max_bytes_per_key=*/1);
+  Bytes records;
+  while (records.size() < 64 * kKiB) {
+    peer.seal_records(Bytes{9}, records);
+  }
+  const RecordLayer::Opened opened = open_records(records);
+  EXPECT_EQ(opened.failure, CloseCause::kInvalidRecord);
+  EXPECT_EQ(opened.plaintext_size, RecordLayer::kMaxKeyUpdatesPerInput + 1);
+}
+
 TEST(RecordLayerTest, DeliversNothingFromAnAlteredOrReplayedRecord) {
   const Bytes record = seal_inner_plaintexts({{9, 23}});
   for (size_t index = 0; index < record.size(); ++index) {
