@@ -12,6 +12,30 @@ DatagramCipher make_datagram_cipher(const TlsStream& stream, TlsRole role, Datag
                                   : DatagramCipher(route, secrets.server, secrets.client);
 }
 
+void receive_payloads(int socket, const ProcessToken& process, DatagramCipher& cipher,
+                      MutableByteView buffer, int max_batch_count,
+                      absl::FunctionRef<void(ByteView)> handle_payload) {
+  const size_t capacity = buffer.size() / kReceiveBatchSize;
+  std::array<iovec, kReceiveBatchSize> vectors;
+  std::array<mmsghdr, kReceiveBatchSize> headers;
+  for (int index = 0; index < kReceiveBatchSize; ++index) {
+    vectors[index] = {&buffer[index * capacity], capacity};
+    headers[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
+  }
+  int count = kReceiveBatchSize;
+  for (int batch_index = 0;
+       count == kReceiveBatchSize && batch_index < max_batch_count && !process.is_inherited();
+       ++batch_index) {
+    count = ::recvmmsg(socket, headers.data(), kReceiveBatchSize, 0, nullptr);
+    for (int index = 0; index < count; ++index) {
+      const MutableByteView datagram = buffer.subspan(index * capacity, headers[index].msg_len);
+      if (const std::optional<ByteView> payload = cipher.open_datagram(datagram)) {
+        handle_payload(*payload);
+      }
+    }
+  }
+}
+
 DialedDatagramPath::Channel::Channel(DialedDatagramPath& path, FileDescriptor connected_socket)
     : socket(std::move(connected_socket)),
       cipher(make_datagram_cipher(path.stream_, TlsRole::kClient, path.route_)),
@@ -58,29 +82,13 @@ void DialedDatagramPath::send_datagram(ByteView frames) {
 
 // A busy client gets many datagrams in each round, so this empties the socket.
 void DialedDatagramPath::receive_datagrams() {
-  constexpr int kBatchSize = 4;
   constexpr int kMaxBatchCount = 64;
-  std::array<std::array<uint8_t, kMaxDatagramBytes>, kBatchSize> buffers;
-  std::array<iovec, kBatchSize> vectors;
-  std::array<mmsghdr, kBatchSize> headers;
-  for (int index = 0; index < kBatchSize; ++index) {
-    vectors[index] = {buffers[index].data(), kMaxDatagramBytes};
-    headers[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
-  }
-  int count = kBatchSize;
-  for (int batch_index = 0;
-       count == kBatchSize && batch_index < kMaxBatchCount && !loop_.is_inherited();
-       ++batch_index) {
-    count = ::recvmmsg(channel_->socket.get(), headers.data(), kBatchSize, 0, nullptr);
-    for (int index = 0; index < count; ++index) {
-      const MutableByteView datagram =
-          MutableByteView(buffers[index]).first(headers[index].msg_len);
-      if (const std::optional<ByteView> frames = channel_->cipher.open_datagram(datagram)) {
-        answer_deadline_ = kNoDeadline;
-        observer_.on_datagram(*frames);
-      }
-    }
-  }
+  std::array<uint8_t, kReceiveBatchSize * kMaxDatagramBytes> buffer;
+  receive_payloads(channel_->socket.get(), process_, channel_->cipher, buffer, kMaxBatchCount,
+                   [this](ByteView frames) {
+                     answer_deadline_ = kNoDeadline;
+                     observer_.on_datagram(frames);
+                   });
 }
 
 }  // namespace fenceline::net

@@ -33,6 +33,15 @@ class DatagramPath : Immovable {
 [[nodiscard]] DatagramCipher make_datagram_cipher(const TlsStream& stream, TlsRole role,
                                                   DatagramRoute route);
 
+inline constexpr int kReceiveBatchSize = 4;
+
+// Reads at most `max_batch_count` batches from the connected `socket`, and passes the payloads of
+// the authentic datagrams to `handle_payload`. `buffer` has room for kReceiveBatchSize datagrams.
+// It reads nothing in a forked child of `process`.
+void receive_payloads(int socket, const ProcessToken& process, DatagramCipher& cipher,
+                      MutableByteView buffer, int max_batch_count,
+                      absl::FunctionRef<void(ByteView)> handle_payload);
+
 // The dialling side. It sends to the address and port of the stream's peer, from a socket that it
 // opens when first needed, and only while the peer answers with datagrams.
 class DialedDatagramPath final : public DatagramPath {
@@ -61,6 +70,7 @@ class DialedDatagramPath final : public DatagramPath {
   void send_probe();
   void receive_datagrams();
 
+  ProcessToken process_;
   EventLoop& loop_;
   DatagramObserver& observer_;
   // Created once, because its cipher holds the sequence numbers.

@@ -2,9 +2,7 @@
 
 #include <pthread.h>
 
-#include <csignal>
-
-#include <absl/cleanup/cleanup.h>
+#include "base/signal_blocker.h"
 
 namespace fenceline::net {
 
@@ -34,14 +32,7 @@ LoopThread::LoopThread(std::unique_ptr<EventLoop> loop) : loop_(std::move(loop))
 LoopThread::~LoopThread() { stop(); }
 
 void LoopThread::start(std::string name, ThreadPriority priority) {
-  // The new thread inherits the mask.
-  sigset_t all_signals{};
-  sigset_t original_mask{};
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &original_mask);
-  const absl::Cleanup restore_mask = [&] {
-    ::pthread_sigmask(SIG_SETMASK, &original_mask, nullptr);
-  };
+  const SignalBlocker signal_blocker;
   thread_ = std::thread([this, name = std::move(name), priority] {
     ::pthread_setname_np(::pthread_self(), name.c_str());
     if (priority == ThreadPriority::kBackground) {

@@ -31,25 +31,8 @@ void NodeDatagramSocket::send_datagram(const ChannelHeader& header, ByteView fra
 void NodeDatagramSocket::receive_datagrams(absl::FunctionRef<void(ByteView)> handle_payload) {
   // A long round leaves a queue, which the next one must be able to clear.
   constexpr int kMaxBatchCount = 8;
-  std::array<iovec, kBatchSize> vectors;
-  std::array<mmsghdr, kBatchSize> headers;
-  for (size_t index = 0; index < kBatchSize; ++index) {
-    vectors[index] = {buffers_->incoming[index].data(), sizeof(Buffer)};
-    headers[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
-  }
-  int count = kBatchSize;
-  for (int batch_index = 0;
-       count == kBatchSize && batch_index < kMaxBatchCount && !process_.is_inherited();
-       ++batch_index) {
-    count = ::recvmmsg(socket_.get(), headers.data(), kBatchSize, 0, nullptr);
-    for (int index = 0; index < count; ++index) {
-      const MutableByteView datagram =
-          MutableByteView(buffers_->incoming[index]).first(headers[index].msg_len);
-      if (const std::optional<ByteView> payload = cipher_.open_datagram(datagram)) {
-        handle_payload(*payload);
-      }
-    }
-  }
+  receive_payloads(socket_.get(), process_, cipher_, buffers_->incoming, kMaxBatchCount,
+                   handle_payload);
 }
 
 }  // namespace fenceline::net

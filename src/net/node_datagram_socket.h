@@ -23,12 +23,11 @@ class NodeDatagramSocket : Immovable {
   void receive_datagrams(absl::FunctionRef<void(ByteView)> handle_payload);
 
  private:
-  static constexpr size_t kBatchSize = 4;
-  using Buffer = std::array<uint8_t, kDatagramOverheadBytes + ChannelHeader::kEncodedBytes +
-                                         OrderedChannel::kMaxFrameRunBytes>;
+  static constexpr size_t kBufferBytes =
+      kDatagramOverheadBytes + ChannelHeader::kEncodedBytes + OrderedChannel::kMaxFrameRunBytes;
   struct Buffers {
-    Buffer outgoing;
-    std::array<Buffer, kBatchSize> incoming;
+    std::array<uint8_t, kBufferBytes> outgoing;
+    std::array<uint8_t, kReceiveBatchSize * kBufferBytes> incoming;
   };
 
   ProcessToken process_;

@@ -29,6 +29,12 @@ bool set_socket_option(const FileDescriptor& socket, int level, int name, const 
   return ::setsockopt(socket.get(), level, name, &value, sizeof(value)) == 0;
 }
 
+// An error or a hangup also counts.
+bool has_poll_event(int socket, int16_t events) {
+  pollfd request{.fd = socket, .events = events};
+  return ::poll(&request, 1, 0) == 1;
+}
+
 SocketAddress get_local_address(int socket) {
   SocketAddress address{.size = sizeof(sockaddr_storage)};
   ::getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size);
@@ -107,10 +113,7 @@ Result<FileDescriptor> start_connect(const wire::Address& address, LinkClass lin
   return socket;
 }
 
-bool has_connect_result(int socket) {
-  pollfd request{.fd = socket, .events = POLLOUT};
-  return ::poll(&request, 1, 0) == 1;
-}
+bool has_connect_result(int socket) { return has_poll_event(socket, POLLOUT); }
 
 Result<> get_connect_result(int socket) {
   int error_number = 0;
@@ -173,10 +176,7 @@ Result<FileDescriptor> open_paired_datagram_socket(int stream_socket) {
   return socket;
 }
 
-bool is_readable(int socket) {
-  pollfd request{.fd = socket, .events = POLLIN};
-  return ::poll(&request, 1, 0) == 1;
-}
+bool is_readable(int socket) { return has_poll_event(socket, POLLIN); }
 
 Duration get_last_datagram_age(int socket) {
   timespec stamp{};

@@ -7,10 +7,10 @@
 #include <unistd.h>
 
 #include <array>
-#include <csignal>
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
+#include "base/signal_blocker.h"
 
 namespace fenceline::node {
 namespace {
@@ -35,13 +35,8 @@ void defer_memory_teardown() {
     return;
   }
   parent_number = parent.get();
-  // The child inherits the mask, and must not run this process's signal handlers.
-  sigset_t all_signals{};
-  sigset_t original_mask{};
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &original_mask);
+  const SignalBlocker signal_blocker;
   ::clone(wait_for_parent, stack.end(), CLONE_VM, &parent_number);
-  ::pthread_sigmask(SIG_SETMASK, &original_mask, nullptr);
 }
 
 }  // namespace fenceline::node
