@@ -4,7 +4,8 @@
 A mutant is a TOML file that lists source edits and names a test of simulation_test. The runner
 copies the sources to build/mutants, and for each mutant applies the edits, builds, and runs the
 test. A mutant is caught only if the test passes without the edits and reports a violated promise
-with them; a failed assertion or a crash does not count.
+with them; a failed assertion or a crash does not count. A mutant may name the `program` of a
+unit test instead, and then a failed assertion counts.
 """
 
 import argparse
@@ -24,6 +25,8 @@ PROJECT_DIRECTORY = MUTANT_DIRECTORY.parent.parent
 COPY_DIRECTORY = PROJECT_DIRECTORY / "build" / "mutants"
 BUILD_DIRECTORY = COPY_DIRECTORY / "build" / "release"
 VIOLATION_PATTERN = re.compile(r'\bP[1-7]: [^"\n]+')
+ASSERTION_PATTERN = re.compile(r"\S+: Failure")
+SIMULATION_PROGRAM = "simulation_test"
 TEST_TIMEOUT_SECONDS = 600
 
 
@@ -37,6 +40,7 @@ class Edit:
 @dataclasses.dataclass(frozen=True)
 class Mutant:
     name: str
+    program: str
     test: str
     edits: list[Edit]
 
@@ -46,7 +50,8 @@ def load_mutant(name: str) -> Mutant:
     if not path.exists():
         sys.exit(f"unknown mutant {name}: {path} does not exist")
     table = tomllib.loads(path.read_text())
-    return Mutant(name, table["test"], [Edit(**edit) for edit in table["edits"]])
+    edits = [Edit(**edit) for edit in table["edits"]]
+    return Mutant(name, table.get("program", SIMULATION_PROGRAM), table["test"], edits)
 
 
 def check_edits(mutants: list[Mutant]) -> None:
@@ -88,9 +93,9 @@ def copy_sources() -> None:
     require_success("cmake", "--preset", "release", "-DCMAKE_COMPILE_WARNING_AS_ERROR=OFF")
 
 
-def build_simulator(job_count: int) -> None:
+def build_programs(program: str, job_count: int) -> None:
     require_success(
-        "ninja", "-C", BUILD_DIRECTORY, f"-j{job_count}", "simulation_test", "fenceline-simulator"
+        "ninja", "-C", BUILD_DIRECTORY, f"-j{job_count}", program, "fenceline-simulator"
     )
 
 
@@ -105,16 +110,18 @@ def apply_edits(edits: list[Edit]) -> Iterator[None]:
         (COPY_DIRECTORY / file).write_text(source)
 
 
-def make_test_command(test_filter: str) -> list[str | Path]:
-    return [BUILD_DIRECTORY / "bin" / "simulation_test", f"--gtest_filter={test_filter}"]
+def make_test_command(program: str, test_filter: str) -> list[str | Path]:
+    return [BUILD_DIRECTORY / "bin" / program, f"--gtest_filter={test_filter}"]
 
 
 def run_mutant(mutant: Mutant, job_count: int, seed_count: int) -> bool:
     """Prints the result for one mutant and returns whether its test caught it."""
     with apply_edits(mutant.edits):
-        build_simulator(job_count)
-    exit_code, output = run_command(*make_test_command(mutant.test), timeout=TEST_TIMEOUT_SECONDS)
-    violation = VIOLATION_PATTERN.search(output) if exit_code != 0 else None
+        build_programs(mutant.program, job_count)
+    command = make_test_command(mutant.program, mutant.test)
+    exit_code, output = run_command(*command, timeout=TEST_TIMEOUT_SECONDS)
+    pattern = VIOLATION_PATTERN if mutant.program == SIMULATION_PROGRAM else ASSERTION_PATTERN
+    violation = pattern.search(output) if exit_code != 0 else None
     verdict = f"caught: {violation.group()}" if violation else f"SURVIVED\n{output}"
     print(f"{mutant.name}: {verdict}", flush=True)
     if seed_count > 0:
@@ -142,8 +149,10 @@ def main() -> int:
     if arguments.check_edits:
         return 0
     copy_sources()
-    build_simulator(arguments.jobs)
-    require_success(*make_test_command(":".join(mutant.test for mutant in mutants)))
+    for program in sorted({mutant.program for mutant in mutants}):
+        build_programs(program, arguments.jobs)
+        tests = [mutant.test for mutant in mutants if mutant.program == program]
+        require_success(*make_test_command(program, ":".join(tests)))
     caught_count = sum(run_mutant(mutant, arguments.jobs, arguments.seeds) for mutant in mutants)
     print(f"{caught_count} of {len(mutants)} mutants caught")
     return 0 if caught_count == len(mutants) else 1
