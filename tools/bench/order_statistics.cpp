@@ -34,14 +34,13 @@ void OrderStatistics::add_order(const OrderRecord& order) {
   if (order.client >= first_quiet_client_) {
     quiet_client_latency.add_value(latency_ns);
   }
+  PhaseStatistics& scheduled_phase = *find_phase(order.scheduled_time);
   if (!order.has_client_reconnected) {
     connected_client_latency.add_value(latency_ns);
+    scheduled_phase.connected_client_latency.add_value(latency_ns);
   }
-  for (IntervalStatistics* interval :
-       {find_phase(order.scheduled_time), &get_interval(order.scheduled_time)}) {
-    ++interval->scheduled_count;
-    interval->latency.add_value(latency_ns);
-  }
+  scheduled_phase.add_scheduled_order(latency_ns);
+  get_interval(order.scheduled_time).add_scheduled_order(latency_ns);
   ++clients[order.client].offered_count;
   acks.add_order(order);
   refused_count += order.result == OrderResult::kRefused ? 1 : 0;
@@ -63,7 +62,7 @@ void OrderStatistics::add_order(const OrderRecord& order) {
   }
 }
 
-IntervalStatistics* OrderStatistics::find_phase(TimePoint time) {
+PhaseStatistics* OrderStatistics::find_phase(TimePoint time) {
   const size_t index = std::upper_bound(phase_end_times_.begin(), phase_end_times_.end(), time) -
                        phase_end_times_.begin();
   return index < phases.size() ? &phases[index] : nullptr;

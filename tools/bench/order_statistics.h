@@ -14,10 +14,19 @@ namespace fenceline::bench {
 inline constexpr Duration kTimelineInterval = std::chrono::milliseconds(100);
 
 struct IntervalStatistics {
+  void add_scheduled_order(uint64_t latency_ns) {
+    ++scheduled_count;
+    latency.add_value(latency_ns);
+  }
+
   uint64_t scheduled_count = 0;
   uint64_t acknowledged_count = 0;
   // Of the orders that were scheduled in the interval.
   Histogram latency;
+};
+
+struct PhaseStatistics : IntervalStatistics {
+  Histogram connected_client_latency;
 };
 
 struct OrderStatistics {
@@ -45,7 +54,7 @@ struct OrderStatistics {
   Histogram message_delays;
   AckTimeline acks;
   checker::WaitLog waits;
-  std::vector<IntervalStatistics> phases;
+  std::vector<PhaseStatistics> phases;
   // One element per kTimelineInterval.
   std::vector<IntervalStatistics> timeline;
   // By client identifier. An order counts as served if it was acknowledged within the phases.
@@ -54,7 +63,7 @@ struct OrderStatistics {
  private:
   void add_order(const OrderRecord& order);
   // Null after the last phase.
-  IntervalStatistics* find_phase(TimePoint time);
+  PhaseStatistics* find_phase(TimePoint time);
   IntervalStatistics& get_interval(TimePoint time);
 
   uint32_t first_quiet_client_;

@@ -149,14 +149,15 @@ Json describe_counters(const ServerStatistics& servers) {
 Json describe_phases(const Workload& workload, const OrderStatistics& orders) {
   Json phases = Json::array();
   for (size_t index = 0; index < workload.phases.size(); ++index) {
-    const IntervalStatistics& phase = orders.phases[index];
+    const PhaseStatistics& phase = orders.phases[index];
     const Duration duration = workload.phases[index].duration;
     phases.push_back(
         {{"duration_ms", to_milliseconds(duration)},
          {"offered", phase.scheduled_count},
          {"acknowledged", phase.acknowledged_count},
          {"achieved_orders_per_second", compute_rate(phase.acknowledged_count, duration)},
-         {"ack_latency_us", describe_latency(phase.latency)}});
+         {"ack_latency_us", describe_latency(phase.latency)},
+         {"connected_client_ack_latency_us", describe_latency(phase.connected_client_latency)}});
   }
   return phases;
 }

@@ -50,6 +50,19 @@ TEST(OrderStatisticsTest, UnacknowledgedOrderCountsInLatencyOfItsPhase) {
   EXPECT_EQ(statistics.timeline[10].acknowledged_count, 1);
 }
 
+TEST(OrderStatisticsTest, ConnectedClientLatencyOfAPhaseOmitsReconnectedClients) {
+  const TimePoint start(1h);
+  OrderStatistics statistics({.phases = {{.duration = 1s}, {.duration = 1s}}}, start);
+  OrderRecord connected{
+      .scheduled_time = start + 1s, .submit_time = start + 1s, .end_time = start + 2s};
+  OrderRecord reconnected = connected;
+  reconnected.has_client_reconnected = true;
+  statistics.add_batch({.orders = {connected, reconnected}});
+  EXPECT_EQ(statistics.phases[0].connected_client_latency.get_count(), 0);
+  EXPECT_EQ(statistics.phases[1].connected_client_latency.get_count(), 1);
+  EXPECT_EQ(statistics.phases[1].latency.get_count(), 2);
+}
+
 TEST(OrderStatisticsTest, LateOrderAndLateReadBreakP5) {
   const TimePoint start(1h);
   OrderStatistics statistics({.phases = {{.duration = 1s}}}, start);
