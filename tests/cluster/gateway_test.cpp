@@ -52,6 +52,10 @@ TEST_F(GatewayTest, OrdersSurviveALeaderKillAndAGatewayRestart) {
   get_cluster().kill_nodes({leader});
 }
 
+TEST_F(GatewayTest, LiveSessionSurvivesAFailover) {
+  get_cluster().kill_nodes({run_scenario("keepLiveSessionThroughFailover")});
+}
+
 TEST_F(GatewayTest, RefusedOrderKeepsItsSequenceNumber) {
   Poller poller = require_value(Poller::create());
   const Cluster cluster = require_value(Cluster::load(get_cluster().get_directory()));
@@ -118,20 +122,21 @@ INSTANTIATE_TEST_SUITE_P(Scenario, GatewayRetentionTest,
 
 INSTANTIATE_TEST_SUITE_P(
     Scenario, GatewayTest,
-    testing::Values("acceptSplitVersion4LoginAndRareHeartbeats", "sendHeartbeatsDuringOutage",
-                    "preferNewestLoginAndDropAbandonedOnes", "nameTheCauseOfEachRejection",
-                    "satisfyTsharkDissector", "rejectLoginsDuringOutageAndWhenRevoked",
-                    "startBeyondTheEndAtTheNextMessage", "closeSessionsBeforeExitOnSigterm",
-                    "expireOnlyTheSessionsOfKilledGateway",
-                    "refuseUnsentOrdersAndCloseAfterDisconnectInOutage",
-                    "closeSilentMemberAfterRequestedHeartbeatTimeout",
-                    "deliverFillsOnceAcrossEngineTakeoverAndGatewayRestart",
-                    "deliverOnlyOwnMessagesOfConfiguredEngines",
-                    "resendExactlyOnceOnCombinedStream", "commitOrdersDuringUnfinishedReplay",
-                    "replayFromReplicasWhileIndexLags", "tradeAndReplayWithoutStreamKey",
-                    "continueStoredIndexAndRebuildDamagedOne", "addAndRemoveMembersWithoutRestart",
-                    "exportValidMetricsAndFollowOutageInHealth", "throttleWrongPasswords",
-                    "useOneDescriptorPerMember", "keepLocalPathsInTheLog"),
+    testing::Values(
+        "acceptSplitVersion4LoginAndRareHeartbeats", "sendHeartbeatsDuringOutage",
+        "preferNewestLoginAndDropAbandonedOnes", "nameTheCauseOfEachRejection",
+        "satisfyTsharkDissector", "rejectLoginsDuringOutageAndWhenRevoked",
+        "startBeyondTheEndAtTheNextMessage", "closeSessionsBeforeExitOnSigterm",
+        "expireOnlyTheSessionsOfKilledGateway", "refuseUnsentOrdersAndCloseAfterDisconnectInOutage",
+        "closeSilentMemberAfterRequestedHeartbeatTimeout",
+        "deliverFillsOnceAcrossEngineTakeoverAndGatewayRestart",
+        "deliverOnlyOwnMessagesOfConfiguredEngines", "resendExactlyOnceOnCombinedStream",
+        "commitOrdersDuringUnfinishedReplay", "replayFromReplicasWhileIndexLags",
+        "tradeAndReplayWithoutStreamKey", "continueStoredIndexAndRebuildDamagedOne",
+        "addAndRemoveMembersWithoutRestart", "exportValidMetricsAndFollowOutageInHealth",
+        "throttleWrongPasswords", "useOneDescriptorPerMember", "keepLocalPathsInTheLog",
+        "replayTenMembersAndAnswerTheirNewOrders", "tradeDuringFourUnfinishedFeedReplays",
+        "runCommandsOfUnitFileAndLogEachConnection"),
     get_scenario_name);
 
 }  // namespace

@@ -2,12 +2,31 @@
 import assert from 'node:assert/strict';
 import { setTimeout as sleep } from 'node:timers/promises';
 import {
-  account, connectRaw, endOutage, formatLogin, formatPacket, logIn, readLog, sendOrders,
+  account, connectRaw, endOutage, formatLogin, formatPacket, leaderPid, logIn, readLog, sendOrders,
   startGateway, startOutage, waitForMessages, waitUntil,
 } from './fixture.js';
 
 const listCloses = () =>
   readLog().filter(({ event }) => event === 'closed').map(({ client, cause }) => [client, cause]);
+
+// The idle member's session is the older one, so without renewals it would expire first.
+// LeaseScenario checks the limit of 15 s in simulated time.
+async function checkLeaseExpiry({ shouldKillLeader }) {
+  const [killed, surviving] = [await startGateway(0), await startGateway(1)];
+  const idleMember = await logIn(surviving.orderPort, 'C00000', 1);
+  await logIn(killed.orderPort, account, 1);
+  if (shouldKillLeader) {
+    process.kill(leaderPid, 'SIGKILL');
+    // This session outlasts every renewal that preceded the failover.
+    await logIn(killed.orderPort, 'C00002', 1);
+  }
+  const expiredClients = shouldKillLeader ? [1, 2] : [1];
+  await killed.stop('SIGKILL');
+  await waitUntil(async () => (await sleep(500), listCloses().length >= expiredClients.length));
+  sendOrders(idleMember, 1, 1);
+  await waitForMessages(idleMember, 1);
+  assert.deepEqual(listCloses().sort(), expiredClients.map((client) => [client, 'lease_expired']));
+}
 
 export default {
   async closeSessionsBeforeExitOnSigterm() {
@@ -21,16 +40,8 @@ export default {
     assert.equal(member.packets.at(-1), '+the gateway is shutting down');
   },
 
-  async expireOnlyTheSessionsOfKilledGateway() {
-    const [killed, surviving] = [await startGateway(0), await startGateway(1)];
-    const idleMember = await logIn(surviving.orderPort, 'C00000', 1);
-    await logIn(killed.orderPort, account, 1);
-    await killed.stop('SIGKILL');
-    await waitUntil(async () => (await sleep(500), listCloses().length > 0));
-    sendOrders(idleMember, 1, 1);
-    await waitForMessages(idleMember, 1);
-    assert.deepEqual(listCloses(), [[1, 'lease_expired']]);
-  },
+  expireOnlyTheSessionsOfKilledGateway: () => checkLeaseExpiry({ shouldKillLeader: false }),
+  keepLiveSessionThroughFailover: () => checkLeaseExpiry({ shouldKillLeader: true }),
 
   // The outage outlasts the 30 s for which the gateway keeps a closing socket.
   async refuseUnsentOrdersAndCloseAfterDisconnectInOutage() {

@@ -63,6 +63,8 @@ export async function waitForIndex(gateway) {
 
 // ---- gateway.toml ----
 
+export const formatUsername = (clientId) => `C${String(clientId).padStart(5, '0')}`;
+
 export function getPassword(username) {
   return readFileSync(loginsPath, 'utf8').match(`username = "${username}"\npassword = "(.*)"`)[1];
 }

@@ -1,11 +1,12 @@
 // What the gateway's operator sees and does.
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
-import { cpSync, readdirSync, rmSync } from 'node:fs';
+import { cpSync, readdirSync, readFileSync, rmSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import {
-  account, directory, editLogins, endOutage, listNumbers, logIn, logInAndOut, ports, program,
-  runCommand, sendOrders, startGateway, startOutage, waitForIndex, waitForMessages, waitUntil,
+  account, directory, editLogins, endOutage, formatUsername, listNumbers, logIn, logInAndOut, ports,
+  program, runCommand, sendOrders, startGateway, startOutage, startProcess, waitForIndex,
+  waitForMessages, waitUntil,
 } from './fixture.js';
 
 async function reloadLogins(gateway, transform, expectedLogText) {
@@ -46,7 +47,7 @@ export default {
     const countDescriptors = () => readdirSync(`/proc/${child.pid}/fd`).length;
     const initialCount = countDescriptors();
     await Promise.all(listNumbers(memberCount).map(async (clientId) => {
-      const member = await logIn(orderPort, `C${String(clientId).padStart(5, '0')}`, 1);
+      const member = await logIn(orderPort, formatUsername(clientId), 1);
       sendOrders(member, 1, 1);
       await waitForMessages(member, 1);
     }));
@@ -73,6 +74,26 @@ export default {
     await waitForHealth(503);
     endOutage();
     await waitForHealth(200);
+  },
+
+  // Only the unit's ports and cluster directory are replaced.
+  async runCommandsOfUnitFileAndLogEachConnection() {
+    const unit = readFileSync(
+      new URL('../../packaging/systemd/fenceline-gateway.service', import.meta.url), 'utf8');
+    const options = unit.match(/^Environment="GATEWAY_OPTIONS=(.*)"$/m)[1]
+      .replace(/750(\d)/g, (_, index) => ports[index]);
+    const command = unit.match(/^ExecStart=fenceline (.*)$/m)[1]
+      .replace(' --cluster /var/lib/fenceline', '').replace('$GATEWAY_OPTIONS', options);
+    const gateway = startProcess(program, command.split(' '));
+    await waitUntil(() => gateway.log.includes('started, version'));
+    const { client } = await logIn(ports[0], account, 1);
+    client.logout(() => client.end());
+    execFileSync('sh', ['-c', unit.match(/^ExecReload=(.*)$/m)[1]],
+      { env: { MAINPID: gateway.child.pid } });
+    for (const text of ['C00001 from 127.0.0.1: logged in at sequence number 1',
+      'C00001 from 127.0.0.1: closed: the member logged out', 'reloaded 16 accounts']) {
+      await waitUntil(() => gateway.log.includes(text));
+    }
   },
 
   async throttleWrongPasswords() {

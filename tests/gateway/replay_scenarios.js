@@ -4,8 +4,9 @@ import { once } from 'node:events';
 import { readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import net from 'node:net';
 import {
-  account, connectRaw, directory, exchangePackets, formatLogin, formatPacket, getSlot, listNumbers,
-  logIn, logInAndOut, runCommand, sendOrders, startGateway, waitForIndex, waitForMessages, waitUntil,
+  account, connectRaw, directory, exchangePackets, formatLogin, formatPacket, formatUsername, getSlot,
+  listNumbers, logIn, logInAndOut, removeHeartbeats, runCommand, sendOrders, startGateway,
+  waitForIndex, waitForMessages, waitUntil,
 } from './fixture.js';
 
 // True once no memory node has `slot`.
@@ -28,6 +29,9 @@ export async function removeOldHistory({ orderPort }) {
   });
   return getSlot(member.messages.at(-1));
 }
+
+const listSlots = (packets) => packets.filter((packet) => packet[0] === 'S')
+  .map((packet) => getSlot(Buffer.from(packet.slice(1), 'latin1')));
 
 async function trade(port, firstNumber, lastNumber) {
   const member = await logIn(port, account, 0);
@@ -91,10 +95,50 @@ export default {
     setInterval(() => socket.write(formatPacket('R')), 1000);
     socket.resume();
     await waitUntil(() => packets.length > orderCount + 1 && packets.at(-1) === 'H');
-    const slots = packets.filter((packet) => packet[0] === 'S')
-      .map((packet) => getSlot(Buffer.from(packet.slice(1), 'latin1')));
+    const slots = listSlots(packets);
     assert.equal(slots.length, orderCount + 1);
     assert(slots.every((slot, index) => slot === index + 1));
+  },
+
+  async replayTenMembersAndAnswerTheirNewOrders() {
+    const orderCount = 5000;
+    const usernames = listNumbers(10).map(formatUsername);
+    const gateway = await startGateway();
+    const answers = await Promise.all(usernames.map(async (username) => {
+      const member = await logIn(gateway.orderPort, username, 0);
+      sendOrders(member, 1, orderCount);
+      await waitForMessages(member, orderCount);
+      return member.messages;
+    }));
+    await gateway.stop('SIGTERM');
+    const { orderPort } = await startGateway();
+    await Promise.all(usernames.map(async (username, index) => {
+      const member = await logIn(orderPort, username, 1);
+      sendOrders(member, orderCount + 1, orderCount + 1);
+      await waitForMessages(member, orderCount + 1);
+      assert.deepEqual(member.messages.slice(0, -1), answers[index]);
+      assert(getSlot(member.messages.at(-1)) > usernames.length * orderCount);
+    }));
+  },
+
+  // The subscribers read nothing, so their replays of 16 MB cannot end.
+  async tradeDuringFourUnfinishedFeedReplays() {
+    const slotCount = 2000;
+    runCommand(['submit', '--client', 0], `${'x'.repeat(8192)}\n`.repeat(slotCount));
+    const { orderPort, feedPort } = await startGateway(0, ['--threads', 1]);
+    const feeds = await Promise.all(listNumbers(4).map(async () => {
+      const feed = await connectRaw(feedPort);
+      feed.socket.once('data', () => feed.socket.pause()).write(formatLogin({ username: 'FEED' }));
+      setInterval(() => feed.socket.write(formatPacket('R')), 1000);
+      await waitUntil(() => feed.socket.isPaused());
+      return feed;
+    }));
+    await trade(orderPort, 1, 100);
+    for (const { socket, packets } of feeds) {
+      socket.resume();
+      await waitUntil(() => removeHeartbeats(packets).length > slotCount + 100);
+      assert.deepEqual(listSlots(packets), listNumbers(slotCount + 100));
+    }
   },
 
   async tradeAndReplayWithoutStreamKey() {
