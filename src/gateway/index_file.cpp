@@ -14,7 +14,7 @@ namespace {
 using Row = Database::Row;
 
 // An update reaches the disk in parts of this size. One sync of all of it would delay the commits
-// of a memory node on the same disk by tens of milliseconds.
+// of a memory node on the same disk by tens of milliseconds. Replays run between the parts.
 constexpr size_t kTransactionBytes = 128 * kKiB;
 
 // SQLite does not detect damage inside a row.
@@ -60,7 +60,8 @@ Result<IndexUpdate> IndexFile::read_summary() {
   return summary;
 }
 
-Result<> IndexFile::write_update(const IndexUpdate& update) {
+Result<> IndexFile::start_update(IndexUpdate update) {
+  FENCELINE_RETURN_IF_ERROR(continue_update(kNoDeadline));
   database_.run_statement("BEGIN");
   if (update.is_restarted) {
     database_.run_statement("DELETE FROM chunks");
@@ -68,36 +69,56 @@ Result<> IndexFile::write_update(const IndexUpdate& update) {
   }
   delete_oldest_chunks();
   // The deletions of a restart could not be undone.
-  const bool is_divisible =
-      !update.is_restarted && std::ranges::none_of(update.streams, &StreamUpdate::is_restarted);
-  size_t uncommitted_bytes = 0;
+  bool is_divisible = !update.is_restarted;
   for (const StreamUpdate& stream : update.streams) {
     if (stream.is_restarted) {
       database_.run_statement("DELETE FROM chunks WHERE stream = ?", {stream.id});
+      is_divisible = false;
     }
     database_.run_statement("INSERT OR IGNORE INTO streams VALUES (?, 1)", {stream.id});
-    for (const Chunk& chunk : stream.chunks) {
+  }
+  update_ = std::move(update);
+  stream_index_ = 0;
+  finish_transaction(is_divisible ? kTransactionBytes : SIZE_MAX);
+  return database_.get_status();
+}
+
+Result<> IndexFile::continue_update(TimePoint deadline) {
+  while (update_) {
+    database_.run_statement("BEGIN");
+    finish_transaction(kTransactionBytes);
+    if (std::chrono::steady_clock::now() >= deadline) {
+      break;
+    }
+  }
+  return database_.get_status();
+}
+
+void IndexFile::finish_transaction(size_t max_bytes) {
+  size_t written_bytes = 0;
+  for (; stream_index_ < update_->streams.size(); ++stream_index_, chunk_index_ = 0) {
+    const StreamUpdate& stream = update_->streams[stream_index_];
+    for (; chunk_index_ < stream.chunks.size(); ++chunk_index_) {
+      if (written_bytes >= max_bytes) {
+        return database_.run_statement("COMMIT");
+      }
+      const Chunk& chunk = stream.chunks[chunk_index_];
       database_.run_statement(
           "INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?)",
           {stream.id, chunk.first_number, chunk.first_packet_number, chunk.end_number,
            compute_checksum(stream.id, chunk), chunk.packets});
       // Each chunk also rewrites about half a page of the B-tree.
-      uncommitted_bytes += chunk.packets.size() + 2 * kKiB;
-      if (is_divisible && uncommitted_bytes >= kTransactionBytes) {
-        uncommitted_bytes = 0;
-        database_.run_statement("COMMIT");
-        database_.run_statement("BEGIN");
-      }
+      written_bytes += chunk.packets.size() + 2 * kKiB;
     }
   }
-  for (const StreamUpdate& stream : update.streams) {
+  for (const StreamUpdate& stream : update_->streams) {
     database_.run_statement("REPLACE INTO streams VALUES (?, ?)", {stream.id, stream.end_number});
   }
-  database_.run_statement(
-      "REPLACE INTO state VALUES (0, ?, ?, ?)",
-      {update.state.first_slot, update.state.next_slot, update.state.generation});
+  const IndexState& state = update_->state;
+  database_.run_statement("REPLACE INTO state VALUES (0, ?, ?, ?)",
+                          {state.first_slot, state.next_slot, state.generation});
   database_.run_statement("COMMIT");
-  return database_.get_status();
+  update_.reset();
 }
 
 void IndexFile::delete_oldest_chunks() {
@@ -128,6 +149,12 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
   FENCELINE_RETURN_IF_ERROR(database_.get_status());
   if (!is_intact) {
     return make_error(ErrorCode::kCorrupt, "a chunk of stream {} has a wrong checksum", id);
+  }
+  if (has_capacity && update_) {
+    const auto stream = std::ranges::lower_bound(update_->streams, id, {}, &StreamUpdate::id);
+    if (stream != update_->streams.end() && stream->id == id) {
+      has_capacity = reader.add_chunks(stream->chunks);
+    }
   }
   if (has_capacity && reader.get_next_number() == first_number) {
     reader.set_error(make_missing_message_error(first_number));

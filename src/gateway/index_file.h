@@ -6,8 +6,10 @@
 // Thread: one at a time. Every method blocks on the disk.
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "gateway/database.h"
 #include "gateway/stream_reader.h"
 
@@ -34,6 +36,7 @@ struct IndexUpdate {
   IndexState state;
   // Deletes all stored streams first.
   bool is_restarted = false;
+  // IndexFile::start_update requires ascending identifiers.
   std::vector<StreamUpdate> streams;
 };
 
@@ -43,17 +46,26 @@ class IndexFile {
 
   // The state and the end of every stream, without chunks.
   [[nodiscard]] Result<IndexUpdate> read_summary();
-  // Atomic for whoever opens the file next. After an error, every method fails.
-  [[nodiscard]] Result<> write_update(const IndexUpdate& update);
-  // Adds stored messages to `reader`, and leaves it suspended or failed. On an error, the caller
-  // must fail it.
+  // Completes the previous update, and writes the first transaction of `update`. An update is
+  // atomic for whoever opens the file next. After an error, every method fails.
+  [[nodiscard]] Result<> start_update(IndexUpdate update);
+  // Writes transactions of the incomplete update until `deadline`, but at least one.
+  [[nodiscard]] Result<> continue_update(TimePoint deadline);
+  [[nodiscard]] bool has_incomplete_update() const { return update_.has_value(); }
+  // Adds the messages of the file and of the incomplete update to `reader`, and leaves it suspended
+  // or failed. On an error, the caller must fail it.
   [[nodiscard]] Result<> fill_reader(StreamReader& reader);
 
  private:
+  void finish_transaction(size_t max_bytes);
   void delete_oldest_chunks();
 
   Database database_;
   uint64_t max_bytes_;
+  // The incomplete update, and the position of its first unwritten chunk.
+  std::optional<IndexUpdate> update_;
+  size_t stream_index_ = 0;
+  size_t chunk_index_ = 0;
 };
 
 }  // namespace fenceline::gateway

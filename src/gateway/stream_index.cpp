@@ -56,7 +56,7 @@ StreamIndex::StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_
       file_thread_(std::move(file_poller)),
       table_(options_.rule, {}) {
   file_thread_.post_task([this] { open_file(); });
-  file_thread_.start("index-file", [] {});
+  file_thread_.start("index-file", [this] { continue_storing(); });
   log_thread_.start(
       "index-log", [this] { finish_round(); }, kMaxUnstoredBytes + kMaxUnstoredBytes / 2);
 }
@@ -67,6 +67,10 @@ StreamIndex::~StreamIndex() {
     store_update();
   }
   file_thread_.stop();
+  if (const Result<> result = file_ ? (*file_)->continue_update(kNoDeadline) : Result<>();
+      !result) {
+    close_failed_file(result.error());
+  }
 }
 
 // ---- Following the log ----
@@ -154,11 +158,12 @@ void StreamIndex::store_update() {
   is_storing_ = true;
   stored_next_slot_ = table_.get_state().next_slot;
   store_time_ = Clock::now() + kStoreInterval;
-  file_thread_.post_task([this, update = table_.take_update()] {
-    if (const Result<> result = file_ ? (*file_)->write_update(update) : Result<>(); !result) {
+  file_thread_.post_task([this, update = table_.take_update()]() mutable {
+    if (const Result<> result = file_ ? (*file_)->start_update(std::move(update)) : Result<>();
+        !result) {
       close_failed_file(result.error());
     }
-    log_thread_.post_task([this] { is_storing_ = false; });
+    last_write_time_ = Clock::now();
   });
 }
 
@@ -271,6 +276,25 @@ void StreamIndex::open_file() {
     log_thread_.post_task([this, summary = std::move(*summary)] { follow_log(summary); });
   } else {
     close_failed_file(summary.error());
+  }
+}
+
+void StreamIndex::continue_storing() {
+  if (!last_write_time_) {
+    return;
+  }
+  // The update gets as much time as the replays have just taken, so they cannot make the index lag.
+  const TimePoint now = Clock::now();
+  const TimePoint deadline = now + (now - *last_write_time_);
+  if (const Result<> result = file_ ? (*file_)->continue_update(deadline) : Result<>(); !result) {
+    close_failed_file(result.error());
+  }
+  if (file_ && (*file_)->has_incomplete_update()) {
+    last_write_time_ = Clock::now();
+    file_thread_.get_poller().wake_up();
+  } else {
+    last_write_time_.reset();
+    log_thread_.post_task([this] { is_storing_ = false; });
   }
 }
 

@@ -71,6 +71,7 @@ class StreamIndex {
 
   // On the file thread.
   void open_file();
+  void continue_storing();
   void close_failed_file(const Error& error);
 
   Cluster cluster_;
@@ -99,6 +100,8 @@ class StreamIndex {
 
   // Of the file thread.
   Result<std::unique_ptr<IndexFile>> file_;
+  // When the last transaction of the current update ended. Empty between updates.
+  std::optional<TimePoint> last_write_time_;
 };
 
 }  // namespace fenceline::gateway

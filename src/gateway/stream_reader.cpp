@@ -1,5 +1,6 @@
 #include "gateway/stream_reader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/core.h>
@@ -55,6 +56,11 @@ bool StreamReader::add_chunk(const Chunk& chunk) {
   }
   return add_packets(skip_packets(chunk.packets, next_number_ - chunk.first_packet_number),
                      chunk.end_number - next_number_);
+}
+
+bool StreamReader::add_chunks(std::span<const Chunk> chunks) {
+  return std::all_of(std::ranges::upper_bound(chunks, next_number_, {}, &Chunk::end_number),
+                     chunks.end(), [this](const Chunk& chunk) { return add_chunk(chunk); });
 }
 
 bool StreamReader::add_packets(std::string_view packets, uint64_t packet_count) {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <span>
 
 #include "base/bytes.h"
 #include "fenceline/result.h"
@@ -51,6 +52,8 @@ class StreamReader {
   // The next two return false if they have suspended or failed the reader.
   // Adds the messages from get_next_number() on, which must be below `chunk.end_number`.
   [[nodiscard]] bool add_chunk(const Chunk& chunk);
+  // Skips the `chunks` that precede the next number.
+  [[nodiscard]] bool add_chunks(std::span<const Chunk> chunks);
   [[nodiscard]] bool add_packets(std::string_view packets, uint64_t packet_count);
   void set_suspended();
   void set_error(Error error);

@@ -105,9 +105,7 @@ bool StreamTable::attach_reader(const std::shared_ptr<StreamReader>& reader) {
       number > stream.end_number) {
     return false;
   }
-  if (std::all_of(std::ranges::upper_bound(stream.chunks, number, {}, &Chunk::end_number),
-                  stream.chunks.end(),
-                  [&](const Chunk& chunk) { return reader->add_chunk(chunk); })) {
+  if (reader->add_chunks(stream.chunks)) {
     std::erase_if(stream.readers, [](const auto& other) { return other.expired(); });
     stream.readers.push_back(reader);
   }

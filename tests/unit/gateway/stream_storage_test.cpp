@@ -38,7 +38,10 @@ class StreamStorageTest : public testing::Test {
     }
   }
 
-  void store_update() { ASSERT_TRUE(file->write_update(table.take_update())); }
+  void store_update() {
+    ASSERT_TRUE(file->start_update(table.take_update()));
+    ASSERT_TRUE(file->continue_update(kNoDeadline));
+  }
 
   // Returns the slot of each answer from `first_number` on.
   Result<std::vector<uint64_t>> read_from(uint64_t first_number) {
@@ -104,7 +107,8 @@ TEST_F(StreamStorageTest, UpdateThatEndsAfterSeveralTransactionsLeavesNothing) {
     IndexUpdate update = table.take_update();
     std::vector<Chunk>& chunks = update.streams.at(0).chunks;
     chunks.push_back(chunks.back());
-    ASSERT_FALSE(file->write_update(update));
+    ASSERT_TRUE(file->start_update(update));
+    ASSERT_FALSE(file->continue_update(kNoDeadline));
 
     reopen_file();
     EXPECT_EQ(table.get_state().next_slot, first_number);
@@ -113,6 +117,21 @@ TEST_F(StreamStorageTest, UpdateThatEndsAfterSeveralTransactionsLeavesNothing) {
     store_update();
   }
   EXPECT_EQ(read_from(1).value(), list_slots(1, 200'000));
+}
+
+TEST_F(StreamStorageTest, ReaderDoesNotWaitForAnIncompleteUpdate) {
+  for (const uint64_t first_number : {1, 50'001}) {
+    add_orders(first_number, 50'000);
+    ASSERT_TRUE(file->start_update(table.take_update()));
+  }
+  ASSERT_TRUE(file->continue_update(TimePoint::min()));
+  add_orders(100'001, 10);
+  for (const uint64_t first_number : {1, 99'000}) {
+    EXPECT_EQ(read_from(first_number).value(), list_slots(first_number, 100'010));
+  }
+  EXPECT_TRUE(file->has_incomplete_update());
+  reopen_file();
+  EXPECT_EQ(read_from(1).value(), list_slots(1, 50'000));
 }
 
 TEST_F(StreamStorageTest, SlowLiveReaderContinuesFromTheFile) {
