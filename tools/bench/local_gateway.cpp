@@ -1,17 +1,20 @@
 #include "bench/local_gateway.h"
 
 #include "base/error.h"
+#include "net/system_limits.h"
 
 namespace fenceline::bench {
 
 Result<> LocalGateway::start_process() {
   process_.reset();
+  // The gateway's default assumes a machine of its own. Here the nodes and the generator poll too.
+  const size_t thread_count = std::clamp<size_t>(net::get_usable_core_count() / 5, 1, 8);
   Result<harness::Process> process = harness::Process::start(
       {.arguments = {harness::get_program_path("fenceline"), "gateway", "--cluster",
                      cluster_.get_directory(), "--order-port",
                      std::to_string(get_order_address().port), "--feed-port",
                      std::to_string(cluster_.get_spare_port(1)), "--index-directory",
-                     get_index_directory()},
+                     get_index_directory(), "--threads", std::to_string(thread_count)},
        .error_path = get_log_path()});
   FENCELINE_RETURN_IF_ERROR(process);
   process_ = std::make_unique<harness::Process>(std::move(*process));
