@@ -7,8 +7,8 @@ namespace fenceline::bench {
 
 Result<> LocalGateway::start_process() {
   process_.reset();
-  // The gateway's default assumes a machine of its own. Here the nodes and the generator poll too.
-  const size_t thread_count = std::clamp<size_t>(net::get_usable_core_count() / 5, 1, 8);
+  // The default of up to 8 assumes a dedicated machine. Here the nodes and the generator poll too.
+  const size_t thread_count = std::clamp<size_t>(net::get_usable_core_count() / 2, 1, 6);
   Result<harness::Process> process = harness::Process::start(
       {.arguments = {harness::get_program_path("fenceline"), "gateway", "--cluster",
                      cluster_.get_directory(), "--order-port",
