@@ -95,3 +95,41 @@ threads only as it gets more links. An order costs the gateway 17 µs, three qua
 
 With disk durability, ten minutes had a p99 of 21 ms although the median window had 1.9. One cause was [retention](disk-writes.md#the-interrupt-core). And every 5 s the index wrote and synced
 18 MB twice, on the memory nodes' disk. In transactions of 128 KiB, those spikes are 2 to 4 ms instead of 15 to 20.
+
+### Threads and congestion control
+
+Three alternating runs of 4 s on an idle machine, with memory durability; p99 in ms. The library had 0.30, 0.35 and 0.59.
+
+| Variant | p99 | p99 of the median 100 ms |
+|---|---|---|
+| 8 order threads | 2.7, 3.5, 4.1 | 0.85 to 1.0 |
+| CUBIC instead of BBR on all links | 2.5, 2.5, 2.8 | 0.78 to 0.94 |
+| 10 order threads | 2.7, 3.1, 3.2 | 0.88 to 1.8 |
+| 2 I/O threads and 8 generator threads | 1.8, 1.8, 2.3 | 1.0 to 1.3 |
+| 6 order threads; chosen for the benchmark | 1.3, 1.4, 2.0 | 0.86 to 1.3 |
+
+Fewer polling threads shorten the tail and leave the median window alone, which points to a lack of cores. No variant's median window
+is within twice the library's p99 of 0.35. With disk durability, CUBIC won two of three pairs, so BBR stays.
+A fifth of the cores was the first rule for the benchmark. On 8 cores that is one thread, and an order waited 6.7 s while 2,000 members logged in again.
+
+## Replays during an index update
+
+One thread wrote the updates and read the replays, and an update takes about 400 ms of every 5 s at peak. With two members logging in
+from sequence 1 every 150 ms, the longest order waited 424, 434 and 937 ms.
+
+| Option | Result |
+|---|---|
+| A second connection and thread for reads | Not built. It would still lack the messages of the unfinished update |
+| Read between the update's transactions, and retry at a message that is not written yet | A wrong guess: 346, 423 and 439 ms. Every replay ends in that update, so it waits until its stream is written. After 10 minutes, 2 of 13 replays had 108,000 messages/s |
+| The same, but unwritten messages come from the update in memory | Chosen: 26, 27 and 29 ms, on another machine and with 6 order threads instead of 8. The 10 minutes were not repeated |
+
+The update gets as much time as the replays have just taken, so that thousands of them cannot make the index lag.
+
+In that run of 10 minutes, with 2 GiB of retention, p99 was still 20 ms against 2.2 in the median window. The cause was not isolated.
+
+## A deposition during logins
+
+On separate machines, followers deposed a correct leader for `censorship` while 2,000 members logged in again. `gateway_crash` did not
+show that in six runs on an idle machine, three of them with `leader_ingress_commit_time_us = 0`. Neither did two runs in which 2,000 of 6,000
+members reconnected under load, on 32 and on 8 cores. With 50% steal, one run of `gateway_crash` had two such depositions. That suggests a leader
+short of CPU, which `LeaderMonitor` cannot tell from a slow liar; it is not proven for the separate machines.
