@@ -14,7 +14,15 @@ namespace {
 constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
 // Each pass copies what the cluster trimmed during the previous one.
 constexpr int kMaxPassCount = 100;
-constexpr size_t kMaxSkippedCheckpoints = 256;
+
+// What an attempt copies.
+struct BackupRange {
+  uint64_t from_slot = 1;
+  size_t skipped_checkpoint_count = 0;
+  // The end of the history in the first snapshot of the first attempt.
+  std::optional<uint64_t> required_batch_count;
+  bool is_complete = false;
+};
 
 struct CopiedLog {
   memory::LogPrefix prefix;
@@ -30,11 +38,14 @@ Result<std::deque<uint64_t>> list_checkpoints_from(ClusterSnapshot& snapshot,
 }
 
 Result<> copy_trimmed_history(ClusterSnapshot& snapshot, const std::deque<uint64_t>& batch_counts,
-                              BackupWriter& writer) {
+                              uint64_t required_batch_count, BackupWriter& writer) {
   for (const uint64_t batch_count : batch_counts) {
+    const memory::Checkpoint previous = writer.get_checkpoint();
+    if (previous.batch_count > required_batch_count) {
+      break;
+    }
     const Result<LoadedCheckpoint> next = snapshot.read_checkpoint(kByBatchCount, batch_count);
     FENCELINE_RETURN_IF_ERROR(next);
-    const memory::Checkpoint previous = writer.get_checkpoint();
     // The nodes may have merged the listed checkpoint away.
     if (previous.prefix.is_before(next->certified.checkpoint.prefix)) {
       FENCELINE_RETURN_IF_ERROR(
@@ -92,10 +103,16 @@ memory::ControlState make_control(const ClusterSnapshot& snapshot, Epoch checkpo
   return control;
 }
 
-Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_slot,
-                                   size_t skipped_count, const std::filesystem::path& directory) {
+Result<BackupSummary> write_backup(const SourceOptions& options, BackupRange& range,
+                                   const std::filesystem::path& directory) {
   Result<ClusterSnapshot> snapshot = ClusterSnapshot::take(options);
   FENCELINE_RETURN_IF_ERROR(snapshot);
+  if (!range.required_batch_count) {
+    range.required_batch_count = snapshot->get_preserved_batch_count();
+    range.is_complete = snapshot->is_complete();
+  }
+  const uint64_t required_batch_count = *range.required_batch_count;
+  const uint64_t from_slot = range.from_slot;
   Result<BackupWriter> writer = BackupWriter::create(snapshot->get_config(), directory);
   FENCELINE_RETURN_IF_ERROR(writer);
   const config::SurvivingOrigin surviving_origin =
@@ -108,18 +125,18 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   FENCELINE_RETURN_IF_ERROR(origin);
   auto batch_counts = list_checkpoints_from(*snapshot, origin->certified.checkpoint.batch_count);
   FENCELINE_RETURN_IF_ERROR(batch_counts);
-  if (skipped_count > 0) {
+  if (const size_t skipped_count = range.skipped_checkpoint_count; skipped_count > 0) {
     origin = snapshot->read_checkpoint(
         kByBatchCount, (*batch_counts)[std::min(skipped_count, batch_counts->size() - 1)]);
     FENCELINE_RETURN_IF_ERROR(origin);
   }
   FENCELINE_RETURN_IF_ERROR(writer->write_origin(*origin));
 
-  const uint64_t required_batch_count = snapshot->get_preserved_batch_count();
   uint64_t batch_count = 0;
   Result<std::vector<CopiedLog>> logs;
   for (int pass_count = 1;; ++pass_count) {
-    FENCELINE_RETURN_IF_ERROR(copy_trimmed_history(*snapshot, *batch_counts, *writer));
+    FENCELINE_RETURN_IF_ERROR(
+        copy_trimmed_history(*snapshot, *batch_counts, required_batch_count, *writer));
     batch_count = writer->get_checkpoint().batch_count;
     // Under load, trims could overtake the newest log in every pass.
     if (batch_count > required_batch_count) {
@@ -144,7 +161,8 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   FENCELINE_RETURN_IF_ERROR(writer->finish_backup(
       make_control(*snapshot, writer->get_checkpoint().prefix.epoch), snapshot->get_generation()));
   const memory::Checkpoint& start = origin->certified.checkpoint;
-  return BackupSummary{start.seek_key + 1, batch_count, snapshot->is_complete()};
+  return BackupSummary{start.seek_key + 1, batch_count,
+                       range.is_complete && snapshot->is_complete()};
 }
 
 Result<> rename_durably(const std::filesystem::path& source,
@@ -158,18 +176,16 @@ Result<> rename_durably(const std::filesystem::path& source,
   return {};
 }
 
-Result<BackupSummary> attempt_backup(const SourceOptions& options, uint64_t from_slot,
-                                     size_t skipped_count,
+Result<BackupSummary> attempt_backup(const SourceOptions& options, BackupRange& range,
                                      const std::filesystem::path& destination) {
   std::string partial_directory = destination.string() + ".partial-XXXXXX";
   if (::mkdtemp(partial_directory.data()) == nullptr) {
     return make_system_error("create a directory in " + destination.parent_path().string());
   }
   Result<BackupSummary> summary =
-      write_backup(options, from_slot, skipped_count, partial_directory)
-          .and_then([&](const BackupSummary& written) {
-            return rename_durably(partial_directory, destination).map([&] { return written; });
-          });
+      write_backup(options, range, partial_directory).and_then([&](const BackupSummary& written) {
+        return rename_durably(partial_directory, destination).map([&] { return written; });
+      });
   std::error_code ignored;
   std::filesystem::remove_all(partial_directory, ignored);
   return summary;
@@ -190,12 +206,13 @@ Result<BackupSummary> create_backup(const SourceOptions& options, uint64_t from_
   const auto is_overtaken = [](const Result<BackupSummary>& result) {
     return !result && result.error().code == ErrorCode::kOutOfRetention;
   };
-  // Retention removes the oldest history while it is copied, so each attempt starts further on.
-  Result<BackupSummary> summary = attempt_backup(options, from_slot, 0, destination);
-  for (size_t skipped_count = 1;
-       is_overtaken(summary) && from_slot <= 1 && skipped_count <= kMaxSkippedCheckpoints;
-       skipped_count *= 2) {
-    summary = attempt_backup(options, from_slot, skipped_count, destination);
+  // Retention removes the oldest history while it is copied. Each attempt starts further on and has
+  // the same end, so one succeeds however slow the copy is.
+  BackupRange range{.from_slot = from_slot};
+  Result<BackupSummary> summary = attempt_backup(options, range, destination);
+  while (is_overtaken(summary) && from_slot <= 1) {
+    range.skipped_checkpoint_count = 2 * range.skipped_checkpoint_count + 1;
+    summary = attempt_backup(options, range, destination);
   }
   if (is_overtaken(summary)) {
     summary.error().message += " during the backup; pass a later --from, or raise the retention";
