@@ -11,7 +11,18 @@ to be removed, and listed all later checkpoints before it copied a batch.
 | Copy from the newest interval backwards | The writer and the history digest both run forwards |
 | Start again further on, skipping 1, 2, 4 and more checkpoints | Chosen. What it skips is about to be removed, and the command prints the first slot |
 
+The first version gave up after ten attempts, each of which copied up to the newest checkpoint. Under ASan on a busy machine, the copy was
+slower than the log, and all ten failed. Every attempt now ends where the history ended at the start of the command, so the range shrinks
+until it fits. A copy that is slower than the log keeps only a short suffix, and its first slot shows that.
+
 `verify` had the same race. It now continues from the node's new oldest checkpoint.
+
+## A rule that is relaxed at once
+
+A test that set a size limit and removed it 60 ms later failed in two of four runs on a busy machine. **Wrong guess:** that
+`status` only lagged; waiting for it did not help. Each node still had its peers' statuses from before the removal, and so expected to
+mirror the removed history. None then answered that retention had removed it, and all five stayed `mirroring` for good. A node now
+counts only the peers that report its own version of the rule.
 
 ## What `verify` could not see
 

@@ -53,7 +53,9 @@ TimePoint PeerExchange::send_statuses() {
 const Interval* PeerExchange::find_replicated_origin() const {
   std::vector<const Interval*> origins;
   for (const auto& [id, peer] : peers_) {
+    // A status from before a stricter rule can show history that every node has removed since.
     if (peer.status.has_all_batches &&
+        peer.status.control.retention_version >= context_.state.get_control().retention_version &&
         !peer.status.trim_point.is_before(context_.state.get_trim_point())) {
       origins.push_back(&peer.status.origin);
     }

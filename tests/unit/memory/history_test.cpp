@@ -288,6 +288,25 @@ TEST_F(HistoryTest, RetentionBySizeFreesSegmentsAndReadersGetAnError) {
   EXPECT_EQ(read_history(3, 140).size(), 20);
 }
 
+TEST_F(HistoryTest, RuleThatIsRelaxedAtOnceLeavesNoNodeWaitingForRemovedHistory) {
+  ScriptedLog log = start_log(0);
+  write_intervals(log, 16);
+  run_for(1s);
+  // Both rules arrive within one status period.
+  for (uint32_t node = 0; node < 5; ++node) {
+    ASSERT_TRUE(run_command(node, {RetentionRule{.max_bytes = kMiB}}).is_accepted);
+  }
+  for (uint32_t node = 0; node < 5; ++node) {
+    ASSERT_TRUE(wait_until_metric(node, "retention_slot", 1400));
+    ASSERT_TRUE(run_command(node, {RetentionRule{}}).is_accepted);
+  }
+  run_for(5s);
+  for (uint32_t node = 0; node < 5; ++node) {
+    EXPECT_EQ(get_node(node).get_metric("healthy"), 1);
+    EXPECT_EQ(get_node(node).get_metric("retention_slot"), 1400);
+  }
+}
+
 TEST_F(HistoryTest, DiskReadThatRetentionOvertakesIsNotReportedAsDamage) {
   ScriptedLog log = start_log(0);
   write_intervals(log, 64);
