@@ -32,6 +32,10 @@ class RecordedSubscriber {
   bool read_to_end() {
     bool is_caught_up = false;
     subscriber_.catch_up([&, read_id = recording_.begin_read(kSubscriberId)](uint64_t last_slot) {
+      // A subscriber within the kept slots continues, and its read is one of the next generation.
+      if (!check_generation()) {
+        return;
+      }
       recording_.writer.append_event({.kind = EventKind::kLatestSlotRead,
                                       .slot = static_cast<int64_t>(last_slot),
                                       .read_id = read_id});

@@ -13,7 +13,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kClientCount = 250;
+#ifdef FENCELINE_HAS_SANITIZERS
+// The leader must send all writes within the 2 s after which it closes a silent link.
+constexpr uint64_t kWriteCount = 5'000;
+#else
 constexpr uint64_t kWriteCount = 50'000;
+#endif
 
 struct HostedClient {
   HostedClient(net::EventLoop& loop, net::Dialer& dialer, const config::ClusterConfig& config,

@@ -25,6 +25,30 @@ class StoredHistoryTest : public DiskTest {
     run_cli({"submit", "--client", "0"}, input);
   }
 
+  // Waits until all nodes are healthy. The result rises whenever a node has lacked history.
+  uint64_t measure_mirroring() {
+    wait_until_healthy();
+    uint64_t sum = 0;
+    for (const Principal node : list_nodes(Role::kMemoryNode)) {
+      for (const char* name :
+           {"mirrored_bytes_total", "mirrored_trims_total", "mirror_failed_requests_total"}) {
+        sum += query_metric(node, name);
+      }
+    }
+    return sum;
+  }
+
+  // On a busy machine, a node can fall behind a trim during the command, which must then fail it.
+  void verify_healthy_nodes() {
+    harness::CommandResult result;
+    ASSERT_TRUE(harness::wait_until([&] {
+      const uint64_t mirroring = measure_mirroring();
+      result = require_value(get_cluster().run_cli({"verify"}));
+      return result.exit_code == 0 || measure_mirroring() == mirroring;
+    }));
+    EXPECT_EQ(result.exit_code, 0) << result.output << result.error_output;
+  }
+
   // Writes a backup whose batches are genuine, and whose checkpoint has another key for client 1.
   void write_backup_with_false_state() {
     const config::ClusterConfig& config = get_cluster().get_config();
@@ -60,7 +84,7 @@ TEST_F(StoredHistoryTest, BackupAndVerifySucceedWhileRetentionRemovesHistory) {
     EXPECT_THAT(run_cli({"backup", "--output", get_path("backup")}).output,
                 testing::Not(HasSubstr("from slot 1 ")));
     std::filesystem::remove_all(get_path("backup"));
-    run_cli({"verify"});
+    verify_healthy_nodes();
   }
 }
 

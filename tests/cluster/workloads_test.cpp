@@ -106,9 +106,11 @@ class BenchCommandTest : public ClusterTest {
 
 TEST_F(BenchCommandTest, CrashOnlyClusterTakesOneRoundTripAndFourMessageDelays) {
   // With the default timeouts, a busy machine could spend most of the run on the backup path.
+  // Its leader would also send the clients to other ingresses.
   const Report report =
       run_bench({"--durability", "memory", "--max-byzantine-replicas", "0", "--tuning",
-                 "leader_timeout_us=2000000", "abort_timeout_us=2000000"});
+                 "leader_timeout_us=2000000", "abort_timeout_us=2000000",
+                 "leader_ingress_commit_time_us=1000000"});
   EXPECT_EQ(report["acknowledged"], 1000);
   EXPECT_EQ(report["memory_round_trips_per_commit"]["p50"], 1);
   EXPECT_EQ(report["message_delays_per_ack"]["p50"], 4);
