@@ -13,8 +13,9 @@ CacheCapacity compute_cache_capacity(const config::Tuning& tuning) {
           .payload_bytes = std::max(log_bytes, 8 * kMaxEntryPayloadBytes)};
 }
 
-EntryCache::EntryCache(CacheCapacity capacity)
+EntryCache::EntryCache(CacheCapacity capacity, RecordPredicate should_retain_payload)
     : capacity_(capacity),
+      should_retain_payload_(std::move(should_retain_payload)),
       payloads_(std::make_unique_for_overwrite<uint8_t[]>(capacity.payload_bytes)) {
   FENCELINE_CHECK(std::has_single_bit(capacity.record_count));
   records_.reserve(capacity.record_count);
@@ -23,6 +24,8 @@ EntryCache::EntryCache(CacheCapacity capacity)
 
 void EntryCache::reset(uint64_t entry_count) {
   base_number_ = first_number_ = first_payload_number_ = end_number_ = entry_count + 1;
+  retained_payloads_.clear();
+  retained_bytes_ = 0;
 }
 
 void EntryCache::append_record(const EntryRecord& record) {
@@ -38,8 +41,9 @@ void EntryCache::append_record(const EntryRecord& record) {
   while (first_payload_number_ < end_number_ &&
          payload_position_ + size - payload_positions_[get_index(first_payload_number_)] >
              capacity_.payload_bytes) {
-    records_[get_index(first_payload_number_++)].payload = {};
+    evict_oldest_payload();
   }
+  trim_retained_payloads();
 
   const size_t index = get_index(end_number_++);
   if (index == records_.size()) {
@@ -53,6 +57,29 @@ void EntryCache::append_record(const EntryRecord& record) {
   payload_positions_[index] = payload_position_;
   payload_position_ += size;
   payload_offset_ += size;
+}
+
+void EntryCache::evict_oldest_payload() {
+  const uint64_t number = first_payload_number_++;
+  EntryRecord& record = records_[get_index(number)];
+  if (should_retain_payload_ && should_retain_payload_(record)) {
+    retained_payloads_.push_back({number, copy_bytes(record.payload)});
+    retained_bytes_ += record.payload.size();
+    record.payload = retained_payloads_.back().bytes;
+  } else {
+    record.payload = {};
+  }
+}
+
+void EntryCache::trim_retained_payloads() {
+  for (; !retained_payloads_.empty(); retained_payloads_.pop_front()) {
+    const RetainedPayload& oldest = retained_payloads_.front();
+    if (oldest.number >= first_number_ && retained_bytes_ <= 2 * capacity_.payload_bytes) {
+      return;
+    }
+    records_[get_index(oldest.number)].payload = {};
+    retained_bytes_ -= oldest.bytes.size();
+  }
 }
 
 const EntryRecord* EntryCache::find_by_number(uint64_t number) const {

@@ -1,10 +1,13 @@
 // The most recent records of a consecutive run of applied entries, with copies of their payloads.
 //
 // Limits: a number of records and of payload bytes. Appending evicts the oldest of each. A record
-// outlives its payload, which only its own client's reads need.
+// outlives its payload, which only its own client's reads need. An evicted payload that the owner
+// selects moves to a second FIFO queue, of twice the size.
 // Thread: the core thread.
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <memory>
 
 #include "config/cluster_config.h"
@@ -24,7 +27,9 @@ struct CacheCapacity {
 
 class EntryCache {
  public:
-  explicit EntryCache(CacheCapacity capacity);
+  using RecordPredicate = std::function<bool(const EntryRecord&)>;
+
+  explicit EntryCache(CacheCapacity capacity, RecordPredicate should_retain_payload = {});
 
   // Empties the cache. The next record has the number `entry_count` + 1.
   void reset(uint64_t entry_count);
@@ -33,15 +38,25 @@ class EntryCache {
   // These return nullptr on a miss. The pointer is valid until the next append_record.
   [[nodiscard]] const EntryRecord* find_by_number(uint64_t number) const;
   [[nodiscard]] const EntryRecord* find_by_slot(uint64_t slot) const;
-  // The payloads of the records below this number are evicted, and appear empty.
-  [[nodiscard]] uint64_t get_first_payload_number() const { return first_payload_number_; }
+  // `number` is that of a cached record. An evicted payload appears empty.
+  [[nodiscard]] bool has_payload(uint64_t number) const {
+    return number >= first_payload_number_ || !records_[get_index(number)].payload.empty();
+  }
 
  private:
+  struct RetainedPayload {
+    uint64_t number = 0;
+    Bytes bytes;
+  };
+
+  void evict_oldest_payload();
+  void trim_retained_payloads();
   [[nodiscard]] size_t get_index(uint64_t number) const {
     return (number - base_number_) & (capacity_.record_count - 1);
   }
 
   CacheCapacity capacity_;
+  RecordPredicate should_retain_payload_;
   std::vector<EntryRecord> records_;
   // For each record, the value of payload_position_ at the start of its payload.
   std::vector<uint64_t> payload_positions_;
@@ -54,6 +69,9 @@ class EntryCache {
   uint64_t first_number_ = 1;
   uint64_t first_payload_number_ = 1;
   uint64_t end_number_ = 1;
+  // Ascending, and below first_payload_number_.
+  std::deque<RetainedPayload> retained_payloads_;
+  size_t retained_bytes_ = 0;
 };
 
 }  // namespace fenceline::sequencer

@@ -6,7 +6,7 @@ const EntryRecord* EntryLocation::find_record(const EntryCache& cache,
                                               std::optional<ClientId> payload_client) const {
   const EntryRecord* record = number != 0 ? cache.find_by_number(number) : cache.find_by_slot(slot);
   const bool lacks_payload = record != nullptr && record->client == payload_client &&
-                             record->entry.position.number < cache.get_first_payload_number();
+                             !cache.has_payload(record->entry.position.number);
   return lacks_payload ? nullptr : record;
 }
 

@@ -11,7 +11,8 @@ RC_GTEST_PROP(EntryCacheTest, CacheReturnsIntactRecordsAfterAnyEviction, ()) {
     return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<size_t>(2, max_size + 1));
   };
   const size_t max_size = generate_size(kMaxEntryPayloadBytes);
-  EntryCache cache({32, 8 * kMaxEntryPayloadBytes});
+  EntryCache cache({32, 8 * kMaxEntryPayloadBytes},
+                   [](const EntryRecord& record) { return record.entry.position.number % 8 != 0; });
   std::vector<Bytes> payloads;
   std::vector<EntryRecord> records;
   for (uint64_t number = 1; number <= 60; ++number) {
@@ -20,17 +21,20 @@ RC_GTEST_PROP(EntryCacheTest, CacheReturnsIntactRecordsAfterAnyEviction, ()) {
                        .payload = payloads.emplace_back(generate_size(max_size), number)});
     cache.append_record(records.back());
   }
-  RC_ASSERT(cache.get_first_payload_number() + 6 <= records.size());
+  size_t cached_bytes = 0;
   for (EntryRecord record : records) {
     const uint64_t number = record.entry.position.number;
-    if (number < cache.get_first_payload_number()) {
+    const EntryRecord* cached = cache.find_by_number(number);
+    if (cached == nullptr || !cache.has_payload(number)) {
+      RC_ASSERT(number + (number % 8 == 0 ? 7 : 23) <= records.size());
       record.payload = {};
     }
-    const EntryRecord* cached = cache.find_by_number(number);
+    cached_bytes += record.payload.size();
     RC_ASSERT((cached != nullptr) == (number + 32 > records.size()));
     RC_ASSERT((cached == cache.find_by_slot(record.get_first_slot())));
     RC_ASSERT((cached == nullptr || wire::encode(*cached) == wire::encode(record)));
   }
+  RC_ASSERT(cached_bytes <= 24 * kMaxEntryPayloadBytes);
 }
 
 }  // namespace

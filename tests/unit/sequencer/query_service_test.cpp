@@ -236,9 +236,20 @@ TEST_F(QueryServiceTest, OneReplayServesABoundedNumberOfReads) {
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
+TEST_F(QueryServiceTest, BacklogOfOtherClientsDoesNotEvictTheEndOfASession) {
+  apply_entries({make_run(alice, 20)});
+  for (int index = 0; index < 20; ++index) {
+    apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
+  }
+  EXPECT_EQ(run_query(SlotQuery{20}), encode_record(21, true));
+  EXPECT_EQ(counters.history_replays, 0U);
+  EXPECT_EQ(run_query(SlotQuery{1}), encode_record(2, true));
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
 TEST_F(QueryServiceTest, EvictedPayloadNeedsAReplayOnlyForAReadByItsOwnClient) {
   apply_entries({alice.make_orders()});
-  for (int index = 0; index < 16; ++index) {
+  for (int index = 0; index < 32; ++index) {
     apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
   }
   EXPECT_EQ(run_query(AttestationQuery{1, 1, 1}), encode_attestations({2}));
@@ -258,6 +269,8 @@ TEST_F(QueryServiceTest, OneReplayAlsoCoversThePayloadsThatAreEvictedNext) {
   apply_large_entries(2);
   apply_entries({alice.make_orders()});
   const uint64_t second_slot = state.get_last_slot();
+  // Neither entry is then at the end of the session.
+  apply_entries({make_run(alice, 16)});
   // The cache holds eight such payloads, so this evicts only the first of Alice's.
   apply_large_entries(6);
   enqueue_query(SlotQuery{1});
