@@ -25,7 +25,9 @@ class SimulatedLink final : public history::NodeLink {
   }
 
   Result<Bytes> receive_frame() override {
-    if (!simulation_.run_until([this] { return read_count_ < peer_.get_frames().size(); }, 2s)) {
+    const auto has_frame = [this] { return read_count_ < peer_.get_frames().size(); };
+    has_timed_out_ = has_timed_out_ || !simulation_.run_until(has_frame, 2s);
+    if (has_timed_out_) {
       return make_error(ErrorCode::kTimeout, "no reply within 2 s");
     }
     return peer_.get_frames()[read_count_++].second;
@@ -37,6 +39,8 @@ class SimulatedLink final : public history::NodeLink {
   MemoryNodeId node_;
   const std::function<void()>& frame_hook_;
   size_t read_count_ = 0;
+  // Permanent, as in the link of history::open_remote_link.
+  bool has_timed_out_ = false;
 };
 
 SimulatedDisk make_disk() {
