@@ -81,7 +81,7 @@ void QueryChannel::on_reply(ReplicaId sender, const sequencer::QueryReply& reply
   // A statement can arrive after the SlotQuery has replaced its query. One that another replica
   // relays could overstate the last slot, and the ingress would take the blame.
   if (std::holds_alternative<sequencer::StatusQuery>(query) != (status != nullptr) ||
-      (status != nullptr && !selector_.is_ingress(sender))) {
+      (status != nullptr && request.needs_assigned_slot && !selector_.is_ingress(sender))) {
     return;
   }
   const sequencer::ReplicaMask valid_replicas = selector_.verify_macs(
@@ -91,7 +91,9 @@ void QueryChannel::on_reply(ReplicaId sender, const sequencer::QueryReply& reply
       reply.replicas, reply.macs);
   if (status != nullptr) {
     for (uint32_t index = 0; index < kMaxNodeCount; ++index) {
-      if ((valid_replicas & sequencer::to_mask({index})) != 0) {
+      // A former ingress must not replace a statement by an older one.
+      if ((valid_replicas & sequencer::to_mask({index})) != 0 &&
+          (selector_.is_ingress(sender) || !request.statements.contains({index}))) {
         request.statements[{index}] = *status;
       }
     }
@@ -160,7 +162,9 @@ void QueryChannel::finish_request(Requests::iterator position,
 void QueryChannel::restart_queries() {
   for (auto& [request_id, request] : active_requests_) {
     request.is_sent = false;
-    request.statements.clear();
+    if (request.needs_assigned_slot) {
+      request.statements.clear();
+    }
     request.unconfirmed_status.reset();
   }
 }

@@ -83,6 +83,10 @@ void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
     for (size_t record_count = 0; next; ++record_count) {
       lookup.location = *next;
       const EntryRecord* record = find_record(lookup);
+      if (record != nullptr ? is_removed(*record) : next->slot < history_.get_last_removed_slot()) {
+        lookup.on_failure(/*is_out_of_retention=*/true);
+        break;
+      }
       if (record == nullptr) {
         replay_queues_[next->slot / slots_per_range_ % replay_queues_.size()].add_lookup(
             std::move(lookup));
@@ -90,10 +94,6 @@ void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
       }
       if (record_count == kRecordsPerLookupStep) {
         queue.push_back(std::move(lookup));
-        break;
-      }
-      if (is_removed(*record)) {
-        lookup.on_failure(/*is_out_of_retention=*/true);
         break;
       }
       next = lookup.on_record(*record);

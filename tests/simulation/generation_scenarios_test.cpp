@@ -246,6 +246,38 @@ TEST_F(GenerationScenario, CopiesOfOneBackupDoNotProveItsUndecidedTailShared) {
 }
 
 // The parameter is the number of frames that `accept-loss` sends before the stall.
+// The pending order keeps the timeout from growing, so each status arrives after the next move.
+TEST_F(GenerationScenario, ClientLearnsOfTheGenerationFromIngressesThatItHasLeft) {
+  ClientProcess& client = simulation_.get_client(0);
+  restore_nodes(5);
+  simulation_.get_network().set_extra_delay(simulation_.get_replicas(), {&client}, 600ms);
+  client.submit_orders(1);
+  ASSERT_TRUE(operator_.accept_loss().has_value());
+  // The replicas first have to notice the power cut of the memory nodes.
+  simulation_.run_for(simulation_.get_network().get_options().dead_link_timeout);
+  ASSERT_TRUE(simulation_.wait_until([&] { return client.get_close_error().has_value(); }));
+  EXPECT_EQ(client.get_close_error().value().code, ErrorCode::kHistoryChanged);
+  simulation_.get_network().heal();
+  resume_consumers();
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+TEST_F(GenerationScenario, ReadsOfLostHistoryStartNoReplay) {
+  lose_early_batches(64 * kKiB);
+  const uint64_t first_slot = operator_.accept_loss().value().value().incomplete_history_slot;
+  ASSERT_GT(first_slot, 21U);
+  const uint64_t first_retained_slot = operator_.resume_consumers();
+  simulation_.get_subscriber(2).get_core().resume_delivery();
+  trade_for(500ms, {.read_percent = 0});
+  const uint64_t replay_count = sum_metric(simulation_.get_replicas(), "history_replays_total");
+  for (uint64_t slot = 1; slot <= 20; ++slot) {
+    simulation_.get_client(0).read_slot(slot);
+  }
+  ASSERT_TRUE(simulation_.wait_until_ready());
+  EXPECT_EQ(sum_metric(simulation_.get_replicas(), "history_replays_total"), replay_count);
+  EXPECT_THAT(check_promises(simulation_, {.first_retained_slot = first_retained_slot}), IsEmpty());
+}
+
 class StallScenario : public GenerationScenario, public testing::WithParamInterface<int> {};
 
 TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
