@@ -111,38 +111,40 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
     ++context_.counters.rejected_frames;
     return;
   }
-  std::visit(Overloaded{[&](const sequencer::Acknowledgment& body) {
-                          selector_.get_timer().record_reply(sender);
-                          if (session_) {
-                            session_->on_acknowledgment(sender, body);
-                          }
-                        },
-                        [&](const sequencer::QueryReply& body) {
-                          if (body.request_id == kProbeRequestId) {
-                            selector_.on_probe_reply(sender, body);
-                          } else {
-                            handle_query_reply(sender, body);
-                          }
-                        },
-                        [&](const sequencer::SessionEndHint& body) {
-                          if (session_) {
-                            session_->on_end_hint(sender, body);
-                          }
-                        },
-                        [&](const sequencer::IngressStatus& body) {
-                          selector_.on_status(sender, body);
-                          queries_.on_generation_hint(sender, body.generation);
-                        },
-                        [&](const sequencer::DepositionHint& body) {
-                          selector_.on_deposition(sender, body.leader);
-                        },
-                        [&](const config::ReplicaMoves& body) {
-                          links_.redial_replicas(replicas_.apply_moves(body));
-                        },
-                        [&](const sequencer::NodeReplacements& body) {
-                          links_.redial_replicas(replicas_.apply_replacements(body));
-                        }},
-             *message);
+  std::visit(
+      Overloaded{[&](const sequencer::Acknowledgment& body) {
+                   selector_.get_timer().record_reply(sender);
+                   if (session_) {
+                     session_->on_acknowledgment(sender, body);
+                   }
+                 },
+                 [&](const sequencer::QueryReply& body) {
+                   if (body.request_id == kProbeRequestId) {
+                     selector_.on_probe_reply(sender, body);
+                   } else {
+                     handle_query_reply(sender, body);
+                   }
+                 },
+                 [&](const sequencer::SessionEndHint& body) {
+                   if (session_) {
+                     session_->on_end_hint(sender, body);
+                   }
+                 },
+                 [&](const sequencer::IngressStatus& body) {
+                   selector_.on_status(sender, body);
+                   queries_.on_generation_hint(sender, body.generation);
+                 },
+                 [&](const sequencer::DelayReply& body) { selector_.on_delay_reply(sender, body); },
+                 [&](const sequencer::DepositionHint& body) {
+                   selector_.on_deposition(sender, body.leader);
+                 },
+                 [&](const config::ReplicaMoves& body) {
+                   links_.redial_replicas(replicas_.apply_moves(body));
+                 },
+                 [&](const sequencer::NodeReplacements& body) {
+                   links_.redial_replicas(replicas_.apply_replacements(body));
+                 }},
+      *message);
 }
 
 void ClientCore::handle_query_reply(ReplicaId sender, const sequencer::QueryReply& reply) {

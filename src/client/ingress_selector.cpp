@@ -16,6 +16,9 @@ constexpr Duration kLatencyMargin = std::chrono::milliseconds(8);
 // A move discards the entries that the ingress has queued. A client with no other link would
 // therefore never reach the head of a long queue, if it moved there again after each timeout.
 constexpr uint8_t kTimeoutsPerRepeatedMove = 5;
+// Bounds the moves before a raised timeout, until one expires. Replies to a survey can be false,
+// and omit delays on the client's side, so unlimited moves could each supersede the last.
+constexpr uint32_t kEarlyMovesPerLiar = 2;
 
 }  // namespace
 
@@ -46,7 +49,6 @@ void IngressSelector::on_status(ReplicaId sender, const sequencer::IngressStatus
   storage_full_reporters_ &= ~to_mask(sender);
   storage_full_reporters_ |= status.is_storage_full ? to_mask(sender) : 0;
   hints_[sender.value] = status.preferred_ingress;
-  timer_.record_term(sender, status.term);
   if (select_hinted_replica(context_.host.get_time())) {
     schedule_review();
   }
@@ -104,8 +106,10 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
       schedule_review();
     }
   }
-  if (ingress_ && now >= timer_.get_deadline()) {
-    handle_timeout(*ingress_, oldest_request_time, now);
+  if (ingress_ && now >= timer_.get_check_time()) {
+    check_ingress(*ingress_, oldest_request_time, now);
+  } else if (ingress_ && now >= get_survey_time()) {
+    survey_.send_requests(context_.host, links_);
   }
   if (ingress_ &&
       (ingress_->is_rejected || links_.find_link(ingress_->replica) != ingress_->link)) {
@@ -115,13 +119,61 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
     review_placement(ingress_->replica, now);
   }
   const TimePoint link_time = links_.poll();
-  return ingress_ ? std::min({link_time, timer_.get_deadline(), review_time_}) : link_time;
+  return ingress_ ? std::min({link_time, timer_.get_check_time(), get_survey_time(), review_time_})
+                  : link_time;
+}
+
+// The first timeout needs no survey, so a short stall causes no traffic.
+TimePoint IngressSelector::get_survey_time() const {
+  if ((!is_recovering_ && !timer_.is_raised()) || timer_.get_check_time() == kNoDeadline) {
+    return kNoDeadline;
+  }
+  const TimePoint time = get_survey_start_time();
+  return survey_.get_start_time() < time ? time : kNoDeadline;
+}
+
+TimePoint IngressSelector::get_survey_start_time() const {
+  return timer_.get_check_time() - context_.config.tuning.ingress_timeout / 4;
+}
+
+ReplicaMask IngressSelector::select_slow_replicas(Duration timeout) const {
+  const bool is_current = survey_.get_start_time() >= get_survey_start_time();
+  return is_current ? survey_.select_replicas(timeout / kMaxLatencyRatio) : 0;
+}
+
+void IngressSelector::check_ingress(Ingress& ingress, TimePoint oldest_request_time,
+                                    TimePoint now) {
+  const ReplicaMask repliers = select_slow_replicas({});
+  const ReplicaMask slow_replicas = select_slow_replicas(timer_.get_stall_duration(now));
+  ingress.has_answered_survey |= (repliers & to_mask(ingress.replica)) != 0;
+  const bool is_delay_explained = ingress.has_answered_survey && replicas_.is_quorum(slow_replicas);
+  // A correct replica is fast, or the ingress is silent while others reply.
+  const bool is_ingress_suspect =
+      ingress.has_answered_survey ? replicas_.is_quorum(repliers & ~slow_replicas) : repliers != 0;
+  if (now >= (is_delay_explained ? timer_.get_request_deadline() : timer_.get_deadline())) {
+    early_move_count_ = 0;
+    handle_timeout(ingress, oldest_request_time, now);
+  } else if (!is_delay_explained && is_ingress_suspect &&
+             early_move_count_ < kEarlyMovesPerLiar * context_.config.max_byzantine_replicas) {
+    // A timeout whose cause has passed must not protect a lying ingress.
+    ++early_move_count_;
+    ++context_.counters.slow_ingresses;
+    leave_failed_ingress(ingress.replica, now);
+  } else {
+    restart_timers(now, /*keeps_deadline=*/true);
+    // The next survey needs more replies for either quorum.
+    if (!is_delay_explained && repliers != 0) {
+      links_.request_link();
+    }
+  }
+  timer_.record_check(now);
 }
 
 void IngressSelector::handle_timeout(Ingress& ingress, TimePoint oldest_request_time,
                                      TimePoint now) {
   ++context_.counters.ingress_timeouts;
-  const bool has_grown = timer_.record_timeout(ingress.replica);
+  const bool has_grown =
+      timer_.record_timeout(ingress.replica, select_slow_replicas(timer_.get_timeout()));
   timer_.update_requests(oldest_request_time, now);
   if (has_grown) {
     // A longer timeout already allows for a long queue, and five of them would take minutes.

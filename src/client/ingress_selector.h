@@ -8,6 +8,7 @@
 #pragma once
 
 #include "client/avoidance_list.h"
+#include "client/delay_survey.h"
 #include "client/ingress_timer.h"
 #include "client/latency_sampler.h"
 #include "client/replica_links.h"
@@ -25,6 +26,7 @@ struct Ingress {
   bool is_rejected = false;
   // Whether the timeout has grown during this stay.
   bool is_extended = false;
+  bool has_answered_survey = false;
   // Since the oldest request last completed.
   uint8_t timeout_count = 0;
 };
@@ -40,6 +42,9 @@ class IngressSelector {
   void on_status(ReplicaId sender, const sequencer::IngressStatus& status);
   void on_deposition(ReplicaId sender, ReplicaId leader);
   void on_probe_reply(ReplicaId sender, const sequencer::QueryReply& reply);
+  void on_delay_reply(ReplicaId sender, const sequencer::DelayReply& reply) {
+    survey_.record_reply(sender, reply, context_.host.get_time());
+  }
   // `oldest_request_time` is when the client accepted its oldest pending request, or kNoDeadline.
   TimePoint poll(TimePoint oldest_request_time);
 
@@ -83,6 +88,12 @@ class IngressSelector {
     Duration latency_margin{};
   };
 
+  // When the requests for the next check are due, or kNoDeadline.
+  [[nodiscard]] TimePoint get_survey_time() const;
+  [[nodiscard]] TimePoint get_survey_start_time() const;
+  // The replicas whose reply for this check shows that they need at least `timeout`.
+  [[nodiscard]] sequencer::ReplicaMask select_slow_replicas(Duration timeout) const;
+  void check_ingress(Ingress& ingress, TimePoint oldest_request_time, TimePoint now);
   void handle_timeout(Ingress& ingress, TimePoint oldest_request_time, TimePoint now);
   void leave_failed_ingress(ReplicaId replica, TimePoint now);
   void enter_ingress(ReplicaId replica, bool is_hinted = false);
@@ -111,6 +122,8 @@ class IngressSelector {
   // An ingress that attracted idle clients must be able to shed them, although its overload makes
   // them appear distant.
   bool was_hinted_while_idle_ = false;
+  // The moves that surveys have caused since the last timeout.
+  uint8_t early_move_count_ = 0;
   sequencer::ReplicaMask storage_full_reporters_ = 0;
   // The ingresses that have failed since the last review.
   sequencer::ReplicaMask failed_replicas_ = 0;
@@ -119,6 +132,7 @@ class IngressSelector {
   // The lowest latency of any request so far.
   Duration min_latency_ = Duration::max();
   IngressTimer timer_;
+  DelaySurvey survey_;
   LatencySampler sampler_;
   // Of the last window at this ingress, or 0.
   Duration median_latency_{};

@@ -1,13 +1,6 @@
 #include "client/ingress_timer.h"
 
 namespace fenceline::client {
-namespace {
-
-// After a move, an order takes eight messages between replicas: the move, the attestations and the
-// order. The fastest request takes one. With a shorter timeout, each move would cause the next.
-constexpr int kMaxLatencyRatio = 8;
-
-}  // namespace
 
 std::optional<Duration> IngressTimer::update_requests(TimePoint oldest_request_time,
                                                       TimePoint now) {
@@ -16,38 +9,30 @@ std::optional<Duration> IngressTimer::update_requests(TimePoint oldest_request_t
     return std::nullopt;
   }
   const Duration latency = now - std::exchange(request_time_, oldest_request_time);
-  if (latency < get_timeout()) {
-    timeout_ = std::clamp(kMaxLatencyRatio * latency, min_timeout_, get_timeout());
-    replying_replicas_ = late_replicas_ = growth_quorum_ = 0;
+  completion_time_ = now;
+  if (latency < timeout_) {
+    set_timeout(std::clamp(kMaxLatencyRatio * latency, min_timeout_, timeout_));
   }
   return latency;
 }
 
-void IngressTimer::record_term(ReplicaId sender, uint64_t term) {
-  if (const auto low_bits = static_cast<uint16_t>(term);
-      std::exchange(terms_[sender.value], low_bits) == low_bits) {
-    return;
-  }
-  late_replicas_ &= ~sequencer::to_mask(sender);
-  growth_quorum_ &= ~sequencer::to_mask(sender);
-  if (!replicas_.is_quorum(growth_quorum_)) {
-    // The others still count, so liars that withdraw cannot prevent the growth.
-    late_replicas_ |= growth_quorum_;
-    replying_replicas_ |= std::exchange(growth_quorum_, 0);
-  }
-}
-
-bool IngressTimer::record_timeout(ReplicaId ingress) {
+bool IngressTimer::record_timeout(ReplicaId ingress, sequencer::ReplicaMask slow_replicas) {
   request_time_ = kNoDeadline;
   late_replicas_ |= sequencer::to_mask(ingress);
-  if (const sequencer::ReplicaMask evidence = late_replicas_ & replying_replicas_;
-      replicas_.is_quorum(evidence)) {
-    timeout_ = get_timeout();
-    growth_quorum_ = evidence;
-    replying_replicas_ = late_replicas_ = 0;
-    return true;
+  // All replicas report long delays in an outage too.
+  if (!replicas_.is_quorum((late_replicas_ & replying_replicas_) |
+                           (has_progress_ ? slow_replicas : 0))) {
+    return false;
   }
-  return false;
+  // It grows by the time that a quorum takes to time out.
+  set_timeout((replicas_.get_quorum_size() + 1) * timeout_);
+  return true;
+}
+
+void IngressTimer::set_timeout(Duration timeout) {
+  timeout_ = timeout;
+  replying_replicas_ = late_replicas_ = 0;
+  has_progress_ = false;
 }
 
 }  // namespace fenceline::client

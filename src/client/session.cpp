@@ -283,7 +283,7 @@ bool Session::verify_acknowledgment(ReplicaId sender,
   if (!replicas_.is_quorum(valid_replicas)) {
     return false;
   }
-  selector_.get_timer().record_completion();
+  selector_.get_timer().record_commit();
   if (selector_.is_ingress(sender)) {
     // An order that waits for the interval must still meet the timeout.
     submission_interval_ =

@@ -11,6 +11,8 @@ constexpr int kBundlesPerTurnaround = 16;
 constexpr size_t kHintedClientsPerPeriod = 128;
 // A move to the leader only saves a message delay, so these hints get a sixteenth of that rate.
 constexpr size_t kLeaderHintCost = 16;
+// A DelayReply includes the last bundle for this long, so an idle ingress reports no past outage.
+constexpr Duration kTurnaroundLifetime = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -165,6 +167,19 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
 bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
                              const IngressStatusRequest& /*request*/) {
   send_status(link, client_link);
+  return true;
+}
+
+bool Ingress::handle_message(wire::LinkId link, ClientLink& /*client_link*/,
+                             const DelayRequest& request) {
+  const TimePoint now = context_.host.get_time();
+  const BundleTiming& timing = bundles_.get_timing(context_.self);
+  const bool is_recent = now < timing.decision_time + kTurnaroundLifetime;
+  const Duration delay = std::max(now - timing.oldest_start_time.value_or(now),
+                                  is_recent ? timing.turnaround : Duration::zero()) +
+                         load_.get_submission_interval(scheduler_.get_round_duration());
+  const auto delay_ms = static_cast<uint32_t>(delay / std::chrono::milliseconds(1));
+  context_.host.send(link, DelayReply{request.survey_number, delay_ms});
   return true;
 }
 

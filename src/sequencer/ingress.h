@@ -49,6 +49,7 @@ class Ingress {
   bool handle_message(wire::LinkId link, ClientLink& client_link, const QueryRequest& request);
   bool handle_message(wire::LinkId link, ClientLink& client_link,
                       const IngressStatusRequest& request);
+  bool handle_message(wire::LinkId link, ClientLink& client_link, const DelayRequest& request);
   // These three take the submission's entries from `decoded_entries_`.
   void handle_move(wire::LinkId link, ClientLink& client_link, const Submission& submission);
   void handle_entries(wire::LinkId link, ClientId client, const Submission& submission);
@@ -57,7 +58,7 @@ class Ingress {
 
   [[nodiscard]] IngressStatus make_status(ClientId client) const {
     return {load_.choose_ingress(client, context_.config.get_leader(term_)), is_storage_full_,
-            context_.state.get_generation(), term_};
+            context_.state.get_generation()};
   }
   void report_deposition(ReplicaId previous_leader);
   void send_status(wire::LinkId link, ClientLink& client_link);

@@ -57,7 +57,14 @@ struct IngressStatusRequest {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 2;
 };
 
-using ClientMessage = std::variant<Submission, QueryRequest, IngressStatusRequest>;
+// Answered at once by DelayReply.
+struct DelayRequest {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 3;
+  uint32_t survey_number = 0;
+  FENCELINE_FIELDS(survey_number)
+};
+
+using ClientMessage = std::variant<Submission, QueryRequest, IngressStatusRequest, DelayRequest>;
 
 // ---- Ingress to client ----
 
@@ -101,9 +108,7 @@ struct IngressStatus {
   bool is_storage_full = false;
   // The history generation. A client confirms a change with a StatusQuery.
   uint64_t generation = 0;
-  // After a change, the sender's late replies no longer raise the client's timeout.
-  uint64_t term = 0;
-  FENCELINE_FIELDS(preferred_ingress, is_storage_full, generation, term)
+  FENCELINE_FIELDS(preferred_ingress, is_storage_full, generation)
 };
 
 // A hint that `session` has ended, or that another process has taken its number. The client
@@ -130,8 +135,18 @@ struct DepositionHint {
   FENCELINE_FIELDS(leader)
 };
 
-using ReplicaMessage = std::variant<Acknowledgment, DepositionHint, QueryReply, IngressStatus,
-                                    SessionEndHint, NodeReplacements, config::ReplicaMoves>;
+// A hint.
+struct DelayReply {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 23;
+  uint32_t survey_number = 0;
+  // How long an entry currently takes from the sender's queue to its decision.
+  uint32_t delay_ms = 0;
+  FENCELINE_FIELDS(survey_number, delay_ms)
+};
+
+using ReplicaMessage =
+    std::variant<Acknowledgment, DelayReply, DepositionHint, QueryReply, IngressStatus,
+                 SessionEndHint, NodeReplacements, config::ReplicaMoves>;
 
 // ---- Operator and replica, on the node port ----
 

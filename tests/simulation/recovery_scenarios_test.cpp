@@ -115,6 +115,63 @@ TEST_F(RaisedTimeoutScenario, IngressThatIgnoresAMoveGetsHalfOfTheTimeout) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// The liars serve moves and claim short delays, so each would get the whole raised timeout.
+TEST_F(RaisedTimeoutScenario, LiarsGetTheConfiguredTimeoutOnceTheNetworkIsFast) {
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.heal();
+  simulation.run_for(600ms);
+  std::set<uint32_t> liars;
+  for (uint32_t index = 0; index < 5; ++index) {
+    // The first two replicas that receive the order are the liars.
+    const auto discard_orders = [&liars, index](Bytes& frame) {
+      const auto submission = faulty::decode_frame<sequencer::Submission>(frame);
+      if (submission && submission->first_sequence != 0 &&
+          (liars.size() < 2 || liars.contains(index))) {
+        liars.insert(index);
+        frame.clear();
+      }
+    };
+    set_ingress_script(simulation.get_replica(index), {.rewrite_request = discard_orders});
+  }
+  client.submit_orders(1);
+  EXPECT_TRUE(simulation.wait_until_ready(2100ms));
+  EXPECT_EQ(liars.size(), 2U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+// A commit takes 700 ms, so every move misses the configured timeout.
+class SlowLogScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    wait_for_placement(simulation);
+    simulation.get_network().set_extra_delay(simulation.get_memory_nodes(),
+                                             simulation.get_replicas(), 700ms);
+    run_load(15s);
+  }
+
+  // Keeps every ingress busy, from clients other than `client`.
+  void run_load(Duration duration) {
+    for (; duration > Duration::zero(); duration -= 100ms) {
+      for (size_t index = 1; index < simulation.get_clients().size(); ++index) {
+        simulation.get_client(index).submit_orders(1);
+      }
+      simulation.run_for(100ms);
+    }
+  }
+
+  Simulation simulation{make_spread_options(/*client_count=*/21)};
+  ClientProcess& client = simulation.get_client(0);
+};
+
+TEST_F(SlowLogScenario, ReportedDelaysRaiseTheTimeoutBeforeAQuorumHasAcknowledged) {
+  client.reconnect();
+  client.submit_orders(1);
+  run_load(3s);
+  EXPECT_FALSE(client.is_waiting());
+  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 3U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 TEST(RecoveryScenario, HalfOpenLinkToARebootedReplicaDelaysNoRead) {
   Simulation simulation(make_spread_options());
   std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);

@@ -1,6 +1,6 @@
 // "false_hints". Abuses what clients cannot verify: it keeps recommending itself or another
-// replica, announces full disks and the end of their sessions, and asks for the longest submission
-// interval.
+// replica, announces full disks and the end of their sessions, misstates its delay, and asks for
+// the longest submission interval.
 #include "faulty/lie.h"
 
 namespace fenceline::faulty {
@@ -26,6 +26,9 @@ class FalseHints final : public Lie {
     } else if (auto status = decode_frame<sequencer::PeerStatus>(frame)) {
       status->capacity = sequencer::ClientCapacity::kAllClients;
       send_lie(link, *status);
+    } else if (auto reply = decode_frame<sequencer::DelayReply>(frame)) {
+      reply->delay_ms = draw_below(2) == 0 ? 0 : UINT32_MAX;
+      send_lie(link, *reply);
     } else {
       send_frame(link, frame);
     }
@@ -39,8 +42,7 @@ class FalseHints final : public Lie {
           static_cast<uint32_t>(draw_below(get_context().config.get_replica_count() + 1))};
       broadcast_lie(Role::kClient,
                     sequencer::IngressStatus{draw_below(2) == 0 ? get_context().self : other,
-                                             /*is_storage_full=*/true, /*generation=*/0,
-                                             /*term=*/draw_below(2)});
+                                             /*is_storage_full=*/true, /*generation=*/0});
     }
     return next_hint_time_;
   }
