@@ -87,9 +87,34 @@ the unchanged code; the fix left none.
 | Attest forwards from the client's last confirmed slot | Not built. That slot can be hours old |
 | Concurrent replays, each for its own ranges of slots | Chosen. That test now also times the reads under load. Their number is the default interval divided by the configured one, so the default keeps one replay and its memory |
 
+## Seven failures at `e6b5a8d`
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 74998 | The simulated operator link waited 2 s for each request to a paused node, whereas the real one fails once. `accept-loss` took 227 s, and the retention rule of 180 s rightly removed history | The simulated link fails once too |
+| 102759 | After a loss, each lookup below the retained history cost a failing replay, and they queued | Such a lookup fails at once |
+| 112256 | The status query that confirms a new generation restarted at each ingress, and the pending order kept the timeout from growing | It keeps the statements that former ingresses relay |
+| 37872, 109257 | An outage or packet loss raised the timeout, with no later term. Each liar then got 2 to 2.5 s | The delay survey, which replaces the withdrawal of cause 2 |
+| 76230, 229316 | On a lossy network, each move superseded the last | Only reduced by the survey |
+
+In a *delay survey*, a waiting client asks its linked replicas how long their bundles take. The variants ran once each on seeds 1 to
+600, with 1% loss and 24 to 54 clients forced on every seed. Differences of this size are mostly noise.
+
+| Variant | Over 2 s | Over 3 s | Over 4 s | Failed | Verdict |
+|---|---|---|---|---|---|
+| No survey | 37 | 8 | 2 | 1 | |
+| Stay while w replicas are slow, and move to one that claims to be fast | 25 | 4 | 0 | 0 | Six scenarios failed. With f = 0, a client stayed at a partitioned ingress for ever |
+| Slow replies raise the timeout, and a claim shortens only a raised one | 32 | 6 | 2 | 0 | Idle ingresses attracted busy clients: 5,528 orders on a slow network, against about 8,000 |
+| Also without the withdrawal | 34 | 7 | 4 | 2 | Liars claim to be fast, and were visited twice |
+| One fast reply moves the client to the next replica of its cycle | 33 | 3 | 2 | 1 | On a lossy network, some replica is always fast for a moment |
+| w fast replies do | 31 | 3 | 1 | 1 | Chosen |
+
+On seeds 601 to 1,200, the first and the last variant gave 39, 7, 2, 1 and 33, 4, 1, 0.
+
 ## What remains
 
-- On the lossy networks above, about one seed in 75,000 misses P5.
+- On the lossy networks above, seeds still miss P5: one of 1,200 with such a network forced, by 1.3 s. It is not analysed.
+- A survey covers only the time of bundles. Where reads are much slower than commits, it causes up to 2f needless moves.
 - A node whose gap a majority has removed stays unhealthy until its own retention passes the gap, if a second node offers the
   same old checkpoint.
 - The leader timeout can reach 1.6 s in an outage, so two liars that lead next and decide nothing cost 3.2 s.
