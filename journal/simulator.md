@@ -88,3 +88,10 @@ the state can change after the seal. The earlier 100,000 seeds missed it, and th
 Reading the code for this found a second case. A reader that starts with the new cluster file takes the
 new key for the initial one until some node reports the replacement. It checked rejected copies again at
 that point, but not accepted ones. It now checks both. Each case has a `KeyReplacementRules` test.
+
+## Mutants that had stopped working
+
+CI checks only that a mutant's edit matches the sources. A full run found that one mutant no longer compiled, one named a test of
+another program, and three survived. Two of those, `fast_quorum_of_three` and `one_echo_too_few`, had scenarios that crashed the followers.
+Since a leader without a witness quorum proposes nothing, it never equivocated. The followers are now paused, and the scenarios check
+that the leader writes. The third was `timeout_grows_in_outage`.

@@ -151,19 +151,26 @@ class SafetyFixture : public testing::Test {
 
   // The first order goes to nodes 0 to 2. Nodes 3 and 4 get a longer log without it.
   void equivocate_and_stop() {
-    rewrite_frames(leader, empty_batches_for_nodes_3_and_4);
+    size_t write_count = 0;
+    rewrite_frames(leader, [&](Principal peer, ByteView frame) {
+      write_count += decode_frame<memory::WriteRequest>(frame) ? 1 : 0;
+      return empty_batches_for_nodes_3_and_4(peer, frame);
+    });
     submit_order(0);
+    EXPECT_GT(write_count, 0U);
     network.cut_one_way({&leader}, simulation.get_memory_nodes({0, 1, 2}));
     submit_order(0);
     stop_writers();
   }
 
   // Leaves only `remaining_replicas` running, too few to return to the fast path.
-  void enter_backup_epoch(const Indexes& remaining_replicas) {
+  void enter_backup_epoch(const Indexes& remaining_replicas,
+                          void (Process::*stop_replica)() = &Process::crash) {
     crash_all(simulation.get_memory_nodes({3, 4}));
     simulation.run_for(50ms);
-    crash_all(
-        subtract_group(simulation.get_replicas(), simulation.get_replicas(remaining_replicas)));
+    std::ranges::for_each(
+        subtract_group(simulation.get_replicas(), simulation.get_replicas(remaining_replicas)),
+        stop_replica);
     start_all(simulation.get_memory_nodes());
     simulation.run_for(50ms);
     EXPECT_FALSE(simulation.get_epoch().is_fast());
@@ -199,7 +206,7 @@ using SafetyScenario = SafetyFixture<2>;
 using CrashOnlySafetyScenario = SafetyFixture<0>;
 
 TEST_F(SafetyScenario, ThreeEqualCopiesDecideNothingInAFastEpoch) {
-  crash_all(simulation.get_replicas({1, 2, 3, 4}));
+  std::ranges::for_each(simulation.get_replicas({1, 2, 3, 4}), &Process::pause);
   equivocate_and_stop();
   EXPECT_FALSE(is_first_order_delivered());
   EXPECT_TRUE(recover_without_nodes_0_and_1());
@@ -207,7 +214,7 @@ TEST_F(SafetyScenario, ThreeEqualCopiesDecideNothingInAFastEpoch) {
 }
 
 TEST_F(SafetyScenario, EchoOfAnAccompliceConfirmsNothing) {
-  enter_backup_epoch({0, 4});
+  enter_backup_epoch({0, 4}, &Process::pause);
   simulation.get_replica(4).set_behavior(faulty::Behavior::kEquivocate);
   equivocate_and_stop();
   EXPECT_FALSE(is_first_order_delivered());
