@@ -133,3 +133,11 @@ On separate machines, followers deposed a correct leader for `censorship` while 
 show that in six runs on an idle machine, three of them with `leader_ingress_commit_time_us = 0`. Neither did two runs in which 2,000 of 6,000
 members reconnected under load, on 32 and on 8 cores. With 50% steal, one run of `gateway_crash` had two such depositions. That suggests a leader
 short of CPU, which `LeaderMonitor` cannot tell from a slow liar; it is not proven for the separate machines.
+
+## Ten minutes with and without that wait
+
+`gateway_replay` first ran, with 8 order threads and [a version whose replays waited for index updates](#replays-during-an-index-update).
+After 10 minutes, 11 of 13 replays reached the target of 200,000 messages/s; the median was 1.9 million, and the lowest 108,000. The other members'
+p99 was 20 ms over those 10 minutes, 2.9 ms in the 200 ms after the logins, and 17 ms in the next 1.8 s.
+
+Without the wait, the lowest of 13 replays was 790,000 messages/s. That run had 28% steal, and a p99 of 12 s from the scheduled send.

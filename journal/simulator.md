@@ -95,3 +95,15 @@ CI checks only that a mutant's edit matches the sources. A full run found that o
 another program, and three survived. Two of those, `fast_quorum_of_three` and `one_echo_too_few`, had scenarios that crashed the followers.
 Since a leader without a witness quorum proposes nothing, it never equivocated. The followers are now paused, and the scenarios check
 that the leader writes. The third was `timeout_grows_in_outage`.
+
+## The sweep at 5b1f123
+
+Of 940,000 seeds from 1 to 1,000,000, 14 failed. None is fixed. About 230,000 seeds at `3e30d85` had shown only four misses of P5.
+
+| Seeds | Report | What the trace shows |
+|---|---|---|
+| 1745, 441255, 471201 | P4: the checker's merged stream lacks some slots | Seeds 1745 and 471201 have two generation changes. Cause unknown |
+| 82117, 567384 | P6: a client resumed after too high a number | In 82117 it resumed in the old generation during `accept-loss`, got the generation error, and then resumed correctly. The checker probably judged the first resumption by the new generation |
+| 656208 | P6: refused orders were delivered | It follows a generation change and a bounded resumption. Cause unknown |
+| 172928 | P1: a subscriber did not catch up | Not analysed |
+| 263129, 386807, 410718, 414604, 474713, 805257, 874993, 996106 | P5 | Not analysed; most are sessions |
