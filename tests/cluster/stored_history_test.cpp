@@ -44,7 +44,8 @@ class StoredHistoryTest : public DiskTest {
     ASSERT_TRUE(harness::wait_until([&] {
       const uint64_t mirroring = measure_mirroring();
       result = require_value(get_cluster().run_cli({"verify"}));
-      return result.exit_code == 0 || measure_mirroring() == mirroring;
+      const bool lacks_history = result.output.find(" copies ") != std::string::npos;
+      return !lacks_history || measure_mirroring() == mirroring;
     }));
     EXPECT_EQ(result.exit_code, 0) << result.output << result.error_output;
   }
