@@ -2,9 +2,6 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
-#include "base/prefetch.h"
-
-#include "base/experiment.h"
 
 namespace fenceline::client {
 namespace {
@@ -48,7 +45,6 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
 
 Result<uint64_t> ClientCore::submit_content(const OrderContent& order,
                                             std::optional<Duration> timeout) {
-  if (X_SWITCH(X_PREFETCH, 0) & 2) prefetch_object(*this);
   if (close_error_) {
     return tl::make_unexpected(*close_error_);
   }
@@ -105,7 +101,6 @@ void ClientCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key
 }
 
 void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
-  if (X_SWITCH(X_PREFETCH, 0) & 2) prefetch_object(*this);
   const std::optional<ReplicaId> replica = links_.record_frame(link);
   if (!replica || close_error_) {
     return;

@@ -3,14 +3,11 @@
 #include "session/client_protocol.h"
 #include "session/session_crypto.h"
 
-#include "base/experiment.h"
-
 namespace fenceline::client {
 
 using sequencer::EntryKind;
 
 void SessionLog::append_orders(const OrderRun& run) {
-  if (X_SWITCH(X_PREFETCH, 0) & 1) key_.prefetch_schedule();
   encrypt_orders(key_, get_end_sequence(), digest_, run, payload_buffer_);
   append_entry(EntryKind::kOrders, run.order_count, payload_buffer_);
 }

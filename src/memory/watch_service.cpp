@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/experiment.h"
-
 namespace fenceline::memory {
 namespace {
 
@@ -111,7 +109,7 @@ void WatchService::collect_metrics(Metrics& metrics) const {
 // hop to go, and then the leader's own. Subscribers follow.
 void WatchService::sort_watches(ReplicaId leader) {
   const auto get_rank = [&](const Watch& watch) {
-    return std::tuple(watch.watcher.role != Role::kReplica, X_SWITCH(X_ORDER, 0) && watch.watcher.index > 2, watch.watcher == to_principal(leader),
+    return std::tuple(watch.watcher.role != Role::kReplica, watch.watcher == to_principal(leader),
                       watch.watcher.index);
   };
   std::stable_sort(watches_.begin(), watches_.end(), [&](const Watch& left, const Watch& right) {

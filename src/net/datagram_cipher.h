@@ -45,9 +45,6 @@ class DatagramCipher {
                  const crypto::Secret& receive_secret)
       : next_header_{route}, send_key_(send_secret), receive_key_(receive_secret) {}
 
-  void prefetch_send_key() const { send_key_.prefetch_schedule(); }
-  void prefetch_receive_key() const { receive_key_.prefetch_schedule(); }
-
   // `datagram` is kDatagramOverheadBytes longer than `payload`.
   void seal_datagram(ByteView payload, MutableByteView datagram);
   // As seal_datagram, for a payload that already follows the space for the header.

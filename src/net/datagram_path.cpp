@@ -4,8 +4,6 @@
 
 #include "net/socket.h"
 
-#include "base/experiment.h"
-
 namespace fenceline::net {
 
 DatagramCipher make_datagram_cipher(const TlsStream& stream, TlsRole role, DatagramRoute route) {
@@ -46,7 +44,6 @@ DialedDatagramPath::Channel::Channel(DialedDatagramPath& path, FileDescriptor co
 bool DialedDatagramPath::poll_usability() {
   const TimePoint now = loop_.get_time();
   if (now < answer_deadline_) {
-    if (X_SWITCH(X_PREFETCH, 0) & 1) channel_->cipher.prefetch_send_key();
     return true;
   }
   if (now >= next_probe_time_) {
@@ -86,7 +83,6 @@ void DialedDatagramPath::send_datagram(ByteView frames) {
 // A busy client gets many datagrams in each round, so this empties the socket.
 void DialedDatagramPath::receive_datagrams() {
   constexpr int kMaxBatchCount = 64;
-  if (X_SWITCH(X_PREFETCH, 0) & 1) channel_->cipher.prefetch_receive_key();
   std::array<uint8_t, kReceiveBatchSize * kMaxDatagramBytes> buffer;
   receive_payloads(channel_->socket.get(), process_, channel_->cipher, buffer, kMaxBatchCount,
                    [this](ByteView frames) {

@@ -9,8 +9,6 @@
 #include "base/check.h"
 #include "net/system_limits.h"
 
-#include "base/experiment.h"
-
 namespace fenceline::net {
 
 using Clock = std::chrono::steady_clock;
@@ -141,13 +139,7 @@ bool EventLoop::run_once(TimePoint deadline) {
     }
     if (should_poll) {
       // The scheduler often queues a woken thread on its waker's core.
-      static thread_local long poll_count = 0;
-      if (++poll_count % X_SWITCH(X_YIELD, 1) == 0) {
-        ::sched_yield();
-      }
-      for (long count = X_SWITCH(X_PAUSE, 0); count > 0 && get_next_deadline() > now; --count) {
-        __builtin_ia32_pause();
-      }
+      ::sched_yield();
     } else {
       sleep_until(std::min(deadline, prepare_to_sleep()));
     }

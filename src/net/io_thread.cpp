@@ -3,8 +3,6 @@
 #include "base/error.h"
 #include "base/heap.h"
 
-#include "base/experiment.h"
-
 namespace fenceline::net {
 
 class IoThread::ProxyLink final : public Link {
@@ -127,7 +125,7 @@ size_t count_needed_threads(const IoThreads& threads) {
   for (const std::unique_ptr<IoThread>& thread : threads) {
     link_count += thread->get_link_count();
   }
-  return std::min(X_SWITCH(X_NODE_FIRST, 0) ? size_t(X_SWITCH(X_NODE_FIRST, 0)) : threads.size(), kMinThreadCount + link_count / kLinksPerFurtherThread);
+  return std::min(threads.size(), kMinThreadCount + link_count / kLinksPerFurtherThread);
 }
 
 Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,

@@ -1,7 +1,5 @@
 #include "net/link_offloader.h"
 
-#include "base/experiment.h"
-
 namespace fenceline::net {
 
 LinkOffloader::LinkOffloader(EventLoop& loop, const IoThreads& threads)
@@ -12,10 +10,6 @@ LinkOffloader::LinkOffloader(EventLoop& loop, const IoThreads& threads)
 IoThread* LinkOffloader::choose_thread(Principal peer) const {
   // Memory nodes count from the first thread and replicas from the last, so the writes of a batch
   // leave in parallel and few threads serve two busy peers.
-  if (const size_t first = X_SWITCH(X_NODE_FIRST, 0)) {
-    const size_t count = threads_.size() - first;
-    return is_offloading_ ? threads_[first + (peer.role == Role::kMemoryNode ? peer.index % count : count - 1 - peer.index % count)].get() : nullptr;
-  }
   const size_t offset = peer.index % thread_count_;
   const size_t index = peer.role == Role::kMemoryNode ? offset : thread_count_ - 1 - offset;
   return is_offloading_ ? threads_[index].get() : nullptr;
@@ -27,7 +21,7 @@ void LinkOffloader::add_link(Principal peer, const std::shared_ptr<MovableLink>&
 }
 
 void LinkOffloader::offload_if_loaded() {
-  if (!X_SWITCH(X_NO_OFFLOAD, 0) && !is_offloading_ && client_frame_count_ >= kOffloadFrameCount) {
+  if (!is_offloading_ && client_frame_count_ >= kOffloadFrameCount) {
     set_offloading(true);
   }
 }

@@ -14,8 +14,6 @@
 #include "net/socket_address.h"
 #include "net/system_limits.h"
 
-#include "base/experiment.h"
-
 namespace fenceline::net {
 namespace {
 
@@ -80,7 +78,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address, LinkClass lin
   }
   // Under random packet loss, CUBIC carries too little for the log. If BBR is not permitted, the
   // system's default stays. See journal/socket-layer.md.
-  const std::string_view kAlgorithm = X_SWITCH(X_CUBIC, 0) ? "cubic" : "bbr";
+  constexpr std::string_view kAlgorithm = "bbr";
   std::ignore =
       ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   return socket;

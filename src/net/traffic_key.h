@@ -10,7 +10,6 @@ class TrafficKey {
  public:
   explicit TrafficKey(const crypto::Secret& secret);
 
-  void prefetch_schedule() const { key_.prefetch_schedule(); }
   // The key after a key update.
   [[nodiscard]] TrafficKey derive_next_key() const;
 

@@ -1,7 +1,5 @@
 #include "sequencer/load_controller.h"
 
-#include "base/experiment.h"
-
 namespace fenceline::sequencer {
 namespace {
 
@@ -50,7 +48,7 @@ void LoadController::update_interval(const BundleTiming& own_bundles) {
   const Duration max_step = std::min(weight, packet_interval_ + commit_time_) / 4;
   const double excess = std::min(rate / max_rate - 1, 1.0);
   packet_interval_ = std::clamp(packet_interval_ + std::chrono::floor<Duration>(max_step * excess),
-                                Duration(1000 * X_SWITCH(X_SUB_MIN, 0)), kMaxSubmissionInterval);
+                                Duration::zero(), kMaxSubmissionInterval);
 }
 
 bool LoadController::can_serve_all_clients() const {

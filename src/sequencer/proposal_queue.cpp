@@ -2,8 +2,6 @@
 
 #include "sequencer/peer_table.h"
 
-#include "base/experiment.h"
-
 namespace fenceline::sequencer {
 namespace {
 
@@ -75,9 +73,7 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
   if (is_full) {
     return Proposal{batch_, path_};
   }
-  const Duration interval = context_.config.tuning.min_batch_interval;
-  const long send_count = X_SWITCH(X_SENDS, 20) + static_cast<long>(batch_counts_.client_run_count);
-  next_batch_time_ += std::min(interval, interval * send_count / 20);
+  next_batch_time_ += context_.config.tuning.min_batch_interval;
   return Proposal{batch_, std::exchange(path_, {})};
 }
 
@@ -152,7 +148,6 @@ bool ProposalQueue::append_bundles(uint64_t decided_batch_count, size_t max_byte
       queue.start_tag += bundle.get_share_cost();
       append_bytes(batch_, bundle.encoded);
       batch_counts_.entry_count += bundle.counts.entry_count;
-      batch_counts_.client_run_count += bundle.counts.client_run_count;
       batch_counts_.signature_count += bundle.counts.signature_count;
       queue.undecided_cost += bundle.cost;
       undecided_bundles_.push_back({&queue, bundle.cost});

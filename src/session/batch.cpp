@@ -27,15 +27,7 @@ std::optional<BundleCounts> scan_bundle(const Bundle& bundle, uint32_t replica_c
 }  // namespace
 
 std::optional<BundleCounts> count_bundle(const Bundle& bundle, uint32_t replica_count) {
-  size_t client_run_count = 0;
-  std::optional<ClientId> previous_client;
-  std::optional<BundleCounts> counts = scan_bundle(bundle, replica_count, [&](const Entry& entry) {
-    client_run_count += std::exchange(previous_client, entry.client) != entry.client ? 1 : 0;
-  });
-  if (counts) {
-    counts->client_run_count = client_run_count;
-  }
-  return counts;
+  return scan_bundle(bundle, replica_count, [](const Entry& /*entry*/) {});
 }
 
 bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {

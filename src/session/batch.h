@@ -66,8 +66,6 @@ struct BatchHeader {
 struct BundleCounts {
   size_t entry_count = 0;
   size_t signature_count = 0;
-  // Runs of consecutive entries of one client. The acknowledgments of a run share datagrams.
-  size_t client_run_count = 0;
 };
 
 // Returns nullopt if `bundle` is malformed: it names no replica, holds a malformed entry, or
