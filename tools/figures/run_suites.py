@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-from baseline import BASELINE_PROGRAM_DIRECTORY, build_baseline
+from baseline import BASELINE_COMMIT, build_baseline
 from experiments import Results
 from plots import plot_latency_against_load, plot_timelines
 from runner import SOURCE_DIRECTORY, Runner
@@ -23,8 +23,7 @@ def run_suite(name: str, arguments: argparse.Namespace) -> tuple[str, int]:
     """Writes a suite's reports, table and plot. Returns the table and the number of violations."""
     start_time = time.monotonic()
     output_directory = arguments.output_directory
-    runner = Runner(arguments.program_directory,
-                    arguments.baseline_directory or BASELINE_PROGRAM_DIRECTORY,
+    runner = Runner(arguments.program_directory, arguments.baseline_directory,
                     output_directory / name, arguments.time_scale)
     runner.report_directory.mkdir(parents=True, exist_ok=True)
     suite = SUITES[name]()
@@ -59,6 +58,9 @@ def parse_arguments() -> argparse.Namespace:
                         default=SOURCE_DIRECTORY / "build/benchmark")
     parser.add_argument("--program-directory", type=Path,
                         default=SOURCE_DIRECTORY / "build/release/bin")
+    parser.add_argument("--baseline-commit", default=BASELINE_COMMIT,
+                        help="the commit with which the baseline and targets suites compare; "
+                             "default: the first complete version")
     parser.add_argument("--baseline-directory", type=Path,
                         help="the programs of the baseline commit; default: build them")
     arguments = parser.parse_args()
@@ -71,8 +73,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
-    if "baseline" in arguments.suites and not arguments.baseline_directory:
-        build_baseline()
+    if {"baseline", "targets"} & set(arguments.suites) and not arguments.baseline_directory:
+        arguments.baseline_directory = build_baseline(arguments.baseline_commit)
     print(f"Reports, tables and plots go to {arguments.output_directory}", file=sys.stderr)
     summaries, violation_counts = zip(*(run_suite(name, arguments) for name in arguments.suites))
     print(*summaries, sep="\n", end="")

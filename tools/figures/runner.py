@@ -40,7 +40,7 @@ def scale_workload(workload: Workload, time_scale: float) -> Workload:
 @dataclass
 class Runner:
     program_directory: Path
-    baseline_directory: Path
+    baseline_directory: Path | None
     report_directory: Path
     time_scale: float
     run_count: int = 0
@@ -52,6 +52,7 @@ class Runner:
     def run_workload(self, workload: Workload, options: tuple[str, ...],
                      program: str = "fenceline-bench", is_baseline: bool = False) -> Report:
         directory = self.baseline_directory if is_baseline else self.program_directory
+        assert directory, "is_baseline needs baseline_directory"
         self.run_count += 1
         report_path = self.report_directory / f"{self.run_count:03}-{workload['name']}.json"
         workload_path = report_path.with_suffix(".workload.json")

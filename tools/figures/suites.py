@@ -30,6 +30,8 @@ TOLERANCE = 1.2
 P50 = Figure("p50, µs", select_field("ack_latency_us", "p50"))
 P99 = Figure("p99, µs", select_field("ack_latency_us", "p99"))
 P999 = Figure("p99.9, µs", select_field("ack_latency_us", "p999"))
+STEADY_P99 = Figure("steady p99, µs", select_field("phases", 1, "ack_latency_us", "p99"))
+GENERATOR_P99 = Figure("generator delay p99, µs", select_field("generator_delay_us", "p99"))
 CORES = Figure("server cores", select_field("server_cpu_cores"))
 GAP = Figure("longest gap, ms", select_field("longest_ack_gap_ms"))
 RECOVERY = Figure("backlog gone, ms", measures.measure_recovery_ms)
@@ -93,6 +95,40 @@ def make_baseline_suite() -> Suite:
     return suite
 
 
+def make_targets_suite() -> Suite:
+    def change_rate(experiment: WorkloadRun, rate: int) -> WorkloadRun:
+        return replace(experiment, label=f"{experiment.label}, {rate:,}/s",
+                       overrides=make_phases(rate, 10_000))
+
+    peak = WorkloadRun("peak, memory", "peak", MEMORY)
+    few_clients = WorkloadRun("few_clients_2m, memory", "few_clients_2m", MEMORY)
+    nodes_down = WorkloadRun("peak, memory, two nodes down", "peak", MEMORY, {
+        **make_phases(PEAK_RATE, 5000, 10_000),
+        "faults": [{"at_ms": 100, "action": "kill", "targets": ["follower", "memory:1"]}]})
+    targets = {
+        WorkloadRun("peak", "peak"): replace(P99, maximum=1100),
+        peak: replace(P99, maximum=300),
+        WorkloadRun("one_client, memory", "one_client", MEMORY): replace(P99, maximum=150),
+        WorkloadRun("twice_peak, memory", "twice_peak", MEMORY): replace(P99, maximum=700),
+        change_rate(peak, 1_200_000): replace(P99, maximum=2000),
+        few_clients: replace(P99, maximum=1000),
+        change_rate(few_clients, 3_000_000): replace(P99, maximum=1000),
+        WorkloadRun("peak, memory, 15,000 clients", "peak", MEMORY, {"clients": 15_000}):
+            replace(P99, maximum=800),
+        WorkloadRun("read_heavy, memory", "read_heavy", MEMORY): limit_relative_to(peak, P99, 2),
+        WorkloadRun("news_burst, memory", "news_burst", MEMORY): replace(P99, maximum=5000),
+        nodes_down: replace(STEADY_P99, maximum=limit_relative_to(peak, P99, 1.5).maximum),
+        WorkloadRun("leader_crash", "leader_crash"): replace(GAP, maximum=10),
+        WorkloadRun("leader_pause", "leader_pause"): replace(GAP, maximum=60),
+    }
+    suite: Suite = {}
+    for experiment, figure in targets.items():
+        baseline = replace(experiment, label=f"{experiment.label}, baseline", is_baseline=True)
+        suite[baseline] = [replace(figure, maximum=inf)]
+        suite[experiment] = [replace(figure, reference=baseline), P50, P999, GENERATOR_P99, CORES]
+    return suite
+
+
 def make_rate_suite() -> Suite:
     crash_only = (*MEMORY, "--max-byzantine-replicas=0")
     replay = WorkloadRun("replay during peak", "peak", replay_at_ms=12_000,
@@ -119,7 +155,6 @@ def make_failover_suite() -> Suite:
     pause_phases = make_phases(PEAK_RATE, 6000, 1000, 1000, 4000)
     backup_phases = make_phases(PEAK_RATE, 8000, 7000)
     fast_path = WorkloadRun("peak", "peak", overrides=backup_phases)
-    steady_p99 = Figure("steady p99, µs", select_field("phases", 1, "ack_latency_us", "p99"))
     return {
         WorkloadRun("leader_crash", "leader_crash"): crash_figures,
         WorkloadRun("leader_crash, memory", "leader_crash", MEMORY): crash_figures,
@@ -130,9 +165,9 @@ def make_failover_suite() -> Suite:
              compare_phases("p99 after / before resuming", 2)],
         WorkloadRun("two_liars", "two_liars"):
             [replace(GAP, maximum=500), replace(RECOVERY, maximum=2000)],
-        fast_path: [steady_p99],
+        fast_path: [STEADY_P99],
         WorkloadRun("backup_at_peak", "backup_at_peak", overrides=backup_phases):
-            [require_rate(PEAK_RATE), limit_relative_to(fast_path, steady_p99, 2.5)],
+            [require_rate(PEAK_RATE), limit_relative_to(fast_path, STEADY_P99, 2.5)],
         WorkloadRun("peak, timeouts / 100", "peak", TIGHT_TIMEOUTS):
             [Figure("worst second, % of rate", measures.measure_lowest_rate_percent, minimum=90)],
     }
@@ -238,6 +273,7 @@ def make_soak_suite() -> Suite:
 SUITES: dict[str, Callable[[], Suite]] = {
     "peak": make_peak_suite,
     "baseline": make_baseline_suite,
+    "targets": make_targets_suite,
     "rate": make_rate_suite,
     "failover": make_failover_suite,
     "isolation": make_isolation_suite,
