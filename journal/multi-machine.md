@@ -2,7 +2,7 @@
 
 **Problem.** Loopback has no delay, loss or power cut, and the existing checkers share code and authors with
 the product. `tests/black_box` was written from the requirements, the docs and the public headers alone.
-[docs/multi-machine.md](../docs/multi-machine.md) has the method. Only [the second check](#the-second-check) follows [the ingress design](ingress.md).
+[docs/multi-machine.md](../docs/multi-machine.md) has the method. Only [the second check](#the-second-check) and [the third](#the-third-check) follow [the ingress design](ingress.md).
 
 ## The checker's design
 
@@ -298,14 +298,84 @@ Sockets now ask for BBR. No test covers it, because the test machines lack `nete
 | `b3b8134` | 10 | 1,024 | all acknowledged; p99 0.6 to 4.3 s at first, and up to 24 s for the busiest members, whose windows were full |
 | `b3b8134` | 10 | 16,384 | failure 1; 4,533 orders were unanswered at the end |
 | `e5824ab` | 10 | 16,384 | all acknowledged; p99 128 to 134 ms at first, and 5.0 s at most. The leader was deposed under 17% steal, so its kill hit a follower |
-| `e5824ab` | 10 | 16,384 | the run in [the docs](../docs/multi-machine.md#20000-gateway-members), with a transfer before the kill |
+| `e5824ab` | 10 | 16,384 | the run below, with a transfer before the kill |
 
 No run had a violation, but `fenceline-bench --cluster` does not judge P5. In the last one, the followers deposed the leader for
 `censorship` within a second of the gateway's kill, while 2,000 members logged in again. A replica used to refuse to start with
 fewer descriptors than clients; it now warns.
+
+#### The last of these runs
+
+Ten gateways and eleven load machines have 6 cores each. The workload is `peak.json` with 20,000 clients,
+`max_in_flight_per_client` 16,384 and five phases of 10 s. Each load machine runs:
+
+```console
+$ fenceline-bench --cluster DIR --workload FILE --target gateway --gateway IP:7500 ... \
+    --threads 2 --shard-count 11 --shard-index I
+```
+
+All members logged in within 5.3 s, and all 15 million orders were acknowledged and delivered once. Ranges cover the load
+machines in one run, in ms from the scheduled send.
+
+| Phase | p50 | p99 | Longest |
+|---|---|---|---|
+| No fault | 52 to 78 | 139 to 154 | 332 |
+| A gateway is killed; the leader is then deposed | 71 to 105 | 3,439 to 4,329 | 4,906 |
+| The backlog drains | 102 to 118 | 1,099 to 2,701 | 3,396 |
+| Leadership is transferred, and the new leader is killed | 63 to 81 | 180 to 241 | 569 |
+| Afterwards | 57 to 71 | 150 to 186 | 521 |
+
+Packets limit growth first. A quiet member's order and its answer each take a TCP segment and its acknowledgment, and these machines
+carry about 200,000 packets a second, so three gateways could not carry the load. Next comes the leader, which uses 4.3
+cores against a follower's 1.7. Every gateway's index also reads the whole log.
 
 ### The upgrade
 
 Two clusters traded 601,000 orders on `2706372`, with a leader kill, a revocation and a key replacement; one also held a trust
 grant. After the steps of the changelog, at `70ea8ab`, `tail --json` printed the same bytes, trading continued, `verify` passed and
 both old keys were refused. They stayed refused after the first cluster was restored from a 0.1.0 backup that predated both changes.
+
+## The third check
+
+### The collapse on small machines
+
+This time the small machines carried about 400,000 orders/s behind a backlog, and failure 4 did not recur at 300,000. At 550,000 it
+began to: after the first outage the rate fell from 490,000 to about 320,000, and the backlog stayed. The sampled replica then replayed
+history without end, and the two sampled memory nodes, whose one core was saturated, read 25 to 100 MB/s of history while they sent 75 to 155.
+
+One round over 2,000 backlogs is more than the 32 MiB of cached payloads. A resumption, or a read of a client's last order, therefore
+misses the cache, and its replay takes the bandwidth that would drain the backlog. The cache now keeps the payloads at the end of each
+session (`3201397`). Test: `QueryServiceTest.BacklogOfOtherClients*`. A larger ring was rejected, since it would be resident without overload too.
+
+One run each, of 100 s, with three paused memory nodes, a power cut, and a power cut from which 3 + 3 nodes return:
+
+| Version | Offered | Acknowledged, in millions | Longest order | Session | Read | Verdict |
+|---|---|---|---|---|---|---|
+| `3e30d85`; three of four summaries | 300,000 | | 6.4 s | 3.2 s | 2.3 s | failed |
+| `3e30d85` | 550,000 | 29.6 | 11.8 s | 6.8 s | 25.2 s | failed |
+| `496c487` with the fix | 550,000 | 34.7 | 10.0 s | 7.7 s | 6.8 s | failed |
+
+With the fix, the sampled replica replayed only after a power cut, which empties its cache. No live lease expired in these runs, so
+the guess of renewals behind the backlog is untested. Overload was not repeated at the final commit.
+
+### After a power cut
+
+**Wrong guess:** that 2 s pass before a term. On the small machines, a sampled memory node voted 0.2 to 0.3 s after its launch, and the old
+term continued. Replicas had replayed the log since the checkpoint after about 1 s, and handshakes and moves took until about 1.5 s.
+The new term at 2 s in one recovery was a deposition for `censorship`, of a correct leader during those handshakes. The rest is the backlog. Nothing was changed.
+
+### Every run
+
+The four clusters in [the docs](../docs/multi-machine.md#results-under-faults) ran once, side by side, at `5b1f123`. An earlier rehearsal of
+the scripts, with 9 faults at 100,000 orders/s, had no violation; a replica's machine was lost in it, for an unknown reason.
+
+| | Failure | State |
+|---|---|---|
+| 7 | Small machines: orders waited 5.1 to 6.0 s after five of eight outages. | Not fixed. The backlog drained each time, and reads took at most 2.2 s. |
+| 8 | Small machines: the feed waited 5.9 s, from the start of a gateway's pause of 4 s. | Not analysed. The other clusters' longest waits were 3.7 to 4.7 s. |
+| 9 | Lossy network: orders waited 7.2 s and a session 7.0 s, for the whole of a fault that added 1% loss and 5 to 10 ms to all nodes. Reads and subscribers continued. | Not analysed. |
+| 10 | Lossy network: orders waited 5.2 s after four replicas restarted. | Not analysed. |
+| 11 | f = 0: `verify` failed for the memory node that had just been wiped. | The script did not wait for healthy nodes with f = 0. Not verified again. |
+
+About 900 leases expired in each cluster, all excused by the partitions from the clients. The upgrade was not repeated, and clients on the leader
+were still not compared with the even spread.
