@@ -1,0 +1,29 @@
+# The tests judge the time limits of the promises and load the Python package, so they need a
+# release build.
+if(NOT TARGET fenceline_python)
+  return()
+endif()
+
+# Each programs/<name>_shim.cpp becomes a library for LD_PRELOAD, and any other source a program.
+file(GLOB program_sources CONFIGURE_DEPENDS programs/*.cpp)
+foreach(source ${program_sources})
+  cmake_path(GET source STEM name)
+  if(name MATCHES "_shim$")
+    add_library(${name} MODULE ${source})
+  else()
+    add_executable(${name} ${source})
+    target_link_libraries(${name} PRIVATE fenceline_client)
+  endif()
+  set_target_properties(${name} PROPERTIES PREFIX "" SUFFIX ""
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+endforeach()
+
+# Each <area>/<name>.py becomes the test of that name.
+file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.py)
+list(FILTER scripts EXCLUDE REGEX "^(programs|support)/")
+list(TRANSFORM scripts REPLACE "\\.py$" "")
+foreach(name ${scripts})
+  add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${name})
+  set_tests_properties(${name} PROPERTIES LABELS regression PROCESSORS 4 TIMEOUT 600
+                                          SKIP_RETURN_CODE 77)
+endforeach()

@@ -1,0 +1,39 @@
+"""OP9, OP8: `backup` under load fails if memory-4 is restarted while it runs, although 4 nodes stay
+healthy.
+
+With --control, memory-3 is restarted instead.
+"""
+import time
+
+from cluster_harness import PIPE, SMALL, Cluster, wait_until
+from restore_helpers import commit_orders
+from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+
+expect_failure()
+
+node_id = 3 if IS_CONTROL else 4
+with Cluster(tuning=SMALL) as cluster:
+    cluster.start_all()
+    commit_orders(cluster, 15000, size=8000)
+    load = cluster.bench(40, rate=2000, clients=8, size=2000)
+    results = []
+    for attempt in range(3):
+        backup = cluster.spawn(
+            "backup", "--output", cluster.root / f"backup{attempt}", stdout=PIPE, stderr=PIPE
+        )
+        if not wait_until(lambda: len(list(cluster.root.glob("backup*.partial-*/*.seg"))) > 3, 20):
+            fail_setup("the backup did not start copying")
+        cluster.nodes["memory", node_id].terminate()
+        cluster.nodes["memory", node_id].wait()
+        time.sleep(0.3)
+        cluster.start("memory", node_id)
+        output, errors = backup.communicate(timeout=40)
+        print(f"backup: exit {backup.returncode}: {output.strip()} {errors.strip()}")
+        results.append(backup.returncode)
+        if not wait_until(cluster.is_healthy, 20):
+            fail_setup(f"the cluster did not become healthy: {cluster.states()}")
+    finish(
+        results == [0, 0, 0],
+        f"expected exit codes [0, 0, 0] from backups during a restart of memory-{node_id}; got "
+        f"{results}",
+    )

@@ -1,0 +1,32 @@
+"""OP7: `verify` exits 0 although a running node's copy of decided batches is damaged on disk.
+
+The damage lies after the node's newest checkpoint. With --control it lies before it.
+"""
+import time
+
+from cluster_harness import Cluster, get_data_directory
+from restore_helpers import commit_orders, corrupt_segment
+from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+
+expect_failure()
+
+with Cluster() as cluster:
+    cluster.start_all()
+    commit_orders(cluster, 20000)
+    if IS_CONTROL:
+        commit_orders(cluster, 20000)
+    time.sleep(1)
+    trim_slot = cluster.metrics("memory", 2)["trim_slot"]
+    if (trim_slot > 0) != IS_CONTROL:
+        fail_setup(f"an unplanned checkpoint is at slot {trim_slot}")
+    corrupt_segment(sorted(get_data_directory(cluster, 2).glob("*.seg"))[0], 5 << 20, 1 << 20)
+    code, output, _ = cluster.run("verify")
+    print("verify:          ", output.splitlines()[2][:100])
+    time.sleep(3)
+    offline_code, output, _ = cluster.run("verify", "--offline")
+    print("verify --offline:", output.splitlines()[2][:100])
+    finish(
+        code == 1 or offline_code == 0,
+        f"expected exit 1 for the damaged memory-2, or its repair; got exit {code}, then "
+        f"{offline_code} with --offline",
+    )
