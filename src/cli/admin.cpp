@@ -1,8 +1,8 @@
 // `fenceline admin`: the commands that need the operator's key.
 #include <absl/strings/ascii.h>
-#include <fmt/chrono.h>
 
 #include "base/files.h"
+#include "cli/accept_loss.h"
 #include "cli/command.h"
 #include "cli/operator_client.h"
 #include "cli/output.h"
@@ -12,7 +12,6 @@
 #include "config/config_signatures.h"
 #include "config/replica_moves.h"
 #include "crypto/text_encoding.h"
-#include "history/accept_loss.h"
 
 namespace fenceline::cli {
 namespace {
@@ -27,7 +26,7 @@ struct AdminOptions {
   std::string durability;
   std::optional<std::string> public_key;
   bool should_replace_key = false;
-  bool are_absent_disks_erased = false;
+  LossOptions loss;
   RetentionOptions retention;
 };
 
@@ -195,54 +194,6 @@ Result<> vote_from_disk(const OperatorClient& client, const AdminOptions& /*opti
   return client.command_memory_nodes({memory::VoteFromDisk{}}, 1);
 }
 
-void print_loss_report(const std::optional<history::LossReport>& report) {
-  if (!report) {
-    write_output(
-        "A majority of the memory nodes is intact. Nothing is lost, and nothing was changed.\n");
-    return;
-  }
-  write_output(fmt::format(
-      "History generation {} keeps the first {} slots, up to {:%F %T} UTC. Any later order is "
-      "lost, and its slot will be assigned again.\nAll sessions are closed. Consumers that have "
-      "passed slot {} get an error.\nRegistry changes repeated from the operator's log: {}.\n",
-      report->generation, report->last_kept_slot,
-      fmt::gmtime(std::chrono::system_clock::to_time_t(report->last_kept_time)),
-      report->last_decided_slot, report->repeated_change_count));
-  if (report->last_checkpoint_slot > report->last_kept_slot) {
-    write_output(
-        fmt::format("The lost history had at least {} slots.\n", report->last_checkpoint_slot));
-  }
-  if (report->incomplete_history_slot != 0) {
-    write_output(
-        fmt::format("No node holds a part of the history before slot {}. Consumers must start "
-                    "after that slot; one that reaches the missing part gets an error.\n",
-                    report->incomplete_history_slot));
-  }
-  for (const uint64_t number : report->lost_change_numbers) {
-    write_output(fmt::format(
-        "Registry change {} is lost, because it is not in the operator's log; make it again.\n",
-        number));
-  }
-}
-
-Result<> accept_loss(const OperatorClient& client, const AdminOptions& options) {
-  const config::ClusterConfig& config = client.get_config();
-  Result<history::OperatorLog> log = history::load_operator_log(options.directory, config);
-  FENCELINE_RETURN_IF_ERROR(log);
-  return history::accept_loss(
-             {.config = config,
-              .operator_key = client.get_key(),
-              .log = std::move(*log),
-              .now = std::chrono::system_clock::now(),
-              .can_omit_nodes = options.are_absent_disks_erased,
-              .open_link =
-                  [&](MemoryNodeId id) {
-                    return history::open_remote_link(config, id, client.get_key());
-                  },
-              .save_record = std::bind_front(history::save_operator_record, options.directory)})
-      .map(print_loss_report);
-}
-
 }  // namespace
 
 void add_admin_command(CLI::App& app) {
@@ -308,10 +259,12 @@ void add_admin_command(CLI::App& app) {
   add_action("vote-from-disk",
              "Let restarted memory nodes with synced disks vote without their peers",
              vote_from_disk);
-  add_action("accept-loss", "Continue from the longest surviving history, in a new generation",
-             accept_loss)
-      .add_flag("--absent-disks-are-erased", options->are_absent_disks_erased,
-                "Give up the history of the memory nodes that do not answer");
+  add_loss_options(
+      add_action("accept-loss", "Continue from the longest surviving history, in a new generation",
+                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                   return accept_loss(client, parsed.directory, parsed.loss);
+                 }),
+      options->loss);
 }
 
 }  // namespace fenceline::cli

@@ -113,6 +113,20 @@ Result<> GenerationService::enter_generation(const EnterGeneration& command) {
   return {};
 }
 
+// `restore` marks a disk as damaged. The node clears that when it rejoins, and then abstains from
+// the epochs that the disk held.
+GenerationReport GenerationService::make_report() const {
+  NodeState& state = context_.state;
+  const auto is_after_restart = [&](const auto& entry) {
+    return state.get_control().abstention_epoch < entry.first;
+  };
+  return {
+      .generation = state.get_generation(),
+      .has_complete_history = state.get_history().is_complete(),
+      .has_original_logs = state.get_store().get_condition() != storage::DiskCondition::kDamaged &&
+                           std::ranges::all_of(state.get_regions().get_epochs(), is_after_restart)};
+}
+
 void GenerationService::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("history_generation", context_.state.get_generation().get_number());
   metrics.add_gauge("sealed", is_sealed() ? 1 : 0);

@@ -34,6 +34,7 @@ class GenerationService {
     return context_.state.get_control().is_sealed() ||
            context_.state.get_published_control().is_sealed();
   }
+  [[nodiscard]] GenerationReport make_report() const;
   void collect_metrics(Metrics& metrics) const;
 
  private:

@@ -172,8 +172,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
       },
       [&](const WatchRequest& watch) {
         if (state_->get_generation().min_next_number > 0) {
-          context_.host.send(link, GenerationReport{state_->get_generation(),
-                                                    state_->get_history().is_complete()});
+          context_.host.send(link, generations_.make_report());
         }
         watches_.handle_watch(link, sender, watch);
       },

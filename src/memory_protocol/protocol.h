@@ -157,9 +157,11 @@ struct GenerationState {
 struct GenerationReport {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 30;
   GenerationState generation;
-  // The node holds every retained batch and checkpoint below its trim point.
+  // The node knows of no missing batch or checkpoint below its trim point.
   bool has_complete_history = false;
-  FENCELINE_FIELDS(generation, has_complete_history)
+  // Replicas wrote all its untrimmed logs to this node, so none is a copy from a backup.
+  bool has_original_logs = false;
+  FENCELINE_FIELDS(generation, has_complete_history, has_original_logs)
 };
 
 struct TableReport {

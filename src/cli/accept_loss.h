@@ -1,0 +1,20 @@
+// `fenceline admin accept-loss`: starts a history generation and prints what it keeps.
+//
+// Thread: any. The functions block.
+#pragma once
+
+#include "cli/command.h"
+#include "cli/operator_client.h"
+
+namespace fenceline::cli {
+
+struct LossOptions {
+  bool are_absent_disks_erased = false;
+};
+
+void add_loss_options(CLI::App& parser, LossOptions& options);
+[[nodiscard]] Result<> accept_loss(const OperatorClient& client,
+                                   const std::filesystem::path& directory,
+                                   const LossOptions& options);
+
+}  // namespace fenceline::cli
