@@ -1,7 +1,10 @@
-// Data that release 0.1.0 wrote. tests/fixtures/write-version-1 describes it.
+// Data that releases 0.1.0 and 0.2.0 wrote. tests/fixtures/write-version-* describe it.
+#include <fstream>
+
 #include <gmock/gmock.h>
 
 #include "command_fixture.h"
+#include "config/cluster_directory.h"
 
 namespace fenceline {
 namespace {
@@ -16,26 +19,74 @@ std::vector<Json> remove_generation(std::vector<Json> stream) {
 
 using testing::HasSubstr;
 
-// The parameter names a stage of the fixture.
-class UpgradeTest : public CommandTest, public testing::WithParamInterface<std::string> {
+struct Fixture {
+  std::string archive_name;
+  // Directories in the archive.
+  std::string cluster_directory;
+  std::string stage;
+};
+
+std::ostream& operator<<(std::ostream& output, const Fixture& fixture) {
+  return output << fixture.stage;
+}
+
+class UpgradeTest : public CommandTest, public testing::WithParamInterface<Fixture> {
  protected:
   void SetUp() override {
-    const std::string archive = FENCELINE_SOURCE_DIRECTORY "/tests/fixtures/version-1.tar.xz";
-    const harness::CommandResult result = require_value(harness::run_command(
-        {"tar", "-xf", archive, "-C", fixture_directory_.get_path(), "cluster", GetParam()}));
+    const std::string archive =
+        FENCELINE_SOURCE_DIRECTORY "/tests/fixtures/" + GetParam().archive_name;
+    const harness::CommandResult result = require_value(
+        harness::run_command({"tar", "-xf", archive, "-C", fixture_directory_.get_path()}));
     ASSERT_EQ(result.exit_code, 0) << result.error_output;
-    create_cluster({.imported_directory = fixture_directory_.get_path() / "cluster"});
+    create_cluster(
+        {.imported_directory = fixture_directory_.get_path() / GetParam().cluster_directory});
+    if (has_operator_log()) {
+      std::filesystem::copy(get_stage_path("cluster/operator-log"),
+                            get_cluster().get_directory() / "operator-log");
+    }
+  }
+
+  [[nodiscard]] bool has_operator_log() const {
+    return std::filesystem::exists(get_stage_path("cluster/operator-log"));
+  }
+
+  // Installs the marks that the fixture has, as in an upgrade without a reboot.
+  void install_high_water_marks() {
+    std::string boot_id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+    for (const Principal node : list_nodes(Role::kMemoryNode)) {
+      const std::filesystem::path mark = get_stage_path(fmt::format("mark-{}", node.index));
+      if (std::filesystem::exists(mark)) {
+        const std::filesystem::path directory =
+            config::get_runtime_directory(get_cluster().get_config(), {node.index});
+        std::filesystem::create_directory(directory);
+        std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+        std::filesystem::copy(mark, directory / ("mark-" + boot_id));
+      }
+    }
   }
 
   [[nodiscard]] std::filesystem::path get_stage_path(std::string_view name) const {
-    return fixture_directory_.get_path() / GetParam() / name;
+    return fixture_directory_.get_path() / GetParam().stage / name;
+  }
+
+  // Release 0.1.0 had no session events, so its fixture expects none.
+  void expect_recorded_events() {
+    const std::vector<Json> expected =
+        parse_json_lines(harness::read_file_or_empty(get_stage_path("events")));
+    std::vector<Json> events = parse_json_lines(
+        run_successfully({"tail", "--from", "1", "--no-follow", "--json", "--events"}));
+    ASSERT_GE(events.size(), expected.size());
+    events.resize(expected.size());
+    EXPECT_EQ(remove_generation(events), remove_generation(expected));
   }
 
   void expect_whole_history_and_trading() {
     const std::vector<Json> expected =
-        parse_json_lines(harness::read_file_or_empty(get_stage_path("stream")));
+        remove_generation(parse_json_lines(harness::read_file_or_empty(get_stage_path("stream"))));
     ASSERT_GT(expected.size(), 450);
     ASSERT_EQ(remove_generation(read_stream()), expected);
+    expect_recorded_events();
 
     // An initial client, a replaced key, an unclosed session and an added client.
     uint64_t slot = expected.size();
@@ -45,16 +96,17 @@ class UpgradeTest : public CommandTest, public testing::WithParamInterface<std::
     EXPECT_THAT(run_expecting_error({"submit", "--client", "3", "--timeout", "2"}, "refused\n"),
                 HasSubstr("revoked"));
 
-    // The data directories now hold both formats.
+    // The data directories now hold records of both releases.
     get_cluster().kill_nodes(get_cluster().get_config().list_nodes());
     require_value(get_cluster().start_all_nodes());
     std::vector<Json> stream = read_stream();
     ASSERT_EQ(stream.size(), slot);
     EXPECT_EQ(stream.back()["payload"], "upgraded");
-    // This subscriber starts from a checkpoint of version 1.
-    EXPECT_EQ(
-        parse_json_lines(run_successfully({"tail", "--from", "301", "--no-follow", "--json"})),
-        std::vector<Json>(stream.begin() + 300, stream.end()));
+    // This subscriber starts from a checkpoint of the fixture.
+    const std::string generation = std::to_string(stream[300].value("generation", uint64_t{0}));
+    EXPECT_EQ(parse_json_lines(run_successfully(
+                  {"tail", "--from", "301", "--generation", generation, "--no-follow", "--json"})),
+              std::vector<Json>(stream.begin() + 300, stream.end()));
     stream.resize(expected.size());
     EXPECT_EQ(remove_generation(stream), expected);
     for (const Principal node : list_nodes(Role::kMemoryNode)) {
@@ -69,14 +121,17 @@ class UpgradeTest : public CommandTest, public testing::WithParamInterface<std::
 };
 
 TEST_P(UpgradeTest, DataDirectoriesOpenWholeAndTradingContinues) {
+  install_high_water_marks();
   require_value(
       harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
   require_value(get_cluster().start_all_nodes());
   expect_whole_history_and_trading();
 }
 
+class DiskUpgradeTest : public UpgradeTest {};
+
 // In stage "granted", node 2 is the only one of these that holds the last orders.
-TEST_P(UpgradeTest, AnyMajorityOfDataDirectoriesHoldsTheWholeHistory) {
+TEST_P(DiskUpgradeTest, AnyMajorityOfDataDirectoriesHoldsTheWholeHistory) {
   require_value(
       harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
   for (const uint32_t index : {2, 3, 4}) {
@@ -104,11 +159,13 @@ TEST_P(UpgradeTest, BackupRestoresWholeAndTradingContinues) {
 }
 
 TEST_P(UpgradeTest, RecordedKeysAndRevocationsSurviveTheLossOfTheirHistory) {
+  install_high_water_marks();
   require_value(
       harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
   require_value(get_cluster().start_all_nodes());
   submit_lines(0, "upgraded\n");
-  EXPECT_THAT(run_successfully({"admin", "record-registry"}), HasSubstr(": 4."));
+  EXPECT_THAT(run_successfully({"admin", "record-registry"}),
+              HasSubstr(has_operator_log() ? ": 0." : ": 4."));
   EXPECT_THAT(run_successfully({"admin", "record-registry"}), HasSubstr(": 0."));
 
   get_cluster().kill_nodes(get_cluster().get_config().list_nodes());
@@ -126,8 +183,27 @@ TEST_P(UpgradeTest, RecordedKeysAndRevocationsSurviveTheLossOfTheirHistory) {
               HasSubstr("revoked"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Version1, UpgradeTest, testing::Values("granted", "revoked"),
-                         [](const auto& stage) { return stage.param; });
+Fixture make_version_1_fixture(const std::string& stage) {
+  return {"version-1.tar.xz", "cluster", stage};
+}
+Fixture make_version_2_fixture(const std::string& durability) {
+  return {"version-2.tar.xz", durability + "/cluster", durability};
+}
+
+INSTANTIATE_TEST_SUITE_P(Version1, UpgradeTest,
+                         testing::Values(make_version_1_fixture("granted"),
+                                         make_version_1_fixture("revoked")),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Version1, DiskUpgradeTest,
+                         testing::Values(make_version_1_fixture("granted"),
+                                         make_version_1_fixture("revoked")),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Version2, UpgradeTest,
+                         testing::Values(make_version_2_fixture("disk"),
+                                         make_version_2_fixture("memory")),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Version2, DiskUpgradeTest, testing::Values(make_version_2_fixture("disk")),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace fenceline
