@@ -96,6 +96,8 @@ struct SubscriberOptions {
   // The value of Subscriber::get_generation that was saved with slot `from_slot` - 1. If a restore
   // has abandoned that slot, or later abandons a delivered one, on_error gets kHistoryChanged.
   uint64_t generation = 0;
+  // Starts at a retained `from_slot` even if retention has removed session events that precede it.
+  bool can_omit_leading_session_events = false;
 };
 
 }  // namespace fenceline

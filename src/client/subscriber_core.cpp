@@ -8,7 +8,7 @@ namespace {
 // The least distance from a checkpoint's last slot to `from_slot`. The stream includes the session
 // events after slot `from_slot` - 1, and a checkpoint at that slot could lie behind some of them.
 uint64_t get_checkpoint_distance(const SubscriberOptions& options) {
-  return options.on_session_event ? 2 : 1;
+  return options.on_session_event && !options.can_omit_leading_session_events ? 2 : 1;
 }
 
 consensus::LearnerOptions make_learner_options(const SubscriberOptions& options) {
@@ -43,7 +43,8 @@ void SubscriberCore::catch_up(CatchUpCallback callback) {
 
 uint64_t SubscriberCore::get_first_retained_slot() const {
   const uint64_t seek_key = stream_->memory.get_remote().get_retained_seek_key();
-  return seek_key == 0 ? 1 : seek_key + get_checkpoint_distance(options_);
+  // A checkpoint before the first order has the seek key 0 too.
+  return seek_key == 0 && !is_out_of_retention_ ? 1 : seek_key + get_checkpoint_distance(options_);
 }
 
 void SubscriberCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
@@ -69,6 +70,8 @@ TimePoint SubscriberCore::poll() {
   needs_poll_ = false;
   follow_generation();
   stream_->decoder.deliver_buffered_events();
+  // A consumer that applies back-pressure pauses again during every poll of the learner.
+  finish_catch_ups();
   update_learner_pause();
   const TimePoint learner_time = stream_->learner.poll();
   finish_catch_ups();
@@ -143,6 +146,7 @@ void SubscriberCore::on_batch(const consensus::DecidedBatch& batch) {
 
 void SubscriberCore::on_learner_error(const Error& error) {
   if (!std::exchange(has_failed_, true)) {
+    is_out_of_retention_ = error.code == ErrorCode::kOutOfRetention;
     unreported_error_ = error;
     update_learner_pause();
   }

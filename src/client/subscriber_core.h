@@ -77,6 +77,7 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   std::deque<CatchUp> catch_ups_;
   ConnectionErrors connection_errors_;
   bool has_failed_ = false;
+  bool is_out_of_retention_ = false;
   // It waits for the events that precede it.
   std::optional<Error> unreported_error_;
   // A callback of the current poll has made work for another.

@@ -9,6 +9,7 @@ from os import PathLike
 from typing import Any
 
 from fenceline import _native
+from fenceline._submission import Submission
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
 from fenceline.records import OrderOutcome, OrderStatus
 
@@ -64,9 +65,11 @@ class ClientBase(ABC):
         self._on_outcome = on_outcome
         self._is_read_only = is_read_only
         self._timeout = timeout
-        self._outcome_handlers: dict[int, OutcomeHandler] = {}
+        # By order number, until the order's first outcome.
+        self._submissions: dict[int, Submission] = {}
         # Outcomes stay here until on_outcome has seen them, so an exception from it loses none.
-        self._undispatched_outcomes: deque[tuple[int, int, int, bool, str]] = deque()
+        self._undispatched_outcomes: deque[OrderOutcome] = deque()
+        self._is_dispatching = False
         self._request_ids = itertools.count()
         # The reads that a caller waits for. The value is None until the reply arrives.
         self._replies: dict[int, tuple[Any, tuple[int, str] | None] | None] = {}
@@ -91,6 +94,12 @@ class ClientBase(ABC):
         self._poller.validate_process()
         return self._native_client
 
+    def _close_native(self) -> None:
+        # A traceback can hold a reference, so releasing this one would not stop the client.
+        native, self._native_client = self._native_client, None
+        if native is not None:
+            native.close()
+
     def _has_session_ended(self) -> bool:
         return self._get_native().close_error is not None
 
@@ -107,11 +116,29 @@ class ClientBase(ABC):
         return native.resumed_order_number or 0
 
     def _is_flushed(self) -> bool:
-        return self.pending_count == 0 and not self._undispatched_outcomes
+        return self.pending_count == 0 and not self._has_undispatched_outcomes()
 
-    def _make_progress_condition(self) -> Callable[[], bool]:
-        initial_count = self.pending_count
-        return lambda: self.pending_count < initial_count
+    def _has_undispatched_outcomes(self) -> bool:
+        """Whether _dispatch_events has work even without a poll."""
+        can_call_back = self._undispatched_outcomes and not self._is_dispatching
+        return bool(self._get_native().outcomes or can_call_back)
+
+    def _submit_payloads(self, submission: Submission) -> bool:
+        """Submits until back-pressure. Returns whether that changed `submission`."""
+        first_index = len(submission.order_numbers)
+        try:
+            native = self._get_native()
+            for index in range(first_index, len(submission.payloads)):
+                order_number = native.try_submit(
+                    submission.payloads[index], submission.timeout, submission.recipient_id
+                )
+                if order_number is None:
+                    return index > first_index
+                self._submissions[order_number] = submission
+                submission.order_numbers.append(order_number)
+        except (FencelineError, TypeError) as error:
+            submission.error = error
+        return True
 
     def _create_back_pressure_error(self) -> FencelineError:
         return create_timeout_error(
@@ -139,18 +166,37 @@ class ClientBase(ABC):
         return value
 
     def _dispatch_events(self) -> None:
+        self._route_events()
+        # The outermost call runs all callbacks, so they neither nest nor change their order.
+        if self._on_outcome is None or self._is_dispatching:
+            return
+        try:
+            self._is_dispatching = True
+            for _ in range(len(self._undispatched_outcomes)):
+                if self._native_client is not None:
+                    outcome = self._undispatched_outcomes[0]
+                    del self._undispatched_outcomes[0]
+                    self._on_outcome(outcome)
+        finally:
+            self._is_dispatching = False
+
+    def _route_events(self) -> None:
+        # A signal handler can raise in any call. Each event therefore stays in its deque until the
+        # last call, and the steps before that can be repeated.
         native = self._get_native()
-        for request_id, value, error in native.replies:
+        replies, outcomes = native.replies, native.outcomes
+        while replies:
+            request_id, value, error = replies[0]
             if request_id in self._replies:
                 self._replies[request_id] = (value, error)
-        native.replies.clear()
-        self._undispatched_outcomes.extend(native.outcomes)
-        native.outcomes.clear()
-        while self._undispatched_outcomes:
-            number, status, slot, was_unknown, reason = self._undispatched_outcomes.popleft()
+            del replies[0]
+        while outcomes:
+            number, status, slot, was_unknown, reason = outcomes[0]
             outcome = OrderOutcome(number, _STATUS_BY_VALUE[status], slot, was_unknown, reason)
-            handler = self._outcome_handlers.pop(number, None)
-            if handler is not None:
-                handler(outcome)
+            if submission := self._submissions.get(number):
+                submission.first_outcomes[number] = outcome
+                submission.on_change()
+                del self._submissions[number]
             if self._on_outcome is not None:
-                self._on_outcome(outcome)
+                self._undispatched_outcomes += (outcome,)
+            del outcomes[0]

@@ -15,17 +15,26 @@ MAX_SLEEP_SECONDS = 60.0
 
 
 class BlockingDriver:
-    """Polls during wait_until only. `dispatch_events` runs after each poll."""
+    """Polls during wait_until only. `dispatch_events` runs after each poll.
 
-    def __init__(self, poller: _native.Poller, dispatch_events: Callable[[], None]) -> None:
+    A poll does not wait while `has_undispatched_events` returns True.
+    """
+
+    def __init__(
+        self,
+        poller: _native.Poller,
+        dispatch_events: Callable[[], None],
+        has_undispatched_events: Callable[[], bool],
+    ) -> None:
         self._poller = poller
         self._dispatch_events = dispatch_events
+        self._has_undispatched_events = has_undispatched_events
         self._selector = select.poll()
         self._selector.register(poller.get_descriptor(), select.POLLIN)
 
     def poll(self, timeout: float = 0.0) -> None:
         """Waits at most `timeout` for events and handles one round of them."""
-        if timeout > 0:
+        if timeout > 0 and not self._has_undispatched_events():
             self._selector.poll(1000 * min(timeout, self._poller.get_timeout(), MAX_SLEEP_SECONDS))
         self._poller.poll()
         self._dispatch_events()
@@ -67,12 +76,12 @@ class AsyncDriver:
         self._dispatchers.discard(dispatch_events)
         if not self._dispatchers:
             self.close()
-        elif not self._loop.is_closed():
+        else:
             self.request_poll()
 
     def request_poll(self) -> None:
         """Polls once the running tasks yield, so that their submissions leave as one batch."""
-        if not self._is_poll_requested:
+        if not self._is_poll_requested and not self._loop.is_closed():
             self._is_poll_requested = True
             self._next_poll.cancel()
             self._next_poll = self._loop.call_soon(self._poll)
@@ -117,6 +126,7 @@ class AsyncDriver:
                 if dispatch_events in self._dispatchers:
                     dispatch_events()
             except Exception as error:
+                self.request_poll()  # For the outcomes after the one whose callback raised.
                 self._loop.call_exception_handler(
                     {"message": "on_outcome raised an exception", "exception": error}
                 )

@@ -1,6 +1,7 @@
 """The asyncio trading client."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, Self
 from weakref import WeakValueDictionary
@@ -8,6 +9,7 @@ from weakref import WeakValueDictionary
 from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import AsyncDriver
+from fenceline._submission import Submission
 from fenceline.records import OrderOutcome, OrderRange, SlotContent
 
 # The driver of each event loop's clients with `should_share_links`.
@@ -42,13 +44,13 @@ class AsyncClient(ClientBase):
 
     async def submit(self, payload: bytes, timeout: float | None = None) -> int:
         """Queues `payload` and returns its order number. Its outcome goes to `on_outcome`."""
-        return await self._enqueue_order(payload, timeout, None)
+        return await self._send_order(Submission([payload], timeout))
 
     async def submit_message(
         self, recipient_id: int, payload: bytes, timeout: float | None = None
     ) -> int:
         """Like submit, for a message to the client `recipient_id`, such as a fill."""
-        return await self._enqueue_order(payload, timeout, recipient_id)
+        return await self._send_order(Submission([payload], timeout, recipient_id))
 
     async def commit(self, payload: bytes, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome. Cancellation does not withdraw the order."""
@@ -58,26 +60,9 @@ class AsyncClient(ClientBase):
         self, payloads: Iterable[bytes], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
-        outcomes: list[OrderOutcome] = []
-        progress = asyncio.Event()
-
-        def record_outcome(outcome: OrderOutcome) -> None:
-            outcomes.append(outcome)
-            progress.set()
-
-        order_count = 0
-        for payload in payloads:
-            self._outcome_handlers[await self.submit(payload, timeout)] = record_outcome
-            order_count += 1
-        self._commit_waiters.add(progress)
-        try:
-            while len(outcomes) < order_count:
-                self._get_native()  # Raises once the client is closed.
-                progress.clear()
-                await progress.wait()
-        finally:
-            self._commit_waiters.remove(progress)
-        return sorted(outcomes)
+        submission = Submission(payloads, timeout)
+        await self._run_submission(submission, submission.has_all_outcomes)
+        return submission.get_outcomes()
 
     async def flush(self, timeout: float | None = None) -> bool:
         """Waits until every order has a final outcome. Returns False if `timeout` passes first."""
@@ -101,7 +86,8 @@ class AsyncClient(ClientBase):
 
     async def close_session(self) -> bool:
         """Ends the session after the pending orders. Returns False if that times out."""
-        self._get_native().close_session()
+        self._get_native()  # Raises once the client is closed.
+        self._enqueue_call(None)
         return await self._driver.wait_until(self._has_session_ended, self._timeout)
 
     async def abort_session(self) -> bool:
@@ -112,9 +98,10 @@ class AsyncClient(ClientBase):
     def close(self) -> None:
         """Drops the connections. Waiting calls raise, and pending orders may still commit."""
         self._driver.remove_dispatcher(self._dispatch_events)
-        self._native_client = None
-        for waiter in self._commit_waiters:
-            waiter.set()
+        self._close_native()
+        self._process_backlog()
+        for submission in self._submissions.values():
+            submission.on_change()
 
     def _get_shared_poller(self) -> _native.Poller:
         driver = _shared_drivers.get(asyncio.get_running_loop())
@@ -127,20 +114,78 @@ class AsyncClient(ClientBase):
         self._driver.add_dispatcher(self._dispatch_events)
         if self._should_share_links:
             _shared_drivers[loop] = self._driver
-        self._submit_lock = asyncio.Lock()
-        self._commit_waiters: set[asyncio.Event] = set()
+        self._loop = loop
+        # The calls that wait under back-pressure, with their times. None is close_session. They
+        # belong to the client, so that cancelling a task withdraws none.
+        self._backlog: deque[tuple[Submission | None, float]] = deque()
+        self._backlog_progress_time = 0.0
+        self._backlog_timer: asyncio.TimerHandle | None = None
 
-    async def _enqueue_order(
-        self, payload: bytes, timeout: float | None, recipient_id: int | None
-    ) -> int:
-        # The lock is fair, so tasks that meet back-pressure submit in the order of their calls.
-        async with self._submit_lock:
-            while not (number := self._get_native().try_submit(payload, timeout, recipient_id)):
-                has_progressed = self._make_progress_condition()
-                if not await self._driver.wait_until(has_progressed, self._timeout):
-                    raise self._create_back_pressure_error()
-        self._driver.request_poll()
-        return number
+    def _dispatch_events(self) -> None:
+        self._process_backlog()
+        super()._dispatch_events()
+
+    def _is_flushed(self) -> bool:
+        return super()._is_flushed() and not self._backlog
+
+    async def _send_order(self, submission: Submission) -> int:
+        await self._run_submission(submission, submission.is_submitted)
+        return submission.get_order_numbers()[0]
+
+    async def _run_submission(self, submission: Submission, is_done: Callable[[], bool]) -> None:
+        self._get_native()  # A forked child must not process its parent's backlog.
+        self._enqueue_call(submission)
+        if is_done():
+            return
+        change = asyncio.Event()
+        submission.on_change = change.set
+        try:
+            while not is_done():
+                self._get_native()  # Raises once the client is closed.
+                change.clear()
+                await change.wait()
+        except BaseException as error:
+            submission.annotate_exception(error)
+            if isinstance(error, asyncio.CancelledError):
+                submission.on_change = lambda: self._report_unsubmitted_orders(submission)
+                submission.on_change()
+            raise
+
+    def _report_unsubmitted_orders(self, submission: Submission) -> None:
+        if submission.error is not None and self._native_client is not None:
+            submission.on_change = lambda: None
+            count = len(submission.payloads) - len(submission.order_numbers)
+            message = f"{count} orders of a cancelled call could not be submitted"
+            self._loop.call_soon(
+                self._loop.call_exception_handler,
+                {"message": message, "exception": submission.error},
+            )
+
+    def _enqueue_call(self, submission: Submission | None) -> None:
+        self._backlog.append((submission, self._loop.time()))
+        if len(self._backlog) == 1:
+            self._process_backlog()
+
+    def _process_backlog(self) -> None:
+        if self._backlog_timer is not None:
+            self._backlog_timer.cancel()
+        while self._backlog:
+            submission, call_time = self._backlog[0]
+            if submission is not None:
+                if self._submit_payloads(submission):
+                    self._backlog_progress_time = self._loop.time()
+                    self._driver.request_poll()
+                if not submission.is_submitted():
+                    deadline = max(call_time, self._backlog_progress_time) + self._timeout
+                    if self._loop.time() < deadline:
+                        self._backlog_timer = self._loop.call_at(deadline, self._process_backlog)
+                        return
+                    submission.error = self._create_back_pressure_error()
+                submission.on_change()
+            elif self._native_client is not None:
+                self._native_client.close_session()
+                self._driver.request_poll()
+            self._backlog.popleft()
 
     async def _read(self, send_request: Callable[[int], None]) -> Any:
         request_id = self._start_read(send_request)

@@ -1,11 +1,13 @@
 """The blocking trading client."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any, Self
 
 from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import BlockingDriver
+from fenceline._submission import Submission
 from fenceline.errors import ErrorCode, FencelineError
 from fenceline.records import OrderOutcome, OrderRange, SlotContent
 
@@ -39,17 +41,13 @@ class Client(ClientBase):
 
     def submit(self, payload: bytes, timeout: float | None = None) -> int:
         """Sends `payload` and returns its order number. Its outcome goes to `on_outcome`."""
-        order_number = self._enqueue_order(payload, timeout)
-        self._driver.poll()
-        return order_number
+        return self._send_order(Submission([payload], timeout))
 
     def submit_message(
         self, recipient_id: int, payload: bytes, timeout: float | None = None
     ) -> int:
         """Like submit, for a message to the client `recipient_id`, such as a fill."""
-        order_number = self._enqueue_order(payload, timeout, recipient_id)
-        self._driver.poll()
-        return order_number
+        return self._send_order(Submission([payload], timeout, recipient_id))
 
     def commit(self, payload: bytes, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome."""
@@ -59,13 +57,14 @@ class Client(ClientBase):
         self, payloads: Iterable[bytes], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
-        outcomes: list[OrderOutcome] = []
-        order_count = 0
-        for payload in payloads:
-            self._outcome_handlers[self._enqueue_order(payload, timeout)] = outcomes.append
-            order_count += 1
-        self._driver.wait_until(lambda: len(outcomes) == order_count)
-        return sorted(outcomes)
+        submission = Submission(payloads, timeout)
+        try:
+            self._enqueue_orders(submission)
+            self._driver.wait_until(submission.has_all_outcomes)
+        except BaseException as error:
+            submission.annotate_exception(error)
+            raise
+        return submission.get_outcomes()
 
     def poll(self, timeout: float = 0.0) -> None:
         """Waits at most `timeout` for replies and handles them."""
@@ -103,7 +102,7 @@ class Client(ClientBase):
 
     def close(self) -> None:
         """Drops the connections. Pending orders get no outcome and may still commit."""
-        self._native_client = None
+        self._close_native()
 
     def _get_shared_poller(self) -> _native.Poller:
         raise FencelineError(
@@ -112,15 +111,23 @@ class Client(ClientBase):
         )
 
     def _start_driver(self, poller: _native.Poller) -> None:
-        self._driver = BlockingDriver(poller, self._dispatch_events)
+        self._driver = BlockingDriver(
+            poller, self._dispatch_events, self._has_undispatched_outcomes
+        )
 
-    def _enqueue_order(
-        self, payload: bytes, timeout: float | None, recipient_id: int | None = None
-    ) -> int:
-        while not (order_number := self._get_native().try_submit(payload, timeout, recipient_id)):
-            if not self._driver.wait_until(self._make_progress_condition(), self._timeout):
-                raise self._create_back_pressure_error()
+    def _send_order(self, submission: Submission) -> int:
+        # on_outcome runs only before the order is accepted, so its exception hides no order.
+        self._dispatch_events()
+        self._enqueue_orders(submission)
+        (order_number,) = submission.get_order_numbers()
+        self._poller.poll()
         return order_number
+
+    def _enqueue_orders(self, submission: Submission) -> None:
+        submit_payloads = partial(self._submit_payloads, submission)
+        while not submission.is_submitted():
+            if not self._driver.wait_until(submit_payloads, self._timeout):
+                submission.error = self._create_back_pressure_error()
 
     def _read(self, send_request: Callable[[int], None]) -> Any:
         request_id = self._start_read(send_request)

@@ -2,18 +2,34 @@
 
 import weakref
 from abc import ABC, abstractmethod
-from collections import deque
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from os import PathLike
-from typing import Self
+from typing import Any, Self, TypeVar
 
 from fenceline import _native
 from fenceline._drivers import AsyncDriver, BlockingDriver
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
-from fenceline.records import DeliveredOrder, SessionEvent
+from fenceline.records import AddressedMessage, DeliveredOrder, SessionCloseCause, SessionEvent
 
 # For `generation`, if the application holds no state from earlier slots.
 CURRENT_GENERATION = 2**64 - 1
+
+_Event = TypeVar("_Event")
+
+
+def _convert_order(is_order: bool, fields: tuple[Any, ...]) -> DeliveredOrder | None:
+    """Returns None for a session event."""
+    if not is_order:
+        return None
+    order = DeliveredOrder._make(fields)
+    return order._replace(message=AddressedMessage._make(order.message)) if order.message else order
+
+
+def _convert_event(is_order: bool, fields: tuple[Any, ...]) -> DeliveredOrder | SessionEvent:
+    if order := _convert_order(is_order, fields):
+        return order
+    event = SessionEvent._make(fields)
+    return event._replace(cause=SessionCloseCause(event.cause)) if event.cause else event
 
 
 class _SubscriberBase(ABC):
@@ -41,9 +57,9 @@ class _SubscriberBase(ABC):
             poller, cluster_directory, from_slot, should_follow, generation
         )
         # The driver owns the poller, so that close can release it.
-        self._poller = weakref.proxy(poller)
+        self._poller = weakref.ref(poller)
         self._timeout = timeout
-        self._events: deque[DeliveredOrder | SessionEvent] = deque()
+        self._events = self._native_subscriber.events
         self._start_driver(poller)
 
     def get_generation(self) -> int | None:
@@ -57,25 +73,39 @@ class _SubscriberBase(ABC):
     def _get_native(self) -> _native.Subscriber:
         if self._native_subscriber is None:
             raise FencelineError(ErrorCode.INVALID_ARGUMENT, "the subscriber is closed")
-        self._poller.validate_process()
+        self._get_poller().validate_process()
         return self._native_subscriber
 
-    def _take_event(self) -> DeliveredOrder | SessionEvent:
+    def _close_native(self) -> None:
+        native, self._native_subscriber = self._native_subscriber, None
+        if native is not None:
+            native.close()
+
+    def _omit_leading_session_events(self) -> None:
         if self._native_subscriber is not None:
-            self._poller.validate_process()
-        return self._events.popleft()
+            self._native_subscriber.omit_leading_session_events(self._get_poller())
 
-    def _can_refill(self) -> bool:
-        native = self._get_native()
-        return native.has_events() or native.is_finished or native.error is not None
+    def _get_poller(self) -> _native.Poller:
+        poller = self._poller()
+        assert poller is not None
+        return poller
 
-    def _refill_events(self) -> bool:
-        """Runs after waiting for _can_refill. Returns False at the end of the stream."""
+    def _peek_event(self) -> tuple[bool, tuple[Any, ...]]:
+        """The caller deletes the event directly before it yields it.
+
+        No call may lie between these two steps, because a signal handler can raise in any call.
+        """
+        if self._native_subscriber is not None:
+            self._get_poller().validate_process()
+        return self._events[0]
+
+    def _has_progressed(self) -> bool:
         native = self._get_native()
-        self._events.extend(
-            DeliveredOrder._make(fields) if is_order else SessionEvent._make(fields)
-            for is_order, fields in native.take_events()
-        )
+        return bool(self._events) or native.is_finished or native.error is not None
+
+    def _has_more_events(self) -> bool:
+        """Runs after waiting for _has_progressed. Returns False at the end of the stream."""
+        native = self._get_native()
         if self._events or native.is_finished:
             return bool(self._events)
         if native.error is not None:
@@ -94,23 +124,31 @@ class Subscriber(_SubscriberBase):
 
     def iterate_events(self) -> Iterator[DeliveredOrder | SessionEvent]:
         """Yields every slot and every session event, in order."""
-        while True:
-            while self._events:
-                yield self._take_event()
-            self._driver.wait_until(self._can_refill, self._timeout)
-            if not self._refill_events():
-                return
+        return self._iterate_stream(_convert_event)
 
     def iterate_orders(self) -> Iterator[DeliveredOrder]:
         """Yields every slot, in order."""
-        return (event for event in self.iterate_events() if isinstance(event, DeliveredOrder))
+        self._omit_leading_session_events()
+        return self._iterate_stream(_convert_order)
 
     def close(self) -> None:
         """Drops the connections."""
-        self._native_subscriber = None
+        self._close_native()
 
     def _start_driver(self, poller: _native.Poller) -> None:
-        self._driver = BlockingDriver(poller, lambda: None)
+        self._driver = BlockingDriver(poller, lambda: None, lambda: False)
+
+    def _iterate_stream(self, convert: Callable[..., _Event | None]) -> Iterator[_Event]:
+        while True:
+            while self._events:
+                event = convert(*self._peek_event())
+                del self._events[0]
+                if event is not None:
+                    yield event
+            self._get_native().resume_delivery()
+            self._driver.wait_until(self._has_progressed, self._timeout)
+            if not self._has_more_events():
+                return
 
 
 class AsyncSubscriber(_SubscriberBase):
@@ -122,23 +160,31 @@ class AsyncSubscriber(_SubscriberBase):
     async def __aexit__(self, *exception_info: object) -> None:
         self.close()
 
-    async def iterate_events(self) -> AsyncIterator[DeliveredOrder | SessionEvent]:
+    def iterate_events(self) -> AsyncIterator[DeliveredOrder | SessionEvent]:
         """Yields every slot and every session event, in order."""
-        while True:
-            while self._events:
-                yield self._take_event()
-            await self._driver.wait_until(self._can_refill, self._timeout)
-            if not self._refill_events():
-                return
+        return self._iterate_stream(_convert_event)
 
     def iterate_orders(self) -> AsyncIterator[DeliveredOrder]:
         """Yields every slot, in order."""
-        return (event async for event in self.iterate_events() if isinstance(event, DeliveredOrder))
+        self._omit_leading_session_events()
+        return self._iterate_stream(_convert_order)
 
     def close(self) -> None:
         """Drops the connections. A waiting iteration raises."""
         self._driver.close()
-        self._native_subscriber = None
+        self._close_native()
 
     def _start_driver(self, poller: _native.Poller) -> None:
         self._driver = AsyncDriver(poller)
+
+    async def _iterate_stream(self, convert: Callable[..., _Event | None]) -> AsyncIterator[_Event]:
+        while True:
+            while self._events:
+                event = convert(*self._peek_event())
+                del self._events[0]
+                if event is not None:
+                    yield event
+            self._get_native().resume_delivery()
+            await self._driver.wait_until(self._has_progressed, self._timeout)
+            if not self._has_more_events():
+                return

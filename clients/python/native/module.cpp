@@ -1,5 +1,5 @@
-// fenceline._native: the C++ library with its callbacks replaced by lists of tuples. No Python code
-// runs inside Poller::poll, so no Python exception can unwind through the library.
+// fenceline._native: the C++ library with its callbacks replaced by deques of tuples. No Python
+// code runs inside Poller::poll, so no signal handler can raise an exception through the library.
 //
 // Thread: nothing here blocks or releases the GIL. The Python layer waits on the descriptor.
 #include <pybind11/pybind11.h>
@@ -38,6 +38,8 @@ std::chrono::nanoseconds to_duration(double seconds) {
       std::chrono::duration<double>(seconds > 0 ? std::min(seconds, kMaxSeconds) : 0));
 }
 
+py::object create_deque() { return py::module_::import("collections").attr("deque")(); }
+
 py::object to_python(uint64_t slot) { return py::int_(slot); }
 
 py::object to_python(const Error& error) {
@@ -65,10 +67,11 @@ py::object to_python(const std::vector<OrderRange>& ranges) {
 
 // Appends (request_id, value, None) or (request_id, None, error) to `replies`.
 template <typename T>
-std::function<void(const Result<T>&)> make_reply_callback(py::list replies, uint64_t request_id) {
-  return [replies = std::move(replies), request_id](const Result<T>& result) mutable {
-    replies.append(result ? py::make_tuple(request_id, to_python(*result), py::none())
-                          : py::make_tuple(request_id, py::none(), to_python(result.error())));
+std::function<void(const Result<T>&)> make_reply_callback(py::object replies, uint64_t request_id) {
+  return [replies = std::move(replies), request_id](const Result<T>& result) {
+    replies.attr("append")(result
+                               ? py::make_tuple(request_id, to_python(*result), py::none())
+                               : py::make_tuple(request_id, py::none(), to_python(result.error())));
   };
 }
 
@@ -90,9 +93,9 @@ struct BoundClient {
              .should_share_links = should_share_links}))) {}
 
   void append_outcome(const OrderOutcome& outcome) {
-    outcomes.append(py::make_tuple(outcome.order_number, static_cast<int>(outcome.status),
-                                   outcome.slot, outcome.was_unknown,
-                                   outcome.error != nullptr ? outcome.error->message : ""));
+    append_to_outcomes(py::make_tuple(outcome.order_number, static_cast<int>(outcome.status),
+                                      outcome.slot, outcome.was_unknown,
+                                      outcome.error != nullptr ? outcome.error->message : ""));
   }
 
   // Returns nullopt under back-pressure.
@@ -100,8 +103,9 @@ struct BoundClient {
                                      std::optional<uint32_t> recipient_id) {
     const auto duration = timeout ? std::optional(to_duration(*timeout)) : std::nullopt;
     Result<uint64_t> order_number =
-        recipient_id ? client.submit_message(*recipient_id, std::string_view(payload), duration)
-                     : client.submit(std::string_view(payload), duration);
+        recipient_id
+            ? client.value().submit_message(*recipient_id, std::string_view(payload), duration)
+            : client.value().submit(std::string_view(payload), duration);
     if (!order_number && order_number.error().code == ErrorCode::kBackPressure) {
       return std::nullopt;
     }
@@ -109,55 +113,72 @@ struct BoundClient {
   }
 
   void read_slot(uint64_t request_id, uint64_t slot) {
-    client.read_slot(slot, make_reply_callback<SlotContent>(replies, request_id));
+    client.value().read_slot(slot, make_reply_callback<SlotContent>(replies, request_id));
   }
 
   void read_latest_slot(uint64_t request_id) {
-    client.read_latest_slot(make_reply_callback<uint64_t>(replies, request_id));
+    client.value().read_latest_slot(make_reply_callback<uint64_t>(replies, request_id));
   }
 
   void read_order_history(uint64_t request_id, uint64_t first_order_number) {
-    client.read_order_history(first_order_number,
-                              make_reply_callback<std::vector<OrderRange>>(replies, request_id));
+    client.value().read_order_history(
+        first_order_number, make_reply_callback<std::vector<OrderRange>>(replies, request_id));
   }
 
   [[nodiscard]] std::string describe_connection_error() const {
-    return client.get_connection_error().value_or(Error{}).message;
+    return client.value().get_connection_error().value_or(Error{}).message;
   }
 
-  py::list outcomes;
-  py::list replies;
+  py::object outcomes = create_deque();
+  py::object append_to_outcomes = outcomes.attr("append");
+  py::object replies = create_deque();
   std::optional<uint64_t> resumed_order_number;
   py::object close_error = py::none();
-  Client client;
+  // Absent after close.
+  std::optional<Client> client;
 };
 
 struct BoundSubscriber {
-  // Delivery pauses when this many events wait for take_events.
+  // Delivery pauses when `events` has this size, until resume_delivery.
   static constexpr size_t kMaxEventCount = 4096;
 
   BoundSubscriber(Poller& poller, const std::filesystem::path& cluster_directory,
                   uint64_t from_slot, bool should_follow, uint64_t generation)
-      : subscriber(get_value_or_raise(Subscriber::connect(
-            poller, get_value_or_raise(Cluster::load(cluster_directory)),
-            {.from_slot = from_slot,
-             .on_order = [this](const DeliveredOrder& order) { append_order(order); },
-             .on_session_event = [this](const SessionEvent& event) { append_session_event(event); },
-             .on_error = [this](const Error& cause) { error = to_python(cause); },
-             .generation = generation}))) {
+      : cluster(get_value_or_raise(Cluster::load(cluster_directory))),
+        options{
+            .from_slot = from_slot,
+            .on_order = [this](const DeliveredOrder& order) { append_order(order); },
+            .on_session_event = [this](const SessionEvent& event) { append_session_event(event); },
+            .on_error = [this](const Error& cause) { error = to_python(cause); },
+            .generation = generation},
+        should_follow(should_follow) {
+    connect_subscriber(poller);
+  }
+
+  void connect_subscriber(Poller& poller) {
+    subscriber = get_value_or_raise(Subscriber::connect(poller, cluster, options));
+    error = py::none();
     if (!should_follow) {
-      subscriber.catch_up([this](uint64_t /*last_slot*/) {
+      subscriber->catch_up([this](uint64_t /*last_slot*/) {
         is_finished = true;
-        subscriber.pause_delivery();
+        subscriber->pause_delivery();
       });
+    }
+  }
+
+  // Has no effect once the stream has started.
+  void omit_leading_session_events(Poller& poller) {
+    if (!has_started && !is_finished && !options.can_omit_leading_session_events) {
+      options.can_omit_leading_session_events = true;
+      connect_subscriber(poller);
     }
   }
 
   void append_order(const DeliveredOrder& order) {
     py::object message = py::none();
     if (order.message) {
-      message = message_type(order.message->recipient_id, order.message->order_number,
-                             py::bytes(order.message->payload));
+      message = py::make_tuple(order.message->recipient_id, order.message->order_number,
+                               py::bytes(order.message->payload));
     }
     append_event(true,
                  py::make_tuple(order.slot, order.timestamp_ns, order.client_id, order.is_void,
@@ -165,39 +186,47 @@ struct BoundSubscriber {
   }
 
   void append_session_event(const SessionEvent& event) {
-    const py::object cause = event.cause ? cause_type(to_string(*event.cause)) : py::none();
+    const py::object cause = event.cause ? py::cast(to_string(*event.cause)) : py::none();
     append_event(false,
                  py::make_tuple(event.kind == SessionEventKind::kOpened, event.client_id,
                                 event.session_number, event.next_slot, event.timestamp_ns, cause));
   }
 
   void append_event(bool is_order, const py::tuple& fields) {
-    events.append(py::make_tuple(is_order, fields));
-    if (events.size() >= kMaxEventCount) {
-      subscriber.pause_delivery();
+    has_started = true;
+    append_to_events(py::make_tuple(is_order, fields));
+    if (py::len(events) >= kMaxEventCount) {
+      is_paused = true;
+      subscriber->pause_delivery();
     }
   }
 
-  py::list take_events() {
-    if (events.size() >= kMaxEventCount && !is_finished) {
-      subscriber.resume_delivery();
+  void resume_delivery() {
+    if (std::exchange(is_paused, false) && !is_finished) {
+      subscriber.value().resume_delivery();
     }
-    return std::exchange(events, py::list());
   }
 
   [[nodiscard]] std::string describe_connection_error() const {
-    return subscriber.get_connection_error().value_or(Error{}).message;
+    return subscriber.value().get_connection_error().value_or(Error{}).message;
   }
 
-  py::object message_type = py::module_::import("fenceline.records").attr("AddressedMessage");
-  py::object cause_type = py::module_::import("fenceline.records").attr("SessionCloseCause");
-  py::list events;
+  Cluster cluster;
+  SubscriberOptions options;
+  bool should_follow;
+  py::object events = create_deque();
+  py::object append_to_events = events.attr("append");
   py::object error = py::none();
+  bool has_started = false;
+  bool is_paused = false;
   bool is_finished = false;
-  Subscriber subscriber;
+  // Absent after close.
+  std::optional<Subscriber> subscriber;
 };
 
 void define_module(py::module_& module) {
+  module.attr("MAX_ORDER_BYTES") = kMaxOrderBytes;
+
   py::class_<Poller>(module, "Poller")
       .def(py::init([] { return get_value_or_raise(Poller::create()); }))
       .def("poll", [](Poller& poller) { get_value_or_raise(poller.poll({})); })
@@ -216,10 +245,11 @@ void define_module(py::module_& module) {
       .def("read_latest_slot", &BoundClient::read_latest_slot)
       .def("read_order_history", &BoundClient::read_order_history)
       .def("describe_connection_error", &BoundClient::describe_connection_error)
-      .def("close_session", [](BoundClient& bound) { bound.client.close_session(); })
-      .def("abort_session", [](BoundClient& bound) { bound.client.abort_session(); })
+      .def("close_session", [](BoundClient& bound) { bound.client.value().close_session(); })
+      .def("abort_session", [](BoundClient& bound) { bound.client.value().abort_session(); })
+      .def("close", [](BoundClient& bound) { bound.client.reset(); })
       .def("get_pending_count",
-           [](const BoundClient& bound) { return bound.client.get_pending_count(); })
+           [](const BoundClient& bound) { return bound.client.value().get_pending_count(); })
       .def_readonly("outcomes", &BoundClient::outcomes)
       .def_readonly("replies", &BoundClient::replies)
       .def_readonly("resumed_order_number", &BoundClient::resumed_order_number)
@@ -228,10 +258,12 @@ void define_module(py::module_& module) {
   py::class_<BoundSubscriber>(module, "Subscriber")
       .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool, uint64_t>())
       .def("get_generation",
-           [](const BoundSubscriber& bound) { return bound.subscriber.get_generation(); })
-      .def("take_events", &BoundSubscriber::take_events)
-      .def("has_events", [](const BoundSubscriber& bound) { return !bound.events.empty(); })
+           [](const BoundSubscriber& bound) { return bound.subscriber.value().get_generation(); })
+      .def("omit_leading_session_events", &BoundSubscriber::omit_leading_session_events)
+      .def("resume_delivery", &BoundSubscriber::resume_delivery)
+      .def("close", [](BoundSubscriber& bound) { bound.subscriber.reset(); })
       .def("describe_connection_error", &BoundSubscriber::describe_connection_error)
+      .def_readonly("events", &BoundSubscriber::events)
       .def_readonly("error", &BoundSubscriber::error)
       .def_readonly("is_finished", &BoundSubscriber::is_finished);
 }

@@ -9,9 +9,7 @@ import asyncio
 
 from cluster_harness import Cluster
 from fenceline import AsyncClient, Subscriber
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 BATCH_SIZE = 60000 if IS_CONTROL else 70000
 

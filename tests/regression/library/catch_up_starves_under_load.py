@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import Cluster, get_script_command, wait_until
 from fenceline import Client, Subscriber
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 BACKLOG_ORDER_COUNT, MAX_EXCESS_SECONDS = 100000, 20
 

@@ -11,9 +11,7 @@ import time
 
 from cluster_harness import Cluster
 from fenceline import AsyncClient, FencelineError, OrderStatus
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 FAILED_ATTEMPT_COUNT, TRADING_SECONDS = 4, 5
 

@@ -10,9 +10,7 @@ import time
 
 from cluster_harness import LIGHT, Cluster, get_program_path, run_checked
 from fenceline import FencelineError, Subscriber
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 # The default interval of 32 MiB takes about 20 idle minutes.
 TUNING = {**LIGHT, "checkpoint_interval_bytes": 8192, "segment_bytes": 4 << 20}

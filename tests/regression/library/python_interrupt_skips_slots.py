@@ -8,9 +8,7 @@ import signal
 
 from cluster_harness import Cluster
 from fenceline import Client, FencelineError, Subscriber
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT, REPLAY_COUNT = 300000, 12
 

@@ -6,9 +6,7 @@ the main loop submits these orders instead of the callback.
 """
 from cluster_harness import Cluster
 from fenceline import Client, ErrorCode, FencelineError, OrderOutcome, OrderStatus, Subscriber
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 WINDOW_SIZE, ORDER_COUNT = 500, 5000
 reported_numbers, failed_payloads = [], set()
