@@ -47,6 +47,11 @@ MutableByteView Carrier::allocate_frame(ChannelId channel, size_t size) {
   return sender_->allocate_frame(channel, size);
 }
 
+MutableByteView Carrier::allocate_urgent_frame(ChannelId channel, size_t size) {
+  host_.request_poll();
+  return sender_->allocate_urgent_frame(channel, size);
+}
+
 size_t Carrier::get_backlog_bytes(ChannelId channel) const {
   return sender_->get_backlog_bytes(channel);
 }

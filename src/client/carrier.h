@@ -60,11 +60,12 @@ class Carrier final : public wire::Endpoint {
   [[nodiscard]] const CarrierTarget& get_target() const { return target_; }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
-  // None of these four calls on_channel_open, on_channel_frame or on_channel_end.
+  // None of these five calls on_channel_open, on_channel_frame or on_channel_end.
   void add_channel(sequencer::ChannelId channel, ChannelOwner& owner);
   void remove_channel(sequencer::ChannelId channel);
   // `channel` must be open.
   [[nodiscard]] MutableByteView allocate_frame(sequencer::ChannelId channel, size_t size);
+  [[nodiscard]] MutableByteView allocate_urgent_frame(sequencer::ChannelId channel, size_t size);
   [[nodiscard]] size_t get_backlog_bytes(sequencer::ChannelId channel) const;
 
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;

@@ -38,7 +38,7 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
   }
   if (!options_.is_read_only) {
     SessionObserver& observer = *this;
-    session_.emplace(context_, replicas_, selector_, queries_, orders_, observer,
+    session_.emplace(context_, replicas_, links_, selector_, queries_, orders_, observer,
                      select_numbering(options_), std::move(lease_binding));
   }
 }
@@ -84,6 +84,9 @@ void ClientCore::reconnect() {
 void ClientCore::on_link_up(wire::LinkId link, Principal peer, bool /*is_outgoing*/) {
   links_.on_link_up(link, {peer.index});
   selector_.on_link_up({peer.index});
+  if (LeaseMember* lease = get_lease()) {
+    lease->on_link_up({peer.index});
+  }
 }
 
 void ClientCore::on_link_down(wire::LinkId link) {
@@ -94,6 +97,9 @@ void ClientCore::on_link_down(wire::LinkId link) {
 
 void ClientCore::on_connect_failed(Principal peer, const Error& error) {
   links_.on_connect_failed({peer.index}, error);
+  if (LeaseMember* lease = get_lease()) {
+    lease->on_connect_failed({peer.index}, error);
+  }
 }
 
 void ClientCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
@@ -135,6 +141,11 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
                    queries_.on_generation_hint(sender, body.generation);
                  },
                  [&](const sequencer::DelayReply& body) { selector_.on_delay_reply(sender, body); },
+                 [&](const sequencer::LeaseTimeReply& body) {
+                   if (LeaseMember* lease = get_lease()) {
+                     lease->on_reply(sender, body);
+                   }
+                 },
                  [&](const sequencer::DepositionHint& body) {
                    selector_.on_deposition(sender, body.leader);
                  },
@@ -179,6 +190,7 @@ TimePoint ClientCore::poll() {
         session_ && is_ready() ? std::optional(session_->make_last_entry_query()) : std::nullopt);
   }
 
+  const TimePoint lease_time = get_lease() != nullptr ? get_lease()->poll() : kNoDeadline;
   const TimePoint oldest_request_time = get_oldest_request_time();
   const TimePoint move_time = get_move_time();
   selector_.get_timer().set_move_time(move_time);
@@ -203,7 +215,8 @@ TimePoint ClientCore::poll() {
   if (get_oldest_request_time() < oldest_request_time || get_move_time() != move_time) {
     return now;
   }
-  return std::min({read_time, selector_time, query_time, session_time, orders_.get_expiry_time()});
+  return std::min(
+      {read_time, lease_time, selector_time, query_time, session_time, orders_.get_expiry_time()});
 }
 
 void ClientCore::on_session_opened() {

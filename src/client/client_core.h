@@ -74,6 +74,9 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] TimePoint get_move_time() const {
     return session_ ? session_->get_move_time() : kNoDeadline;
   }
+  [[nodiscard]] LeaseMember* get_lease() const {
+    return session_ ? session_->get_lease() : nullptr;
+  }
   void handle_query_reply(ReplicaId sender, const sequencer::QueryReply& reply);
   void finish_resumption(const Result<const SeriesWalk*>& walk);
   void enter_ready_state();

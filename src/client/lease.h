@@ -1,26 +1,25 @@
-// The holder's side of a lease. The sessions that share a Lease each have a LeaseMember. The oldest
-// is the *renewer*: its session appends the renewals, so its timeout and moves get them past a
-// lying ingress.
+// The holder's side of a lease; docs/leases.md describes the protocol. Each session of the lease
+// has a LeaseMember, which lends the lease its client's links. No renewal depends on a session.
 //
-// Invariant: a session that may be open has a member, or is released by the next renewals.
-// Limit: a client's released sessions are dropped when its next one opens.
+// Invariants: the lease renews through more replicas than can be faulty, so it needs no
+// acknowledgment. It signs only a lease time that a correct replica has reached. A session that may
+// be open has a member, or is released by the next renewals.
 // Thread: that of all the members' cores.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <memory>
-#include <set>
 
-#include "base/time.h"
-#include "session/entry.h"
+#include "client/replica_links.h"
+#include "session/replica_signatures.h"
 
 namespace fenceline::client {
 
-inline constexpr Duration kRenewalInterval = std::chrono::seconds(1);
-
 class LeaseMember;
 
+// All members belong to one cluster.
 class Lease {
  public:
   // `key` is random, and never stored.
@@ -29,16 +28,60 @@ class Lease {
  private:
   friend class LeaseMember;
 
-  // Moves members between the two lists until there are `renewer_count_` renewers.
-  void select_renewers();
+  struct Peer {
+    // The member whose link to the replica the lease uses, or null.
+    LeaseMember* member = nullptr;
+    TimePoint request_time;
+    bool has_pending_request = false;
+    // Whether the replica has replied within the last renewal interval.
+    bool is_responsive = false;
+    // TimedRenewal::lease_time of the last renewal on the link.
+    Duration renewed_time{};
+  };
+
+  struct Release {
+    sequencer::SessionIdentity session;
+    // The value of `advance_count_` from which renewals omit the session.
+    uint64_t end_advance_count = 0;
+  };
+
+  std::list<LeaseMember*>::iterator add_member(LeaseMember& member, uint64_t generation);
+  void remove_member(std::list<LeaseMember*>::iterator position);
+  void release_session(const sequencer::SessionIdentity& session);
+
+  TimePoint poll(TimePoint now);
+  void poll_replica(ReplicaId replica, TimePoint now);
+  [[nodiscard]] bool has_enough_replicas() const;
+  // Returns a random member that satisfies `predicate`, or null. A fixed choice could always be the
+  // member that the application closes next.
+  [[nodiscard]] LeaseMember* select_member(
+      const std::function<bool(const LeaseMember*)>& predicate) const;
+  // Returns null if `replica` has refused the keys of all members.
+  [[nodiscard]] LeaseMember* select_authorized_member(ReplicaId replica) const;
+  void dial_replica(ReplicaId replica, LeaseMember& member);
+  void send_request(ReplicaId replica);
+  void handle_reply(ReplicaId replica, const sequencer::LeaseTimeReply& reply);
+  void advance_lease_time(const LeaseMember& member,
+                          const std::vector<sequencer::ClockStatement>& clocks);
+  // Renews the lease up to `lease_time`, and releases the last `release_count` of `releases_`.
+  void send_renewals(LeaseMember& member, ReplicaId replica, Duration lease_time,
+                     size_t release_count);
 
   crypto::PrivateKey key_;
-  // These two hold the members whose sessions are open.
-  std::list<LeaseMember*> renewers_;
-  std::list<LeaseMember*> other_members_;
-  size_t renewer_count_ = 1;
-  // Sessions without an owner, whose close is not confirmed.
-  std::set<sequencer::SessionIdentity> released_sessions_;
+  // The first one polls the lease.
+  std::list<LeaseMember*> members_;
+  // Indexed by replica; empty without members.
+  std::vector<Peer> peers_;
+  // Until then the lease only tries the links that its members already have.
+  TimePoint first_dial_time_;
+  uint64_t generation_ = 0;
+  // The highest that a witness quorum has signed in `generation_`, and how often that has risen.
+  Duration lease_time_{};
+  uint64_t advance_count_ = 0;
+  sequencer::ReplicaKeys replica_keys_;
+  // Sessions without an owner, oldest first.
+  std::deque<Release> releases_;
+  size_t unsent_release_count_ = 0;
 };
 
 struct LeaseBinding {
@@ -50,46 +93,46 @@ struct LeaseBinding {
 
 class LeaseMember {
  public:
-  // The opening of `session` is about to be sent.
-  LeaseMember(LeaseBinding binding, const sequencer::SessionIdentity& session)
-      : binding_(std::move(binding)), lease_(*binding_.lease), session_(session) {}
+  // The opening of `session`, in the history generation `generation`, is about to be sent.
+  LeaseMember(LeaseBinding binding, ClientContext& context, const ReplicaSet& replicas,
+              ReplicaLinks& links, const sequencer::SessionIdentity& session, uint64_t generation);
   LeaseMember(const LeaseMember&) = delete;
   LeaseMember& operator=(const LeaseMember&) = delete;
   // Releases the session, unless record_close was called.
   ~LeaseMember();
 
   [[nodiscard]] const crypto::PublicKey& get_key() const { return lease_.key_.get_public_key(); }
-  // A quorum has confirmed the session's opening, or its end.
-  void record_opening(TimePoint now);
-  void record_close(bool was_requested);
+  // A quorum has confirmed the end of the session.
+  void record_close() { is_closed_ = true; }
 
-  // When the session should append a renewal, or kNoDeadline.
-  [[nodiscard]] TimePoint get_renewal_time() const;
-  // One of the next two must follow before another renewal is due.
-  [[nodiscard]] sequencer::LeaseRenewal sign_renewal(const crypto::Digest& previous_digest);
-  void confirm_renewal(TimePoint now);
-  // The pending renewal, if there is one, can no longer be applied. Another is due at once.
-  void discard_renewal() {
-    is_repeat_due_ |= std::exchange(pending_releases_, std::nullopt).has_value();
+  // These two follow the calls of the same name on ReplicaLinks.
+  void on_link_up(ReplicaId replica);
+  void on_connect_failed(ReplicaId replica, const Error& error);
+  void on_reply(ReplicaId sender, const sequencer::LeaseTimeReply& reply);
+  TimePoint poll() {
+    return position_ == lease_.members_.begin() ? lease_.poll(context_.host.get_time())
+                                                : kNoDeadline;
   }
 
  private:
   friend class Lease;
 
-  void leave_lease();
+  [[nodiscard]] bool has_link(ReplicaId replica) const {
+    return links_.find_link(replica).has_value();
+  }
+  template <typename Message>
+  void send_message(ReplicaId replica, const Message& message);
 
   LeaseBinding binding_;
   Lease& lease_;
+  ClientContext& context_;
+  const ReplicaSet& replicas_;
+  ReplicaLinks& links_;
   sequencer::SessionIdentity session_;
-  std::optional<std::list<LeaseMember*>::iterator> position_;
-  bool is_renewer_ = false;
-  bool is_repeat_due_ = false;
+  // The replicas that have refused the client's key since their last link.
+  sequencer::ReplicaMask refusing_replicas_ = 0;
   bool is_closed_ = false;
-  // Of the opening or the latest renewal.
-  TimePoint confirmation_time_;
-  TimePoint next_renewal_time_;
-  // Set while a renewal is pending.
-  std::optional<std::vector<sequencer::SessionIdentity>> pending_releases_;
+  std::list<LeaseMember*>::iterator position_;
 };
 
 }  // namespace fenceline::client

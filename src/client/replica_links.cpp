@@ -30,7 +30,7 @@ void ReplicaLinks::on_link_up(wire::LinkId link, ReplicaId replica) {
   connection_errors_.clear_error(to_principal(replica));
   dial_time_ = kNoDeadline;
   for (uint32_t index = 0; index < order_.size(); ++index) {
-    if (!peers_[index].link) {
+    if (!peers_[index].link && !pinned_replicas_[index]) {
       disconnect_replica({index});
     }
   }
@@ -123,7 +123,7 @@ void ReplicaLinks::retain_replicas(sequencer::ReplicaMask replicas) {
   dial_time_ = kNoDeadline;
   connection_errors_ = {};
   for (uint32_t index = 0; index < order_.size(); ++index) {
-    if ((replicas & to_mask({index})) == 0) {
+    if ((replicas & to_mask({index})) == 0 && !pinned_replicas_[index]) {
       disconnect_replica({index});
     }
   }
@@ -131,12 +131,17 @@ void ReplicaLinks::retain_replicas(sequencer::ReplicaMask replicas) {
 
 void ReplicaLinks::demote_replica(ReplicaId replica) {
   move_to_end(replica);
-  Peer& peer = peers_[replica.value];
-  if (peer.link && peer.silence_deadline == kNoDeadline) {
+  const Peer& peer = peers_[replica.value];
+  if (peer.link && peer.silence_deadline > context_.host.get_time() + kSilenceTimeout) {
     context_.host.send(*peer.link, sequencer::IngressStatusRequest{});
-    peer.silence_deadline = context_.host.get_time() + kSilenceTimeout;
-    silence_check_time_ = std::min(silence_check_time_, peer.silence_deadline);
+    start_silence_timer(replica, kSilenceTimeout);
   }
+}
+
+void ReplicaLinks::start_silence_timer(ReplicaId replica, Duration timeout) {
+  TimePoint& deadline = peers_[replica.value].silence_deadline;
+  deadline = std::min(deadline, context_.host.get_time() + timeout);
+  silence_check_time_ = std::min(silence_check_time_, deadline);
 }
 
 size_t ReplicaLinks::count_links() const {

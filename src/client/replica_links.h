@@ -4,6 +4,8 @@
 // reaches a correct replica after at most f others, whatever came before. Thread: the core's.
 #pragma once
 
+#include <bitset>
+
 #include "client/connection_errors.h"
 #include "client/replica_set.h"
 
@@ -26,11 +28,17 @@ class ReplicaLinks {
   void request_link();
   // Replaces the links to `replicas`, and the attempts to dial them.
   void redial_replicas(sequencer::ReplicaMask replicas);
-  // Disconnects all other replicas, and ends request_link.
+  // Disconnects all other replicas that are not pinned, and ends request_link.
   void retain_replicas(sequencer::ReplicaMask replicas);
   // Moves `replica` to the end of the order, and closes its link unless that still carries frames.
   // A working link stays, so that an outage of the cluster causes no stream of handshakes.
   void demote_replica(ReplicaId replica);
+  // Closes the link to `replica`, which must be up, unless a frame arrives within `timeout`.
+  void start_silence_timer(ReplicaId replica, Duration timeout);
+  // The link to a pinned replica, or the attempt to dial it, ends only if it fails.
+  void set_pinned(ReplicaId replica, bool is_pinned) {
+    pinned_replicas_[replica.value] = is_pinned;
+  }
 
   [[nodiscard]] std::optional<wire::LinkId> find_link(ReplicaId replica) const {
     return peers_[replica.value].link;
@@ -69,6 +77,7 @@ class ReplicaLinks {
   // No later than any Peer::silence_deadline.
   TimePoint silence_check_time_ = kNoDeadline;
   std::array<Peer, kMaxNodeCount> peers_;
+  std::bitset<kMaxNodeCount> pinned_replicas_;
   std::vector<ReplicaId> order_;
   ConnectionErrors connection_errors_;
 };

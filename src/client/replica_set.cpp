@@ -75,6 +75,15 @@ void ReplicaSet::set_node(ReplicaId id, const config::NodeConfig& node) {
   }
 }
 
+bool ReplicaSet::is_current_key(ReplicaId replica, const wire::CertifiedKey& key) const {
+  if (replica.value >= nodes_.size()) {
+    return false;
+  }
+  const uint64_t known_version = nodes_[replica.value].key_version;
+  return key.version > known_version ||
+         (key.version == known_version && (replaced_replicas_ & to_mask(replica)) == 0);
+}
+
 crypto::Mac ReplicaSet::compute_mac(ReplicaId replica, ByteView message) const {
   const std::optional<crypto::MacKey>& key = mac_keys_[replica.value];
   return key ? key->compute_mac(message) : crypto::Mac{};

@@ -28,6 +28,8 @@ class ReplicaSet {
   [[nodiscard]] bool is_quorum(sequencer::ReplicaMask replicas) const {
     return static_cast<uint32_t>(std::popcount(replicas)) >= quorum_size_;
   }
+  // False if `replica` does not exist, or the client knows that the operator has replaced `key`.
+  [[nodiscard]] bool is_current_key(ReplicaId replica, const wire::CertifiedKey& key) const;
   [[nodiscard]] crypto::Mac compute_mac(ReplicaId replica, ByteView message) const;
   // Returns those of `replicas` whose element of `macs` is valid for `message`.
   [[nodiscard]] sequencer::ReplicaMask verify_macs(ByteView message,

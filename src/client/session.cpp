@@ -27,11 +27,13 @@ Error make_session_closed_error() {
   return {ErrorCode::kUnavailable, "close_session ended the session; connect again"};
 }
 
-Session::Session(ClientContext& context, const ReplicaSet& replicas, IngressSelector& selector,
-                 QueryChannel& queries, OrderQueue& orders, SessionObserver& observer,
-                 sequencer::Numbering numbering, LeaseBinding lease_binding)
+Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
+                 IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
+                 SessionObserver& observer, sequencer::Numbering numbering,
+                 LeaseBinding lease_binding)
     : context_(context),
       replicas_(replicas),
+      links_(links),
       selector_(selector),
       queries_(queries),
       orders_(orders),
@@ -91,27 +93,31 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
 void Session::open_session(uint64_t number) {
   number_ = number;
   nonce_ = context_.host.generate_random<sequencer::Nonce>();
-  if (lease_) {
-    lease_->record_close(/*was_requested=*/false);
-  }
+  leave_lease();
+  const uint64_t generation = queries_.get_generation().value_or(0);
   if (lease_binding_.lease) {
-    lease_ = std::make_unique<LeaseMember>(lease_binding_,
-                                           sequencer::SessionIdentity{context_.id, nonce_});
+    lease_ =
+        std::make_unique<LeaseMember>(lease_binding_, context_, replicas_, links_,
+                                      sequencer::SessionIdentity{context_.id, nonce_}, generation);
   }
   issuer_.emplace(context_.config, context_.key, context_.id, number_, nonce_, numbering_,
                   context_.host.generate_random<crypto::Secret>(),
-                  lease_ ? std::optional(lease_->get_key()) : std::nullopt,
-                  queries_.get_generation().value_or(0));
+                  lease_ ? std::optional(lease_->get_key()) : std::nullopt, generation);
   move_.reset();
   first_fresh_move_number_ = 0;
   move_session();
 }
 
+void Session::leave_lease() {
+  if (lease_) {
+    lease_->record_close();
+    lease_.reset();
+  }
+}
+
 void Session::end_session(const Error& cause) {
   end_cause_ = cause;
-  if (lease_) {
-    lease_->record_close(/*was_requested=*/false);
-  }
+  leave_lease();
   move_.reset();
   if (!has_pending_entries()) {
     finish_resolution();
@@ -192,9 +198,6 @@ void Session::handle_attestations(const Result<sequencer::Attestations>& attesta
 void Session::finish_resolution() {
   log_.reset();
   orders_.unseal_orders();
-  if (lease_) {
-    lease_->discard_renewal();
-  }
   if (end_cause_) {
     observer_.on_session_ended(*end_cause_);
   } else if (move_ && move_->attestation) {
@@ -210,9 +213,6 @@ void Session::finish_resolution() {
       ++context_.counters.session_moves;
     } else {
       ++context_.counters.opened_sessions;
-      if (lease_) {
-        lease_->record_opening(context_.host.get_time());
-      }
       observer_.on_session_opened();
     }
   }
@@ -310,14 +310,8 @@ void Session::commit_confirmed_entries() {
       selector_.record_latency(orders_.get_acceptance_time(index), now);
     }
     orders_.commit_run(order_count, last_slot - order_count + 1, path);
-    if (kind == EntryKind::kLeaseRenewal && lease_) {
-      ++context_.counters.lease_renewals;
-      renewal_start_time_ = kNoDeadline;
-      lease_->confirm_renewal(now);
-    } else if (kind == EntryKind::kCloseSession) {
-      if (lease_) {
-        lease_->record_close(/*was_requested=*/true);
-      }
+    if (kind == EntryKind::kCloseSession) {
+      leave_lease();
       end_cause_ = make_session_closed_error();
       finish_resolution();
     }
@@ -332,11 +326,7 @@ TimePoint Session::poll() {
     return kNoDeadline;
   }
   const TimePoint now = context_.host.get_time();
-  TimePoint append_time = kNoDeadline;
-  if (log_ && !move_) {
-    const TimePoint renewal_time = lease_ ? renew_lease(*log_, *lease_, now) : kNoDeadline;
-    append_time = std::min(renewal_time, append_entries(*log_, now));
-  }
+  const TimePoint append_time = log_ && !move_ ? append_entries(*log_, now) : kNoDeadline;
   if (!is_awaiting_acknowledgment()) {
     return append_time;
   }
@@ -344,24 +334,6 @@ TimePoint Session::poll() {
     retransmit_entries(*ingress);
   }
   return std::min(append_time, retransmission_timer_.get_deadline());
-}
-
-TimePoint Session::renew_lease(SessionLog& log, LeaseMember& lease, TimePoint now) {
-  if (now < lease.get_renewal_time()) {
-    return lease.get_renewal_time();
-  }
-  if (log.has_close_entry() || log.get_entry_count() == kMaxPendingEntries ||
-      log.get_byte_count() >= kMaxPendingBytes) {
-    return kNoDeadline;
-  }
-  if (log.get_entry_count() == 0) {
-    retransmission_timer_.start_timer(context_, now, latency_);
-  }
-  renewal_start_time_ = std::min(renewal_start_time_, now);
-  const uint64_t sequence = log.get_end_sequence();
-  log.append_renewal(lease);
-  send_entries(log_move_number_, sequence, log.get_run(sequence).bytes);
-  return kNoDeadline;
 }
 
 TimePoint Session::append_entries(SessionLog& log, TimePoint now) {

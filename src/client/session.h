@@ -10,6 +10,7 @@
 // Thread: the core's.
 #pragma once
 
+#include "client/lease.h"
 #include "client/order_queue.h"
 #include "client/query_channel.h"
 #include "client/session_log.h"
@@ -36,9 +37,9 @@ class Session {
   static constexpr size_t kMaxPendingBytes = 256 * kKiB;
 
   // Starts to open the session.
-  Session(ClientContext& context, const ReplicaSet& replicas, IngressSelector& selector,
-          QueryChannel& queries, OrderQueue& orders, SessionObserver& observer,
-          sequencer::Numbering numbering, LeaseBinding lease_binding);
+  Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
+          IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
+          SessionObserver& observer, sequencer::Numbering numbering, LeaseBinding lease_binding);
 
   void on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment);
   void on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint);
@@ -50,12 +51,13 @@ class Session {
   void request_close(std::optional<uint64_t> uncertain_order_number);
   // The session will get no further poll. If it is open, another member of its lease closes it.
   void release_lease() { lease_.reset(); }
+  // Null unless the session has a lease, and may be open.
+  [[nodiscard]] LeaseMember* get_lease() const { return lease_.get(); }
   TimePoint poll();
 
-  // When the oldest pending order, move, renewal or close began, or kNoDeadline.
+  // When the oldest pending order, move or close began, or kNoDeadline.
   [[nodiscard]] TimePoint get_oldest_request_time() const {
-    return std::min(
-        {orders_.get_acceptance_time(0), move_start_time_, renewal_start_time_, close_time_});
+    return std::min({orders_.get_acceptance_time(0), move_start_time_, close_time_});
   }
   [[nodiscard]] bool is_awaiting_acknowledgment() const {
     return !end_cause_ && (move_ ? !move_->attestation : has_pending_entries());
@@ -82,6 +84,8 @@ class Session {
   void handle_status(const sequencer::ClientStatus& status);
   void open_session(uint64_t number);
   void end_session(const Error& cause);
+  // A quorum has confirmed that the session is not open.
+  void leave_lease();
 
   [[nodiscard]] bool verify_acknowledgment(ReplicaId sender,
                                            const sequencer::Acknowledgment& acknowledgment,
@@ -96,8 +100,6 @@ class Session {
 
   // Returns the time of the next attempt.
   TimePoint append_entries(SessionLog& log, TimePoint now);
-  // Returns the time at which the next renewal is due.
-  TimePoint renew_lease(SessionLog& log, LeaseMember& lease, TimePoint now);
   void send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries);
   void retransmit_entries(const Ingress& ingress);
   [[nodiscard]] sequencer::Submission make_submission(const Ingress& ingress, uint32_t move_number,
@@ -107,6 +109,7 @@ class Session {
 
   ClientContext& context_;
   const ReplicaSet& replicas_;
+  ReplicaLinks& links_;
   IngressSelector& selector_;
   QueryChannel& queries_;
   OrderQueue& orders_;
@@ -130,8 +133,6 @@ class Session {
   // Since when the session has been unable to take entries, and since when its close is due.
   TimePoint move_start_time_;
   TimePoint close_time_ = kNoDeadline;
-  // When the oldest renewal since the last confirmed one was appended.
-  TimePoint renewal_start_time_ = kNoDeadline;
   bool is_close_requested_ = false;
   // The latest move, until it is acknowledged and the entries before it are resolved.
   std::optional<Move> move_;
@@ -145,7 +146,6 @@ class Session {
   // Empty until the session has its number.
   std::optional<sequencer::MoveIssuer> issuer_;
   LeaseBinding lease_binding_;
-  // Null unless the session has a lease and its number.
   std::unique_ptr<LeaseMember> lease_;
 };
 

@@ -19,10 +19,6 @@ void SessionLog::append_statement(EntryKind kind, std::optional<uint64_t> order_
   has_close_entry_ = kind == EntryKind::kCloseSession;
 }
 
-void SessionLog::append_renewal(LeaseMember& lease) {
-  append_entry(EntryKind::kLeaseRenewal, 0, wire::encode(lease.sign_renewal(digest_)));
-}
-
 void SessionLog::append_entry(EntryKind kind, uint16_t order_count, ByteView payload) {
   const sequencer::Entry entry{.kind = kind,
                                .client = context_.id,

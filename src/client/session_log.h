@@ -8,7 +8,6 @@
 
 #include "client/client_context.h"
 #include "client/fifo_buffer.h"
-#include "client/lease.h"
 #include "client/order_encoding.h"
 
 namespace fenceline::client {
@@ -47,7 +46,6 @@ class SessionLog {
   void append_orders(const OrderRun& run);
   // `kind` is kOrderNumberGap or kCloseSession.
   void append_statement(sequencer::EntryKind kind, std::optional<uint64_t> order_number);
-  void append_renewal(LeaseMember& lease);
   void remove_oldest_entry();
 
   [[nodiscard]] uint64_t get_first_sequence() const { return entries_.get_begin_index(); }

@@ -59,6 +59,12 @@ MutableByteView SharedLinkHost::allocate_frame(wire::LinkId link, size_t size) {
   return discarded_frame_;
 }
 
+MutableByteView SharedLinkHost::allocate_urgent_frame(wire::LinkId link, size_t size) {
+  const Peer* peer = find_open_link(link);
+  return peer == nullptr ? allocate_frame(link, size)
+                         : peer->carrier->allocate_urgent_frame(peer->channel, size);
+}
+
 size_t SharedLinkHost::get_backlog_bytes(wire::LinkId link) const {
   const Peer* peer = find_open_link(link);
   return peer == nullptr ? 0 : peer->carrier->get_backlog_bytes(peer->channel);

@@ -62,7 +62,7 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
                              const Submission& submission) {
   const bool is_move = submission.first_sequence == 0;
   const auto is_permitted = [&](const Entry& entry) {
-    return entry.client == client_link.client && entry.kind != EntryKind::kRegistryChange &&
+    return entry.client == client_link.client && entry.kind <= EntryKind::kCloseSession &&
            (entry.kind == EntryKind::kMove) == is_move;
   };
   if (submission.entries.empty() || submission.entries.size() > kMaxEntryRunBytes ||
@@ -183,6 +183,17 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& /*client_link*/,
   return true;
 }
 
+bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
+                             const LeaseTimeRequest& request) {
+  context_.host.send_urgently(link, renewals_.answer_request(client_link.client, request));
+  return true;
+}
+
+bool Ingress::handle_message(wire::LinkId /*link*/, ClientLink& client_link,
+                             const RenewalSubmission& submission) {
+  return renewals_.enqueue_renewal(client_link.client, submission.renewal);
+}
+
 void Ingress::on_move(const EntryRecord& record) {
   get_or_create(next_sequences_, record.client) = record.entry.sequence + 1;
   early_runs_.discard_runs(record.client);
@@ -231,6 +242,7 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
       const bool has_room = builder_.append_entry(entry, /*is_signed=*/true);
       FENCELINE_CHECK(has_room);
     }
+    renewals_.fill_bundle(builder_);
     scheduler_.fill_bundle(builder_);
     if (builder_.entry_count > 0) {
       last_bundle_time_ = context_.host.get_time();

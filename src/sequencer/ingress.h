@@ -11,6 +11,7 @@
 #include "sequencer/bundle_sender.h"
 #include "sequencer/load_controller.h"
 #include "sequencer/query_relay.h"
+#include "sequencer/renewal_service.h"
 #include "sequencer/reorder_buffer.h"
 #include "sequencer/submission_scheduler.h"
 
@@ -27,6 +28,7 @@ class Ingress {
   void publish_moves(const consensus::Membership& membership);
   void on_frame(wire::LinkId link, ClientLink& client_link, ByteView frame);
 
+  void on_clock_statement(const ClockStatement& statement) { renewals_.record_clock(statement); }
   // A move to this ingress was applied.
   void on_move(const EntryRecord& record);
   void on_session_closed(ClientId client, uint64_t session, CloseCause cause);
@@ -37,7 +39,9 @@ class Ingress {
   void submit_bundles(const config::SignedRegistryChange* change);
   // The time from which a follower should call submit_bundles.
   [[nodiscard]] TimePoint get_next_bundle_time() const;
-  [[nodiscard]] bool has_queued_entries() const { return !scheduler_.is_empty(); }
+  [[nodiscard]] bool has_queued_entries() const {
+    return !scheduler_.is_empty() || renewals_.has_queued_entries();
+  }
   void update_hints(uint64_t term, bool is_storage_full);
 
   [[nodiscard]] LoadController& get_load() { return load_; }
@@ -50,6 +54,9 @@ class Ingress {
   bool handle_message(wire::LinkId link, ClientLink& client_link,
                       const IngressStatusRequest& request);
   bool handle_message(wire::LinkId link, ClientLink& client_link, const DelayRequest& request);
+  bool handle_message(wire::LinkId link, ClientLink& client_link, const LeaseTimeRequest& request);
+  bool handle_message(wire::LinkId link, ClientLink& client_link,
+                      const RenewalSubmission& submission);
   // These three take the submission's entries from `decoded_entries_`.
   void handle_move(wire::LinkId link, ClientLink& client_link, const Submission& submission);
   void handle_entries(wire::LinkId link, ClientId client, const Submission& submission);
@@ -69,6 +76,7 @@ class Ingress {
   AcknowledgmentAssembler& assembler_;
   QueryRelay& queries_;
   SubmissionScheduler scheduler_;
+  RenewalService renewals_{context_, scheduler_};
   LoadController load_;
 
   // For each client that is bound to this ingress, the sequence number after its last queued entry.

@@ -48,6 +48,13 @@ MutableByteView LinkDemultiplexer::allocate_unreliable_frame(wire::LinkId link, 
                           : get_host().allocate_unreliable_frame(link, size);
 }
 
+MutableByteView LinkDemultiplexer::allocate_urgent_frame(wire::LinkId link, size_t size) {
+  const auto channel = channels_.find(link);
+  return channel == channels_.end()
+             ? allocate_frame(link, size)
+             : channel->second.carrier->sender.allocate_urgent_frame(channel->second.id, size);
+}
+
 size_t LinkDemultiplexer::get_backlog_bytes(wire::LinkId link) const {
   if (!is_channel(link)) {
     return get_host().get_backlog_bytes(link);

@@ -48,6 +48,9 @@ class ReplicaCore final : public wire::Endpoint,
   void on_leadership_gained() override;
   void on_leadership_lost() override;
 
+  void on_clock_statement(const ClockStatement& statement) override {
+    ingress_.on_clock_statement(statement);
+  }
   void on_bundle_begin(const Bundle& bundle) override;
   void on_bundle_end(const Bundle& bundle) override;
   void on_upcoming_entry(ClientId client) override;

@@ -67,7 +67,8 @@ bool SubmissionScheduler::serve_queue(ClientId client, BundleBuilder& builder) {
   const bool is_bound = context_.state.get_clients()[client.value].ingress == context_.self;
   while (queue.used_cost < granted_cost_ && !queue.entries.is_empty()) {
     const QueuedEntry front = queue.entries.peek_entry();
-    if (is_bound || front.entry.kind == EntryKind::kMove) {
+    if (is_bound || front.entry.kind == EntryKind::kMove ||
+        front.entry.kind == EntryKind::kTimedRenewal) {
       const bool is_signed = has_signature(front.entry);
       if (!builder.append_entry(front.encoded, is_signed)) {
         return false;

@@ -9,7 +9,7 @@ constexpr size_t kMaxQueueBytes = 16 * kMiB;
 
 MutableByteView ChannelSender::allocate_frame(ChannelId channel, size_t size) {
   if (queues_.empty() && has_capacity()) {
-    return allocate_on_carrier(channel, size);
+    return allocate_urgent_frame(channel, size);
   }
   Queue& queue = queues_[channel];
   queue.byte_count += size;
@@ -30,7 +30,7 @@ TimePoint ChannelSender::send_queued_frames() {
     auto& [channel, queue] = next == queues_.end() ? *queues_.begin() : *next;
     last_served_channel_ = channel;
     const Bytes& frame = queue.frames.front();
-    std::ranges::copy(frame, allocate_on_carrier(channel, frame.size()).begin());
+    std::ranges::copy(frame, allocate_urgent_frame(channel, frame.size()).begin());
     queue.byte_count -= frame.size();
     queue.frames.pop_front();
     if (queue.frames.empty()) {
@@ -42,7 +42,7 @@ TimePoint ChannelSender::send_queued_frames() {
   return has_new_output && has_queued_frames() ? host_.get_time() : kNoDeadline;
 }
 
-MutableByteView ChannelSender::allocate_on_carrier(ChannelId channel, size_t size) {
+MutableByteView ChannelSender::allocate_urgent_frame(ChannelId channel, size_t size) {
   has_new_output_ = true;
   const auto length = static_cast<uint32_t>(size);
   const size_t header_size = wire::get_encoded_size(ChannelFrame::kType, channel, length);

@@ -1,8 +1,9 @@
 // Sends the frames of all channels of one carrier, on either side. While the carrier has a backlog,
 // frames wait in one queue per channel, and the queues are served round-robin.
 //
-// Invariant: a channel's frames keep their order. Limit: a queue beyond 16 MiB closes the carrier,
-// as such a backlog closes any client link. Thread: the host's.
+// Invariant: a channel's frames keep their order, except urgent ones.
+// Limit: a queue beyond 16 MiB closes the carrier, as such a backlog closes any client link.
+// Thread: the host's.
 #pragma once
 
 #include <deque>
@@ -20,8 +21,9 @@ class ChannelSender {
  public:
   ChannelSender(wire::Host& host, wire::LinkId carrier) : host_(host), carrier_(carrier) {}
 
-  // These two have the contracts of their namesakes in wire::Host.
+  // These three have the contracts of their namesakes in wire::Host.
   [[nodiscard]] MutableByteView allocate_frame(ChannelId channel, size_t size);
+  [[nodiscard]] MutableByteView allocate_urgent_frame(ChannelId channel, size_t size);
   [[nodiscard]] size_t get_backlog_bytes(ChannelId channel) const;
   void discard_frames(ChannelId channel) { queues_.erase(channel); }
   // `message` overtakes the queued frames.
@@ -44,7 +46,6 @@ class ChannelSender {
   [[nodiscard]] bool has_capacity() const {
     return host_.get_backlog_bytes(carrier_) < kMaxCarrierBacklogBytes;
   }
-  [[nodiscard]] MutableByteView allocate_on_carrier(ChannelId channel, size_t size);
 
   wire::Host& host_;
   wire::LinkId carrier_;

@@ -9,6 +9,7 @@
 
 #include "config/operator_statements.h"
 #include "config/replica_moves.h"
+#include "session/batch.h"
 #include "session/queries.h"
 #include "wire/message.h"
 
@@ -64,7 +65,22 @@ struct DelayRequest {
   FENCELINE_FIELDS(survey_number)
 };
 
-using ClientMessage = std::variant<Submission, QueryRequest, IngressStatusRequest, DelayRequest>;
+// Answered at once by LeaseTimeReply. It needs no session.
+struct LeaseTimeRequest {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 4;
+  crypto::PublicKey lease_key{};
+  FENCELINE_FIELDS(lease_key)
+};
+
+// It needs no session, and gets no acknowledgment.
+struct RenewalSubmission {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 5;
+  TimedRenewal renewal;
+  FENCELINE_FIELDS(renewal)
+};
+
+using ClientMessage = std::variant<Submission, QueryRequest, IngressStatusRequest, DelayRequest,
+                                   LeaseTimeRequest, RenewalSubmission>;
 
 // ---- Ingress to client ----
 
@@ -144,9 +160,17 @@ struct DelayReply {
   FENCELINE_FIELDS(survey_number, delay_ms)
 };
 
+struct LeaseTimeReply {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 24;
+  // The statements that prove the log's lease time, in descending lease time. Empty unless the
+  // lease is due for a renewal.
+  std::vector<ClockStatement> clocks;
+  FENCELINE_FIELDS(clocks)
+};
+
 using ReplicaMessage =
     std::variant<Acknowledgment, DelayReply, DepositionHint, QueryReply, IngressStatus,
-                 SessionEndHint, NodeReplacements, config::ReplicaMoves>;
+                 SessionEndHint, NodeReplacements, config::ReplicaMoves, LeaseTimeReply>;
 
 // ---- Operator and replica, on the node port ----
 

@@ -23,6 +23,10 @@ bool is_well_formed(const Entry& entry) {
       return wire::decode<OrderNumberStatement>(entry.payload).has_value();
     case EntryKind::kLeaseRenewal:
       return wire::decode<LeaseRenewal>(entry.payload).has_value();
+    case EntryKind::kTimedRenewal: {
+      const auto renewal = wire::decode<TimedRenewal>(entry.payload);
+      return renewal && renewal->released_sessions.size() <= kMaxReleasesPerRenewal;
+    }
     case EntryKind::kRegistryChange:
       return true;
   }

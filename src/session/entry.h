@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/time.h"
 #include "crypto/digest.h"
 #include "crypto/keys.h"
 #include "wire/codec.h"
@@ -43,9 +44,11 @@ enum class EntryKind : uint8_t {
   kCloseSession,
   // `payload` is a config::SignedRegistryChange. It belongs to no client.
   kRegistryChange,
-  // `payload` is a LeaseRenewal.
+  // `payload` is a LeaseRenewal. Only the history of release 0.2.0 holds it.
   kLeaseRenewal,
-  kMaxValue = kLeaseRenewal
+  // `payload` is a TimedRenewal. It belongs to no session.
+  kTimedRenewal,
+  kMaxValue = kTimedRenewal
 };
 
 struct Entry {
@@ -54,7 +57,7 @@ struct Entry {
   // 1 to kMaxOrdersPerEntry for kOrders, otherwise 0.
   uint16_t order_count = 0;
   // The entry applies only directly after the session digest with this tag, which implies the
-  // session, the move and the sequence number. Ignored for kMove and kRegistryChange.
+  // session, the move and the sequence number. Ignored for kMove, and outside sessions.
   DigestTag previous_tag = 0;
   ByteView payload;
 };
@@ -121,6 +124,21 @@ struct LeaseRenewal {
   // By the lease key. It covers the session digest before the entry.
   crypto::Signature signature{};
   FENCELINE_FIELDS(released_sessions, signature)
+};
+
+inline constexpr size_t kMaxReleasesPerRenewal = 128;
+
+// Extends a lease, whatever the state of its sessions. Any ingress can append it, and a second copy
+// has no effect.
+struct TimedRenewal {
+  crypto::PublicKey lease_key{};
+  // A value of LogClock::lease_time at which the holder was alive.
+  Duration lease_time{};
+  // Sessions of the lease that close with this entry; at most kMaxReleasesPerRenewal.
+  std::vector<SessionIdentity> released_sessions;
+  // By `lease_key`. It also covers the cluster and the history generation.
+  crypto::Signature signature{};
+  FENCELINE_FIELDS(lease_key, lease_time, released_sessions, signature)
 };
 
 [[nodiscard]] inline size_t get_entry_size(const Entry& entry) {

@@ -30,9 +30,14 @@ void LeaseTable::remove_session(const crypto::PublicKey& key, ClientId client) {
   }
 }
 
-void LeaseTable::renew_lease(const SessionLease& session_lease) {
-  Duration& proven_time = find_or_insert_lease(leases, session_lease.key)->proven_time;
-  proven_time = std::max(proven_time, session_lease.anchor_time);
+const LeaseTable::Lease* LeaseTable::find_lease(const crypto::PublicKey& key) const {
+  const auto lease = std::ranges::lower_bound(leases, key, {}, &Lease::key);
+  return lease != leases.end() && lease->key == key ? &*lease : nullptr;
+}
+
+void LeaseTable::renew_lease(const crypto::PublicKey& key, Duration time) {
+  Duration& proven_time = find_or_insert_lease(leases, key)->proven_time;
+  proven_time = std::max(proven_time, time);
 }
 
 std::vector<ClientId> LeaseTable::find_expired_sessions(

@@ -13,10 +13,13 @@ namespace fenceline::sequencer {
 // lease was provably alive, whichever is later. It covers a renewal interval and two P5 waits.
 inline constexpr Duration kLeaseDuration = std::chrono::seconds(11);
 
+// A renewal is due this long after the time that the previous one proved.
+inline constexpr Duration kRenewalInterval = std::chrono::seconds(1);
+
 struct LeaseTable {
   struct Lease {
     crypto::PublicKey key{};
-    // The highest SessionLease::anchor_time that a renewal has followed.
+    // The latest time at which a renewal has proved the holder alive.
     Duration proven_time{};
     std::vector<ClientId> clients;
     FENCELINE_FIELDS(key, proven_time, clients)
@@ -29,8 +32,10 @@ struct LeaseTable {
   // Any client can name any key, so this extends no other session.
   void add_session(const crypto::PublicKey& key, ClientId client);
   void remove_session(const crypto::PublicKey& key, ClientId client);
-  // A session with `session_lease` has applied an authentic renewal.
-  void renew_lease(const SessionLease& session_lease);
+  // Returns null unless an open session names `key`.
+  [[nodiscard]] const Lease* find_lease(const crypto::PublicKey& key) const;
+  // An open session names `key`, whose holder was alive at `time`.
+  void renew_lease(const crypto::PublicKey& key, Duration time);
   // It visits only the sessions of the leases that lack a current renewal.
   [[nodiscard]] std::vector<ClientId> find_expired_sessions(
       Duration lease_time, const std::vector<ClientState>& clients) const;

@@ -8,10 +8,16 @@ constexpr std::string_view kSessionSecretDomain = "fenceline order key v1";
 constexpr std::string_view kOrderSecretDomain = "fenceline order key v2";
 constexpr std::string_view kOrderNumberDomain = "fenceline order number v2";
 constexpr std::string_view kRenewalDomain = "fenceline lease renewal v2";
+constexpr std::string_view kTimedRenewalDomain = "fenceline lease renewal v3";
 constexpr std::string_view kMacKeyDomain = "fenceline acknowledgment key v1";
 
 Bytes encode_order_number(EntryKind kind, const OrderNumberStatement& statement) {
   return wire::encode(kind, statement.previous_digest, statement.order_number);
+}
+
+Bytes encode_timed_renewal(const config::ClusterId& cluster, uint64_t generation,
+                           const TimedRenewal& renewal) {
+  return wire::encode(cluster, generation, renewal.lease_time, renewal.released_sessions);
 }
 
 }  // namespace
@@ -74,6 +80,19 @@ bool verify_renewal(const crypto::PublicKey& lease_key, const crypto::Digest& pr
                     const LeaseRenewal& renewal) {
   return crypto::verify_signature(lease_key, kRenewalDomain,
                                   wire::encode(previous_digest, renewal.released_sessions),
+                                  renewal.signature);
+}
+
+crypto::Signature sign_timed_renewal(const crypto::PrivateKey& lease_key,
+                                     const config::ClusterId& cluster, uint64_t generation,
+                                     const TimedRenewal& renewal) {
+  return lease_key.sign(kTimedRenewalDomain, encode_timed_renewal(cluster, generation, renewal));
+}
+
+bool verify_timed_renewal(const config::ClusterId& cluster, uint64_t generation,
+                          const TimedRenewal& renewal) {
+  return crypto::verify_signature(renewal.lease_key, kTimedRenewalDomain,
+                                  encode_timed_renewal(cluster, generation, renewal),
                                   renewal.signature);
 }
 

@@ -52,6 +52,14 @@ using AssociatedData = std::array<uint8_t, sizeof(crypto::Digest) + sizeof(uint1
                                   const crypto::Digest& previous_digest,
                                   const LeaseRenewal& renewal);
 
+// The value for `renewal.signature`.
+[[nodiscard]] crypto::Signature sign_timed_renewal(const crypto::PrivateKey& lease_key,
+                                                   const config::ClusterId& cluster,
+                                                   uint64_t generation,
+                                                   const TimedRenewal& renewal);
+[[nodiscard]] bool verify_timed_renewal(const config::ClusterId& cluster, uint64_t generation,
+                                        const TimedRenewal& renewal);
+
 // The MAC key of one client and one replica; either passes its own key and the other's. It costs a
 // key agreement. Returns nullopt if `peer_key` is not a valid key.
 [[nodiscard]] std::optional<crypto::MacKey> derive_mac_key(const crypto::PrivateKey& own_key,

@@ -109,6 +109,7 @@ void StateMachine::apply_header(const BatchHeader& header, StateObserver& observ
       continue;
     }
     state_.record_node_key(to_principal(statement.replica), statement.signature.key);
+    observer.on_clock_statement(statement);
     if (state_.clock.is_new_statement(statement)) {
       state_.clock.record_statement(statement);
     }
@@ -160,6 +161,9 @@ void StateMachine::prefetch_entry(const Entry& entry, StateObserver& observer) c
 bool StateMachine::apply_entry(ReplicaId ingress, const Entry& entry, StateObserver& observer) {
   if (entry.kind == EntryKind::kRegistryChange) {
     return apply_registry_change(entry, observer);
+  }
+  if (entry.kind == EntryKind::kTimedRenewal) {
+    return apply_timed_renewal(entry, observer);
   }
   const ClientState* client = find_client(entry.client);
   if (client == nullptr) {
@@ -259,16 +263,47 @@ bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
   }
   const SessionLease lease = *client.lease;
   client.lease->anchor_time = get_lease_time();
-  state_.leases.renew_lease(lease);
+  state_.leases.renew_lease(lease.key, lease.anchor_time);
   append_session_entry(entry, observer);
-  for (const SessionIdentity& session : renewal->released_sessions) {
-    const ClientState* released = find_client(session.client);
-    if (released != nullptr && released->lease && released->lease->key == lease.key &&
-        released->binding.session_nonce == session.nonce) {
+  release_sessions(lease.key, renewal->released_sessions, observer);
+  return true;
+}
+
+bool StateMachine::apply_timed_renewal(const Entry& entry, StateObserver& observer) {
+  const auto renewal = wire::decode<TimedRenewal>(entry.payload);
+  if (!renewal || !has_effect(*renewal) ||
+      !verify_timed_renewal(config_.id, state_.generation, *renewal)) {
+    return false;
+  }
+  state_.leases.renew_lease(renewal->lease_key, renewal->lease_time);
+  release_sessions(renewal->lease_key, renewal->released_sessions, observer);
+  return true;
+}
+
+bool StateMachine::has_effect(const TimedRenewal& renewal) const {
+  const LeaseTable::Lease* lease = state_.leases.find_lease(renewal.lease_key);
+  return lease != nullptr &&
+         (renewal.lease_time > lease->proven_time ||
+          std::ranges::any_of(renewal.released_sessions, [&](const SessionIdentity& session) {
+            return is_leased_session(renewal.lease_key, session);
+          }));
+}
+
+bool StateMachine::is_leased_session(const crypto::PublicKey& lease_key,
+                                     const SessionIdentity& session) const {
+  const ClientState* client = find_client(session.client);
+  return client != nullptr && client->lease && client->lease->key == lease_key &&
+         client->binding.session_nonce == session.nonce;
+}
+
+void StateMachine::release_sessions(const crypto::PublicKey& lease_key,
+                                    std::span<const SessionIdentity> sessions,
+                                    StateObserver& observer) {
+  for (const SessionIdentity& session : sessions) {
+    if (is_leased_session(lease_key, session)) {
       state_.close_session(session.client, CloseCause::kClosedByClient, observer);
     }
   }
-  return true;
 }
 
 void StateMachine::append_session_entry(const Entry& entry, StateObserver& observer) {

@@ -39,6 +39,9 @@ class StateMachine {
   [[nodiscard]] uint64_t get_entry_count() const { return state_.last_entry.number; }
   [[nodiscard]] WallTime get_timestamp() const { return state_.clock.time; }
   [[nodiscard]] Duration get_lease_time() const { return state_.clock.lease_time; }
+  [[nodiscard]] const LeaseTable& get_leases() const { return state_.leases; }
+  // Whether `renewal`, if it is authentic, extends its lease or closes a session.
+  [[nodiscard]] bool has_effect(const TimedRenewal& renewal) const;
   // Whether one batch has held the clocks of a witness quorum. Format version 2 starts with that
   // batch, which liars cannot have written into a version 1 history.
   [[nodiscard]] bool has_clock_quorum() const {
@@ -81,6 +84,11 @@ class StateMachine {
   bool apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer);
   bool apply_order_number(const Entry& entry, StateObserver& observer);
   bool apply_renewal(const Entry& entry, StateObserver& observer);
+  bool apply_timed_renewal(const Entry& entry, StateObserver& observer);
+  [[nodiscard]] bool is_leased_session(const crypto::PublicKey& lease_key,
+                                       const SessionIdentity& session) const;
+  void release_sessions(const crypto::PublicKey& lease_key,
+                        std::span<const SessionIdentity> sessions, StateObserver& observer);
   void append_session_entry(const Entry& entry, StateObserver& observer);
 
   const config::ClusterConfig& config_;

@@ -15,6 +15,8 @@ class StateObserver {
  public:
   virtual ~StateObserver() = default;
 
+  // An authentic statement of the batch's header, which may repeat an earlier one.
+  virtual void on_clock_statement(const ClockStatement& /*statement*/) {}
   // These two enclose the effects of each bundle, except one that is skipped whole because its
   // signature is invalid, or missing in its ingress's signing term.
   virtual void on_bundle_begin(const Bundle& /*bundle*/) {}

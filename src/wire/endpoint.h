@@ -75,6 +75,10 @@ class Host {
   [[nodiscard]] virtual MutableByteView allocate_unreliable_frame(LinkId link, size_t size) {
     return allocate_frame(link, size);
   }
+  // Like allocate_frame, for a rare frame that may overtake those that wait for a shared link.
+  [[nodiscard]] virtual MutableByteView allocate_urgent_frame(LinkId link, size_t size) {
+    return allocate_frame(link, size);
+  }
   // Bytes queued on `link` that the network has not accepted. A core stops producing bulk output
   // while this is high; the host polls the core again when a backlog shrinks, and closes a link
   // whose backlog passes its limit.
@@ -92,6 +96,12 @@ class Host {
   template <typename Message>
   void send_unreliably(LinkId link, const Message& message) {
     Writer(allocate_unreliable_frame(link, get_encoded_size(Message::kType, message)))
+        .write(Message::kType, message);
+  }
+
+  template <typename Message>
+  void send_urgently(LinkId link, const Message& message) {
+    Writer(allocate_urgent_frame(link, get_encoded_size(Message::kType, message)))
         .write(Message::kType, message);
   }
 

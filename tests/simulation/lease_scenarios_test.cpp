@@ -172,6 +172,12 @@ TEST_F(LeaseScenario, RenewalsGetPastTwoIngressesThatDiscardThem) {
   expect_leases_to_last();
 }
 
+TEST_F(LeaseScenario, LiarsCannotPostdateARenewal) {
+  state_false_lease_time(24h);
+  expect_leases_to_last();
+  expect_shared_lease_to_end();
+}
+
 TEST_F(LeaseScenario, CutOffClientLearnsOfTheExpiryAndItsOrdersAreRefused) {
   ClientProcess& client = simulation.get_client(3);
   simulation.get_network().isolate_group({&client});
@@ -251,6 +257,61 @@ TEST(SharedLeaseScenario, LastsAlthoughALiarHidesTheEndOfAllOlderSessions) {
   }
   check_leases_last(simulation, simulation.get_subscriber(0), simulation.get_clients());
   EXPECT_THAT(simulation.get_history().get_violations(), IsEmpty());
+}
+
+// Only the newest of the clients, which all share one lease, stays.
+class LargeLeaseScenario : public testing::Test {
+ protected:
+  static constexpr uint32_t kClientCount = 160;
+
+  static SimulationOptions make_options() {
+    SimulationOptions options{.scripted_client_count = kClientCount,
+                              .clients_per_lease = kClientCount};
+    options.cluster.client_count = kClientCount;
+    return options;
+  }
+
+  void SetUp() override {
+    for (ClientId id; id.value < kClientCount; ++id.value) {
+      simulation.add_client(id, simulation.get_key(to_principal(id)));
+      ASSERT_TRUE(simulation.wait_until_ready());
+    }
+  }
+
+  void expect_lease_to_last() {
+    check_leases_last(simulation, simulation.get_subscriber(0), simulation.get_clients());
+    EXPECT_THAT(simulation.get_history().get_violations(), IsEmpty());
+  }
+
+  Simulation simulation{make_options()};
+};
+
+TEST_F(LargeLeaseScenario, LastsWhileTheOlderSessionsCloseInSequence) {
+  simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_clients(),
+                                           100ms);
+  for (size_t index = 0; index < kClientCount - 1; ++index) {
+    ClientProcess& client = simulation.get_client(index);
+    client.close_session();
+    ASSERT_TRUE(simulation.run_until([&] { return client.get_close_error().has_value(); }));
+  }
+  expect_lease_to_last();
+}
+
+TEST_F(LargeLeaseScenario, LastsAlthoughTheOlderClientsNeverLearnOfTheirRevocation) {
+  std::ranges::for_each(simulation.get_clients(), &Process::pause);
+  ScriptedPeer& operator_peer = simulation.add_scripted_peer(kOperatorPrincipal);
+  for (ClientId id; id.value < kClientCount - 1; ++id.value) {
+    const config::RegistryChange change{id.value + 1, config::RevokeClient{id}};
+    operator_peer.send_to(simulation.get_replicas(),
+                          sequencer::RegistryChangeRequest{config::sign_statement(
+                              change, simulation.get_config().id, operator_peer.get_key())});
+    ASSERT_TRUE(simulation.wait_until(
+        [&] { return simulation.get_leader().get_metric("registry_number") == change.number; }));
+  }
+  simulation.run_for(3s);
+  simulation.get_network().reset_links(simulation.get_clients(), simulation.get_replicas());
+  simulation.heal();
+  expect_lease_to_last();
 }
 
 class LeaseLiarScenario : public LeaseScenario,

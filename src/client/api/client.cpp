@@ -97,7 +97,7 @@ Result<Client> Client::connect(Poller& poller, const Cluster& cluster, uint32_t 
   const ClientId id{client_id};
   const auto key = config::load_key(cluster.impl_->directory, to_principal(id));
   FENCELINE_RETURN_IF_ERROR(key);
-  auto lease = options.has_lease ? poller.impl_->get_lease() : nullptr;
+  auto lease = options.has_lease ? poller.impl_->get_lease(cluster.impl_->config.id) : nullptr;
   return Client(
       std::make_unique<Impl>(poller, cluster, id, *key, std::move(options), std::move(lease)));
 }

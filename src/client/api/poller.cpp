@@ -17,6 +17,14 @@ DescriptorEvents from_epoll_events(uint32_t events) {
 
 }  // namespace
 
+std::shared_ptr<client::Lease> Poller::Impl::get_lease(const config::ClusterId& cluster) {
+  std::shared_ptr<client::Lease>& lease = leases_[cluster];
+  if (!lease) {
+    lease = std::make_shared<client::Lease>(crypto::PrivateKey::generate());
+  }
+  return lease;
+}
+
 std::shared_ptr<client::CarrierPool> Poller::Impl::get_carrier_pool(
     const config::ClusterId& cluster) {
   const auto create_host = [this, cluster](const crypto::PrivateKey& key,

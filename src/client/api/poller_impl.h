@@ -24,8 +24,8 @@ class Poller::Impl {
 
   [[nodiscard]] net::EventLoop& get_loop() { return *loop_; }
   [[nodiscard]] net::Dialer& get_dialer() { return *dialer_; }
-  // Shared by all clients with ClientOptions::has_lease.
-  [[nodiscard]] const std::shared_ptr<client::Lease>& get_lease() const { return lease_; }
+  // Shared by all clients of `cluster` with ClientOptions::has_lease.
+  [[nodiscard]] std::shared_ptr<client::Lease> get_lease(const config::ClusterId& cluster);
   // Shared by all clients of `cluster` with ClientOptions::should_share_links, which own it.
   [[nodiscard]] std::shared_ptr<client::CarrierPool> get_carrier_pool(
       const config::ClusterId& cluster);
@@ -48,8 +48,7 @@ class Poller::Impl {
 
   std::unique_ptr<net::EventLoop> loop_;
   std::unique_ptr<net::Dialer> dialer_;
-  std::shared_ptr<client::Lease> lease_ =
-      std::make_shared<client::Lease>(crypto::PrivateKey::generate());
+  std::map<config::ClusterId, std::shared_ptr<client::Lease>> leases_;
   std::map<config::ClusterId, std::weak_ptr<client::CarrierPool>> carrier_pools_;
   std::map<int, std::unique_ptr<net::DescriptorWatch>> watches_;
   std::multimap<const void*, ForkHandler> fork_handlers_;

@@ -8,9 +8,7 @@ import signal
 import time
 
 from cluster_harness import Cluster, get_script_command, run_checked, wait_until
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 OUTAGE_SECONDS, OBSERVATION_SECONDS = 35, 30
 PROCESS_COUNT, CLIENTS_PER_PROCESS, ORDERS_PER_SECOND = 3, 1200, 5000

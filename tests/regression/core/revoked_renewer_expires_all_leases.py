@@ -18,9 +18,7 @@ import time
 from pathlib import Path
 
 from cluster_harness import PIPE, Cluster, Process, read_line
-from verdict import expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import fail_setup, finish
 
 CLIENT_COUNT, FAULT_SECONDS, OBSERVATION_SECONDS = 6, 3.0, 16
 

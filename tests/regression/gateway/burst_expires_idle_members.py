@@ -13,9 +13,7 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import PASSWORD, Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 MEMBER_COUNT, ORDER_COUNT = 1000, 3000
 LINK_MBIT = 100

@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import Cluster
 from fenceline import AsyncClient, ErrorCode, FencelineError, OrderStatus
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 TRADING_SECONDS = 20
 

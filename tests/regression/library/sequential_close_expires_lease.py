@@ -8,9 +8,7 @@ import os
 import subprocess
 
 from cluster_harness import Cluster, get_program_path
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 # The closes must last 11 s: this count times the commit latency, which is about 2 ms on loopback.
 CLIENT_COUNT = int(os.environ.get("CLIENT_COUNT", 14000))

@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import NULL, Cluster, JsonObject, get_script_command, wait_until
 from namespace_cluster import NamespaceCluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 CLIENT_COUNT, ORDER_COUNT, MAX_DURATION_S = 20, 40_000, 60
 

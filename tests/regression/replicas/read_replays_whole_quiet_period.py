@@ -12,9 +12,7 @@ from collections.abc import Iterable
 
 from cluster_harness import SMALL, Cluster
 from fenceline import Client
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 LEASED_CLIENT_COUNT = 1500
 QUIET_SECONDS = 90

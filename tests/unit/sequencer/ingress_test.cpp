@@ -216,5 +216,20 @@ TEST_F(IngressTest, ForwardsNoQueryOfABackloggedLink) {
   EXPECT_EQ(forward_queries().size(), 1U);
 }
 
+TEST_F(IngressTest, BoundedNumberOfRenewalsOvertakesTheOrdersOfTheirClient) {
+  const crypto::PrivateKey lease_key{crypto::Secret{7}};
+  apply_entries(
+      {SessionWriter(kBob, 1, Numbering::kContinue, 1, lease_key.get_public_key()).make_move()});
+  const Bytes orders = make_run(alice, 20);
+  submit_entries(1, orders);
+  const TimedRenewal renewal = make_timed_renewal(lease_key, 1s);
+  std::vector<Bytes> expected_entries(kMaxLinksPerClient + 1, encode_renewal_entry(renewal));
+  for (size_t index = 0; index < expected_entries.size(); ++index) {
+    receive_message(RenewalSubmission{renewal});
+  }
+  expected_entries.insert(expected_entries.end() - 1, orders);
+  EXPECT_EQ(take_bundled_entries(), join_bytes(expected_entries));
+}
+
 }  // namespace
 }  // namespace fenceline::sequencer

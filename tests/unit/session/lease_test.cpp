@@ -58,6 +58,43 @@ TEST_F(LeaseTest, NoOrderCommitsAfterTheExpiry) {
   EXPECT_THAT(close_causes, ElementsAre(CloseCause::kLeaseExpired));
 }
 
+TEST_F(LeaseTest, TimedRenewalNeedsNeitherASessionNorItsIngress) {
+  open_session(kBob, lease_key);
+  apply_entries({make_registry_entry({1, config::RevokeClient{kAlice}})});
+  set_lease_time(5s);
+  apply_entries({encode_renewal_entry(make_timed_renewal(lease_key, 5s))}, kOtherIngress);
+  expect_expiry(kBob, 5s + kLeaseDuration);
+}
+
+TEST_F(LeaseTest, WithheldOrReplayedTimedRenewalGainsNoTime) {
+  const Bytes renewal = encode_renewal_entry(make_timed_renewal(lease_key, 2s));
+  set_lease_time(10s);
+  apply_entries({renewal, renewal, encode_renewal_entry(make_timed_renewal(lease_key, 1s))});
+  expect_expiry(kAlice, 2s + kLeaseDuration);
+}
+
+TEST_F(LeaseTest, TimedRenewalNeedsTheSignatureOfTheLeaseKeyInThisGeneration) {
+  TimedRenewal foreign_renewal = make_timed_renewal(other_key, 5s);
+  foreign_renewal.lease_key = lease_key.get_public_key();
+  TimedRenewal postdated_renewal = make_timed_renewal(lease_key, 0s);
+  postdated_renewal.lease_time = 5s;
+  TimedRenewal releasing_renewal = make_timed_renewal(lease_key, 0s);
+  releasing_renewal.released_sessions = {alice.get_identity()};
+  for (const TimedRenewal& renewal : {foreign_renewal, postdated_renewal, releasing_renewal,
+                                      make_timed_renewal(lease_key, 5s, {}, /*generation=*/7)}) {
+    apply_entries({encode_renewal_entry(renewal)});
+  }
+  expect_expiry(kAlice, kLeaseDuration);
+}
+
+TEST_F(LeaseTest, TimedRenewalReleasesOnlySessionsOfItsLease) {
+  const SessionIdentity session = open_session(kBob, other_key).get_identity();
+  apply_entries(
+      {encode_renewal_entry(make_timed_renewal(other_key, 0s, {alice.get_identity(), session}))});
+  EXPECT_THAT(close_causes, ElementsAre(CloseCause::kClosedByClient));
+  EXPECT_TRUE(state.find_client(kAlice)->is_session_open);
+}
+
 TEST_F(LeaseTest, OneRenewalCoversAllSessionsOfTheLease) {
   open_session(kBob, lease_key);
   set_lease_time(5s);

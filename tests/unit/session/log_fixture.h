@@ -59,6 +59,18 @@ inline Bytes make_registry_entry(
   return encode_entry({.kind = EntryKind::kRegistryChange, .payload = payload});
 }
 
+inline TimedRenewal make_timed_renewal(const crypto::PrivateKey& lease_key, Duration lease_time,
+                                       std::vector<SessionIdentity> released_sessions = {},
+                                       uint64_t generation = 0) {
+  TimedRenewal renewal{lease_key.get_public_key(), lease_time, std::move(released_sessions)};
+  renewal.signature = sign_timed_renewal(lease_key, get_cluster().config.id, generation, renewal);
+  return renewal;
+}
+
+inline Bytes encode_renewal_entry(const TimedRenewal& renewal) {
+  return encode_entry({.kind = EntryKind::kTimedRenewal, .payload = wire::encode(renewal)});
+}
+
 // Encodes the consecutive entries of one session.
 class SessionWriter {
  public:
