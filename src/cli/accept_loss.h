@@ -10,6 +10,7 @@ namespace fenceline::cli {
 
 struct LossOptions {
   bool are_absent_disks_erased = false;
+  bool should_skip_unreadable_data = false;
 };
 
 void add_loss_options(CLI::App& parser, LossOptions& options);

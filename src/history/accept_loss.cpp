@@ -26,27 +26,35 @@ const memory::GenerationState& get_generation(const NodeSource& node) {
   return node.reader.get_generation_report().generation;
 }
 
-Result<> copy_history(NodeSource& node, const GenerationPlan& plan) {
+Result<> copy_history(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan) {
   const config::Generation& generation = plan.generation.statement;
-  const uint64_t stored_count = node.view.get_checkpoint().batch_count;
-  if (stored_count > generation.get_shared_prefix(get_generation(node).get_number()).batch_count) {
+  if (!can_enter_generation(node, generation)) {
     return make_error(
         ErrorCode::kHistoryChanged,
         "its checkpoint is not in the surviving history; move its data directory away");
   }
-  const uint64_t base_count = plan.base.certified.checkpoint.batch_count;
   FENCELINE_RETURN_IF_ERROR(
       send_command(node, {memory::CopyCheckpoint{generation.number, plan.parent,
                                                  plan.base.certified, plan.base.state}}));
-  for (size_t index = std::max(stored_count, base_count) - base_count;
-       index < plan.batches.size();) {
-    const uint64_t first_batch = base_count + index;
-    Bytes run;
-    while (index < plan.batches.size() && run.size() < memory::kMaxRunBytes) {
-      memory::append_register(run, plan.batches[index++]);
+  const uint64_t end_batch = plan.start.certified.checkpoint.batch_count;
+  const uint64_t first_tail_batch = end_batch - plan.tail.size();
+  uint64_t next_batch =
+      std::max(node.view.get_checkpoint().batch_count, plan.base.certified.checkpoint.batch_count);
+  uint64_t first_batch = next_batch;
+  Bytes run;
+  const auto copy_batch = [&](ByteView value) -> Result<> {
+    memory::append_register(run, value);
+    if (++next_batch == end_batch || run.size() >= memory::kMaxRunBytes) {
+      FENCELINE_RETURN_IF_ERROR(
+          send_command(node, {memory::CopyBatches{generation.number, first_batch, run}}));
+      first_batch = next_batch;
+      run.clear();
     }
-    FENCELINE_RETURN_IF_ERROR(
-        send_command(node, {memory::CopyBatches{generation.number, first_batch, run}}));
+    return {};
+  };
+  FENCELINE_RETURN_IF_ERROR(history.visit_batches(next_batch, first_tail_batch, copy_batch));
+  while (next_batch < end_batch) {
+    FENCELINE_RETURN_IF_ERROR(copy_batch(plan.tail[next_batch - first_tail_batch]));
   }
   return {};
 }
@@ -60,23 +68,30 @@ class GenerationChange {
     }
   }
 
-  // False if the nodes can open an epoch as they are, and no earlier attempt left one sealed.
-  [[nodiscard]] bool is_needed() const {
+  [[nodiscard]] uint64_t get_current_generation() const {
+    uint64_t generation = 0;
+    for (const Result<NodeSource>& node : nodes_) {
+      generation = std::max(generation, node ? get_generation(*node).get_number() : 0);
+    }
+    return generation;
+  }
+
+  // False if the nodes can open an epoch and complete their history as they are, and no earlier
+  // attempt left one sealed.
+  [[nodiscard]] bool is_needed() {
     const Result<ClusterSnapshot> snapshot =
         ClusterSnapshot::create(options_.config, reopen_nodes());
-    uint64_t generation = 0;
     uint64_t min_next_number = 0;
     size_t healthy_count = 0;
     for (const Result<NodeSource>& node : nodes_) {
       if (node) {
-        generation = std::max(generation, get_generation(*node).get_number());
         min_next_number = std::max(min_next_number, get_generation(*node).min_next_number);
         healthy_count += node->view.is_active() && !node->view.is_rejoining() ? 1 : 0;
       }
     }
     // A running cluster can trim a log before the snapshot has checked it.
     const bool is_intact = snapshot ? snapshot->is_complete() : healthy_count >= get_majority();
-    return !is_intact || min_next_number > generation;
+    return !is_intact || min_next_number > get_current_generation() || has_lost_batch();
   }
 
   Result<LossReport> start_generation() {
@@ -84,16 +99,20 @@ class GenerationChange {
     FENCELINE_RETURN_IF_ERROR(check_node_count(get_read_quorum()));
     FENCELINE_RETURN_IF_ERROR(command_nodes({memory::SealGeneration{number}}, get_read_quorum()));
     FENCELINE_RETURN_IF_ERROR(repeat_node_replacements());
-    const Result<GenerationPlan> plan = read_plan(number);
+    // Any sealed node can hold the only copy of a batch, so each must be read to the end.
+    const size_t sealed_count = count_nodes();
+    nodes_ = reopen_nodes();
+    SurvivingHistory history(reopen_nodes());
+    const Result<GenerationPlan> plan = read_plan(history, number);
+    FENCELINE_RETURN_IF_ERROR(check_node_count(sealed_count));
     FENCELINE_RETURN_IF_ERROR(plan);
-    FENCELINE_RETURN_IF_ERROR(
-        run_step([&](NodeSource& node) { return copy_history(node, *plan); }, get_majority()));
+    FENCELINE_RETURN_IF_ERROR(run_step(
+        [&](NodeSource& node) { return copy_history(node, history, *plan); }, get_majority()));
     FENCELINE_RETURN_IF_ERROR(options_.save_record(plan->start_change));
     FENCELINE_RETURN_IF_ERROR(options_.save_record(plan->generation));
-    FENCELINE_RETURN_IF_ERROR(
-        command_nodes({memory::EnterGeneration{plan->generation, plan->start.certified.checkpoint,
-                                               plan->start.state}},
-                      get_majority()));
+    FENCELINE_RETURN_IF_ERROR(options_.save_record(
+        config::sign_statement(plan->report, options_.config.id, options_.operator_key)));
+    FENCELINE_RETURN_IF_ERROR(enter_generation(*plan));
     return plan->report;
   }
 
@@ -128,6 +147,24 @@ class GenerationChange {
           nodes_[id.value].and_then([&](const NodeSource& /*previous*/) { return open_node(id); }));
     }
     return nodes;
+  }
+
+  // A generation starts with as few as one copy of its older batches, which can be lost before the
+  // other nodes have mirrored it.
+  [[nodiscard]] bool has_lost_batch() {
+    // An empty node knows of no gap until it has a checkpoint of the generation.
+    const auto is_complete = [&](const Result<NodeSource>& node) {
+      return node && node->reader.get_generation_report().has_complete_history &&
+             node->view.get_checkpoint().prefix.epoch.term >=
+                 get_current_generation() * config::kMaxTermsPerSecond;
+    };
+    if (get_current_generation() == 0 || std::ranges::any_of(nodes_, is_complete)) {
+      return false;
+    }
+    SurvivingHistory history(reopen_nodes());
+    const bool is_lost = history.has_lost_batch(get_majority(), options_.can_skip_unreadable_data);
+    exclude_failed_nodes(history.get_sources());
+    return is_lost;
   }
 
   [[nodiscard]] uint64_t choose_number() const {
@@ -195,23 +232,53 @@ class GenerationChange {
     return {};
   }
 
-  // Fails unless every sealed node is read to the end, since any of them can hold the only copy of
-  // a batch.
-  Result<GenerationPlan> read_plan(uint64_t number) {
-    const size_t sealed_count = count_nodes();
-    nodes_ = reopen_nodes();
-    std::vector<Result<NodeSource>> sources = reopen_nodes();
-    exclude_failed_nodes(sources);
-    FENCELINE_RETURN_IF_ERROR(check_node_count(sealed_count));
-    Result<ClusterSnapshot> snapshot = ClusterSnapshot::create(options_.config, std::move(sources));
-    FENCELINE_RETURN_IF_ERROR(snapshot);
-    Result<GenerationPlan> plan = plan_generation(*snapshot, number, log_, options_.operator_key);
-    exclude_failed_nodes(snapshot->get_sources());
-    FENCELINE_RETURN_IF_ERROR(check_node_count(sealed_count));
+  // Excludes every node whose link fails meanwhile.
+  Result<GenerationPlan> read_plan(SurvivingHistory& history, uint64_t number) {
+    std::optional<Result<ClusterSnapshot>> snapshot;
+    const auto take_snapshot = [&](consensus::NodeSet nodes) -> Result<ClusterSnapshot>& {
+      std::vector<Result<NodeSource>> sources = reopen_nodes();
+      exclude_failed_nodes(sources);
+      for (size_t id = 0; id < sources.size(); ++id) {
+        if (!nodes[id]) {
+          sources[id] = make_error(ErrorCode::kHistoryChanged, "its logs continue another history");
+        }
+      }
+      return snapshot.emplace(ClusterSnapshot::create(options_.config, std::move(sources)));
+    };
+    Result<GenerationPlan> plan =
+        plan_generation(history, {.config = options_.config,
+                                  .operator_key = options_.operator_key,
+                                  .log = log_,
+                                  .number = number,
+                                  .can_skip_unreadable_data = options_.can_skip_unreadable_data,
+                                  .take_snapshot = take_snapshot});
+    exclude_failed_nodes(history.get_sources());
+    if (snapshot && *snapshot) {
+      exclude_failed_nodes((*snapshot)->get_sources());
+    }
     return plan;
   }
 
-  // A snapshot also rejects the nodes of an earlier generation, which can still enter the next.
+  // A node with all batches after the base enters first. One that joins the generation by itself
+  // discards its copy, which can be the only one.
+  Result<> enter_generation(const GenerationPlan& plan) {
+    const memory::OperatorRequest request{memory::EnterGeneration{
+        plan.generation, plan.start.certified.checkpoint, plan.start.state}};
+    const auto enter_from_base = [&](Result<NodeSource>& node) {
+      return node &&
+             node->view.get_checkpoint().batch_count <=
+                 plan.base.certified.checkpoint.batch_count &&
+             send_command(*node, request);
+    };
+    if (plan.is_copy_required && std::ranges::none_of(nodes_, enter_from_base)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no memory node stored the batches from {} on; repeat the command",
+                        plan.base.certified.checkpoint.batch_count);
+    }
+    return command_nodes(request, get_majority());
+  }
+
+  // A node that a snapshot omits for its history can still enter the next generation.
   void exclude_failed_nodes(const std::vector<Result<NodeSource>>& sources) {
     for (size_t id = 0; id < sources.size(); ++id) {
       const Result<> status = sources[id].and_then(
@@ -232,10 +299,11 @@ class GenerationChange {
 
 Result<std::optional<LossReport>> accept_loss(const AcceptLossOptions& options) {
   GenerationChange change(options);
-  if (!change.is_needed()) {
-    return std::nullopt;
+  if (change.is_needed()) {
+    return change.start_generation();
   }
-  return change.start_generation();
+  const auto report = options.log.reports.find(change.get_current_generation());
+  return report == options.log.reports.end() ? std::nullopt : std::optional(report->second);
 }
 
 }  // namespace fenceline::history

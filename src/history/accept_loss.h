@@ -18,13 +18,17 @@ struct AcceptLossOptions {
   WallTime now;
   // Whether to give up the history of the nodes that do not answer.
   bool can_omit_nodes = false;
+  // Whether to give up the data that a disk fails to read, and the end of the history if it cannot
+  // be replayed.
+  bool can_skip_unreadable_data = false;
   // Opens a further link with the operator's identity.
   std::function<Result<std::unique_ptr<NodeLink>>(MemoryNodeId)> open_link;
   // Adds to the operator's log durably.
   std::function<Result<>(const OperatorRecord&)> save_record;
 };
 
-// Returns nullopt, and changes nothing, if a memory majority votes and has lost nothing.
+// Changes nothing if a memory majority votes and has lost nothing. It then returns the report that
+// `options.log` has for the current generation, or nullopt.
 [[nodiscard]] Result<std::optional<LossReport>> accept_loss(const AcceptLossOptions& options);
 
 }  // namespace fenceline::history

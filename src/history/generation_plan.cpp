@@ -7,8 +7,6 @@
 namespace fenceline::history {
 namespace {
 
-constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
-
 // Applies batches to a checkpoint, to compute a later one as a replica would.
 class CheckpointBuilder {
  public:
@@ -59,6 +57,9 @@ class CheckpointBuilder {
 
   [[nodiscard]] const sequencer::StateMachine& get_machine() const { return machine_; }
   [[nodiscard]] uint64_t get_batch_count() const { return checkpoint_.batch_count; }
+  [[nodiscard]] const crypto::Digest& get_history_digest() const {
+    return checkpoint_.history_digest;
+  }
 
  private:
   const config::ClusterConfig& config_;
@@ -68,86 +69,97 @@ class CheckpointBuilder {
   uint64_t history_bytes_ = 0;
 };
 
-// A checkpoint from which a replay reaches the one after `batch_count` batches, which no node can
-// read. A failed read does not name the previous checkpoint, so the distance doubles.
-Result<LoadedCheckpoint> read_earlier_checkpoint(ClusterSnapshot& snapshot, uint64_t batch_count) {
-  for (uint64_t distance = 1;; distance *= 2) {
-    Result<LoadedCheckpoint> earlier =
-        snapshot.read_checkpoint(kByBatchCount, batch_count - std::min(distance, batch_count));
-    if (earlier) {
-      // A gap would silently shorten the kept history.
-      FENCELINE_RETURN_IF_ERROR(
-          snapshot.visit_batches(earlier->certified.checkpoint.batch_count, batch_count,
-                                 [](ByteView /*batch*/) { return Result<>(); }));
-    }
-    if (earlier || distance >= batch_count) {
-      return earlier;
-    }
+// A later attempt may read what this one cannot, so only the operator gives that data up.
+Result<> check_read(const Result<>& read_status, const PlanOptions& options) {
+  if (read_status || options.can_skip_unreadable_data) {
+    return {};
   }
+  return make_error(ErrorCode::kUnavailable,
+                    "a part of the stored history is unreadable ({}); repair the disk and repeat "
+                    "the command, or give that history up with --skip-unreadable-data",
+                    read_status.error().message);
 }
 
-// The newest checkpoint of a node that holds all history below it, or else the oldest of any node.
-Result<LoadedCheckpoint> read_base_checkpoint(ClusterSnapshot& snapshot) {
-  if (snapshot.get_newest_checkpoint().prefix.length == 0) {
-    return LoadedCheckpoint{};
+// The nodes whose untrimmed logs can continue the first `batch_count` batches of `history`.
+consensus::NodeSet select_tail_nodes(const SurvivingHistory& history, uint64_t batch_count) {
+  consensus::NodeSet nodes;
+  for (size_t node = 0; node < history.get_sources().size(); ++node) {
+    const Result<NodeSource>& source = history.get_sources()[node];
+    nodes[node] = source && source->view.get_checkpoint().batch_count <= batch_count &&
+                  source->reader.get_generation_report().generation.get_number() ==
+                      history.get_generation().statement.number;
   }
-  std::optional<uint64_t> newest_complete;
-  uint64_t oldest = snapshot.get_newest_checkpoint().batch_count;
-  for (size_t node = 0; node < snapshot.get_views().size(); ++node) {
-    const memory::Checkpoint& checkpoint = snapshot.get_views()[node].get_checkpoint();
-    if (checkpoint.prefix.length == 0) {
-      continue;
-    }
-    oldest = std::min(oldest, checkpoint.batch_count);
-    if (snapshot.get_sources()[node]->reader.get_generation_report().has_complete_history) {
-      newest_complete = std::max(newest_complete.value_or(0), checkpoint.batch_count);
-    }
-  }
-  const uint64_t batch_count = newest_complete.value_or(oldest);
-  Result<LoadedCheckpoint> base = snapshot.read_checkpoint(kByBatchCount, batch_count);
-  return base ? base : read_earlier_checkpoint(snapshot, batch_count);
+  return nodes;
 }
 
-// The oldest checkpoint from which the nodes together hold every batch up to `base`. A node whose
-// checkpoint lies beyond `shared_batch_count` does not count, since it cannot enter the generation.
-config::SurvivingOrigin find_surviving_origin(ClusterSnapshot& snapshot,
-                                              const memory::Checkpoint& base,
-                                              uint64_t shared_batch_count) {
-  consensus::NodeSet members;
-  for (size_t node = 0; node < snapshot.get_views().size(); ++node) {
-    members[node] = snapshot.get_views()[node].get_checkpoint().batch_count <= shared_batch_count;
-  }
-  config::SurvivingOrigin origin{base.batch_count, base.seek_key};
-  const auto find_earlier =
-      [&](uint64_t max_batch_count,
-          consensus::NodeSet nodes) -> std::optional<config::SurvivingOrigin> {
-    const auto loaded = snapshot.read_checkpoint(kByBatchCount, max_batch_count, nodes);
-    if (!loaded || loaded->certified.checkpoint.batch_count >= origin.batch_count) {
-      return std::nullopt;
-    }
-    return {{loaded->certified.checkpoint.batch_count, loaded->certified.checkpoint.seek_key}};
-  };
-  // The batches of a node without gaps need not be read.
-  const config::SurvivingOrigin& parent_origin =
-      snapshot.get_generation().statement.surviving_origin;
-  for (size_t node = 0; node < snapshot.get_views().size(); ++node) {
+// A sealed node may lack writes, but those that replicas made to it are votes.
+uint64_t count_decided_batches(const ClusterSnapshot& snapshot) {
+  std::vector<consensus::NodeView> voters(snapshot.get_views().size());
+  for (size_t node = 0; node < voters.size(); ++node) {
     const Result<NodeSource>& source = snapshot.get_sources()[node];
-    if (members[node] && source && source->reader.get_generation_report().has_complete_history &&
-        snapshot.get_views()[node].get_checkpoint().batch_count >= base.batch_count) {
-      origin =
-          find_earlier(parent_origin.batch_count, consensus::NodeSet().set(node)).value_or(origin);
+    if (source && source->reader.get_generation_report().has_original_logs) {
+      voters[node] = snapshot.get_views()[node];
     }
   }
-  while (origin.batch_count > 0) {
-    const auto earlier = find_earlier(origin.batch_count - 1, members);
-    if (!earlier || !snapshot.visit_batches(
-                        earlier->batch_count, origin.batch_count,
-                        [](ByteView /*batch*/) { return Result<>(); }, members)) {
-      break;
-    }
-    origin = *earlier;
+  return std::max(snapshot.get_decided_batch_count(),
+                  consensus::find_decision(snapshot.get_config(), voters, {}).position.batch_count);
+}
+
+// Advances `builder` to the end of the longest history, and adds the untrimmed batches to `tail`.
+// Returns the prefix that is proven decided.
+Result<config::SharedPrefix> replay_history(SurvivingHistory& history, const PlanOptions& options,
+                                            CheckpointBuilder& builder, std::vector<Bytes>& tail) {
+  const auto apply_trimmed_batch = [&](ByteView value) {
+    builder.apply_batch(value);
+    return Result<>();
+  };
+  FENCELINE_RETURN_IF_ERROR(check_read(
+      history.visit_batches(builder.get_batch_count(), history.get_newest_checkpoint().batch_count,
+                            apply_trimmed_batch),
+      options));
+  const auto get_prefix = [&] {
+    return config::SharedPrefix{history.get_generation().statement.number,
+                                builder.get_batch_count(), builder.get_machine().get_last_slot()};
+  };
+  config::SharedPrefix decided = get_prefix();
+  const consensus::NodeSet nodes = select_tail_nodes(history, builder.get_batch_count());
+  if (nodes.none()) {
+    return decided;
   }
-  return origin;
+  Result<ClusterSnapshot>& snapshot = options.take_snapshot(nodes);
+  FENCELINE_RETURN_IF_ERROR(snapshot);
+  const uint64_t decided_count = count_decided_batches(*snapshot);
+  const memory::Checkpoint& checkpoint = snapshot->get_newest_checkpoint();
+  // The logs can start before the builder's position, and contradict the decided batches there.
+  crypto::Digest digest = checkpoint.history_digest;
+  const auto apply_untrimmed_batch = [&](ByteView value) {
+    if (std::exchange(digest, crypto::extend_digest(digest, value)) ==
+        builder.get_history_digest()) {
+      builder.apply_batch(tail.emplace_back(copy_bytes(value)));
+      decided = builder.get_batch_count() <= decided_count ? get_prefix() : decided;
+    }
+    return Result<>();
+  };
+  FENCELINE_RETURN_IF_ERROR(check_read(
+      snapshot->visit_batches(checkpoint.batch_count, snapshot->get_preserved_batch_count(),
+                              apply_untrimmed_batch),
+      options));
+  return decided;
+}
+
+// If the parent generation stored no batch of its own, consumers may never have seen it, and the
+// operator may never have seen its report. So `report` also covers the loss before it.
+void include_parent_report(const LossReport& parent, uint64_t kept_batch_count,
+                           LossReport& report) {
+  if (parent.batch_count != kept_batch_count) {
+    return;
+  }
+  report.last_decided_slot = parent.last_decided_slot;
+  report.last_checkpoint_slot = parent.last_checkpoint_slot;
+  report.repeated_change_count += parent.repeated_change_count;
+  report.lost_change_numbers.insert(report.lost_change_numbers.begin(),
+                                    parent.lost_change_numbers.begin(),
+                                    parent.lost_change_numbers.end());
 }
 
 // `kept` is the decided prefix that the new generation keeps of `parent`. Two generations share at
@@ -199,38 +211,40 @@ std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
 
 }  // namespace
 
-Result<GenerationPlan> plan_generation(ClusterSnapshot& snapshot, uint64_t number,
-                                       const OperatorLog& log,
-                                       const crypto::PrivateKey& operator_key) {
-  const config::ClusterConfig& config = snapshot.get_config();
-  Result<LoadedCheckpoint> base = read_base_checkpoint(snapshot);
-  FENCELINE_RETURN_IF_ERROR(base);
-  GenerationPlan plan{.parent = snapshot.get_generation(), .base = std::move(*base)};
+Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOptions& options) {
+  const config::ClusterConfig& config = options.config;
+  const crypto::PrivateKey& operator_key = options.operator_key;
+  const OperatorLog& log = options.log;
+  const uint64_t number = options.number;
+  GenerationPlan plan{.parent = history.get_generation()};
+  LoadedCheckpoint newest = history.read_newest_checkpoint();
   CheckpointBuilder builder(config);
-  FENCELINE_RETURN_IF_ERROR(builder.restore_checkpoint(plan.base));
+  FENCELINE_RETURN_IF_ERROR(builder.restore_checkpoint(newest));
+  const Result<config::SharedPrefix> decided = replay_history(history, options, builder, plan.tail);
+  FENCELINE_RETURN_IF_ERROR(decided);
+
+  config::Generation generation{number, number * config::kMaxTermsPerSecond,
+                                list_shared_prefixes(plan.parent.statement, *decided, log)};
+  SurvivingHistory::Range range = history.find_range(std::move(newest), generation);
+  FENCELINE_RETURN_IF_ERROR(check_read(range.read_status, options));
+  plan.base = std::move(range.base);
+  plan.is_copy_required = range.is_copy_required;
+  generation.surviving_origin = {range.origin.batch_count, range.origin.seek_key};
+  plan.generation = config::sign_statement(generation, config.id, operator_key);
+
   const sequencer::StateMachine& machine = builder.get_machine();
+  plan.report = {
+      .generation = number,
+      .last_kept_slot = machine.get_last_slot(),
+      .last_decided_slot = decided->last_slot,
+      .last_checkpoint_slot = history.get_newest_checkpoint().seek_key,
+      .incomplete_history_slot = range.origin.batch_count == 0 ? 0 : range.origin.seek_key + 1,
+      .last_kept_time = machine.get_timestamp()};
+  if (const auto parent = log.reports.find(plan.parent.statement.number);
+      parent != log.reports.end()) {
+    include_parent_report(parent->second, builder.get_batch_count(), plan.report);
+  }
 
-  const config::Generation& parent = snapshot.get_generation().statement;
-  config::SharedPrefix decided{parent.number, builder.get_batch_count(), machine.get_last_slot()};
-  // The kept history ends at the first batch that no node can serve.
-  std::ignore = snapshot.visit_batches(
-      builder.get_batch_count(), snapshot.get_preserved_batch_count(), [&](ByteView value) {
-        builder.apply_batch(plan.batches.emplace_back(copy_bytes(value)));
-        if (builder.get_batch_count() <= snapshot.get_decided_batch_count()) {
-          decided = {parent.number, builder.get_batch_count(), machine.get_last_slot()};
-        }
-        return Result<>();
-      });
-  const config::SurvivingOrigin origin =
-      find_surviving_origin(snapshot, plan.base.certified.checkpoint, decided.batch_count);
-  plan.report = {.generation = number,
-                 .last_kept_slot = machine.get_last_slot(),
-                 .last_decided_slot = decided.last_slot,
-                 .last_checkpoint_slot = snapshot.get_newest_checkpoint().seek_key,
-                 .incomplete_history_slot = origin.batch_count == 0 ? 0 : origin.last_slot + 1,
-                 .last_kept_time = machine.get_timestamp()};
-
-  const uint64_t first_term = number * config::kMaxTermsPerSecond;
   std::vector<config::RegistryChange> changes =
       list_missing_changes(log, machine.get_registry_number(), plan.report);
   changes.push_back(
@@ -238,15 +252,13 @@ Result<GenerationPlan> plan_generation(ClusterSnapshot& snapshot, uint64_t numbe
   for (const config::RegistryChange& change : changes) {
     const Bytes batch =
         config::encode_operator_batch(config::sign_statement(change, config.id, operator_key));
-    consensus::encode_batch_register({first_term, batch}, plan.batches.emplace_back());
-    builder.apply_batch(plan.batches.back());
+    consensus::encode_batch_register({generation.first_term, batch}, plan.tail.emplace_back());
+    builder.apply_batch(plan.tail.back());
   }
   plan.start_change = config::sign_statement(changes.back(), config.id, operator_key);
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));
-  plan.start = builder.make_checkpoint({first_term, 1});
-  plan.generation = config::sign_statement(
-      config::Generation{number, first_term, list_shared_prefixes(parent, decided, log), origin},
-      config.id, operator_key);
+  plan.start = builder.make_checkpoint({generation.first_term, 1});
+  plan.report.batch_count = builder.get_batch_count();
   return plan;
 }
 

@@ -19,6 +19,9 @@ void OperatorLog::add_record(const OperatorRecord& record) {
                         },
                         [&](const config::SignedGeneration& generation) {
                           generations[generation.statement.number] = generation.statement;
+                        },
+                        [&](const SignedLossReport& report) {
+                          reports[report.statement.generation] = report.statement;
                         }},
              record);
 }
@@ -53,9 +56,16 @@ Result<OperatorLog> load_operator_log(const std::filesystem::path& cluster_direc
 
 Result<> save_operator_record(const std::filesystem::path& cluster_directory,
                               const OperatorRecord& record) {
-  const std::string name = fmt::format(
-      "{}-{}{}", std::holds_alternative<config::SignedGeneration>(record) ? "generation" : "change",
-      std::visit([](const auto& value) { return value.statement.number; }, record), kExtension);
+  const Overloaded get_stem{[](const config::SignedRegistryChange& change) {
+                              return fmt::format("change-{}", change.statement.number);
+                            },
+                            [](const config::SignedGeneration& generation) {
+                              return fmt::format("generation-{}", generation.statement.number);
+                            },
+                            [](const SignedLossReport& report) {
+                              return fmt::format("report-{}", report.statement.generation);
+                            }};
+  const std::string name = std::visit(get_stem, record).append(kExtension);
   return write_file(cluster_directory / kDirectoryName / name, to_string_view(wire::encode(record)),
                     FileAccess::kPublic);
 }

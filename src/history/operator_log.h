@@ -8,15 +8,18 @@
 #include <map>
 
 #include "config/generation.h"
+#include "history/loss_report.h"
 
 namespace fenceline::history {
 
-using OperatorRecord = std::variant<config::SignedRegistryChange, config::SignedGeneration>;
+using OperatorRecord =
+    std::variant<config::SignedRegistryChange, config::SignedGeneration, SignedLossReport>;
 
 struct OperatorLog {
-  // Both by number.
+  // Each by number.
   std::map<uint64_t, config::SignedRegistryChange> changes;
   std::map<uint64_t, config::Generation> generations;
+  std::map<uint64_t, LossReport> reports;
 
   void add_record(const OperatorRecord& record);
 };

@@ -47,14 +47,12 @@ Result<> GenerationService::copy_checkpoint(const CopyCheckpoint& command) {
   FENCELINE_RETURN_IF_ERROR(validate_copy(command.generation));
   // After an interrupted command, the copy must not pass for history of the node's older
   // generation.
-  if (!context_.state.write_generation({command.parent, command.generation},
-                                       context_.state.get_control())) {
-    return make_disk_full_error();
-  }
   if (context_.state.get_trim_point().is_before(command.certified.checkpoint.prefix) &&
-      !context_.state.install_checkpoint(
-          command.certified.checkpoint,
-          wire::encode(StoredCheckpoint{command.certified, command.state}))) {
+      (!context_.state.write_generation({command.parent, command.generation},
+                                        context_.state.get_control()) ||
+       !context_.state.install_checkpoint(
+           command.certified.checkpoint,
+           wire::encode(StoredCheckpoint{command.certified, command.state})))) {
     return make_disk_full_error();
   }
   restart_copy();

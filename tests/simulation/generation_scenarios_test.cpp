@@ -41,6 +41,28 @@ class GenerationScenario : public testing::Test {
     }
   }
 
+  void erase_nodes(uint32_t node_count) {
+    for (uint32_t index = 0; index < node_count; ++index) {
+      simulation_.get_memory_node(index).restart_empty();
+    }
+  }
+
+  void expect_healthy_nodes(uint32_t node_count = 5) {
+    for (uint32_t index = 0; index < node_count; ++index) {
+      MemoryProcess& node = simulation_.get_memory_node(index);
+      EXPECT_TRUE(simulation_.wait_until([&] { return node.is_healthy(); })) << node.get_name();
+    }
+  }
+
+  // Flips a bit in the copy of `value` on node `index`, which does not notice.
+  void damage_value(uint32_t index, ByteView value) {
+    SimulatedDisk& disk = simulation_.get_memory_node(index).get_disk();
+    Bytes& segment = disk.get_files().at(storage::get_segment_file_name(0)).contents;
+    const auto copy = std::search(segment.begin(), segment.end(), value.begin(), value.end());
+    ASSERT_TRUE(copy != segment.end());
+    *copy ^= 1;
+  }
+
   // Nodes 0 to 2 lose their disks, and the others the batches at `offset` of their first segment.
   void lose_early_batches(size_t offset) {
     trade_for(2s);
@@ -53,9 +75,7 @@ class GenerationScenario : public testing::Test {
       std::fill_n(segment.begin() + offset, 16 * kKiB, 1);
       ASSERT_TRUE(simulation_.wait_until([&] { return !node.is_healthy(); }, 120s));
     }
-    for (uint32_t index = 0; index < 3; ++index) {
-      simulation_.get_memory_node(index).restart_empty();
-    }
+    erase_nodes(3);
   }
 
   void resume_consumers() {
@@ -163,8 +183,8 @@ TEST_F(GenerationScenario, NodeThatJoinsLateOffersNoCheckpointFromBeforeLostBatc
                                                   memory::ReadStatus::kUnavailable)));
 }
 
-// Node 4 holds the batches that the others lack, but also a checkpoint behind a batch that is lost.
-TEST_F(GenerationScenario, HistoryOnANodeThatCannotEnterTheGenerationDoesNotCountAsSurviving) {
+// Node 4 holds the batches that node 3 lacks, and a checkpoint behind a batch that is lost.
+TEST_F(GenerationScenario, LaggingNodeDoesNotEndTheHistoryAtALostBatch) {
   const auto damage_segment = [](SimulatedDisk& disk, size_t offset) {
     Bytes& segment = disk.get_files().at(storage::get_segment_file_name(0)).contents;
     std::fill_n(segment.begin() + offset, 16 * kKiB, 1);
@@ -173,6 +193,7 @@ TEST_F(GenerationScenario, HistoryOnANodeThatCannotEnterTheGenerationDoesNotCoun
   MemoryProcess& current_node = simulation_.get_memory_node(4);
   lagging_node.pause();
   trade_for(2s);
+  const uint64_t last_slot = get_known_slot();
   std::ranges::for_each(simulation_.get_memory_nodes({0, 1, 2}), &Process::crash);
   current_node.pause();
   simulation_.get_network().disconnect_groups({&lagging_node}, {&current_node});
@@ -183,17 +204,12 @@ TEST_F(GenerationScenario, HistoryOnANodeThatCannotEnterTheGenerationDoesNotCoun
   damage_segment(current_node.get_disk(), 128 * kKiB);
   ASSERT_TRUE(simulation_.wait_until(
       [&] { return !lagging_node.is_healthy() && !current_node.is_healthy(); }, 120s));
-  for (uint32_t index = 0; index < 3; ++index) {
-    simulation_.get_memory_node(index).restart_empty();
-  }
+  erase_nodes(3);
   const history::LossReport report = operator_.accept_loss().value().value();
-  ASSERT_LT(report.last_kept_slot, report.last_checkpoint_slot);
+  EXPECT_EQ(report.last_kept_slot, last_slot);
   EXPECT_GT(report.incomplete_history_slot, 0U);
   simulation_.heal();
-  for (uint32_t index = 0; index < 4; ++index) {
-    MemoryProcess& node = simulation_.get_memory_node(index);
-    EXPECT_TRUE(simulation_.wait_until([&] { return node.is_healthy(); })) << node.get_name();
-  }
+  expect_healthy_nodes();
 }
 
 TEST_F(GenerationScenario, CheckpointThatIsDamagedOnEveryNodeIsRebuiltFromAnEarlierOne) {
@@ -205,28 +221,15 @@ TEST_F(GenerationScenario, CheckpointThatIsDamagedOnEveryNodeIsRebuiltFromAnEarl
   const uint64_t last_slot = get_known_slot();
   std::ranges::for_each(simulation_.get_memory_nodes({0, 1, 2}), &Process::crash);
   simulation_.run_for(100ms);
-  for (uint32_t index = 3; index < 5; ++index) {
-    Bytes& segment = simulation_.get_memory_node(index)
-                         .get_disk()
-                         .get_files()
-                         .at(storage::get_segment_file_name(0))
-                         .contents;
-    const auto copy = std::search(segment.begin(), segment.end(), state.begin(), state.end());
-    ASSERT_TRUE(copy != segment.end());
-    *copy ^= 1;
-  }
-  for (uint32_t index = 0; index < 3; ++index) {
-    simulation_.get_memory_node(index).restart_empty();
-  }
+  damage_value(3, state);
+  damage_value(4, state);
+  erase_nodes(3);
   const auto report = operator_.accept_loss();
   ASSERT_TRUE(report) << report.error().message;
   EXPECT_EQ(report->value().last_decided_slot, last_slot);
   EXPECT_EQ(report->value().incomplete_history_slot, 0U);
   resume_consumers();
-  for (uint32_t index = 0; index < 5; ++index) {
-    MemoryProcess& node = simulation_.get_memory_node(index);
-    EXPECT_TRUE(simulation_.wait_until([&] { return node.is_healthy(); })) << node.get_name();
-  }
+  expect_healthy_nodes();
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }
 
@@ -245,7 +248,6 @@ TEST_F(GenerationScenario, CopiesOfOneBackupDoNotProveItsUndecidedTailShared) {
   EXPECT_EQ(report.last_decided_slot, last_slot);
 }
 
-// The parameter is the number of frames that `accept-loss` sends before the stall.
 // The pending order keeps the timeout from growing, so each status arrives after the next move.
 TEST_F(GenerationScenario, ClientLearnsOfTheGenerationFromIngressesThatItHasLeft) {
   ClientProcess& client = simulation_.get_client(0);
@@ -278,12 +280,146 @@ TEST_F(GenerationScenario, ReadsOfLostHistoryStartNoReplay) {
   EXPECT_THAT(check_promises(simulation_, {.first_retained_slot = first_retained_slot}), IsEmpty());
 }
 
+TEST_F(GenerationScenario, DamageThatTheSurvivorHasNotNoticedIsReported) {
+  trade_for(2s);
+  history::NodeReader reader(operator_.open_link({4}));
+  damage_value(4, *reader.read_history(1, 2).value().begin());
+  ASSERT_TRUE(simulation_.get_memory_node(4).is_healthy());
+  erase_nodes(4);
+  EXPECT_GT(operator_.accept_loss().value().value().incomplete_history_slot, 0U);
+  expect_healthy_nodes();
+}
+
+TEST_F(GenerationScenario, LossOfTheOnlyCopyDuringMirroringNeedsAnotherGeneration) {
+  trade_for(2s);
+  const uint64_t last_slot = get_known_slot();
+  simulation_.get_network().disconnect_groups(simulation_.get_memory_nodes({0, 1, 2, 3}),
+                                              simulation_.get_memory_nodes({4}));
+  erase_nodes(4);
+  const history::LossReport first = operator_.accept_loss().value().value();
+  ASSERT_EQ(first.incomplete_history_slot, 0U);
+  simulation_.run_for(2s);
+  EXPECT_EQ(operator_.accept_loss().value().value().generation, first.generation);
+
+  simulation_.get_memory_node(4).crash();
+  EXPECT_FALSE(operator_.accept_loss());
+  EXPECT_EQ(sum_metric(simulation_.get_memory_nodes(), "sealed"), 0U);
+  simulation_.get_memory_node(4).restart_empty();
+  simulation_.get_network().heal();
+  const history::LossReport second = operator_.accept_loss().value().value();
+  EXPECT_GT(second.incomplete_history_slot, 0U);
+  EXPECT_EQ(second.last_decided_slot, last_slot);
+  expect_healthy_nodes();
+}
+
+TEST_F(GenerationScenario, SharedHistoryOnANodeThatCannotEnterTheGenerationIsCopied) {
+  trade_for(1s);
+  backup_ = simulation_.get_memory_node(0).get_disk().take_snapshot();
+  trade_for(2s);
+  simulation_.get_memory_node(4).crash();
+  restore_nodes(4);
+  ASSERT_TRUE(operator_.accept_loss(/*can_omit_nodes=*/true));
+  resume_consumers();
+  trade_for(1s);
+  simulation_.get_memory_node(4).start();
+
+  history::NodeReader reader(operator_.open_link({3}));
+  damage_value(3, *reader.read_history(1, 2).value().begin());
+  erase_nodes(3);
+  EXPECT_EQ(operator_.accept_loss().value().value().incomplete_history_slot, 0U);
+  resume_consumers();
+  expect_healthy_nodes(4);
+  EXPECT_EQ(simulation_.get_memory_node(4).get_metric("sealed"), 1);
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+TEST_F(GenerationScenario, CheckpointThatCannotBeRebuiltIsGivenUpOnlyOnRequest) {
+  trade_for(2s);
+  history::NodeReader reader(operator_.open_link({4}));
+  const history::LoadedCheckpoint newest =
+      reader.read_checkpoint(memory::CheckpointSelector::kNewest, 0).value();
+  const uint64_t batch_count = newest.certified.checkpoint.batch_count;
+  ByteView longest_batch;
+  for (const memory::PackedRegisters run =
+           reader.read_history(batch_count - 10, batch_count).value();
+       const ByteView batch : run) {
+    longest_batch = std::ranges::max(longest_batch, batch, {}, &ByteView::size);
+  }
+  damage_value(4, longest_batch);
+  damage_value(4, newest.state);
+  erase_nodes(4);
+  const auto refusal = operator_.accept_loss();
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("--skip-unreadable-data"));
+
+  operator_.skip_unreadable_data();
+  const history::LossReport report = operator_.accept_loss().value().value();
+  EXPECT_GT(report.last_kept_slot, backup_slot_);
+  EXPECT_LT(report.last_kept_slot, report.last_checkpoint_slot);
+  EXPECT_EQ(report.incomplete_history_slot, 0U);
+  resume_consumers();
+  expect_healthy_nodes(4);
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+TEST(RebootScenario, OriginalDisksProveTheirDecisionsOnTheBackupPath) {
+  SimulationOptions options;
+  options.cluster.durability = config::Durability::kMemory;
+  Simulation simulation(options);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  std::ranges::for_each(simulation.get_memory_nodes({3, 4}), &Process::cut_power);
+  simulation.get_client(0).submit_orders(1);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.run_for(1s);
+  simulation.get_client(0).submit_orders(10);
+  simulation.run_for(500ms);
+  std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::cut_power);
+  simulation.heal();
+  const uint64_t last_slot = simulation.get_history().get_known_slot();
+  const history::LossReport report = LossOperator(simulation).accept_loss().value().value();
+  ASSERT_LT(report.last_checkpoint_slot, last_slot);
+  EXPECT_EQ(report.last_decided_slot, last_slot);
+}
+
+// The parameter is the number of commands and logged records before `accept-loss` is killed.
+class InterruptionScenario : public GenerationScenario, public testing::WithParamInterface<int> {};
+
+TEST_P(InterruptionScenario, RepeatedAcceptLossKeepsAndReportsTheSameHistory) {
+  trade_for(1s);
+  const uint64_t last_slot = get_known_slot();
+  operator_.get_log().add_record(
+      config::sign_statement(config::RegistryChange{2, config::RevokeClient{{9}}},
+                             simulation_.get_config().id, simulation_.get_key(kOperatorPrincipal)));
+  erase_nodes(3);
+  operator_.set_effect_limit(GetParam());
+  ASSERT_FALSE(operator_.accept_loss());
+  simulation_.run_for(2s);
+  operator_.set_effect_limit(UINT64_MAX);
+  const history::LossReport report = operator_.accept_loss().value().value();
+  EXPECT_EQ(report.last_kept_slot, last_slot);
+  EXPECT_EQ(report.last_decided_slot, last_slot);
+  EXPECT_EQ(report.incomplete_history_slot, 0U);
+  EXPECT_EQ(report.repeated_change_count, 1U);
+  EXPECT_THAT(report.lost_change_numbers, testing::ElementsAre(1));
+  resume_consumers();
+  expect_healthy_nodes();
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Effects, InterruptionScenario, testing::Range(1, 23));
+
+// The parameter is the number of frames that `accept-loss` sends before the stall, which starts
+// before the last node enters the generation at the latest.
 class StallScenario : public GenerationScenario, public testing::WithParamInterface<int> {};
 
 TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
   const uint64_t last_slot = get_known_slot();
   restore_nodes(3);
   operator_.set_frame_hook([this, remaining_count = GetParam()]() mutable {
+    if (remaining_count > 0 &&
+        simulation_.get_memory_node(3).get_metric("history_generation") > 0) {
+      remaining_count = 0;
+    }
     if (remaining_count-- == 0) {
       simulation_.get_memory_node(3).pause();
       simulation_.get_memory_node(4).pause();
@@ -298,18 +434,24 @@ TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
   }
   EXPECT_EQ(report.value().value().last_decided_slot, last_slot);
   resume_consumers();
-  // Only the stalled nodes may hold the slots between the backup and the last checkpoint.
   trade_for(200ms, {.read_percent = 0});
-  simulation_.get_client(0).read_latest_slot();
-  simulation_.get_client(0).read_slot(last_slot);
+  ClientProcess& client = simulation_.get_client(0);
+  client.read_latest_slot();
+  client.read_slot(last_slot);
   ASSERT_TRUE(simulation_.wait_until_ready());
+  // Only the stalled nodes may hold this slot. The read must then outlast the stall.
+  const size_t read_count = simulation_.get_history().get_completed_read_count();
+  client.read_slot(backup_slot_ + 1);
+  simulation_.run_for(8s);
   simulation_.heal();
-  simulation_.get_client(0).read_slot(backup_slot_ + 1);
+  simulation_.end_outage();
+  ASSERT_TRUE(simulation_.wait_until_ready());
+  EXPECT_EQ(simulation_.get_history().get_completed_read_count(), read_count + 1);
   trade_for(500ms);
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Frames, StallScenario, testing::Values(0, 30, 35, 60, 66, 71, 76, 81));
+INSTANTIATE_TEST_SUITE_P(Frames, StallScenario, testing::Range(0, 120, 3));
 
 }  // namespace
 }  // namespace fenceline::simulation

@@ -8,18 +8,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Unwinds accept_loss, which then has no further effect.
+struct Interruption : std::exception {};
+
 // Runs the simulation while it waits for a frame.
 class SimulatedLink final : public history::NodeLink {
  public:
-  SimulatedLink(Simulation& simulation, MemoryNodeId node, const std::function<void()>& frame_hook)
+  SimulatedLink(Simulation& simulation, MemoryNodeId node, std::function<void(ByteView)> frame_hook)
       : simulation_(simulation),
         peer_(simulation.add_scripted_peer(kOperatorPrincipal)),
         node_(node),
-        frame_hook_(frame_hook) {}
+        frame_hook_(std::move(frame_hook)) {}
   ~SimulatedLink() override { peer_.crash(); }
 
   Result<> send_frame(ByteView frame) override {
-    frame_hook_();
+    frame_hook_(frame);
     peer_.send_frame(to_principal(node_), copy_bytes(frame));
     return {};
   }
@@ -37,7 +40,7 @@ class SimulatedLink final : public history::NodeLink {
   Simulation& simulation_;
   ScriptedPeer& peer_;
   MemoryNodeId node_;
-  const std::function<void()>& frame_hook_;
+  std::function<void(ByteView)> frame_hook_;
   size_t read_count_ = 0;
   // Permanent, as in the link of history::open_remote_link.
   bool has_timed_out_ = false;
@@ -95,6 +98,21 @@ uint64_t accept_loss_with_fault(Simulation& simulation, LossOperator& loss_opera
 
 }  // namespace
 
+std::unique_ptr<history::NodeLink> LossOperator::open_link(MemoryNodeId id) {
+  return std::make_unique<SimulatedLink>(simulation_, id, [this](ByteView frame) {
+    frame_hook_();
+    if (faulty::decode_frame<memory::OperatorRequest>(frame)) {
+      count_effect();
+    }
+  });
+}
+
+void LossOperator::count_effect() {
+  if (effect_count_++ == effect_limit_) {
+    throw Interruption();
+  }
+}
+
 void LossOperator::restore_node(MemoryProcess& node, const SimulatedDisk::Snapshot& backup) {
   node.cut_power();
   node.write_trace("restored from a backup");
@@ -110,6 +128,7 @@ void LossOperator::restore_node(MemoryProcess& node, const SimulatedDisk::Snapsh
 
 Result<std::optional<history::LossReport>> LossOperator::accept_loss(bool can_omit_nodes) {
   const auto save_record = [this](const history::OperatorRecord& record) {
+    count_effect();
     log_.add_record(record);
     if (const auto* generation = std::get_if<config::SignedGeneration>(&record)) {
       simulation_.get_history().record_generation(
@@ -121,17 +140,19 @@ Result<std::optional<history::LossReport>> LossOperator::accept_loss(bool can_om
     }
     return Result<>();
   };
-  return history::accept_loss({.config = simulation_.get_config(),
-                               .operator_key = simulation_.get_key(kOperatorPrincipal),
-                               .log = log_,
-                               .now = simulation_.get_subscriber(0).get_wall_time(),
-                               .can_omit_nodes = can_omit_nodes,
-                               .open_link =
-                                   [this](MemoryNodeId id) {
-                                     return std::make_unique<SimulatedLink>(simulation_, id,
-                                                                            frame_hook_);
-                                   },
-                               .save_record = save_record});
+  effect_count_ = 0;
+  try {
+    return history::accept_loss({.config = simulation_.get_config(),
+                                 .operator_key = simulation_.get_key(kOperatorPrincipal),
+                                 .log = log_,
+                                 .now = simulation_.get_subscriber(0).get_wall_time(),
+                                 .can_omit_nodes = can_omit_nodes,
+                                 .can_skip_unreadable_data = can_skip_unreadable_data_,
+                                 .open_link = std::bind_front(&LossOperator::open_link, this),
+                                 .save_record = save_record});
+  } catch (const Interruption&) {
+    return make_error(ErrorCode::kTimeout, "interrupted after {} effects", effect_limit_);
+  }
 }
 
 uint64_t LossOperator::resume_consumers(uint64_t first_slot) {

@@ -15,6 +15,11 @@ class LossOperator {
   // `hook` runs before each frame that accept_loss sends, and may inject faults.
   void set_frame_hook(std::function<void()> hook) { frame_hook_ = std::move(hook); }
 
+  // Each later accept_loss is killed after `effect_count` commands to nodes and logged records.
+  void set_effect_limit(uint64_t effect_count) { effect_limit_ = effect_count; }
+  void skip_unreadable_data() { can_skip_unreadable_data_ = true; }
+
+  [[nodiscard]] std::unique_ptr<history::NodeLink> open_link(MemoryNodeId id);
   // `backup` is a snapshot of any node's disk.
   void restore_node(MemoryProcess& node, const SimulatedDisk::Snapshot& backup);
   [[nodiscard]] Result<std::optional<history::LossReport>> accept_loss(bool can_omit_nodes = false);
@@ -24,9 +29,14 @@ class LossOperator {
   uint64_t resume_consumers(uint64_t first_slot = 1);
 
  private:
+  void count_effect();
+
   Simulation& simulation_;
   history::OperatorLog log_;
   std::function<void()> frame_hook_ = [] {};
+  uint64_t effect_limit_ = UINT64_MAX;
+  uint64_t effect_count_ = 0;
+  bool can_skip_unreadable_data_ = false;
   // The generation at the last resume_consumers.
   uint64_t consumer_generation_ = 0;
   // Each subscriber's next slot when the first generation after that one was signed.

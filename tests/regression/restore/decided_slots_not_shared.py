@@ -14,9 +14,7 @@ from restore_helpers import (
     remove_runtime_directory,
     start_memory_nodes,
 )
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster("--durability", "memory") as cluster:
     cluster.start_all()

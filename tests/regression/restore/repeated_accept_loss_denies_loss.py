@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import PIPE, Cluster, run_checked
 from restore_helpers import commit_orders, erase_node, start_memory_nodes
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 for attempt in range(8):
     with Cluster() as cluster:
