@@ -91,11 +91,12 @@ class Engine {
     if (publisher_) {
       publisher_->close_session(*poller);
     }
+    const OrderBook book = book_.get_book_at_last_slot();
     std::cout << nlohmann::json{{"first_slot", first_slot},
-                                {"last_slot", book_.get_last_slot()},
-                                {"trade_count", book_.get_trade_count()},
-                                {"resting_count", book_.get_resting_count()},
-                                {"digest", book_.compute_digest()}}
+                                {"last_slot", book.get_last_slot()},
+                                {"trade_count", book.get_trade_count()},
+                                {"resting_count", book.get_resting_count()},
+                                {"digest", book.compute_digest()}}
               << std::endl;
     return status_ ? save_snapshot() : status_;
   }

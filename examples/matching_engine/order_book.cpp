@@ -22,6 +22,7 @@ fenceline::Result<OrderBook> OrderBook::deserialize(const std::string& snapshot)
     for (const auto& order : state.at("orders")) {
       book.insert_order(order.get<LimitOrder>());
     }
+    book.cancelled_after_last_slot_ = state.value("cancelled", std::vector<LimitOrder>());
     return book;
   } catch (const nlohmann::json::exception& exception) {
     return tl::make_unexpected(fenceline::Error{
@@ -32,6 +33,7 @@ fenceline::Result<OrderBook> OrderBook::deserialize(const std::string& snapshot)
 
 std::vector<Trade> OrderBook::apply_order(const fenceline::DeliveredOrder& order) {
   last_slot_ = order.slot;
+  cancelled_after_last_slot_.clear();
   std::istringstream fields{std::string(order.payload)};
   std::string command;
   fields >> command;
@@ -54,9 +56,18 @@ std::vector<LimitOrder> OrderBook::cancel_client_orders(uint32_t client_id) {
   auto position = orders_.lower_bound({client_id, 0});
   while (position != orders_.end() && position->second.client_id == client_id) {
     cancelled_orders.push_back(position->second);
+    cancelled_after_last_slot_.push_back(position->second);
     position = erase_order(position);
   }
   return cancelled_orders;
+}
+
+OrderBook OrderBook::get_book_at_last_slot() const {
+  OrderBook book = *this;
+  for (const LimitOrder& order : std::exchange(book.cancelled_after_last_slot_, {})) {
+    book.insert_order(order);
+  }
+  return book;
 }
 
 std::string OrderBook::serialize() const {
@@ -64,9 +75,12 @@ std::string OrderBook::serialize() const {
   for (const auto& [id, order] : orders_) {
     orders.push_back(order);
   }
-  return nlohmann::json{
-      {"last_slot", last_slot_}, {"trade_count", trade_count_}, {"orders", std::move(orders)}}
-      .dump();
+  nlohmann::json state{
+      {"last_slot", last_slot_}, {"trade_count", trade_count_}, {"orders", std::move(orders)}};
+  if (!cancelled_after_last_slot_.empty()) {
+    state["cancelled"] = cancelled_after_last_slot_;
+  }
+  return state.dump();
 }
 
 std::string OrderBook::compute_digest() const {

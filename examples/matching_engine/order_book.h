@@ -45,6 +45,9 @@ class OrderBook {
   // Returns the cancelled orders.
   std::vector<LimitOrder> cancel_client_orders(uint32_t client_id);
 
+  // The book without the cancellations after its last slot. A close takes no slot, so two copies
+  // with one last slot can differ in those.
+  [[nodiscard]] OrderBook get_book_at_last_slot() const;
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
   [[nodiscard]] uint64_t get_trade_count() const { return trade_count_; }
   [[nodiscard]] size_t get_resting_count() const { return orders_.size(); }
@@ -69,6 +72,7 @@ class OrderBook {
   Orders orders_;
   Side bids_;
   Side asks_;
+  std::vector<LimitOrder> cancelled_after_last_slot_;
   uint64_t last_slot_ = 0;
   uint64_t trade_count_ = 0;
 };

@@ -3,16 +3,27 @@
 #include <iostream>
 
 namespace matching_engine {
+namespace {
 
 using fenceline::ErrorCode;
+using Clock = std::chrono::steady_clock;
+
+// A publisher tests a quiet stream at this interval, and lets another copy take over if the stream
+// stalls.
+constexpr std::chrono::seconds kCatchUpInterval(1);
+constexpr std::chrono::seconds kStreamTimeout(5);
+
+}  // namespace
 
 void ReportPublisher::handle_order(const fenceline::DeliveredOrder& order) {
+  progress_time_ = Clock::now();
   if (order.client_id != client_id_ || (order.is_void && !order.message)) {
     return;
   }
   std::deque<Report>& reports = state_.undelivered_reports;
-  if (order.message && order.message->order_number == state_.delivered_count + 1 &&
-      !reports.empty() && order.message->payload == reports.front().text) {
+  if (order.message && !reports.empty() &&
+      order.message->recipient_id == reports.front().recipient_id &&
+      order.message->payload == reports.front().text) {
     reports.pop_front();
     ++state_.delivered_count;
   } else {
@@ -32,24 +43,30 @@ void ReportPublisher::handle_session_event(const fenceline::SessionEvent& event)
 fenceline::Result<> ReportPublisher::publish_reports(fenceline::Poller& poller,
                                                      const fenceline::Cluster& cluster,
                                                      fenceline::Subscriber& subscriber) {
+  const Clock::duration idle_time = Clock::now() - progress_time_;
+  if (client_ && idle_time > kStreamTimeout) {
+    client_->close_session();
+  }
   // A close in the history is no reason to take over.
-  if (!client_ && !state_.is_session_open && !std::exchange(is_catching_up_, true)) {
-    subscriber.catch_up([this, &poller, cluster](uint64_t /*last_slot*/) {
+  const bool should_catch_up = client_ ? idle_time > kCatchUpInterval : !state_.is_session_open;
+  if (should_catch_up && !std::exchange(is_catching_up_, true)) {
+    subscriber.catch_up([this, &poller, cluster, &subscriber](uint64_t /*last_slot*/) {
       is_catching_up_ = false;
-      if (status_ && !state_.is_session_open) {
-        connect_client(poller, cluster);
+      progress_time_ = Clock::now();
+      if (status_ && !client_ && !state_.is_session_open) {
+        connect_client(poller, cluster, subscriber);
       }
     });
   }
   // After a takeover by another copy, `delivered_count` can pass `submitted_count_`.
-  while (client_ && client_->is_ready() && submitted_count_ >= state_.delivered_count &&
-         submitted_count_ < state_.delivered_count + state_.undelivered_reports.size()) {
-    const Report& report = state_.undelivered_reports[submitted_count_ - state_.delivered_count];
+  while (submitted_count_ && *submitted_count_ >= state_.delivered_count &&
+         *submitted_count_ < state_.delivered_count + state_.undelivered_reports.size()) {
+    const Report& report = state_.undelivered_reports[*submitted_count_ - state_.delivered_count];
     // Back-pressure ends in a later poll, and on_closed reports any other error.
     if (!client_->submit_message(report.recipient_id, report.text)) {
       break;
     }
-    ++submitted_count_;
+    ++*submitted_count_;
   }
   return status_;
 }
@@ -61,10 +78,16 @@ void ReportPublisher::close_session(fenceline::Poller& poller) {
   }
 }
 
-void ReportPublisher::connect_client(fenceline::Poller& poller, const fenceline::Cluster& cluster) {
-  const auto start_publishing = [this](uint64_t last_order_number) {
-    submitted_count_ = last_order_number;
-    std::cerr << "publishing after report " << last_order_number << '\n';
+void ReportPublisher::connect_client(fenceline::Poller& poller, const fenceline::Cluster& cluster,
+                                     fenceline::Subscriber& subscriber) {
+  // Retention can have removed the last report, so its order number is only an upper bound.
+  const auto start_publishing = [this, &subscriber](uint64_t /*last_order_number*/) {
+    subscriber.catch_up([this, closed_count = closed_session_count_](uint64_t /*last_slot*/) {
+      if (closed_count == closed_session_count_) {
+        submitted_count_ = state_.delivered_count;
+        std::cerr << "publishing after report " << state_.delivered_count << '\n';
+      }
+    });
   };
   // A report that timed out would leave a gap in the numbers.
   auto client = fenceline::Client::connect(
@@ -72,6 +95,7 @@ void ReportPublisher::connect_client(fenceline::Poller& poller, const fenceline:
       {.on_ready = start_publishing,
        .on_closed = [this](const fenceline::Error& error) { handle_close(error); },
        .should_resume = true,
+       .can_skip_order_numbers = true,
        .timeout = std::chrono::nanoseconds::max(),
        .has_lease = true});
   if (client) {
@@ -88,6 +112,8 @@ void ReportPublisher::handle_close(const fenceline::Error& error) {
     status_ = tl::make_unexpected(error);
   }
   client_.reset();
+  submitted_count_.reset();
+  ++closed_session_count_;
 }
 
 }  // namespace matching_engine

@@ -1,9 +1,9 @@
 // Sends execution reports to members, each exactly once, from any number of copies of the engine.
 //
-// All copies derive the same reports from the stream, and share one client identifier. Report k is
-// that client's order k. A copy connects when the stream shows no open session of the client, which
-// the lease guarantees after a crash or a pause. Resuming fences the previous copy and names its
-// last delivered report, so two copies that connect at once duplicate nothing.
+// All copies derive the same reports from the stream, and share one client identifier. A copy
+// connects when the stream shows no open session of the client, which the lease guarantees after a
+// crash or a pause. That fences the previous copy, and the stream then shows its last delivered
+// report, so two copies that connect at once duplicate nothing.
 // Limit: none; reports accumulate until a copy has delivered them. Thread: the poller's.
 #pragma once
 
@@ -52,15 +52,20 @@ class ReportPublisher {
   [[nodiscard]] const ReportState& get_state() const { return state_; }
 
  private:
-  void connect_client(fenceline::Poller& poller, const fenceline::Cluster& cluster);
+  void connect_client(fenceline::Poller& poller, const fenceline::Cluster& cluster,
+                      fenceline::Subscriber& subscriber);
   void handle_close(const fenceline::Error& error);
 
   uint32_t client_id_;
   ReportState state_;
   bool is_catching_up_ = false;
+  uint64_t closed_session_count_ = 0;
   // Empty in a standby.
   std::optional<fenceline::Client> client_;
-  uint64_t submitted_count_ = 0;
+  // Absent until the stream has passed the opening of `client_`.
+  std::optional<uint64_t> submitted_count_;
+  // When the stream last delivered a slot or completed a catch-up.
+  std::chrono::steady_clock::time_point progress_time_;
   fenceline::Result<> status_;
 };
 
