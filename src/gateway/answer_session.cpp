@@ -13,6 +13,23 @@ constexpr uint64_t kMaxShortReplayCount = 4096;
 
 }  // namespace
 
+AnswerSession::AnswerSession(const SessionContext& context) : OrderSession(context) {
+  if (!context.requested_generation) {
+    open_session();
+    return;
+  }
+  connect_client({.is_read_only = true});
+  if (client_) {
+    client_->read_latest_slot([this](const Result<uint64_t>& slot) {
+      if (!slot) {
+        set_error(slot.error());
+      } else if (validate_generation(client_->get_generation().value_or(0))) {
+        open_session();
+      }
+    });
+  }
+}
+
 void AnswerSession::on_ready(uint64_t last_order_number) {
   replay_end_number_ = last_order_number + 1;
   next_sequence_number_ =

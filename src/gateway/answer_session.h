@@ -13,7 +13,7 @@ namespace fenceline::gateway {
 
 class AnswerSession final : public OrderSession {
  public:
-  using OrderSession::OrderSession;
+  explicit AnswerSession(const SessionContext& context);
 
   bool receive_message(std::string_view payload) override;
   void produce_messages() override;

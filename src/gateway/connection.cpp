@@ -15,8 +15,12 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kHeartbeatInterval(900);
 // With tolerated faults, no session takes longer to open.
 constexpr std::chrono::seconds kOpeningTimeout(5);
-// How long after a logout the orders that preceded it can still be sent.
+// How long after a logout or a shutdown the orders that preceded it can still be sent.
 constexpr std::chrono::seconds kDrainTimeout(1);
+// The end of a member's stream can wait behind orders that have filled the receive window. A
+// session therefore opens only after an interval in which less than this much input has arrived.
+constexpr size_t kBacklogBytes = 32 * kKiB;
+constexpr std::chrono::milliseconds kBacklogInterval(250);
 
 }  // namespace
 
@@ -44,6 +48,9 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                  "request session names from Login Accepted only, or a blank one");
   } else if (port_ == PortKind::kOrder) {
     pending_login_ = worker_.pending_logins.add_login(context_.login.client_id);
+  } else if (request_.session_name.empty() && request_.sequence_number > 1) {
+    // A consumer that saves no session name must not continue in another history.
+    context_.requested_generation = 0;
   }
 }
 
@@ -60,7 +67,7 @@ bool Connection::process_events(TimePoint now) {
       socket_.queue_packet(PacketType::kServerHeartbeat);
     }
   }
-  if (state_ == State::kOpen && !socket_.has_failed()) {
+  if (state_ == State::kOpen && !socket_.has_failed() && socket_.is_acceptance_acknowledged()) {
     receive_messages();
   }
   if (state_ == State::kDraining) {
@@ -80,6 +87,11 @@ bool Connection::process_events(TimePoint now) {
 }
 
 void Connection::end_connection(std::string_view cause) {
+  stop_taking_orders(cause);
+  start_drain_timeout();
+}
+
+void Connection::stop_taking_orders(std::string_view cause) {
   if (state_ == State::kOpening) {
     reject_login(kSessionNotAvailable, cause);
   } else if (state_ == State::kOpen) {
@@ -90,13 +102,15 @@ void Connection::end_connection(std::string_view cause) {
 void Connection::validate_login(const Logins& logins) {
   const Login* login = find_login(logins, port_, request_.username);
   if (login == nullptr || *login != context_.login) {
-    end_connection("the operator has changed or removed this login");
+    stop_taking_orders("the operator has changed or removed this login");
   }
 }
 
 void Connection::continue_opening(TimePoint now) {
   if (socket_.has_peer_closed()) {
     begin_closing("the member abandoned the login");
+  } else if (socket_.is_input_full()) {
+    reject_login(kSessionNotAvailable, "too many orders precede Login Accepted; wait for it");
   } else if (pending_login_ && worker_.pending_logins.is_superseded(*pending_login_)) {
     reject_login(kSessionNotAvailable, "a newer login of this account was accepted");
   } else if (pending_login_ && !worker_.pending_logins.is_newest(*pending_login_)) {
@@ -104,7 +118,7 @@ void Connection::continue_opening(TimePoint now) {
     if (now >= deadline_) {
       reject_login(kSessionNotAvailable, "a newer login of this account is pending");
     }
-  } else {
+  } else if (session_ || has_read_backlog(now)) {
     if (!session_) {
       session_ = create_session();
     }
@@ -113,6 +127,14 @@ void Connection::continue_opening(TimePoint now) {
     }
     answer_login();
   }
+}
+
+bool Connection::has_read_backlog(TimePoint now) {
+  if (socket_.get_input_size() >= backlog_size_ + kBacklogBytes) {
+    backlog_size_ = socket_.get_input_size();
+    backlog_end_time_ = now + kBacklogInterval;
+  }
+  return now >= std::min(backlog_end_time_, deadline_);
 }
 
 std::unique_ptr<Session> Connection::create_session() const {
@@ -136,15 +158,12 @@ void Connection::answer_login() {
         error->cause.code == ErrorCode::kUnauthorized ? kNotAuthorized : kSessionNotAvailable,
         error->member_message);
   } else if (const std::optional<StreamStart>& start = session_->get_start()) {
-    socket_.queue_packet(PacketType::kLoginAccepted,
-                         format_login_accepted(session_names_.format_name(start->generation),
-                                               start->sequence_number));
+    socket_.send_acceptance(format_login_accepted(session_names_.format_name(start->generation),
+                                                  start->sequence_number));
     if (pending_login_) {
       worker_.pending_logins.accept_login(*pending_login_);
     }
     state_ = State::kOpen;
-    // A client sends no heartbeat before Login Accepted.
-    socket_.reset_receive_time();
     ++worker_.counters.accepted_logins;
     write_log(LogLevel::kInfo,
               fmt::format("logged in at sequence number {}", start->sequence_number));
@@ -158,7 +177,8 @@ void Connection::receive_messages() {
       return;
     }
     if (!packet || packet->type == PacketType::kLogoutRequest) {
-      break;
+      begin_draining({});
+      return start_drain_timeout();
     }
     if (packet->type == PacketType::kUnsequencedData) {
       if (session_->receive_message(packet->payload)) {
@@ -178,11 +198,23 @@ void Connection::receive_messages() {
 void Connection::begin_draining(std::string_view cause) {
   state_ = State::kDraining;
   drain_cause_ = cause;
-  deadline_ = Clock::now() + kDrainTimeout;
+  deadline_ = kNoDeadline;
+}
+
+void Connection::start_drain_timeout() {
+  deadline_ = std::min(deadline_, Clock::now() + kDrainTimeout);
 }
 
 void Connection::continue_draining(TimePoint now) {
-  socket_.discard_input();
+  while (const std::optional<Packet> packet = socket_.peek_packet()) {
+    if (packet->type == PacketType::kLogoutRequest) {
+      start_drain_timeout();
+    }
+    socket_.consume_packet(*packet);
+  }
+  if (socket_.has_input_ended()) {
+    start_drain_timeout();
+  }
   if (now >= deadline_) {
     deadline_ = kNoDeadline;
     session_->begin_close();
@@ -211,7 +243,7 @@ void Connection::check_peer(TimePoint now) {
   if (socket_.has_failed()) {
     begin_closing("the connection failed");
   } else if (state_ != State::kOpening &&
-             now >= socket_.get_last_receive_time() + request_.heartbeat_timeout) {
+             socket_.is_silent_since(now - request_.heartbeat_timeout)) {
     const std::string cause = fmt::format("no packet arrived within the heartbeat timeout of {} ms",
                                           request_.heartbeat_timeout.count());
     socket_.queue_packet(PacketType::kDebug, cause);

@@ -50,7 +50,7 @@ class Connection {
 
   // Handles what the last poll brought. Returns false once the connection can be destroyed.
   [[nodiscard]] bool process_events(TimePoint now);
-  // Takes no more orders, answers those that it took, and tells the member `cause`.
+  // Like a logout, but tells the member `cause`.
   void end_connection(std::string_view cause);
   // Ends the connection unless `logins` still has its login, unchanged.
   void validate_login(const Logins& logins);
@@ -67,10 +67,13 @@ class Connection {
   };
 
   void continue_opening(TimePoint now);
+  [[nodiscard]] bool has_read_backlog(TimePoint now);
   [[nodiscard]] std::unique_ptr<Session> create_session() const;
   void answer_login();
   void receive_messages();
+  void stop_taking_orders(std::string_view cause);
   void begin_draining(std::string_view cause);
+  void start_drain_timeout();
   void continue_draining(TimePoint now);
   void reject_login(std::string_view reason_code, std::string_view cause);
   void check_peer(TimePoint now);
@@ -89,6 +92,8 @@ class Connection {
   State state_ = State::kOpening;
   // Ends kOpening, and the time in which kDraining still sends orders.
   TimePoint deadline_;
+  size_t backlog_size_ = 0;
+  TimePoint backlog_end_time_;
   // For the member. Empty if the member or the session has ended the connection.
   std::string drain_cause_;
 };

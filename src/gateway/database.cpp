@@ -1,6 +1,7 @@
 #include "gateway/database.h"
 
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include "base/error.h"
 #include "base/overloaded.h"
@@ -53,7 +54,13 @@ void Database::run_statement(std::string_view sql, std::initializer_list<Paramet
 
 void Database::record_result(int code) {
   if (status_ && code != SQLITE_OK) {
-    const bool is_corrupt = code == SQLITE_CORRUPT || code == SQLITE_NOTADB;
+    // The statements are constants, so only a damaged file makes one invalid. A damaged version in
+    // the header makes a writable file read-only.
+    const bool is_corrupt =
+        code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+        code == SQLITE_CONSTRAINT || code == SQLITE_TOOBIG ||
+        (code == SQLITE_READONLY && sqlite3_extended_errcode(connection_.get()) == code &&
+         ::access(path_.c_str(), W_OK) == 0);
     status_ = make_error(is_corrupt ? ErrorCode::kCorrupt : ErrorCode::kSystem, "{}: {}",
                          path_.string(), sqlite3_errstr(code));
   }

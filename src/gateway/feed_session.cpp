@@ -29,6 +29,9 @@ bool FeedSession::connect_subscriber(uint64_t from_slot, uint64_t generation) {
 void FeedSession::start_stream(uint64_t end_slot) {
   const uint64_t requested_slot = context_.requested_sequence_number;
   const uint64_t current_generation = subscriber_->get_generation().value_or(0);
+  if (context_.requested_generation > current_generation) {
+    return set_public_error({ErrorCode::kNotFound, "the requested session is not of this feed"});
+  }
   const uint64_t generation =
       requested_slot == 0 ? current_generation : context_.requested_generation.value_or(0);
   // In another generation, a slot beyond the end is abandoned, which the subscriber reports.

@@ -14,6 +14,7 @@ constexpr size_t kMinDescriptorCount = 256;
 constexpr size_t kMaxDefaultThreadCount = 8;
 constexpr std::chrono::seconds kShutdownTimeout(5);
 constexpr std::chrono::seconds kWorkerTimeout(2);
+constexpr std::chrono::seconds kStreamTimeout(3);
 
 }  // namespace
 
@@ -117,6 +118,7 @@ void Gateway::poll() {
   poller_.poll(kTickInterval);
   const TimePoint now = Clock::now();
   authenticator_.update_connections(now);
+  has_feeds_ = !logins_.feeds.empty();
   if (probe_) {
     probe_->update_probe(poller_, service_.cluster, logins_.accounts, now);
   }
@@ -176,10 +178,15 @@ std::string_view Gateway::find_health_problem() const {
     return "the cluster does not answer";
   }
   if (service_.message_rule.engine_ids.empty()) {
-    return {};
+    const bool is_feed_stalled =
+        has_feeds_ && index_ && Clock::now() > index_->get_last_progress_time() + kStreamTimeout;
+    return is_feed_stalled ? "the memory nodes do not answer, or the index has failed" : "";
   }
   if (!index_->is_ready()) {
     return "the index is not ready";
+  }
+  if (index_->get_last_slot() + 1 < service_.message_rule.first_slot) {
+    return "messages.first_slot is beyond the end of the log; lower it";
   }
   return index_->can_number_messages()
              ? ""

@@ -59,6 +59,8 @@ class Gateway {
   std::filesystem::path directory_;
   Service service_;
   Logins logins_;
+  // For the thread of the metrics server.
+  std::atomic<bool> has_feeds_ = true;
   Poller poller_;
   // The first half serves the order port.
   std::vector<std::unique_ptr<Worker>> workers_;

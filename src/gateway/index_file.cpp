@@ -39,24 +39,82 @@ IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes)
   database_.run_statement(
       "CREATE TABLE IF NOT EXISTS chunks (stream, first_number, first_packet_number, end_number, "
       "checksum, packets, UNIQUE (stream, end_number))");
+  bool has_checksum_tables = false;
+  database_.run_statement("PRAGMA user_version", {}, [&](const Row& row) {
+    return has_checksum_tables = row.get_integer(0) != 0;
+  });
+  if (!has_checksum_tables) {
+    add_checksum_tables();
+  }
+}
+
+void IndexFile::add_checksum_tables() {
+  database_.run_statement("BEGIN");
+  database_.run_statement("CREATE TABLE summary (id INTEGER PRIMARY KEY, checksum)");
+  database_.run_statement("CREATE TABLE starts (id INTEGER PRIMARY KEY, first_number)");
+  database_.run_statement(
+      "INSERT INTO starts SELECT id, ifnull((SELECT first_number FROM chunks WHERE stream = id "
+      "ORDER BY chunks.end_number LIMIT 1), end_number) FROM streams");
+  load_summary();
+  store_summary_checksum();
+  database_.run_statement("PRAGMA user_version = 1");
+  database_.run_statement("COMMIT");
+}
+
+void IndexFile::load_summary() {
+  database_.run_statement("SELECT first_slot, next_slot, generation FROM state", {},
+                          [&](const Row& row) {
+                            state_ = {row.get_integer(0), row.get_integer(1), row.get_integer(2)};
+                            return true;
+                          });
+  database_.run_statement("SELECT id, end_number FROM streams", {}, [&](const Row& row) {
+    ranges_[row.get_integer(0)].end_number = row.get_integer(1);
+    return true;
+  });
+  database_.run_statement("SELECT id, first_number FROM starts", {}, [&](const Row& row) {
+    ranges_[row.get_integer(0)].first_number = row.get_integer(1);
+    return true;
+  });
+}
+
+uint64_t IndexFile::compute_summary_checksum() const {
+  std::vector values{state_.first_slot, state_.next_slot, state_.generation};
+  for (const auto& [id, range] : ranges_) {
+    values.insert(values.end(), {id, range.first_number, range.end_number});
+  }
+  return XXH3_64bits(values.data(), std::span(values).size_bytes());
+}
+
+void IndexFile::store_summary_checksum() {
+  database_.run_statement("REPLACE INTO summary VALUES (0, ?)", {compute_summary_checksum()});
+}
+
+void IndexFile::store_range(StreamId id, StoredRange range) {
+  if (std::exchange(ranges_[id], range).first_number != range.first_number) {
+    database_.run_statement("REPLACE INTO starts VALUES (?, ?)", {id, range.first_number});
+  }
+  database_.run_statement("REPLACE INTO streams VALUES (?, ?)", {id, range.end_number});
+}
+
+Result<IndexUpdate> IndexFile::read_summary() {
+  load_summary();
+  bool is_intact = false;
+  database_.run_statement("SELECT checksum FROM summary", {}, [&](const Row& row) {
+    return is_intact = row.get_integer(0) == compute_summary_checksum();
+  });
+  FENCELINE_RETURN_IF_ERROR(database_.get_status());
+  if (!is_intact) {
+    return make_error(ErrorCode::kCorrupt, "the positions of the index have a wrong checksum");
+  }
   // The chunks of an incomplete update.
   database_.run_statement(
       "DELETE FROM chunks WHERE rowid IN (SELECT chunks.rowid FROM streams CROSS JOIN chunks "
       "ON stream = id AND chunks.end_number > streams.end_number)");
-}
-
-Result<IndexUpdate> IndexFile::read_summary() {
-  IndexUpdate summary;
-  database_.run_statement(
-      "SELECT first_slot, next_slot, generation FROM state", {}, [&](const Row& row) {
-        summary.state = {row.get_integer(0), row.get_integer(1), row.get_integer(2)};
-        return true;
-      });
-  database_.run_statement("SELECT id, end_number FROM streams", {}, [&](const Row& row) {
-    summary.streams.push_back({row.get_integer(0), row.get_integer(1)});
-    return true;
-  });
   FENCELINE_RETURN_IF_ERROR(database_.get_status());
+  IndexUpdate summary{state_};
+  for (const auto& [id, range] : ranges_) {
+    summary.streams.push_back({id, range.end_number});
+  }
   return summary;
 }
 
@@ -66,6 +124,8 @@ Result<> IndexFile::start_update(IndexUpdate update) {
   if (update.is_restarted) {
     database_.run_statement("DELETE FROM chunks");
     database_.run_statement("DELETE FROM streams");
+    database_.run_statement("DELETE FROM starts");
+    ranges_.clear();
   }
   delete_oldest_chunks();
   // The deletions of a restart could not be undone.
@@ -75,8 +135,11 @@ Result<> IndexFile::start_update(IndexUpdate update) {
       database_.run_statement("DELETE FROM chunks WHERE stream = ?", {stream.id});
       is_divisible = false;
     }
-    database_.run_statement("INSERT OR IGNORE INTO streams VALUES (?, 1)", {stream.id});
+    if (stream.is_restarted || ranges_[stream.id].end_number == 1) {
+      store_range(stream.id, {.first_number = stream.chunks.front().first_number});
+    }
   }
+  store_summary_checksum();
   update_ = std::move(update);
   stream_index_ = 0;
   finish_transaction(is_divisible ? kTransactionBytes : SIZE_MAX);
@@ -112,28 +175,43 @@ void IndexFile::finish_transaction(size_t max_bytes) {
     }
   }
   for (const StreamUpdate& stream : update_->streams) {
-    database_.run_statement("REPLACE INTO streams VALUES (?, ?)", {stream.id, stream.end_number});
+    store_range(stream.id, {ranges_[stream.id].first_number, stream.end_number});
   }
-  const IndexState& state = update_->state;
+  state_ = update_->state;
   database_.run_statement("REPLACE INTO state VALUES (0, ?, ?, ?)",
-                          {state.first_slot, state.next_slot, state.generation});
+                          {state_.first_slot, state_.next_slot, state_.generation});
+  store_summary_checksum();
   database_.run_statement("COMMIT");
   update_.reset();
 }
 
 void IndexFile::delete_oldest_chunks() {
+  std::map<StreamId, uint64_t> first_numbers;
   for (bool has_deleted = true; std::exchange(has_deleted, false);) {
     database_.run_statement(
         "DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks ORDER BY rowid LIMIT 64) AND "
         "(SELECT (page_count - freelist_count) * page_size "
-        "FROM pragma_page_count, pragma_freelist_count, pragma_page_size) > ? RETURNING 1",
-        {max_bytes_}, [&](const Row&) { return has_deleted = true; });
+        "FROM pragma_page_count, pragma_freelist_count, pragma_page_size) > ? "
+        "RETURNING stream, end_number",
+        {max_bytes_}, [&](const Row& row) {
+          uint64_t& first_number = first_numbers[row.get_integer(0)];
+          first_number = std::max(first_number, row.get_integer(1));
+          return has_deleted = true;
+        });
+  }
+  for (const auto& [id, first_number] : first_numbers) {
+    store_range(id, {first_number, ranges_[id].end_number});
   }
 }
 
 Result<> IndexFile::fill_reader(StreamReader& reader) {
   const StreamId id = reader.get_stream_id();
   const uint64_t first_number = reader.get_next_number();
+  const StoredRange range = ranges_.contains(id) ? ranges_.at(id) : StoredRange{};
+  if (first_number < range.first_number) {
+    reader.set_error(make_missing_message_error(first_number));
+    return {};
+  }
   bool is_intact = true;
   bool has_capacity = true;
   database_.run_statement(
@@ -142,13 +220,15 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
       {id, first_number}, [&](const Row& row) {
         const Chunk chunk{row.get_integer(0), row.get_integer(1), row.get_integer(2),
                           row.get_blob(3)};
-        is_intact = compute_checksum(id, chunk) == row.get_integer(4);
+        is_intact = compute_checksum(id, chunk) == row.get_integer(4) &&
+                    chunk.first_number <= reader.get_next_number() &&
+                    reader.get_next_number() < chunk.end_number;
         has_capacity = is_intact && reader.add_chunk(chunk);
         return has_capacity;
       });
   FENCELINE_RETURN_IF_ERROR(database_.get_status());
-  if (!is_intact) {
-    return make_error(ErrorCode::kCorrupt, "a chunk of stream {} has a wrong checksum", id);
+  if (!is_intact || (has_capacity && reader.get_next_number() < range.end_number)) {
+    return make_error(ErrorCode::kCorrupt, "a chunk of stream {} is missing or damaged", id);
   }
   if (has_capacity && update_) {
     const auto stream = std::ranges::lower_bound(update_->streams, id, {}, &StreamUpdate::id);

@@ -2,10 +2,12 @@
 //
 // Invariant: the file describes the log up to IndexState::next_slot exactly. A power cut can lose
 // the latest updates, which the log then supplies again.
+// Every value that it returns has passed a checksum, and a missing row counts as damage.
 // Limit: `max_bytes`; beyond it the oldest chunks are deleted, and the numbering continues.
 // Thread: one at a time. Every method blocks on the disk.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -44,7 +46,7 @@ class IndexFile {
  public:
   IndexFile(const std::filesystem::path& path, uint64_t max_bytes);
 
-  // The state and the end of every stream, without chunks.
+  // The state and the end of every stream, without chunks. It precedes all other calls.
   [[nodiscard]] Result<IndexUpdate> read_summary();
   // Completes the previous update, and writes the first transaction of `update`. An update is
   // atomic for whoever opens the file next. After an error, every method fails.
@@ -57,11 +59,26 @@ class IndexFile {
   [[nodiscard]] Result<> fill_reader(StreamReader& reader);
 
  private:
+  // The file holds a stream's messages from `first_number` to below `end_number`.
+  struct StoredRange {
+    uint64_t first_number = 1;
+    uint64_t end_number = 1;
+  };
+
+  void load_summary();
+  // Adds the tables that a new file and a file of release 0.2.0 lack.
+  void add_checksum_tables();
+  [[nodiscard]] uint64_t compute_summary_checksum() const;
+  void store_range(StreamId id, StoredRange range);
+  void store_summary_checksum();
   void finish_transaction(size_t max_bytes);
   void delete_oldest_chunks();
 
   Database database_;
   uint64_t max_bytes_;
+  // What the file must hold. The checksum comes from these copies, so it never covers later damage.
+  IndexState state_;
+  std::map<StreamId, StoredRange> ranges_;
   // The incomplete update, and the position of its first unwritten chunk.
   std::optional<IndexUpdate> update_;
   size_t stream_index_ = 0;

@@ -21,7 +21,7 @@ void IndexedSession::update_state() {
   StreamReader::Output output = reader_->take_output();
   if (!get_start() && output.error) {
     set_error(*output.error);
-  } else if (get_start() || (output.start && set_start_in_requested_session(*output.start))) {
+  } else if (get_start() || (output.start && on_stream_start(*output.start))) {
     output_ = std::move(output);
   }
 }
@@ -29,6 +29,18 @@ void IndexedSession::update_state() {
 void IndexedSession::produce_messages() {
   if (!output_) {
     return;
+  }
+  if (const size_t size = count_sendable_bytes(output_->packets); size < output_->packets.size()) {
+    const std::string_view packets = std::string_view(output_->packets).substr(0, size);
+    context_.socket.queue_packets(packets);
+    on_packets_queued(packets, output_->end_number);
+    output_->packets.erase(0, size);
+    is_output_delayed_ = true;
+    return;
+  }
+  if (std::exchange(is_output_delayed_, false)) {
+    // update_state has ignored the reader's notification meanwhile.
+    context_.post_update();
   }
   const StreamReader::Output output = std::move(*output_);
   output_.reset();

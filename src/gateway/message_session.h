@@ -10,7 +10,8 @@ namespace fenceline::gateway {
 
 class MessageSession final : public OrderSession {
  public:
-  using OrderSession::OrderSession;
+  // The first reader only tests whether the index can serve the login.
+  explicit MessageSession(const SessionContext& context) : OrderSession(context) { open_stream(); }
 
   bool is_drained() const override;
 
@@ -18,6 +19,8 @@ class MessageSession final : public OrderSession {
   // The end of the stream then follows the answers to all orders of earlier connections.
   void on_ready(uint64_t /*last_order_number*/) override { open_stream(); }
   void on_committed(const OrderOutcome& outcome) override { last_committed_slot_ = outcome.slot; }
+  bool on_stream_start(const StreamStart& start) override;
+  size_t count_sendable_bytes(std::string_view packets) const override;
   void on_packets_queued(std::string_view packets, uint64_t end_number) override;
 
   uint64_t last_committed_slot_ = 0;

@@ -8,22 +8,25 @@ constexpr std::chrono::hours kOrderTimeout(24 * 365);
 
 }  // namespace
 
-OrderSession::OrderSession(const SessionContext& context)
-    : IndexedSession(context),
-      client_(Client::connect(
-          context.poller, context.cluster, context.login.client_id,
-          {.on_ready = [this](uint64_t last_order_number) { on_ready(last_order_number); },
-           .on_outcome = [this](const OrderOutcome& outcome) { handle_outcome(outcome); },
-           .on_closed = [this](const Error& error) { set_error(error); },
-           // A replay never answers a skipped number as accepted.
-           .can_skip_order_numbers = true,
-           .timeout = kOrderTimeout,
-           .has_permanent_order_numbers = true,
-           .has_lease = true,
-           .should_share_links = true})) {
-  if (!client_) {
-    set_error(client_.error());
+void OrderSession::open_session() {
+  connect_client({.on_ready = [this](uint64_t last_order_number) { on_ready(last_order_number); },
+                  .on_outcome = [this](const OrderOutcome& outcome) { handle_outcome(outcome); },
+                  // A replay never answers a skipped number as accepted.
+                  .can_skip_order_numbers = true,
+                  .has_permanent_order_numbers = true,
+                  .has_lease = true});
+}
+
+void OrderSession::connect_client(ClientOptions options) {
+  options.timeout = kOrderTimeout;
+  options.should_share_links = true;
+  options.on_closed = [this](const Error& error) { set_error(error); };
+  Result<Client> client = Client::connect(context_.poller, context_.cluster,
+                                          context_.login.client_id, std::move(options));
+  if (!client) {
+    return set_error(client.error());
   }
+  client_ = std::move(*client);
 }
 
 void OrderSession::handle_outcome(const OrderOutcome& outcome) {
@@ -50,7 +53,7 @@ void OrderSession::begin_close() {
 }
 
 void OrderSession::fail_opening() {
-  const std::optional<Error> error = client_->get_connection_error();
+  const std::optional<Error> error = client_ ? client_->get_connection_error() : std::nullopt;
   if (error && error->code == ErrorCode::kUnauthorized) {
     set_error(*error);
   } else {

@@ -11,7 +11,7 @@ namespace fenceline::gateway {
 
 class OrderSession : public IndexedSession {
  public:
-  explicit OrderSession(const SessionContext& context);
+  using IndexedSession::IndexedSession;
 
   bool receive_message(std::string_view payload) override;
   bool is_drained() const override { return !client_ || client_->get_pending_count() == 0; }
@@ -20,11 +20,15 @@ class OrderSession : public IndexedSession {
   void fail_opening() override;
 
  protected:
+  // Ends the account's previous connection, so it follows every check that can reject the login.
+  void open_session();
+  // Replaces `client_`.
+  void connect_client(ClientOptions options);
   // No order of an earlier connection can commit any more.
   virtual void on_ready(uint64_t last_order_number) = 0;
   virtual void on_committed(const OrderOutcome& outcome) = 0;
 
-  Result<Client> client_;
+  std::optional<Client> client_;
 
  private:
   void handle_outcome(const OrderOutcome& outcome);

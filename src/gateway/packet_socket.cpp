@@ -1,6 +1,8 @@
 #include "gateway/packet_socket.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -13,6 +15,8 @@ namespace {
 
 // Larger than the longest packet, so a full input always holds a complete one.
 constexpr size_t kBufferLimitBytes = 256 * kKiB;
+// Several times what a peer's closed socket holds with Linux's default send buffer limit.
+constexpr size_t kLoginInputLimitBytes = 16 * kMiB;
 constexpr std::chrono::seconds kCloseTimeout(30);
 
 }  // namespace
@@ -46,6 +50,30 @@ void PacketSocket::queue_rejection(std::string_view reason_code, std::string_vie
   queue_packet(PacketType::kDebug, cause);
 }
 
+void PacketSocket::send_acceptance(std::string_view payload) {
+  queue_packet(PacketType::kLoginAccepted, payload);
+  is_accepted_ = true;
+  // A client sends no heartbeat before Login Accepted.
+  last_receive_time_ = std::chrono::steady_clock::now();
+  flush_output(last_receive_time_);
+}
+
+bool PacketSocket::is_acceptance_acknowledged() {
+  int unacknowledged_bytes = 0;
+  if (!is_acceptance_acknowledged_ &&
+      ::ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0) {
+    is_acceptance_acknowledged_ = static_cast<uint64_t>(unacknowledged_bytes) < sent_bytes_;
+  }
+  return is_acceptance_acknowledged_;
+}
+
+bool PacketSocket::is_silent_since(TimePoint time) {
+  if (last_receive_time_ <= time && interest_.is_readable) {
+    receive_input();
+  }
+  return last_receive_time_ <= time;
+}
+
 std::optional<Packet> PacketSocket::peek_packet() const {
   return parse_packet(std::string_view(input_).substr(input_offset_));
 }
@@ -53,7 +81,7 @@ std::optional<Packet> PacketSocket::peek_packet() const {
 bool PacketSocket::is_output_full() const { return output_.size() >= kBufferLimitBytes; }
 
 bool PacketSocket::is_input_full() const {
-  return input_.size() - input_offset_ >= kBufferLimitBytes;
+  return get_input_size() >= (is_accepted_ ? kBufferLimitBytes : kLoginInputLimitBytes);
 }
 
 bool PacketSocket::has_peer_closed() const {
@@ -85,13 +113,15 @@ void PacketSocket::flush_output(TimePoint now) {
     const ssize_t size = ::send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
     if (size >= 0) {
       output_.erase(0, size);
+      sent_bytes_ += size;
       last_send_time_ = now;
     } else if (errno != EAGAIN) {
       has_failed_ = true;
     }
   }
-  if (is_input_full()) {
-    // The peer's heartbeats are waiting behind data that this side declines to read.
+  if (is_input_full() && (!has_output() || last_send_time_ == now)) {
+    // The peer's heartbeats are waiting behind data that this side declines to read, so it counts
+    // as live while it takes output.
     last_receive_time_ = now;
   }
   const DescriptorEvents interest{.is_readable = !has_input_ended_ && !is_input_full(),

@@ -46,7 +46,13 @@ class PacketSocket {
   // Sends the last output and waits for the peer to close, because closing first can reset data in
   // transit. Returns false once that is done or has timed out; the descriptor is then closed.
   [[nodiscard]] bool continue_closing(TimePoint now);
-  void reset_receive_time() { last_receive_time_ = std::chrono::steady_clock::now(); }
+  // Sends Login Accepted. Until then the input has a larger limit, so that the end of the peer's
+  // stream can arrive behind the orders that follow its login.
+  void send_acceptance(std::string_view payload);
+  // Whether the peer's TCP has acknowledged Login Accepted. A closed socket resets instead.
+  [[nodiscard]] bool is_acceptance_acknowledged();
+  // Reads pending input first, since this process may have been the one that paused.
+  [[nodiscard]] bool is_silent_since(TimePoint time);
 
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
   [[nodiscard]] bool is_output_full() const;
@@ -57,6 +63,7 @@ class PacketSocket {
   [[nodiscard]] bool has_peer_closed() const;
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  [[nodiscard]] size_t get_input_size() const { return input_.size() - input_offset_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
 
  private:
@@ -69,6 +76,9 @@ class PacketSocket {
   std::string output_;
   DescriptorEvents interest_{.is_readable = true};
   TimePoint close_deadline_ = kNoDeadline;
+  uint64_t sent_bytes_ = 0;
+  bool is_accepted_ = false;
+  bool is_acceptance_acknowledged_ = false;
   bool is_output_shut_down_ = false;
   bool has_input_ended_ = false;
   bool has_failed_ = false;

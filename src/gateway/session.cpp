@@ -38,11 +38,18 @@ void Session::set_start(StreamStart start) {
   context_.schedule_update();
 }
 
-bool Session::set_start_in_requested_session(StreamStart start) {
-  if (context_.requested_generation.value_or(start.generation) != start.generation) {
+bool Session::validate_generation(uint64_t generation) {
+  if (context_.requested_generation.value_or(generation) != generation) {
     set_public_error({ErrorCode::kHistoryChanged,
                       "the requested session has ended, and its last orders may be lost; log in "
                       "with a blank session and replay the messages"});
+    return false;
+  }
+  return true;
+}
+
+bool Session::set_start_in_requested_session(StreamStart start) {
+  if (!validate_generation(start.generation)) {
     return false;
   }
   set_start(start);

@@ -67,7 +67,9 @@ class Session {
 
  protected:
   void set_start(StreamStart start);
-  // Like set_start, but fails if the member has named another generation.
+  // Fails if the member has named another generation.
+  [[nodiscard]] bool validate_generation(uint64_t generation);
+  // set_start after validate_generation.
   bool set_start_in_requested_session(StreamStart start);
   // The member reads `error.message`.
   void set_public_error(const Error& error);

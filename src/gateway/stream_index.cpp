@@ -85,7 +85,9 @@ void StreamIndex::finish_round() {
     return;
   }
   const uint64_t next_slot = table_.get_state().next_slot;
-  last_slot_.store(next_slot - 1, std::memory_order_relaxed);
+  if (last_slot_.exchange(next_slot - 1, std::memory_order_relaxed) != next_slot - 1) {
+    last_progress_time_ = now;
+  }
   const bool is_overdue = now >= catch_up_start_time_ + kMaxLag;
   if (!is_catching_up_ && (is_overdue || !is_ready_ || !queued_openings_.empty())) {
     start_catch_up();
@@ -106,6 +108,7 @@ void StreamIndex::follow_log(const IndexUpdate& summary) {
   }
   table_ = StreamTable(options_.rule, summary);
   stored_next_slot_ = summary.state.next_slot;
+  last_slot_ = stored_next_slot_ - 1;
   Result<Subscriber> subscriber = Subscriber::connect(
       log_thread_.get_poller(), cluster_,
       {.from_slot = summary.state.next_slot,
@@ -210,6 +213,7 @@ void StreamIndex::start_catch_up() {
   subscriber_->catch_up([this](uint64_t last_slot) {
     follow_generation();
     is_catching_up_ = false;
+    last_progress_time_ = Clock::now();
     can_number_messages_ = table_.get_state().first_slot <= options_.rule.first_slot;
     if (Clock::now() < catch_up_start_time_ + kMaxLag && !is_ready_.exchange(true)) {
       write_log_(LogLevel::kInfo, fmt::format("the index is ready at slot {}", last_slot));
@@ -236,9 +240,14 @@ void StreamIndex::start_reader(const Opening& opening) {
                        fmt::format("messages are numbered from slot {}, and this gateway has the "
                                    "history only from slot {}; use another gateway",
                                    options_.rule.first_slot, table_.get_state().first_slot)});
+  } else if (!is_answers && table_.get_state().next_slot < options_.rule.first_slot) {
+    reader->set_error(
+        {ErrorCode::kInvalidArgument,
+         fmt::format("messages.first_slot is {}, but the next slot of the log is {}; lower it",
+                     options_.rule.first_slot, table_.get_state().next_slot)});
   } else {
-    reader->set_start(
-        {select_first_number(opening.sequence_number, end_number), table_.get_state().generation});
+    reader->set_start({select_first_number(opening.sequence_number, end_number),
+                       table_.get_state().generation, table_.get_state().next_slot - 1});
     serve_reader(reader);
   }
 }
@@ -252,6 +261,8 @@ void StreamIndex::serve_reader(const std::shared_ptr<StreamReader>& reader) {
   } else if (reader->get_kind() != StreamKind::kAnswers &&
              state.first_slot > options_.rule.first_slot) {
     reader->set_error(make_missing_message_error(reader->get_next_number()));
+  } else if (reader->get_next_number() > table_.get_end_number(reader->get_stream_id())) {
+    reader->set_error({ErrorCode::kSystem, "the index has restarted from an earlier slot"});
   } else if (!table_.attach_reader(reader)) {
     file_thread_.post_task([this, reader] {
       if (const Result<> result = file_ ? (*file_)->fill_reader(*reader) : Result<>(); !result) {

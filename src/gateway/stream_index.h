@@ -45,6 +45,8 @@ class StreamIndex {
   // False if retention removed MessageRule::first_slot before the index read it.
   [[nodiscard]] bool can_number_messages() const { return can_number_messages_; }
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
+  // When the memory nodes last supplied a slot or confirmed the end of the log.
+  [[nodiscard]] TimePoint get_last_progress_time() const { return last_progress_time_; }
 
  private:
   struct Opening {
@@ -83,6 +85,7 @@ class StreamIndex {
   std::atomic<bool> is_ready_ = false;
   std::atomic<bool> can_number_messages_ = true;
   std::atomic<uint64_t> last_slot_ = 0;
+  std::atomic<TimePoint> last_progress_time_ = TimePoint::min();
 
   // Of the log thread.
   StreamTable table_;

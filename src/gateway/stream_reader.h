@@ -19,6 +19,8 @@ namespace fenceline::gateway {
 struct StreamStart {
   uint64_t sequence_number = 0;
   uint64_t generation = 0;
+  // The last slot that the index had read; 0 without the index.
+  uint64_t last_slot = 0;
 };
 
 class StreamReader {

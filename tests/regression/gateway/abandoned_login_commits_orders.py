@@ -13,9 +13,7 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import PASSWORD, Gateway, read_log_records, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDERS = [f"BUY 1 100 token-{n}".ljust(64) for n in range(100 if IS_CONTROL else 10000)]
 

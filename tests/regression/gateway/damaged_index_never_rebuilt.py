@@ -1,9 +1,7 @@
 """An index with one flipped bit in its schema page must be rebuilt (GW15)."""
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

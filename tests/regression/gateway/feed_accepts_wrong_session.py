@@ -3,9 +3,7 @@ uses a name that is not hexadecimal.
 """
 from cluster_harness import Cluster
 from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, Member, run_admin, start_engine, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def trade_with_seller(seller: Member, reports: Member, quantity: int, order_count: int) -> None:

@@ -6,9 +6,7 @@ to the next slot.
 """
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, read_log_records, write_logins
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 ORDERS = [f"BUY 1 100 token-{n}" for n in range(5)]
 

@@ -7,9 +7,7 @@ import time
 
 from cluster_harness import NODES, Cluster
 from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -8,9 +8,7 @@ from pathlib import Path
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def flip_next_slot_bit(path: Path, bit_mask: int) -> None:

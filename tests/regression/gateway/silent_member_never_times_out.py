@@ -9,9 +9,7 @@ import struct
 
 from cluster_harness import Cluster, wait_until
 from gateway_support import PASSWORD, Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

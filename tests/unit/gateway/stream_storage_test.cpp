@@ -1,6 +1,7 @@
 // A StreamTable and its IndexFile, driven as the StreamIndex drives them.
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <numeric>
 
 #include "base/error.h"
@@ -194,6 +195,56 @@ TEST_F(StreamStorageTest, DamagedChunkIsDetected) {
   ASSERT_TRUE(write_file(path, bytes, FileAccess::kOwnerOnly));
   reopen_file();
   expect_read_error(1, ErrorCode::kCorrupt);
+}
+
+TEST_F(StreamStorageTest, FileWithoutChecksumTablesOpensWhole) {
+  file.reset();
+  std::filesystem::copy_file(FENCELINE_SOURCE_DIRECTORY
+                             "/tests/fixtures/gateway-index-0.2.0.sqlite",
+                             path, std::filesystem::copy_options::overwrite_existing);
+  reopen_file();
+  EXPECT_EQ(table.get_end_number(make_stream_id(kClientId, StreamKind::kCombined)), 101);
+  add_orders(101, 5);
+  store_update();
+  reopen_file();
+  EXPECT_EQ(read_from(1).value(), list_slots(1, 105));
+}
+
+TEST_F(StreamStorageTest, FlippedBitIsHarmlessOrDetected) {
+  for (const uint64_t first_number : {1, 3, 5}) {
+    add_orders(first_number, 2);
+    store_update();
+  }
+  file.reset();
+  const std::string original = harness::read_file_or_empty(path);
+  const auto read_all_answers = [&]() -> Result<std::vector<uint64_t>> {
+    file = std::make_unique<IndexFile>(path, kMiB);
+    const Result<IndexUpdate> summary = file->read_summary();
+    FENCELINE_RETURN_IF_ERROR(summary);
+    EXPECT_EQ(summary->state.first_slot, 1);
+    EXPECT_EQ(summary->state.next_slot, 7);
+    EXPECT_EQ(summary->state.generation, 0);
+    table = StreamTable({}, *summary);
+    return read_from(1);
+  };
+  size_t detected_count = 0;
+  for (size_t bit = 0; bit < 8 * original.size(); ++bit) {
+    if (original[bit / 8] == 0) {
+      continue;
+    }
+    SCOPED_TRACE(bit);
+    std::string bytes = original;
+    bytes[bit / 8] = static_cast<char>(bytes[bit / 8] ^ 1 << bit % 8);
+    file.reset();
+    std::ofstream(path, std::ios::in | std::ios::binary) << bytes;
+    if (const Result<std::vector<uint64_t>> slots = read_all_answers()) {
+      ASSERT_EQ(*slots, list_slots(1, 6));
+    } else {
+      ASSERT_EQ(slots.error().code, ErrorCode::kCorrupt) << slots.error().message;
+      ++detected_count;
+    }
+  }
+  EXPECT_GT(detected_count, 0);
 }
 
 }  // namespace

@@ -1,0 +1,23 @@
+# C16: a hung member with backed-up input never timed out
+
+Found by an independent tester (a model) of the gateway.
+
+## How it showed
+
+A member that stopped reading, filled the gateway's input and hung was still connected 45 s after its 3 s timeout.
+
+## Cause
+
+A full input always counted as a sign of life, since heartbeats may wait behind it.
+
+## Fix
+
+It counts only while the member takes the gateway's output.
+
+## Cost
+
+A live member with a million unsent answers that reads nothing for its whole timeout is closed.
+
+## Tests
+
+`gateway/silent_member_never_times_out`, which fails at `b1a8ac1`.
