@@ -26,8 +26,8 @@ function(fenceline_add_test name)
   endif()
 endfunction()
 
-foreach(module wire crypto config net storage memory broadcast consensus session sequencer client
-               gateway monitoring bench)
+foreach(module base wire crypto config net storage memory broadcast consensus session sequencer
+               client gateway monitoring bench)
   add_subdirectory(unit/${module})
 endforeach()
 add_subdirectory(simulation)

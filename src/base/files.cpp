@@ -10,6 +10,25 @@
 #include "base/file_descriptor.h"
 
 namespace fenceline {
+namespace {
+
+// A new directory survives a power cut only once its parent is synced.
+Result<> create_synced_directories(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (std::filesystem::is_directory(directory, error)) {
+    return {};
+  }
+  FENCELINE_RETURN_IF_ERROR(create_synced_directories(directory.parent_path()));
+  const FileDescriptor parent(
+      ::open(directory.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!parent.is_open() || (::mkdir(directory.c_str(), ACCESSPERMS) != 0 && errno != EEXIST) ||
+      ::fsync(parent.get()) != 0) {
+    return make_system_error("cannot create " + directory.string());
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<std::string> read_file(const std::filesystem::path& path, FileAccess access) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -36,12 +55,7 @@ Result<std::string> read_file(const std::filesystem::path& path, FileAccess acce
 Result<> write_file(const std::filesystem::path& path, std::string_view contents,
                     FileAccess access) {
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) {
-    return make_error(ErrorCode::kSystem, "cannot create {}: {}", directory.string(),
-                      error.message());
-  }
+  FENCELINE_RETURN_IF_ERROR(create_synced_directories(directory));
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
   const FileDescriptor parent(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -38,7 +38,7 @@ void StreamDecoder::deliver_buffered_events() {
                             get_payload(buffered.order) = buffered.payload;
                             deliver_order(buffered.order);
                           },
-                          [&](const SessionEvent& event) { options_.on_session_event(event); }},
+                          [&](const SessionEvent& event) { deliver_session_event(event); }},
                buffered_events_.front());
   }
 }
@@ -107,8 +107,13 @@ void StreamDecoder::emit_session_event(ClientId client, uint64_t session,
   if (is_blocked()) {
     buffered_events_.emplace_back(event);
   } else {
-    options_.on_session_event(event);
+    deliver_session_event(event);
   }
+}
+
+void StreamDecoder::deliver_session_event(const SessionEvent& event) {
+  last_event_batch_ = batch_number_;
+  options_.on_session_event(event);
 }
 
 void StreamDecoder::deliver_order(const DeliveredOrder& order) {

@@ -23,7 +23,11 @@ class StreamDecoder final : private sequencer::StateObserver {
 
   // Fails if `checkpoint` is malformed or lies beyond the next slot.
   [[nodiscard]] Result<> restore_checkpoint(ByteView checkpoint);
-  void apply_batch(uint64_t term, ByteView batch) { state_.apply_batch(term, batch, *this); }
+  // Only get_last_event_batch needs `number`, which counts from 1.
+  void apply_batch(uint64_t term, ByteView batch, uint64_t number = 0) {
+    batch_number_ = number;
+    state_.apply_batch(term, batch, *this);
+  }
 
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   void deliver_buffered_events();
@@ -32,6 +36,8 @@ class StreamDecoder final : private sequencer::StateObserver {
 
   [[nodiscard]] uint64_t get_next_slot() const { return next_slot_; }
   [[nodiscard]] uint64_t get_last_applied_slot() const { return state_.get_last_slot(); }
+  // The number of the batch of the last delivered session event, or 0.
+  [[nodiscard]] uint64_t get_last_event_batch() const { return last_event_batch_; }
   [[nodiscard]] uint64_t get_void_slot_count() const { return void_slot_count_; }
 
  private:
@@ -48,12 +54,15 @@ class StreamDecoder final : private sequencer::StateObserver {
   void emit_session_event(ClientId client, uint64_t session,
                           std::optional<SessionCloseCause> cause);
   void deliver_order(const DeliveredOrder& order);
+  void deliver_session_event(const SessionEvent& event);
 
   const SubscriberOptions& options_;
   sequencer::StateMachine state_;
   SessionKeyCache keys_;
   OrderDecryptor decryptor_;
   uint64_t next_slot_;
+  uint64_t batch_number_ = 0;
+  uint64_t last_event_batch_ = 0;
   uint64_t void_slot_count_ = 0;
   bool is_paused_ = false;
   std::deque<std::variant<BufferedOrder, SessionEvent>> buffered_events_;

@@ -97,23 +97,26 @@ void SubscriberCore::follow_generation() {
     return;
   }
   const uint64_t previous = generation_.value_or(options_.generation);
-  const uint64_t last_shared_slot = current->get_shared_prefix(previous).last_slot;
+  const config::SharedPrefix shared = current->get_shared_prefix(previous);
   const bool has_position = previous != kCurrentGeneration && get_next_slot() != UINT64_MAX;
-  if (!has_position || get_next_slot() - 1 <= last_shared_slot) {
+  const bool are_slots_shared = !has_position || get_next_slot() - 1 <= shared.last_slot;
+  if (are_slots_shared && last_event_batch_ <= shared.batch_count) {
     generation_ = current->number;
     return;
   }
-  on_learner_error({ErrorCode::kHistoryChanged,
-                    fmt::format("cannot continue after slot {} of history generation {}: the "
-                                "cluster is in generation {}, which shares only the first {} slots "
-                                "with it; discard what followed them, and resume in generation {}",
-                                get_next_slot() - 1, previous, current->number, last_shared_slot,
-                                current->number)});
+  on_learner_error(
+      {ErrorCode::kHistoryChanged,
+       fmt::format("cannot continue after {}slot {} of history generation {}: the "
+                   "cluster is in generation {}, which shares only the first {} slots "
+                   "with it; discard what followed them, and resume in generation {}",
+                   are_slots_shared ? "the session events that follow " : "", get_next_slot() - 1,
+                   previous, current->number, shared.last_slot, current->number)});
 }
 
 void SubscriberCore::restart_stream() {
   const bool is_paused = stream_->decoder.is_paused();
   options_.from_slot = get_next_slot();
+  last_event_batch_ = std::max(last_event_batch_, stream_->decoder.get_last_event_batch());
   stream_->memory.get_remote().close_links();
   stream_ = std::make_unique<Stream>(*this);
   stream_->decoder.set_paused(is_paused);
@@ -139,7 +142,7 @@ void SubscriberCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
 
 void SubscriberCore::on_batch(const consensus::DecidedBatch& batch) {
   if (!has_failed_) {
-    stream_->decoder.apply_batch(batch.term, batch.payload);
+    stream_->decoder.apply_batch(batch.term, batch.payload, batch.number);
     update_learner_pause();
   }
 }

@@ -73,6 +73,8 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   std::unique_ptr<Stream> stream_;
   // The latest generation that is known to contain every delivered slot.
   std::optional<uint64_t> generation_;
+  // As StreamDecoder::get_last_event_batch, for the streams before the current one.
+  uint64_t last_event_batch_ = 0;
   // One for each call of catch_up that is unanswered.
   std::deque<CatchUp> catch_ups_;
   ConnectionErrors connection_errors_;

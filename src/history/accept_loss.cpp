@@ -64,7 +64,9 @@ class GenerationChange {
   explicit GenerationChange(const AcceptLossOptions& options)
       : options_(options), log_(options.log) {
     for (MemoryNodeId id; id.value < options.config.get_memory_node_count(); ++id.value) {
-      nodes_.push_back(open_node(id));
+      const Result<> probe = probe_node(id);
+      answering_count_ += probe ? 1 : 0;
+      nodes_.push_back(probe.and_then([&] { return open_node(id); }));
     }
   }
 
@@ -96,15 +98,23 @@ class GenerationChange {
 
   Result<LossReport> start_generation() {
     const uint64_t number = choose_number();
-    FENCELINE_RETURN_IF_ERROR(check_node_count(get_read_quorum()));
-    FENCELINE_RETURN_IF_ERROR(command_nodes({memory::SealGeneration{number}}, get_read_quorum()));
+    FENCELINE_RETURN_IF_ERROR(check_node_count(get_majority()));
+    if (answering_count_ < nodes_.size() && !options_.can_omit_nodes) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "{} of the memory nodes did not answer, and their disks may hold a longer history; start "
+          "them and repeat the command, or give that history up with --absent-disks-are-erased:{}",
+          nodes_.size() - answering_count_, describe_failures());
+    }
+    // Any node that has answered can hold the only copy of a batch, so each must be sealed and
+    // read.
+    FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
+    FENCELINE_RETURN_IF_ERROR(command_nodes({memory::SealGeneration{number}}, answering_count_));
     FENCELINE_RETURN_IF_ERROR(repeat_node_replacements());
-    // Any sealed node can hold the only copy of a batch, so each must be read to the end.
-    const size_t sealed_count = count_nodes();
     nodes_ = reopen_nodes();
     SurvivingHistory history(reopen_nodes());
     const Result<GenerationPlan> plan = read_plan(history, number);
-    FENCELINE_RETURN_IF_ERROR(check_node_count(sealed_count));
+    FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
     FENCELINE_RETURN_IF_ERROR(plan);
     FENCELINE_RETURN_IF_ERROR(run_step(
         [&](NodeSource& node) { return copy_history(node, history, *plan); }, get_majority()));
@@ -120,12 +130,18 @@ class GenerationChange {
   [[nodiscard]] size_t get_majority() const {
     return options_.config.get_quorums().memory_majority;
   }
-  [[nodiscard]] size_t get_read_quorum() const {
-    return options_.can_omit_nodes ? get_majority() : nodes_.size();
-  }
 
   [[nodiscard]] size_t count_nodes() const {
     return std::ranges::count_if(nodes_, [](const auto& node) { return node.has_value(); });
+  }
+
+  // A node refuses an empty read at once, whereas its view waits for its disk.
+  [[nodiscard]] Result<> probe_node(MemoryNodeId id) const {
+    return options_.open_link(id).and_then([](std::unique_ptr<NodeLink> link) {
+      NodeReader reader(std::move(link));
+      std::ignore = reader.read_history(0, 0);
+      return reader.get_link_status();
+    });
   }
 
   [[nodiscard]] Result<NodeSource> open_node(MemoryNodeId id) const {
@@ -180,25 +196,22 @@ class GenerationChange {
                               std::max<int64_t>(unix_seconds, config::kMinGenerationNumber));
   }
 
-  [[nodiscard]] Result<> check_node_count(size_t required_count) const {
-    if (count_nodes() >= required_count) {
-      return {};
-    }
+  [[nodiscard]] std::string describe_failures() const {
     std::string failures;
     for (size_t id = 0; id < nodes_.size(); ++id) {
       failures +=
           nodes_[id] ? "" : fmt::format("\n  memory-{}: {}", id, nodes_[id].error().message);
     }
-    if (count_nodes() >= get_majority()) {
-      return make_error(
-          ErrorCode::kUnavailable,
-          "{} of the memory nodes did not answer, and their disks may hold a longer history; start "
-          "them and repeat the command, or give that history up with --absent-disks-are-erased:{}",
-          nodes_.size() - count_nodes(), failures);
+    return failures;
+  }
+
+  [[nodiscard]] Result<> check_node_count(size_t required_count) const {
+    if (count_nodes() >= required_count) {
+      return {};
     }
     return make_error(ErrorCode::kUnavailable,
                       "the command needs {} memory nodes; resolve these and repeat it:{}",
-                      required_count, failures);
+                      required_count, describe_failures());
   }
 
   // A node for which `step` fails takes no further part.
@@ -226,7 +239,7 @@ class GenerationChange {
     }
     for (const auto& [number, change] : log_.changes) {
       if (std::holds_alternative<config::ReplaceNode>(change.statement.action)) {
-        FENCELINE_RETURN_IF_ERROR(command_nodes({change}, get_read_quorum()));
+        FENCELINE_RETURN_IF_ERROR(command_nodes({change}, count_nodes()));
       }
     }
     return {};
@@ -293,6 +306,7 @@ class GenerationChange {
   OperatorLog log_;
   // Indexed by node identifier.
   std::vector<Result<NodeSource>> nodes_;
+  size_t answering_count_ = 0;
 };
 
 }  // namespace

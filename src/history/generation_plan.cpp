@@ -1,6 +1,7 @@
 #include "history/generation_plan.h"
 
 #include "base/error.h"
+#include "history/registry_recovery.h"
 #include "learner/formats.h"
 #include "session/state_machine.h"
 
@@ -191,24 +192,6 @@ std::vector<config::SharedPrefix> list_shared_prefixes(const config::Generation&
   return prefixes;
 }
 
-// The logged changes after `applied_number`. A change without effect consumes the number of each
-// lost one, so that no replica can replay a change of the abandoned history out of order.
-std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
-                                                         uint64_t applied_number,
-                                                         LossReport& report) {
-  std::vector<config::RegistryChange> changes;
-  for (auto entry = log.changes.upper_bound(applied_number); entry != log.changes.end(); ++entry) {
-    while (++applied_number < entry->first) {
-      changes.push_back({applied_number, config::RevokeClient{{config::kMaxClientCount}}});
-      report.lost_change_numbers.push_back(applied_number);
-    }
-    changes.push_back(entry->second.statement);
-    report.repeated_change_count +=
-        std::holds_alternative<config::StartGeneration>(changes.back().action) ? 0 : 1;
-  }
-  return changes;
-}
-
 }  // namespace
 
 Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOptions& options) {
@@ -245,17 +228,19 @@ Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOpti
     include_parent_report(parent->second, builder.get_batch_count(), plan.report);
   }
 
-  std::vector<config::RegistryChange> changes =
-      list_missing_changes(log, machine.get_registry_number(), plan.report);
-  changes.push_back(
-      {machine.get_registry_number() + changes.size() + 1, config::StartGeneration{number}});
-  for (const config::RegistryChange& change : changes) {
+  const auto append_change = [&](const config::RegistryChange& change) {
     const Bytes batch =
         config::encode_operator_batch(config::sign_statement(change, config.id, operator_key));
     consensus::encode_batch_register({generation.first_term, batch}, plan.tail.emplace_back());
     builder.apply_batch(plan.tail.back());
-  }
-  plan.start_change = config::sign_statement(changes.back(), config.id, operator_key);
+  };
+  std::ranges::for_each(list_missing_changes(log, machine.get_registry_number(), plan.report),
+                        append_change);
+  std::ranges::for_each(list_displaced_changes(log, machine, plan.report), append_change);
+  const config::RegistryChange start_change{machine.get_registry_number() + 1,
+                                            config::StartGeneration{number}};
+  append_change(start_change);
+  plan.start_change = config::sign_statement(start_change, config.id, operator_key);
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));
   plan.start = builder.make_checkpoint({generation.first_term, 1});
   plan.report.batch_count = builder.get_batch_count();

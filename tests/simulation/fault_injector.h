@@ -19,7 +19,6 @@ class FaultInjector {
   // Repairs all faults, then sometimes leaves liars and stopped nodes, as many as service survives.
   void end_faults();
   [[nodiscard]] bool is_replacing_client_key() const { return operator_.is_replacing_client_key(); }
-  [[nodiscard]] bool has_pending_change() const { return operator_.has_pending_change(); }
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
     return operator_.get_completed_changes();
   }

@@ -362,6 +362,26 @@ TEST_F(GenerationScenario, CheckpointThatCannotBeRebuiltIsGivenUpOnlyOnRequest) 
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }
 
+TEST_F(GenerationScenario, SubscriberThatDeliveredAnAbandonedSessionEventFails) {
+  backup_ = simulation_.get_memory_node(0).get_disk().take_snapshot();
+  SubscriberProcess& order_subscriber = simulation_.get_subscriber(3);
+  order_subscriber.disable_session_events();
+  order_subscriber.start();
+  simulation_.get_client(0).restart();
+  ASSERT_TRUE(simulation_.wait_until_ready());
+  simulation_.run_for(100ms);
+  const uint64_t last_slot = get_known_slot();
+  restore_nodes(5);
+  const history::LossReport report = operator_.accept_loss().value().value();
+  ASSERT_EQ(report.last_decided_slot, last_slot);
+  simulation_.run_for(simulation_.get_network().get_options().dead_link_timeout);
+  const SubscriberProcess& event_subscriber = simulation_.get_subscriber(0);
+  ASSERT_TRUE(simulation_.wait_until([&] { return event_subscriber.get_error().has_value(); }));
+  EXPECT_EQ(event_subscriber.get_error().value().code, ErrorCode::kHistoryChanged);
+  EXPECT_TRUE(simulation_.wait_until(
+      [&] { return order_subscriber.get_core().get_generation() == report.generation; }));
+}
+
 TEST(RebootScenario, OriginalDisksProveTheirDecisionsOnTheBackupPath) {
   SimulationOptions options;
   options.cluster.durability = config::Durability::kMemory;
@@ -451,7 +471,7 @@ TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(Frames, StallScenario, testing::Range(0, 120, 3));
+INSTANTIATE_TEST_SUITE_P(Frames, StallScenario, testing::Range(0, 126, 3));
 
 }  // namespace
 }  // namespace fenceline::simulation

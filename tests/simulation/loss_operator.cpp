@@ -166,9 +166,9 @@ uint64_t LossOperator::resume_consumers(uint64_t first_slot) {
     // The subscribers also read the session events before their first slot.
     first_slot = std::max(first_slot, generation.surviving_origin.last_slot + 2);
   }
-  const uint64_t last_slot =
-      generation.get_shared_prefix(std::exchange(consumer_generation_, generation.number))
-          .last_slot;
+  const config::SharedPrefix shared =
+      generation.get_shared_prefix(std::exchange(consumer_generation_, generation.number));
+  const uint64_t last_slot = shared.last_slot;
   for (size_t index = 0; index < next_slots_.size(); ++index) {
     SubscriberProcess& subscriber = simulation_.get_subscriber(index);
     subscriber.start();
@@ -178,8 +178,10 @@ uint64_t LossOperator::resume_consumers(uint64_t first_slot) {
     const std::optional<Error> error = subscriber.get_error();
     const bool is_expired = error && error->code == ErrorCode::kOutOfRetention &&
                             subscriber.get_next_slot() < first_slot;
-    if (!has_reacted ||
-        (!is_expired && error.has_value() != (next_slots_[index] > last_slot + 1))) {
+    const bool has_abandoned_event = error && error->code == ErrorCode::kHistoryChanged &&
+                                     subscriber.get_max_event_batch() > shared.batch_count;
+    if (!has_reacted || (!is_expired && !has_abandoned_event &&
+                         error.has_value() != (next_slots_[index] > last_slot + 1))) {
       simulation_.get_history().report_violation(
           "P4: {} was before slot {} with {} slots shared, and got {}", subscriber.get_name(),
           next_slots_[index], last_slot, error ? error->message : "no error");

@@ -1,5 +1,7 @@
 #include "simulation/random_operator.h"
 
+#include <set>
+
 #include "consensus/operator_protocol.h"
 #include "session/client_protocol.h"
 
@@ -72,17 +74,24 @@ void RandomOperator::send_command(const memory::OperatorRequest& request,
 }
 
 void RandomOperator::start_change(const decltype(config::RegistryChange::action)& action) {
-  pending_change_ = config::sign_statement(config::RegistryChange{++change_count_, action},
-                                           simulation_.get_config().id, peer_.get_key());
-  is_change_decided_ = false;
-  peer_.restart();
-  peer_.clear_received();
+  sign_change({change_count_ + 1, action});
   poll_change();
 }
 
+void RandomOperator::sign_change(const config::RegistryChange& change) {
+  change_count_ = change.number;
+  pending_change_ = config::sign_statement(change, simulation_.get_config().id, peer_.get_key());
+  is_change_decided_ = false;
+  peer_.restart();
+  peer_.clear_received();
+}
+
 void RandomOperator::poll_change() {
+  if (!is_change_decided_ && poll_replicas()) {
+    is_change_decided_ = true;
+    completed_changes_.push_back(*pending_change_);
+  }
   const auto* replacement = std::get_if<config::ReplaceNode>(&pending_change_->statement.action);
-  is_change_decided_ = is_change_decided_ || poll_replicas();
   if (!is_change_decided_ || (replacement != nullptr && !poll_memory_nodes())) {
     simulation_.get_scheduler().schedule_after(kRetryInterval, [this] { poll_change(); });
     return;
@@ -95,18 +104,30 @@ void RandomOperator::poll_change() {
         ->restart_with_key(crypto::PrivateKey(new_key_seed_),
                            /*keeps_retired_key=*/random_.draw_chance(70));
   }
-  completed_changes_.push_back(*pending_change_);
   pending_change_.reset();
 }
 
+// Believes a witness quorum's replies, as `fenceline admin` does.
 bool RandomOperator::poll_replicas() {
   const ProcessGroup replicas = simulation_.get_replicas();
+  const uint32_t quorum = simulation_.get_config().get_quorums().witness;
+  std::set<Principal> confirming_replicas;
+  std::set<Principal> refusing_replicas;
+  uint64_t applied_number = 0;
+  for (const Process* replica : replicas) {
+    if (const auto replies = peer_.get_received<sequencer::OperatorReply>(replica);
+        !replies.empty()) {
+      (replies.back().error.empty() ? confirming_replicas : refusing_replicas)
+          .insert(replica->get_principal());
+      applied_number = std::max(applied_number, replica->get_metric("registry_number"));
+    }
+  }
+  // A new generation has consumed the number.
+  if (refusing_replicas.size() >= quorum) {
+    sign_change({applied_number + 1, pending_change_->statement.action});
+  }
   peer_.send_to(replicas, sequencer::RegistryChangeRequest{*pending_change_});
-  const auto has_applied = [this](const Process* replica) {
-    return replica->get_metric("registry_number") == change_count_;
-  };
-  return std::count_if(replicas.begin(), replicas.end(), has_applied) >=
-         simulation_.get_config().get_quorums().witness;
+  return confirming_replicas.size() >= quorum && refusing_replicas.size() < quorum;
 }
 
 bool RandomOperator::poll_memory_nodes() {

@@ -26,7 +26,6 @@ class RandomOperator {
 
   // Meanwhile the process with the old key may be closed.
   [[nodiscard]] bool is_replacing_client_key() const { return rekeyed_client_ != nullptr; }
-  [[nodiscard]] bool has_pending_change() const { return pending_change_.has_value(); }
   // As the operator's log records them.
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
     return completed_changes_;
@@ -36,6 +35,7 @@ class RandomOperator {
   [[nodiscard]] ProcessGroup choose_recipients(const ProcessGroup& nodes);
   void send_command(const memory::OperatorRequest& request, std::string_view description);
   void start_change(const decltype(config::RegistryChange::action)& action);
+  void sign_change(const config::RegistryChange& change);
   void poll_change();
   [[nodiscard]] bool poll_replicas();
   [[nodiscard]] bool poll_memory_nodes();

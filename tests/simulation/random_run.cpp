@@ -165,10 +165,6 @@ RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshol
   if (check_run() && options.clients_per_lease > 0 && random.draw_chance(10)) {
     check_leases(simulation);
   } else if (simulation.get_history().get_violations().empty() && random.draw_chance(15)) {
-    // accept-loss would take the number of a pending change, which the operator reads as success.
-    if (!simulation.wait_until([&] { return !injector.has_pending_change(); })) {
-      simulation.get_history().report_violation("P5: a registry change did not complete");
-    }
     promises.first_retained_slot =
         run_random_loss(simulation, promises.first_retained_slot, injector.get_completed_changes());
     check_run();

@@ -34,6 +34,7 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
   if (has_session_events_) {
     options.on_session_event = [this](const SessionEvent& event) {
       session_events_[event.client_id] = event;
+      max_event_batch_ = core_->get_decided_position().batch_count;
       environment_.history.get_sessions().record_event(select_session_stream(), event);
     };
   }
@@ -48,6 +49,7 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
 void SubscriberProcess::destroy_endpoint() {
   core_.reset();
   pending_read_count_ = 0;
+  max_event_batch_ = 0;
   error_.reset();
   session_stream_ = {};
 }

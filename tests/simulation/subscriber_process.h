@@ -29,6 +29,8 @@ class SubscriberProcess final : public Process {
   [[nodiscard]] const std::map<uint32_t, SessionEvent>& get_session_events() const {
     return session_events_;
   }
+  // No session event that the running process has delivered lies beyond this many batches.
+  [[nodiscard]] uint64_t get_max_event_batch() const { return max_event_batch_; }
   // Requires is_running().
   [[nodiscard]] client::SubscriberCore& get_core() { return *core_; }
 
@@ -45,6 +47,7 @@ class SubscriberProcess final : public Process {
   uint32_t stream_index_ = 0;
   uint64_t generation_ = kCurrentGeneration;
   size_t pending_read_count_ = 0;
+  uint64_t max_event_batch_ = 0;
   bool has_session_events_ = true;
   std::optional<Error> error_;
   std::map<uint32_t, SessionEvent> session_events_;

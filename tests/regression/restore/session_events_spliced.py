@@ -10,9 +10,7 @@ from typing import Any
 from cluster_harness import PIPE, Cluster, run_checked, wait_until
 from fenceline import Client
 from restore_helpers import commit_orders, erase_node, start_memory_nodes
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 def collect_events(text: str) -> list[tuple[Any, ...]]:

@@ -1,0 +1,73 @@
+#include "history/registry_recovery.h"
+
+#include "base/overloaded.h"
+
+namespace fenceline::history {
+namespace {
+
+std::optional<Principal> get_subject(const config::RegistryChange& change) {
+  return std::visit<std::optional<Principal>>(
+      Overloaded{[](const config::ReplaceNode& action) { return action.node; },
+                 [](const config::StartGeneration& /*action*/) { return std::nullopt; },
+                 [](const auto& action) { return to_principal(action.client); }},
+      change.action);
+}
+
+// Also true if a later change has replaced the key of the same client or node.
+bool is_in_effect(const config::RegistryChange& change, const sequencer::StateMachine& machine) {
+  const Overloaded is_applied{
+      [&](const config::AddClient& action) {
+        const sequencer::ClientState* client = machine.find_client(action.client);
+        return client != nullptr &&
+               (client->key == action.key || client->key_number > change.number);
+      },
+      [&](const config::RevokeClient& action) {
+        const sequencer::ClientState* client = machine.find_client(action.client);
+        return client == nullptr || !client->is_registered || client->key_number > change.number;
+      },
+      [&](const config::ReplaceNode& action) {
+        const config::NodeConfig* node = machine.find_replaced_node(action.node);
+        return node != nullptr && node->key_version >= action.replacement.key_version;
+      },
+      [](const config::StartGeneration& /*action*/) { return true; }};
+  return std::visit(is_applied, change.action);
+}
+
+}  // namespace
+
+std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
+                                                         uint64_t applied_number,
+                                                         LossReport& report) {
+  std::vector<config::RegistryChange> changes;
+  for (auto entry = log.changes.upper_bound(applied_number); entry != log.changes.end(); ++entry) {
+    while (++applied_number < entry->first) {
+      changes.push_back({applied_number, config::RevokeClient{{config::kMaxClientCount}}});
+      report.lost_change_numbers.push_back(applied_number);
+    }
+    changes.push_back(entry->second.statement);
+    report.repeated_change_count +=
+        std::holds_alternative<config::StartGeneration>(changes.back().action) ? 0 : 1;
+  }
+  return changes;
+}
+
+std::vector<config::RegistryChange> list_displaced_changes(const OperatorLog& log,
+                                                           const sequencer::StateMachine& machine,
+                                                           LossReport& report) {
+  std::map<std::optional<Principal>, uint64_t> last_numbers;
+  for (const auto& [number, change] : log.changes) {
+    last_numbers[get_subject(change.statement)] = number;
+  }
+  std::vector<config::RegistryChange> changes;
+  for (const auto& [number, change] : log.changes) {
+    if (last_numbers[get_subject(change.statement)] == number &&
+        !is_in_effect(change.statement, machine)) {
+      changes.push_back(
+          {machine.get_registry_number() + changes.size() + 1, change.statement.action});
+    }
+  }
+  report.repeated_change_count += changes.size();
+  return changes;
+}
+
+}  // namespace fenceline::history

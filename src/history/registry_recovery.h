@@ -1,0 +1,23 @@
+// The registry changes that a new generation appends, so that everything in the operator's log is
+// in effect again.
+//
+// Thread: any; these are pure functions.
+#pragma once
+
+#include "history/operator_log.h"
+#include "session/state_machine.h"
+
+namespace fenceline::history {
+
+// The logged changes after `applied_number`, with their own numbers. A change without effect
+// consumes the number of each lost one, so that no replica can replay that one out of order.
+[[nodiscard]] std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
+                                                                       uint64_t applied_number,
+                                                                       LossReport& report);
+
+// The last logged change of each client and node, with the next numbers, unless it is in effect in
+// `machine`. The kept history can have given its number to another change.
+[[nodiscard]] std::vector<config::RegistryChange> list_displaced_changes(
+    const OperatorLog& log, const sequencer::StateMachine& machine, LossReport& report);
+
+}  // namespace fenceline::history

@@ -1,0 +1,1 @@
+fenceline_add_test(base_test LABEL unit DEPENDS fenceline_base fenceline_harness)
