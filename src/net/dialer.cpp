@@ -47,22 +47,29 @@ void Dialer::add_request(DialRequest request) {
                 [](const DialRequest& earlier) { return earlier.receiver.expired(); });
   destination.unresolved_requests.push_back(std::move(request));
   if (parse_address(address)) {
-    finish_lookup(destination, address.host);
+    finish_lookup(destination, std::vector{address.host});
   } else if (!destination.lookup) {
+    ++lookup_count_;
+    lookup_end_time_ = kNoDeadline;
     destination.lookup.emplace(
         thread_.get_loop(), address.host, name_servers_,
         std::bind_front(&Dialer::finish_lookup, this, std::ref(destination)));
   }
 }
 
-void Dialer::finish_lookup(Destination& destination, const Result<std::string>& numeric_host) {
+void Dialer::finish_lookup(Destination& destination,
+                           const Result<std::vector<std::string>>& numeric_hosts) {
+  if (destination.lookup && --lookup_count_ == 0) {
+    lookup_end_time_ = thread_.get_loop().get_time();
+    results_.post([] {});
+  }
   destination.lookup.reset();
-  destination.numeric_host = numeric_host.value_or(destination.numeric_host);
+  destination.numeric_hosts = numeric_hosts.value_or(destination.numeric_hosts);
   for (DialRequest& request : std::exchange(destination.unresolved_requests, {})) {
-    if (numeric_host) {
+    if (numeric_hosts) {
       destination.waiting_requests.push_back(std::move(request));
     } else {
-      complete_request(request, tl::make_unexpected(numeric_host.error()));
+      complete_request(request, tl::make_unexpected(numeric_hosts.error()));
     }
   }
   start_waiting_requests(destination);
@@ -72,27 +79,43 @@ void Dialer::start_waiting_requests(Destination& destination) {
   while (!destination.waiting_requests.empty() &&
          destination.handshakes.size() < kMaxHandshakesPerAddress) {
     if (!destination.waiting_requests.front().receiver.expired()) {
-      start_handshake(destination, destination.waiting_requests.front());
+      std::stable_partition(
+          destination.numeric_hosts.begin(), destination.numeric_hosts.end(),
+          [&](const std::string& host) { return host == destination.preferred_host; });
+      start_handshake(destination, destination.waiting_requests.front(), destination.numeric_hosts,
+                      std::nullopt);
     }
     destination.waiting_requests.pop_front();
   }
 }
 
-void Dialer::start_handshake(Destination& destination, const DialRequest& request) {
-  Result<FileDescriptor> socket =
-      start_connect({destination.numeric_host, request.address.port}, request.link_class);
+void Dialer::start_handshake(Destination& destination, const DialRequest& request,
+                             std::vector<std::string> numeric_hosts,
+                             const std::optional<Error>& first_error) {
+  if (numeric_hosts.empty()) {
+    return complete_request(request, tl::make_unexpected(*first_error));
+  }
+  const std::string host = std::move(numeric_hosts.front());
+  numeric_hosts.erase(numeric_hosts.begin());
+  Result<FileDescriptor> socket = start_connect({host, request.address.port}, request.link_class);
   if (!socket) {
-    complete_request(request, tl::make_unexpected(socket.error()));
-    return;
+    return start_handshake(destination, request, numeric_hosts,
+                           first_error.value_or(socket.error()));
   }
   const uint64_t id = next_handshake_id_++;
-  destination.handshakes.try_emplace(
-      id, thread_.get_loop(), std::move(*socket), request.link_class, request.identity,
-      request.pinned_key, [this, &destination, id, request](Result<AuthenticatedStream> result) {
-        destination.handshakes.erase(id);
-        complete_request(request, std::move(result));
-        start_waiting_requests(destination);
-      });
+  destination.handshakes.try_emplace(id, thread_.get_loop(), std::move(*socket), request.link_class,
+                                     request.identity, request.pinned_key,
+                                     [=, this, &destination](Result<AuthenticatedStream> result) {
+                                       destination.handshakes.erase(id);
+                                       if (result) {
+                                         destination.preferred_host = host;
+                                         complete_request(request, std::move(result));
+                                       } else {
+                                         start_handshake(destination, request, numeric_hosts,
+                                                         first_error.value_or(result.error()));
+                                       }
+                                       start_waiting_requests(destination);
+                                     });
 }
 
 void Dialer::complete_request(const DialRequest& request, Result<AuthenticatedStream> result) {

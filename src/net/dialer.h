@@ -5,6 +5,7 @@
 // Thread: the loop's. It must outlive its hosts.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <memory>
@@ -45,6 +46,8 @@ class Dialer : Immovable {
   ~Dialer();
 
   void dial(DialRequest request);
+  // When the last name lookup ended, or kNoDeadline while one runs. Its end wakes the loop.
+  [[nodiscard]] TimePoint get_lookup_end_time() const { return lookup_end_time_; }
   [[nodiscard]] CallQueue& get_cleanup_queue() { return thread_.get_calls(); }
 
  private:
@@ -54,7 +57,9 @@ class Dialer : Immovable {
     // These share the one running lookup, and then join waiting_requests.
     std::vector<DialRequest> unresolved_requests;
     std::optional<NameLookup> lookup;
-    std::string numeric_host;
+    std::vector<std::string> numeric_hosts;
+    // That of the last successful handshake, which is tried first.
+    std::string preferred_host;
     std::map<uint64_t, Handshake> handshakes;
     std::deque<DialRequest> waiting_requests;
   };
@@ -63,9 +68,13 @@ class Dialer : Immovable {
 
   // These run on the dialer's thread.
   void add_request(DialRequest request);
-  void finish_lookup(Destination& destination, const Result<std::string>& numeric_host);
+  void finish_lookup(Destination& destination,
+                     const Result<std::vector<std::string>>& numeric_hosts);
   void start_waiting_requests(Destination& destination);
-  void start_handshake(Destination& destination, const DialRequest& request);
+  // Tries each of `numeric_hosts`, and reports the first error if none succeeds.
+  void start_handshake(Destination& destination, const DialRequest& request,
+                       std::vector<std::string> numeric_hosts,
+                       const std::optional<Error>& first_error);
   void complete_request(const DialRequest& request, Result<AuthenticatedStream> result);
 
   std::string name_servers_;
@@ -73,6 +82,8 @@ class Dialer : Immovable {
   LoopThread thread_;
   std::map<std::string, Destination> destinations_;
   uint64_t next_handshake_id_ = 0;
+  size_t lookup_count_ = 0;
+  std::atomic<TimePoint> lookup_end_time_ = TimePoint::min();
 };
 
 }  // namespace fenceline::net

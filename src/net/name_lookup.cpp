@@ -81,7 +81,9 @@ void NameLookup::schedule_timeout() {
 
 void NameLookup::record_answer(int status, const ares_addrinfo* answer) {
   if (status == ARES_SUCCESS && answer->nodes != nullptr) {
-    result_ = select_address(*answer->nodes).format_host();
+    for (const SocketAddress& address : list_addresses(*answer->nodes)) {
+      result_->push_back(address.format_host());
+    }
   } else {
     result_ = make_resolution_error(
         host_, ::ares_strerror(status == ARES_SUCCESS ? ARES_ENODATA : status));
@@ -91,7 +93,7 @@ void NameLookup::record_answer(int status, const ares_addrinfo* answer) {
 
 void NameLookup::report_result() {
   const Callback callback = std::move(callback_);
-  const Result<std::string> result = std::move(result_);
+  const Result<std::vector<std::string>> result = std::move(result_);
   callback(result);
 }
 

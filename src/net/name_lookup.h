@@ -6,6 +6,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "net/event_loop.h"
 
@@ -16,9 +17,9 @@ namespace fenceline::net {
 
 class NameLookup : Immovable {
  public:
-  // Gets a numeric address, IPv4 if the name has one. It runs once, never from the constructor, and
-  // may destroy the lookup.
-  using Callback = std::function<void(const Result<std::string>&)>;
+  // Gets at least one numeric address, with IPv4 first. It runs once, never from the constructor,
+  // and may destroy the lookup.
+  using Callback = std::function<void(const Result<std::vector<std::string>>&)>;
 
   // `name_servers` is "<address>:<port>,...", or empty for those of /etc/resolv.conf.
   NameLookup(EventLoop& loop, std::string host, const std::string& name_servers, Callback callback);
@@ -38,7 +39,7 @@ class NameLookup : Immovable {
   Callback callback_;
   ares_channeldata* channel_ = nullptr;
   std::map<int, DescriptorWatch> watches_;
-  Result<std::string> result_;
+  Result<std::vector<std::string>> result_;
   Timer timeout_timer_;
   // c-ares forbids the destruction of a channel from its own callback.
   Task report_task_;

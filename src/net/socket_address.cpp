@@ -15,7 +15,7 @@ Result<SocketAddress> look_up_address(const wire::Address& address, int flags) {
   if (status != 0) {
     return make_resolution_error(address.host, ::gai_strerror(status));
   }
-  const SocketAddress selected = select_address(*results);
+  const SocketAddress selected = list_addresses(*results).front();
   ::freeaddrinfo(results);
   return selected;
 }

@@ -5,7 +5,9 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
+#include <vector>
 
 #include "wire/endpoint.h"
 
@@ -29,18 +31,17 @@ struct SocketAddress {
 // Blocks while it resolves a name, so only the start of a listener uses it. See NameLookup.
 [[nodiscard]] Result<SocketAddress> resolve_address(const wire::Address& address);
 
-// Chooses from the list of addrinfo or ares_addrinfo_node that starts at `first`. It prefers IPv4,
-// so that a listener and its peers choose the same address for one name.
+// Converts the list of addrinfo or ares_addrinfo_node that starts at `first`, with IPv4 first.
 template <typename Node>
-[[nodiscard]] SocketAddress select_address(const Node& first) {
-  const Node* selected = &first;
-  while (selected != nullptr && selected->ai_family != AF_INET) {
-    selected = selected->ai_next;
+[[nodiscard]] std::vector<SocketAddress> list_addresses(const Node& first) {
+  std::vector<SocketAddress> addresses;
+  for (const Node* node = &first; node != nullptr; node = node->ai_next) {
+    addresses.push_back({.size = node->ai_addrlen});
+    std::memcpy(&addresses.back().storage, node->ai_addr, node->ai_addrlen);
   }
-  selected = selected != nullptr ? selected : &first;
-  SocketAddress address{.size = selected->ai_addrlen};
-  std::memcpy(&address.storage, selected->ai_addr, selected->ai_addrlen);
-  return address;
+  std::ranges::stable_partition(
+      addresses, [](const SocketAddress& address) { return address.storage.ss_family == AF_INET; });
+  return addresses;
 }
 
 [[nodiscard]] tl::unexpected<Error> make_resolution_error(std::string_view host,

@@ -85,9 +85,12 @@ Result<std::vector<Result<Bytes>>> run_query(const config::ClusterConfig& config
   TlsHost host(**loop, **dialer, key, {.cluster_id = config.id, .durability = config.durability});
   QueryEndpoint endpoint(host, config, query);
   host.start(endpoint);
-  const TimePoint deadline = host.get_time() + query.timeout;
-  while (!endpoint.is_complete() && host.get_time() < deadline) {
-    (*loop)->run_once(deadline);
+  const auto get_deadline = [&, start_time = host.get_time()] {
+    const TimePoint lookup_end_time = std::max(start_time, (*dialer)->get_lookup_end_time());
+    return lookup_end_time == kNoDeadline ? kNoDeadline : lookup_end_time + query.timeout;
+  };
+  while (!endpoint.is_complete() && host.get_time() < get_deadline()) {
+    (*loop)->run_once(get_deadline());
   }
   std::vector<Result<Bytes>> results;
   results.reserve(query.nodes.size());

@@ -16,6 +16,7 @@ struct NodeQuery {
   Bytes request;
   // The first frame of this type is a node's reply; other frames are ignored.
   wire::MessageType reply_type = 0;
+  // It starts when the nodes' names are resolved.
   Duration timeout = std::chrono::seconds(1);
 };
 

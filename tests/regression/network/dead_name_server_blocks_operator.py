@@ -4,9 +4,7 @@ cluster.
 import json
 
 from namespace_cluster import NamespaceCluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with NamespaceCluster(uses_names=True) as cluster:
     cluster.start_all()

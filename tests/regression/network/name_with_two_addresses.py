@@ -5,9 +5,7 @@ A new client must still trade. With `--control` the order stays.
 """
 from cluster_harness import NODES
 from namespace_cluster import NamespaceCluster, get_address, get_host_name, run_shell
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with NamespaceCluster(uses_names=True) as cluster:
     for node in NODES:
