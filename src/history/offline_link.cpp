@@ -21,6 +21,7 @@ class OfflineLink final : public NodeLink, wire::Host {
     storage::StoreOptions options = storage::make_store_options(config, id);
     // Background syncs wait for the clock.
     options.durability = config::Durability::kDisk;
+    options.should_skip_unreadable_data = true;
     auto store = storage::open_store(*disk_, options);
     FENCELINE_RETURN_IF_ERROR(store);
     store_ = std::move(*store);

@@ -19,12 +19,15 @@ NodeSet select_checkpointed_nodes(const RemoteMemory& memory, uint64_t batch_cou
   });
 }
 
-uint64_t get_checkpointed_count(const RemoteMemory& memory) {
-  uint64_t batch_count = 0;
-  for (const NodeView& node : memory.get_views()) {
-    batch_count = std::max(batch_count, node.get_checkpoint().batch_count);
-  }
-  return batch_count;
+// The nodes that can have the last checkpoint below `seek_key`: those with a later checkpoint, and
+// those that fewer than `rank` nodes are ahead of. A node whose trims have stopped would offer a
+// checkpoint from which the replay is long, or leads into history that the others have removed.
+NodeSet select_checkpoint_sources(const RemoteMemory& memory, uint64_t seek_key, size_t rank) {
+  return select_checkpointed_nodes(memory, 0) & memory.select_nodes([&](const NodeView& node) {
+    const memory::Checkpoint& checkpoint = node.get_checkpoint();
+    return checkpoint.seek_key >= seek_key ||
+           select_checkpointed_nodes(memory, checkpoint.batch_count + 1).count() < rank;
+  });
 }
 
 }  // namespace
@@ -71,8 +74,10 @@ std::optional<RestorePoint> HistoryReader::read_checkpoint(uint64_t seek_key) {
     return std::nullopt;
   }
   // Any node's answer is correct; the most current one saves replay, so it is asked first.
-  const NodeSet sources = select_checkpointed_nodes(
-      memory_, has_requested_checkpoint_ ? 0 : get_checkpointed_count(memory_));
+  const uint32_t majority = memory_.get_config().get_quorums().memory_majority;
+  const NodeSet sources = has_requested_checkpoint_
+                              ? select_checkpoint_sources(memory_, seek_key, majority)
+                              : select_checkpoint_sources(memory_, UINT64_MAX, 1);
   if (sources.none() || seek_key == 0) {
     return RestorePoint{};
   }
@@ -111,7 +116,8 @@ std::optional<ByteView> HistoryReader::read_batch(uint64_t batch_count) {
 bool HistoryReader::is_out_of_retention() const {
   // Nodes keep different checkpoints, so only its source may hold the batches that follow one.
   const bool may_source_retain =
-      checkpoint_source_ && memory_.get_views()[checkpoint_source_->value].is_active();
+      checkpoint_source_ && select_checkpointed_nodes(memory_, batches_.get_end_index() + 1)
+                                .test(checkpoint_source_->value);
   return !may_source_retain &&
          out_of_retention_nodes_.count() >= memory_.get_config().get_quorums().memory_majority;
 }

@@ -36,6 +36,21 @@ std::vector<Extent> split_extents(std::vector<Extent>& extents, uint64_t batch) 
   return lower;
 }
 
+Interval make_missing_origin(const Interval& peer_origin) {
+  return {peer_origin.batch_count, peer_origin.history_digest, peer_origin.seek_key,
+          peer_origin.timestamp};
+}
+
+// Returns false if `value` is present.
+bool insert_sorted(std::vector<uint64_t>& values, uint64_t value) {
+  const auto next = std::ranges::lower_bound(values, value);
+  if (next != values.end() && *next == value) {
+    return false;
+  }
+  values.insert(next, value);
+  return true;
+}
+
 bool are_intervals_valid(const std::vector<Interval>& intervals) {
   for (size_t index = 1; index < intervals.size(); ++index) {
     BatchRange rest{intervals[index - 1].batch_count, intervals[index].batch_count};
@@ -54,11 +69,13 @@ bool are_intervals_valid(const std::vector<Interval>& intervals) {
 
 }  // namespace
 
-bool HistoryIndex::restore_intervals(std::vector<Interval> intervals) {
+bool HistoryIndex::restore_intervals(std::vector<Interval> intervals,
+                                     IndexAnnotations annotations) {
   if (!are_intervals_valid(intervals)) {
     return false;
   }
   intervals_ = std::move(intervals);
+  annotations_ = std::move(annotations);
   update_totals();
   return true;
 }
@@ -70,6 +87,7 @@ void HistoryIndex::add_checkpoint(const Checkpoint& checkpoint, RecordSpan parts
     return;
   }
   if (Interval& previous = intervals_[index - 1]; previous.batch_count == checkpoint.batch_count) {
+    std::erase(annotations_.suspect_checkpoints, checkpoint.batch_count);
     previous.checkpoint_parts = parts;
     previous.disk_bytes += disk_bytes;
   } else {
@@ -82,6 +100,12 @@ void HistoryIndex::add_checkpoint(const Checkpoint& checkpoint, RecordSpan parts
                       disk_bytes};
     if (index < intervals_.size()) {
       interval.extents = split_extents(intervals_[index].extents, checkpoint.batch_count);
+      const BatchRange batches{previous.batch_count, intervals_[index].batch_count};
+      // The index records only one failed read per interval, so both parts stay suspect.
+      if (std::ranges::count(suspect_ranges_, batches) > 0) {
+        insert_sorted(annotations_.suspect_batches, batches.first);
+        insert_sorted(annotations_.suspect_batches, checkpoint.batch_count);
+      }
     }
     intervals_.insert(intervals_.begin() + index, std::move(interval));
     // Only a trim merges: the mirror relies on the checkpoint that it has just inserted.
@@ -109,27 +133,53 @@ void HistoryIndex::add_extent(const Extent& extent, uint64_t disk_bytes) {
   update_totals();
 }
 
-bool HistoryIndex::remove_extent(uint64_t batch, storage::Position position) {
+void HistoryIndex::replace_extent(const Extent& extent, uint64_t disk_bytes) {
+  const size_t index = find_interval(extent.batches.first);
+  if (index == 0 || index == intervals_.size() ||
+      extent.batches.end > intervals_[index].batch_count) {
+    return;
+  }
+  Interval& interval = intervals_[index];
+  std::vector<Extent> lower = split_extents(interval.extents, extent.batches.first);
+  // The interval already counts the bytes of the batches that it had.
+  uint64_t added_count = extent.batches.get_count();
+  for (const Extent& replaced : split_extents(interval.extents, extent.batches.end)) {
+    added_count -= replaced.batches.get_count();
+  }
+  lower.push_back(extent);
+  interval.extents.insert(interval.extents.begin(), lower.begin(), lower.end());
+  interval.disk_bytes += disk_bytes / extent.batches.get_count() * added_count;
+  update_totals();
+}
+
+bool HistoryIndex::mark_batch_suspect(uint64_t batch) {
   const size_t index = find_interval(batch);
-  const auto is_damaged = [&](const Extent& extent) {
-    return extent.batches.contains(batch) && extent.location.span.contains(position);
-  };
-  if (index == intervals_.size() || std::erase_if(intervals_[index].extents, is_damaged) == 0) {
+  if (std::ranges::any_of(annotations_.suspect_batches,
+                          [&](uint64_t other) { return find_interval(other) == index; })) {
+    return false;
+  }
+  insert_sorted(annotations_.suspect_batches, batch);
+  update_totals();
+  return true;
+}
+
+bool HistoryIndex::mark_checkpoint_suspect(uint64_t batch_count) {
+  if (!insert_sorted(annotations_.suspect_checkpoints, batch_count)) {
     return false;
   }
   update_totals();
   return true;
 }
 
-bool HistoryIndex::remove_checkpoint_parts(RecordSpan parts) {
-  for (Interval& interval : intervals_) {
-    if (interval.checkpoint_parts == parts) {
-      interval.checkpoint_parts = {};
-      update_totals();
-      return true;
-    }
-  }
-  return false;
+void HistoryIndex::clear_suspect_batches(BatchRange batches) {
+  std::erase_if(annotations_.suspect_batches,
+                [&](uint64_t batch) { return batches.contains(batch); });
+  update_totals();
+}
+
+void HistoryIndex::clear_suspect_checkpoint(uint64_t batch_count) {
+  std::erase(annotations_.suspect_checkpoints, batch_count);
+  update_totals();
 }
 
 void HistoryIndex::remove_checkpoint(uint64_t batch_count) {
@@ -171,22 +221,31 @@ void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now, Wall
       break;
     }
     remaining_bytes -= oldest.disk_bytes;
+    annotations_.origin_size_limit = is_too_large ? rule.max_bytes : 0;
   }
   remove_oldest(count);
 }
 
-RetentionEstimate HistoryIndex::estimate_retention(const RetentionRule& rule, WallTime now,
-                                                   WallTime log_time) const {
+RetentionEstimate HistoryIndex::estimate_retention(const RetentionRule& rule, WallTime now) const {
   HistoryIndex copy = *this;
-  copy.apply_retention(rule, now, log_time);
+  copy.apply_retention(rule, now, now);
   return {get_origin().seek_key, copy.get_origin().seek_key};
 }
 
 void HistoryIndex::extend_origin(const Interval& origin) {
   FENCELINE_CHECK(origin.batch_count < get_origin().batch_count);
-  intervals_.insert(intervals_.begin(), Interval{origin.batch_count, origin.history_digest,
-                                                 origin.seek_key, origin.timestamp});
+  intervals_.insert(intervals_.begin(), make_missing_origin(origin));
+  annotations_.origin_size_limit = 0;
   update_totals();
+}
+
+void HistoryIndex::skip_missing_prefix(const Interval& origin) {
+  if (origin.batch_count > get_origin().batch_count && get_origin().checkpoint_parts.is_empty() &&
+      intervals_.size() > 1 && origin.batch_count < intervals_[1].batch_count &&
+      intervals_[1].extents.empty()) {
+    intervals_.front() = make_missing_origin(origin);
+    update_totals();
+  }
 }
 
 void HistoryIndex::set_surviving_origin(const config::SurvivingOrigin& origin) {
@@ -196,7 +255,8 @@ void HistoryIndex::set_surviving_origin(const config::SurvivingOrigin& origin) {
 }
 
 bool HistoryIndex::can_retain_more(const RetentionRule& rule, WallTime log_time) const {
-  return (rule.max_bytes == 0 || disk_bytes_ < rule.max_bytes / 2) &&
+  const bool has_reached_limit = annotations_.origin_size_limit >= rule.max_bytes;
+  return (rule.max_bytes == 0 || disk_bytes_ < rule.max_bytes / (has_reached_limit ? 2 : 1)) &&
          !is_expired(get_origin(), rule, log_time);
 }
 
@@ -256,6 +316,10 @@ std::optional<BatchRange> HistoryIndex::find_gap(BatchRange batches) const {
   return std::nullopt;
 }
 
+bool HistoryIndex::needs_repair(BatchRange batches) const {
+  return find_gap(batches) || std::ranges::count(suspect_ranges_, batches) > 0;
+}
+
 uint64_t HistoryIndex::measure_disk_bytes(BatchRange batches) const {
   uint64_t bytes = 0;
   for (size_t index = std::max<size_t>(find_interval(batches.first), 1);
@@ -267,17 +331,17 @@ uint64_t HistoryIndex::measure_disk_bytes(BatchRange batches) const {
   return bytes;
 }
 
-storage::Position HistoryIndex::get_lowest_position() const {
-  storage::Position lowest = UINT64_MAX;
+std::vector<RecordSpan> HistoryIndex::list_spans() const {
+  std::vector<RecordSpan> spans;
   for (const Interval& interval : intervals_) {
     if (!interval.checkpoint_parts.is_empty()) {
-      lowest = std::min(lowest, interval.checkpoint_parts.begin);
+      spans.push_back(interval.checkpoint_parts);
     }
     for (const Extent& extent : interval.extents) {
-      lowest = std::min(lowest, extent.location.span.begin);
+      spans.push_back(extent.location.span);
     }
   }
-  return lowest;
+  return spans;
 }
 
 void HistoryIndex::merge_into_next(size_t index) {
@@ -320,8 +384,27 @@ void HistoryIndex::remove_oldest(size_t count) {
   }
 }
 
+void HistoryIndex::update_annotations() {
+  annotations_.highest_origin = std::max(annotations_.highest_origin, get_origin().batch_count);
+  std::erase_if(annotations_.suspect_checkpoints, [&](uint64_t batch_count) {
+    const size_t index = find_interval(batch_count);
+    return index == 0 || intervals_[index - 1].batch_count != batch_count;
+  });
+  std::erase_if(annotations_.suspect_batches, [&](uint64_t batch) {
+    return !BatchRange{get_origin().batch_count, intervals_.back().batch_count}.contains(batch);
+  });
+  suspect_ranges_.clear();
+  for (const uint64_t batch : annotations_.suspect_batches) {
+    const size_t index = find_interval(batch);
+    if (intervals_[index].batch_count > surviving_origin_.batch_count) {
+      suspect_ranges_.push_back({intervals_[index - 1].batch_count, intervals_[index].batch_count});
+    }
+  }
+}
+
 void HistoryIndex::update_totals() {
   ++version_;
+  update_annotations();
   gaps_.clear();
   lost_checkpoints_.clear();
   disk_bytes_ = 0;
@@ -340,7 +423,8 @@ void HistoryIndex::update_totals() {
     }
     skip_to(interval.batch_count);
     if (interval.batch_count > 0 && interval.batch_count >= surviving_origin_.batch_count &&
-        interval.checkpoint_parts.is_empty()) {
+        (interval.checkpoint_parts.is_empty() ||
+         std::ranges::binary_search(annotations_.suspect_checkpoints, interval.batch_count))) {
       lost_checkpoints_.push_back(interval.batch_count);
     }
     disk_bytes_ += interval.disk_bytes;

@@ -1,7 +1,8 @@
 // Where the retained history lies on this node's disk: one Interval per retained checkpoint.
 //
 // Invariants: intervals ascend strictly by batch_count. The first is the origin, at which the
-// retained history starts, and has no batches. The last belongs to the installed checkpoint.
+// retained history starts, and has no batches. The last belongs to the installed checkpoint. Data
+// whose read has failed is suspect, but keeps its location until a verified copy replaces it.
 // Thread: the memory node's.
 #pragma once
 
@@ -21,16 +22,22 @@ class HistoryIndex {
 
   HistoryIndex() : intervals_(1) {}
   // Returns false if `intervals` violates the invariants.
-  [[nodiscard]] bool restore_intervals(std::vector<Interval> intervals);
+  [[nodiscard]] bool restore_intervals(std::vector<Interval> intervals,
+                                       IndexAnnotations annotations = {});
 
   // Adds a checkpoint at the end, splits an interval at it, or replaces the stored checkpoint with
   // the same batch_count. One below the origin is ignored.
   void add_checkpoint(const Checkpoint& checkpoint, RecordSpan parts, uint64_t disk_bytes);
   // Ignores an extent that is not within one gap.
   void add_extent(const Extent& extent, uint64_t disk_bytes = 0);
-  // These forget data that failed its checksum, and return false if it was already forgotten.
-  bool remove_extent(uint64_t batch, storage::Position position);
-  bool remove_checkpoint_parts(RecordSpan parts);
+  // Replaces what the index has for the batches of `extent`, which must lie within one interval.
+  void replace_extent(const Extent& extent, uint64_t disk_bytes);
+  // These record a failed read, and return false if the data was already suspect.
+  bool mark_batch_suspect(uint64_t batch);
+  bool mark_checkpoint_suspect(uint64_t batch_count);
+  // These record that the data has since been verified.
+  void clear_suspect_batches(BatchRange batches);
+  void clear_suspect_checkpoint(uint64_t batch_count);
   // Removes the checkpoint at `batch_count`, unless it is the last. Later batches stay if an
   // earlier checkpoint leads to them.
   void remove_checkpoint(uint64_t batch_count);
@@ -41,17 +48,21 @@ class HistoryIndex {
   void raise_newest_timestamp(WallTime now);
   // An interval is too old only if it is so at both the local time `now` and at `log_time`.
   void apply_retention(const RetentionRule& rule, WallTime now, WallTime log_time);
-  [[nodiscard]] RetentionEstimate estimate_retention(const RetentionRule& rule, WallTime now,
-                                                     WallTime log_time) const;
+  // What `rule` removes once the log's time, which lags after a shutdown, has reached `now`.
+  [[nodiscard]] RetentionEstimate estimate_retention(const RetentionRule& rule, WallTime now) const;
   // Starts the history at a peer's earlier `origin`. All that this adds is missing.
   void extend_origin(const Interval& origin);
+  // Starts the history at a peer's later `origin`, if that is within a first interval of which
+  // nothing is stored.
+  void skip_missing_prefix(const Interval& origin);
   // Nothing below `origin` counts as missing any more. What is stored there stays.
   void set_surviving_origin(const config::SurvivingOrigin& origin);
-  // Whether `rule` clearly keeps the batches before the origin. Nodes need different amounts of
-  // disk space for the same batches, so only a history below half of the size limit counts.
+  // Whether `rule` can keep batches before the origin. It is false once the size limit has removed
+  // them, unless less than half of the limit is left, so nodes do not copy them back and forth.
   [[nodiscard]] bool can_retain_more(const RetentionRule& rule, WallTime log_time) const;
 
   [[nodiscard]] const std::vector<Interval>& get_intervals() const { return intervals_; }
+  [[nodiscard]] const IndexAnnotations& get_annotations() const { return annotations_; }
   [[nodiscard]] const Interval& get_origin() const { return intervals_.front(); }
   [[nodiscard]] const config::SurvivingOrigin& get_surviving_origin() const {
     return surviving_origin_;
@@ -74,15 +85,23 @@ class HistoryIndex {
   [[nodiscard]] const std::vector<BatchRange>& get_gaps() const { return gaps_; }
   // The first missing batches within `batches`.
   [[nodiscard]] std::optional<BatchRange> find_gap(BatchRange batches) const;
-  // The batch_count of each checkpoint whose stored copy is lost, ascending.
+  // The batch_count of each checkpoint whose stored copy is absent or suspect, ascending.
   [[nodiscard]] const std::vector<uint64_t>& get_lost_checkpoints() const {
     return lost_checkpoints_;
   }
-  [[nodiscard]] bool is_complete() const { return gaps_.empty() && lost_checkpoints_.empty(); }
+  // The intervals with a suspect batch, ascending.
+  [[nodiscard]] const std::vector<BatchRange>& get_suspect_ranges() const {
+    return suspect_ranges_;
+  }
+  // Whether the interval of `batches` has a gap or is suspect.
+  [[nodiscard]] bool needs_repair(BatchRange batches) const;
+  [[nodiscard]] bool has_all_batches() const { return gaps_.empty() && suspect_ranges_.empty(); }
+  [[nodiscard]] bool is_complete() const { return has_all_batches() && lost_checkpoints_.empty(); }
   // The disk space of the retained batches within `batches`. Part of an interval counts pro rata.
   [[nodiscard]] uint64_t measure_disk_bytes(BatchRange batches) const;
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
-  [[nodiscard]] storage::Position get_lowest_position() const;
+  // The records of every checkpoint and extent.
+  [[nodiscard]] std::vector<RecordSpan> list_spans() const;
   // Rises with every change.
   [[nodiscard]] uint64_t get_version() const { return version_; }
 
@@ -98,13 +117,16 @@ class HistoryIndex {
   void merge_into_next(size_t index);
   void merge_smallest_intervals();
   void remove_oldest(size_t count);
+  void update_annotations();
   void update_totals();
 
   std::vector<Interval> intervals_;
+  IndexAnnotations annotations_;
   config::SurvivingOrigin surviving_origin_;
   // The oldest is dropped at kMaxSeekHints.
   std::deque<SeekHint> seek_hints_;
   std::vector<BatchRange> gaps_;
+  std::vector<BatchRange> suspect_ranges_;
   std::vector<uint64_t> lost_checkpoints_;
   uint64_t disk_bytes_ = 0;
   uint64_t version_ = 0;

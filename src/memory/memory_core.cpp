@@ -47,8 +47,9 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
       reads_(context_, permissions_),
       trims_(context_),
       operator_(context_, rejoin_, generations_),
-      exchange_(context_, peers_, permissions_.get_incarnation(), rejoin_),
-      mirror_(context_, peers_),
+      retention_(context_, peers_),
+      exchange_(context_, peers_, permissions_.get_incarnation(), rejoin_, retention_),
+      mirror_(context_, peers_, retention_),
       scrubber_(context_) {
   apply_node_changes();
   for (MemoryNodeId peer; peer.value < config.get_memory_node_count(); ++peer.value) {
@@ -106,8 +107,9 @@ TimePoint MemoryCore::poll() {
     run_maintenance();
   }
   reads_.serve_queues();
-  const TimePoint task_deadline =
-      std::min({maintenance_time_, trims_.poll(), mirror_.poll(), scrubber_.poll()});
+  const TimePoint trim_deadline = trims_.poll();
+  mirror_.poll();
+  const TimePoint task_deadline = std::min({maintenance_time_, trim_deadline, scrubber_.poll()});
 
   const uint64_t read_count = context_.reader.get_read_count();
   const TimePoint store_deadline = state_->poll(now);
@@ -115,7 +117,9 @@ TimePoint MemoryCore::poll() {
   operator_.send_replies();
   // Whoever waited for a disk read that has just completed continues in the next round.
   const bool has_completed_read = read_count != context_.reader.get_read_count();
-  return has_completed_read ? now : std::min({task_deadline, store_deadline, report_deadline});
+  return has_completed_read
+             ? now
+             : std::min({task_deadline, store_deadline, report_deadline, mirror_.get_deadline()});
 }
 
 void MemoryCore::collect_metrics(Metrics& metrics) const {
@@ -167,8 +171,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
         run_maintenance();
       },
       [&](const RetentionQuery& query) {
-        context_.host.send(link, state_->get_history().estimate_retention(
-                                     query.rule, context_.host.get_wall_time(), get_log_time()));
+        context_.host.send(link, retention_.estimate_retention(query.rule));
       },
       [&](const WatchRequest& watch) {
         if (state_->get_generation().min_next_number > 0) {
@@ -213,25 +216,10 @@ void MemoryCore::run_maintenance() {
 }
 
 void MemoryCore::maintain_history() {
-  HistoryIndex& history = state_->get_history();
-  const Interval* replicated_origin = exchange_.find_replicated_origin();
-  // An old disk can hold a rule that the operator has since relaxed.
-  if (const ControlState& control = state_->get_control(); !control.is_waiting) {
-    history.apply_retention(control.retention, context_.host.get_wall_time(), get_log_time());
-    if (replicated_origin != nullptr &&
-        history.can_retain_more(control.retention, get_log_time()) &&
-        replicated_origin->batch_count < history.get_origin().batch_count) {
-      history.extend_origin(*replicated_origin);
-    }
-  }
-  if (history.get_gaps().empty() || replicated_origin != nullptr) {
+  retention_.update_origin();
+  if (state_->get_history().get_gaps().empty() || exchange_.is_history_replicated()) {
     state_->get_resolver().release_logs();
   }
-}
-
-WallTime MemoryCore::get_log_time() const {
-  const std::optional<Checkpoint>& checkpoint = state_->get_checkpoint();
-  return checkpoint ? checkpoint->timestamp : WallTime{};
 }
 
 bool MemoryCore::is_healthy() const {
@@ -242,8 +230,7 @@ bool MemoryCore::is_healthy() const {
 
 void MemoryCore::report_health() {
   permissions_.publish_health(
-      {is_healthy(), writes_.get_active_replicas(),
-       state_->get_history().can_retain_more(state_->get_control().retention, get_log_time())});
+      {is_healthy(), writes_.get_active_replicas(), retention_.can_retain_more()});
   const storage::Store& store = state_->get_store();
   if (std::exchange(logged_fault_, store.get_fault()) != store.get_fault() && store.get_error()) {
     context_.host.write_log(
@@ -254,8 +241,8 @@ void MemoryCore::report_health() {
   if (std::exchange(logged_damage_count_, damage_count) != damage_count) {
     context_.host.write_log(
         wire::LogLevel::kWarning,
-        fmt::format("{} ranges of the history have failed their checksums; the node copies them "
-                    "from its peers; check the disk",
+        fmt::format("{} ranges of the history were unreadable or failed their checksums; the node "
+                    "reads them again, or copies them from its peers; check the disk",
                     damage_count));
   }
 }

@@ -54,8 +54,6 @@ class MemoryCore final : public wire::Endpoint {
   // The work that is not tied to one request. It also retries whatever a full disk refused.
   void run_maintenance();
   void maintain_history();
-  // The timestamp of the installed checkpoint.
-  [[nodiscard]] WallTime get_log_time() const;
   [[nodiscard]] bool is_healthy() const;
   void report_health();
   // After a change of the generation state, closes all links that carried the previous one.
@@ -80,6 +78,7 @@ class MemoryCore final : public wire::Endpoint {
   ReadService reads_;
   TrimService trims_;
   OperatorService operator_;
+  RetentionService retention_;
   PeerExchange exchange_;
   Mirror mirror_;
   Scrubber scrubber_;

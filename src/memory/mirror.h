@@ -1,5 +1,5 @@
 // Copies from peers what this node lacks: a checkpoint whose trim it missed, and history that it
-// never had or found damaged.
+// never had or cannot read. It reads suspect data again first, and copies only what fails again.
 //
 // It works from the newest gap backwards: it fetches the peer's last checkpoint before the end of
 // the gap, which splits off one interval, and then that interval's batches.
@@ -11,8 +11,7 @@
 #include <variant>
 
 #include "memory/interval_copy.h"
-#include "memory/node_context.h"
-#include "memory/peer_table.h"
+#include "memory/retention_service.h"
 
 namespace fenceline::memory {
 
@@ -23,21 +22,24 @@ class Mirror {
   // The first timeout for a reply. It doubles on each expiry, up to a limit, until a task succeeds.
   static constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
 
-  Mirror(NodeContext& context, const PeerTable& peers)
-      : context_(context), peers_(peers), source_(context.id) {
+  Mirror(NodeContext& context, const PeerTable& peers, const RetentionService& retention)
+      : context_(context), peers_(peers), retention_(retention), source_(context.id) {
     select_next_source();
   }
 
   void handle_reply(const CheckpointReply& reply);
   void handle_reply(const HistoryReply& reply);
 
-  TimePoint poll();
+  void poll();
+  // The completion of a disk request can advance it.
+  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
   struct FetchNewest {};
   struct RepairCheckpoint {
     uint64_t batch_count;
+    bool has_read_disk = false;
   };
   struct SplitInterval {
     uint64_t end_batch;
@@ -45,10 +47,11 @@ class Mirror {
   using Goal = std::variant<FetchNewest, RepairCheckpoint, SplitInterval, IntervalCopy>;
   struct Task {
     Goal goal;
-    // Since the task last made progress: the peers tried, and those that answered without the data.
+    // Since the task last made progress: the peers tried, those that answered without the data, and
+    // those of them whose history does not include it.
     uint32_t failure_count = 0;
     uint32_t refusal_count = 0;
-    uint32_t out_of_retention_count = 0;
+    uint32_t absence_count = 0;
   };
   // A peer's trim point that this node has not reached, and when it was first seen.
   struct TrimLag {
@@ -62,9 +65,18 @@ class Mirror {
   void start_copy(uint64_t end_batch);
   void end_task(Duration delay);
 
-  void continue_task(const Goal& goal);
-  void continue_copy(const IntervalCopy& copy);
-  void read_local_batches(const Extent& extent, uint64_t end_batch);
+  void continue_task(Goal& goal);
+  void continue_repair(RepairCheckpoint& repair);
+  void continue_split(SplitInterval split);
+  void continue_copy(IntervalCopy& copy);
+  void verify_local_batches(IntervalCopy& copy, const Extent& extent);
+  // Copies what is still readable of a damaged extent, where no peer can supply it.
+  void copy_local_batches(IntervalCopy& copy, const Extent& extent);
+  void suspend_copy(IntervalCopy& copy);
+  // The task stays unchanged until the disk's callback ends the request.
+  void start_disk_request();
+  [[nodiscard]] bool is_reachable(const Peer& peer) const;
+  void request_checkpoint(uint64_t max_batch_count);
   template <typename Message>
   void send_request(Message request);
   // Ends the request in flight, so that the next poll continues the task.
@@ -73,19 +85,20 @@ class Mirror {
   void apply_checkpoint(const Goal& goal, const std::optional<StoredCheckpoint>& stored);
   // `status` is the peer's answer, or nullopt if it gave none.
   void fail_request(std::optional<ReadStatus> status);
-  void abandon_task(const Task& task);
+  void abandon_task(Task& task);
+  void abandon_repair(const Task& task, uint64_t batch_count);
+  [[nodiscard]] bool is_refused_by_majority(const Task& task) const;
   void select_next_source();
 
   NodeContext& context_;
   const PeerTable& peers_;
+  const RetentionService& retention_;
   MemoryNodeId source_;
   std::optional<Task> task_;
   // Copies that no peer could continue, by end batch. They resume instead of storing their batches
-  // again. They are valid while the origin of the history is `suspension_origin_`, because
-  // retention can delete records that the index does not name yet.
+  // again.
   std::map<uint64_t, IntervalCopy> suspended_copies_;
-  uint64_t suspension_origin_ = 0;
-  // Of the request in flight, to a peer or to the local disk; 0 if there is none.
+  // Of the request in flight to a peer; 0 if there is none.
   uint64_t request_id_ = 0;
   uint64_t request_count_ = 0;
   // The timeout of the request in flight, or else the time of the next step.

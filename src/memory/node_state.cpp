@@ -21,6 +21,8 @@ tl::unexpected<Error> make_format_error(std::string_view subject) {
       subject, kStateFormatVersion);
 }
 
+Bytes encode_record(const NodeRecord& record) { return wire::encode(kStateFormatVersion, record); }
+
 // A log of the snapshot, whose registers replay reloads.
 struct ReloadedLog {
   RecordSpan span;
@@ -56,7 +58,8 @@ Result<> NodeState::load_state() {
   std::optional<NodeSnapshot> snapshot(std::in_place);
   if (!store_.get_metadata().empty()) {
     snapshot = decode_stored<NodeSnapshot>(store_.get_metadata());
-    if (!snapshot || !history_.restore_intervals(std::move(snapshot->intervals))) {
+    if (!snapshot || !history_.restore_intervals(std::move(snapshot->intervals),
+                                                 std::move(snapshot->annotations))) {
       return make_format_error("the snapshot");
     }
   }
@@ -85,8 +88,18 @@ Result<> NodeState::replay_records(const NodeSnapshot& snapshot) {
   for (const LogSnapshot& log : snapshot.resolver.retired_logs) {
     logs.push_back({log.span, &resolver_.restore_log(log)});
   }
+  // A recovery from damage skips part of the log, or all of it. No interval may count those bytes,
+  // or retention by size would remove history that fits its limit.
+  storage::Position replayed_end = snapshot.position;
+  const auto exclude_skipped_bytes = [&](storage::Position next_position) {
+    if (next_position > replayed_end + storage::kPageBytes + storage::kMinTrailerBytes) {
+      accounted_position_ += next_position - replayed_end;
+    }
+  };
   Result<> result;
   FENCELINE_RETURN_IF_ERROR(store_.replay([&](const storage::Record& stored) {
+    exclude_skipped_bytes(stored.position);
+    replayed_end = std::max(replayed_end, stored.get_end());
     const std::optional<NodeRecord> record = decode_stored<NodeRecord>(stored.payload);
     if (!record) {
       result = make_format_error(fmt::format("the record at position {}", stored.position));
@@ -96,6 +109,7 @@ Result<> NodeState::replay_records(const NodeSnapshot& snapshot) {
       reload_register(logs, *value, stored.position);
     }
   }));
+  exclude_skipped_bytes(store_.get_append_position());
   return result;
 }
 
@@ -128,12 +142,13 @@ bool NodeState::install_checkpoint(const Checkpoint& checkpoint, ByteView encode
       return false;
     }
   }
-  return write_checkpoint_parts(encoded, AppendPriority::kReserved, parts) &&
+  return write_checkpoint_parts(encoded, AppendPriority::kCheckpoint, parts) &&
          write_record(TrimRecord{checkpoint, parts}, AppendPriority::kReserved);
 }
 
 bool NodeState::extend_checkpoint(ByteView encoded, RecordSpan& parts) {
-  return !resolver_.is_full() && write_checkpoint_parts(encoded, AppendPriority::kReserved, parts);
+  return !resolver_.is_full() &&
+         write_checkpoint_parts(encoded, AppendPriority::kCheckpoint, parts);
 }
 
 bool NodeState::write_generation(const GenerationState& generation, const ControlState& control) {
@@ -149,14 +164,37 @@ bool NodeState::install_generation(const GenerationState& generation, const Cont
                       AppendPriority::kReserved);
 }
 
-bool NodeState::add_mirrored_checkpoint(const StoredCheckpoint& stored) {
-  RecordSpan parts;
-  if (!write_checkpoint_parts(wire::encode(stored), AppendPriority::kNormal, parts)) {
-    return false;
+void NodeState::add_mirrored_checkpoint(const StoredCheckpoint& stored,
+                                        std::function<void()> callback) {
+  const Bytes encoded = wire::encode(stored);
+  std::vector<Bytes> payloads;
+  for (size_t offset = 0; offset < encoded.size(); offset += kMaxRunBytes) {
+    const size_t size = std::min(kMaxRunBytes, encoded.size() - offset);
+    payloads.push_back(
+        encode_record(CheckpointPartRecord{ByteView(encoded).subspan(offset, size)}));
   }
-  history_.add_checkpoint(stored.certified.checkpoint, parts, account_bytes(parts.end));
-  resolver_.resolve_checkpoint(stored.certified.checkpoint);
-  return true;
+  store_.write_copy_file(payloads, [this, checkpoint = stored.certified.checkpoint,
+                                    callback = std::move(callback)](const storage::CopyFile& file) {
+    const bool is_replacement = std::ranges::binary_search(
+        history_.get_annotations().suspect_checkpoints, checkpoint.batch_count);
+    history_.add_checkpoint(checkpoint, file.span, is_replacement ? 0 : file.disk_bytes);
+    resolver_.resolve_checkpoint(checkpoint);
+    callback();
+  });
+}
+
+void NodeState::write_mirrored_batches(uint64_t first_batch, PackedRegisters batches,
+                                       std::function<void(PinnedCopyFile)> callback) {
+  std::vector<Bytes> payloads;
+  for (const ByteView batch : batches) {
+    payloads.push_back(encode_record(MirrorRecord{first_batch + payloads.size(), batch}));
+  }
+  store_.write_copy_file(payloads,
+                         [this, callback = std::move(callback)](const storage::CopyFile& file) {
+                           const auto pinned = std::make_shared<const storage::CopyFile>(file);
+                           pinned_files_.push_back(pinned);
+                           callback(pinned);
+                         });
 }
 
 bool NodeState::append_mirrored_batch(ByteView batch, Extent& extent) {
@@ -185,16 +223,21 @@ TimePoint NodeState::poll(TimePoint now) {
   if (!pending_snapshot_ && saved_history_version_ != history_.get_version()) {
     save_snapshot();
   }
-  const TimePoint deadline = store_.poll(now);
+  TimePoint deadline = store_.poll(now);
   update_disk_full(is_disk_full_);
   const storage::MetadataVersion durable_version = store_.get_durable_metadata_version();
   if (durable_version >= mark_version_) {
     publish_committed();
   }
   if (pending_snapshot_ && durable_version >= pending_snapshot_->version) {
-    store_.remove_before(pending_snapshot_->retained_position);
+    retained_spans_ = std::move(pending_snapshot_->retained_spans);
     pending_snapshot_.reset();
-    return now;
+    deadline = now;
+  }
+  if (!retained_spans_.empty() && may_remove_files()) {
+    store_.remove_before(std::ranges::min(retained_spans_, {}, &RecordSpan::begin).begin);
+    store_.remove_copy_files(std::exchange(retained_spans_, {}));
+    deadline = now;
   }
   return deadline;
 }
@@ -305,7 +348,8 @@ void NodeState::save_snapshot() {
                               .epochs = regions_.make_snapshot(),
                               .intervals = history_.get_intervals(),
                               .resolver = resolver_.make_snapshot(),
-                              .generation = generation_};
+                              .generation = generation_,
+                              .annotations = history_.get_annotations()};
   storage::Position replay_position = snapshot.position;
   const auto include_log = [&](const LogSnapshot& log) {
     if (!log.span.is_empty()) {
@@ -318,12 +362,25 @@ void NodeState::save_snapshot() {
   for (const LogSnapshot& log : snapshot.resolver.retired_logs) {
     include_log(log);
   }
-  // Only retention deletes files. Without it, even a segment that is damaged stays.
-  const bool has_removed_history = history_.get_origin().batch_count > 0;
+  std::vector<RecordSpan> spans = history_.list_spans();
+  spans.push_back({replay_position, snapshot.position});
+  spans.push_back(store_.get_unwritten_copy_span());
+  std::erase_if(pinned_files_, [](const auto& file) { return file.expired(); });
+  for (const auto& file : pinned_files_) {
+    spans.push_back(file.lock()->span);
+  }
   pending_snapshot_ = {
       store_.save_metadata(wire::encode(kStateFormatVersion, snapshot), replay_position),
-      has_removed_history ? std::min(history_.get_lowest_position(), replay_position) : 0};
+      std::move(spans)};
   saved_history_version_ = history_.get_version();
+}
+
+// Only retention deletes files. Without a rule, even a segment that is damaged stays. With one, the
+// files of a lost index must not keep a rejoined node from mirroring.
+bool NodeState::may_remove_files() const {
+  return history_.get_origin().batch_count > 0 ||
+         (control_.retention != RetentionRule{} && !control_.is_waiting &&
+          store_.get_fault() == storage::DiskFault::kFull);
 }
 
 }  // namespace fenceline::memory

@@ -17,6 +17,9 @@
 
 namespace fenceline::memory {
 
+// A copy file that is not removed while this pointer exists.
+using PinnedCopyFile = std::shared_ptr<const storage::CopyFile>;
+
 class NodeState {
  public:
   // Loads the snapshot of `store`, which must outlive the result, and replays its log.
@@ -47,11 +50,16 @@ class NodeState {
   [[nodiscard]] bool install_generation(const GenerationState& generation,
                                         const ControlState& control, const StoredCheckpoint& stored,
                                         const Extent& extent);
-  // Adds a checkpoint at or below the installed one to the history.
-  [[nodiscard]] bool add_mirrored_checkpoint(const StoredCheckpoint& stored);
-  // Stores the batch that follows `extent` and extends it. add_mirrored_extent makes it history.
+  // Appends the batch that follows `extent`, above the installed checkpoint, and extends it.
+  // add_mirrored_extent makes it history.
   [[nodiscard]] bool append_mirrored_batch(ByteView batch, Extent& extent);
   void add_mirrored_extent(const Extent& extent);
+
+  // These store data at or below the installed checkpoint in a copy file, and run `callback` inside
+  // poll once that is durable. The checkpoint is then part of the history; the batches are not.
+  void add_mirrored_checkpoint(const StoredCheckpoint& stored, std::function<void()> callback);
+  void write_mirrored_batches(uint64_t first_batch, PackedRegisters batches,
+                              std::function<void(PinnedCopyFile)> callback);
 
   // Replaces the control state in RAM only, at a start with a disk that is not known to be current.
   void override_control(const ControlState& control);
@@ -104,8 +112,8 @@ class NodeState {
   };
   struct PendingSnapshot {
     storage::MetadataVersion version;
-    // Segments below this can go once the snapshot is durable.
-    storage::Position retained_position;
+    // Other files can go once the snapshot is durable.
+    std::vector<RecordSpan> retained_spans;
   };
 
   NodeState(const config::ClusterConfig& config, storage::Store& store);
@@ -126,6 +134,7 @@ class NodeState {
   void update_disk_full(bool has_refused_append);
   void publish_committed();
   void save_snapshot();
+  [[nodiscard]] bool may_remove_files() const;
 
   storage::Store& store_;
   ChunkPool pool_;
@@ -142,6 +151,9 @@ class NodeState {
   storage::Position accounted_position_ = 0;
   uint64_t saved_history_version_ = 0;
   std::optional<PendingSnapshot> pending_snapshot_;
+  // Those of the durable snapshot, until the other files are removed.
+  std::vector<RecordSpan> retained_spans_;
+  std::vector<PinnedCopyFile::weak_type> pinned_files_;
   bool is_disk_full_ = false;
   uint64_t disk_full_version_ = 0;
   Bytes record_buffer_;

@@ -50,19 +50,13 @@ TimePoint PeerExchange::send_statuses() {
   return next_status_time_;
 }
 
-const Interval* PeerExchange::find_replicated_origin() const {
-  std::vector<const Interval*> origins;
-  for (const auto& [id, peer] : peers_) {
-    // A status from before a stricter rule can show history that every node has removed since.
-    if (peer.status.has_all_batches &&
-        peer.status.control.retention_version >= context_.state.get_control().retention_version &&
-        !peer.status.trim_point.is_before(context_.state.get_trim_point())) {
-      origins.push_back(&peer.status.origin);
-    }
-  }
-  std::ranges::sort(origins, {}, &Interval::batch_count);
-  const uint32_t majority = context_.config.get_quorums().memory_majority;
-  return origins.size() < majority ? nullptr : origins[majority - 1];
+bool PeerExchange::is_history_replicated() const {
+  const auto holds_history = [&](const auto& entry) {
+    const PeerStatus& status = entry.second.status;
+    return status.has_all_batches && !status.trim_point.is_before(context_.state.get_trim_point());
+  };
+  return std::ranges::count_if(peers_, holds_history) >=
+         context_.config.get_quorums().memory_majority;
 }
 
 PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
@@ -81,10 +75,13 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
   status.control = state.get_published_control();
   status.is_first_start = rejoin_.is_first_start();
   status.trim_point = state.get_trim_point();
-  status.has_all_batches = state.get_history().get_gaps().empty() && state.is_history_saved();
+  status.batch_count = state.get_history().get_intervals().back().batch_count;
+  status.has_all_batches = state.get_history().has_all_batches() && state.is_history_saved();
   status.origin = state.get_history().get_origin();
+  status.is_at_retention_limit = !retention_.can_retain_more();
   status.unresolved_ranges = state.get_resolver().get_unresolved_ranges();
   status.missing_batches = state.get_history().get_gaps();
+  status.suspect_batches = state.get_history().get_suspect_ranges();
   return status;
 }
 

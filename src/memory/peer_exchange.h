@@ -6,6 +6,7 @@
 #include <map>
 
 #include "memory/rejoin.h"
+#include "memory/retention_service.h"
 
 namespace fenceline::memory {
 
@@ -14,8 +15,12 @@ class PeerExchange {
   static constexpr Duration kStatusPeriod = std::chrono::milliseconds(100);
 
   PeerExchange(NodeContext& context, PeerTable& peers, Incarnation incarnation,
-               const Rejoin& rejoin)
-      : context_(context), peers_(peers), incarnation_(incarnation), rejoin_(rejoin) {}
+               const Rejoin& rejoin, const RetentionService& retention)
+      : context_(context),
+        peers_(peers),
+        incarnation_(incarnation),
+        rejoin_(rejoin),
+        retention_(retention) {}
 
   // `link` is an incoming link, on which `peer` receives this node's statuses.
   void add_recipient(wire::LinkId link, MemoryNodeId peer);
@@ -24,9 +29,8 @@ class PeerExchange {
 
   // Sends a round of statuses if one is due, and returns the time of the next.
   TimePoint send_statuses();
-  // The earliest checkpoint from which q peers durably hold all batches up to this node's trim
-  // point, or nullptr. It is valid until the next status arrives.
-  [[nodiscard]] const Interval* find_replicated_origin() const;
+  // Whether q peers durably hold all their retained batches up to this node's trim point.
+  [[nodiscard]] bool is_history_replicated() const;
 
  private:
   [[nodiscard]] PeerStatus make_status(MemoryNodeId recipient) const;
@@ -35,6 +39,7 @@ class PeerExchange {
   PeerTable& peers_;
   Incarnation incarnation_;
   const Rejoin& rejoin_;
+  const RetentionService& retention_;
   std::map<wire::LinkId, MemoryNodeId> recipients_;
   uint64_t sequence_ = 0;
   TimePoint next_status_time_;

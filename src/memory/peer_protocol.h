@@ -4,6 +4,8 @@
 // Thread: any; these are values.
 #pragma once
 
+#include <algorithm>
+
 #include "memory/records.h"
 
 namespace fenceline::memory {
@@ -22,18 +24,32 @@ struct PeerStatus {
   // The sender was formatted and has not heard that it ran before.
   bool is_first_start = false;
   LogPrefix trim_point;
+  // The batches in the history at `trim_point`.
+  uint64_t batch_count = 0;
   // The sender durably holds every retained batch below `trim_point`.
   bool has_all_batches = false;
   // The checkpoint at which its retained history starts.
   Interval origin;
+  // Its retention rule keeps nothing before `origin`.
+  bool is_at_retention_limit = false;
   std::vector<DecidedRange> unresolved_ranges;
   // The gaps in the sender's history.
   std::vector<BatchRange> missing_batches;
+  std::vector<BatchRange> suspect_batches;
   // The disk space that the receiver's `missing_batches` take on the sender.
   uint64_t receiver_missing_bytes = 0;
   FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation,
-                   generation, control, is_first_start, trim_point, has_all_batches, origin,
-                   unresolved_ranges, missing_batches, receiver_missing_bytes)
+                   generation, control, is_first_start, trim_point, batch_count, has_all_batches,
+                   origin, is_at_retention_limit, unresolved_ranges, missing_batches,
+                   suspect_batches, receiver_missing_bytes)
+
+  // Whether the sender's history has an intact copy of `batch`, as far as it knows.
+  [[nodiscard]] bool holds_batch(uint64_t batch) const {
+    const auto contains_batch = [&](BatchRange batches) { return batches.contains(batch); };
+    return contains_batch({origin.batch_count, batch_count}) &&
+           std::ranges::none_of(missing_batches, contains_batch) &&
+           std::ranges::none_of(suspect_batches, contains_batch);
+  }
 
   // A node says that it restarted from then until it is healthy.
   [[nodiscard]] bool has_restarted() const {

@@ -31,12 +31,24 @@ ReadStatus get_missing_status(const config::SurvivingOrigin& origin,
   return is_below_origin ? ReadStatus::kOutOfRetention : ReadStatus::kUnavailable;
 }
 
+ReadStatus get_missing_status(const config::SurvivingOrigin& origin,
+                              const HistoryRequest& request) {
+  return request.first_batch < origin.batch_count ? ReadStatus::kOutOfRetention
+                                                  : ReadStatus::kUnavailable;
+}
+
+ReadStatus get_missing_status(const config::SurvivingOrigin& /*origin*/,
+                              const ReadRequest& /*request*/) {
+  return ReadStatus::kUnavailable;
+}
+
 // Whether a replay from the checkpoint before interval `index` can meet a gap that no mirror
 // closes, although a checkpoint that the node lacks lies behind that gap.
 bool lacks_surviving_origin(const HistoryIndex& history, size_t index) {
   const BatchRange batches{history.get_intervals()[index - 1].batch_count,
                            history.get_intervals()[index].batch_count};
-  return batches.first < history.get_surviving_origin().batch_count && history.find_gap(batches);
+  return batches.first < history.get_surviving_origin().batch_count &&
+         history.needs_repair(batches);
 }
 
 }  // namespace
@@ -65,11 +77,15 @@ auto ReadService::make_disk_callback(wire::LinkId link, const Message& request,
     if (result) {
       send_reply(*result);
     } else if (result.error().code == ErrorCode::kOutOfRetention) {
-      // Retention overtook the read. The index no longer names these records, so the second attempt
-      // answers from it.
+      // Retention or a repair overtook the read. The index no longer names these records, so the
+      // second attempt answers from it.
       queue->second.requests.emplace_front(request);
     } else {
-      send_status(link, request, ReadStatus::kUnavailable);
+      const ReadStatus status =
+          get_missing_status(context_.state.get_history().get_surviving_origin(), request);
+      const bool is_read_error =
+          status == ReadStatus::kUnavailable && result.error().code == ErrorCode::kSystem;
+      send_status(link, request, is_read_error ? ReadStatus::kReadError : status);
     }
   };
 }
@@ -203,10 +219,11 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
 void ReadService::serve_request(wire::LinkId link, const HistoryRequest& request) {
   const HistoryIndex& history = context_.state.get_history();
   const std::optional<Extent> extent = history.locate_batch(request.first_batch);
-  if (request.first_batch < history.get_origin().batch_count ||
-      (!extent && request.first_batch < history.get_surviving_origin().batch_count)) {
+  if (request.first_batch < history.get_origin().batch_count) {
     send_status(link, request, ReadStatus::kOutOfRetention);
-  } else if (!extent || request.end_batch <= request.first_batch) {
+  } else if (!extent) {
+    send_status(link, request, get_missing_status(history.get_surviving_origin(), request));
+  } else if (request.end_batch <= request.first_batch) {
     send_status(link, request, ReadStatus::kUnavailable);
   } else {
     const auto send_reply = [this, link, request](const ValueRun& run) {

@@ -5,8 +5,15 @@
 namespace fenceline::memory {
 namespace {
 
-// A failed system call, such as one at the descriptor limit, says nothing about the data.
-bool is_damage(const Error& error) { return error.code != ErrorCode::kSystem; }
+// A missing file is damage only while the index refers to it.
+tl::unexpected<Error> classify_error(Error error, bool is_indexed) {
+  if (!is_indexed) {
+    error.code = ErrorCode::kOutOfRetention;
+  } else if (error.code == ErrorCode::kOutOfRetention) {
+    error.code = ErrorCode::kCorrupt;
+  }
+  return tl::make_unexpected(std::move(error));
+}
 
 tl::unexpected<Error> make_missing_error(RecordSpan span) {
   return make_error(ErrorCode::kCorrupt,
@@ -31,34 +38,56 @@ std::optional<ByteView> match_value(const NodeRecord& record, std::optional<Epoc
 
 }  // namespace
 
-void RecordReader::read_values(const ValueLocation& location, uint64_t max_count, size_t max_bytes,
-                               ValueCallback callback) {
-  auto on_records = [this, rest = location, max_count, max_bytes,
-                     callback = std::move(callback)](Result<storage::RecordRun> run) mutable {
+void RecordReader::scan_values(ValueScan scan) {
+  const RecordSpan span = scan.rest.span;
+  const size_t max_bytes = scan.max_bytes;
+  auto on_records = [this, span, scan = std::move(scan)](Result<storage::RecordRun> run) mutable {
     ++read_count_;
     if (!run) {
-      callback(tl::make_unexpected(run.error()));
-    } else if (const ValueRun values = pack_values(*run, rest, max_count); values.count > 0) {
-      callback(values);
-    } else if (run->next_position >= rest.span.end) {
-      callback(make_missing_error(rest.span));
+      // A failure of the disk takes precedence, because a later read can succeed.
+      if (!scan.error || run.error().code == ErrorCode::kSystem) {
+        scan.error = run.error();
+      }
+      state_.get_store().find_next_record(
+          span.begin, span.end, [this, scan = std::move(scan)](storage::Position position) mutable {
+            ++read_count_;
+            continue_scan(std::move(scan), position);
+          });
+    } else if (ValueRun values = pack_values(*run, scan.rest, scan.max_count); values.count > 0) {
+      values.has_skipped_records = scan.error.has_value();
+      scan.callback(values);
     } else {
-      rest.span.begin = run->next_position;
-      read_values(rest, max_count, max_bytes, std::move(callback));
+      continue_scan(std::move(scan), run->next_position);
     }
   };
-  state_.get_store().read(location.span.begin, location.span.end, max_bytes, std::move(on_records));
+  state_.get_store().read(span.begin, span.end, max_bytes, std::move(on_records));
+}
+
+void RecordReader::continue_scan(ValueScan scan, storage::Position position) {
+  if (position >= scan.rest.span.end) {
+    scan.callback(scan.error ? tl::make_unexpected(*scan.error)
+                             : make_missing_error(scan.rest.span));
+    return;
+  }
+  scan.rest.span.begin = position;
+  scan_values(std::move(scan));
 }
 
 void RecordReader::read_batches(const Extent& extent, uint64_t end_batch, size_t max_bytes,
                                 ValueCallback callback) {
-  auto on_values = [this, extent, callback = std::move(callback)](const Result<ValueRun>& run) {
+  auto on_values = [this, extent, callback = std::move(callback)](Result<ValueRun> run) {
     HistoryIndex& history = state_.get_history();
     if (run && run->count < extent.batches.get_count()) {
       history.add_seek_hint(extent.batches.first + run->count, run->next_position);
-    } else if (!run && is_damage(run.error()) &&
-               history.remove_extent(extent.batches.first, extent.location.span.begin)) {
-      ++damage_count_;
+    }
+    if (!run || run->has_skipped_records) {
+      const std::optional<Extent> indexed = history.locate_batch(extent.batches.first);
+      const RecordSpan span = extent.location.span;
+      const bool is_indexed = indexed && indexed->location.span.contains(span.end - 1);
+      damage_count_ += is_indexed && history.mark_batch_suspect(extent.batches.first) ? 1 : 0;
+      if (!run) {
+        run = classify_error(run.error(), is_indexed);
+      }
     }
     callback(run);
   };
@@ -116,10 +145,12 @@ void RecordReader::read_parts(const std::shared_ptr<CheckpointRead>& read,
 }
 
 void RecordReader::fail_checkpoint_read(const CheckpointRead& read, const Error& error) {
-  if (is_damage(error) && state_.get_history().remove_checkpoint_parts(read.parts)) {
-    ++damage_count_;
-  }
-  read.callback(tl::make_unexpected(error));
+  HistoryIndex& history = state_.get_history();
+  const auto interval =
+      std::ranges::find(history.get_intervals(), read.parts, &Interval::checkpoint_parts);
+  const bool is_indexed = interval != history.get_intervals().end();
+  damage_count_ += is_indexed && history.mark_checkpoint_suspect(interval->batch_count) ? 1 : 0;
+  read.callback(classify_error(error, is_indexed));
 }
 
 }  // namespace fenceline::memory

@@ -1,7 +1,7 @@
 // Reads registers, batches and checkpoints back from the store, asynchronously.
 //
-// Invariant: history that fails its checksum leaves the index, so it becomes a gap that the mirror
-// fills, and is never taken for the end of the history.
+// Invariant: history whose read fails becomes suspect, so that the mirror verifies or replaces it.
+// It stays in the index, and is never taken for the end of the history.
 // Thread: the memory node's. Callbacks run inside NodeState::poll, and their views are valid only
 // during the call. The store must not be polled after the reader is destroyed.
 #pragma once
@@ -21,6 +21,8 @@ struct ValueRun {
   uint64_t count = 0;
   // Where a scan for the next value can start.
   storage::Position next_position = 0;
+  // The scan passed over records that are damaged or unreadable.
+  bool has_skipped_records = false;
 };
 
 class RecordReader {
@@ -32,7 +34,10 @@ class RecordReader {
 
   // Reads the first values at `location`: at most `max_count`, and about `max_bytes` at most.
   void read_values(const ValueLocation& location, uint64_t max_count, size_t max_bytes,
-                   ValueCallback callback);
+                   ValueCallback callback) {
+    scan_values({location, max_count, max_bytes, std::move(callback), std::nullopt});
+  }
+  // The next two fail with kOutOfRetention only if the index no longer names the records.
   // Reads the first batches of `extent`, from HistoryIndex::locate_batch, below `end_batch`.
   void read_batches(const Extent& extent, uint64_t end_batch, size_t max_bytes,
                     ValueCallback callback);
@@ -41,16 +46,26 @@ class RecordReader {
 
   // The store reads that have completed.
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
-  // The extents and checkpoints found damaged.
+  // The intervals and checkpoints that have become suspect.
   [[nodiscard]] uint64_t get_damage_count() const { return damage_count_; }
 
  private:
+  struct ValueScan {
+    ValueLocation rest;
+    uint64_t max_count;
+    size_t max_bytes;
+    ValueCallback callback;
+    // Why the scan has skipped records.
+    std::optional<Error> error;
+  };
   struct CheckpointRead {
     RecordSpan parts;
     Bytes encoded;
     CheckpointCallback callback;
   };
 
+  void scan_values(ValueScan scan);
+  void continue_scan(ValueScan scan, storage::Position position);
   [[nodiscard]] ValueRun pack_values(const storage::RecordRun& run, const ValueLocation& location,
                                      uint64_t max_count);
   void read_parts(const std::shared_ptr<CheckpointRead>& read, storage::Position begin);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <type_traits>
 #include <variant>
 #include <vector>
 
@@ -14,23 +15,10 @@
 namespace fenceline::memory {
 
 // The first byte of every record payload and snapshot.
-inline constexpr uint8_t kStateFormatVersion = 2;
+inline constexpr uint8_t kStateFormatVersion = 3;
 
-// The records that start in [begin, end). Records of other kinds and regions are interleaved.
-struct RecordSpan {
-  storage::Position begin = 0;
-  storage::Position end = 0;
-  FENCELINE_FIELDS(begin, end)
-
-  friend bool operator==(RecordSpan, RecordSpan) = default;
-  [[nodiscard]] bool is_empty() const { return begin >= end; }
-  [[nodiscard]] bool contains(storage::Position position) const {
-    return begin <= position && position < end;
-  }
-  void extend_to(storage::Position position) {
-    *this = {is_empty() ? position : begin, position + 1};
-  }
-};
+// Within a span of the log, records of other kinds and regions are interleaved.
+using storage::RecordSpan;
 
 struct RegisterRecord {
   Epoch epoch;
@@ -121,7 +109,7 @@ struct Interval {
   crypto::Digest history_digest{};
   uint64_t seek_key = 0;
   WallTime timestamp;
-  // Empty for the empty history and after damage.
+  // Empty for the empty history, and until the checkpoint is mirrored.
   RecordSpan checkpoint_parts;
   // Ascending and disjoint. What they do not cover must be mirrored.
   std::vector<Extent> extents;
@@ -169,6 +157,19 @@ struct ResolverSnapshot {
   FENCELINE_FIELDS(retired_logs, unresolved_ranges)
 };
 
+// What a history index knows beyond its intervals. Format versions 1 and 2 lack it.
+struct IndexAnnotations {
+  // For each interval in which a read has failed, a batch at which it did. Ascending.
+  std::vector<uint64_t> suspect_batches;
+  // The batch_count of each checkpoint whose read has failed. Ascending.
+  std::vector<uint64_t> suspect_checkpoints;
+  // The highest batch_count that the origin has had.
+  uint64_t highest_origin = 0;
+  // The RetentionRule::max_bytes that removed the batches before the origin, or 0.
+  uint64_t origin_size_limit = 0;
+  FENCELINE_FIELDS(suspect_batches, suspect_checkpoints, highest_origin, origin_size_limit)
+};
+
 struct NodeSnapshot {
   // The snapshot reflects exactly the records below this position.
   storage::Position position = 0;
@@ -180,8 +181,9 @@ struct NodeSnapshot {
   std::vector<Interval> intervals;
   ResolverSnapshot resolver;
   GenerationState generation;
+  IndexAnnotations annotations;
   FENCELINE_FIELDS(position, accounted_position, control, checkpoint, epochs, intervals, resolver,
-                   generation)
+                   generation, annotations)
 };
 
 // Decodes the fields of a NodeRecord or NodeSnapshot of format version 1 into today's type.
@@ -192,12 +194,26 @@ std::optional<NodeRecord> decode_version_1(ByteView fields);
 template <>
 std::optional<NodeSnapshot> decode_version_1(ByteView fields);
 
+// The same for version 2, whose records are today's.
+template <typename T>
+[[nodiscard]] std::optional<T> decode_version_2(ByteView fields) {
+  if constexpr (std::is_same_v<T, NodeSnapshot>) {
+    Bytes extended = copy_bytes(fields);
+    wire::append_encoded(extended, IndexAnnotations{});
+    return wire::decode<T>(extended);
+  } else {
+    return wire::decode<T>(fields);
+  }
+}
+
 // Decodes a NodeRecord or NodeSnapshot. Returns nullopt for an unknown format version too.
 template <typename T>
 [[nodiscard]] std::optional<T> decode_stored(ByteView bytes) {
   switch (bytes.empty() ? 0 : bytes[0]) {
     case kStateFormatVersion:
       return wire::decode<T>(bytes.subspan(1));
+    case 2:
+      return decode_version_2<T>(bytes.subspan(1));
     case 1:
       return decode_version_1<T>(bytes.subspan(1));
     default:

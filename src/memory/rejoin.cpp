@@ -11,9 +11,9 @@ using storage::DiskCondition;
 
 uint32_t get_node_bit(MemoryNodeId id) { return uint32_t{1} << id.value; }
 
-DiskTrust assess_disk(DiskCondition condition, config::Durability durability) {
+DiskTrust assess_disk(DiskCondition condition, bool may_lack_commits) {
   if (condition == DiskCondition::kMarkMissing) {
-    return durability == config::Durability::kDisk ? DiskTrust::kSynced : DiskTrust::kLossy;
+    return may_lack_commits ? DiskTrust::kLossy : DiskTrust::kSynced;
   }
   return condition == DiskCondition::kDamaged ? DiskTrust::kLossy : DiskTrust::kOutdated;
 }
@@ -42,7 +42,7 @@ Rejoin::Rejoin(NodeContext& context, const PeerTable& peers) : context_(context)
     control.lost_epoch = control.abstention_epoch;
   }
   control.is_waiting = true;
-  control.disk_trust = assess_disk(condition, context.config.durability);
+  control.disk_trust = assess_disk(condition, context.state.get_store().may_lack_commits());
   context.state.override_control(control);
   if (!is_first_start_) {
     context.host.write_log(

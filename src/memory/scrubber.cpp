@@ -29,7 +29,10 @@ void Scrubber::read_next() {
   next_batch_ = std::max(next_batch_, history.get_origin().batch_count);
   const size_t index = history.find_interval(next_batch_);
   const Interval& previous = intervals[index - 1];
-  if (previous.batch_count >= next_checkpoint_ && !previous.checkpoint_parts.is_empty()) {
+  if (context_.state.get_store().get_fault() == storage::DiskFault::kFailed) {
+    // Every read would make another interval suspect.
+    schedule_next(kMaxRunBytes);
+  } else if (previous.batch_count >= next_checkpoint_ && !previous.checkpoint_parts.is_empty()) {
     next_checkpoint_ = previous.batch_count + 1;
     deadline_ = kNoDeadline;
     context_.reader.read_checkpoint(previous.checkpoint_parts,

@@ -215,7 +215,8 @@ enum class ReadStatus : uint8_t {
   kTrimmed,         // The registers are below the node's checkpoint; read the history.
   kUnavailable,     // This node cannot serve the data now; ask another.
   kOutOfRetention,  // The retention rule removed the data.
-  kMaxValue = kOutOfRetention
+  kReadError,       // As kUnavailable, because the disk failed a read. The data may be intact.
+  kMaxValue = kReadError
 };
 
 // An atomic summary of the node, answered at once. Replicas may not ask: it has no flow control.
@@ -355,6 +356,8 @@ struct RetentionRule {
   uint64_t max_bytes = 0;
   Duration max_age{};
   FENCELINE_FIELDS(max_bytes, max_age)
+
+  friend bool operator==(const RetentionRule&, const RetentionRule&) = default;
 };
 
 // From the operator: what would `rule` remove now?

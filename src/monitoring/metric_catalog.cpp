@@ -80,7 +80,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"tolerable_failures", "Further nodes of each role that can fail while trading continues."},
     {"withdrawn_term_requests_total", "Requests for a later term that were withdrawn."},
     // Memory nodes.
-    {"damaged_ranges_total", "Ranges of the history that failed their checksums."},
+    {"damaged_ranges_total", "Ranges of the history that were damaged or unreadable."},
     {"disk_available_bytes", "Available space in the file system of the data directory."},
     {"disk_bytes", "Size of the data directory."},
     {"disk_capacity_bytes", "Size of the file system of the data directory."},
@@ -116,7 +116,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"scrub_passes_total", "Completed checks of the whole history."},
     {"sealed", "1 if the node's history generation has ended."},
     {"served_history_bytes_total", "Bytes of history sent to readers."},
-    {"storage_corrupt_reads_total", "Disk reads that found a damaged record."},
+    {"storage_corrupt_reads_total", "Disk reads that failed or found a damaged record."},
     {"storage_failed_writes_total", "Failed disk requests, other than reads of the log."},
     {"storage_read_bytes_total", "Bytes read from the log."},
     {"storage_refused_appends_total",

@@ -68,19 +68,18 @@ enum class DiskQueue : uint8_t {
   kCommit,      // Log writes, one at a time.
   kManifest,    // Manifest writes.
   kAllocation,  // Segment creation and prewrites.
-  kRemoval,     // Segment removal.
-  kRead,        // Log reads and space queries.
+  kRemoval,     // File removal.
+  kRead,        // Record reads and space queries.
+  kCopy,        // Creation of copy files.
 };
-inline constexpr size_t kDiskQueueCount = 5;
+inline constexpr size_t kDiskQueueCount = 6;
 
 // Receives the bytes of a kRead or kQuerySpace, or no bytes for the other operations.
 using DiskCallback = std::function<void(Result<Bytes>)>;
 using FileSizes = std::map<std::string, uint64_t>;
 
-// Whether a failed kRead means that the data is lost: a missing file or an unreadable sector.
-inline bool is_damage(const Error& error) {
-  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt;
-}
+// Only this failure of a kRead proves that data is lost. After any other, it may be intact.
+inline bool is_missing_file(const Error& error) { return error.code == ErrorCode::kNotFound; }
 
 class Disk {
  public:

@@ -7,8 +7,9 @@
 namespace fenceline::storage {
 
 void LogReader::poll(Position durable_position) {
+  durable_position_ = durable_position;
   for (auto request = waiting_.begin(); request != waiting_.end();) {
-    if (request->end > durable_position) {
+    if (request->begin < kFirstCopyPosition && request->end > durable_position) {
       ++request;
       continue;
     }
@@ -18,6 +19,13 @@ void LogReader::poll(Position durable_position) {
     submit_read(std::move(*request), size);
     request = waiting_.erase(request);
   }
+}
+
+TimePoint LogReader::poll_probe(TimePoint now) {
+  if (!probe_retry_.update_delay(now) && probe_retry_.get_error()) {
+    submit_probe();
+  }
+  return probe_retry_.get_retry_time();
 }
 
 void LogReader::collect_metrics(Metrics& metrics) const {
@@ -33,8 +41,33 @@ void LogReader::submit_read(Request request, size_t size) {
                });
 }
 
+void LogReader::submit_probe() {
+  if (std::exchange(is_probe_in_flight_, true)) {
+    return;
+  }
+  const Position page = durable_position_ - std::min(durable_position_, kPageBytes);
+  disk_.submit(DiskQueue::kRead, get_layout().make_read_request(page, kPageBytes),
+               [this](const Result<Bytes>& result) {
+                 is_probe_in_flight_ = false;
+                 if (result || is_missing_file(result.error())) {
+                   probe_retry_.record_success();
+                 } else {
+                   probe_retry_.record_failure(result.error());
+                 }
+               });
+}
+
 void LogReader::complete_read(Request request, size_t size, Result<Bytes> result) {
-  if (result && request.begin < request.end && peek_record_size(*result) > size) {
+  if (!result && !is_missing_file(result.error())) {
+    submit_probe();
+    if (const size_t min_bytes = request.min_bytes; size > min_bytes) {
+      submit_read(std::move(request), std::max(size / 8, min_bytes));
+      return;
+    }
+  }
+  if (result && request.begin < request.end && has_record_kind(*result) &&
+      peek_record_size(*result) > size) {
+    request.min_bytes = peek_record_size(*result);
     submit_read(std::move(request), peek_record_size(*result));
     return;
   }
@@ -59,7 +92,8 @@ Result<RecordRun> LogReader::decode_run(const Request& request, Result<Bytes> re
   if (result) {
     run.buffer = std::move(*result);
     read_bytes_ += run.buffer.size();
-  } else if (!is_damage(result.error())) {
+  } else if (!is_missing_file(result.error())) {
+    ++corrupt_read_count_;
     return tl::make_unexpected(result.error());
   }
   while (run.next_position < std::min(request.end, request.begin + run.buffer.size())) {
@@ -72,7 +106,10 @@ Result<RecordRun> LogReader::decode_run(const Request& request, Result<Bytes> re
     if (record->kind == RecordKind::kData) {
       run.records.push_back(*record);
     }
-    run.next_position = manifest_.get_durable().skip_padding(record->get_end());
+    const bool is_file_end =
+        record->kind == RecordKind::kTrailer && record->position >= kFirstCopyPosition;
+    run.next_position = is_file_end ? get_layout().get_file_end(record->position)
+                                    : manifest_.get_durable().skip_padding(record->get_end());
   }
   if (run.next_position == request.begin) {
     ++corrupt_read_count_;

@@ -1,5 +1,7 @@
-// Asynchronous, verified reads of the log. Callers bound the reads that they have outstanding.
+// Asynchronous, verified reads of records. Callers bound the reads that they have outstanding.
 //
+// After a read that the disk fails, it probes the newest page of the log until that succeeds. This
+// tells a bad sector, which a new copy repairs, from a disk that reads nothing.
 // Thread: the store's.
 #pragma once
 
@@ -17,6 +19,8 @@ class LogReader {
     Position end = 0;
     size_t max_bytes = 0;
     Store::ReadCallback callback;
+    // A failed read is repeated with less, down to what is known of the first record.
+    size_t min_bytes = kRecordHeaderBytes;
   };
 
   LogReader(Disk& disk, const ManifestWriter& manifest) : disk_(disk), manifest_(manifest) {}
@@ -24,17 +28,23 @@ class LogReader {
   // The read starts in the first poll whose `durable_position` has reached request.end.
   void enqueue_read(Request request) { waiting_.push_back(std::move(request)); }
   void poll(Position durable_position);
+  TimePoint poll_probe(TimePoint now);
+  [[nodiscard]] const RetryState& get_retry_state() const { return probe_retry_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
   [[nodiscard]] const LogLayout& get_layout() const { return manifest_.get_durable().layout; }
   void submit_read(Request request, size_t size);
+  void submit_probe();
   void complete_read(Request request, size_t size, Result<Bytes> result);
   [[nodiscard]] Result<RecordRun> decode_run(const Request& request, Result<Bytes> result);
 
   Disk& disk_;
   const ManifestWriter& manifest_;
   std::vector<Request> waiting_;
+  Position durable_position_ = 0;
+  bool is_probe_in_flight_ = false;
+  RetryState probe_retry_;
   uint64_t read_bytes_ = 0;
   uint64_t corrupt_read_count_ = 0;
 };

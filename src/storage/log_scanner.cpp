@@ -17,7 +17,8 @@ Result<Position> LogScanner::scan_records(Position begin,
                                           const std::function<void(const Record&)>& visit) {
   size_t size = kChunkBytes;
   for (Position position = skip_gaps(begin);; position = skip_gaps(position)) {
-    const Result<Bytes> chunk = read_bytes(position, size);
+    const Result<Bytes> chunk =
+        read_bytes(position, std::min(size, measure_undamaged_bytes(position)));
     FENCELINE_RETURN_IF_ERROR(chunk);
     const Position chunk_begin = position;
     while (position == skip_gaps(position)) {
@@ -87,10 +88,33 @@ Result<Bytes> LogScanner::read_bytes(Position begin, size_t size) {
     return Bytes();
   }
   Result<Bytes> bytes = disk_.execute(manifest_.layout.make_read_request(begin, size));
-  if (!bytes && is_damage(bytes.error())) {
+  if (!bytes && is_missing_file(bytes.error())) {
     return Bytes();
   }
+  if (!bytes && should_skip_unreadable_data_) {
+    return read_until_failure(begin,
+                              std::min(begin + size, manifest_.layout.get_segment_end(begin)));
+  }
   return bytes;
+}
+
+Bytes LogScanner::read_until_failure(Position begin, Position end) {
+  Bytes bytes;
+  for (Position position = begin; position < end; position = begin + bytes.size()) {
+    const size_t size = std::min(align_up(position + 1, kPageBytes), end) - position;
+    const Result<Bytes> page = disk_.execute(manifest_.layout.make_read_request(position, size));
+    if (!page || page->empty()) {
+      break;
+    }
+    append_bytes(bytes, *page);
+  }
+  return bytes;
+}
+
+uint64_t LogScanner::measure_undamaged_bytes(Position position) const {
+  const auto next = std::ranges::find_if(
+      manifest_.gaps, [&](const LogGap& gap) { return gap.begin > position && !gap.is_padding(); });
+  return next == manifest_.gaps.end() ? UINT64_MAX : next->begin - position;
 }
 
 Position LogScanner::skip_gaps(Position position) const {

@@ -22,7 +22,11 @@ struct LogTail {
 
 class LogScanner {
  public:
-  LogScanner(Disk& disk, const Manifest& manifest) : disk_(disk), manifest_(manifest) {}
+  // See StoreOptions for `should_skip_unreadable_data`.
+  LogScanner(Disk& disk, const Manifest& manifest, bool should_skip_unreadable_data = false)
+      : disk_(disk),
+        manifest_(manifest),
+        should_skip_unreadable_data_(should_skip_unreadable_data) {}
 
   // Visits the data records from `begin` on, skipping the manifest's gaps. Returns the position of
   // the first invalid record. `visit` may be empty.
@@ -36,10 +40,14 @@ class LogScanner {
 
  private:
   [[nodiscard]] Position skip_gaps(Position position) const;
+  // The distance from `position` to the next gap that can hold an unreadable page.
+  [[nodiscard]] uint64_t measure_undamaged_bytes(Position position) const;
+  [[nodiscard]] Bytes read_until_failure(Position begin, Position end);
   [[nodiscard]] Result<bool> has_unwritten_part(Position record_position);
 
   Disk& disk_;
   const Manifest& manifest_;
+  bool should_skip_unreadable_data_;
 };
 
 }  // namespace fenceline::storage

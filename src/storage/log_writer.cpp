@@ -47,8 +47,9 @@ std::optional<Position> LogWriter::append(std::initializer_list<ByteView> parts,
   const bool is_rolling = get_append_position() + required_bytes > segment_end;
   const Position position = is_rolling ? segment_end : get_append_position();
 
-  const bool is_normal = priority != AppendPriority::kReserved;
-  const uint64_t reserved_bytes = is_normal ? layout_.segment_bytes / 2 : 0;
+  const bool is_normal = priority < AppendPriority::kCheckpoint;
+  const uint64_t reserved_bytes =
+      priority == AppendPriority::kReserved ? 0 : layout_.segment_bytes / (is_normal ? 2 : 8);
   if (position + required_bytes + reserved_bytes > allocated_end ||
       (is_normal && get_append_position() - durable_position_ >= kMaxUnsyncedBytes)) {
     ++refused_append_count_;

@@ -20,7 +20,7 @@ namespace fenceline::storage {
 
 class LogWriter {
  public:
-  // Appends below AppendPriority::kReserved are refused while this many bytes wait for the disk.
+  // Appends below AppendPriority::kCheckpoint are refused while this many bytes wait for the disk.
   static constexpr uint64_t kMaxUnsyncedBytes = 128 * kMiB;
 
   // The log continues at `end`, a page boundary after which the segments hold only zeros.

@@ -45,6 +45,9 @@ Result<Manifest> decode_manifest(ByteView input) {
   if (envelope->version == 1) {
     wire::append_encoded(fields, Manifest().has_partial_page_file);
   }
+  if (envelope->version <= 2) {
+    wire::append_encoded(fields, Manifest().may_lack_commits, Manifest().next_copy_number);
+  }
   std::optional<Manifest> manifest = wire::decode<Manifest>(fields);
   if (!manifest || !is_consistent(*manifest)) {
     return make_error(ErrorCode::kCorrupt, "the manifest is malformed");
@@ -54,13 +57,18 @@ Result<Manifest> decode_manifest(ByteView input) {
 
 Result<std::optional<LoadedManifest>> load_manifest(Disk& disk, const FileSizes& files) {
   std::optional<LoadedManifest> newest;
+  std::optional<Error> read_error;
   for (size_t copy_index = 0; copy_index < kManifestCopyCount; ++copy_index) {
     const auto file = files.find(get_manifest_file_name(copy_index));
     if (file == files.end()) {
       continue;
     }
-    Result<Manifest> manifest = disk.execute({DiskOperation::kRead, file->first, 0, file->second})
-                                    .and_then(decode_manifest);
+    const Result<Bytes> bytes = disk.execute({DiskOperation::kRead, file->first, 0, file->second});
+    if (!bytes) {
+      read_error = bytes.error();
+      continue;
+    }
+    Result<Manifest> manifest = decode_manifest(*bytes);
     if (!manifest && manifest.error().code != ErrorCode::kCorrupt) {
       return tl::make_unexpected(manifest.error());
     }
@@ -68,7 +76,29 @@ Result<std::optional<LoadedManifest>> load_manifest(Disk& disk, const FileSizes&
       newest = LoadedManifest{std::move(*manifest), copy_index};
     }
   }
+  if (!newest && read_error) {
+    return tl::make_unexpected(*read_error);
+  }
   return newest;
+}
+
+Result<> preserve_manifests(Disk& disk, const FileSizes& files) {
+  for (size_t copy_index = 0; copy_index < kManifestCopyCount; ++copy_index) {
+    const auto file = files.find(get_manifest_file_name(copy_index));
+    if (file == files.end() || file->second == 0) {
+      continue;
+    }
+    Result<Bytes> bytes = disk.execute({DiskOperation::kRead, file->first, 0, file->second});
+    FENCELINE_RETURN_IF_ERROR(bytes);
+    bytes->resize(align_up(bytes->size(), kPageBytes));
+    std::string file_name;
+    for (int number = 0; file_name.empty() || files.contains(file_name); ++number) {
+      file_name = fmt::format("{}.damaged-{}", file->first, number);
+    }
+    FENCELINE_RETURN_IF_ERROR(
+        disk.execute({DiskOperation::kCreate, file_name, 0, bytes->size(), *bytes}));
+  }
+  return {};
 }
 
 Result<> store_manifest(Disk& disk, const FileSizes& files, const LoadedManifest& loaded) {

@@ -43,9 +43,14 @@ struct Manifest {
   Bytes metadata;
   // False until the first recovery, and absent in format version 1.
   bool has_partial_page_file = false;
+  // Whether commits were reported before their sync, so that only the mark's ring may hold them.
+  // Format versions 1 and 2 do not state it.
+  std::optional<bool> may_lack_commits;
+  // The metadata refers to no copy file from this number on.
+  uint64_t next_copy_number = 0;
   FENCELINE_FIELDS(sequence, cluster_id, node, layout, condition, mark_identifier, first_segment,
                    end_segment, durable_position, replay_position, gaps, metadata,
-                   has_partial_page_file)
+                   has_partial_page_file, may_lack_commits, next_copy_number)
 
   [[nodiscard]] Position get_first_position() const { return first_segment * layout.segment_bytes; }
   [[nodiscard]] Position get_allocated_end() const { return end_segment * layout.segment_bytes; }
@@ -66,9 +71,12 @@ struct LoadedManifest {
   size_t copy_index = 0;
 };
 
-// Returns the newest intact copy among `files`, or nullopt if there is none.
+// Returns the newest intact copy among `files`, or nullopt if there is none. Fails if a copy that
+// cannot be read may be the only intact one.
 [[nodiscard]] Result<std::optional<LoadedManifest>> load_manifest(Disk& disk,
                                                                   const FileSizes& files);
+// Copies each manifest among `files` to NAME.damaged-N. It holds the salt of the existing records.
+[[nodiscard]] Result<> preserve_manifests(Disk& disk, const FileSizes& files);
 // Writes both copies, the one at `loaded.copy_index` last, and recreates missing or short files.
 [[nodiscard]] Result<> store_manifest(Disk& disk, const FileSizes& files,
                                       const LoadedManifest& loaded);

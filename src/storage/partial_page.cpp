@@ -58,10 +58,11 @@ void encode_partial_page(Bytes& slot, Position begin, ByteView records, uint64_t
   }
 }
 
-Result<LoadedPartialPage> load_partial_page(Disk& disk, uint64_t salt) {
+Result<LoadedPartialPage> load_partial_page(Disk& disk, uint64_t salt,
+                                            bool should_skip_unreadable_data) {
   const Result<Bytes> file =
       disk.execute({DiskOperation::kRead, kPartialPageFileName, 0, kFileBytes});
-  if (!file && !is_damage(file.error())) {
+  if (!file && !is_missing_file(file.error()) && !should_skip_unreadable_data) {
     return tl::make_unexpected(file.error());
   }
   if (!file || file->size() < kFileBytes) {

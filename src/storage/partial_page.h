@@ -35,7 +35,9 @@ struct LoadedPartialPage {
   bool is_damaged = false;
 };
 
-[[nodiscard]] Result<LoadedPartialPage> load_partial_page(Disk& disk, uint64_t salt);
+// See StoreOptions for `should_skip_unreadable_data`.
+[[nodiscard]] Result<LoadedPartialPage> load_partial_page(Disk& disk, uint64_t salt,
+                                                          bool should_skip_unreadable_data = false);
 // Clears the file, or creates it if it is short or not among `files`.
 [[nodiscard]] Result<> reset_partial_page_file(Disk& disk, const FileSizes& files, uint64_t salt);
 [[nodiscard]] Result<> copy_partial_page_file(Disk& source, Disk& destination);

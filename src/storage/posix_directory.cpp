@@ -101,7 +101,10 @@ Result<FileSizes> PosixDirectory::list_files() const {
   for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
        entry.increment(error)) {
     struct stat status {};
-    if (::stat(entry->path().c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
+    if (::stat(entry->path().c_str(), &status) != 0 && errno != ENOENT) {
+      return make_file_error("stat", entry->path().filename());
+    }
+    if (S_ISREG(status.st_mode)) {
       files[entry->path().filename()] = status.st_size;
     }
   }
@@ -183,9 +186,7 @@ Result<Bytes> PosixDirectory::read_file(const DiskRequest& request) const {
     const ssize_t read_size = TEMP_FAILURE_RETRY(::pread(
         file.get(), buffer.data(), align_up(needed_size, kPageBytes), offset - skipped_size));
     if (read_size < 0) {
-      return errno == EIO ? make_error(ErrorCode::kCorrupt, "{} is unreadable at offset {}",
-                                       (path_ / request.file_name).string(), offset)
-                          : make_file_error("read", request.file_name);
+      return make_file_error(fmt::format("read offset {} of", offset), request.file_name);
     }
     const size_t valid_size = std::min<size_t>(read_size, needed_size);
     if (valid_size <= skipped_size) {

@@ -1,5 +1,6 @@
 #include "storage/posix_store.h"
 
+#include "base/error.h"
 #include "config/cluster_directory.h"
 
 namespace fenceline::storage {
@@ -39,6 +40,15 @@ Result<> poll_store_until(Store& store, const std::function<bool()>& is_done) {
 Result<> sync_store(Store& store) {
   const Position end = store.get_append_position();
   return poll_store_until(store, [&] { return store.get_durable_position() >= end; });
+}
+
+Result<> stop_store(Store& store) {
+  FENCELINE_RETURN_IF_ERROR(sync_store(store));
+  if (!store.may_lack_commits()) {
+    return {};
+  }
+  const MetadataVersion version = store.record_clean_stop();
+  return poll_store_until(store, [&] { return store.get_durable_metadata_version() >= version; });
 }
 
 }  // namespace fenceline::storage

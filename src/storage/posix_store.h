@@ -21,5 +21,7 @@ namespace fenceline::storage {
 [[nodiscard]] Result<> poll_store_until(Store& store, const std::function<bool()>& is_done);
 // Waits until every appended record is durable.
 [[nodiscard]] Result<> sync_store(Store& store);
+// The same, and then as Store::record_clean_stop.
+[[nodiscard]] Result<> stop_store(Store& store);
 
 }  // namespace fenceline::storage

@@ -65,6 +65,12 @@ size_t peek_unpadded_size(ByteView input) {
   return is_data ? peek_record_size(input) : kMinTrailerBytes;
 }
 
+bool has_record_kind(ByteView input) {
+  return input.size() > kKindOffset &&
+         (input[kKindOffset] == static_cast<uint8_t>(RecordKind::kData) ||
+          input[kKindOffset] == static_cast<uint8_t>(RecordKind::kTrailer));
+}
+
 bool is_all_zeros(ByteView bytes) {
   return bytes.empty() ||
          (bytes[0] == 0 && std::memcmp(bytes.data(), bytes.data() + 1, bytes.size() - 1) == 0);
@@ -77,9 +83,8 @@ std::optional<Record> decode_record(ByteView input, Position position, uint64_t 
   }
   const ByteView encoded = input.first(size);
   const auto kind = static_cast<RecordKind>(encoded[kKindOffset]);
-  if ((kind != RecordKind::kData && kind != RecordKind::kTrailer) ||
-      wire::decode<uint64_t>(encoded.first(kChecksumBytes)) !=
-          compute_checksum(encoded, position, salt)) {
+  if (!has_record_kind(encoded) || wire::decode<uint64_t>(encoded.first(kChecksumBytes)) !=
+                                       compute_checksum(encoded, position, salt)) {
     return std::nullopt;
   }
   return Record{position, encoded.subspan(kRecordHeaderBytes), kind};

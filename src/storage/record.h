@@ -9,11 +9,26 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/fields.h"
 
 namespace fenceline::storage {
 
 // A byte address in a store's log. Positions ascend with gaps and survive restarts.
 using Position = uint64_t;
+
+// The records that start in [begin, end).
+struct RecordSpan {
+  Position begin = 0;
+  Position end = 0;
+  FENCELINE_FIELDS(begin, end)
+
+  friend bool operator==(RecordSpan, RecordSpan) = default;
+  [[nodiscard]] bool is_empty() const { return begin >= end; }
+  [[nodiscard]] bool contains(Position position) const {
+    return begin <= position && position < end;
+  }
+  void extend_to(Position position) { *this = {is_empty() ? position : begin, position + 1}; }
+};
 
 inline constexpr size_t kRecordHeaderBytes = 12;
 inline constexpr size_t kMinTrailerBytes = kRecordHeaderBytes + sizeof(Position);
@@ -22,7 +37,7 @@ inline constexpr size_t kMaxPayloadBytes = 8 * kMiB;
 enum class RecordKind : uint8_t {
   kData = 1,
   // Ends a group commit: the durable position at that time, then zeros up to the end of a page
-  // (of a sector in format version 1) or of the segment.
+  // (of a sector in format version 1) or of the segment. It also ends a copy file.
   kTrailer = 2,
 };
 
@@ -47,6 +62,9 @@ void append_trailer(Bytes& output, Position durable_position, Position position,
 [[nodiscard]] size_t peek_record_size(ByteView input);
 // The same without the zeros with which a trailer ends.
 [[nodiscard]] size_t peek_unpadded_size(ByteView input);
+
+// Whether `input` starts with a header that names a RecordKind, without verifying it.
+[[nodiscard]] bool has_record_kind(ByteView input);
 
 // Whether `bytes` are as a store allocated them.
 [[nodiscard]] bool is_all_zeros(ByteView bytes);

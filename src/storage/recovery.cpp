@@ -58,6 +58,7 @@ Result<LoadedManifest> load_or_make_manifest(Disk& disk, const StoreOptions& opt
         options, files, is_formatted ? DiskCondition::kFormatted : DiskCondition::kEmpty)};
   }
   if (!*loaded || is_overwritten((*loaded)->manifest, files)) {
+    FENCELINE_RETURN_IF_ERROR(preserve_manifests(disk, files));
     return LoadedManifest{make_manifest(options, files, DiskCondition::kDamaged)};
   }
   const Manifest& manifest = (*loaded)->manifest;
@@ -110,7 +111,7 @@ Result<> find_log_end(LogScanner& scanner, RecoveredStore& store, const PartialP
       store.mark.get_committed_position() <= store.manifest.get_allocated_end()) {
     const Bytes staged = store.mark.read_staged_bytes(*end);
     Result<> written = scanner.overwrite_bytes(*end, staged);
-    if (!written && !is_damage(written.error())) {
+    if (!written && !is_missing_file(written.error())) {
       return written;
     }
     store.restored_bytes = staged.size();
@@ -191,15 +192,17 @@ DiskCondition classify_disk(const RecoveredStore& store, const LogTail& tail,
                                                                : DiskCondition::kDamaged;
 }
 
-Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_index) {
+Result<> recover_log(Disk& disk, const StoreOptions& options, RecoveredStore& store,
+                     size_t manifest_copy_index) {
   Manifest& manifest = store.manifest;
-  LogScanner scanner(disk, manifest);
+  LogScanner scanner(disk, manifest, options.should_skip_unreadable_data);
   // The file exists before a manifest lists it, so a listed file that is missing is damage.
   const bool had_partial_page_file = std::exchange(manifest.has_partial_page_file, true);
   if (!had_partial_page_file) {
     FENCELINE_RETURN_IF_ERROR(reset_partial_page_file(disk, store.files, manifest.layout.salt));
   }
-  const Result<LoadedPartialPage> partial_page = load_partial_page(disk, manifest.layout.salt);
+  const Result<LoadedPartialPage> partial_page =
+      load_partial_page(disk, manifest.layout.salt, options.should_skip_unreadable_data);
   FENCELINE_RETURN_IF_ERROR(partial_page);
   FENCELINE_RETURN_IF_ERROR(find_log_end(scanner, store, partial_page->newest));
   FENCELINE_RETURN_IF_ERROR(sync_recent_segments(disk, store));
@@ -213,6 +216,11 @@ Result<> recover_log(Disk& disk, RecoveredStore& store, size_t manifest_copy_ind
       (manifest.sequence == 0 && manifest.condition == DiskCondition::kDamaged);
   if (manifest.condition != DiskCondition::kFormatted || found != DiskCondition::kMarkMissing) {
     manifest.condition = std::max(manifest.condition, found);
+  }
+  // A current disk now holds every commit. Any other keeps the statement of the process that wrote
+  // it, whatever the durability is today.
+  if (manifest.condition == DiskCondition::kCurrent || !manifest.may_lack_commits.has_value()) {
+    manifest.may_lack_commits = options.durability == config::Durability::kMemory;
   }
   const bool is_tail_reusable = found != DiskCondition::kDamaged && tail->is_readable;
   if (!is_tail_reusable) {
@@ -261,7 +269,7 @@ Result<RecoveredStore> recover_store(Disk& disk, const StoreOptions& options) {
   FENCELINE_RETURN_IF_ERROR(mark);
 
   RecoveredStore store{loaded->manifest, *mark, *files};
-  FENCELINE_RETURN_IF_ERROR(recover_log(disk, store, loaded->copy_index));
+  FENCELINE_RETURN_IF_ERROR(recover_log(disk, options, store, loaded->copy_index));
   FENCELINE_RETURN_IF_ERROR(remove_released_segments(disk, store));
   if (files->contains(kFirstStartFileName)) {
     FENCELINE_RETURN_IF_ERROR(disk.execute({DiskOperation::kRemove, kFirstStartFileName}));

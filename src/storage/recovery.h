@@ -2,6 +2,7 @@
 // compares the disk with the mark, and prepares the log for appends.
 //
 // Invariant: a crash during recovery never makes the next one report a less severe condition.
+// A failed read ends the recovery before it has discarded anything.
 // Thread: the store's. Everything here blocks.
 #pragma once
 

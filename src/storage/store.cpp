@@ -5,11 +5,13 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "storage/copy_files.h"
 #include "storage/disk_probe.h"
 #include "storage/log_reader.h"
 #include "storage/log_scanner.h"
 #include "storage/log_writer.h"
 #include "storage/partial_page.h"
+#include "storage/record_search.h"
 #include "storage/recovery.h"
 #include "storage/segment_allocator.h"
 
@@ -26,7 +28,9 @@ class SegmentStore final : public Store {
         allocator_(disk, manifest_),
         writer_(disk, mark_, recovered.manifest.layout, options, recovered.log_end),
         reader_(disk, manifest_),
+        copy_files_(disk, recovered.manifest, recovered.files),
         probe_(disk),
+        options_(options),
         has_found_damage_(recovered.has_found_damage),
         has_erased_torn_write_(recovered.has_erased_torn_write),
         restored_bytes_(recovered.restored_bytes) {}
@@ -35,6 +39,12 @@ class SegmentStore final : public Store {
 
   DiskCondition get_condition() const override { return manifest_.get_durable().condition; }
   bool has_found_damage() const override { return has_found_damage_; }
+  bool may_lack_commits() const override {
+    return manifest_.get_durable().may_lack_commits.value_or(true);
+  }
+  uint64_t get_segment_bytes() const override {
+    return manifest_.get_durable().layout.segment_bytes;
+  }
 
   ByteView get_metadata() const override {
     for (auto update = pending_updates_.rbegin(); update != pending_updates_.rend(); ++update) {
@@ -47,8 +57,8 @@ class SegmentStore final : public Store {
 
   Result<> replay(const std::function<void(const Record&)>& visit) override {
     const Manifest& manifest = manifest_.get_durable();
-    const Result<Position> end =
-        LogScanner(disk_, manifest).scan_records(manifest.replay_position, visit);
+    const Result<Position> end = LogScanner(disk_, manifest, options_.should_skip_unreadable_data)
+                                     .scan_records(manifest.replay_position, visit);
     FENCELINE_RETURN_IF_ERROR(end);
     if (*end < get_durable_position()) {
       return make_error(ErrorCode::kCorrupt,
@@ -64,6 +74,11 @@ class SegmentStore final : public Store {
     return latest_version_;
   }
 
+  MetadataVersion record_clean_stop() override {
+    add_pending_update().is_clean_stop = true;
+    return latest_version_;
+  }
+
   TimePoint poll(TimePoint now) override {
     poll_time_ = now;
     disk_.run_callbacks();
@@ -74,7 +89,8 @@ class SegmentStore final : public Store {
     const TimePoint manifest_deadline = manifest_.poll(now, writer_.get_readable_position());
     reader_.poll(writer_.get_readable_position());
     probe_.poll(now);
-    return std::min({writer_deadline, allocator_deadline, manifest_deadline});
+    return std::min({writer_deadline, allocator_deadline, manifest_deadline,
+                     reader_.poll_probe(now), copy_files_.poll(now)});
   }
 
   std::optional<Position> append(std::initializer_list<ByteView> parts,
@@ -89,13 +105,31 @@ class SegmentStore final : public Store {
   Position get_durable_position() const override { return writer_.get_durable_position(); }
 
   void read(Position begin, Position end, size_t max_bytes, ReadCallback callback) override {
-    end = std::min(end, get_append_position());
-    writer_.request_sync(end);
+    if (begin < kFirstCopyPosition) {
+      end = std::min(end, get_append_position());
+      writer_.request_sync(end);
+    }
     reader_.enqueue_read({begin, end, max_bytes, std::move(callback)});
     reader_.poll(writer_.get_readable_position());
   }
 
+  void find_next_record(Position position, Position end, PositionCallback callback) override {
+    search_next_record(disk_, manifest_.get_durable().layout, {position, end}, std::move(callback));
+  }
+
   void remove_before(Position position) override { allocator_.remove_before(position); }
+
+  void write_copy_file(const std::vector<Bytes>& payloads, CopyCallback callback) override {
+    copy_files_.write_file(payloads, std::move(callback));
+  }
+
+  RecordSpan get_unwritten_copy_span() const override {
+    return {get_copy_file_span(copy_files_.get_next_number()).begin, UINT64_MAX};
+  }
+
+  void remove_copy_files(std::vector<RecordSpan> retained_spans) override {
+    copy_files_.remove_files(std::move(retained_spans));
+  }
 
   MetadataVersion save_metadata(Bytes metadata, Position replay_position) override {
     FENCELINE_CHECK(replay_position <= get_append_position());
@@ -133,7 +167,8 @@ class SegmentStore final : public Store {
     const Manifest& manifest = manifest_.get_durable();
     metrics.add_gauge("disk_bytes", manifest.get_allocated_end() - manifest.get_first_position() +
                                         kManifestCopyCount * manifest.get_reserved_bytes() +
-                                        kPartialPageSlotCount * kPageBytes);
+                                        kPartialPageSlotCount * kPageBytes +
+                                        copy_files_.get_disk_bytes());
     metrics.add_gauge("disk_capacity_bytes", probe_.get_space().capacity_bytes);
     metrics.add_gauge("disk_available_bytes", probe_.get_space().available_bytes);
     metrics.add_gauge("disk_full", get_fault() == DiskFault::kFull);
@@ -158,14 +193,20 @@ class SegmentStore final : public Store {
     std::optional<Bytes> metadata;
     Position replay_position = 0;
     std::optional<uint64_t> mark_identifier;
+    bool is_clean_stop = false;
   };
 
   // Further calls merge into the last update. The first keeps its position, so it cannot starve.
   static constexpr size_t kMaxPendingUpdateCount = 2;
 
-  std::array<const RetryState*, 5> get_retry_states() const {
-    return {&writer_.get_retry_state(), &manifest_.get_retry_state(), &allocator_.get_retry_state(),
-            &probe_.get_retry_state(), &writer_.get_prewriter().get_retry_state()};
+  std::array<const RetryState*, 7> get_retry_states() const {
+    return {&writer_.get_retry_state(),
+            &manifest_.get_retry_state(),
+            &allocator_.get_retry_state(),
+            &probe_.get_retry_state(),
+            &writer_.get_prewriter().get_retry_state(),
+            &copy_files_.get_retry_state(),
+            &reader_.get_retry_state()};
   }
 
   PendingUpdate& add_pending_update() {
@@ -186,6 +227,7 @@ class SegmentStore final : public Store {
       Manifest& manifest = manifest_.edit_latest(update.version);
       if (update.metadata) {
         manifest.metadata = std::move(*update.metadata);
+        manifest.next_copy_number = copy_files_.get_next_number();
         manifest.replay_position = std::max(manifest.replay_position, update.replay_position);
         std::erase_if(manifest.gaps, [&](const LogGap& gap) {
           return gap.end <=
@@ -196,6 +238,10 @@ class SegmentStore final : public Store {
         mark_.set_next_identifier(*update.mark_identifier);
         manifest.mark_identifier = *update.mark_identifier;
         manifest.condition = DiskCondition::kCurrent;
+        manifest.may_lack_commits = options_.durability == config::Durability::kMemory;
+      }
+      if (update.is_clean_stop && manifest.condition == DiskCondition::kCurrent) {
+        manifest.may_lack_commits = false;
       }
       pending_updates_.pop_front();
     }
@@ -217,7 +263,9 @@ class SegmentStore final : public Store {
   SegmentAllocator allocator_;
   LogWriter writer_;
   LogReader reader_;
+  CopyFiles copy_files_;
   DiskProbe probe_;
+  StoreOptions options_;
   TimePoint poll_time_;
   std::deque<PendingUpdate> pending_updates_;
   MetadataVersion latest_version_ = 0;

@@ -1,5 +1,6 @@
-// A memory node's persistent state: one append-only log of opaque records, one small atomic
-// metadata value, and the high-water mark that shows whether the disk is current.
+// A memory node's persistent state: one append-only log of opaque records, copy files of such
+// records, one small atomic metadata value, and the high-water mark that shows whether the disk is
+// current.
 //
 // Invariants:
 //  - After any crash the log is a prefix of what was appended. The prefix includes every record
@@ -60,6 +61,9 @@ struct StoreOptions {
   uint64_t segment_bytes = 64 * kMiB;
   // Seeds the checksums of a new store. If it is random, no payload can imitate a record.
   uint64_t salt = 0;
+  // Makes a page of the log that cannot be read damage instead of an error. The log then ends
+  // before it for good, so set this only if other disks hold its records, or on an OverlayDisk.
+  bool should_skip_unreadable_data = false;
 };
 
 [[nodiscard]] StoreOptions make_store_options(const config::ClusterConfig& config, MemoryNodeId id);
@@ -68,7 +72,9 @@ enum class AppendPriority : uint8_t {
   kNormal,
   // The same, but nothing waits for it: its commit may wait up to 25 ms for another record's sync.
   kDeferred,
-  // May use the half segment that kNormal leaves free on a full disk. For fences and trims.
+  // May use three quarters of the half segment that kNormal leaves free on a full disk.
+  kCheckpoint,
+  // May use all of it. For fences and operator commands.
   kReserved,
 };
 
@@ -80,12 +86,20 @@ struct RecordRun {
   Position next_position = 0;
 };
 
+struct CopyFile {
+  // The spans of consecutive files are adjacent, and one read can cover several.
+  RecordSpan span;
+  uint64_t disk_bytes = 0;
+};
+
 // Identifies a call to save_metadata or renew_mark. Versions ascend.
 using MetadataVersion = uint64_t;
 
 class Store {
  public:
   using ReadCallback = std::function<void(Result<RecordRun>)>;
+  using PositionCallback = std::function<void(Position)>;
+  using CopyCallback = std::function<void(const CopyFile&)>;
 
   virtual ~Store() = default;
 
@@ -94,6 +108,11 @@ class Store {
   [[nodiscard]] virtual DiskCondition get_condition() const = 0;
   // Whether this recovery found damage. The condition of a restored backup is kDamaged without any.
   [[nodiscard]] virtual bool has_found_damage() const = 0;
+  // Whether the disk was written with Durability::kMemory and not stopped cleanly. Without its mark
+  // it may then lack committed records.
+  [[nodiscard]] virtual bool may_lack_commits() const = 0;
+  // The size with which the store was created.
+  [[nodiscard]] virtual uint64_t get_segment_bytes() const = 0;
   // The value last passed to save_metadata; empty if there is none.
   [[nodiscard]] virtual ByteView get_metadata() const = 0;
   // Visits the records from the saved replay position on, in order. Call it before append. After
@@ -103,6 +122,9 @@ class Store {
   // all earlier records and metadata are durable. From then on the store maintains the mark.
   // Report nothing to peers before that. A store that is already current keeps its identifier.
   virtual MetadataVersion renew_mark(uint64_t identifier) = 0;
+  // Syncs the log, and then states on a current disk that it lacks no commit. Append nothing after
+  // it.
+  virtual MetadataVersion record_clean_stop() = 0;
 
   // Runs completions, starts a group commit of what was appended, and advances the committed
   // position and the mark. Call it in every round, after the appends and before the replies; it is
@@ -129,10 +151,25 @@ class Store {
   // Reads the records that start in [begin, end): about `max_bytes`, and at least one if there is
   // any. `begin` is a record's position or an earlier append position. The read waits until `end`
   // is durable. Fails with kCorrupt if the first record is damaged (a run stops before later
-  // damage), and with kOutOfRetention if it was removed.
+  // damage), with kSystem if the disk fails to read it, and with kOutOfRetention if its segment was
+  // removed.
   virtual void read(Position begin, Position end, size_t max_bytes, ReadCallback callback) = 0;
+  // Finds where a read can continue after it failed at `position`. The result is above `position`,
+  // and at or past `end` if no record is found.
+  virtual void find_next_record(Position position, Position end, PositionCallback callback) = 0;
   // Removes the segments that lie wholly below both `position` and the saved replay position.
   virtual void remove_before(Position position) = 0;
+
+  // Copy files.
+
+  // Stores `payloads`, at most kCopyFileStride bytes with their headers, as the records of a new
+  // file. `callback` runs once that is durable; a failed write is retried. Callers bound the files
+  // that they have outstanding.
+  virtual void write_copy_file(const std::vector<Bytes>& payloads, CopyCallback callback) = 0;
+  // Covers every file whose callback has not run yet.
+  [[nodiscard]] virtual RecordSpan get_unwritten_copy_span() const = 0;
+  // Removes the copy files that none of `retained_spans` overlaps.
+  virtual void remove_copy_files(std::vector<RecordSpan> retained_spans) = 0;
 
   // Metadata.
 

@@ -31,6 +31,21 @@ Result<Manifest> load_checked_manifest(Disk& source, const config::ClusterId& cl
   return manifest;
 }
 
+Result<> transfer_copy_files(Disk& source, Disk& destination) {
+  const Result<FileSizes> files = source.list_files();
+  FENCELINE_RETURN_IF_ERROR(files);
+  for (const auto& [file_name, size] : *files) {
+    if (parse_copy_file_name(file_name)) {
+      Result<Bytes> contents = source.execute({DiskOperation::kRead, file_name, 0, size});
+      FENCELINE_RETURN_IF_ERROR(contents);
+      contents->resize(align_up(size, kPageBytes));
+      FENCELINE_RETURN_IF_ERROR(
+          destination.execute({DiskOperation::kCreate, file_name, 0, contents->size(), *contents}));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> copy_store(Disk& source, Disk& destination, const StoreOptions& options) {
@@ -53,6 +68,7 @@ Result<> copy_store(Disk& source, Disk& destination, const StoreOptions& options
     request.data = *contents;
     FENCELINE_RETURN_IF_ERROR(destination.execute(request));
   }
+  FENCELINE_RETURN_IF_ERROR(transfer_copy_files(source, destination));
   manifest->node = options.node;
   manifest->condition = DiskCondition::kDamaged;
   if (manifest->has_partial_page_file) {

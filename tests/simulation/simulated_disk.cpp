@@ -58,6 +58,14 @@ uint64_t SimulatedDisk::get_used_bytes() const {
   return used_bytes;
 }
 
+void SimulatedDisk::set_unreadable_page(const std::string& file_name, uint64_t offset) {
+  const uint64_t page = storage::align_down(offset, storage::kPageBytes);
+  set_read_fault([file_name, page](const DiskRequest& request) {
+    return request.file_name == file_name && request.offset < page + storage::kPageBytes &&
+           page < request.offset + request.size;
+  });
+}
+
 void SimulatedDisk::crash_process() { resolve_cancelled_requests(/*can_tear=*/false); }
 
 void SimulatedDisk::cut_power() {
@@ -130,6 +138,9 @@ Result<Bytes> SimulatedDisk::apply_request(const DiskRequest& request) {
   }
   File& file = found->second;
   if (request.operation == DiskOperation::kRead) {
+    if (should_fail_read_ && should_fail_read_(request)) {
+      return make_error(ErrorCode::kSystem, "read {}: Input/output error", request.file_name);
+    }
     return read_from_file(file, request.offset, request.size);
   }
   if (const uint64_t end = request.offset + request.data.size(); end > file.size) {

@@ -34,6 +34,13 @@ class SimulatedDisk final : public storage::Disk {
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   [[nodiscard]] uint64_t get_used_bytes() const;
 
+  // Each read for which `should_fail` returns true fails with kSystem. An empty function ends that.
+  void set_read_fault(std::function<bool(const storage::DiskRequest&)> should_fail) {
+    should_fail_read_ = std::move(should_fail);
+  }
+  // A read fault for the page of `file_name` that contains `offset`.
+  void set_unreadable_page(const std::string& file_name, uint64_t offset);
+
   // Applies or loses each pending request at random.
   void crash_process();
   // Also tears pending writes at sector boundaries, and removes the runtime file.
@@ -77,6 +84,7 @@ class SimulatedDisk final : public storage::Disk {
   Duration min_latency_ = std::chrono::microseconds(100);
   Duration max_latency_ = std::chrono::microseconds(500);
   uint64_t capacity_bytes_ = UINT64_MAX;
+  std::function<bool(const storage::DiskRequest&)> should_fail_read_;
   Snapshot files_;
   Bytes runtime_file_;
   // Keyed by completion time. A request takes effect when it completes.

@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import Cluster, run_checked
 from operator_support import stop_nodes
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 if not libraries:

@@ -8,9 +8,7 @@ import re
 import time
 
 from cluster_harness import LIGHT, NODES, NULL, Cluster, wait_until
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 CLIENT_COUNT, ORDER_COUNT, ORDER_BYTES, TIMEOUT_S = 8, 1500, 4000, 20
 with Cluster(tuning={**LIGHT, "max_batch_bytes": 64 << 10, "segment_bytes": 512 << 10}) as cluster:

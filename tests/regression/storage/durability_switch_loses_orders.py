@@ -8,9 +8,7 @@ import time
 from cluster_harness import NODES, Cluster, get_memory_states, wait_until
 from fenceline import Client, OrderStatus
 from storage_faults import cut_power, read_stream, stop_node
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 ATTEMPT_COUNT = 4
 

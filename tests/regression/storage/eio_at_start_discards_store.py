@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import NODES, Cluster, get_memory_states, get_program_path, wait_until
 from storage_faults import cut_power, read_stream
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT = 1000
 

@@ -7,9 +7,7 @@ the reserve in that time.
 """
 from cluster_harness import SMALL, Cluster, get_memory_states, wait_until
 from storage_faults import MIB, SizedDisks, get_memory_metric
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 MAX_AGE_SECONDS = 20
 CLIENT_COUNT = 16 if IS_CONTROL else 2000

@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import LIGHT, Cluster, get_memory_states, wait_until
 from storage_faults import MIB, SizedDisks, get_memory_metric
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 TUNING = {**LIGHT, "checkpoint_interval_bytes": 256 << 10, "segment_bytes": 2 * MIB}
 RETENTION_BYTES = 10_000_000

@@ -10,9 +10,7 @@ import time
 
 from cluster_harness import LIGHT, NULL, Cluster, get_memory_states
 from storage_faults import MIB, SizedDisks, get_memory_metric
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 TUNING = {**LIGHT, "checkpoint_interval_bytes": MIB, "segment_bytes": 2 * MIB}
 TIMEOUT_SECONDS = 15

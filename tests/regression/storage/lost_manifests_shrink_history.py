@@ -11,9 +11,7 @@ from collections.abc import Iterable
 
 from cluster_harness import SMALL, Cluster, get_data_directory, wait_until
 from storage_faults import flip_bit, get_memory_metric, read_stream, stop_node
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 RETENTION_BYTES = 30_000_000
 ORDER_COUNT = 12_000

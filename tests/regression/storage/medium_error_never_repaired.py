@@ -9,9 +9,7 @@ import re
 
 from cluster_harness import SMALL, Cluster, get_program_path, wait_until
 from storage_faults import MIB
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     flag = cluster.root / "bad-sector"

@@ -7,9 +7,7 @@ stops. --control stops no node.
 """
 from cluster_harness import SMALL, Cluster, get_memory_states, wait_until
 from storage_faults import MIB, SizedDisks, get_memory_metric, stop_node
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 RETENTION_BYTES = 160_000_000
 DISK_BYTES = RETENTION_BYTES + 7 * SMALL["segment_bytes"]

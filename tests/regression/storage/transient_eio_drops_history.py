@@ -6,9 +6,7 @@ No byte changes. --control loads the same shim and never sets its flag.
 """
 from cluster_harness import NODES, SMALL, Cluster, get_memory_states, get_program_path, wait_until
 from storage_faults import get_memory_metric, read_stream, stop_node
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT = 5000
 FAULT_SECONDS = 3

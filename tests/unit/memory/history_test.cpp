@@ -7,27 +7,7 @@
 namespace fenceline::memory {
 namespace {
 
-class HistoryTest : public MemoryFixture {
- protected:
-  // Flips a bit in the first copy of `pattern` in each of the node's files.
-  void corrupt_bytes(uint32_t node, ByteView pattern) {
-    for (auto& [name, file] : get_node(node).get_disk().get_files()) {
-      Bytes& bytes = file.contents;
-      const auto found = std::search(bytes.begin(), bytes.end(), pattern.begin(), pattern.end());
-      if (found != bytes.end()) {
-        *found ^= 1;
-      }
-    }
-  }
-
-  // Sets `rule` on a bare majority, from which the other nodes adopt it.
-  void set_retention(const RetentionRule& rule) {
-    for (uint32_t node = 0; node < 3; ++node) {
-      ASSERT_TRUE(run_command(node, {rule}).is_accepted);
-    }
-    run_for(1s);
-  }
-};
+using HistoryTest = MemoryFixture;
 
 TEST_F(HistoryTest, TrimNeedsThreeValidSignatures) {
   const ScriptedLog log = start_log(3);

@@ -134,6 +134,23 @@ std::vector<Bytes> MemoryFixture::read_history(uint32_t node, uint64_t first_bat
   }
 }
 
+void MemoryFixture::corrupt_bytes(uint32_t node, ByteView pattern) {
+  for (auto& [name, file] : get_node(node).get_disk().get_files()) {
+    Bytes& bytes = file.contents;
+    const auto found = std::search(bytes.begin(), bytes.end(), pattern.begin(), pattern.end());
+    if (found != bytes.end()) {
+      *found ^= 1;
+    }
+  }
+}
+
+void MemoryFixture::set_retention(const RetentionRule& rule) {
+  for (uint32_t node = 0; node < 3; ++node) {
+    ASSERT_TRUE(run_command(node, {rule}).is_accepted);
+  }
+  run_for(1s);
+}
+
 void MemoryFixture::start_nodes(const Nodes& nodes) {
   for (simulation::Process* node : get_nodes(nodes)) {
     node->start();

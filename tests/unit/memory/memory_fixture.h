@@ -79,6 +79,11 @@ class MemoryFixture : public testing::Test {
     return config::sign_statement(statement, simulation_.get_config().id, operator_.get_key());
   }
 
+  // Flips a bit in the first copy of `pattern` in each of the node's files.
+  void corrupt_bytes(uint32_t node, ByteView pattern);
+  // Sets `rule` on a bare majority, from which the other nodes adopt it.
+  void set_retention(const RetentionRule& rule);
+
   // These return once the nodes have had time to exchange several statuses.
   void start_nodes(const Nodes& nodes);
   void reboot_nodes(const Nodes& nodes);

@@ -145,6 +145,22 @@ TEST_F(UnsyncedRejoinTest, SiteRestartWaitsUntilTheOperatorAcceptsTheLoss) {
   EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("accept-loss"));
 }
 
+TEST_F(UnsyncedRejoinTest, SwitchToDiskDurabilityAfterAPowerCutLetsNoDiskVote) {
+  start_log(2);
+  reboot_nodes({});
+  get_simulation().get_config().durability = config::Durability::kDisk;
+  reboot_nodes({});
+  EXPECT_EQ(sum_metric(get_nodes(), "waiting"), 5);
+  EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("accept-loss"));
+}
+
+TEST_F(RejoinTest, SyncedDisksVoteAfterASwitchToMemoryDurability) {
+  start_log(2);
+  get_simulation().get_config().durability = config::Durability::kMemory;
+  reboot_nodes({});
+  EXPECT_EQ(sum_metric(get_nodes(), "waiting"), 0);
+}
+
 TEST_F(RejoinTest, SealedNodeNeverVotesInItsGenerationAgain) {
   start_log(2);
   EXPECT_TRUE(run_command(0, {SealGeneration{7}}).is_accepted);

@@ -121,6 +121,8 @@ TEST_F(PartialPageTest, UnreadablePageIsDamageAndNotReplacedByItsOlderVersion) {
   // The power cut precedes any manifest that states the page to be durable.
   cut_power();
   UnreadablePageDisk faulty_disk(disk, get_segment_file_name(0));
+  EXPECT_FALSE(open_store(faulty_disk, options));
+  options.should_skip_unreadable_data = true;
   EXPECT_EQ(open_store(faulty_disk, options).value()->get_condition(), DiskCondition::kDamaged);
 }
 

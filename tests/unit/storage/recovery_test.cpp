@@ -166,6 +166,32 @@ TEST_F(RecoveryTest, MemoryDurabilityRestoresUnsyncedRecordsAfterAProcessCrash) 
   EXPECT_THAT(replay_texts(), ElementsAre("synced", "staged"));
 }
 
+TEST_F(RecoveryTest, DiskStatesWhetherItWasSyncedWhateverTheDurabilityIsNow) {
+  options.durability = config::Durability::kMemory;
+  open_and_renew_mark();
+  cut_power();
+  options.durability = config::Durability::kDisk;
+  open_disk();
+  wait_for_version(store->record_clean_stop());
+  open_disk();
+  EXPECT_TRUE(store->may_lack_commits());
+
+  open_and_renew_mark();
+  cut_power();
+  options.durability = config::Durability::kMemory;
+  open_disk();
+  EXPECT_FALSE(store->may_lack_commits());
+
+  open_and_renew_mark();
+  wait_for_version(store->record_clean_stop());
+  open_disk();
+  EXPECT_TRUE(store->may_lack_commits());
+  wait_for_version(store->record_clean_stop());
+  cut_power();
+  open_disk();
+  EXPECT_FALSE(store->may_lack_commits());
+}
+
 TEST_F(RecoveryTest, RefusesTheDiskOfAnotherNodeAndASecondFormat) {
   EXPECT_THAT(format_store(disk, options).error().message, HasSubstr("already holds a store"));
   open_disk();

@@ -1,0 +1,111 @@
+#include "memory/retention_service.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace fenceline::memory {
+namespace {
+
+// The link of a paused peer stays open, but that peer supplies nothing.
+constexpr Duration kMaxStatusAge = std::chrono::seconds(4);
+
+bool is_batch_held(const std::vector<const PeerStatus*>& statuses, uint64_t batch) {
+  return std::ranges::any_of(statuses,
+                             [&](const PeerStatus* status) { return status->holds_batch(batch); });
+}
+
+}  // namespace
+
+void RetentionService::update_origin() {
+  update_log_time();
+  const ControlState& control = context_.state.get_control();
+  // An old disk can hold a rule that the operator has since relaxed.
+  if (control.is_waiting) {
+    return;
+  }
+  HistoryIndex& history = context_.state.get_history();
+  history.apply_retention(control.retention, context_.host.get_wall_time(), log_time_);
+  Statuses statuses = list_statuses();
+  if (context_.state.get_store().get_fault() == storage::DiskFault::kFull) {
+    // A full disk takes no new history, so its own count may never reach the size limit.
+    std::erase_if(statuses, [&](const PeerStatus* status) { return !is_at_same_limit(*status); });
+    history.remove_before(find_majority_origin(std::move(statuses)));
+    return;
+  }
+  for (const PeerStatus* status : statuses) {
+    const uint64_t origin = history.get_origin().batch_count;
+    const uint64_t peer_origin = status->origin.batch_count;
+    if (peer_origin < origin && status->holds_batch(origin - 1) && can_retain_more()) {
+      history.extend_origin(status->origin);
+    } else if (peer_origin > origin && is_at_same_limit(*status) &&
+               !is_batch_held(statuses, peer_origin - 1)) {
+      // Readers of the expired part get their error before the mirror has come this far.
+      history.skip_missing_prefix(status->origin);
+    }
+  }
+}
+
+RetentionEstimate RetentionService::estimate_retention(const RetentionRule& rule) const {
+  return context_.state.get_history().estimate_retention(rule, context_.host.get_wall_time());
+}
+
+bool RetentionService::can_retain_more() const {
+  return context_.state.get_history().can_retain_more(context_.state.get_control().retention,
+                                                      log_time_);
+}
+
+bool RetentionService::may_abandon_history(uint64_t end_batch, bool is_stored) const {
+  const Statuses statuses = list_statuses();
+  if (!is_stored && find_majority_origin(statuses) >= end_batch) {
+    return true;
+  }
+  const auto has_expired_batch = [&](const PeerStatus* status) {
+    return is_at_same_limit(*status) && status->origin.batch_count >= end_batch;
+  };
+  // The origin was above these batches until a peer offered them.
+  const bool is_extension =
+      !is_stored && end_batch <= context_.state.get_history().get_annotations().highest_origin;
+  return !is_batch_held(statuses, end_batch - 1) &&
+         (is_extension || std::ranges::any_of(statuses, has_expired_batch));
+}
+
+// A full disk stores no checkpoint, and three of them stop the log. Its time then advances with the
+// monotonic clock, which no step of the wall clock affects.
+void RetentionService::update_log_time() {
+  const TimePoint now = context_.host.get_time();
+  const std::optional<Checkpoint>& checkpoint = context_.state.get_checkpoint();
+  if (checkpoint && checkpoint->timestamp != checkpoint_timestamp_) {
+    log_time_ = checkpoint_timestamp_ = checkpoint->timestamp;
+    checkpoint_time_ = now;
+  }
+  if (context_.state.get_store().get_fault() == storage::DiskFault::kFull) {
+    log_time_ = checkpoint_timestamp_ + (now - checkpoint_time_);
+  }
+}
+
+bool RetentionService::is_at_same_limit(const PeerStatus& status) const {
+  return status.is_at_retention_limit &&
+         status.control.retention == context_.state.get_control().retention;
+}
+
+std::vector<const PeerStatus*> RetentionService::list_statuses() const {
+  const NodeState& state = context_.state;
+  std::vector<const PeerStatus*> statuses;
+  for (const auto& [id, peer] : peers_) {
+    if (context_.host.get_time() - peer.status_time <= kMaxStatusAge &&
+        peer.status.generation.get_number() == state.get_generation().get_number() &&
+        peer.status.control.retention_version >= state.get_control().retention_version) {
+      statuses.push_back(&peer.status);
+    }
+  }
+  return statuses;
+}
+
+uint64_t RetentionService::find_majority_origin(Statuses statuses) const {
+  std::ranges::sort(statuses, std::greater(),
+                    [](const PeerStatus* status) { return status->origin.batch_count; });
+  const uint32_t majority = context_.config.get_quorums().memory_majority;
+  return statuses.size() < majority ? 0 : statuses[majority - 1]->origin.batch_count;
+}
+
+}  // namespace fenceline::memory
