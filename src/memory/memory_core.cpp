@@ -77,6 +77,7 @@ void MemoryCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing)
 
 void MemoryCore::on_link_down(wire::LinkId link) {
   links_.erase(link);
+  writes_.remove_link(link);
   watches_.remove_link(link);
   reads_.remove_link(link);
   exchange_.remove_link(link);
@@ -162,6 +163,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
   const Overloaded handle{
       [&](const WriteRequest& write) { is_valid = writes_.handle_write(link, replica, write); },
       [&](const EchoRequest& echo) { writes_.handle_echo(replica, echo); },
+      [&](const StallReport& report) { writes_.handle_report(link, replica, report); },
       [&](const TermRequest& term) { permissions_.request_term(replica, term); },
       [&](const FenceRequest& fence) { is_valid = permissions_.request_fence(replica, fence); },
       [&](const TrimRequest& trim) { is_valid = trims_.handle_trim(link, replica, trim); },

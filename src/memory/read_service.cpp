@@ -8,13 +8,19 @@ namespace {
 // A reader with this much unread waits even for registers that are in RAM.
 constexpr size_t kReadBacklogBytes = 4 * kBulkBacklogBytes;
 
-// The number of retained checkpoints that satisfy the request's selector.
+bool needs_disk_read(const ReadRequest& request, const LogRegion& log) {
+  return request.include_bytes && (request.must_read_disk || !log.has_bytes());
+}
+
+// The number of retained checkpoints up to and including the one that `request` selects.
 size_t count_candidates(const HistoryIndex& history, const CheckpointRequest& request) {
   switch (request.selector) {
     case CheckpointSelector::kSeekKeyAtMost:
       return history.find_interval_by_key(request.value);
     case CheckpointSelector::kBatchCountAtMost:
       return history.find_interval(request.value);
+    case CheckpointSelector::kBatchCountAtLeast:
+      return request.value == 0 ? 1 : history.find_interval(request.value - 1) + 1;
     case CheckpointSelector::kNewest:
       break;
   }
@@ -83,9 +89,9 @@ auto ReadService::make_disk_callback(wire::LinkId link, const Message& request,
     } else {
       const ReadStatus status =
           get_missing_status(context_.state.get_history().get_surviving_origin(), request);
-      const bool is_read_error =
-          status == ReadStatus::kUnavailable && result.error().code == ErrorCode::kSystem;
-      send_status(link, request, is_read_error ? ReadStatus::kReadError : status);
+      const ReadStatus cause =
+          result.error().code == ErrorCode::kSystem ? ReadStatus::kReadError : ReadStatus::kDamaged;
+      send_status(link, request, status == ReadStatus::kUnavailable ? cause : status);
     }
   };
 }
@@ -104,7 +110,7 @@ void ReadService::handle_request(wire::LinkId link, const SummaryRequest& reques
 
 void ReadService::handle_request(wire::LinkId link, const ReadRequest& request) {
   const LogRegion* log = context_.state.get_regions().find_log(request.epoch);
-  const bool needs_disk = request.include_bytes && log != nullptr && !log->has_bytes();
+  const bool needs_disk = log != nullptr && needs_disk_read(request, *log);
   if (needs_disk || context_.host.get_backlog_bytes(link) >= kReadBacklogBytes) {
     enqueue_request(link, request);
   } else {
@@ -154,7 +160,7 @@ void ReadService::serve_request(wire::LinkId link, const ReadRequest& request) {
   } else {
     const uint64_t count = std::min(request.max_count, regions->published_length - first);
     const LogRun run = regions->log.get_run(first, first + count, request.include_bytes);
-    if (request.include_bytes && !regions->log.has_bytes()) {
+    if (needs_disk_read(request, regions->log)) {
       read_evicted_registers(link, request, regions->log, run);
     } else {
       context_.host.send(link, ReadReply{request.request_id, ReadStatus::kOk, run});
@@ -168,6 +174,10 @@ void ReadService::read_evicted_registers(wire::LinkId link, const ReadRequest& r
   // A trim can remove the log during the read, so the digests are copied.
   auto send_reply = [this, link, request, digests = copy_bytes(run.digests),
                      paths = copy_bytes(run.paths)](const ValueRun& values) {
+    if (request.must_read_disk && values.has_skipped_records) {
+      send_status(link, request, ReadStatus::kDamaged);
+      return;
+    }
     const LogRun loaded{request.epoch, request.first_index,
                         ByteView(digests).first(values.count * sizeof(crypto::Digest)),
                         ByteView(paths).first(values.count * sizeof(wire::CausalPath)),
@@ -186,6 +196,10 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
     send_status(link, request, ReadStatus::kOutOfRetention);
     return;
   }
+  if (candidate_count > history.get_intervals().size()) {
+    send_status(link, request, ReadStatus::kUnavailable);
+    return;
+  }
   const Interval& interval = history.get_intervals()[candidate_count - 1];
   // A gap, or a restart without any checkpoint, can hide one that is far closer to the target.
   const ControlState& control = context_.state.get_published_control();
@@ -201,7 +215,8 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
                               request.selector == CheckpointSelector::kSeekKeyAtMost &&
                               request.value >= origin.last_slot &&
                               interval.batch_count < origin.batch_count;
-  if (may_lack_closer_checkpoint || is_before_loss) {
+  if (request.selector != CheckpointSelector::kBatchCountAtLeast &&
+      (may_lack_closer_checkpoint || is_before_loss)) {
     send_status(link, request, missing_status);
   } else if (interval.checkpoint_parts.is_empty()) {
     send_status(link, request, interval.batch_count == 0 ? ReadStatus::kOk : missing_status);

@@ -63,7 +63,13 @@ uint16_t WriteService::get_active_replicas() const {
       replicas |= 1U << index;
     }
   }
-  return replicas;
+  // A second process with the same key must not mask a working one.
+  uint32_t stalled_replicas = 0;
+  uint32_t serving_replicas = 0;
+  for (const auto& [link, report] : stall_reports_) {
+    (report.second.is_stalled ? stalled_replicas : serving_replicas) |= 1U << report.first.value;
+  }
+  return replicas & (serving_replicas | ~stalled_replicas);
 }
 
 void WriteService::collect_metrics(Metrics& metrics) const {
@@ -71,6 +77,7 @@ void WriteService::collect_metrics(Metrics& metrics) const {
   const uint32_t active_count = std::popcount(get_active_replicas());
   metrics.add_gauge("committing",
                     active_count >= context_.config.get_quorums().witness &&
+                        last_register_time_ > context_.host.get_time() - kActivityWindow &&
                         context_.state.get_store().get_fault() < storage::DiskFault::kHung);
   metrics.add_counter("stored_writes_total", stored_count_);
   metrics.add_counter("fenced_writes_total",
@@ -152,6 +159,7 @@ WriteService::Refusal WriteService::write_register(ReplicaId writer, const Regis
     return RefusalCause::kDiskFull;
   }
   ++stored_count_;
+  last_register_time_ = context_.host.get_time();
   last_write_times_[writer.value] = context_.host.get_time();
   return std::nullopt;
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "memory/node_context.h"
 
@@ -21,6 +22,10 @@ class WriteService {
   // Returns false if the request is malformed.
   [[nodiscard]] bool handle_write(wire::LinkId link, ReplicaId writer, const WriteRequest& request);
   void handle_echo(ReplicaId writer, const EchoRequest& request);
+  void handle_report(wire::LinkId link, ReplicaId sender, StallReport report) {
+    stall_reports_[link] = {sender, report};
+  }
+  void remove_link(wire::LinkId link) { stall_reports_.erase(link); }
 
   // The value of PublishedHealth::active_replicas.
   [[nodiscard]] uint16_t get_active_replicas() const;
@@ -44,6 +49,8 @@ class WriteService {
   RefusalCounts refused_echoes_{};
   // Of a register or an echo. Indexed by replica.
   std::array<std::optional<TimePoint>, kMaxNodeCount> last_write_times_;
+  std::optional<TimePoint> last_register_time_;
+  std::map<wire::LinkId, std::pair<ReplicaId, StallReport>> stall_reports_;
 };
 
 }  // namespace fenceline::memory

@@ -32,7 +32,8 @@ inline constexpr Duration kActivityWindow = std::chrono::seconds(2);
 struct PublishedHealth {
   // The node votes, holds the whole retained history, and has no storage::DiskFault.
   bool is_healthy = false;
-  // Bit N is set if replica N stored a register or an echo within kActivityWindow.
+  // Bit N is set if replica N stored a register or an echo within kActivityWindow, and reports no
+  // stall.
   uint16_t active_replicas = 0;
   // The retention rule does not explain the absence of history before the node's oldest checkpoint.
   bool can_retain_more = false;

@@ -48,6 +48,14 @@ struct EchoRequest {
   FENCELINE_FIELDS(prefix, path)
 };
 
+// For monitoring only. It holds for its link until the next one.
+struct StallReport {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 55;
+  // The sender may still write, but its clients get no acknowledgment.
+  bool is_stalled = false;
+  FENCELINE_FIELDS(is_stalled)
+};
+
 enum class RefusalCause : uint8_t {
   kFenced,        // The epoch is sealed.
   kNoPermission,  // The node has not granted the epoch to this replica and incarnation.
@@ -216,7 +224,8 @@ enum class ReadStatus : uint8_t {
   kUnavailable,     // This node cannot serve the data now; ask another.
   kOutOfRetention,  // The retention rule removed the data.
   kReadError,       // As kUnavailable, because the disk failed a read. The data may be intact.
-  kMaxValue = kReadError
+  kDamaged,         // As kUnavailable, because the data failed its checksum.
+  kMaxValue = kDamaged
 };
 
 // An atomic summary of the node, answered at once. Replicas may not ask: it has no flow control.
@@ -254,7 +263,9 @@ struct ReadRequest {
   uint64_t first_index = 0;
   uint64_t max_count = 0;
   bool include_bytes = false;
-  FENCELINE_FIELDS(request_id, epoch, first_index, max_count, include_bytes)
+  // The bytes come from the disk even if they are in RAM.
+  bool must_read_disk = false;
+  FENCELINE_FIELDS(request_id, epoch, first_index, max_count, include_bytes, must_read_disk)
 };
 
 // With kOk the run can be shorter than requested; it is empty only at the end of the log.
@@ -268,9 +279,10 @@ struct ReadReply {
 
 enum class CheckpointSelector : uint8_t {
   kNewest,
-  kSeekKeyAtMost,     // The newest with seek_key <= value.
-  kBatchCountAtMost,  // The newest with batch_count <= value.
-  kMaxValue = kBatchCountAtMost
+  kSeekKeyAtMost,      // The newest with seek_key <= value.
+  kBatchCountAtMost,   // The newest with batch_count <= value.
+  kBatchCountAtLeast,  // The oldest with batch_count >= value.
+  kMaxValue = kBatchCountAtLeast
 };
 
 // Reads a retained checkpoint with its state.
@@ -441,6 +453,6 @@ using NodeMessage =
 using Request =
     std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest, SummaryRequest,
                  ReadRequest, CheckpointRequest, HistoryRequest, TrimRequest, StateReply,
-                 OperatorRequest, RetentionQuery, SyncRequest, PingRequest>;
+                 OperatorRequest, RetentionQuery, SyncRequest, PingRequest, StallReport>;
 
 }  // namespace fenceline::memory
