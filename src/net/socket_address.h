@@ -39,8 +39,9 @@ template <typename Node>
     addresses.push_back({.size = node->ai_addrlen});
     std::memcpy(&addresses.back().storage, node->ai_addr, node->ai_addrlen);
   }
-  std::ranges::stable_partition(
-      addresses, [](const SocketAddress& address) { return address.storage.ss_family == AF_INET; });
+  std::stable_partition(addresses.begin(), addresses.end(), [](const SocketAddress& address) {
+    return address.storage.ss_family == AF_INET;
+  });
   return addresses;
 }
 
