@@ -207,6 +207,21 @@ const std::vector<PlantedViolation> kPlantedViolations = {
     {"sessions",
      "MoveShownAsClose",
      {kRefusal, make_close(SessionCloseCause::kSuperseded), {Kind::kSessionOpened, 0, 2, 2}}},
+    {"sessions",
+     "ConfirmedSessionReopensAfterExpiry",
+     {kRefusal, make_close(SessionCloseCause::kLeaseExpired), {Kind::kSessionOpened, 0, 2, 2}}},
+    {"sessions",
+     "MoveShownAsCloseAfterEarlierExpiry",
+     {kStop,
+      make_close(SessionCloseCause::kLeaseExpired),
+      kRestart,
+      make_event(Kind::kReady, 1),
+      {Kind::kSessionOpened, 0, 2, 2},
+      {.kind = Kind::kSessionClosed,
+       .order_number = 2,
+       .slot = 2,
+       .detail = static_cast<int64_t>(SessionCloseCause::kSuperseded)},
+      {Kind::kSessionOpened, 0, 3, 2}}},
     {"sessions", "MissingClose", {kRefusal, {Kind::kCloseCompleted}}},
     {"sessions",
      "WrongCause",
@@ -250,10 +265,6 @@ TEST(BlackBoxCheckerTest, AcceptsCorrectRuns) {
                                {Kind::kSubscribed, kSubscriberId},
                                kRequestedClose}),
               IsEmpty());
-  EXPECT_THAT(find_violations({kRefusal,
-                               make_close(SessionCloseCause::kLeaseExpired),
-                               {Kind::kSessionOpened, 0, 2, 2}}),
-              IsEmpty());
   EXPECT_THAT(find_violations({kRead, kRestart, make_event(Kind::kReady, 1)}), IsEmpty());
   EXPECT_THAT(find_violations({kRestart, make_event(Kind::kReady, 2), kDelivery}), IsEmpty());
   EXPECT_THAT(find_violations({kCommit, kRead, make_event(Kind::kSlotRead, 2, 2), kDelivery}),
@@ -284,6 +295,26 @@ TEST(BlackBoxCheckerTest, PendingOrderInALongerStreamIsLateAndNotForged) {
               ElementsAre(Key("P5")));
   EXPECT_THAT(judge_run({summarize_events({kRefusal}), longer}, {}).violations.evidence,
               ElementsAre(Key("P7")));
+  EXPECT_THAT(judge_run({summarize_events({kRefusal, make_event(Kind::kSubmitted, 3)}), longer}, {})
+                  .violations.evidence,
+              ElementsAre(Key("P5"), Key("P7")));
+}
+
+TEST(BlackBoxCheckerTest, UnconfirmedSessionMayExpireOnlyWhileItsClientIsCutOff) {
+  const Summary summary = summarize_parts(
+      {{{Kind::kConnecting},
+        kFirstOpening,
+        make_close(SessionCloseCause::kLeaseExpired, 1, 11000),
+        {.kind = Kind::kSessionOpened, .order_number = 2, .slot = 1, .time_ms = 12100},
+        make_event(Kind::kReady, 0, 0, 12100),
+        make_event(Kind::kSubmitted, 1, 0, 0),
+        make_event(Kind::kCommitted, 1, 1, 12100),
+        make_event(Kind::kDelivered, 1, 1, 12100)}});
+  const Fault partition =
+      make_fault(0, 12000, {"replica-0", "replica-1", "replica-2"}, "unreachable");
+  EXPECT_THAT(judge_run({summary}, {{partition}}).violations.evidence, IsEmpty());
+  EXPECT_THAT(judge_run({summary}, {{make_fault(0, 12000)}}).violations.evidence,
+              ElementsAre(Key("leases")));
 }
 
 TEST(BlackBoxCheckerTest, ComparesTheFeedWithTheStream) {

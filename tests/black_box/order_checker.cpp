@@ -167,6 +167,9 @@ void OrderChecker::check_completion(int64_t last_slot) {
                                       client_id_, *wait_start_ms_, pending_count_);
   }
   for (const auto& [number, order] : orders_) {
+    if (order.state == State::kPending && pending_count_ > 0) {
+      summary_.pending_numbers[client_id_].insert(number);
+    }
     const int64_t slot = order.state == State::kCommitted ? order.committed_slot : INT64_MAX;
     if (order.delivered_slot == 0 && slot <= last_slot &&
         (order.state == State::kCommitted || order.state == State::kReportedDelivered)) {

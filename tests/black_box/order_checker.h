@@ -31,7 +31,6 @@ class OrderChecker {
   void check_delivery(const Event& event);
   // Orders beyond `last_slot` need no delivery.
   void check_completion(int64_t last_slot);
-  bool has_pending_orders() const { return pending_count_ > 0; }
   int64_t get_highest_number() const { return highest_number_; }
 
  private:

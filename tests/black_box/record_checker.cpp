@@ -87,6 +87,7 @@ void RecordChecker::dispatch_event(const Event& event) {
     case EventKind::kDelivered:
       check_slot(event);
       check_delivered_order(event);
+      session_checker_.add_delivery(event);
       feed_checker_.check_slot(event);
       return read_checker_.check_delivery(event);
     case EventKind::kSessionOpened:
@@ -196,13 +197,10 @@ void RecordChecker::check_completion() {
     summary_.violations.add_violation("restore", "only clients saw the history change");
   }
   for (auto& [client_id, checker] : order_checkers_) {
-    // Another recorder's stream can have the orders that are still pending.
-    if (is_restored || checker.has_pending_orders()) {
-      int64_t& last_number = summary_.last_delivered_numbers[client_id];
-      last_number = std::max(last_number, checker.get_highest_number());
-    }
     if (is_restored) {
       stop_client({.kind = EventKind::kStopped, .client_id = client_id, .time_ms = last_time_ms_});
+      int64_t& last_number = summary_.last_delivered_numbers[client_id];
+      last_number = std::max(last_number, checker.get_highest_number());
     }
     checker.check_completion(is_restored ? last_delivery_.slot : INT64_MAX);
     summary_.client_ids.insert(client_id);

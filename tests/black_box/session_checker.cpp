@@ -1,5 +1,7 @@
 #include "session_checker.h"
 
+#include <utility>
+
 #include "fenceline/subscriber_types.h"
 
 namespace fenceline::black_box {
@@ -30,7 +32,21 @@ void SessionChecker::check_event(const Event& event, int64_t next_slot) {
   client.session_number = event.order_number;
   if (!is_opened) {
     check_close(event, client);
-  } else if (client.instance_count > 0 && ++client.session_count > client.instance_count) {
+  } else {
+    check_opening(event, client);
+  }
+}
+
+void SessionChecker::check_opening(const Event& event, Client& client) {
+  const bool has_expired_unused = !std::exchange(client.has_delivery, false) && client.has_expired;
+  if (client.instance_count == 0) {
+    return;
+  }
+  if (client.session_count == client.instance_count && has_expired_unused) {
+    // A client opens another session if the first expired before it was confirmed. That client
+    // was running, so a fault must justify the expiry.
+    summary_.lost_leases.push_back({event.client_id, event.time_ms});
+  } else if (++client.session_count > client.instance_count) {
     summary_.violations.add_violation("sessions", "client {} has {} sessions from {} connections",
                                       event.client_id, client.session_count, client.instance_count);
   }
@@ -39,6 +55,7 @@ void SessionChecker::check_event(const Event& event, int64_t next_slot) {
 void SessionChecker::check_close(const Event& event, Client& client) {
   const auto cause = static_cast<SessionCloseCause>(event.detail);
   client.close_slot = event.slot;
+  client.has_expired = cause == SessionCloseCause::kLeaseExpired;
   if (client.stop && event.slot > client.stop->slot) {
     add_wait(summary_.close_waits, Operation::kSession, event.client_id, client.stop->time_ms,
              event.time_ms);
@@ -55,9 +72,6 @@ void SessionChecker::check_close(const Event& event, Client& client) {
   }
   if (cause == SessionCloseCause::kClosedByClient) {
     --client.missing_close_count;
-  } else if (cause == SessionCloseCause::kLeaseExpired) {
-    // A client opens another session if this one expired before it was confirmed.
-    ++client.instance_count;
   } else if (cause == SessionCloseCause::kRevoked) {
     summary_.key_refusals.push_back({event.client_id, event.time_ms});
   }

@@ -19,6 +19,7 @@ class SessionChecker {
   void add_instance(const Event& event) { ++clients_[event.client_id].instance_count; }
   void add_requested_close(const Event& event) { ++clients_[event.client_id].missing_close_count; }
   void add_stop(const Event& event);
+  void add_delivery(const Event& event) { clients_[event.client_id].has_delivery = true; }
   // The next two take kSessionOpened or kSessionClosed. A new subscriber can repeat such events.
   bool is_known_event(const Event& event);
   void check_event(const Event& event, int64_t next_slot);
@@ -29,6 +30,9 @@ class SessionChecker {
  private:
   struct Client {
     bool is_open = false;
+    // Both describe the latest session.
+    bool has_delivery = false;
+    bool has_expired = false;
     int64_t session_number = 0;
     int64_t close_slot = 0;
     // Both count from the client's first instance in this record.
@@ -39,6 +43,7 @@ class SessionChecker {
     std::optional<Event> stop;
   };
 
+  void check_opening(const Event& event, Client& client);
   void check_close(const Event& event, Client& client);
 
   Summary& summary_;

@@ -80,6 +80,8 @@ struct Summary {
   std::set<int64_t> client_ids;
   // By client, for all clients in the stream.
   std::map<int64_t, int64_t> last_delivered_numbers;
+  // By client: the orders without an outcome at the end, each of which breaks P5.
+  std::map<int64_t, std::set<int64_t>> pending_numbers;
   // The running digest of the stream, by slot.
   std::map<int64_t, uint64_t> stream_digests;
   checker::WaitLog waits{kResolution};
@@ -106,8 +108,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations, evidence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientEvent, client_id, time_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientInstance, client_id, connect_ms, submission_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, violations, counts, client_ids, last_delivered_numbers,
-                                   stream_digests, waits, feed_waits, close_waits, timestamp_lags,
-                                   timestamp_lead_ms, lost_leases, key_refusals, instances,
-                                   generation, start_slot, has_seen_restore, continued_slot)
+                                   pending_numbers, stream_digests, waits, feed_waits, close_waits,
+                                   timestamp_lags, timestamp_lead_ms, lost_leases, key_refusals,
+                                   instances, generation, start_slot, has_seen_restore,
+                                   continued_slot)
 
 }  // namespace fenceline::black_box

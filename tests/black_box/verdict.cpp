@@ -1,6 +1,7 @@
 #include "verdict.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace fenceline::black_box {
 namespace {
@@ -61,7 +62,14 @@ void check_origins(const std::vector<Summary>& summaries, Violations& violations
   }
   // By generation and client.
   std::map<std::pair<int64_t, int64_t>, int64_t> checked_numbers;
+  // The generation, client and number of each order that only a longer stream may have.
+  std::set<std::tuple<int64_t, int64_t, int64_t>> pending_orders;
   for (const Summary& summary : summaries) {
+    for (const auto& [client_id, numbers] : summary.pending_numbers) {
+      for (const int64_t number : numbers) {
+        pending_orders.emplace(summary.generation, client_id, number);
+      }
+    }
     for (const auto& [client_id, number] : summary.last_delivered_numbers) {
       if (summary.client_ids.contains(client_id)) {
         checked_numbers[{summary.generation, client_id}] = number;
@@ -70,7 +78,8 @@ void check_origins(const std::vector<Summary>& summaries, Violations& violations
   }
   for (const Summary& summary : summaries) {
     for (const auto& [client_id, number] : summary.last_delivered_numbers) {
-      if (number > checked_numbers[{summary.generation, client_id}]) {
+      if (number > checked_numbers[{summary.generation, client_id}] &&
+          !pending_orders.contains({summary.generation, client_id, number})) {
         violations.add_violation("P7", "no record accounts for order {} of client {}", number,
                                  client_id);
       }
