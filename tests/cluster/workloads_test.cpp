@@ -56,6 +56,14 @@ TEST(WorkloadsTest, LeaderPauseChangesLeader) {
   EXPECT_GE(run_workload("leader_pause")["leader_changes"], 1);
 }
 
+TEST(WorkloadsTest, LeaderPauseWithHotClientChangesLeader) {
+  EXPECT_GE(run_workload("leader_pause_with_hot_client")["leader_changes"], 1);
+}
+
+TEST(WorkloadsTest, OutageAtPeakEndsWithEveryOrderAndReadAnswered) {
+  EXPECT_GE(run_workload("outage_at_peak")["longest_ack_gap_ms"], 500);
+}
+
 // A forged bundle looks like that of a second process with its ingress's key, so it earns no vote.
 TEST(WorkloadsTest, TwoLiarsAreDeposedOrHarmless) {
   const Report report = run_workload("two_liars");
@@ -146,6 +154,21 @@ TEST_F(BenchCommandTest, MembersOfADeadGatewayUseTheNextAndContinueTheirNumbers)
                    to_string(gateway.get_order_address())});
     EXPECT_EQ(report["acknowledged"], 1000);
   }
+}
+
+TEST_F(BenchCommandTest, HaltOfARunningClusterBreaksP5) {
+  start_cluster();
+  bench::Workload workload = make_background_workload();
+  workload.phases.front().duration = std::chrono::seconds(8);
+  const bench::BenchmarkOptions options{
+      .load = {.cluster_directory = get_cluster().get_directory()},
+      .drain_timeout = std::chrono::seconds(1),
+      .resume_limit = std::chrono::seconds(1)};
+  auto run = std::async(std::launch::async, bench::run_benchmark, workload, options);
+  wait_for_metric(find_leader(), "last_slot", 1);
+  get_cluster().kill_nodes(list_nodes(Role::kReplica));
+  EXPECT_THAT(require_value(run.get()).load.history.violations,
+              testing::Contains(testing::FieldsAre("P5", HasSubstr("order of client"))));
 }
 
 TEST_F(BenchCommandTest, TwoShardsShareWorkloadOnRunningCluster) {

@@ -41,9 +41,7 @@ FaultInjector::FaultInjector(harness::LocalCluster* cluster,
   for (const Principal node : observer.get_config().list_nodes()) {
     state_[node] = {};
   }
-  // The faults of a cluster that someone else controls are unknown.
-  periods_.push_back({Clock::now(), cluster != nullptr ? ServiceExpectation::kRequired
-                                                       : ServiceExpectation::kOptional});
+  periods_.push_back({Clock::now(), ServiceExpectation::kRequired});
 }
 
 Result<> FaultInjector::inject_fault(const Fault& fault) {
@@ -192,7 +190,7 @@ void FaultInjector::update_periods(TimePoint change_time) {
       gateway_ != nullptr && !gateway_->is_responsive()
           ? ServiceExpectation::kOptional
           : get_service_expectation(state_, observer_.get_config().get_quorums());
-  if (cluster_ != nullptr && expectation != periods_.back().expectation) {
+  if (expectation != periods_.back().expectation) {
     periods_.push_back({change_time, ServiceExpectation::kOptional});
     periods_.push_back({Clock::now(), expectation});
   }
