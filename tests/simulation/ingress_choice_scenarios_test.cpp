@@ -175,6 +175,28 @@ TEST_F(IngressChoiceScenario, ClientRedialsWhenAProxyStopsForwardingOnAllItsLink
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// With f = 0, no delay survey shortens a raised timeout.
+TEST(CrashOnlyIngressScenario, OutageDoesNotProlongTheStayAtAPausedIngress) {
+  SimulationOptions options{.scripted_client_count = 3};
+  options.cluster.max_byzantine_replicas = 0;
+  Simulation simulation(options);
+  ClientProcess& client = simulation.get_client(0);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.get_network().disconnect_groups(simulation.get_replicas(),
+                                             simulation.get_memory_nodes());
+  client.submit_orders(1, 32, 10min);
+  simulation.run_for(20s);
+  const std::optional<ReplicaId> previous_ingress = client.get_core().get_ingress();
+  ASSERT_TRUE(simulation.wait_until(
+      [&] { return client.get_core().get_ingress() != previous_ingress; }, 2min));
+  // The client moves once more if a new link comes up.
+  simulation.run_for(100ms);
+  simulation.heal();
+  simulation.get_replica(client.get_core().get_ingress().value().value).pause();
+  simulation.end_outage();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 // An ingress that skips to a checkpoint cannot acknowledge the entries below it.
 TEST(SingleIngressScenario, ClientRecoversALostAcknowledgmentFromTheLastReplica) {
   SimulationOptions options;
