@@ -98,7 +98,7 @@ that the leader writes. The third was `timeout_grows_in_outage`.
 
 ## The sweep at 5b1f123
 
-Of about 940,000 seeds from 1 to 1,000,000, 15 failed. None is fixed. About 230,000 seeds at `3e30d85` had shown only four misses of P5.
+Of about 940,000 seeds from 1 to 1,000,000, 15 failed. The table has what was known then; the files named `bug-*.md` have the causes. About 230,000 seeds at `3e30d85` had shown only four misses of P5.
 
 | Seeds | Report | What the trace shows |
 |---|---|---|

@@ -96,8 +96,12 @@ wire::Endpoint* ClientProcess::create_endpoint() {
   options.on_ready = [this](uint64_t last_order_number) {
     session_timer_.reset();
     write_trace(fmt::format("ready after order number {}", last_order_number));
-    environment_.history.record_resumption(get_index(), incarnation_, last_order_number,
-                                           get_metric("bounded_resumptions_total") > 0);
+    environment_.history.record_resumption(
+        {.client = get_index(),
+         .incarnation = incarnation_,
+         .last_order_number = last_order_number,
+         .is_upper_bound = get_metric("bounded_resumptions_total") > 0,
+         .generation = core_->get_generation().value_or(0)});
   };
   options.on_outcome = [this](const OrderOutcome& outcome) { record_outcome(outcome); };
   options.on_closed = [this](const Error& error) {

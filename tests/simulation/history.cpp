@@ -57,11 +57,6 @@ void History::record_outcome(size_t order_index, const OrderOutcome& outcome) {
   }
 }
 
-void History::record_resumption(uint32_t client, uint32_t incarnation, uint64_t last_order_number,
-                                bool is_upper_bound) {
-  resumptions_.push_back({client, incarnation, last_order_number, is_upper_bound});
-}
-
 uint32_t History::add_stream(uint64_t from_slot) {
   stream_start_slots_.push_back(from_slot);
   return stream_start_slots_.size() - 1;
@@ -146,6 +141,7 @@ void History::report_violations(const std::vector<checker::Violation>& violation
 }
 
 void History::record_generation(const config::Generation& generation, uint64_t last_slot) {
+  final_orders_[generation_.number] = orders_;
   generation_ = generation;
   for (OrderRecord& order : orders_) {
     if (std::max(order.acknowledged_slot, order.delivered_slot) > last_slot) {
@@ -160,7 +156,7 @@ void History::record_generation(const config::Generation& generation, uint64_t l
   max_read_slot_ = std::min(max_read_slot_, last_slot);
   decisions_.clear();
   checkpoints_.clear();
-  resumptions_.clear();
+  expired_slots_.clear();
   restart_checker();
 }
 
@@ -189,7 +185,9 @@ void History::check_complete_stream() {
   check_outcomes();
   check_skipped_orders();
   check_slot_reads();
-  check_resumptions();
+  for (const ResumptionRecord& resumption : resumptions_) {
+    check_resumption(resumption);
+  }
 }
 
 void History::add_violation(std::string violation) {
@@ -256,7 +254,14 @@ void History::check_outcomes() {
     }
   }
   checker::StreamBatch stream{.is_complete = true};
-  for (const auto& [slot, record] : slots_) {
+  std::map<uint64_t, SlotRecord> slots = slots_;
+  for (const uint64_t slot : expired_slots_) {
+    const auto previous = slots.find(slot - 1);
+    slots.emplace(
+        slot,
+        SlotRecord{.timestamp_ns = previous == slots.end() ? 0 : previous->second.timestamp_ns});
+  }
+  for (const auto& [slot, record] : slots) {
     stream.deliveries.push_back(make_delivery_record(slot, record));
   }
   checker::HistoryChecker final_checker = checker_;
@@ -265,22 +270,41 @@ void History::check_outcomes() {
   report_violations(final_checker.finish_check());
 }
 
-// An order that is neither refused nor delivered blocks the later ones of its process.
+size_t History::count_expired_slots(uint64_t lower_slot, uint64_t upper_slot) const {
+  return std::ranges::count_if(
+      expired_slots_, [&](uint64_t slot) { return slot > lower_slot && slot < upper_slot; });
+}
+
+// An order that is neither refused nor delivered blocks the later ones of its process, unless an
+// expired slot between its neighbours can hold it.
 void History::check_skipped_orders() {
-  std::map<uint32_t, std::optional<uint32_t>> blocked_incarnations;
+  struct ClientState {
+    uint64_t last_slot = 0;
+    // By incarnation, since `last_slot`.
+    std::map<uint32_t, size_t> skipped_counts;
+  };
+  std::map<uint32_t, ClientState> clients;
   for (const OrderRecord& order : orders_) {
-    std::optional<uint32_t>& blocked_incarnation = blocked_incarnations[order.client];
-    if (order.delivered_slot == 0 && order.status != OrderStatus::kRefused) {
-      blocked_incarnation = order.incarnation;
-    } else if (order.delivered_slot != 0 && blocked_incarnation == order.incarnation) {
+    ClientState& client = clients[order.client];
+    size_t& skipped_count = client.skipped_counts[order.incarnation];
+    if (order.delivered_slot == 0) {
+      skipped_count += order.status == OrderStatus::kRefused ? 0 : 1;
+      continue;
+    }
+    if (skipped_count > count_expired_slots(client.last_slot, order.delivered_slot)) {
       report_violation("P6: the order at slot {} overtook an undelivered order of client {}",
                        order.delivered_slot, order.client);
     }
+    skipped_count = 0;
+    client.last_slot = order.delivered_slot;
   }
 }
 
 void History::check_slot_reads() {
   for (const SlotContent& content : slot_reads_) {
+    if (expired_slots_.contains(content.slot)) {
+      continue;
+    }
     const auto slot = slots_.find(content.slot);
     bool is_equal = slot != slots_.end() && slot->second.client == content.client_id &&
                     slot->second.timestamp_ns == content.timestamp_ns;
@@ -294,19 +318,33 @@ void History::check_slot_reads() {
   }
 }
 
-void History::check_resumptions() {
-  for (const Resumption& resumption : resumptions_) {
-    const auto last_order =
-        std::find_if(orders_.rbegin(), orders_.rend(), [&](const OrderRecord& order) {
-          return order.client == resumption.client && order.incarnation < resumption.incarnation &&
-                 order.delivered_slot != 0;
-        });
-    const uint64_t expected_number = last_order == orders_.rend() ? 0 : last_order->order_number;
-    if (resumption.is_upper_bound ? resumption.last_order_number < expected_number
-                                  : resumption.last_order_number != expected_number) {
-      report_violation("P6: client {} resumed after order number {}, but {} was delivered last",
-                       resumption.client, resumption.last_order_number, expected_number);
+void History::check_resumption(const ResumptionRecord& resumption) {
+  const bool has_generation_ended = resumption.generation != generation_.number;
+  uint64_t last_slot = 0;
+  uint64_t expected_number = 0;
+  bool is_unknown_order = false;
+  for (const OrderRecord& order :
+       has_generation_ended ? final_orders_.at(resumption.generation) : orders_) {
+    if (order.client != resumption.client || order.incarnation >= resumption.incarnation) {
+      continue;
     }
+    if (const uint64_t slot = std::max(order.delivered_slot, order.acknowledged_slot); slot != 0) {
+      last_slot = slot;
+      expected_number = order.order_number;
+      is_unknown_order = false;
+    } else if (order.status == OrderStatus::kUnknown) {
+      is_unknown_order |= order.order_number == resumption.last_order_number;
+    }
+  }
+  // The loss that ends a generation can precede the delivery of its last slots.
+  if (is_unknown_order &&
+      (has_generation_ended || count_expired_slots(last_slot, UINT64_MAX) > 0)) {
+    return;
+  }
+  if (resumption.is_upper_bound ? resumption.last_order_number < expected_number
+                                : resumption.last_order_number != expected_number) {
+    report_violation("P6: client {} resumed after order number {}, but {} was delivered last",
+                     resumption.client, resumption.last_order_number, expected_number);
   }
 }
 

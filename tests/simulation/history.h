@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,15 @@ struct SlotRecord {
   friend bool operator==(const SlotRecord&, const SlotRecord&) = default;
 };
 
+struct ResumptionRecord {
+  uint32_t client = 0;
+  uint32_t incarnation = 0;
+  uint64_t last_order_number = 0;
+  bool is_upper_bound = false;
+  // Of the client's session.
+  uint64_t generation = 0;
+};
+
 class History {
  public:
   explicit History(const Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -79,11 +89,13 @@ class History {
   size_t record_submission(uint32_t client, uint32_t incarnation, uint64_t order_number,
                            std::string payload);
   void record_outcome(size_t order_index, const OrderOutcome& outcome);
-  void record_resumption(uint32_t client, uint32_t incarnation, uint64_t last_order_number,
-                         bool is_upper_bound = false);
+  void record_resumption(const ResumptionRecord& resumption) { resumptions_.push_back(resumption); }
   // Returns the stream index of a subscriber that starts now.
   [[nodiscard]] uint32_t add_stream(uint64_t from_slot);
   void record_delivery(uint32_t stream_index, const DeliveredOrder& order);
+  // No subscriber has delivered `slot` in this generation, and the cluster has rightly removed it.
+  // It counts as void or as one order of unknown outcome.
+  void record_expired_slot(uint64_t slot) { expired_slots_.insert(slot); }
   // In both reads, `known_slot` is get_known_slot() at the time of the call.
   void record_latest_slot(uint32_t reader, uint64_t known_slot, uint64_t slot);
   void record_slot_read(uint64_t known_slot, uint64_t slot, const Result<SlotContent>& content);
@@ -111,13 +123,6 @@ class History {
   void check_complete_stream();
 
  private:
-  struct Resumption {
-    uint32_t client;
-    uint32_t incarnation;
-    uint64_t last_order_number;
-    bool is_upper_bound;
-  };
-
   using BatchCounts = std::map<Epoch, uint64_t>;
 
   void add_violation(std::string violation);
@@ -136,7 +141,9 @@ class History {
   void check_outcomes();
   void check_skipped_orders();
   void check_slot_reads();
-  void check_resumptions();
+  void check_resumption(const ResumptionRecord& resumption);
+  // Both bounds are exclusive.
+  [[nodiscard]] size_t count_expired_slots(uint64_t lower_slot, uint64_t upper_slot) const;
 
   const Scheduler& scheduler_;
   WaitTracker waits_{scheduler_};
@@ -148,12 +155,15 @@ class History {
   std::vector<std::string> violations_;
   std::vector<OrderRecord> orders_;
   std::map<uint64_t, SlotRecord> slots_;
+  std::set<uint64_t> expired_slots_;
+  // By generation number: `orders_` at the end of that generation.
+  std::map<uint64_t, std::vector<OrderRecord>> final_orders_;
   std::map<uint64_t, crypto::Digest> decisions_;
   std::map<uint64_t, memory::Checkpoint> checkpoints_;
   BatchCounts longest_decisions_;
   BatchCounts shortest_bases_;
   std::vector<SlotContent> slot_reads_;
-  std::vector<Resumption> resumptions_;
+  std::vector<ResumptionRecord> resumptions_;
   uint64_t known_slot_ = 0;
   // Records of epochs before it are ignored.
   config::Generation generation_;

@@ -11,6 +11,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::StartsWith;
 
@@ -37,6 +39,11 @@ class PlantedViolation : public testing::Test {
     deliver_order(index, slot);
   }
 
+  void resume_client(uint64_t last_order_number, uint64_t generation = 0) {
+    history.record_resumption(
+        {.incarnation = 2, .last_order_number = last_order_number, .generation = generation});
+  }
+
   std::vector<std::string> check_history() {
     history.check_complete_stream();
     return history.get_violations();
@@ -52,7 +59,7 @@ TEST_F(PlantedViolation, NoneInACorrectHistory) {
   history.record_delivery(stream_index, {.slot = 2, .is_void = true});
   commit_order(3);
   history.record_latest_slot(0, 3, 3);
-  history.record_resumption(0, 2, 2);
+  resume_client(2);
   EXPECT_THAT(check_history(), IsEmpty());
 }
 
@@ -137,10 +144,9 @@ TEST_F(PlantedViolation, LateOrderSessionAndReadBreakP5WhileOtherClientsTrade) {
   simulation.get_client(3).restart();
   simulation.run_for(checker::kMaxWaitTime);
   simulation.heal();
-  EXPECT_THAT(check_promises(simulation),
-              testing::ElementsAre(StartsWith("P5: order of client 2"),
-                                   StartsWith("P5: session of client 3"),
-                                   StartsWith("P5: read of client 2")));
+  EXPECT_THAT(check_promises(simulation), ElementsAre(StartsWith("P5: order of client 2"),
+                                                      StartsWith("P5: session of client 3"),
+                                                      StartsWith("P5: read of client 2")));
 }
 
 TEST_F(PlantedViolation, ClientThatIsServedOnlyWithoutLoadBreaksP5) {
@@ -183,7 +189,7 @@ TEST_F(PlantedViolation, ReorderedDeliveryBreaksP6) {
 
 TEST_F(PlantedViolation, WrongResumptionBreaksP6) {
   commit_order(1);
-  history.record_resumption(0, 2, 0);
+  resume_client(0);
   EXPECT_THAT(check_history(), Contains(StartsWith("P6")));
 }
 
@@ -191,6 +197,74 @@ TEST_F(PlantedViolation, AlteredOrderBreaksP7) {
   const std::string payload = history.get_orders()[submit_order()].payload + "x";
   history.record_delivery(stream_index, {.slot = 1, .order_number = 1, .payload = payload});
   EXPECT_THAT(check_history(), Contains(StartsWith("P7")));
+}
+
+// Generation 0 has three orders, and generation 1 shares the first.
+class PlantedViolationAfterLoss : public PlantedViolation {
+ protected:
+  PlantedViolationAfterLoss() {
+    for (uint64_t slot = 1; slot <= 3; ++slot) {
+      commit_order(slot);
+    }
+  }
+
+  void start_generation() { history.record_generation({.number = 1}, /*last_slot=*/1); }
+
+  void deliver_first_order(size_t index, uint64_t slot) {
+    stream_index = history.add_stream(slot);
+    deliver_order(index, slot);
+  }
+};
+
+TEST_F(PlantedViolationAfterLoss, NoneIfEachResumptionMatchesItsGeneration) {
+  start_generation();
+  resume_client(3, /*generation=*/0);
+  resume_client(1, /*generation=*/1);
+  EXPECT_THAT(check_history(), IsEmpty());
+}
+
+TEST_F(PlantedViolationAfterLoss, NoneIfTheLossPrecededTheDeliveryOfTheLastOrder) {
+  submit_order();
+  resume_client(4);
+  start_generation();
+  EXPECT_THAT(check_history(), IsEmpty());
+}
+
+TEST_F(PlantedViolationAfterLoss, WrongResumptionInEitherGenerationBreaksP6) {
+  resume_client(4, /*generation=*/0);
+  start_generation();
+  resume_client(1, /*generation=*/0);
+  resume_client(3, /*generation=*/1);
+  EXPECT_THAT(check_history(),
+              ElementsAre(HasSubstr("number 4, but 3"), HasSubstr("number 1, but 3"),
+                          HasSubstr("number 3, but 1")));
+}
+
+TEST_F(PlantedViolationAfterLoss, NoneIfTheMissingSlotHasExpired) {
+  start_generation();
+  history.record_expired_slot(2);
+  deliver_first_order(2, 3);
+  EXPECT_THAT(check_history(), IsEmpty());
+}
+
+TEST_F(PlantedViolationAfterLoss, MissingSlotBreaksP4) {
+  start_generation();
+  deliver_first_order(2, 3);
+  EXPECT_THAT(check_history(), Contains(StartsWith("P4")));
+}
+
+TEST_F(PlantedViolationAfterLoss, MoreSkippedOrdersThanExpiredSlotsBreakP6) {
+  start_generation();
+  history.record_expired_slot(2);
+  deliver_first_order(submit_order(), 3);
+  EXPECT_THAT(check_history(), ElementsAre(StartsWith("P6")));
+}
+
+TEST_F(PlantedViolationAfterLoss, ExpiryOfANewOrderBreaksP1) {
+  start_generation();
+  acknowledge_order(submit_order(), 2);
+  history.record_expired_slot(2);
+  EXPECT_THAT(check_history(), Contains(StartsWith("P1")));
 }
 
 }  // namespace

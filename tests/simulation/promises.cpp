@@ -73,6 +73,29 @@ bool check_subscriber(Simulation& simulation, SubscriberProcess& subscriber,
   return true;
 }
 
+// A new generation erases the slots after the shared ones from the history, and the subscribers
+// that restart at `first_retained_slot` do not deliver the earlier ones again.
+bool read_missing_slots(Simulation& simulation, const PromiseOptions& options) {
+  History& history = simulation.get_history();
+  for (uint64_t slot = 1; slot < options.first_retained_slot && slot <= history.get_known_slot();
+       ++slot) {
+    if (history.get_slots().contains(slot)) {
+      continue;
+    }
+    SubscriberProcess& subscriber = simulation.add_subscriber(slot);
+    // With session events, it would need the previous slot too.
+    subscriber.disable_session_events();
+    subscriber.restart_from(slot);
+    if (!check_subscriber(simulation, subscriber, options)) {
+      return false;
+    }
+    if (subscriber.get_error() && !history.get_slots().contains(slot)) {
+      history.record_expired_slot(slot);
+    }
+  }
+  return true;
+}
+
 bool check_subscribers(Simulation& simulation, const PromiseOptions& options) {
   simulation.add_subscriber(options.first_retained_slot);
   for (size_t index = 0; index < simulation.get_subscribers().size(); ++index) {
@@ -80,7 +103,7 @@ bool check_subscribers(Simulation& simulation, const PromiseOptions& options) {
       return false;
     }
   }
-  return true;
+  return read_missing_slots(simulation, options);
 }
 
 void trace_metrics(Simulation& simulation) {

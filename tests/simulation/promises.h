@@ -18,7 +18,9 @@ struct PromiseOptions {
 //  - every running client then completes one more order and read (P5). One that retention kept from
 //    resuming is exempt;
 //  - every running subscriber, and a new one that replays the history, reaches the end of the
-//    stream (P1). One that stopped with kOutOfRetention below `first_retained_slot` is exempt.
+//    stream (P1). One that stopped with kOutOfRetention below `first_retained_slot` is exempt;
+//  - each earlier slot that no subscriber has delivered is delivered now, or refused with that
+//  error.
 // Returns all violations of P1 to P7 in the run.
 [[nodiscard]] std::vector<std::string> check_promises(Simulation& simulation,
                                                       const PromiseOptions& options = {});
