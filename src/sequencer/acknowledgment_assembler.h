@@ -36,6 +36,8 @@ class AcknowledgmentAssembler {
   void apply_early_macs();
   // `peer` sends no further MAC for an entry up to `entry_count`.
   void record_progress(ReplicaId peer, uint64_t entry_count);
+  // The next link of `peer` may belong to another process or key, which reports its own progress.
+  void reset_progress(ReplicaId peer) { peers_[peer.value].entry_count = 0; }
 
   // Acknowledges again what is applied of `submission`, which has `entry_count` entries.
   void repeat_acknowledgments(ClientId client, const Submission& submission, size_t entry_count);

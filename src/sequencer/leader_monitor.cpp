@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "sequencer/clock_recovery.h"
+
 namespace fenceline::sequencer {
 namespace {
 
@@ -21,8 +23,8 @@ constexpr Duration kMaxLevel = kVoteLevel + 2 * kRelayLevel;
 // A leader that is overloaded for this long must match this replica's own link. Bursts are shorter,
 // and a liar is still gone within 5 s if it harms only the ingresses that have to relay first.
 constexpr Duration kLastingOverloadLevel = 4 * kVoteLevel;
-// The log's time trails a correct clock by a status interval and the skew of the other clocks.
-constexpr Duration kMaxClockLag = 2 * kMaxClockLead;
+// In this time, clients that can reach the leader's side of a partition have moved there.
+constexpr Duration kMaxIdleDuration = 3 * kVoteLevel;
 constexpr uint32_t kMaxFloorDoublings = 6;
 
 }  // namespace
@@ -40,7 +42,7 @@ LeaderMonitor::LeaderMonitor(const ReplicaContext& context, consensus::Replicate
 
 void LeaderMonitor::on_term_change() {
   slow_term_count_ += suspects_censorship_ || should_relay_ ? 1 : 0;
-  last_delay_time_ = context_.host.get_time();
+  last_delay_time_ = last_entry_time_ = context_.host.get_time();
   std::ranges::fill(bundle_meters_, DelayMeter());
   clock_meter_ = overload_meter_ = {};
   should_relay_ = suspects_censorship_ = suspects_clock_ = false;
@@ -91,6 +93,10 @@ TimePoint LeaderMonitor::poll() {
   }
   advance_meter(overload_meter_, overload, kLastingOverloadLevel + kMaxLevel);
   link_rate_probe_.poll(2 * overload_meter_.get_level() >= scale_duration(kLastingOverloadLevel));
+  if (std::exchange(entry_count_, context_.state.get_entry_count()) !=
+      context_.state.get_entry_count()) {
+    last_entry_time_ = now;
+  }
   update_suspicions();
   // The leader needs the round trip for its window.
   if ((can_judge || log_.is_leading()) && needs_probe) {
@@ -148,14 +154,18 @@ void LeaderMonitor::update_suspicions() {
       log_.set_suspicion(cause, is_suspected);
     }
   };
-  // With f = 0, the two sides of a partition would depose each other for ever. Clients move
-  // instead.
-  const bool can_vote =
-      context_.config.max_byzantine_replicas > 0 || peers_.is_reachable(log_.get_leader());
-  update(Suspicion::kCensorship, can_vote ? level : Duration::zero(), suspects_censorship_,
-         context_.counters.detected_censorship);
+  update(Suspicion::kCensorship, can_vote_on_delay() ? level : Duration::zero(),
+         suspects_censorship_, context_.counters.detected_censorship);
   update(Suspicion::kClockSkew, clock_meter_.get_level(), suspects_clock_,
          context_.counters.detected_clock_skew);
+}
+
+// With f = 0, the two sides of a partition would depose each other for ever. So clients move
+// instead, unless this side is a majority or the leader's side serves no client.
+bool LeaderMonitor::can_vote_on_delay() const {
+  return context_.config.max_byzantine_replicas > 0 || peers_.is_reachable(log_.get_leader()) ||
+         peers_.has_reachable_majority() ||
+         context_.host.get_time() > last_entry_time_ + scale_duration(kMaxIdleDuration);
 }
 
 Duration LeaderMonitor::scale_duration(Duration duration) const {

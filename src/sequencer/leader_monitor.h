@@ -44,6 +44,7 @@ class LeaderMonitor {
   // By how much the log's clocks trail the local ones, beyond what a correct leader causes.
   [[nodiscard]] Duration get_excess_clock_lag() const;
   [[nodiscard]] bool can_judge_leader() const;
+  [[nodiscard]] bool can_vote_on_delay() const;
   void update_suspicions();
 
   const ReplicaContext& context_;
@@ -63,6 +64,9 @@ class LeaderMonitor {
   TimePoint last_probe_time_ = TimePoint::min();
   // When a level was last above the relay threshold, or the term began.
   TimePoint last_delay_time_;
+  // The entries in the log, and when that number last changed or the term began.
+  uint64_t entry_count_ = 0;
+  TimePoint last_entry_time_;
   // Terms in a row that ended while bundles were late. Quiet periods lower it.
   uint32_t slow_term_count_ = 0;
   bool should_relay_ = false;

@@ -63,6 +63,14 @@ bool PeerTable::has_witness_quorum() const {
          context_.config.get_quorums().witness;
 }
 
+bool PeerTable::has_reachable_majority() const {
+  size_t count = 0;
+  for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {
+    count += replica == context_.self || is_reachable(replica) ? 1 : 0;
+  }
+  return 2 * count > peers_.size();
+}
+
 ClientCapacity PeerTable::get_capacity(ReplicaId replica) const {
   const Peer& peer = peers_[replica.value];
   return is_running(peer) ? peer.capacity : ClientCapacity::kNone;
@@ -93,18 +101,21 @@ void PeerTable::send_status(wire::LinkId link, const Peer& peer) {
   context_.host.send(link, status);
 }
 
-std::optional<ClockStatement> PeerTable::publish_status(uint64_t applied_batch_count,
+std::optional<ClockStatement> PeerTable::publish_status(uint64_t decided_batch_count,
                                                         Duration lease_time,
                                                         ClientCapacity capacity) {
   const TimePoint now = context_.host.get_time();
   const WallTime wall_time = context_.host.get_wall_time();
-  if (status_ && now < next_status_time_ && capacity == status_->capacity &&
+  const bool has_new_decision = decided_batch_count > (status_ ? status_->clock.batch_count : 0);
+  if (status_ && now < next_status_time_ && !(is_batch_count_repeated_ && has_new_decision) &&
+      capacity == status_->capacity &&
       status_->clock.generation == context_.state.get_generation() &&
       std::chrono::abs(wall_time - status_->clock.time) < kStatusInterval) {
     return std::nullopt;
   }
   next_status_time_ = now + kStatusInterval;
-  status_ = PeerStatus{context_.get_signer().sign_clock(applied_batch_count, wall_time, lease_time,
+  is_batch_count_repeated_ = !has_new_decision;
+  status_ = PeerStatus{context_.get_signer().sign_clock(decided_batch_count, wall_time, lease_time,
                                                         context_.state.get_generation()),
                        context_.state.get_entry_count(), capacity};
   on_status({}, context_.self, *status_);

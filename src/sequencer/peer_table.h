@@ -31,12 +31,14 @@ class PeerTable {
   [[nodiscard]] bool is_reachable(ReplicaId replica) const {
     return is_running(peers_[replica.value]) && peers_[replica.value].round_trip;
   }
+  // Whether this replica and the reachable ones are more than half of all.
+  [[nodiscard]] bool has_reachable_majority() const;
   // The longest round trip to a follower that a lying `leader` and its accomplices cannot inflate.
   [[nodiscard]] Duration get_round_trip(ReplicaId leader) const;
 
   // Sends this replica's status if it is due, and then returns its clock statement. A step of the
-  // wall clock and a change of `capacity` make it due at once.
-  [[nodiscard]] std::optional<ClockStatement> publish_status(uint64_t applied_batch_count,
+  // wall clock, a change of `capacity` and the first decision after an outage make it due at once.
+  [[nodiscard]] std::optional<ClockStatement> publish_status(uint64_t decided_batch_count,
                                                              Duration lease_time,
                                                              ClientCapacity capacity);
   [[nodiscard]] TimePoint get_deadline() const { return next_status_time_; }
@@ -65,6 +67,8 @@ class PeerTable {
   // Indexed by replica, this one included.
   std::vector<Peer> peers_;
   std::optional<PeerStatus> status_;
+  // The log ignores the clock of `status_`, because its batch count is not new.
+  bool is_batch_count_repeated_ = false;
   TimePoint next_status_time_;
 };
 

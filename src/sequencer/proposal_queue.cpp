@@ -47,7 +47,9 @@ bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submiss
 }
 
 void ProposalQueue::add_clock(const ClockStatement& statement) {
-  replicas_[statement.replica.value].clock = statement;
+  ReplicaInput& replica = replicas_[statement.replica.value];
+  replica.clock = statement;
+  replica.clock_expiry = context_.host.get_time() + kStatementLifetime;
 }
 
 std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
@@ -80,7 +82,7 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
 void ProposalQueue::collect_clocks(std::vector<ClockStatement>& clocks) {
   const TimePoint now = context_.host.get_time();
   for (ReplicaInput& replica : replicas_) {
-    if (!replica.clock || now < replica.next_clock_time) {
+    if (!replica.clock || now >= replica.clock_expiry || now < replica.next_clock_time) {
       continue;
     }
     replica.next_clock_time = now + kStatusInterval / kMaxClocksPerStatusInterval;
@@ -94,6 +96,9 @@ void ProposalQueue::collect_clocks(std::vector<ClockStatement>& clocks) {
     for (const ClockStatement& statement : std::exchange(clocks, {})) {
       first_clocks_[statement.replica] = statement;
     }
+    std::erase_if(first_clocks_, [&](const auto& entry) {
+      return now >= replicas_[entry.first.value].clock_expiry;
+    });
     if (first_clocks_.size() >= context_.config.get_quorums().witness) {
       for (const auto& [replica, statement] : std::exchange(first_clocks_, {})) {
         clocks.push_back(statement);

@@ -86,6 +86,8 @@ class ProposalQueue {
 
   struct ReplicaInput {
     std::optional<ClockStatement> clock;
+    // A follower holds `clock` until it leads, when the sender may long have stopped.
+    TimePoint clock_expiry;
     TimePoint next_clock_time = TimePoint::min();
     // The last signed bundle of this ingress that was proposed, and the batches decided before.
     Bytes signed_bundle;

@@ -84,6 +84,7 @@ void ReplicaCore::on_link_down(wire::LinkId link) {
     const ReplicaId replica{removed.mapped().index};
     peers_.on_link_down(link, replica);
     bundles_.on_link_down(link);
+    assembler_.reset_progress(replica);
     query_service_.on_link_down(replica);
   }
   log_.on_link_down(link);
@@ -182,7 +183,7 @@ TimePoint ReplicaCore::publish_status() {
   } else if (log_.is_leading() && ingress_.get_load().can_serve_all_clients()) {
     capacity = ClientCapacity::kAllClients;
   }
-  if (const auto clock = peers_.publish_status(log_.get_delivered_batch_count(),
+  if (const auto clock = peers_.publish_status(log_.get_decided_batch_count(),
                                                lease_timer_.get_lease_time(), capacity)) {
     proposals_.add_clock(*clock);
   }
@@ -213,8 +214,11 @@ TimePoint ReplicaCore::propose_batches() {
     if (context_.host.get_time() < proposals_.get_ready_time()) {
       return proposals_.get_ready_time();
     }
+    const bool is_time_stale = clock_recovery_.should_wait(
+        context_.host.get_time(), context_.host.get_wall_time() - state_.get_timestamp());
     // Without a witness quorum, subscribers would get orders that nobody can acknowledge.
-    const bool can_append_bundles = peers_.has_witness_quorum() && state_.has_clock_quorum();
+    const bool can_append_bundles =
+        peers_.has_witness_quorum() && state_.has_clock_quorum() && !is_time_stale;
     const std::optional<Proposal> proposal = proposals_.build_batch(
         log_.get_decided_batch_count(), can_append_bundles ? rate_limiter_.get_budget_bytes() : 0);
     if (!proposal) {
@@ -279,6 +283,9 @@ void ReplicaCore::on_batch(const consensus::DecidedBatch& batch) {
   lease_timer_.record_batch(context_.host.get_time(), state_.get_lease_time());
   if (!peers_.has_witness_quorum() || log_.is_catching_up()) {
     lease_timer_.discard_excess_lead();
+  } else {
+    clock_recovery_.record_service(context_.host.get_time(),
+                                   context_.host.get_wall_time() - state_.get_timestamp());
   }
 }
 

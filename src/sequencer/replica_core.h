@@ -4,6 +4,7 @@
 #pragma once
 
 #include "consensus/replicated_log.h"
+#include "sequencer/clock_recovery.h"
 #include "sequencer/ingress.h"
 #include "sequencer/ingress_statistics.h"
 #include "sequencer/leader_monitor.h"
@@ -82,6 +83,7 @@ class ReplicaCore final : public wire::Endpoint,
   LinkRateLimiter rate_limiter_;
   BundleSender bundles_;
   LeaseTimer lease_timer_;
+  ClockRecovery clock_recovery_;
   LeaderMonitor leader_monitor_;
   MacKeys mac_keys_;
   QueryService query_service_;

@@ -1,5 +1,7 @@
 #include "session/batch.h"
 
+#include "session/version2.h"
+
 namespace fenceline::sequencer {
 namespace {
 
@@ -35,7 +37,8 @@ bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
   entries_.clear();
   entry_offsets_.assign(1, 0);
   wire::Reader reader(batch);
-  if (!reader.read(header_) || header_.version != kBatchFormatVersion) {
+  if (!reader.read(header_) || header_.version < version2::kFormatVersion ||
+      header_.version > kBatchFormatVersion) {
     return false;
   }
   signature_count_ = header_.clocks.size();
@@ -50,6 +53,10 @@ bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
     }
     signature_count_ += count->signature_count;
     entry_offsets_.push_back(entries_.size());
+  }
+  if (header_.version == version2::kFormatVersion &&
+      !std::ranges::all_of(entries_, version2::has_known_kind)) {
+    return false;
   }
   return signature_count_ <= kMaxSignaturesPerBatch;
 }

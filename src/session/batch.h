@@ -10,7 +10,7 @@
 
 namespace fenceline::sequencer {
 
-inline constexpr uint8_t kBatchFormatVersion = 2;
+inline constexpr uint8_t kBatchFormatVersion = 3;
 // These bound the time that a bundle and a batch cost a learner. The first counts entries only.
 inline constexpr size_t kMaxSignedEntriesPerBundle = 16;
 inline constexpr size_t kMaxSignaturesPerBatch = 64;
@@ -25,7 +25,7 @@ struct ReplicaSignature {
 // A replica's clock. The statements of a witness quorum bound the log's time; see LogClock.
 struct ClockStatement {
   ReplicaId replica;
-  // The batches that the replica had applied. A statement replaces only one with a lower count.
+  // The decided batches that the replica knew of. A statement replaces only one with a lower count.
   uint64_t batch_count = 0;
   WallTime time;
   // How long the replica has seen the log commit; see LogClock::lease_time.
@@ -76,7 +76,7 @@ struct BundleCounts {
 // Decodes batches into buffers that it reuses. Its results point into the batch.
 class BatchDecoder {
  public:
-  // Returns false if `batch` has another version, holds a malformed bundle, or has more than
+  // Returns false if `batch` has an unknown version, holds a malformed bundle, or has more than
   // kMaxSignaturesPerBatch signatures, of which each clock statement is one.
   [[nodiscard]] bool decode_batch(ByteView batch, uint32_t replica_count);
 

@@ -4,6 +4,7 @@
 // and at or above the lowest of the correct replicas' latest clocks. It never decreases, except
 // at the upgrade from version 1, if that history ran ahead of a witness quorum's clocks.
 // The lease time never decreases, and never exceeds one that a correct replica has stated.
+// A statement counts until its key is replaced, and for at most kStatementLifetime.
 // Thread: that of its owner.
 #pragma once
 
@@ -13,6 +14,8 @@ namespace fenceline::sequencer {
 
 // Covers the interval between a replica's statements, their commit, and the skew of correct clocks.
 inline constexpr Duration kMaxClockLead = std::chrono::seconds(2);
+// In lease time, which liars cannot accelerate and an outage does not advance.
+inline constexpr Duration kStatementLifetime = kMaxClockLead * 3 / 4;
 
 struct LogClock {
   struct StatedClock {
@@ -20,9 +23,9 @@ struct LogClock {
     uint64_t batch_count = 0;
     WallTime time;
     Duration lease_time{};
-    // The value of `statement_count` after this statement.
-    uint64_t statement_number = 0;
-    FENCELINE_FIELDS(replica, batch_count, time, lease_time, statement_number)
+    // The log's lease time in ns after this statement. In version 2, its `statement_count`.
+    uint64_t record_position = 0;
+    FENCELINE_FIELDS(replica, batch_count, time, lease_time, record_position)
   };
 
   WallTime time;
@@ -31,21 +34,23 @@ struct LogClock {
   Duration lease_time{};
   // Whether stated clocks have bounded `time`.
   bool is_bounded = false;
+  // Version 2 only.
   uint64_t statement_count = 0;
   // The latest of each replica that has stated one, in descending time.
   std::vector<StatedClock> clocks;
   FENCELINE_FIELDS(time, lease_time, is_bounded, statement_count, clocks)
 
-  // Whether `statement` is later than its replica's recorded one.
-  [[nodiscard]] bool is_new_statement(const ClockStatement& statement) const;
-  // `statement` is new and authentic.
+  // Ignores `statement`, which is authentic, unless it is later than its replica's recorded one.
   void record_statement(const ClockStatement& statement);
-  // Lets the holder of a new key replace the statement of the previous one.
-  void reset_batch_count(ReplicaId replica);
-  // Applies the recorded statements.
-  void advance_lease_time(uint32_t witness_quorum);
-  // Applies the timestamp of a batch. A witness quorum must have stated its clocks.
-  void advance_time(WallTime proposed_time, uint32_t witness_quorum);
+  void discard_statement(ReplicaId replica);
+  // Applies the timestamp of `header`, whose statements must have been recorded.
+  void advance_times(const BatchHeader& header, uint32_t witness_quorum);
+
+  // Version 2 shares these steps, so they never change. `voters` are in descending time.
+  [[nodiscard]] bool is_new_statement(const ClockStatement& statement) const;
+  void replace_statement(const ClockStatement& statement, uint64_t record_position);
+  void advance_lease_time(std::span<const StatedClock> voters, uint32_t witness_quorum);
+  void advance_time(WallTime proposed_time, std::span<const StatedClock> voters, size_t quorum);
 };
 
 }  // namespace fenceline::sequencer

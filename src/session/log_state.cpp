@@ -133,7 +133,11 @@ void LogState::record_node_key(Principal node, const wire::CertifiedKey& key) {
   const ReplicaId replica{node.index};
   if (node.role == Role::kReplica && node.index < kMaxNodeCount &&
       replica_keys.record_key(replica, key)) {
-    clock.reset_batch_count(replica);
+    if (version == version2::kFormatVersion) {
+      version2::discard_statement(clock, replica);
+    } else {
+      clock.discard_statement(replica);
+    }
   }
 }
 

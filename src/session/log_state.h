@@ -5,16 +5,15 @@
 #pragma once
 
 #include "session/lease_table.h"
-#include "session/log_clock.h"
 #include "session/replica_signatures.h"
 #include "session/state_observer.h"
+#include "session/version2.h"
 
 namespace fenceline::sequencer {
 
-inline constexpr uint8_t kCheckpointFormatVersion = 2;
-
 struct LogState {
-  uint8_t version = kCheckpointFormatVersion;
+  // It rises with the first batch of a later format that takes effect. The layout is the same.
+  uint8_t version = version2::kFormatVersion;
   EntryPosition last_entry;
   LogClock clock;
   ReplicaKeys replica_keys;

@@ -1,11 +1,12 @@
 #include "session/replica_signatures.h"
 
 #include "config/config_signatures.h"
+#include "session/version2.h"
 
 namespace fenceline::sequencer {
 namespace {
 
-constexpr std::string_view kClockDomain = "fenceline clock v2";
+constexpr std::string_view kClockDomain = "fenceline clock v3";
 constexpr std::string_view kBundleDomain = "fenceline bundle v2";
 
 Bytes encode_clock(const config::ClusterId& cluster, const ClockStatement& statement) {
@@ -38,9 +39,11 @@ ReplicaSignature ReplicaSigner::sign_message(std::string_view domain, ByteView m
   return {config_.get_node(to_principal(self_)).get_certified_key(), key_.sign(domain, message)};
 }
 
-bool ReplicaKeys::verify_clock(const config::ClusterConfig& config,
-                               const ClockStatement& statement) const {
-  return verify_message(config, statement.replica, kClockDomain, encode_clock(config.id, statement),
+bool ReplicaKeys::verify_clock(const config::ClusterConfig& config, const ClockStatement& statement,
+                               uint8_t format_version) const {
+  const std::string_view domain =
+      format_version == version2::kFormatVersion ? version2::kClockDomain : kClockDomain;
+  return verify_message(config, statement.replica, domain, encode_clock(config.id, statement),
                         statement.signature);
 }
 

@@ -25,6 +25,13 @@ void select_series(ClientState& client, Numbering numbering) {
   }
 }
 
+bool has_valid_replicas(const LogClock& clock, const config::ClusterConfig& config) {
+  return std::ranges::all_of(clock.clocks, [&](const LogClock::StatedClock& stated) {
+    return config.has_node(to_principal(stated.replica)) &&
+           std::ranges::count(clock.clocks, stated.replica, &LogClock::StatedClock::replica) == 1;
+  });
+}
+
 std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config, ByteView bytes) {
   if (bytes.empty()) {
     return make_initial_state(config);
@@ -42,7 +49,8 @@ Bytes StateMachine::encode_checkpoint() const { return wire::encode(state_); }
 
 bool StateMachine::restore_checkpoint(ByteView checkpoint) {
   std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
-  if (!state || state->version != kCheckpointFormatVersion || state->clock.time < WallTime{} ||
+  if (!state || state->version < version2::kFormatVersion || state->version > kBatchFormatVersion ||
+      !has_valid_replicas(state->clock, config_) || state->clock.time < WallTime{} ||
       state->clock.lease_time < Duration::zero() ||
       state->clients.size() > config::kMaxClientCount ||
       state->signing_terms.size() != config_.get_replica_count()) {
@@ -64,7 +72,7 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   if (const std::optional<ByteView> change = config::decode_operator_batch(term, batch)) {
     return apply_registry_change({.payload = *change}, observer);
   }
-  if (version1::has_version(batch) && !has_clock_quorum()) {
+  if (version1::has_version(batch) && get_format_version() == 1) {
     version1::apply_batch(config_, term, batch, state_, observer);
     return true;
   }
@@ -72,10 +80,18 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
     return false;
   }
   const std::span<const Bundle> bundles = decoder_.get_bundles();
-  if (!has_clock_quorum() && !is_clock_quorum(decoder_.get_header().clocks)) {
-    return bundles.empty();
+  const BatchHeader& header = decoder_.get_header();
+  if (header.version < get_format_version()) {
+    return false;
   }
-  apply_header(decoder_.get_header(), observer);
+  if (header.version > get_format_version()) {
+    if (!is_clock_quorum(header)) {
+      return bundles.empty();
+    }
+    state_.version = header.version;
+    state_.clock.clocks.clear();
+  }
+  apply_header(header, observer);
   for (size_t index = 0; index < bundles.size(); ++index) {
     if (authenticate_bundle(term, bundles[index])) {
       observer.on_bundle_begin(bundles[index]);
@@ -88,35 +104,47 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   return true;
 }
 
-bool StateMachine::is_clock_quorum(std::span<const ClockStatement> statements) const {
+uint8_t StateMachine::get_format_version() const {
+  const bool has_started = state_.version > version2::kFormatVersion ||
+                           state_.clock.clocks.size() >= config_.get_quorums().witness;
+  return has_started ? state_.version : 1;
+}
+
+bool StateMachine::is_clock_quorum(const BatchHeader& header) const {
   std::bitset<kMaxNodeCount> replicas;
-  for (const ClockStatement& statement : statements) {
-    if (verify_clock(statement)) {
+  for (const ClockStatement& statement : header.clocks) {
+    if (verify_clock(statement, header.version)) {
       replicas.set(statement.replica.value);
     }
   }
   return replicas.count() >= config_.get_quorums().witness;
 }
 
-bool StateMachine::verify_clock(const ClockStatement& statement) const {
+bool StateMachine::verify_clock(const ClockStatement& statement, uint8_t format_version) const {
   return statement.generation == state_.generation &&
-         state_.replica_keys.verify_clock(config_, statement);
+         state_.replica_keys.verify_clock(config_, statement, format_version);
 }
 
 void StateMachine::apply_header(const BatchHeader& header, StateObserver& observer) {
+  const bool is_version_2 = header.version == version2::kFormatVersion;
   for (const ClockStatement& statement : header.clocks) {
-    if (!verify_clock(statement)) {
+    if (!verify_clock(statement, header.version)) {
       continue;
     }
     state_.record_node_key(to_principal(statement.replica), statement.signature.key);
-    observer.on_clock_statement(statement);
-    if (state_.clock.is_new_statement(statement)) {
+    if (is_version_2) {
+      version2::record_statement(state_.clock, statement);
+    } else {
+      observer.on_clock_statement(statement);
       state_.clock.record_statement(statement);
     }
   }
-  state_.clock.advance_time(header.timestamp, config_.get_quorums().witness);
+  if (is_version_2) {
+    version2::advance_times(state_.clock, header, config_.get_quorums().witness);
+  } else {
+    state_.clock.advance_times(header, config_.get_quorums().witness);
+  }
   if (!header.clocks.empty()) {
-    state_.clock.advance_lease_time(config_.get_quorums().witness);
     for (const ClientId client :
          state_.leases.find_expired_sessions(get_lease_time(), state_.clients)) {
       state_.close_session(client, CloseCause::kLeaseExpired, observer);

@@ -16,8 +16,8 @@ class StateMachine {
   explicit StateMachine(const config::ClusterConfig& config);
 
   // Applies the next decided batch; a heartbeat has no bytes. Returns false for a batch that no
-  // correct leader writes: BatchDecoder rejects it, or it has bundles although has_clock_quorum()
-  // is false after its clock statements.
+  // correct leader writes: BatchDecoder rejects it, a later format has started, or it has bundles
+  // although its clock statements do not start its format.
   bool apply_batch(uint64_t term, ByteView batch, StateObserver& observer);
 
   [[nodiscard]] Bytes encode_checkpoint() const;
@@ -42,12 +42,16 @@ class StateMachine {
   [[nodiscard]] const LeaseTable& get_leases() const { return state_.leases; }
   // Whether `renewal`, if it is authentic, extends its lease or closes a session.
   [[nodiscard]] bool has_effect(const TimedRenewal& renewal) const;
-  // Whether one batch has held the clocks of a witness quorum. Format version 2 starts with that
-  // batch, which liars cannot have written into a version 1 history.
+  // A format from version 2 on starts with a batch that holds the clocks of a witness quorum,
+  // signed for that version. Liars cannot have written one under an earlier release, which skipped
+  // it.
+  [[nodiscard]] uint8_t get_format_version() const;
+  // Whether the current format has started.
   [[nodiscard]] bool has_clock_quorum() const {
-    return state_.clock.clocks.size() >= config_.get_quorums().witness;
+    return get_format_version() == kBatchFormatVersion;
   }
-  [[nodiscard]] bool verify_clock(const ClockStatement& statement) const;
+  [[nodiscard]] bool verify_clock(const ClockStatement& statement,
+                                  uint8_t format_version = kBatchFormatVersion) const;
   [[nodiscard]] const ReplicaKeys& get_replica_keys() const { return state_.replica_keys; }
   // Whether the unsigned bundles of `ingress` are skipped in `term`.
   [[nodiscard]] bool requires_signed_bundles(ReplicaId ingress, uint64_t term) const {
@@ -73,7 +77,7 @@ class StateMachine {
   [[nodiscard]] size_t get_batch_signature_count() const { return decoder_.get_signature_count(); }
 
  private:
-  [[nodiscard]] bool is_clock_quorum(std::span<const ClockStatement> statements) const;
+  [[nodiscard]] bool is_clock_quorum(const BatchHeader& header) const;
   void apply_header(const BatchHeader& header, StateObserver& observer);
   [[nodiscard]] bool authenticate_bundle(uint64_t term, const Bundle& bundle);
   void apply_entries(ReplicaId ingress, std::span<const Entry> entries, StateObserver& observer);

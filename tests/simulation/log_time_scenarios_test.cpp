@@ -74,5 +74,72 @@ TEST_F(LogTimeScenario, OldTimeAfterALongOutageEarnsNoVote) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// Returns by how many ms, at most, the timestamps of the orders from `first_order_index` on precede
+// their submission. The clock of client 0 must be correct.
+int64_t get_max_lag_ms(Simulation& simulation, size_t first_order_index = 0) {
+  const History& history = simulation.get_history();
+  Duration max_lag{};
+  for (const OrderRecord& order : std::span(history.get_orders()).subspan(first_order_index)) {
+    const WallTime submit_time =
+        simulation.get_client(0).get_wall_time() - (simulation.get_time() - order.submit_time);
+    const Duration timestamp(history.get_slots().at(order.delivered_slot).timestamp_ns);
+    max_lag = std::max(max_lag, submit_time - WallTime(timestamp));
+  }
+  return max_lag / 1ms;
+}
+
+TEST_F(LogTimeScenario, OrdersAfterAnOutageOfTheMemoryNodesHaveCurrentTimestamps) {
+  std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::pause);
+  simulation.run_for(10s);
+  simulation.heal();
+  simulation.end_outage();
+  simulation.run_for(3s);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_LT(get_max_lag_ms(simulation), 5000);
+}
+
+TEST(LogTimeRecoveryScenario, OrdersAfterAnOutageOfTheReplicasHaveCurrentTimestamps) {
+  for (const uint32_t max_byzantine_replicas : {2, 1, 0}) {
+    SCOPED_TRACE(max_byzantine_replicas);
+    SimulationOptions options;
+    options.cluster.max_byzantine_replicas = max_byzantine_replicas;
+    Simulation simulation(options);
+    simulation.run_for(2s);
+    for (uint32_t index = max_byzantine_replicas; index < 5; ++index) {
+      simulation.get_replica(index).crash();
+    }
+    simulation.run_for(15s);
+    simulation.get_replica(4).start();
+    simulation.end_outage();
+    simulation.start_load();
+    simulation.run_for(4s);
+    ASSERT_THAT(check_promises(simulation), IsEmpty());
+    EXPECT_LT(get_max_lag_ms(simulation), 5000);
+  }
+}
+
+TEST(LogTimeRecoveryScenario, TwoFalseClocksAmongTheFirstThreeDateNoOrder) {
+  Simulation simulation;
+  simulation.get_replica(1).set_clock_skew(-24h);
+  simulation.get_replica(2).set_clock_skew(-24h);
+  simulation.get_network().cut_both_ways(simulation.get_replicas({0}),
+                                         simulation.get_replicas({3, 4}));
+  simulation.start_load();
+  simulation.run_for(1s);
+  simulation.get_network().heal();
+  simulation.run_for(2s);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_LT(get_max_lag_ms(simulation), 5000);
+}
+
+TEST(LogTimeRecoveryScenario, WrongClocksDoNotStopTrading) {
+  Simulation simulation;
+  std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);
+  simulation.get_replica(1).set_clock_skew(-24h);
+  simulation.start_load();
+  simulation.run_for(6s);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 }  // namespace
 }  // namespace fenceline::simulation

@@ -12,9 +12,7 @@ import time
 
 from cluster_harness import Cluster
 from fenceline import Client
-from verdict import expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import fail_setup, finish
 
 OUTAGE_SECONDS, MAX_LAG_SECONDS = 20, 7
 

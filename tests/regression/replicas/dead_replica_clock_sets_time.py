@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import NODES, SMALL, Cluster, get_program_path
 from fenceline import Client
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 CLOCK_OFFSET_SECONDS = 0 if IS_CONTROL else 86400
 MAX_LEAD_SECONDS = 2.5

@@ -10,9 +10,7 @@ import time
 
 from cluster_harness import NODES, SMALL, Cluster
 from link_proxy import LinkProxy, create_proxied_directory
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 TIMEOUT_SECONDS = 30
 MAX_WAIT_SECONDS = 5

@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import BIN, NULL, PIPE, SMALL, Cluster, write_line
 from fenceline import Client
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 MAX_LEAD_SECONDS = 2.5
 

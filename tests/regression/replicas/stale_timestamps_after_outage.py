@@ -10,9 +10,7 @@ import time
 
 from cluster_harness import NODES, SMALL, Cluster
 from fenceline import Client, OrderStatus, Subscriber
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 OUTAGE_SECONDS = 0 if IS_CONTROL else 15
 LIAR_COUNT, FIRST_KILLED_REPLICA = (0, 0) if "--crash-only" in sys.argv else (2, 2)

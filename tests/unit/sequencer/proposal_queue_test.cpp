@@ -133,5 +133,11 @@ TEST_F(ProposalQueueTest, ProposesOnlyAuthenticClocksAtALimitedRate) {
   EXPECT_FALSE(queue.build_batch(0, SIZE_MAX));
 }
 
+TEST_F(ProposalQueueTest, DoesNotProposeTheLastClockOfAStoppedReplica) {
+  queue.add_clock(make_signer({1}).sign_clock(1, kStartTime));
+  host.time += kStatementLifetime;
+  EXPECT_FALSE(queue.build_batch(0, SIZE_MAX));
+}
+
 }  // namespace
 }  // namespace fenceline::sequencer

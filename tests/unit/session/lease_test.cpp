@@ -66,6 +66,15 @@ TEST_F(LeaseTest, TimedRenewalNeedsNeitherASessionNorItsIngress) {
   expect_expiry(kBob, 5s + kLeaseDuration);
 }
 
+// Release 0.2.0 skipped the whole batch.
+TEST_F(LeaseTest, TimedRenewalIsMalformedInFormatVersion2) {
+  const Bytes renewal = encode_renewal_entry(make_timed_renewal(lease_key, 2s));
+  for (const uint8_t version : {2, 3}) {
+    const Bytes batch = wire::encode(BatchHeader{.version = version}, Bundle{.entries = renewal});
+    EXPECT_EQ(BatchDecoder().decode_batch(batch, config.get_replica_count()), version == 3);
+  }
+}
+
 TEST_F(LeaseTest, WithheldOrReplayedTimedRenewalGainsNoTime) {
   const Bytes renewal = encode_renewal_entry(make_timed_renewal(lease_key, 2s));
   set_lease_time(10s);

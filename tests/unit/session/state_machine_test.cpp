@@ -253,7 +253,7 @@ TEST_F(StateMachineTest, RejectsDamagedCheckpointWithoutChange) {
   Bytes checkpoint = state.encode_checkpoint();
   apply_entries({alice.make_move()});
   EXPECT_FALSE(state.restore_checkpoint(ByteView(checkpoint).first(checkpoint.size() - 1)));
-  ++checkpoint[0];
+  checkpoint[0] = kBatchFormatVersion + 1;
   EXPECT_FALSE(state.restore_checkpoint(checkpoint));
   EXPECT_EQ(state.get_entry_count(), 1U);
 }
