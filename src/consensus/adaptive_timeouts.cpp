@@ -10,11 +10,15 @@ namespace {
 constexpr int kShrinkMargin = 3;
 constexpr int kHeartbeatsPerTimeout = 5;
 constexpr Duration kMinHeartbeatInterval = std::chrono::milliseconds(2);
+// Above the longest supported memory round trip.
+constexpr Duration kMinEchoTimeout = std::chrono::milliseconds(400);
+// A lazy echo waits for its interval, then for the write that makes it durable, then for a sample.
+constexpr int kHeartbeatsPerEcho = 3;
 
 }  // namespace
 
 void AdaptiveTimeouts::record_failure() {
-  if (!std::exchange(is_stream_dense_, false) && 2 * get_leader_timeout() <= kMaxLeaderTimeout) {
+  if (!std::exchange(is_stream_dense_, false) && 2 * get_leader_timeout() <= max_leader_timeout_) {
     factor_ *= 2;
   }
   period_.reset();
@@ -40,6 +44,16 @@ void AdaptiveTimeouts::record_progress(TimePoint now) {
 
 Duration AdaptiveTimeouts::get_heartbeat_interval() const {
   return std::max(min_leader_timeout_ / kHeartbeatsPerTimeout, kMinHeartbeatInterval);
+}
+
+Duration AdaptiveTimeouts::get_echo_timeout() const {
+  return kMinEchoTimeout + kHeartbeatsPerEcho * get_heartbeat_interval();
+}
+
+// With the default tuning, a term that uses it is no longer than one at the highest timeout.
+Duration AdaptiveTimeouts::get_opening_budget() const {
+  const int64_t scale = std::max<int64_t>(min_leader_timeout_ / config::Tuning().leader_timeout, 1);
+  return max_leader_timeout_ * scale;
 }
 
 void HoldDown::record_path(bool is_fast, TimePoint now) {

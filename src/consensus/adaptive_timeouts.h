@@ -14,12 +14,14 @@ namespace fenceline::consensus {
 
 class AdaptiveTimeouts {
  public:
-  // Two failed terms in a row at this timeout fit in 5 s.
+  // Two failed terms in a row at this timeout fit in 5 s. With f > 2, f terms share that time.
   static constexpr Duration kMaxLeaderTimeout = std::chrono::milliseconds(1600);
   static constexpr Duration kShrinkPeriod = std::chrono::seconds(2);
 
-  explicit AdaptiveTimeouts(const config::Tuning& tuning)
-      : min_leader_timeout_(tuning.leader_timeout), min_abort_timeout_(tuning.abort_timeout) {}
+  explicit AdaptiveTimeouts(const config::Tuning& tuning, uint32_t max_byzantine_replicas = 2)
+      : min_leader_timeout_(tuning.leader_timeout),
+        min_abort_timeout_(tuning.abort_timeout),
+        max_leader_timeout_(2 * kMaxLeaderTimeout / std::max(max_byzantine_replicas, 2U)) {}
 
   // A term timed out, or a memory round trip took longer than the timeouts allow for.
   void record_failure();
@@ -30,6 +32,10 @@ class AdaptiveTimeouts {
   [[nodiscard]] Duration get_abort_timeout() const { return scale_timeout(min_abort_timeout_); }
   // For heartbeats and lazy echoes. It does not adapt, since the receivers' factors may be lower.
   [[nodiscard]] Duration get_heartbeat_interval() const;
+  // How long the echoes of a working follower may trail the decisions. It does not adapt either.
+  [[nodiscard]] Duration get_echo_timeout() const;
+  // The initial duration of an OpeningBudget.
+  [[nodiscard]] Duration get_opening_budget() const;
 
  private:
   struct Period {
@@ -44,6 +50,7 @@ class AdaptiveTimeouts {
 
   Duration min_leader_timeout_;
   Duration min_abort_timeout_;
+  Duration max_leader_timeout_;
   int64_t factor_ = 1;
   // Whether a whole period, and the time since, had no gap of half a heartbeat interval.
   bool is_stream_dense_ = false;

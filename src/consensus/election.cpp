@@ -23,6 +23,7 @@ std::optional<uint64_t> Election::poll_term() {
   if (term_) {
     count_leader_change(term);
     record_deposition(term);
+    replication_monitor_.on_term_change(context_.config.get_leader(*term_));
   }
   term_ = term;
   suspicions_.reset();
@@ -130,7 +131,8 @@ void Election::update_suspicions() {
   }
   set_suspicion(Suspicion::kDisconnected, disconnect_time_.has_value());
   set_suspicion(Suspicion::kTimeout, detector_.has_timed_out());
-  set_suspicion(Suspicion::kExclusion, poll_exclusion());
+  const bool are_learners_excluded = replication_monitor_.poll_suspicion();
+  set_suspicion(Suspicion::kExclusion, poll_exclusion() || are_learners_excluded);
   set_suspicion(Suspicion::kTransfer, transfer_term_ || context_.links.has_resigned(get_leader()));
   if (!suspicions_[static_cast<size_t>(Suspicion::kEquivocation)] && has_equivocation()) {
     ++equivocation_count_;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "consensus/failure_detector.h"
+#include "consensus/replication_monitor.h"
 #include "consensus/suspicion.h"
 #include "learner/learner.h"
 
@@ -14,7 +15,7 @@ namespace fenceline::consensus {
 class Election {
  public:
   Election(ReplicaContext& context, const Learner& learner)
-      : context_(context), learner_(learner), detector_(context) {}
+      : context_(context), learner_(learner), detector_(context), replication_monitor_(context) {}
 
   // Joins the highest term that a memory node has entered. Returns it if it is new.
   [[nodiscard]] std::optional<uint64_t> poll_term();
@@ -27,6 +28,7 @@ class Election {
   // Sends the request if the suspicions have changed it.
   void update_request();
   void restart_timeout() { detector_.restart_timeout(); }
+  void record_opening_work() { detector_.record_opening_work(); }
   void on_replica_disconnected(ReplicaId replica);
   // Returns false unless `term` is one of the n that follow the current one.
   [[nodiscard]] bool request_transfer(uint64_t term);
@@ -51,6 +53,7 @@ class Election {
   ReplicaContext& context_;
   const Learner& learner_;
   FailureDetector detector_;
+  ReplicationMonitor replication_monitor_;
   // Unset until a memory majority has reported.
   std::optional<uint64_t> term_;
   std::optional<uint64_t> requested_term_;

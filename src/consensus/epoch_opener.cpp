@@ -20,6 +20,12 @@ void EpochOpener::on_reply(ReplicaId sender, const CertifyReply& reply) {
   }
 }
 
+void EpochOpener::on_report(ReplicaId sender, const ReachabilityReport& report) {
+  if (sender != context_.self && report.epoch == epoch_) {
+    reachable_nodes_[sender.value] = report.nodes;
+  }
+}
+
 std::optional<CertifiedOpening> EpochOpener::poll_opening() {
   if (!is_granted()) {
     return std::nullopt;
@@ -74,8 +80,9 @@ void EpochOpener::update_plan(NodeSet synced) {
   if (now < next_attempt_time_) {
     return;
   }
-  // A witness may not reach every node of a read set, so each attempt names another.
-  request_signatures(plans[attempt_count_ % plans.size()]);
+  record_missing_replies();
+  request_signatures(select_plan(plans));
+  attempted_read_sets_.insert(read_set_);
   next_attempt_time_ = now + context_.timeouts.get_leader_timeout() / 4 *
                                  (1 << std::min(attempt_count_, kMaxDoublingCount));
   ++attempt_count_;
@@ -93,6 +100,39 @@ std::vector<RecoveryPlan> EpochOpener::rank_plans(NodeSet synced) const {
   // A short tail avoids copying the undecided batches that a lying leader left on a few nodes.
   std::ranges::stable_sort(plans, {}, &RecoveryPlan::get_tail_length);
   return plans;
+}
+
+void EpochOpener::record_missing_replies() {
+  const std::optional<CertifyReply> own = signer_ ? signer_->poll_signature() : std::nullopt;
+  if (!own) {
+    return;
+  }
+  unresponsive_replicas_ |= select_witnesses(read_set_);
+  for (const auto& [sender, reply] : replies_) {
+    if (reply.message.opening == own->opening) {
+      unresponsive_replicas_.reset(sender.value);
+    }
+  }
+}
+
+// The first attempt does not wait for the witnesses' reports. Those may be false, so they only
+// order the later attempts, and every read set is tried before any is repeated.
+const RecoveryPlan& EpochOpener::select_plan(const std::vector<RecoveryPlan>& plans) const {
+  const size_t required_count = attempt_count_ == 0 ? 0 : context_.get_quorums().witness - 1;
+  return *std::ranges::min_element(plans, {}, [&](const RecoveryPlan& plan) {
+    const NodeSet witnesses = select_witnesses(plan.read_set);
+    return std::tuple(attempted_read_sets_.count(plan.read_set),
+                      (witnesses & ~unresponsive_replicas_).count() < required_count,
+                      witnesses.count() < required_count);
+  });
+}
+
+NodeSet EpochOpener::select_witnesses(NodeSet read_set) const {
+  NodeSet witnesses;
+  for (size_t index = 0; index < reachable_nodes_.size(); ++index) {
+    witnesses[index] = (read_set & ~reachable_nodes_[index]).none();
+  }
+  return witnesses;
 }
 
 // How long to wait for the remaining nodes, which may yield a better plan than `best`.

@@ -5,6 +5,8 @@
 // Thread: the core thread.
 #pragma once
 
+#include <unordered_set>
+
 #include "consensus/opening_signer.h"
 #include "learner/fresh_read.h"
 
@@ -25,6 +27,7 @@ class EpochOpener {
   EpochOpener& operator=(const EpochOpener&) = delete;
 
   void on_reply(ReplicaId sender, const CertifyReply& reply);
+  void on_report(ReplicaId sender, const ReachabilityReport& report);
   // Returns the result once a witness quorum has signed.
   [[nodiscard]] std::optional<CertifiedOpening> poll_opening();
   [[nodiscard]] TimePoint get_deadline() const;
@@ -38,6 +41,10 @@ class EpochOpener {
   [[nodiscard]] bool is_granted() const;
   void update_plan(NodeSet synced);
   [[nodiscard]] std::vector<RecoveryPlan> rank_plans(NodeSet synced) const;
+  void record_missing_replies();
+  [[nodiscard]] const RecoveryPlan& select_plan(const std::vector<RecoveryPlan>& plans) const;
+  // The witnesses that have reported all nodes of `read_set`.
+  [[nodiscard]] NodeSet select_witnesses(NodeSet read_set) const;
   [[nodiscard]] Duration get_grace_period(NodeSet synced, const RecoveryPlan& best) const;
   void request_signatures(const RecoveryPlan& plan);
   [[nodiscard]] std::optional<Certificate> assemble_certificate(const CertifyReply& own);
@@ -51,6 +58,11 @@ class EpochOpener {
   TimePoint next_attempt_time_;
   uint32_t attempt_count_ = 0;
   NodeSet read_set_;
+  std::unordered_multiset<NodeSet> attempted_read_sets_;
+  // Indexed by witness.
+  std::array<NodeSet, kMaxNodeCount> reachable_nodes_{};
+  // Witnesses that reported the nodes of an attempt's read set, and did not sign in time.
+  NodeSet unresponsive_replicas_;
   RegisterQueue tail_;
   std::optional<OpeningSigner> signer_;
   // Each witness's last reply.

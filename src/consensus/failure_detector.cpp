@@ -8,10 +8,6 @@ constexpr Duration kSustainedTermDuration = std::chrono::seconds(1);
 // Each stage is followed by this many times its probe's duration, which leaves the leader the
 // memory round trips of an abort and an opening.
 constexpr int kRoundTripsPerStage = 3;
-// Copying a tail counts as progress for this many leader timeouts. A lying leader could otherwise
-// write a long tail and copy one register per timeout. A correct one that needs longer succeeds
-// once the timeout has doubled.
-constexpr int kTimeoutsPerTailCopy = 16;
 
 }  // namespace
 
@@ -22,6 +18,7 @@ void FailureDetector::on_term_change() {
   if (completed_stage_count_ > 0 && !was_sustained) {
     context_.timeouts.record_failure();
   }
+  budget_.on_term_change();
   restart_timeout();
 }
 
@@ -36,7 +33,7 @@ TimePoint FailureDetector::poll() {
     poll_probe(stage_duration);
   }
   if (completed_stage_count_ == kStageCount) {
-    return has_timed_out() ? kNoDeadline : stage_start_;
+    return has_timed_out() ? kNoDeadline : get_expiry_time();
   }
   return probe_ ? kNoDeadline : stage_start_ + stage_duration;
 }
@@ -48,16 +45,13 @@ bool FailureDetector::poll_progress() {
     last_decision_time_ = context_.host.get_time();
     context_.timeouts.record_progress(*last_decision_time_);
     context_.hold_down.record_path(decided.epoch.is_fast(), *last_decision_time_);
+    budget_.on_decision();
     return true;
   }
   if (decided.epoch < context_.remote.get_epoch()) {
     if (const memory::LogPrefix copied = find_copied_tail(); copied_.is_before(copied)) {
-      const TimePoint now = context_.host.get_time();
-      if (copied_.length == 0 || copied_.epoch != copied.epoch) {
-        copy_deadline_ = now + kTimeoutsPerTailCopy * context_.timeouts.get_leader_timeout();
-      }
       copied_ = copied;
-      return now < copy_deadline_;
+      record_opening_work();
     }
   }
   return false;
@@ -75,10 +69,7 @@ memory::LogPrefix FailureDetector::find_copied_tail() const {
   const LogView& log = *find_log(nodes, prefix);
   const bool is_certified =
       log.status == OpeningStatus::kCertified || log.status == OpeningStatus::kOpen;
-  // Only a term's first undecided opening counts, or a leader could copy tails for ever.
-  const bool is_repeated = copied_.epoch.term == prefix.epoch.term &&
-                           copied_.epoch != prefix.epoch && decided_.epoch < copied_.epoch;
-  return is_certified && !is_repeated && prefix.length <= log.certificate.opening.get_open_length()
+  return is_certified && prefix.length <= log.certificate.opening.get_open_length()
              ? prefix
              : memory::LogPrefix{};
 }
@@ -111,7 +102,7 @@ void FailureDetector::poll_probe(Duration stage_duration) {
 
 void FailureDetector::restart_timeout() {
   completed_stage_count_ = 0;
-  stage_start_ = context_.host.get_time();
+  timeout_start_ = stage_start_ = context_.host.get_time();
   probe_.reset();
 }
 

@@ -6,22 +6,24 @@
 // Thread: the core thread.
 #pragma once
 
-#include "consensus/replica_context.h"
+#include "consensus/opening_budget.h"
 #include "learner/fresh_read.h"
 
 namespace fenceline::consensus {
 
 class FailureDetector {
  public:
-  explicit FailureDetector(ReplicaContext& context) : context_(context) {}
+  explicit FailureDetector(ReplicaContext& context) : context_(context), budget_(context) {}
 
   void on_term_change();
   void restart_timeout();
+  // This replica has read, or the leader has copied, more of a tail.
+  void record_opening_work() { budget_.record_work(timeout_start_); }
   TimePoint poll();
 
   // It turns false again when the leader recovers.
   [[nodiscard]] bool has_timed_out() const {
-    return completed_stage_count_ == kStageCount && context_.host.get_time() >= stage_start_;
+    return completed_stage_count_ == kStageCount && context_.host.get_time() >= get_expiry_time();
   }
   [[nodiscard]] std::optional<TimePoint> get_last_decision_time() const {
     return last_decision_time_;
@@ -31,19 +33,24 @@ class FailureDetector {
  private:
   static constexpr int kStageCount = 2;
 
-  // Whether a decision arrived or the leader copied more of its tail.
+  // Requires that all stages are complete.
+  [[nodiscard]] TimePoint get_expiry_time() const {
+    return std::max(stage_start_, budget_.get_deadline());
+  }
+  // Whether a decision arrived.
   [[nodiscard]] bool poll_progress();
   [[nodiscard]] memory::LogPrefix find_copied_tail() const;
   void poll_probe(Duration stage_duration);
 
   ReplicaContext& context_;
-  // The highest copied prefix, and the time until which its growth counts as progress.
+  OpeningBudget budget_;
+  // The highest copied prefix.
   memory::LogPrefix copied_;
-  TimePoint copy_deadline_;
   memory::LogPrefix decided_;
   std::optional<TimePoint> last_decision_time_;
   TimePoint term_start_;
 
+  TimePoint timeout_start_;
   int completed_stage_count_ = 0;
   TimePoint stage_start_;
   std::optional<FreshRead> probe_;

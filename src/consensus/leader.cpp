@@ -26,6 +26,12 @@ void Leader::on_certify_reply(ReplicaId sender, const CertifyReply& reply) {
   }
 }
 
+void Leader::on_reachability_report(ReplicaId sender, const ReachabilityReport& report) {
+  if (auto* opener = std::get_if<EpochOpener>(&state_)) {
+    opener->on_report(sender, report);
+  }
+}
+
 void Leader::on_write_refusal(MemoryNodeId node, const memory::WriteRefusal& refusal) {
   if (auto* writer = std::get_if<LogWriter>(&state_)) {
     writer->on_refusal(node, refusal);

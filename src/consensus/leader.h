@@ -21,6 +21,7 @@ class Leader {
 
   void on_term_change(uint64_t term);
   void on_certify_reply(ReplicaId sender, const CertifyReply& reply);
+  void on_reachability_report(ReplicaId sender, const ReachabilityReport& report);
   void on_write_refusal(MemoryNodeId node, const memory::WriteRefusal& refusal);
   TimePoint poll();
 

@@ -21,6 +21,7 @@ class OpeningSigner {
   // Returns nullopt until the tail has been read.
   [[nodiscard]] const std::optional<CertifyReply>& poll_signature();
   [[nodiscard]] const RecoveryPlan& get_plan() const { return plan_; }
+  [[nodiscard]] uint64_t get_unread_count() const { return reader_.get_unread_count(); }
   // Whether `plan` leads to the same opening.
   [[nodiscard]] bool covers(const RecoveryPlan& plan) const {
     return plan.base == plan_.base && plan.anchor == plan_.anchor;

@@ -1,6 +1,42 @@
 #include "consensus/path_selector.h"
 
 namespace fenceline::consensus {
+namespace {
+
+using Lengths = std::array<uint64_t, kMaxNodeCount>;
+
+// The greatest length that `count` of `lengths` reach.
+uint64_t select_length(Lengths lengths, uint32_t count) {
+  std::ranges::sort(lengths, std::greater());
+  return lengths.at(count - 1);
+}
+
+// The length of log[epoch] that f followers have each echoed on a fast quorum, and that a majority
+// confirms. In a fast epoch, every learner that reaches a majority can decide it. In a backup epoch
+// it shows that the followers have the links for that.
+uint64_t find_echoed_length(const ReplicaContext& context, Epoch epoch) {
+  const config::Quorums quorums = context.get_quorums();
+  Lengths confirmed_lengths{};
+  std::array<Lengths, kMaxNodeCount> lengths_by_replica{};
+  for (const MemoryNodeId node : context.remote.get_node_ids()) {
+    if (const LogView* log = context.remote.get_view(node).find_log(epoch)) {
+      confirmed_lengths[node.value] =
+          broadcast::find_confirmed_extent(log->copy, context.self, quorums).length;
+      for (size_t replica = 0; replica < kMaxNodeCount; ++replica) {
+        lengths_by_replica[replica][node.value] = log->copy.get_echoes()[replica].length;
+      }
+    }
+  }
+  Lengths follower_lengths{};
+  for (size_t replica = 0; replica < kMaxNodeCount; ++replica) {
+    follower_lengths[replica] = select_length(lengths_by_replica[replica], quorums.fast);
+  }
+  follower_lengths[context.self.value] = 0;
+  return std::min(select_length(follower_lengths, quorums.byzantine_replicas),
+                  select_length(confirmed_lengths, quorums.memory_majority));
+}
+
+}  // namespace
 
 Epoch PathSelector::start_epoch(std::optional<RoundCause> cause) {
   const config::Quorums quorums = context_.get_quorums();
@@ -18,6 +54,7 @@ Epoch PathSelector::start_epoch(std::optional<RoundCause> cause) {
   epoch_ = std::max(epoch_, context_.remote.get_epoch());
   epoch_.round += epoch_.is_fast() == is_fast ? 2 : 1;
   lag_.reset();
+  follower_meter_ = {};
   timely_since_.reset();
   return epoch_;
 }
@@ -27,6 +64,11 @@ std::optional<RoundCause> PathSelector::poll_cause() {
   const std::optional<bool> is_timely = poll_lag_sample();
   if (is_timely) {
     timely_since_ = *is_timely ? std::optional(timely_since_.value_or(now)) : std::nullopt;
+  }
+  const Duration follower_lag = poll_follower_lag();
+  const bool are_followers_late = follower_lag >= context_.timeouts.get_echo_timeout();
+  if (are_followers_late) {
+    timely_since_.reset();
   }
   // A round that cannot be opened would only seal the one that is open.
   if (!context_.remote.has_active_majority() ||
@@ -39,9 +81,12 @@ std::optional<RoundCause> PathSelector::poll_cause() {
   if (epoch_.is_fast() && is_timely == false) {
     return RoundCause::kTimeout;
   }
+  if (epoch_.is_fast() && are_followers_late && context_.starvation.has_report()) {
+    return RoundCause::kFollowerLag;
+  }
   const Duration settling_time = context_.timeouts.get_abort_timeout();
   const bool has_settled =
-      is_timely.value_or(false) && timely_since_ &&
+      is_timely.value_or(false) && timely_since_ && follower_lag == Duration::zero() &&
       now >= *timely_since_ + std::max(settling_time, context_.hold_down.get_duration());
   const bool is_epoch_decided = context_.get_decided().prefix.epoch == epoch_;
   if (!epoch_.is_fast() && has_fast_quorum() && has_settled && is_epoch_decided) {
@@ -60,6 +105,8 @@ void PathSelector::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("aborts_total", get_count(RoundCause::kDisconnected),
                       {"cause", "disconnected"});
   metrics.add_counter("aborts_total", get_count(RoundCause::kTimeout), {"cause", "timeout"});
+  metrics.add_counter("aborts_total", get_count(RoundCause::kFollowerLag),
+                      {"cause", "follower_lag"});
   metrics.add_counter("fast_path_returns_total", get_count(RoundCause::kFastReturn));
   metrics.add_counter("readmissions_total", get_count(RoundCause::kReadmission));
 }
@@ -70,7 +117,11 @@ bool PathSelector::has_fast_quorum() const {
 
 bool PathSelector::has_excluded_node() const {
   const auto is_excluded = [&](const NodeView& node) {
-    if (!node.is_active() || node.get_table().epoch < epoch_) {
+    // A node can learn of the epoch from its peers. It then grants it when the fence arrives.
+    const memory::PermissionTable& table = node.get_table();
+    const bool is_fence_pending =
+        table.epoch == epoch_ && table.grant_holder.value == 0 && !table.needs_epoch_above(epoch_);
+    if (!node.is_active() || table.epoch < epoch_ || is_fence_pending) {
       return false;
     }
     // The certificate is invalid on a node that learned of a signer's new key too late.
@@ -79,6 +130,15 @@ bool PathSelector::has_excluded_node() const {
            (log != nullptr && log->status == OpeningStatus::kInvalid);
   };
   return context_.remote.select_nodes(is_excluded).any();
+}
+
+Duration PathSelector::poll_follower_lag() {
+  const config::Quorums quorums = context_.get_quorums();
+  const std::optional<DecisionSample> sample = sampler_.poll_sample(context_);
+  if (sample && sample->decided.epoch == epoch_ && quorums.fast > quorums.memory_majority) {
+    follower_meter_.record_length(*sample, find_echoed_length(context_, epoch_));
+  }
+  return follower_meter_.get_lag();
 }
 
 // Lag is measured against the majority, not against the write, so that load which slows all nodes

@@ -2,7 +2,7 @@
 // here affects safety. Thread: the core thread.
 #pragma once
 
-#include "consensus/replica_context.h"
+#include "consensus/lag_meter.h"
 
 namespace fenceline::consensus {
 
@@ -10,6 +10,8 @@ enum class RoundCause : uint8_t {
   // Aborts: fewer nodes than a fast quorum are connected, or keep up with the majority.
   kDisconnected,
   kTimeout,
+  // An abort: a replica cannot decide, because too few followers echo on a fast quorum.
+  kFollowerLag,
   // A fast quorum keeps up again, and the hold-down is over.
   kFastReturn,
   // A connected node cannot take part in the current epoch.
@@ -39,15 +41,18 @@ class PathSelector {
   [[nodiscard]] bool has_excluded_node() const;
   // Whether a fast quorum met the deadline of the sample that just ended, if one did.
   [[nodiscard]] std::optional<bool> poll_lag_sample();
+  [[nodiscard]] Duration poll_follower_lag();
 
   ReplicaContext& context_;
   Epoch epoch_;
   TimePoint start_time_;
   std::optional<LagSample> lag_;
+  DecisionSampler sampler_;
+  LagMeter follower_meter_;
   // Since when every sample of this epoch has been met.
   std::optional<TimePoint> timely_since_;
   // Indexed by RoundCause.
-  std::array<uint64_t, 4> cause_counts_{};
+  std::array<uint64_t, 5> cause_counts_{};
 };
 
 }  // namespace fenceline::consensus

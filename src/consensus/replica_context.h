@@ -3,6 +3,7 @@
 
 #include "consensus/adaptive_timeouts.h"
 #include "consensus/replica_links.h"
+#include "consensus/starvation_detector.h"
 #include "learner/memory_client.h"
 
 namespace fenceline::consensus {
@@ -18,7 +19,7 @@ struct ReplicaContext {
         memory(host, config, self.value, &writer),
         remote(memory.get_remote()),
         links(remote, self),
-        timeouts(config.tuning) {}
+        timeouts(config.tuning, config.max_byzantine_replicas) {}
 
   [[nodiscard]] const Position& get_decided() const { return memory.get_decision().position; }
   [[nodiscard]] config::Quorums get_quorums() const { return config.get_quorums(); }
@@ -33,6 +34,7 @@ struct ReplicaContext {
   ReplicaLinks links;
   AdaptiveTimeouts timeouts;
   HoldDown hold_down;
+  StarvationDetector starvation{memory, timeouts};
 };
 
 }  // namespace fenceline::consensus

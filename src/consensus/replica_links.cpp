@@ -1,5 +1,7 @@
 #include "consensus/replica_links.h"
 
+#include "consensus/replica_protocol.h"
+
 namespace fenceline::consensus {
 
 ReplicaLinks::ReplicaLinks(const RemoteMemory& memory, ReplicaId self)
@@ -13,9 +15,11 @@ void ReplicaLinks::on_link_up(wire::LinkId link, Principal peer, bool is_outgoin
     return;
   }
   peers_[link] = {peer, memory_.get_membership().get_node(peer).key};
+  if (has_resigned_) {
+    memory_.get_host().send(link, Resignation{});
+  }
   if (is_outgoing) {
     outgoing_links_[peer.index] = link;
-    resigned_.reset(peer.index);
     if (const auto message = memory_.get_membership().list_moves(); !message.moves.empty()) {
       memory_.get_host().send(link, message);
     }
@@ -66,12 +70,30 @@ std::optional<Principal> ReplicaLinks::find_peer(wire::LinkId link) const {
   return found == peers_.end() ? std::nullopt : std::optional(found->second.principal);
 }
 
-NodeSet ReplicaLinks::get_available_replicas() const {
-  NodeSet connected;
-  for (size_t index = 0; index < outgoing_links_.size(); ++index) {
-    connected[index] = index == self_.value || outgoing_links_[index].has_value();
+void ReplicaLinks::send_resignation() {
+  has_resigned_ = true;
+  send_to_all(Resignation{});
+  send_on_incoming_links(Resignation{});
+}
+
+bool ReplicaLinks::has_resigned(ReplicaId replica) const {
+  if (replica == self_) {
+    return has_resigned_;
   }
-  return connected & ~resigned_;
+  if (const std::optional<wire::LinkId> link = get_link(replica)) {
+    return peers_.at(*link).has_resigned;
+  }
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    return entry.second.principal == to_principal(replica) && entry.second.has_resigned;
+  });
+}
+
+NodeSet ReplicaLinks::get_available_replicas() const {
+  NodeSet available;
+  for (ReplicaId replica; replica.value < outgoing_links_.size(); ++replica.value) {
+    available[replica.value] = (replica == self_ || get_link(replica)) && !has_resigned(replica);
+  }
+  return available;
 }
 
 void ReplicaLinks::dial_replicas() {

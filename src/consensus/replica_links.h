@@ -44,8 +44,12 @@ class ReplicaLinks {
     }
   }
 
-  void set_resigned(ReplicaId replica) { resigned_.set(replica.value); }
-  [[nodiscard]] bool has_resigned(ReplicaId replica) const { return resigned_[replica.value]; }
+  // Sends a Resignation on every current and future link to a replica.
+  void send_resignation();
+  void on_resignation(wire::LinkId link) { peers_.at(link).has_resigned = true; }
+  // Several processes can hold one key, so a resignation ends with its link, and the process at the
+  // replica's address overrides the others.
+  [[nodiscard]] bool has_resigned(ReplicaId replica) const;
   // This replica and the connected ones, except those that resigned.
   [[nodiscard]] NodeSet get_available_replicas() const;
 
@@ -54,6 +58,7 @@ class ReplicaLinks {
     Principal principal;
     // A replica's key when the link came up.
     crypto::PublicKey key{};
+    bool has_resigned = false;
   };
 
   void close_excess_link(Principal replica);
@@ -63,7 +68,7 @@ class ReplicaLinks {
   ReplicaId self_;
   std::map<wire::LinkId, Peer> peers_;
   std::array<std::optional<wire::LinkId>, kMaxNodeCount> outgoing_links_;
-  NodeSet resigned_;
+  bool has_resigned_ = false;
   size_t membership_version_ = 0;
 };
 

@@ -28,14 +28,31 @@ struct CertifyReply {
   FENCELINE_FIELDS(opening, signature)
 };
 
-// The sender is shutting down: skip its terms until it reconnects. It cannot name a successor, so
+// The sender is shutting down: skip its terms while this link lasts. It cannot name a successor, so
 // two liars cannot pass the leadership between them.
 struct Resignation {
   static constexpr wire::MessageType kType = wire::kFirstConsensusType + 4;
 };
 
+// To the leader, while `epoch` opens: the memory nodes that the sender has seen enter it. The
+// sender can certify only a read set of these nodes.
+struct ReachabilityReport {
+  static constexpr wire::MessageType kType = wire::kFirstConsensusType + 5;
+  Epoch epoch;
+  // Bit i selects memory node i.
+  uint16_t nodes = 0;
+  FENCELINE_FIELDS(epoch, nodes)
+
+  friend bool operator==(const ReachabilityReport&, const ReachabilityReport&) = default;
+};
+
+// To every replica, repeatedly: the sender cannot decide on the fast path. See StarvationDetector.
+struct StarvationReport {
+  static constexpr wire::MessageType kType = wire::kFirstConsensusType + 6;
+};
+
 // Everything that the consensus layer receives from a replica or the operator.
-using PeerMessage = std::variant<CertifyRequest, CertifyReply, Resignation, TransferLeadership,
-                                 config::ReplicaMoves>;
+using PeerMessage = std::variant<CertifyRequest, CertifyReply, Resignation, ReachabilityReport,
+                                 StarvationReport, TransferLeadership, config::ReplicaMoves>;
 
 }  // namespace fenceline::consensus

@@ -63,7 +63,9 @@ TimePoint ReplicatedLog::poll() {
   context_.memory.update_decision();
   // Echoes go first, because every learner on the backup path waits for them.
   TimePoint deadline = echo_writer_.poll();
-  witness_.poll();
+  if (witness_.poll()) {
+    election_.record_opening_work();
+  }
   // A leader's listener expects to see each of its proposals delivered.
   learner_.set_may_skip_ahead(!leader_.is_leading());
   const uint64_t delivered_count = learner_.get_delivered_count();
@@ -76,6 +78,9 @@ TimePoint ReplicatedLog::poll() {
     deadline = context_.host.get_time();
   }
   round_trip_probe_.poll(echo_writer_.get_last_echo(), learner_.get_delivered_count());
+  if (context_.starvation.poll_starvation()) {
+    context_.links.send_to_all(StarvationReport{});
+  }
   deadline = std::min(deadline, leader_.poll());
   deadline = std::min(deadline, election_.poll());
   return std::min(deadline, context_.remote.get_deadline());
@@ -86,10 +91,7 @@ void ReplicatedLog::set_suspicion(Suspicion cause, bool is_suspected) {
   election_.update_request();
 }
 
-void ReplicatedLog::resign() {
-  context_.links.set_resigned(context_.self);
-  context_.links.send_to_all(Resignation{});
-}
+void ReplicatedLog::resign() { context_.links.send_resignation(); }
 
 bool ReplicatedLog::is_catching_up() const {
   return !learner_.is_following() ||
@@ -130,7 +132,9 @@ bool ReplicatedLog::apply_message(wire::LinkId link, Principal peer, const PeerM
             is_valid = witness_.on_request(sender, link, request);
           },
           [&](const CertifyReply& reply) { leader_.on_certify_reply(sender, reply); },
-          [&](const Resignation& /*message*/) { context_.links.set_resigned(sender); },
+          [&](const ReachabilityReport& report) { leader_.on_reachability_report(sender, report); },
+          [&](const StarvationReport& /*report*/) { context_.starvation.record_report(); },
+          [&](const Resignation& /*message*/) { context_.links.on_resignation(link); },
           [&](const config::ReplicaMoves& moves) { is_valid = context_.remote.add_moves(moves); },
           [&](const TransferLeadership& command) {
             const bool is_accepted = election_.request_transfer(command.term);

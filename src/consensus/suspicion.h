@@ -15,7 +15,7 @@ enum class Suspicion : uint8_t {
   kEquivocation,
   // The leader tagged a new batch with an earlier term.
   kStaleTerm,
-  // The leader has not readmitted a restarted memory node.
+  // The leader has not readmitted a restarted memory node, or some learners cannot decide its log.
   kExclusion,
   // Raised by the layer above.
   // Bundles are late or slow.

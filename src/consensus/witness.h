@@ -17,7 +17,8 @@ class Witness {
 
   // Returns false if `sender` does not lead the requested epoch.
   [[nodiscard]] bool on_request(ReplicaId sender, wire::LinkId link, const CertifyRequest& request);
-  void poll();
+  // Returns whether it has read more of a tail that is still incomplete.
+  [[nodiscard]] bool poll();
 
  private:
   struct Job {
@@ -25,14 +26,21 @@ class Witness {
     CertifyRequest request;
     FreshRead read;
     std::unique_ptr<OpeningSigner> signer;
+
+    [[nodiscard]] uint64_t get_unread_count() const {
+      return signer ? signer->get_unread_count() : 0;
+    }
   };
 
+  void report_reachability();
   // Returns true once the reply is sent.
   [[nodiscard]] bool poll_job(Job& job);
 
   ReplicaContext& context_;
   // By requester.
   std::map<ReplicaId, Job> jobs_;
+  // The last report, and the link that carried it.
+  std::pair<ReachabilityReport, wire::LinkId> last_report_;
 };
 
 }  // namespace fenceline::consensus

@@ -45,6 +45,7 @@ class TailReader {
 
   // Continues reading, and returns the digest once the tail is complete.
   [[nodiscard]] std::optional<crypto::Digest> poll_digest();
+  [[nodiscard]] uint64_t get_unread_count() const { return prefix_.length - next_index_; }
 
  private:
   LogReader reader_;

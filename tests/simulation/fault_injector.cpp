@@ -12,6 +12,47 @@ void restore_disk_settings(MemoryProcess& node) {
   node.get_disk().set_capacity(UINT64_MAX);
 }
 
+// Cuts random links for good, except those among a witness quorum of `correct_replicas`, a memory
+// majority, the clients and the subscribers.
+void cut_spare_links(Simulation& simulation, const ProcessGroup& correct_replicas,
+                     const ProcessGroup& victims) {
+  Random& random = simulation.get_random();
+  const auto choose_running = [&](ProcessGroup group, size_t count) {
+    std::erase_if(group, std::not_fn(&Process::is_running));
+    return random.draw_sample(group, count);
+  };
+  const config::Quorums quorums = simulation.get_config().get_quorums();
+  const ProcessGroup memory_nodes = simulation.get_memory_nodes();
+  ProcessGroup spare_nodes =
+      subtract_group(simulation.get_replicas(), choose_running(correct_replicas, quorums.witness));
+  std::ranges::copy(
+      subtract_group(memory_nodes, choose_running(memory_nodes, quorums.memory_majority)),
+      std::back_inserter(spare_nodes));
+
+  Network& network = simulation.get_network();
+  const auto cut_percent = random.draw_element<uint32_t>({10, 30, 60});
+  for (Process* node : spare_nodes) {
+    ProcessGroup peers = subtract_group(victims, {node});
+    std::erase_if(peers, [&](const Process* /*peer*/) { return !random.draw_chance(cut_percent); });
+    if (peers.empty()) {
+      continue;
+    }
+    switch (random.draw_below(4)) {
+      case 0:
+        network.cut_one_way({node}, peers);
+        break;
+      case 1:
+        network.cut_one_way(peers, {node});
+        break;
+      case 2:
+        network.cut_both_ways({node}, peers);
+        break;
+      default:
+        network.disconnect_groups({node}, peers);
+    }
+  }
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(Simulation& simulation)
@@ -97,6 +138,9 @@ void FaultInjector::end_faults() {
   }
   if (random_.draw_chance(30)) {
     stop_spare_nodes();
+  }
+  if (budget_.are_all_nodes_healthy() && random_.draw_chance(50)) {
+    cut_spare_links(simulation_, get_correct_replicas(), get_victims());
   }
 }
 

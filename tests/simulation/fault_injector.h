@@ -16,7 +16,7 @@ class FaultInjector {
   explicit FaultInjector(Simulation& simulation);
 
   void run_faults(Duration duration);
-  // Repairs all faults, then sometimes leaves liars and stopped nodes, as many as service survives.
+  // Repairs all faults, then sometimes leaves tolerated ones: liars, stopped nodes and cut links.
   void end_faults();
   [[nodiscard]] bool is_replacing_client_key() const { return operator_.is_replacing_client_key(); }
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {

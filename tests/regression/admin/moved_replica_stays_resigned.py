@@ -9,9 +9,7 @@ import signal
 import time
 
 from cluster_harness import NULL, Cluster, run_checked
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 MOVED_IDS = (3, 4)
 with Cluster() as cluster:

@@ -8,9 +8,7 @@ import signal
 import time
 
 from cluster_harness import NULL, Cluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -11,9 +11,7 @@ import time
 
 from fenceline import Client
 from network_cluster import NetworkCluster
-from verdict import expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import fail_setup, finish
 
 OBSERVATION_SECONDS = 40
 

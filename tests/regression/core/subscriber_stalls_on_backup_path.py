@@ -14,9 +14,7 @@ import time
 from cluster_harness import BIN, PIPE, Process, wait_until
 from fenceline import Client
 from network_cluster import NetworkCluster
-from verdict import expect_failure, fail_setup, fail_test, finish
-
-expect_failure()
+from verdict import fail_setup, fail_test, finish
 
 OBSERVATION_SECONDS, SUBSCRIBER_HOST = 40, ("client", 0)
 

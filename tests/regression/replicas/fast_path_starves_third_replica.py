@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import Cluster
 from link_proxy import create_proxied_directory
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 TIMEOUT_SECONDS = 30
 MAX_WAIT_SECONDS = 5

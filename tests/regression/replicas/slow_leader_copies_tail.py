@@ -11,9 +11,7 @@ import time
 
 from cluster_harness import Cluster, wait_until
 from link_proxy import create_proxied_directory
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 STALL_COUNT = 0 if IS_CONTROL else 6
 STALL_SECONDS = 1.2

@@ -11,9 +11,7 @@ import signal
 import time
 
 from cluster_harness import NULL, SMALL, Cluster, wait_until
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 FAST_PATH_TIMEOUT_SECONDS = 20
 

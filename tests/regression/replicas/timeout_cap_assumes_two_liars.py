@@ -11,9 +11,7 @@ import time
 
 from cluster_harness import BIN, NULL, PIPE, SMALL, Cluster, wait_until, write_line
 from fenceline import Client
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 REPLICA_COUNT = int(sys.argv[sys.argv.index("--replicas") + 1]) if "--replicas" in sys.argv else 9
 LIAR_COUNT = (REPLICA_COUNT - 1) // 2

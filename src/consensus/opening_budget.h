@@ -1,0 +1,57 @@
+// The time for which work on an opening's tail postpones a follower's leader timeout.
+//
+// Invariant: f consecutive terms share one budget, so slow or lying leaders gain it only once
+// between two decisions. The next f terms get twice the budget if the work outlasted it.
+// Thread: the core thread.
+#pragma once
+
+#include "consensus/replica_context.h"
+
+namespace fenceline::consensus {
+
+class OpeningBudget {
+ public:
+  explicit OpeningBudget(const ReplicaContext& context) : context_(context) {}
+
+  // More of a tail was read or copied. The leader timeout has run since `timeout_start`.
+  void record_work(TimePoint timeout_start) {
+    const TimePoint now = context_.host.get_time();
+    if (!period_) {
+      period_ = Period{timeout_start + context_.timeouts.get_opening_budget() * factor_};
+    }
+    period_->is_exceeded = now > period_->end_time;
+    deadline_ = std::min(now + context_.timeouts.get_leader_timeout(), period_->end_time);
+  }
+
+  void on_term_change() {
+    deadline_ = {};
+    if (period_ && ++period_->term_count >= context_.config.max_byzantine_replicas) {
+      factor_ = std::min(period_->is_exceeded ? 2 * factor_ : factor_, kMaxFactor);
+      period_.reset();
+    }
+  }
+
+  void on_decision() {
+    period_.reset();
+    factor_ = 1;
+  }
+
+  // The leader does not time out before this time.
+  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+
+ private:
+  static constexpr int kMaxFactor = 16;
+
+  struct Period {
+    TimePoint end_time;
+    uint32_t term_count = 0;
+    bool is_exceeded = false;
+  };
+
+  const ReplicaContext& context_;
+  std::optional<Period> period_;
+  int factor_ = 1;
+  TimePoint deadline_;
+};
+
+}  // namespace fenceline::consensus

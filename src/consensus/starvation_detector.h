@@ -1,0 +1,50 @@
+// Detects that a replica sees a memory majority store a prefix of a fast epoch, and cannot decide
+// it. Missing echoes alone do not show that: their writers may be slow or down, and an abort would
+// then only add load. Thread: the core thread.
+#pragma once
+
+#include "consensus/adaptive_timeouts.h"
+#include "learner/memory_client.h"
+
+namespace fenceline::consensus {
+
+class StarvationDetector {
+ public:
+  StarvationDetector(const MemoryClient& memory, const AdaptiveTimeouts& timeouts)
+      : memory_(memory), timeouts_(timeouts) {}
+
+  // Whether this replica should send a StarvationReport now.
+  [[nodiscard]] bool poll_starvation() {
+    const RemoteMemory& remote = memory_.get_remote();
+    if (remote.get_time() < next_check_time_) {
+      return false;
+    }
+    next_check_time_ = remote.get_time() + timeouts_.get_echo_timeout() / 4;
+    const Epoch epoch = remote.get_epoch();
+    const bool is_starving = epoch.is_fast() && stored_.epoch == epoch &&
+                             memory_.get_decision().position.prefix.is_before(stored_);
+    const auto vote = collect_stored_votes(remote.get_views(), epoch)
+                          .find_longest_prefix(remote.get_config().get_quorums().memory_majority);
+    stored_ = vote ? vote->get_prefix() : memory::LogPrefix{};
+    if (is_starving) {
+      record_report();
+    }
+    return is_starving;
+  }
+
+  void record_report() {
+    report_expiry_ = memory_.get_remote().get_time() + timeouts_.get_echo_timeout();
+  }
+  // Whether any replica, possibly a liar, has recently reported starvation.
+  [[nodiscard]] bool has_report() const { return memory_.get_remote().get_time() < report_expiry_; }
+
+ private:
+  const MemoryClient& memory_;
+  const AdaptiveTimeouts& timeouts_;
+  // What a majority stored at the last check.
+  memory::LogPrefix stored_;
+  TimePoint next_check_time_;
+  TimePoint report_expiry_;
+};
+
+}  // namespace fenceline::consensus
