@@ -13,7 +13,7 @@ to be removed, and listed all later checkpoints before it copied a batch.
 
 The first version gave up after ten attempts, each of which copied up to the newest checkpoint. Under ASan on a busy machine, the copy was
 slower than the log, and all ten failed. Every attempt now ends where the history ended at the start of the command, so the range shrinks
-until it fits. A copy that is slower than the log keeps only a short suffix, and its first slot shows that.
+until it fits. A copy that is slower than the log kept only a short suffix; [bug-e6-slow-backup.md](bug-e6-slow-backup.md) replaces this scheme.
 
 `verify` had the same race. It now continues from the node's new oldest checkpoint.
 

@@ -9,7 +9,7 @@ namespace {
 
 struct BackupOptions {
   history::SourceOptions source;
-  uint64_t from_slot = 1;
+  uint64_t from_slot = 0;
   std::filesystem::path output_directory;
 };
 

@@ -1,7 +1,8 @@
 // `fenceline restore`: fills a memory node's data directory from a backup.
+#include "history/restore.h"
+
 #include "cli/command.h"
 #include "cli/output.h"
-#include "history/backup.h"
 
 namespace fenceline::cli {
 namespace {

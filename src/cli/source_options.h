@@ -17,7 +17,8 @@ inline void warn_of_incomplete_history() {
   fmt::print(
       stderr,
       "warning: the newest acknowledged orders may be missing, because no majority of intact "
-      "memory nodes was read; start more nodes or copy their data directories here\n");
+      "memory nodes was read; start more nodes, or copy their current data directories here and "
+      "pass --offline\n");
 }
 
 }  // namespace fenceline::cli

@@ -2,6 +2,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <climits>
 #include <deque>
 
 #include <fmt/compile.h>
@@ -53,18 +54,39 @@ class Submitter {
   // Bad input is reported only after the lines before it are acknowledged.
   Result<> submit_input() {
     while (client_result_) {
-      const bool needs_input = input_result_ && submit_buffered_lines();
-      FENCELINE_RETURN_IF_ERROR(flush_output());
-      if (!needs_input && pending_line_numbers_.empty()) {
+      const bool is_output_full = output_.size() >= kMaxOutputBytes;
+      const bool needs_input = input_result_ && !is_output_full && submit_buffered_lines();
+      FENCELINE_RETURN_IF_ERROR(write_available_output());
+      if (!needs_input && !is_output_full && pending_line_numbers_.empty()) {
         close_session();
         return input_result_;
       }
-      wait_for_events(needs_input);
+      if (!is_output_full || output_.size() >= kMaxOutputBytes) {
+        wait_for_events(needs_input);
+      }
     }
     return client_result_;
   }
 
+  // Blocks until the reader of standard output has taken it.
+  void write_remaining_output() { write_output(std::exchange(output_, {})); }
+
  private:
+  // Beyond this, no further line is submitted.
+  static constexpr size_t kMaxOutputBytes = kMiB;
+
+  // A blocking write would let the timeouts of the pending orders pass without a poll.
+  Result<> write_available_output() {
+    size_t offset = 0;
+    for (pollfd descriptor{STDOUT_FILENO, POLLOUT, 0};
+         offset < output_.size() && ::poll(&descriptor, 1, 0) > 0; offset += PIPE_BUF) {
+      write_output(std::string_view(output_).substr(offset, PIPE_BUF));
+      FENCELINE_RETURN_IF_ERROR(flush_output());
+    }
+    output_.erase(0, offset);
+    return {};
+  }
+
   // Every order is already acknowledged, so a failure to close changes no result.
   void close_session() {
     client_->close_session();
@@ -100,8 +122,9 @@ class Submitter {
 
   // Uses poll(2) because standard input can be a regular file, which epoll refuses.
   void wait_for_events(bool needs_input) {
-    std::array<pollfd, 2> descriptors = {
-        {{needs_input ? STDIN_FILENO : -1, POLLIN, 0}, {poller_.get_descriptor(), POLLIN, 0}}};
+    std::array<pollfd, 3> descriptors = {{{needs_input ? STDIN_FILENO : -1, POLLIN, 0},
+                                          {poller_.get_descriptor(), POLLIN, 0},
+                                          {output_.empty() ? -1 : STDOUT_FILENO, POLLOUT, 0}}};
     const Duration timeout = std::min<Duration>(poller_.get_timeout(), std::chrono::seconds(1));
     ::poll(descriptors.data(), descriptors.size(),
            std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
@@ -122,8 +145,8 @@ class Submitter {
       return;
     }
     if (outcome.status == OrderStatus::kCommitted) {
-      write_output(fmt::format(FMT_COMPILE("{{\"line\": {}, \"slot\": {}}}\n"),
-                               pending_line_numbers_.front(), outcome.slot));
+      fmt::format_to(std::back_inserter(output_), FMT_COMPILE("{{\"line\": {}, \"slot\": {}}}\n"),
+                     pending_line_numbers_.front(), outcome.slot);
       pending_line_numbers_.pop_front();
       return;
     }
@@ -140,6 +163,7 @@ class Submitter {
   // A line that back-pressure held up.
   std::optional<Line> next_line_;
   std::deque<uint64_t> pending_line_numbers_;
+  std::string output_;
   Result<> input_result_;
   Result<> client_result_;
   std::optional<Client> client_;
@@ -152,7 +176,9 @@ Result<> submit_orders(const SubmitOptions& options) {
   FENCELINE_RETURN_IF_ERROR(poller);
   Submitter submitter(*poller, options);
   FENCELINE_RETURN_IF_ERROR(submitter.open_session(*cluster));
-  return submitter.submit_input();
+  Result<> result = submitter.submit_input();
+  submitter.write_remaining_output();
+  return result;
 }
 
 }  // namespace

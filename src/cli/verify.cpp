@@ -42,11 +42,14 @@ Result<> verify_cluster(const VerifyOptions& options) {
   auto histories = history::verify_histories(*snapshot);
   size_t failure_count = 0;
   for (size_t node = 0; node < histories.size(); ++node) {
-    if (const auto& source = snapshot->get_sources()[node];
-        !histories[node] && source && source->is_offline && !options.source.is_offline) {
-      std::string& message = histories[node].error().message;
-      message = fmt::format("the node does not answer, so its directory under {} was read: {}",
-                            (options.source.cluster_directory / "data").string(), message);
+    if (const auto& source = snapshot->get_sources()[node]; source && source->may_be_outdated) {
+      histories[node] =
+          make_error(ErrorCode::kUnavailable,
+                     "the node does not answer, so its directory under {} was read: {}",
+                     (options.source.cluster_directory / "data").string(),
+                     histories[node]
+                         ? "it is intact, but may be an old copy; start the node, or pass --offline"
+                         : histories[node].error().message);
     }
     write_output((options.is_json ? format_json : format_text)(node, histories[node]));
     failure_count += histories[node] ? 0 : 1;

@@ -1,28 +1,21 @@
 #include "history/backup.h"
 
+#include <sys/stat.h>
+
 #include "base/error.h"
 #include "config/cluster_directory.h"
 #include "history/backup_writer.h"
-#include "history/checkpoints.h"
-#include "storage/overlay_disk.h"
-#include "storage/posix_store.h"
-#include "storage/store_copy.h"
+#include "history/history_start.h"
 
 namespace fenceline::history {
 namespace {
 
-constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
-// Each pass copies what the cluster trimmed during the previous one.
-constexpr int kMaxPassCount = 100;
+using memory::CheckpointSelector;
 
-// What an attempt copies.
-struct BackupRange {
-  uint64_t from_slot = 1;
-  size_t skipped_checkpoint_count = 0;
-  // The end of the history in the first snapshot of the first attempt.
-  std::optional<uint64_t> required_batch_count;
-  bool is_complete = false;
-};
+// A copy that is twice as fast as the log stays ahead of retention in half of its attempts.
+constexpr int kMaxAttemptCount = 50;
+// Consecutive snapshots from which no batch could be copied.
+constexpr int kMaxStalledPassCount = 3;
 
 struct CopiedLog {
   memory::LogPrefix prefix;
@@ -31,28 +24,34 @@ struct CopiedLog {
   Bytes registers;
 };
 
-Result<std::deque<uint64_t>> list_checkpoints_from(ClusterSnapshot& snapshot,
-                                                   uint64_t first_batch_count) {
-  return list_checkpoints(snapshot, first_batch_count, snapshot.get_newest_checkpoint().batch_count,
-                          consensus::NodeSet().set());
+// The first checkpoint after `batch_count` batches, or else the snapshot's newest.
+Result<LoadedCheckpoint> read_next_checkpoint(ClusterSnapshot& snapshot, uint64_t batch_count) {
+  const uint64_t last_batch_count = snapshot.get_newest_checkpoint().batch_count;
+  Result<LoadedCheckpoint> next =
+      snapshot.read_checkpoint(CheckpointSelector::kBatchCountAtLeast, batch_count + 1);
+  return next && next->get_batch_count() < last_batch_count
+             ? std::move(next)
+             : snapshot.read_checkpoint(CheckpointSelector::kBatchCountAtMost, last_batch_count);
 }
 
-Result<> copy_trimmed_history(ClusterSnapshot& snapshot, const std::deque<uint64_t>& batch_counts,
-                              uint64_t required_batch_count, BackupWriter& writer) {
-  for (const uint64_t batch_count : batch_counts) {
-    const memory::Checkpoint previous = writer.get_checkpoint();
-    if (previous.batch_count > required_batch_count) {
-      break;
-    }
-    const Result<LoadedCheckpoint> next = snapshot.read_checkpoint(kByBatchCount, batch_count);
+Result<> copy_trimmed_history(ClusterSnapshot& snapshot, uint64_t required_batch_count,
+                              BackupWriter& writer) {
+  while (writer.get_checkpoint().batch_count <= required_batch_count &&
+         writer.get_checkpoint().prefix.is_before(snapshot.get_newest_checkpoint().prefix)) {
+    const Result<LoadedCheckpoint> next = read_next_checkpoint(snapshot, writer.get_batch_count());
     FENCELINE_RETURN_IF_ERROR(next);
-    // The nodes may have merged the listed checkpoint away.
-    if (previous.prefix.is_before(next->certified.checkpoint.prefix)) {
-      FENCELINE_RETURN_IF_ERROR(
-          snapshot.visit_batches(previous.batch_count, next->certified.checkpoint.batch_count,
-                                 [&](ByteView batch) { return writer.write_batch(batch); }));
-      FENCELINE_RETURN_IF_ERROR(writer.write_checkpoint(*next));
+    if (!writer.get_checkpoint().prefix.is_before(next->certified.checkpoint.prefix)) {
+      return make_error(ErrorCode::kUnavailable, "no node can serve the newest checkpoint");
     }
+    Result<> copied =
+        snapshot.visit_batches(writer.get_batch_count(), next->get_batch_count(),
+                               [&](ByteView batch) { return writer.write_batch(batch); });
+    if (!copied && !writer.has_failed() && copied.error().code != ErrorCode::kOutOfRetention) {
+      copied.error().message += fmt::format(
+          "; repair the nodes, or pass --from {} to omit the earlier slots", next->get_next_slot());
+    }
+    FENCELINE_RETURN_IF_ERROR(copied);
+    FENCELINE_RETURN_IF_ERROR(writer.write_checkpoint(*next));
   }
   return {};
 }
@@ -71,9 +70,6 @@ memory::LogPrefix find_decided_prefix(const ClusterSnapshot& snapshot,
 // The nodes' windows bound the result.
 Result<std::vector<CopiedLog>> read_untrimmed_logs(ClusterSnapshot& snapshot,
                                                    const memory::LogPrefix& trim_point) {
-  if (trim_point.is_before(snapshot.get_newest_checkpoint().prefix)) {
-    return make_error(ErrorCode::kUnavailable, "no node can serve the newest checkpoint");
-  }
   std::vector<CopiedLog> logs;
   for (const ClusterSnapshot::UntrimmedLog& log : snapshot.get_untrimmed_logs()) {
     if (!trim_point.is_before(log.prefix)) {
@@ -103,66 +99,77 @@ memory::ControlState make_control(const ClusterSnapshot& snapshot, Epoch checkpo
   return control;
 }
 
-Result<BackupSummary> write_backup(const SourceOptions& options, BackupRange& range,
-                                   const std::filesystem::path& directory) {
+// Copies the history after the writer's last batch, and returns the batch count of the backup.
+Result<uint64_t> complete_backup(ClusterSnapshot& snapshot, uint64_t required_batch_count,
+                                 BackupWriter& writer) {
+  FENCELINE_RETURN_IF_ERROR(copy_trimmed_history(snapshot, required_batch_count, writer));
+  const memory::Checkpoint checkpoint = writer.get_checkpoint();
+  uint64_t batch_count = checkpoint.batch_count;
+  // Under load, trims could overtake the newest log in every pass.
+  if (batch_count <= required_batch_count) {
+    batch_count = std::max(batch_count, snapshot.get_preserved_batch_count());
+    const Result<std::vector<CopiedLog>> logs = read_untrimmed_logs(snapshot, checkpoint.prefix);
+    FENCELINE_RETURN_IF_ERROR(logs);
+    for (const CopiedLog& log : *logs) {
+      FENCELINE_RETURN_IF_ERROR(
+          writer.write_log(log.prefix, log.first_index, {log.registers}, log.decided));
+    }
+  }
+  FENCELINE_RETURN_IF_ERROR(writer.finish_backup(make_control(snapshot, checkpoint.prefix.epoch),
+                                                 snapshot.get_generation()));
+  return batch_count;
+}
+
+// Fails with kOutOfRetention if retention overtakes the copy.
+Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_slot,
+                                   BackupWriter& writer) {
   Result<ClusterSnapshot> snapshot = ClusterSnapshot::take(options);
   FENCELINE_RETURN_IF_ERROR(snapshot);
-  if (!range.required_batch_count) {
-    range.required_batch_count = snapshot->get_preserved_batch_count();
-    range.is_complete = snapshot->is_complete();
-  }
-  const uint64_t required_batch_count = *range.required_batch_count;
-  const uint64_t from_slot = range.from_slot;
-  Result<BackupWriter> writer = BackupWriter::create(snapshot->get_config(), directory);
-  FENCELINE_RETURN_IF_ERROR(writer);
-  const config::SurvivingOrigin surviving_origin =
-      snapshot->get_generation().statement.surviving_origin;
-  // A subscriber that starts at `from_slot` needs a checkpoint before the preceding slot.
-  Result<LoadedCheckpoint> origin =
-      from_slot < surviving_origin.last_slot + 2
-          ? snapshot->read_checkpoint(kByBatchCount, surviving_origin.batch_count)
-          : snapshot->read_checkpoint(memory::CheckpointSelector::kSeekKeyAtMost, from_slot - 2);
+  const uint64_t required_batch_count = snapshot->get_preserved_batch_count();
+  const uint64_t generation = snapshot->get_generation().statement.number;
+  const bool is_complete = snapshot->is_complete();
+  const Result<LoadedCheckpoint> origin = find_history_start(*snapshot, from_slot);
   FENCELINE_RETURN_IF_ERROR(origin);
-  auto batch_counts = list_checkpoints_from(*snapshot, origin->certified.checkpoint.batch_count);
-  FENCELINE_RETURN_IF_ERROR(batch_counts);
-  if (const size_t skipped_count = range.skipped_checkpoint_count; skipped_count > 0) {
-    origin = snapshot->read_checkpoint(
-        kByBatchCount, (*batch_counts)[std::min(skipped_count, batch_counts->size() - 1)]);
-    FENCELINE_RETURN_IF_ERROR(origin);
+  if (from_slot == 0 && origin->get_batch_count() > required_batch_count) {
+    return make_error(ErrorCode::kOutOfRetention, "the retention rule removed batch {}",
+                      required_batch_count);
   }
-  FENCELINE_RETURN_IF_ERROR(writer->write_origin(*origin));
+  FENCELINE_RETURN_IF_ERROR(writer.write_origin(*origin));
 
-  uint64_t batch_count = 0;
-  Result<std::vector<CopiedLog>> logs;
-  for (int pass_count = 1;; ++pass_count) {
-    FENCELINE_RETURN_IF_ERROR(
-        copy_trimmed_history(*snapshot, *batch_counts, required_batch_count, *writer));
-    batch_count = writer->get_checkpoint().batch_count;
-    // Under load, trims could overtake the newest log in every pass.
-    if (batch_count > required_batch_count) {
-      logs = std::vector<CopiedLog>();
-      break;
+  // A new snapshot shows what the nodes have trimmed since, and reaches those that have restarted.
+  for (int stalled_pass_count = 0;;) {
+    const uint64_t first_batch = writer.get_batch_count();
+    const Result<uint64_t> batch_count = complete_backup(*snapshot, required_batch_count, writer);
+    stalled_pass_count = writer.get_batch_count() > first_batch ? 0 : stalled_pass_count + 1;
+    if (batch_count) {
+      return BackupSummary{origin->get_next_slot(), *batch_count,
+                           is_complete && snapshot->is_complete()};
     }
-    batch_count = snapshot->get_preserved_batch_count();
-    logs = read_untrimmed_logs(*snapshot, writer->get_checkpoint().prefix);
-    if (logs || logs.error().code != ErrorCode::kNotFound || pass_count == kMaxPassCount) {
-      break;
+    if (writer.has_failed() || batch_count.error().code == ErrorCode::kOutOfRetention ||
+        stalled_pass_count == kMaxStalledPassCount) {
+      return tl::make_unexpected(batch_count.error());
     }
     snapshot = ClusterSnapshot::take(options);
     FENCELINE_RETURN_IF_ERROR(snapshot);
-    batch_counts = list_checkpoints_from(*snapshot, writer->get_checkpoint().batch_count);
-    FENCELINE_RETURN_IF_ERROR(batch_counts);
+    if (snapshot->get_generation().statement.number != generation) {
+      return make_error(ErrorCode::kHistoryChanged,
+                        "the history generation changed during the backup; repeat the command");
+    }
   }
-  FENCELINE_RETURN_IF_ERROR(logs);
-  for (const CopiedLog& log : *logs) {
-    FENCELINE_RETURN_IF_ERROR(
-        writer->write_log(log.prefix, log.first_index, {log.registers}, log.decided));
+}
+
+// Another user must not be able to choose the directory that the writer empties.
+Result<> create_private_directory(const std::filesystem::path& path) {
+  struct stat status {};
+  if ((::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) ||
+      ::lstat(path.c_str(), &status) != 0) {
+    return make_system_error("create a directory in " + path.parent_path().string());
   }
-  FENCELINE_RETURN_IF_ERROR(writer->finish_backup(
-      make_control(*snapshot, writer->get_checkpoint().prefix.epoch), snapshot->get_generation()));
-  const memory::Checkpoint& start = origin->certified.checkpoint;
-  return BackupSummary{start.seek_key + 1, batch_count,
-                       range.is_complete && snapshot->is_complete()};
+  if (!S_ISDIR(status.st_mode) || status.st_uid != ::geteuid()) {
+    return make_error(ErrorCode::kUnauthorized, "{} is not a directory of this user; remove it",
+                      path.string());
+  }
+  return {};
 }
 
 Result<> rename_durably(const std::filesystem::path& source,
@@ -176,16 +183,22 @@ Result<> rename_durably(const std::filesystem::path& source,
   return {};
 }
 
-Result<BackupSummary> attempt_backup(const SourceOptions& options, BackupRange& range,
+Result<BackupSummary> attempt_backup(const SourceOptions& options, uint64_t from_slot,
                                      const std::filesystem::path& destination) {
-  std::string partial_directory = destination.string() + ".partial-XXXXXX";
-  if (::mkdtemp(partial_directory.data()) == nullptr) {
-    return make_system_error("create a directory in " + destination.parent_path().string());
+  const Result<config::ClusterConfig> config = config::load_config(options.cluster_directory);
+  FENCELINE_RETURN_IF_ERROR(config);
+  const std::filesystem::path partial_directory = destination.string() + ".partial-backup";
+  FENCELINE_RETURN_IF_ERROR(create_private_directory(partial_directory));
+  Result<BackupSummary> summary;
+  {
+    // The writer's lock covers the rename.
+    Result<BackupWriter> writer = BackupWriter::create(*config, partial_directory);
+    FENCELINE_RETURN_IF_ERROR(writer);
+    summary = write_backup(options, from_slot, *writer);
+    if (summary) {
+      return rename_durably(partial_directory, destination).and_then([&] { return summary; });
+    }
   }
-  Result<BackupSummary> summary =
-      write_backup(options, range, partial_directory).and_then([&](const BackupSummary& written) {
-        return rename_durably(partial_directory, destination).map([&] { return written; });
-      });
   std::error_code ignored;
   std::filesystem::remove_all(partial_directory, ignored);
   return summary;
@@ -206,30 +219,17 @@ Result<BackupSummary> create_backup(const SourceOptions& options, uint64_t from_
   const auto is_overtaken = [](const Result<BackupSummary>& result) {
     return !result && result.error().code == ErrorCode::kOutOfRetention;
   };
-  // Retention removes the oldest history while it is copied. Each attempt starts further on and has
-  // the same end, so one succeeds however slow the copy is.
-  BackupRange range{.from_slot = from_slot};
-  Result<BackupSummary> summary = attempt_backup(options, range, destination);
-  while (is_overtaken(summary) && from_slot <= 1) {
-    range.skipped_checkpoint_count = 2 * range.skipped_checkpoint_count + 1;
-    summary = attempt_backup(options, range, destination);
+  Result<BackupSummary> summary = attempt_backup(options, from_slot, destination);
+  for (int count = 1; is_overtaken(summary) && from_slot == 0 && count < kMaxAttemptCount;
+       ++count) {
+    summary = attempt_backup(options, from_slot, destination);
   }
   if (is_overtaken(summary)) {
-    summary.error().message += " during the backup; pass a later --from, or raise the retention";
+    return make_error(ErrorCode::kOutOfRetention,
+                      "the retention rule removes history faster than the backup copies it; pass a "
+                      "later --from, raise the limit, or use a faster disk or link");
   }
   return summary;
-}
-
-Result<> restore_backup(const std::filesystem::path& backup_directory,
-                        const std::filesystem::path& cluster_directory, MemoryNodeId id) {
-  const Result<config::ClusterConfig> config = config::load_config(cluster_directory);
-  FENCELINE_RETURN_IF_ERROR(config);
-  FENCELINE_RETURN_IF_ERROR(config->validate_node(to_principal(id)));
-  const auto source = storage::OverlayDisk::open(backup_directory, backup_directory);
-  FENCELINE_RETURN_IF_ERROR(source);
-  const auto destination = storage::open_node_disk(cluster_directory, *config, id);
-  FENCELINE_RETURN_IF_ERROR(destination);
-  return storage::copy_store(**source, **destination, storage::make_store_options(*config, id));
 }
 
 }  // namespace fenceline::history

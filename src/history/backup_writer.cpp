@@ -13,6 +13,11 @@ Result<BackupWriter> BackupWriter::create(const config::ClusterConfig& config,
   auto disk = storage::PosixDisk::open(directory, /*runtime_directory=*/directory);
   FENCELINE_RETURN_IF_ERROR(disk);
   writer.disk_ = std::move(*disk);
+  const Result<storage::FileSizes> files = writer.disk_->list_files();
+  FENCELINE_RETURN_IF_ERROR(files);
+  for (const auto& [file_name, size] : *files) {
+    FENCELINE_RETURN_IF_ERROR(writer.disk_->execute({storage::DiskOperation::kRemove, file_name}));
+  }
 
   // Large writes in the background suit a bulk copy; finish_backup waits for them.
   storage::StoreOptions options = storage::make_salted_options(config, MemoryNodeId{0});
@@ -50,6 +55,7 @@ Result<> BackupWriter::write_batch(ByteView batch) {
 
 Result<> BackupWriter::write_checkpoint(const LoadedCheckpoint& loaded) {
   if (history_digest_ != loaded.certified.checkpoint.history_digest) {
+    has_failed_ = true;
     return make_error(ErrorCode::kCorrupt,
                       "batches {} to {} do not match their checkpoint; run `fenceline verify`",
                       extent_.batches.first, extent_.batches.end);
@@ -79,12 +85,13 @@ Result<> BackupWriter::finish_backup(const memory::ControlState& control,
   FENCELINE_RETURN_IF_ERROR(retry_write([&] {
     return state_->write_generation({generation, generation.statement.number}, control);
   }));
+  FENCELINE_RETURN_IF_ERROR(retry_write([&] {
+    state_->poll(std::chrono::steady_clock::now());
+    return state_->is_history_saved();
+  }));
   // This forces a manifest that states the end of the log, by which a restore detects any damage.
   const storage::MetadataVersion version = store_->renew_mark(1);
-  return storage::poll_store_until(*store_, [&] {
-    state_->poll(std::chrono::steady_clock::now());
-    return state_->is_history_saved() && store_->get_durable_metadata_version() >= version;
-  });
+  return retry_write([&] { return store_->get_durable_metadata_version() >= version; });
 }
 
 Result<> BackupWriter::install_checkpoint(const LoadedCheckpoint& loaded) {
@@ -100,7 +107,9 @@ Result<> BackupWriter::install_checkpoint(const LoadedCheckpoint& loaded) {
 }
 
 Result<> BackupWriter::retry_write(const std::function<bool()>& write) {
-  return storage::poll_store_until(*store_, write);
+  Result<> result = storage::poll_store_until(*store_, write);
+  has_failed_ |= !result;
+  return result;
 }
 
 }  // namespace fenceline::history

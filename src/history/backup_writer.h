@@ -11,12 +11,16 @@ namespace fenceline::history {
 
 class BackupWriter {
  public:
-  // `directory` must be empty or absent.
+  // Locks `directory`, and removes the files that an interrupted writer left in it.
   [[nodiscard]] static Result<BackupWriter> create(const config::ClusterConfig& config,
                                                    const std::filesystem::path& directory);
 
   // The last checkpoint written; the default value before the first.
   [[nodiscard]] memory::Checkpoint get_checkpoint() const;
+  // The end of the batches written.
+  [[nodiscard]] uint64_t get_batch_count() const { return extent_.batches.end; }
+  // After a failed call, no further one is valid.
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
 
   // Writes the checkpoint at which the history starts. It must be the first call.
   [[nodiscard]] Result<> write_origin(const LoadedCheckpoint& origin);
@@ -28,7 +32,7 @@ class BackupWriter {
   [[nodiscard]] Result<> write_log(const memory::LogPrefix& prefix, uint64_t first_index,
                                    memory::PackedRegisters registers,
                                    const memory::LogPrefix& decided);
-  // Writes `control` and `generation`, and syncs everything.
+  // Writes `control` and `generation`, syncs everything, and then marks the backup as finished.
   [[nodiscard]] Result<> finish_backup(const memory::ControlState& control,
                                        const config::SignedGeneration& generation);
 
@@ -46,6 +50,7 @@ class BackupWriter {
   // The batches since the last checkpoint, and the history digest after them.
   memory::Extent extent_;
   crypto::Digest history_digest_{};
+  bool has_failed_ = false;
 };
 
 }  // namespace fenceline::history

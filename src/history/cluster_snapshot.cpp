@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
 #include "base/error.h"
 #include "config/cluster_directory.h"
 #include "history/longest_history.h"
@@ -19,6 +21,39 @@ constexpr int kMaxAttemptCount = 10;
 
 tl::unexpected<Error> make_absence_error() {
   return make_error(ErrorCode::kNotFound, "the node does not hold the registers");
+}
+
+// `errors` is indexed by node identifier.
+tl::unexpected<Error> combine_errors(const std::map<size_t, Error>& errors) {
+  if (errors.size() <= 1) {
+    return errors.empty() ? make_absence_error() : tl::make_unexpected(errors.begin()->second);
+  }
+  ErrorCode code = ErrorCode::kNotFound;
+  size_t removal_count = 0;
+  size_t failure_count = 0;
+  std::vector<std::string> messages;
+  for (const auto& [node, error] : errors) {
+    if (error.code == ErrorCode::kOutOfRetention) {
+      ++removal_count;
+    } else if (error.code != ErrorCode::kNotFound) {
+      ++failure_count;
+      code = error.code;
+    }
+    messages.push_back(fmt::format("memory-{} ({})", node, error.message));
+  }
+  return make_error(removal_count > failure_count ? ErrorCode::kOutOfRetention : code, "{}",
+                    fmt::join(messages, ", "));
+}
+
+bool is_closer(memory::CheckpointSelector selector, uint64_t value,
+               const memory::Checkpoint& candidate, const memory::Checkpoint& best) {
+  if (selector == memory::CheckpointSelector::kBatchCountAtLeast) {
+    return candidate.batch_count < best.batch_count;
+  }
+  const bool is_later = best.prefix.is_before(candidate.prefix);
+  const memory::Checkpoint& later = is_later ? candidate : best;
+  const bool is_by_key = selector == memory::CheckpointSelector::kSeekKeyAtMost;
+  return is_later == ((is_by_key ? later.seek_key : later.batch_count) <= value);
 }
 
 // Nodes that may lack writes can be copies of one backup, whose undecided tail a later epoch has
@@ -89,24 +124,26 @@ const memory::Checkpoint& ClusterSnapshot::get_newest_checkpoint() const {
 Result<LoadedCheckpoint> ClusterSnapshot::read_checkpoint(memory::CheckpointSelector selector,
                                                           uint64_t value,
                                                           consensus::NodeSet nodes) {
-  const auto is_closer = [&](const memory::Checkpoint& candidate, const memory::Checkpoint& best) {
-    const bool is_later = best.prefix.is_before(candidate.prefix);
-    const memory::Checkpoint& later = is_later ? candidate : best;
-    const bool is_by_key = selector == memory::CheckpointSelector::kSeekKeyAtMost;
-    return is_later == ((is_by_key ? later.seek_key : later.batch_count) <= value);
-  };
-  Result<LoadedCheckpoint> best = make_absence_error();
+  std::optional<LoadedCheckpoint> best;
+  std::map<size_t, Error> errors;
   for (size_t node = 0; node < sources_.size(); ++node) {
-    if (!nodes[node] || !sources_[node]) {
+    NodeReader* reader = nodes[node] ? find_reader(node) : nullptr;
+    if (reader == nullptr) {
       continue;
     }
-    Result<LoadedCheckpoint> candidate = sources_[node]->reader.read_checkpoint(selector, value);
-    if (!best ||
-        (candidate && is_closer(candidate->certified.checkpoint, best->certified.checkpoint))) {
-      best = std::move(candidate);
+    Result<LoadedCheckpoint> candidate = reader->read_checkpoint(selector, value);
+    if (!candidate) {
+      errors.emplace(node, candidate.error());
+    } else if (candidate->get_batch_count() <= get_shared_batch_count(*reader) &&
+               (!best || is_closer(selector, value, candidate->certified.checkpoint,
+                                   best->certified.checkpoint))) {
+      best = std::move(*candidate);
     }
   }
-  return best;
+  if (!best) {
+    return combine_errors(errors);
+  }
+  return std::move(*best);
 }
 
 Result<> ClusterSnapshot::visit_batches(uint64_t first_batch, uint64_t end_batch,
@@ -134,11 +171,13 @@ Result<> ClusterSnapshot::set_sources(std::vector<Result<NodeSource>> sources) {
   };
   const uint64_t generation = get_number(*std::ranges::max_element(sources_, {}, get_number));
   bool has_source = false;
-  for (Result<NodeSource>& source : sources_) {
-    if (source && get_number(source) < generation) {
+  for (size_t node = 0; node < sources_.size(); ++node) {
+    Result<NodeSource>& source = sources_[node];
+    if (const uint64_t number = get_number(source); source && number < generation) {
+      earlier_generation_readers_.emplace(node, std::move(source->reader));
       source = make_error(ErrorCode::kHistoryChanged,
                           "it is in history generation {}, which generation {} has replaced",
-                          get_number(source), generation);
+                          number, generation);
     }
     views_.push_back(source ? std::move(source->view) : NodeView());
     has_source |= source.has_value();
@@ -192,19 +231,23 @@ void ClusterSnapshot::choose_history() {
   consensus::Position end = consensus::find_decision(config_, views_, {}).position;
   consensus::NodeSet readable_nodes;
   consensus::NodeSet lossy_nodes;
+  consensus::NodeSet outdated_nodes;
   for (size_t node = 0; node < sources_.size(); ++node) {
     readable_nodes[node] = views_[node].is_active();
     lossy_nodes[node] = sources_[node] && sources_[node]->may_lack_writes;
+    outdated_nodes[node] = sources_[node] && sources_[node]->may_be_outdated;
   }
   decided_batch_count_ = count_decided_batches(config_, views_, lossy_nodes);
+  bool has_intact_majority = false;
   for (const consensus::RecoveryPlan& plan :
        consensus::list_recovery_plans(config_, views_, readable_nodes, consensus::kMaxEpoch)) {
-    is_complete_ |= (plan.read_set & lossy_nodes).none();
+    has_intact_majority |= (plan.read_set & lossy_nodes).none();
+    is_complete_ |= (plan.read_set & (lossy_nodes | outdated_nodes)).none();
     if (end.is_before(plan.base)) {
       end = plan.base;
     }
   }
-  if (!is_complete_ && lossy_nodes.any()) {
+  if (!has_intact_majority && lossy_nodes.any()) {
     end = find_longest_history(views_, get_newest_checkpoint().prefix, end);
   }
   preserved_batch_count_ = end.batch_count;
@@ -214,18 +257,38 @@ void ClusterSnapshot::choose_history() {
   }
 }
 
+NodeReader* ClusterSnapshot::find_reader(size_t node) {
+  if (sources_[node]) {
+    return &sources_[node]->reader;
+  }
+  const auto entry = earlier_generation_readers_.find(node);
+  return entry == earlier_generation_readers_.end() ? nullptr : &entry->second;
+}
+
+uint64_t ClusterSnapshot::get_shared_batch_count(const NodeReader& reader) const {
+  const uint64_t number = reader.get_generation_report().generation.get_number();
+  return get_generation().statement.get_shared_prefix(number).batch_count;
+}
+
 Result<> ClusterSnapshot::visit_runs(uint64_t first, uint64_t end, consensus::NodeSet nodes,
                                      const RunReader& read_run, const ValueVisitor& visit) {
   // Stays with one node, whose seek hints make the next read cheap, until that node fails.
   for (size_t node = 0; first < end;) {
     Result<memory::PackedRegisters> run = make_absence_error();
-    for (size_t attempt_count = 0; !run && attempt_count < sources_.size(); ++attempt_count) {
-      if (nodes[node] && sources_[node]) {
+    std::map<size_t, Error> errors;
+    for (size_t attempt_count = 0; attempt_count < sources_.size(); ++attempt_count) {
+      if (nodes[node] && find_reader(node) != nullptr) {
         run = read_run(node, first);
+        if (run) {
+          break;
+        }
+        errors.emplace(node, run.error());
       }
-      node = run ? node : (node + 1) % sources_.size();
+      node = (node + 1) % sources_.size();
     }
-    FENCELINE_RETURN_IF_ERROR(run);
+    if (!run) {
+      return combine_errors(errors);
+    }
     for (const ByteView value : run->get_slice(0, end - first)) {
       FENCELINE_RETURN_IF_ERROR(visit(value));
       ++first;
@@ -236,7 +299,14 @@ Result<> ClusterSnapshot::visit_runs(uint64_t first, uint64_t end, consensus::No
 
 Result<memory::PackedRegisters> ClusterSnapshot::read_batch_run(size_t node, uint64_t first_batch,
                                                                 uint64_t end_batch) {
-  NodeReader& reader = sources_[node]->reader;
+  NodeReader& reader = *find_reader(node);
+  if (!sources_[node]) {
+    end_batch = std::min(end_batch, get_shared_batch_count(reader));
+    Result<memory::PackedRegisters> shared = first_batch < end_batch
+                                                 ? reader.read_history(first_batch, end_batch)
+                                                 : make_absence_error();
+    return shared ? shared : make_absence_error();
+  }
   if (first_batch < views_[node].get_checkpoint().batch_count) {
     return reader.read_history(first_batch, end_batch);
   }
@@ -253,7 +323,7 @@ Result<memory::PackedRegisters> ClusterSnapshot::read_batch_run(size_t node, uin
   }
   // The node may have trimmed the batch since the snapshot was taken.
   Result<memory::PackedRegisters> trimmed = reader.read_history(first_batch, end_batch);
-  return trimmed ? trimmed : run;
+  return trimmed || trimmed.error().code != ErrorCode::kUnavailable ? trimmed : run;
 }
 
 Result<memory::PackedRegisters> ClusterSnapshot::read_register_run(size_t node,

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "history/node_source.h"
 #include "learner/quorum_rules.h"
@@ -33,7 +34,8 @@ class ClusterSnapshot {
   [[nodiscard]] const std::vector<Result<NodeSource>>& get_sources() const { return sources_; }
   [[nodiscard]] const std::vector<consensus::NodeView>& get_views() const { return views_; }
 
-  // That of all readable nodes. A node in an earlier generation counts as unreadable.
+  // That of all readable nodes. A node in an earlier generation counts as unreadable, but supplies
+  // the checkpoints and batches of the shared prefix.
   [[nodiscard]] const config::SignedGeneration& get_generation() const;
   [[nodiscard]] const memory::Checkpoint& get_newest_checkpoint() const;
   // What the readable nodes prove to be decided.
@@ -42,21 +44,25 @@ class ClusterSnapshot {
   // If sealed nodes leave it incomplete, it is the longest history that survives on any node.
   [[nodiscard]] uint64_t get_preserved_batch_count() const { return preserved_batch_count_; }
   // Whether the preserved history includes every acknowledged order. That takes a memory majority
-  // that has lost nothing.
+  // that has lost nothing, and is not NodeSource::may_be_outdated.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   // The untrimmed logs of the preserved history, by ascending epoch.
   [[nodiscard]] const std::vector<UntrimmedLog>& get_untrimmed_logs() const {
     return untrimmed_logs_;
   }
 
-  // Each of these reads from whichever of `nodes` holds the data.
+  // The node must be readable.
+  [[nodiscard]] NodeReader& get_reader(size_t node) { return sources_[node]->reader; }
+  // Each of these reads from whichever of `nodes` holds the data. If none does, the error is
+  // kOutOfRetention if more nodes have removed the data than have failed to read it, and kNotFound
+  // if no node ever stored it.
   [[nodiscard]] Result<LoadedCheckpoint> read_checkpoint(memory::CheckpointSelector selector,
                                                          uint64_t value,
                                                          consensus::NodeSet nodes = kAllNodes);
   [[nodiscard]] Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
                                        const ValueVisitor& visit,
                                        consensus::NodeSet nodes = kAllNodes);
-  // Fails with kNotFound if the registers were trimmed after the snapshot was taken.
+  // Fails if the registers were trimmed after the snapshot was taken.
   [[nodiscard]] Result<> visit_registers(const memory::LogPrefix& prefix, uint64_t first_index,
                                          const ValueVisitor& visit);
 
@@ -70,6 +76,9 @@ class ClusterSnapshot {
   [[nodiscard]] Result<> check_openings();
   [[nodiscard]] Result<> check_tail(consensus::LogView& log);
   void choose_history();
+  // Null if `node` is unreadable in every generation.
+  [[nodiscard]] NodeReader* find_reader(size_t node);
+  [[nodiscard]] uint64_t get_shared_batch_count(const NodeReader& reader) const;
   [[nodiscard]] Result<> visit_runs(uint64_t first, uint64_t end, consensus::NodeSet nodes,
                                     const RunReader& read_run, const ValueVisitor& visit);
   [[nodiscard]] Result<memory::PackedRegisters> read_batch_run(size_t node, uint64_t first_batch,
@@ -80,6 +89,8 @@ class ClusterSnapshot {
 
   config::ClusterConfig config_;
   std::vector<Result<NodeSource>> sources_;
+  // By node identifier.
+  std::map<size_t, NodeReader> earlier_generation_readers_;
   std::vector<consensus::NodeView> views_;
   uint64_t decided_batch_count_ = 0;
   uint64_t preserved_batch_count_ = 0;

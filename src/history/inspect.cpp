@@ -4,18 +4,19 @@
 #include "client/stream_decoder.h"
 #include "crypto/aead.h"
 #include "history/checkpoints.h"
+#include "history/history_start.h"
 
 namespace fenceline::history {
+namespace {
 
-Result<InspectionSummary> inspect_orders(
-    ClusterSnapshot& snapshot, const crypto::PrivateKey& stream_key, uint64_t from_slot,
-    const std::function<void(const DeliveredOrder&, bool is_decided)>& on_order) {
-  FENCELINE_RETURN_IF_ERROR(crypto::validate_aead_support());
-  const Result<LoadedCheckpoint> start = snapshot.read_checkpoint(
-      memory::CheckpointSelector::kSeekKeyAtMost, std::max<uint64_t>(from_slot, 1) - 1);
-  FENCELINE_RETURN_IF_ERROR(start);
-  const memory::Checkpoint& checkpoint = start->certified.checkpoint;
-  const Result<consensus::CheckpointState> state = decode_state(*start);
+using OrderVisitor = std::function<void(const DeliveredOrder&, bool is_decided)>;
+
+Result<InspectionSummary> decode_orders(ClusterSnapshot& snapshot,
+                                        const crypto::PrivateKey& stream_key,
+                                        const LoadedCheckpoint& start, uint64_t from_slot,
+                                        const OrderVisitor& on_order) {
+  const memory::Checkpoint& checkpoint = start.certified.checkpoint;
+  const Result<consensus::CheckpointState> state = decode_state(start);
   FENCELINE_RETURN_IF_ERROR(state);
 
   bool is_decided = true;
@@ -42,6 +43,31 @@ Result<InspectionSummary> inspect_orders(
       checkpoint.batch_count, snapshot.get_preserved_batch_count(), apply_batch));
   summary.last_preserved_slot = decoder.get_last_applied_slot();
   return summary;
+}
+
+}  // namespace
+
+Result<InspectionSummary> inspect_orders(ClusterSnapshot& snapshot,
+                                         const crypto::PrivateKey& stream_key, uint64_t from_slot,
+                                         const OrderVisitor& on_order) {
+  FENCELINE_RETURN_IF_ERROR(crypto::validate_aead_support());
+  bool has_visited_order = false;
+  const auto visit_order = [&](const DeliveredOrder& order, bool is_decided) {
+    has_visited_order = true;
+    on_order(order, is_decided);
+  };
+  // Retention can remove the first interval before it is read.
+  for (std::optional<uint64_t> previous_batch_count;;) {
+    const Result<LoadedCheckpoint> start = find_history_start(snapshot, from_slot);
+    FENCELINE_RETURN_IF_ERROR(start);
+    Result<InspectionSummary> summary =
+        decode_orders(snapshot, stream_key, *start, from_slot, visit_order);
+    if (summary || summary.error().code != ErrorCode::kOutOfRetention || has_visited_order ||
+        previous_batch_count == start->get_batch_count()) {
+      return summary;
+    }
+    previous_batch_count = start->get_batch_count();
+  }
 }
 
 }  // namespace fenceline::history

@@ -10,6 +10,8 @@ using memory::ReadStatus;
 
 // The node streams this much history for one request, so round trips do not limit the rate.
 constexpr size_t kHistoryRequestBytes = 16 * kMiB;
+// A node whose disk has failed or hangs sends no reply, but its reports keep the link alive.
+constexpr std::chrono::seconds kReplyTimeout(10);
 
 Result<> check_status(ReadStatus status) {
   switch (status) {
@@ -19,9 +21,15 @@ Result<> check_status(ReadStatus status) {
       return make_error(ErrorCode::kNotFound, "the registers were trimmed");
     case ReadStatus::kOutOfRetention:
       return make_error(ErrorCode::kOutOfRetention, "the retention rule removed the data");
+    case ReadStatus::kReadError:
+      return make_error(ErrorCode::kSystem, "the node's disk failed a read; check the disk");
+    case ReadStatus::kDamaged:
+      return make_error(ErrorCode::kCorrupt,
+                        "the data is damaged; check the disk. A running node copies the data from "
+                        "its peers after a restart or its next checkpoint at the latest");
     default:
       return make_error(ErrorCode::kUnavailable,
-                        "the data is missing or damaged; a running node copies it from its peers");
+                        "the data is missing; a running node copies it from its peers");
   }
 }
 
@@ -44,6 +52,7 @@ bool apply_to_view(const memory::NodeMessage& message, consensus::NodeView& view
 // Apart from the rest of a superseded history stream, the first message of the type is the reply.
 template <typename Reply>
 Result<Reply> NodeReader::receive_reply() {
+  restart_timeout();
   while (true) {
     const Result<memory::NodeMessage> message = receive_message();
     FENCELINE_RETURN_IF_ERROR(message);
@@ -65,8 +74,11 @@ Result<Reply> NodeReader::exchange_messages(const Request& request) {
 // A node closes a connection that was not read for long, so the first attempt may fail.
 template <typename Reply, typename Request>
 Result<Reply> NodeReader::request_reply(const Request& request) {
+  if (!link_status_ && link_status_.error().code == ErrorCode::kTimeout) {
+    return tl::make_unexpected(link_status_.error());
+  }
   Result<Reply> reply = exchange_messages<Reply>(request);
-  if (!reply) {
+  if (!reply && reply.error().code != ErrorCode::kTimeout) {
     reply = exchange_messages<Reply>(request);
   }
   if (!reply) {
@@ -79,6 +91,7 @@ Result<consensus::NodeView> NodeReader::read_view() {
   FENCELINE_RETURN_IF_ERROR(
       link_->send_frame(wire::encode_message(memory::WatchRequest{memory::WatchMode::kDigests})));
   FENCELINE_RETURN_IF_ERROR(link_->send_frame(wire::encode_message(memory::SyncRequest{1})));
+  restart_timeout();
   consensus::NodeView view;
   for (bool is_synced = false; !is_synced;) {
     const Result<memory::NodeMessage> message = receive_message();
@@ -98,6 +111,11 @@ Result<consensus::NodeView> NodeReader::read_view() {
   FENCELINE_RETURN_IF_ERROR(
       link_->send_frame(wire::encode_message(memory::WatchRequest{memory::WatchMode::kTableOnly})));
   return view;
+}
+
+Result<memory::PermissionTable> NodeReader::read_table() {
+  return request_reply<memory::SummaryReply>(memory::SummaryRequest{})
+      .map(&memory::SummaryReply::table);
 }
 
 Result<LoadedCheckpoint> NodeReader::read_checkpoint(memory::CheckpointSelector selector,
@@ -141,7 +159,8 @@ Result<memory::LogRun> NodeReader::read_registers(Epoch epoch, uint64_t first_in
       request_reply<memory::ReadReply>(memory::ReadRequest{.epoch = epoch,
                                                            .first_index = first_index,
                                                            .max_count = end_index - first_index,
-                                                           .include_bytes = true});
+                                                           .include_bytes = true,
+                                                           .must_read_disk = must_read_disk_});
   FENCELINE_RETURN_IF_ERROR(reply);
   const bool is_missing = reply->status == ReadStatus::kOk && reply->run.get_count() == 0;
   FENCELINE_RETURN_IF_ERROR(check_status(is_missing ? ReadStatus::kUnavailable : reply->status));
@@ -165,7 +184,20 @@ Result<memory::NodeMessage> NodeReader::receive_message() {
   if (!message) {
     return make_error(ErrorCode::kCorrupt, "the node sent a malformed message");
   }
+  const auto* log = std::get_if<memory::LogReport>(&*message);
+  if (std::holds_alternative<memory::TableReport>(*message) ||
+      std::holds_alternative<memory::CheckpointReport>(*message) ||
+      (log != nullptr && log->run.get_count() == 0)) {
+    if (std::chrono::steady_clock::now() >= deadline_) {
+      return make_error(ErrorCode::kTimeout, "no reply within {} s; check the node's disk",
+                        kReplyTimeout.count());
+    }
+  } else {
+    restart_timeout();
+  }
   return std::move(*message);
 }
+
+void NodeReader::restart_timeout() { deadline_ = std::chrono::steady_clock::now() + kReplyTimeout; }
 
 }  // namespace fenceline::history

@@ -1,5 +1,6 @@
 // The reads of the remote-memory interface as blocking calls. A read of trimmed registers fails
-// with kNotFound, and one of removed history with kOutOfRetention.
+// with kNotFound, one of removed history with kOutOfRetention, and one of history that the node has
+// yet to mirror with kUnavailable.
 //
 // Thread: one at a time.
 #pragma once
@@ -13,6 +14,9 @@ struct LoadedCheckpoint {
   // Its default value stands for the empty history.
   memory::CertifiedCheckpoint certified;
   Bytes state;
+
+  [[nodiscard]] uint64_t get_batch_count() const { return certified.checkpoint.batch_count; }
+  [[nodiscard]] uint64_t get_next_slot() const { return certified.checkpoint.seek_key + 1; }
 };
 
 class NodeReader {
@@ -21,7 +25,8 @@ class NodeReader {
 
   // The node's untrimmed metadata, with all that was durable there at the call. Call it once.
   [[nodiscard]] Result<consensus::NodeView> read_view();
-  // The newest checkpoint that `selector` and `value` allow, or else the oldest retained one.
+  [[nodiscard]] Result<memory::PermissionTable> read_table();
+  // The checkpoint that `selector` and `value` select, or else the oldest retained one.
   [[nodiscard]] Result<LoadedCheckpoint> read_checkpoint(memory::CheckpointSelector selector,
                                                          uint64_t value);
   // These return at least one value. The result is valid until the next call.
@@ -29,6 +34,8 @@ class NodeReader {
                                                              uint64_t end_batch);
   [[nodiscard]] Result<memory::LogRun> read_registers(Epoch epoch, uint64_t first_index,
                                                       uint64_t end_index);
+  // Makes read_registers bypass the node's RAM.
+  void require_disk_reads() { must_read_disk_ = true; }
   // Fails if any request was left without a reply.
   [[nodiscard]] Result<> get_link_status() const { return link_status_; }
   // As of the last read_view.
@@ -40,6 +47,7 @@ class NodeReader {
 
  private:
   [[nodiscard]] Result<memory::NodeMessage> receive_message();
+  void restart_timeout();
   template <typename Reply>
   [[nodiscard]] Result<Reply> receive_reply();
   template <typename Reply, typename Request>
@@ -50,6 +58,9 @@ class NodeReader {
   std::unique_ptr<NodeLink> link_;
   memory::GenerationReport generation_report_;
   Result<> link_status_;
+  // Of the awaited reply. Only messages with data extend it.
+  TimePoint deadline_;
+  bool must_read_disk_ = false;
   uint64_t history_request_id_ = 0;
   // The first and the end batch of what that request will still deliver, if anything.
   std::optional<std::pair<uint64_t, uint64_t>> streamed_range_;

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "learner/quorum_rules.h"
 
 namespace fenceline::history {
 namespace {
@@ -46,13 +47,39 @@ Result<NodeSource> open_source(const config::ClusterConfig& config, MemoryNodeId
         return read_source({NodeReader(std::move(link))});
       });
   if (remote) {
+    const memory::GenerationState& generation = remote->reader.get_generation_report().generation;
+    remote->may_lack_writes = generation.min_next_number > generation.get_number();
     return remote;
   }
   Result<NodeSource> offline = open_offline_source(config, id, directory);
   if (offline) {
+    offline->may_be_outdated = true;
     return offline;
   }
   return make_error(remote.error().code, "{}; {}", remote.error().message, offline.error().message);
+}
+
+// A process that the operator has locked out still answers to the key in an old cluster.toml.
+void reject_replaced_nodes(const config::ClusterConfig& config,
+                           std::vector<Result<NodeSource>>& sources) {
+  consensus::NodeSet replaced_nodes;
+  for (const Result<NodeSource>& source : sources) {
+    for (const memory::NodeChange& entry :
+         source ? source->view.get_changes() : std::vector<memory::NodeChange>()) {
+      const auto* action = std::get_if<config::ReplaceNode>(&entry.change.statement.action);
+      if (action != nullptr && action->node.role == Role::kMemoryNode &&
+          config.has_node(action->node) &&
+          config.get_node(action->node).key_version < action->replacement.key_version) {
+        replaced_nodes.set(action->node.index);
+      }
+    }
+  }
+  for (size_t node = 0; node < sources.size(); ++node) {
+    if (replaced_nodes[node] && sources[node] && !sources[node]->is_offline) {
+      sources[node] = make_error(ErrorCode::kUnauthorized,
+                                 "the node was replaced; use the current cluster.toml");
+    }
+  }
 }
 
 }  // namespace
@@ -60,9 +87,10 @@ Result<NodeSource> open_source(const config::ClusterConfig& config, MemoryNodeId
 Result<std::vector<Result<NodeSource>>> open_node_sources(const config::ClusterConfig& config,
                                                           const SourceOptions& options) {
   const std::filesystem::path& directory = options.cluster_directory;
-  Result<crypto::PrivateKey> key = config::load_key(directory, kSubscriberPrincipal);
+  // A sealed node serves only the operator.
+  Result<crypto::PrivateKey> key = config::load_key(directory, kOperatorPrincipal);
   if (!key && !options.is_offline) {
-    key = config::load_key(directory, kOperatorPrincipal);
+    key = config::load_key(directory, kSubscriberPrincipal);
     FENCELINE_RETURN_IF_ERROR(key);
   }
   std::vector<std::future<Result<NodeSource>>> pending(config.get_memory_node_count());
@@ -77,6 +105,7 @@ Result<std::vector<Result<NodeSource>>> open_node_sources(const config::ClusterC
   for (auto& source : pending) {
     sources.push_back(source.get());
   }
+  reject_replaced_nodes(config, sources);
   return sources;
 }
 

@@ -25,7 +25,8 @@ class OfflineLink final : public NodeLink, wire::Host {
     auto store = storage::open_store(*disk_, options);
     FENCELINE_RETURN_IF_ERROR(store);
     store_ = std::move(*store);
-    if (store_->get_condition() == storage::DiskCondition::kEmpty) {
+    if (store_->get_condition() == storage::DiskCondition::kEmpty ||
+        store_->get_condition() == storage::DiskCondition::kFormatted) {
       return make_error(ErrorCode::kNotFound, "its data directory is empty");
     }
     auto core = memory::MemoryCore::create(*this, config, id, *store_);

@@ -2,13 +2,18 @@
 
 #include <algorithm>
 #include <future>
+#include <thread>
 
 #include "base/error.h"
-#include "history/checkpoints.h"
 #include "history/state_replay.h"
 
 namespace fenceline::history {
 namespace {
+
+// A running node that has missed a trim copies the history from its peers. It lags, and fails only
+// if the next batch does not arrive within this time.
+constexpr Duration kMirrorTimeout = std::chrono::seconds(20);
+constexpr Duration kPollPeriod = std::chrono::milliseconds(20);
 
 // The history digests that some node has certified or computed, by batch count.
 struct DigestClaim {
@@ -33,85 +38,110 @@ VerifiedHistory make_history(const memory::Checkpoint& origin) {
   return {origin.seek_key + 1, origin.batch_count, origin.history_digest};
 }
 
-// The checkpoint after which `node` must hold every batch.
-Result<LoadedCheckpoint> read_first_checkpoint(ClusterSnapshot& snapshot, size_t node) {
-  return snapshot.read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost,
-                                  snapshot.get_generation().statement.surviving_origin.batch_count,
-                                  consensus::NodeSet().set(node));
+uint64_t get_first_required_batch(const ClusterSnapshot& snapshot) {
+  return snapshot.get_generation().statement.surviving_origin.batch_count;
 }
 
-Result<VerifiedHistory> read_origin(ClusterSnapshot& snapshot, size_t node) {
-  FENCELINE_RETURN_IF_ERROR(snapshot.get_sources()[node]);
-  if (snapshot.get_sources()[node]->is_damaged) {
+// A stopped node shows all of its logs, so only a running one counts as waiting.
+bool is_waiting(const ClusterSnapshot& snapshot, size_t node) {
+  return !snapshot.get_sources()[node]->is_offline &&
+         snapshot.get_views()[node].get_table().voting_state == memory::VotingState::kWaiting;
+}
+
+bool can_mirror(const ClusterSnapshot& snapshot, size_t node) {
+  const NodeSource& source = *snapshot.get_sources()[node];
+  return !source.is_offline && !is_waiting(snapshot, node) && source.reader.get_link_status();
+}
+
+Result<> check_source(const Result<NodeSource>& source) {
+  FENCELINE_RETURN_IF_ERROR(source);
+  if (source->is_damaged) {
     return make_error(
         ErrorCode::kCorrupt,
         "the data directory is damaged; run the node together with its peers, which repair it");
   }
-  const Result<LoadedCheckpoint> origin = read_first_checkpoint(snapshot, node);
-  FENCELINE_RETURN_IF_ERROR(origin);
-  return make_history(origin->certified.checkpoint);
+  return {};
 }
 
-// Replays the batches of `node` from its oldest checkpoint, and compares each later checkpoint.
-Result<> replay_history(ClusterSnapshot& snapshot, size_t node, const DigestClaims& claims,
-                        VerifiedHistory& history) {
-  constexpr auto kByBatchCount = memory::CheckpointSelector::kBatchCountAtMost;
-  const consensus::NodeSet nodes = consensus::NodeSet().set(node);
-  const Result<LoadedCheckpoint> origin = read_first_checkpoint(snapshot, node);
-  FENCELINE_RETURN_IF_ERROR(origin);
-  const auto batch_counts =
-      list_checkpoints(snapshot, origin->certified.checkpoint.batch_count,
-                       snapshot.get_views()[node].get_checkpoint().batch_count, nodes);
-  FENCELINE_RETURN_IF_ERROR(batch_counts);
-  StateReplay replay(snapshot.get_config());
-  FENCELINE_RETURN_IF_ERROR(replay.restore_checkpoint(*origin));
-  history = make_history(origin->certified.checkpoint);
+// Replays the batches of one node from its oldest checkpoint, and compares each later checkpoint.
+class NodeVerifier {
+ public:
+  NodeVerifier(ClusterSnapshot& snapshot, size_t node, const DigestClaims& claims)
+      : snapshot_(snapshot), node_(node), claims_(claims) {}
 
-  const auto apply_batch = [&](ByteView batch) {
-    replay.apply_batch(batch);
-    history = {history.first_slot, replay.get_batch_count(), replay.get_history_digest()};
-    return check_claims(history, claims);
-  };
-  for (const uint64_t batch_count : *batch_counts) {
-    FENCELINE_RETURN_IF_ERROR(
-        snapshot.visit_batches(history.batch_count, batch_count, apply_batch, nodes));
-    const auto loaded = snapshot.read_checkpoint(kByBatchCount, batch_count, nodes);
-    FENCELINE_RETURN_IF_ERROR(loaded);
-    // The node may have removed the checkpoint since it was listed.
-    if (loaded->certified.checkpoint.batch_count == history.batch_count) {
-      FENCELINE_RETURN_IF_ERROR(replay.check_checkpoint(*loaded));
+  Result<VerifiedHistory> verify_node() {
+    Result<> result = continue_replay();
+    while (!result && std::chrono::steady_clock::now() < deadline_) {
+      if (result.error().code == ErrorCode::kOutOfRetention && can_mirror(snapshot_, node_)) {
+        replay_.reset();
+      } else if (result.error().code == ErrorCode::kUnavailable && can_mirror(snapshot_, node_)) {
+        std::this_thread::sleep_for(kPollPeriod);
+      } else {
+        break;
+      }
+      result = continue_replay();
     }
+    FENCELINE_RETURN_IF_ERROR(snapshot_.get_reader(node_).get_link_status());
+    // A decision needs only a quorum, so a node may lack registers above its own checkpoint.
+    if (!result && result.error().code != ErrorCode::kNotFound) {
+      return tl::make_unexpected(result.error());
+    }
+    if (is_waiting(snapshot_, node_)) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "the node has not rejoined since its restart and shows only {} batches; run "
+          "it together with its peers",
+          history_.batch_count);
+    }
+    return history_;
   }
-  return snapshot.visit_batches(history.batch_count, snapshot.get_decided_batch_count(),
-                                apply_batch, nodes);
-}
 
-Result<VerifiedHistory> verify_node(ClusterSnapshot& snapshot, size_t node,
-                                    const DigestClaims& claims) {
-  VerifiedHistory history;
-  Result<> result;
-  // If retention overtakes the replay, the next one starts further on.
-  for (bool is_overtaken = true; is_overtaken;) {
-    const std::pair previous(history.first_slot, history.batch_count);
-    result = replay_history(snapshot, node, claims, history);
-    is_overtaken = !result && result.error().code == ErrorCode::kOutOfRetention &&
-                   std::pair(history.first_slot, history.batch_count) != previous;
+ private:
+  Result<LoadedCheckpoint> read_checkpoint_from(uint64_t batch_count) {
+    return snapshot_.get_reader(node_).read_checkpoint(
+        memory::CheckpointSelector::kBatchCountAtLeast, batch_count);
   }
-  // A decision needs only a quorum, so a node may lack registers above its own checkpoint.
-  if (!result && result.error().code != ErrorCode::kNotFound) {
-    return tl::make_unexpected(result.error());
+
+  Result<> replay_batches(uint64_t end_batch) {
+    const auto apply_batch = [&](ByteView batch) {
+      replay_->apply_batch(batch);
+      history_ = {history_.first_slot, replay_->get_batch_count(), replay_->get_history_digest()};
+      deadline_ = std::chrono::steady_clock::now() + kMirrorTimeout;
+      return check_claims(history_, claims_);
+    };
+    return snapshot_.visit_batches(history_.batch_count, end_batch, apply_batch,
+                                   consensus::NodeSet().set(node_));
   }
-  // A stopped node shows all of its logs.
-  if (!snapshot.get_sources()[node]->is_offline &&
-      snapshot.get_views()[node].get_table().voting_state == memory::VotingState::kWaiting) {
-    return make_error(
-        ErrorCode::kUnavailable,
-        "the node has not rejoined since its restart and shows only {} batches; run it "
-        "together with its peers",
-        history.batch_count);
+
+  Result<> continue_replay() {
+    if (!replay_) {
+      const Result<LoadedCheckpoint> origin =
+          read_checkpoint_from(get_first_required_batch(snapshot_));
+      FENCELINE_RETURN_IF_ERROR(origin);
+      replay_ = std::make_unique<StateReplay>(snapshot_.get_config());
+      history_ = make_history(origin->certified.checkpoint);
+      FENCELINE_RETURN_IF_ERROR(replay_->restore_checkpoint(*origin));
+    }
+    const uint64_t trimmed_count = snapshot_.get_views()[node_].get_checkpoint().batch_count;
+    while (history_.batch_count < trimmed_count) {
+      const Result<LoadedCheckpoint> next = read_checkpoint_from(history_.batch_count + 1);
+      FENCELINE_RETURN_IF_ERROR(next);
+      FENCELINE_RETURN_IF_ERROR(replay_batches(std::min(next->get_batch_count(), trimmed_count)));
+      if (next->get_batch_count() == history_.batch_count) {
+        FENCELINE_RETURN_IF_ERROR(replay_->check_checkpoint(*next));
+      }
+    }
+    return replay_batches(snapshot_.get_decided_batch_count());
   }
-  return history;
-}
+
+  ClusterSnapshot& snapshot_;
+  size_t node_;
+  const DigestClaims& claims_;
+  // Null until the origin is read, and again once retention has overtaken the replay.
+  std::unique_ptr<StateReplay> replay_;
+  VerifiedHistory history_;
+  TimePoint deadline_ = std::chrono::steady_clock::now() + kMirrorTimeout;
+};
 
 void add_claims(const std::vector<Result<VerifiedHistory>>& histories, DigestClaims& claims) {
   for (size_t node = 0; node < histories.size(); ++node) {
@@ -121,26 +151,51 @@ void add_claims(const std::vector<Result<VerifiedHistory>>& histories, DigestCla
   }
 }
 
-// Fails each node that starts later than a majority does, unless the retention rule explains it.
-void compare_retained_ranges(const ClusterSnapshot& snapshot,
-                             std::vector<Result<VerifiedHistory>>& histories) {
-  const auto get_table = [&](size_t node) { return snapshot.get_views()[node].get_table(); };
-  std::vector<uint64_t> removed_slot_counts;
-  for (size_t node = 0; node < histories.size(); ++node) {
-    removed_slot_counts.push_back(histories[node] ? get_table(node).retained_seek_key : UINT64_MAX);
+// The nodes that start later than a majority does, although their retention rule keeps more.
+std::map<size_t, Error> find_short_histories(ClusterSnapshot& snapshot,
+                                             consensus::NodeSet readable_nodes) {
+  std::map<size_t, memory::PermissionTable> tables;
+  std::vector<uint64_t> removed_slot_counts(snapshot.get_views().size(), UINT64_MAX);
+  for (size_t node = 0; node < removed_slot_counts.size(); ++node) {
+    if (readable_nodes[node]) {
+      tables[node] =
+          snapshot.get_reader(node).read_table().value_or(snapshot.get_views()[node].get_table());
+      removed_slot_counts[node] = tables[node].retained_seek_key;
+    }
   }
   std::ranges::sort(removed_slot_counts);
   const uint64_t majority_count =
       removed_slot_counts[snapshot.get_config().get_quorums().memory_majority - 1];
-  for (size_t node = 0; node < histories.size(); ++node) {
-    if (const memory::PermissionTable table = get_table(node);
-        histories[node] && table.health.can_retain_more &&
-        table.retained_seek_key > majority_count) {
-      histories[node] = make_error(ErrorCode::kUnavailable,
-                                   "the node lacks the retained slots {} to {}; run it together "
-                                   "with its peers, from which it copies them",
-                                   majority_count + 1, table.retained_seek_key);
+  std::map<size_t, Error> errors;
+  for (const auto& [node, table] : tables) {
+    if (table.health.can_retain_more && table.retained_seek_key > majority_count) {
+      errors.emplace(node, make_error(ErrorCode::kUnavailable,
+                                      "the node lacks the retained slots {} to {}; run it together "
+                                      "with its peers, from which it copies them",
+                                      majority_count + 1, table.retained_seek_key)
+                               .value());
     }
+  }
+  return errors;
+}
+
+// Fails each node whose history stays shorter than that of a majority.
+void compare_retained_ranges(ClusterSnapshot& snapshot,
+                             std::vector<Result<VerifiedHistory>>& histories) {
+  consensus::NodeSet readable_nodes;
+  for (size_t node = 0; node < histories.size(); ++node) {
+    readable_nodes[node] = histories[node].has_value();
+  }
+  std::map<size_t, Error> errors = find_short_histories(snapshot, readable_nodes);
+  const TimePoint deadline = std::chrono::steady_clock::now() + kMirrorTimeout;
+  const auto can_catch_up = [&](const auto& entry) { return can_mirror(snapshot, entry.first); };
+  while (std::ranges::any_of(errors, can_catch_up) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollPeriod);
+    const std::map<size_t, Error> current = find_short_histories(snapshot, readable_nodes);
+    std::erase_if(errors, [&](const auto& entry) { return !current.contains(entry.first); });
+  }
+  for (const auto& [node, error] : errors) {
+    histories[node] = tl::make_unexpected(error);
   }
 }
 
@@ -151,17 +206,25 @@ std::vector<Result<VerifiedHistory>> verify_histories(ClusterSnapshot& snapshot)
   std::vector<Result<VerifiedHistory>> histories(node_count);
   DigestClaims claims;
   for (size_t node = 0; node < node_count; ++node) {
-    histories[node] = read_origin(snapshot, node);
     const memory::Checkpoint& installed = snapshot.get_views()[node].get_checkpoint();
     claims.insert({installed.batch_count, {node, installed.history_digest}});
+    histories[node] = check_source(snapshot.get_sources()[node]).map([&] {
+      NodeReader& reader = snapshot.get_reader(node);
+      reader.require_disk_reads();
+      // The node's verifier reports an unreadable origin.
+      const Result<LoadedCheckpoint> origin = reader.read_checkpoint(
+          memory::CheckpointSelector::kBatchCountAtLeast, get_first_required_batch(snapshot));
+      return make_history(origin ? origin->certified.checkpoint : installed);
+    });
   }
   add_claims(histories, claims);
+  compare_retained_ranges(snapshot, histories);
 
   std::vector<std::future<void>> readers;
   for (size_t node = 0; node < node_count; ++node) {
     if (histories[node]) {
       readers.push_back(std::async(std::launch::async, [&, node] {
-        histories[node] = verify_node(snapshot, node, claims);
+        histories[node] = NodeVerifier(snapshot, node, claims).verify_node();
       }));
     }
   }
@@ -175,7 +238,6 @@ std::vector<Result<VerifiedHistory>> verify_histories(ClusterSnapshot& snapshot)
       history = check_claims(*history, claims).map([&] { return *history; });
     }
   }
-  compare_retained_ranges(snapshot, histories);
   return histories;
 }
 

@@ -15,7 +15,8 @@ struct VerifiedHistory {
   crypto::Digest history_digest{};
 };
 
-// Indexed by node identifier. A digest that differs is kCorrupt.
+// Indexed by node identifier. Damage, or a digest that differs, is kCorrupt. It waits for a running
+// node that is mirroring the next batch.
 [[nodiscard]] std::vector<Result<VerifiedHistory>> verify_histories(ClusterSnapshot& snapshot);
 
 }  // namespace fenceline::history

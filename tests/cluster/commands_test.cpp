@@ -176,8 +176,7 @@ TEST_F(CommandTest, CommonMistakesNameTheirCauseAndRemedy) {
   EXPECT_THAT(run_expecting_error({"read", "--client", "0", "--timeout", "2"}),
               names_stopped_cluster);
   EXPECT_THAT(run_expecting_error({"status"}), HasSubstr("no node answered; start the nodes"));
-  EXPECT_THAT(require_value(get_cluster().run_cli({"verify"})).output,
-              HasSubstr("memory-0: failed: the node does not answer"));
+  EXPECT_THAT(run_expecting_error({"verify"}), HasSubstr("no memory node is readable"));
   EXPECT_THAT(run_expecting_error({"submit", "--client", "9999"}),
               AllOf(HasSubstr("key of client-9999 is missing"), HasSubstr("admin add-client")));
 

@@ -106,7 +106,7 @@ TEST_F(DiskFaultsTest, VerifyDoesNotTakeDamageAboveTheCheckpointForLag) {
   get_cluster().kill_nodes({make_memory_node(1)});
   flip_bit(get_file_path(1, storage::get_segment_file_name(0)), damage_offset);
   EXPECT_THAT(require_value(get_cluster().run_cli({"verify"})).output,
-              HasSubstr("memory-1: failed"));
+              testing::ContainsRegex("memory-1: failed: [^\n]* damaged"));
 }
 
 TEST_F(DiskFaultsTest, FlippedBitsAndTruncatedFilesAreDetectedAndRepaired) {
@@ -121,7 +121,7 @@ TEST_F(DiskFaultsTest, FlippedBitsAndTruncatedFilesAreDetectedAndRepaired) {
   flip_bit(get_file_path(1, storage::get_manifest_file_name(0)), 20);
   const harness::CommandResult damaged = require_value(get_cluster().run_cli({"verify"}));
   EXPECT_EQ(damaged.exit_code, 1);
-  EXPECT_THAT(damaged.output, HasSubstr("memory-1: failed"));
+  EXPECT_THAT(damaged.output, testing::ContainsRegex("memory-1: failed: [^\n]* damaged"));
   EXPECT_THAT(damaged.error_output, HasSubstr("1 of 5"));
   start_nodes({make_memory_node(1)});
 

@@ -206,9 +206,12 @@ TEST_F(HistoryCommandsTest, InspectReadsStoppedNodesWithoutChangingThem) {
       storage::get_manifest_file_name(0);
   const std::string manifest = harness::read_file_or_empty(manifest_path);
 
-  const harness::CommandResult inspected = run_cli({"inspect", "--json"});
+  const harness::CommandResult inspected = run_cli({"inspect", "--json", "--offline"});
   expect_all_orders(acknowledged, inspected.output);
   EXPECT_THAT(inspected.error_output, Not(HasSubstr("warning")));
+  const harness::CommandResult unconfirmed = run_cli({"inspect", "--json"});
+  EXPECT_TRUE(unconfirmed.output == inspected.output);
+  EXPECT_THAT(unconfirmed.error_output, HasSubstr("--offline"));
   EXPECT_TRUE(harness::read_file_or_empty(manifest_path) == manifest);
   EXPECT_EQ(parse_orders(run_cli({"inspect", "--json", "--from", "5000"}).output).begin()->first,
             5000);

@@ -25,31 +25,6 @@ class StoredHistoryTest : public DiskTest {
     run_cli({"submit", "--client", "0"}, input);
   }
 
-  // Waits until all nodes are healthy. The result rises whenever a node has lacked history.
-  uint64_t measure_mirroring() {
-    wait_until_healthy();
-    uint64_t sum = 0;
-    for (const Principal node : list_nodes(Role::kMemoryNode)) {
-      for (const char* name :
-           {"mirrored_bytes_total", "mirrored_trims_total", "mirror_failed_requests_total"}) {
-        sum += query_metric(node, name);
-      }
-    }
-    return sum;
-  }
-
-  // On a busy machine, a node can fall behind a trim during the command, which must then fail it.
-  void verify_healthy_nodes() {
-    harness::CommandResult result;
-    ASSERT_TRUE(harness::wait_until([&] {
-      const uint64_t mirroring = measure_mirroring();
-      result = require_value(get_cluster().run_cli({"verify"}));
-      const bool lacks_history = result.output.find(" copies ") != std::string::npos;
-      return !lacks_history || measure_mirroring() == mirroring;
-    }));
-    EXPECT_EQ(result.exit_code, 0) << result.output << result.error_output;
-  }
-
   // Writes a backup whose batches are genuine, and whose checkpoint has another key for client 1.
   void write_backup_with_false_state() {
     const config::ClusterConfig& config = get_cluster().get_config();
@@ -85,8 +60,52 @@ TEST_F(StoredHistoryTest, BackupAndVerifySucceedWhileRetentionRemovesHistory) {
     EXPECT_THAT(run_cli({"backup", "--output", get_path("backup")}).output,
                 testing::Not(HasSubstr("from slot 1 ")));
     std::filesystem::remove_all(get_path("backup"));
-    verify_healthy_nodes();
+    run_cli({"verify"});
   }
+}
+
+TEST_F(StoredHistoryTest, VerifyPassesANodeThatHasMissedTrims) {
+  start_cluster(make_small_options());
+  const Principal node = harness::make_memory_node(2);
+  require_value(get_cluster().stop_node(node));
+  for (int count = 0; count < 5; ++count) {
+    submit_orders();
+  }
+  start_nodes({node});
+  wait_for_metric(node, "trim_slot", 1);
+  EXPECT_THAT(run_cli({"verify"}).output, HasSubstr("memory-2: ok from slot 1 "));
+}
+
+TEST_F(StoredHistoryTest, BackupJoinsTheHistoriesOfAllNodes) {
+  start_cluster(make_small_options());
+  submit_orders();
+  run_cli({"backup", "--output", get_path("early")});
+  submit_orders();
+  run_cli({"backup", "--output", get_path("late"), "--from", "15000"});
+  kill_all_nodes();
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    require_value(get_cluster().erase_disk({node.index}));
+    run_cli({"restore", "--input", get_path(node.index == 4 ? "early" : "late"), "--id",
+             std::to_string(node.index)});
+  }
+  EXPECT_THAT(run_cli({"backup", "--output", get_path("joined")}).output,
+              HasSubstr("from slot 1 "));
+
+  // Node 4 stays in the earlier generation.
+  for (const uint32_t index : {0, 1, 2, 3}) {
+    start_nodes({harness::make_memory_node(index)});
+    wait_for_metric(harness::make_memory_node(index), "waiting", 1);
+  }
+  run_cli({"admin", "accept-loss", "--absent-disks-are-erased"});
+  EXPECT_THAT(run_cli({"backup", "--output", get_path("both-generations")}).output,
+              HasSubstr("from slot 1 "));
+  EXPECT_EQ(std::ranges::count(run_cli({"inspect"}).output, '\n'), 40000);
+
+  require_value(get_cluster().erase_disk({4}));
+  EXPECT_THAT(
+      require_value(get_cluster().run_cli({"backup", "--output", get_path("short"), "--from", "2"}))
+          .error_output,
+      HasSubstr("slot 2 is no longer stored"));
 }
 
 TEST_F(StoredHistoryTest, VerifyFindsACheckpointThatTheBatchesDoNotYield) {

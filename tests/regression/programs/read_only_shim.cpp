@@ -1,4 +1,5 @@
-// A preloaded library that fails openat for writing with EROFS, while the file FAULT_FLAG exists.
+// A preloaded library that fails with EROFS when a file is opened for writing relative to a
+// directory descriptor, while the file FAULT_FLAG exists.
 #include <dlfcn.h>
 #include <linux/fcntl.h>
 #include <unistd.h>
@@ -7,7 +8,7 @@
 #include <cstdlib>
 
 extern "C" int openat(int directory, const char* name, int flags, int mode) {
-  if (directory != AT_FDCWD && (flags & O_ACCMODE) != O_RDONLY &&
+  if (directory >= 0 && (flags & O_ACCMODE) != O_RDONLY &&
       ::access(std::getenv("FAULT_FLAG"), F_OK) == 0) {
     errno = EROFS;
     return -1;

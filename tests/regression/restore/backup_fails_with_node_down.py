@@ -7,9 +7,7 @@ import shutil
 
 from cluster_harness import NODES, SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 HOSTS = [f"127.0.0.1{node_id}" for node_id in range(5)]
 stopped_id = 3 if IS_CONTROL else 4

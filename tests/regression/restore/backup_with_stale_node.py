@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import SMALL, Cluster, get_data_directory, run_checked
 from restore_helpers import commit_orders, parse_numbers
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 failures = []
 for stale_id in (0, 4):

@@ -7,9 +7,7 @@ import signal
 
 from cluster_harness import NULL, SMALL, Cluster, wait_until
 from restore_helpers import commit_orders, erase_node, read_stream, start_memory_nodes
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

@@ -6,9 +6,7 @@ import time
 
 from cluster_harness import Cluster, get_data_directory
 from restore_helpers import commit_orders, corrupt_segment
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

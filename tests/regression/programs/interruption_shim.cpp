@@ -1,0 +1,46 @@
+// A preloaded library that kills the process just before its KILL_AT_CALL-th call, counted from 1,
+// that connects a socket, or that syncs, renames or removes a file.
+#include <dlfcn.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <string>
+
+namespace {
+
+std::atomic<long> call_count = 0;
+
+template <typename... Arguments>
+int forward_call(const char* function_name, Arguments... arguments) {
+  if (++call_count == std::strtol(std::getenv("KILL_AT_CALL"), nullptr, 10)) {
+    ::kill(::getpid(), SIGKILL);
+  }
+  return reinterpret_cast<int (*)(Arguments...)>(::dlsym(RTLD_NEXT, function_name))(arguments...);
+}
+
+}  // namespace
+
+extern "C" {
+
+int connect(int descriptor, const sockaddr* address, socklen_t size) {
+  // A command dials all nodes of a role at once, so every fifth connection is a distinct step.
+  static std::atomic<long> connection_count = 0;
+  return connection_count++ % 5 == 0 ? forward_call("connect", descriptor, address, size)
+                                     : reinterpret_cast<decltype(&connect)>(::dlsym(
+                                           RTLD_NEXT, "connect"))(descriptor, address, size);
+}
+
+int fsync(int descriptor) { return forward_call("fsync", descriptor); }
+
+int fdatasync(int descriptor) { return forward_call("fdatasync", descriptor); }
+
+int rename(const char* source, const char* target) noexcept {
+  return forward_call("rename", source, target);
+}
+
+int remove(const char* path) noexcept { return forward_call("remove", path); }
+}

@@ -1,0 +1,59 @@
+"""OP9, OP10: `backup` and `restore` are killed at seeded points and repeated. The result must be
+that of one uninterrupted run, and `restore` must accept only a whole backup.
+"""
+import shutil
+from pathlib import Path
+
+from cluster_harness import NODES, SMALL, Cluster, get_data_directory, run_checked
+from interruption import draw_call_numbers, interrupt_command, read_files, repeat_command
+from restore_helpers import commit_orders, erase_node
+from verdict import IS_CONTROL, fail_test, finish
+
+
+def read_backup(cluster: Cluster, backup_directory: Path) -> str | None:
+    """Returns the orders of a node that is restored from it, or None if `restore` refuses it."""
+    directory = cluster.root / "restored"
+    shutil.rmtree(directory, ignore_errors=True)
+    shutil.copytree(cluster.dir, directory, ignore=shutil.ignore_patterns("data"))
+    if cluster.run("restore", "--id", 0, "--input", backup_directory, dir=directory)[0] == 1:
+        return None
+    return cluster.run("inspect", "--offline", dir=directory)[1].replace("preserved\t", "decided\t")
+
+
+kill_counts = [0, 0]
+with Cluster(tuning={**SMALL, "segment_bytes": 2 << 20}) as cluster:
+    cluster.start_all()
+    commit_orders(cluster, 5000)
+    expected_orders = run_checked(cluster, "inspect").replace("preserved\t", "decided\t")
+    output_directory = cluster.root / "backup"
+    arguments: tuple[object, ...] = ("backup", "--output", output_directory)
+    for call_number in draw_call_numbers(3):
+        shutil.rmtree(output_directory, ignore_errors=True)
+        if not interrupt_command(cluster, call_number, *arguments):
+            break
+        kill_counts[0] += 1
+        for path in cluster.root.glob("backup.*"):
+            if read_backup(cluster, path) not in (None, expected_orders):
+                fail_test(f"after a kill at call {call_number}, restore accepts a partial backup")
+        if not output_directory.exists():
+            repeat_command(cluster, call_number, *arguments)
+        if list(cluster.root.glob("backup*")) != [output_directory]:
+            fail_test(f"after a kill at call {call_number}, a partial backup remains")
+        if read_backup(cluster, output_directory) != expected_orders:
+            fail_test(f"after a kill at call {call_number}, the backup lacks orders")
+
+    for node in NODES:
+        cluster.kill(*node)
+    arguments = ("restore", "--id", 0, "--input", output_directory)
+    erase_node(cluster, 0)
+    run_checked(cluster, *arguments)
+    expected_files = read_files(get_data_directory(cluster, 0))
+    for call_number in draw_call_numbers(2):
+        erase_node(cluster, 0)
+        if not interrupt_command(cluster, call_number, *arguments):
+            break
+        kill_counts[1] += 1
+        repeat_command(cluster, call_number, *arguments)
+        if read_files(get_data_directory(cluster, 0)) != expected_files:
+            fail_test(f"after a kill at call {call_number}, restore wrote other files")
+finish(IS_CONTROL or min(kill_counts) > 5, f"expected over 5 kills of each kind; got {kill_counts}")

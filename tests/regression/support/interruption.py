@@ -1,0 +1,43 @@
+"""Kills a command at seeded points between its system calls."""
+import itertools
+import os
+import random
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+from cluster_harness import Cluster, get_program_path
+from verdict import IS_CONTROL, fail_test
+
+SEED = int(os.environ.get("INTERRUPTION_SEED", "1"))
+
+
+def draw_call_numbers(max_step: int) -> Iterator[int]:
+    """Yields ascending values of KILL_AT_CALL without an end."""
+    generator = random.Random(SEED)
+    return itertools.accumulate(generator.randint(1, max_step) for _ in itertools.count())
+
+
+def make_environment(call_number: int) -> dict[str, str]:
+    return {
+        "LD_PRELOAD": get_program_path("interruption_shim"),
+        "KILL_AT_CALL": "0" if IS_CONTROL else str(call_number),
+    }
+
+
+def interrupt_command(cluster: Cluster, call_number: int, *arguments: object) -> bool:
+    """Returns False if the command succeeded before call `call_number`."""
+    exit_code, _, errors = cluster.run(*arguments, env=make_environment(call_number), timeout=90)
+    if exit_code not in (0, -signal.SIGKILL):
+        fail_test(f"{arguments} exited with {exit_code}: {errors}")
+    return exit_code != 0
+
+
+def repeat_command(cluster: Cluster, call_number: int, *arguments: object) -> None:
+    exit_code, _, errors = cluster.run(*arguments, timeout=90)
+    if exit_code != 0:
+        fail_test(f"after a kill at call {call_number}, {arguments} failed: {errors}")
+
+
+def read_files(directory: Path) -> dict[str, bytes]:
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
