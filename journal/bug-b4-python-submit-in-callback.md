@@ -15,8 +15,9 @@ callback. Any exception from a callback also left `submit` after the order had i
 ## Fix
 
 Dispatch has two steps. Routing outcomes to waiting `commit` calls may nest. Only the outermost call runs `on_outcome`,
-and only for the outcomes that it found at its start, so `poll` returns in a closed loop too. `submit` runs callbacks
-before it queues its order, and none afterwards. `commit` must run callbacks while it waits, so it adds a note with its
+and only for the outcomes that it found at its start, so `poll` returns in a closed loop too. A `submit` that has accepted its order leaves a callback's
+exception to the next call; running the callbacks first [reordered calls](bug-python-submit-overtaken-by-callback.md).
+ `commit` must run callbacks while it waits, so it adds a note with its
 submitted orders to their exception. Callbacks also stop at `close`.
 
 ## Options and remainders
@@ -27,7 +28,7 @@ can still raise between the return of the native call and the caller's assignmen
 
 ## Cost
 
-An outcome that arrives during `submit` reaches `on_outcome` in the next call.
+An exception from `on_outcome` can arrive one call later.
 
 ## Tests
 

@@ -16,7 +16,7 @@ It counts only while the member takes the gateway's output.
 
 ## Cost
 
-A live member with a million unsent answers that reads nothing for its whole timeout is closed.
+The timeout is then [at least 30 s](bug-slow-reader-closed-as-silent.md).
 
 ## Tests
 

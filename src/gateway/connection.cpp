@@ -21,6 +21,9 @@ constexpr std::chrono::seconds kDrainTimeout(1);
 // session therefore opens only after an interval in which less than this much input has arrived.
 constexpr size_t kBacklogBytes = 32 * kKiB;
 constexpr std::chrono::milliseconds kBacklogInterval(250);
+// With a full input, the only sign of life is the member's receive window, which opens in large
+// steps.
+constexpr std::chrono::milliseconds kMinWindowTimeout(30'000);
 
 }  // namespace
 
@@ -88,7 +91,7 @@ bool Connection::process_events(TimePoint now) {
 
 void Connection::end_connection(std::string_view cause) {
   stop_taking_orders(cause);
-  start_drain_timeout();
+  should_drop_unsent_orders_ = true;
 }
 
 void Connection::stop_taking_orders(std::string_view cause) {
@@ -177,8 +180,8 @@ void Connection::receive_messages() {
       return;
     }
     if (!packet || packet->type == PacketType::kLogoutRequest) {
-      begin_draining({});
-      return start_drain_timeout();
+      should_drop_unsent_orders_ = true;
+      break;
     }
     if (packet->type == PacketType::kUnsequencedData) {
       if (session_->receive_message(packet->payload)) {
@@ -198,24 +201,20 @@ void Connection::receive_messages() {
 void Connection::begin_draining(std::string_view cause) {
   state_ = State::kDraining;
   drain_cause_ = cause;
-  deadline_ = kNoDeadline;
-}
-
-void Connection::start_drain_timeout() {
-  deadline_ = std::min(deadline_, Clock::now() + kDrainTimeout);
+  deadline_ = Clock::now() + kDrainTimeout;
 }
 
 void Connection::continue_draining(TimePoint now) {
   while (const std::optional<Packet> packet = socket_.peek_packet()) {
     if (packet->type == PacketType::kLogoutRequest) {
-      start_drain_timeout();
+      should_drop_unsent_orders_ = true;
     }
     socket_.consume_packet(*packet);
   }
   if (socket_.has_input_ended()) {
-    start_drain_timeout();
+    should_drop_unsent_orders_ = true;
   }
-  if (now >= deadline_) {
+  if (now >= deadline_ && (should_drop_unsent_orders_ || !session_->has_pending_orders())) {
     deadline_ = kNoDeadline;
     session_->begin_close();
   }
@@ -240,12 +239,14 @@ void Connection::reject_login(std::string_view reason_code, std::string_view cau
 }
 
 void Connection::check_peer(TimePoint now) {
+  const std::chrono::milliseconds timeout =
+      socket_.is_input_full() ? std::max(request_.heartbeat_timeout, kMinWindowTimeout)
+                              : request_.heartbeat_timeout;
   if (socket_.has_failed()) {
     begin_closing("the connection failed");
-  } else if (state_ != State::kOpening &&
-             socket_.is_silent_since(now - request_.heartbeat_timeout)) {
-    const std::string cause = fmt::format("no packet arrived within the heartbeat timeout of {} ms",
-                                          request_.heartbeat_timeout.count());
+  } else if (state_ != State::kOpening && socket_.is_silent_since(now - timeout)) {
+    const std::string cause =
+        fmt::format("no packet arrived within the heartbeat timeout of {} ms", timeout.count());
     socket_.queue_packet(PacketType::kDebug, cause);
     ++worker_.counters.heartbeat_timeouts;
     begin_closing(cause);

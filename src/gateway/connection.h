@@ -73,7 +73,6 @@ class Connection {
   void receive_messages();
   void stop_taking_orders(std::string_view cause);
   void begin_draining(std::string_view cause);
-  void start_drain_timeout();
   void continue_draining(TimePoint now);
   void reject_login(std::string_view reason_code, std::string_view cause);
   void check_peer(TimePoint now);
@@ -92,6 +91,8 @@ class Connection {
   State state_ = State::kOpening;
   // Ends kOpening, and the time in which kDraining still sends orders.
   TimePoint deadline_;
+  // At `deadline_` of kDraining. Otherwise the session stays open until they have committed.
+  bool should_drop_unsent_orders_ = false;
   size_t backlog_size_ = 0;
   TimePoint backlog_end_time_;
   // For the member. Empty if the member or the session has ended the connection.

@@ -19,11 +19,18 @@ void IndexedSession::update_state() {
     return;
   }
   StreamReader::Output output = reader_->take_output();
-  if (!get_start() && output.error) {
-    set_error(*output.error);
-  } else if (get_start() || (output.start && on_stream_start(*output.start))) {
-    output_ = std::move(output);
+  if (!get_start()) {
+    if (output.error) {
+      return set_error(*output.error);
+    }
+    reader_start_ = output.start ? output.start : reader_start_;
+    // Only its first packets show that the file can serve a replay.
+    if (!reader_start_ || (reader_start_->has_replay && output.packets.empty()) ||
+        !on_stream_start(*std::exchange(reader_start_, std::nullopt))) {
+      return;
+    }
   }
+  output_ = std::move(output);
 }
 
 void IndexedSession::produce_messages() {

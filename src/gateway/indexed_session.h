@@ -40,6 +40,8 @@ class IndexedSession : public Session {
 
  private:
   std::shared_ptr<StreamReader> reader_;
+  // Taken from `reader_`, and not yet passed to on_stream_start.
+  std::optional<StreamStart> reader_start_;
   // Taken from `reader_`, and not yet queued.
   std::optional<StreamReader::Output> output_;
   bool is_output_delayed_ = false;

@@ -14,7 +14,7 @@ class OrderSession : public IndexedSession {
   using IndexedSession::IndexedSession;
 
   bool receive_message(std::string_view payload) override;
-  bool is_drained() const override { return !client_ || client_->get_pending_count() == 0; }
+  bool has_pending_orders() const override { return client_ && client_->get_pending_count() > 0; }
   void begin_close() override;
   bool is_closed() const override { return !client_ || !client_->is_ready(); }
   void fail_opening() override;

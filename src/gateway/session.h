@@ -52,7 +52,8 @@ class Session {
   // Queues sequenced messages while the socket has room. Called only after Login Accepted.
   virtual void produce_messages() = 0;
   // True if every received message has its answer queued, or can get none.
-  [[nodiscard]] virtual bool is_drained() const { return true; }
+  [[nodiscard]] virtual bool is_drained() const { return !has_pending_orders(); }
+  [[nodiscard]] virtual bool has_pending_orders() const { return false; }
   // Refuses the orders that are not in flight, and ends the session in the log. The session can be
   // destroyed once is_closed().
   virtual void begin_close() {}

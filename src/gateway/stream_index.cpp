@@ -246,8 +246,10 @@ void StreamIndex::start_reader(const Opening& opening) {
          fmt::format("messages.first_slot is {}, but the next slot of the log is {}; lower it",
                      options_.rule.first_slot, table_.get_state().next_slot)});
   } else {
-    reader->set_start({select_first_number(opening.sequence_number, end_number),
-                       table_.get_state().generation, table_.get_state().next_slot - 1});
+    const uint64_t first_number = select_first_number(opening.sequence_number, end_number);
+    const IndexState& state = table_.get_state();
+    reader->set_start(
+        {first_number, state.generation, state.next_slot - 1, first_number < end_number});
     serve_reader(reader);
   }
 }

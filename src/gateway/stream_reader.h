@@ -21,6 +21,7 @@ struct StreamStart {
   uint64_t generation = 0;
   // The last slot that the index had read; 0 without the index.
   uint64_t last_slot = 0;
+  bool has_replay = false;
 };
 
 class StreamReader {

@@ -101,7 +101,7 @@ class ClientBase(ABC):
             native.close()
 
     def _has_session_ended(self) -> bool:
-        return self._get_native().close_error is not None
+        return self._get_native().close_error is not None and not self._has_undispatched_outcomes()
 
     def _has_finished_connecting(self) -> bool:
         has_session = self._get_native().resumed_order_number is not None
@@ -130,12 +130,14 @@ class ClientBase(ABC):
             native = self._get_native()
             for index in range(first_index, len(submission.payloads)):
                 order_number = native.try_submit(
-                    submission.payloads[index], submission.timeout, submission.recipient_id
+                    submission.payloads[index],
+                    submission.timeout,
+                    submission.recipient_id,
+                    submission.order_numbers,
                 )
                 if order_number is None:
                     return index > first_index
                 self._submissions[order_number] = submission
-                submission.order_numbers.append(order_number)
         except (FencelineError, TypeError) as error:
             submission.error = error
         return True

@@ -32,7 +32,12 @@ class Client:
         /,
     ) -> None: ...
     def try_submit(
-        self, payload: bytes, timeout: float | None, recipient_id: int | None, /
+        self,
+        payload: bytes,
+        timeout: float | None,
+        recipient_id: int | None,
+        order_numbers: list[int],
+        /,
     ) -> int | None: ...
     def read_slot(self, request_id: int, slot: int, /) -> None: ...
     def read_latest_slot(self, request_id: int, /) -> None: ...

@@ -10,6 +10,7 @@ from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import AsyncDriver
 from fenceline._submission import Submission
+from fenceline.errors import FencelineError
 from fenceline.records import OrderOutcome, OrderRange, SlotContent
 
 # The driver of each event loop's clients with `should_share_links`.
@@ -144,11 +145,12 @@ class AsyncClient(ClientBase):
                 self._get_native()  # Raises once the client is closed.
                 change.clear()
                 await change.wait()
-        except BaseException as error:
+        except asyncio.CancelledError:
+            submission.on_change = lambda: self._report_unsubmitted_orders(submission)
+            submission.on_change()
+            raise
+        except FencelineError as error:
             submission.annotate_exception(error)
-            if isinstance(error, asyncio.CancelledError):
-                submission.on_change = lambda: self._report_unsubmitted_orders(submission)
-                submission.on_change()
             raise
 
     def _report_unsubmitted_orders(self, submission: Submission) -> None:

@@ -1,7 +1,7 @@
 """The blocking trading client."""
 
+from collections import deque
 from collections.abc import Callable, Iterable
-from functools import partial
 from typing import Any, Self
 
 from fenceline import _native
@@ -61,6 +61,8 @@ class Client(ClientBase):
         try:
             self._enqueue_orders(submission)
             self._driver.wait_until(submission.has_all_outcomes)
+            if self._native_client is not None:
+                self._dispatch_events()  # For the outcomes that arrived during a callback.
         except BaseException as error:
             submission.annotate_exception(error)
             raise
@@ -103,6 +105,7 @@ class Client(ClientBase):
     def close(self) -> None:
         """Drops the connections. Pending orders get no outcome and may still commit."""
         self._close_native()
+        self._raise_deferred_error()
 
     def _get_shared_poller(self) -> _native.Poller:
         raise FencelineError(
@@ -114,20 +117,44 @@ class Client(ClientBase):
         self._driver = BlockingDriver(
             poller, self._dispatch_events, self._has_undispatched_outcomes
         )
+        # The running calls whose payloads are not all accepted, outermost first.
+        self._backlog: deque[Submission] = deque()
+        # An exception that on_outcome raised after submit had accepted its order.
+        self._deferred_error: Exception | None = None
+
+    def _raise_deferred_error(self) -> None:
+        error, self._deferred_error = self._deferred_error, None
+        if error is not None:
+            raise error
+
+    def _dispatch_events(self) -> None:
+        self._raise_deferred_error()
+        super()._dispatch_events()
 
     def _send_order(self, submission: Submission) -> int:
-        # on_outcome runs only before the order is accepted, so its exception hides no order.
-        self._dispatch_events()
-        self._enqueue_orders(submission)
-        (order_number,) = submission.get_order_numbers()
-        self._poller.poll()
-        return order_number
+        try:
+            self._enqueue_orders(submission)
+            self._driver.poll()
+        except BaseException as error:
+            if not submission.order_numbers or not isinstance(error, Exception):
+                submission.annotate_exception(error)
+                raise
+            self._deferred_error = error
+        return submission.get_order_numbers()[0]
 
     def _enqueue_orders(self, submission: Submission) -> None:
-        submit_payloads = partial(self._submit_payloads, submission)
-        while not submission.is_submitted():
-            if not self._driver.wait_until(submit_payloads, self._timeout):
-                submission.error = self._create_back_pressure_error()
+        def submit_oldest_payloads() -> bool:
+            oldest = next((other for other in self._backlog if not other.is_submitted()), None)
+            return oldest is None or self._submit_payloads(oldest)
+
+        self._raise_deferred_error()
+        try:
+            self._backlog.append(submission)
+            while not submission.is_submitted():
+                if not self._driver.wait_until(submit_oldest_payloads, self._timeout):
+                    submission.error = self._create_back_pressure_error()
+        finally:
+            self._backlog.pop()
 
     def _read(self, send_request: Callable[[int], None]) -> Any:
         request_id = self._start_read(send_request)

@@ -98,9 +98,11 @@ struct BoundClient {
                                       outcome.error != nullptr ? outcome.error->message : ""));
   }
 
-  // Returns nullopt under back-pressure.
+  // Returns nullopt under back-pressure. It also appends the number to `order_numbers`, because a
+  // signal handler can raise before the caller has stored it.
   std::optional<uint64_t> try_submit(const py::bytes& payload, std::optional<double> timeout,
-                                     std::optional<uint32_t> recipient_id) {
+                                     std::optional<uint32_t> recipient_id,
+                                     py::list& order_numbers) {
     const auto duration = timeout ? std::optional(to_duration(*timeout)) : std::nullopt;
     Result<uint64_t> order_number =
         recipient_id
@@ -109,7 +111,8 @@ struct BoundClient {
     if (!order_number && order_number.error().code == ErrorCode::kBackPressure) {
       return std::nullopt;
     }
-    return get_value_or_raise(std::move(order_number));
+    order_numbers.append(get_value_or_raise(order_number));
+    return *order_number;
   }
 
   void read_slot(uint64_t request_id, uint64_t slot) {
