@@ -155,6 +155,9 @@ class ClientBase(ABC):
         self._replies[request_id] = None
         return request_id
 
+    def _store_reply(self, request_id: int, reply: tuple[Any, tuple[int, str] | None]) -> None:
+        self._replies[request_id] = reply
+
     def _is_read_finished(self, request_id: int) -> bool:
         return self._replies[request_id] is not None or self._native_client is None
 
@@ -190,7 +193,7 @@ class ClientBase(ABC):
         while replies:
             request_id, value, error = replies[0]
             if request_id in self._replies:
-                self._replies[request_id] = (value, error)
+                self._store_reply(request_id, (value, error))
             del replies[0]
         while outcomes:
             number, status, slot, was_unknown, reason = outcomes[0]

@@ -103,6 +103,8 @@ class AsyncClient(ClientBase):
         self._process_backlog()
         for submission in self._submissions.values():
             submission.on_change()
+        for event in self._read_events.values():
+            event.set()
 
     def _get_shared_poller(self) -> _native.Poller:
         driver = _shared_drivers.get(asyncio.get_running_loop())
@@ -116,6 +118,7 @@ class AsyncClient(ClientBase):
         if self._should_share_links:
             _shared_drivers[loop] = self._driver
         self._loop = loop
+        self._read_events: dict[int, asyncio.Event] = {}
         # The calls that wait under back-pressure, with their times. None is close_session. They
         # belong to the client, so that cancelling a task withdraws none.
         self._backlog: deque[tuple[Submission | None, float]] = deque()
@@ -189,10 +192,16 @@ class AsyncClient(ClientBase):
                 self._driver.request_poll()
             self._backlog.popleft()
 
+    def _store_reply(self, request_id: int, reply: tuple[Any, tuple[int, str] | None]) -> None:
+        super()._store_reply(request_id, reply)
+        self._read_events[request_id].set()
+
     async def _read(self, send_request: Callable[[int], None]) -> Any:
         request_id = self._start_read(send_request)
+        self._driver.request_poll()
+        event = self._read_events[request_id] = asyncio.Event()
         try:
-            await self._driver.wait_until(lambda: self._is_read_finished(request_id))
+            await event.wait()
             return self._get_reply(request_id)
         finally:
-            del self._replies[request_id]
+            del self._replies[request_id], self._read_events[request_id]

@@ -1,7 +1,10 @@
 """AsyncClient and AsyncSubscriber."""
 
 import asyncio
+import types
+from collections.abc import Coroutine, Generator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -100,3 +103,23 @@ def test_connecting_to_a_stopped_cluster_times_out(stopped_cluster: Path) -> Non
 
     with pytest.raises(FencelineError, match="no session"):
         asyncio.run(run_test())
+
+
+def test_poll_does_not_wake_unanswered_reads(stopped_cluster: Path) -> None:
+    step_count = 0
+
+    @types.coroutine
+    def count_steps(read: Coroutine[Any, Any, int]) -> Generator[Any, None, None]:
+        nonlocal step_count
+        for future in read.__await__():
+            step_count += 1
+            yield future
+
+    async def run_test() -> None:
+        client = AsyncClient(stopped_cluster, 0, timeout=1)
+        with pytest.raises(FencelineError):
+            await count_steps(client.read_latest_slot())
+        client.close()
+
+    asyncio.run(run_test())
+    assert step_count == 1
