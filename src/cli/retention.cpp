@@ -22,7 +22,8 @@ std::string require_decimal_size(const std::string& text) {
   return size;
 }
 
-// The slots that are gone before and after the rule, on the node from which it removes the most.
+// The slots that are gone before and after the rule, on the node from which it removes the most,
+// and the highest confirmation number of any node.
 Result<memory::RetentionEstimate> estimate_removal(const OperatorClient& client,
                                                    const memory::RetentionRule& rule) {
   const net::NodeQuery query{.nodes = client.get_status().list_reachable_nodes(Role::kMemoryNode),
@@ -43,7 +44,17 @@ Result<memory::RetentionEstimate> estimate_removal(const OperatorClient& client,
                       "`fenceline status` shows those to start",
                       estimates.size(), majority);
   }
-  return std::ranges::max(estimates, {}, &memory::RetentionEstimate::get_removed_count);
+  using Estimate = memory::RetentionEstimate;
+  Estimate estimate = std::ranges::max(estimates, {}, &Estimate::get_removed_count);
+  estimate.confirmation_number =
+      std::ranges::max(estimates, {}, &Estimate::confirmation_number).confirmation_number;
+  return estimate;
+}
+
+// The time keeps the number rising even if every node that knew `last_number` is down or empty.
+uint32_t make_confirmation_number(uint32_t last_number) {
+  const std::time_t now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+  return std::max(last_number + 1, static_cast<uint32_t>(now));
 }
 
 }  // namespace
@@ -81,6 +92,9 @@ Result<> set_retention(const OperatorClient& client, const RetentionOptions& opt
                       effect, kMinPlausibleBytes, kMinPlausibleAge.count());
   }
   FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({rule}));
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_nodes(
+      {memory::ConfirmRetention{rule, make_confirmation_number(estimate->confirmation_number)}},
+      client.get_status().list_reachable_nodes(Role::kMemoryNode).size()));
   write_output(fmt::format("The rule {}.\n", effect));
   return {};
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "memory_protocol/protocol.h"
@@ -19,6 +20,22 @@ enum class DiskTrust : uint8_t {
   kOutdated,  // It is known to be old or empty.
   kSealed,    // Its generation has ended. See GenerationService.
   kMaxValue = kSealed
+};
+
+// Orders retention rules. The 64-bit count of format versions 1 and 2 has the same encoding.
+struct RetentionVersion {
+  // The rules that have reached the node since the confirmation.
+  uint32_t command_count = 0;
+  // See ConfirmRetention; 0 for none.
+  uint32_t confirmation_number = 0;
+  FENCELINE_FIELDS(command_count, confirmation_number)
+
+  friend bool operator==(RetentionVersion, RetentionVersion) = default;
+  friend auto operator<=>(RetentionVersion left, RetentionVersion right) {
+    return std::tie(left.confirmation_number, left.command_count) <=>
+           std::tie(right.confirmation_number, right.command_count);
+  }
+  [[nodiscard]] bool is_confirmed() const { return confirmation_number > 0 && command_count == 0; }
 };
 
 struct ControlState {
@@ -37,7 +54,7 @@ struct ControlState {
 
   RetentionRule retention;
   // Rises with each new rule, so that peers adopt the latest.
-  uint64_t retention_version = 0;
+  RetentionVersion retention_version;
   std::vector<NodeChange> node_changes;
   FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
                    lost_epoch, met_nodes, retention, retention_version, node_changes)

@@ -35,6 +35,9 @@ std::string describe_request(const OperatorRequest& request) {
         return fmt::format("set-retention --max-bytes {} --max-age {}", rule.max_bytes,
                            rule.max_age / std::chrono::seconds(1));
       },
+      [](const ConfirmRetention& command) {
+        return fmt::format("confirmation {} of the retention rule", command.number);
+      },
       [](VoteFromDisk /*command*/) { return std::string("vote-from-disk"); },
       [](const SealGeneration& command) {
         return fmt::format("accept-loss: seal for generation {}", command.next_number);
@@ -62,22 +65,18 @@ bool keeps_at_least(const RetentionRule& rule, const RetentionRule& other) {
   return is_at_least(rule.max_bytes, other.max_bytes) && is_at_least(rule.max_age, other.max_age);
 }
 
-bool is_same_rule(const RetentionRule& left, const RetentionRule& right) {
-  return left.max_bytes == right.max_bytes && left.max_age == right.max_age;
-}
-
 // Each node counts the commands that reach it, failed ones too, so a higher retention_version does
-// not prove that a rule is the operator's latest.
+// not prove that an unconfirmed rule is the operator's latest.
 bool should_adopt_retention(const ControlState& control, const ControlState& peer,
                             const PeerTable& peers, uint32_t majority) {
-  if (is_same_rule(peer.retention, control.retention)) {
+  if (peer.retention == control.retention || peer.retention_version.is_confirmed()) {
     return peer.retention_version > control.retention_version;
   }
   if (keeps_at_least(peer.retention, control.retention)) {
     return peer.retention_version >= control.retention_version;
   }
   const auto holds_rule = [&](const auto& entry) {
-    return is_same_rule(entry.second.status.control.retention, peer.retention);
+    return entry.second.status.control.retention == peer.retention;
   };
   return peer.retention_version > control.retention_version &&
          std::ranges::count_if(peers, holds_rule) >= majority;
@@ -92,6 +91,7 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
   }
   const Overloaded execute{
       [&](const RetentionRule& rule) { return set_retention(rule); },
+      [&](const ConfirmRetention& command) { return confirm_retention(command); },
       [&](VoteFromDisk /*command*/) { return rejoin_.force_vote(); },
       [&](const SealGeneration& command) { return generations_.seal_generation(command); },
       [&](const CopyCheckpoint& command) { return generations_.copy_checkpoint(command); },
@@ -132,6 +132,24 @@ void OperatorService::send_replies() {
 }
 
 Result<> OperatorService::set_retention(const RetentionRule& rule) {
+  RetentionVersion version = context_.state.get_control().retention_version;
+  ++version.command_count;
+  return store_retention(rule, version);
+}
+
+Result<> OperatorService::confirm_retention(const ConfirmRetention& command) {
+  const ControlState& control = context_.state.get_control();
+  const RetentionVersion version{.confirmation_number = command.number};
+  if (version > control.retention_version) {
+    return store_retention(command.rule, version);
+  }
+  if (control.retention != command.rule) {
+    return make_error(ErrorCode::kInvalidArgument, "a concurrent command has set another rule");
+  }
+  return {};
+}
+
+Result<> OperatorService::store_retention(const RetentionRule& rule, RetentionVersion version) {
   if (rule.max_age < Duration::zero()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "max_age is {} ns; give a positive age, or 0 for no limit",
@@ -139,7 +157,7 @@ Result<> OperatorService::set_retention(const RetentionRule& rule) {
   }
   ControlState control = context_.state.get_control();
   control.retention = rule;
-  ++control.retention_version;
+  control.retention_version = version;
   return store_control(control);
 }
 

@@ -18,7 +18,7 @@ class OperatorService {
 
   void handle_request(wire::LinkId link, const OperatorRequest& request);
   // Adopts the node replacements of `peer`, and its retention rule unless that is older. A rule
-  // that can remove more history must also be held by q of `peers`.
+  // that can remove more history must also be confirmed, or held by q of `peers`.
   void merge_settings(const ControlState& peer, const PeerTable& peers);
   void send_replies();
 
@@ -30,6 +30,8 @@ class OperatorService {
   };
 
   [[nodiscard]] Result<> set_retention(const RetentionRule& rule);
+  [[nodiscard]] Result<> confirm_retention(const ConfirmRetention& command);
+  [[nodiscard]] Result<> store_retention(const RetentionRule& rule, RetentionVersion version);
   [[nodiscard]] Result<> replace_node(const config::SignedRegistryChange& change);
   [[nodiscard]] Result<> store_control(const ControlState& control);
 

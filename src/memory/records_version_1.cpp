@@ -18,7 +18,7 @@ struct Version1Control {
   std::optional<Epoch> lost_epoch;
   uint32_t met_nodes = 0;
   RetentionRule retention;
-  uint64_t retention_version = 0;
+  RetentionVersion retention_version;
   std::vector<NodeChange> node_changes;
   FENCELINE_FIELDS(epoch, grant_holder, trust_grant, trust_revocation, is_waiting, disk_trust,
                    restart_epoch, abstention_epoch, lost_epoch, met_nodes, retention,

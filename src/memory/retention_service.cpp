@@ -46,7 +46,10 @@ void RetentionService::update_origin() {
 }
 
 RetentionEstimate RetentionService::estimate_retention(const RetentionRule& rule) const {
-  return context_.state.get_history().estimate_retention(rule, context_.host.get_wall_time());
+  RetentionEstimate estimate =
+      context_.state.get_history().estimate_retention(rule, context_.host.get_wall_time());
+  estimate.confirmation_number = context_.state.get_control().retention_version.confirmation_number;
+  return estimate;
 }
 
 bool RetentionService::can_retain_more() const {

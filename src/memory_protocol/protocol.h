@@ -372,6 +372,14 @@ struct RetentionRule {
   friend bool operator==(const RetentionRule&, const RetentionRule&) = default;
 };
 
+// Follows a RetentionRule that q nodes have accepted. It then spreads from any one node.
+struct ConfirmRetention {
+  RetentionRule rule;
+  // Above that of every earlier confirmation.
+  uint32_t number = 0;
+  FENCELINE_FIELDS(rule, number)
+};
+
 // From the operator: what would `rule` remove now?
 struct RetentionQuery {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 40;
@@ -384,7 +392,9 @@ struct RetentionEstimate {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 41;
   uint64_t seek_key_before = 0;
   uint64_t seek_key_after = 0;
-  FENCELINE_FIELDS(seek_key_before, seek_key_after)
+  // Of the last ConfirmRetention that the node knows.
+  uint32_t confirmation_number = 0;
+  FENCELINE_FIELDS(seek_key_before, seek_key_after, confirmation_number)
 
   [[nodiscard]] uint64_t get_removed_count() const { return seek_key_after - seek_key_before; }
 };
@@ -430,7 +440,7 @@ struct OperatorRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 23;
   // A registry change must be a ReplaceNode.
   std::variant<RetentionRule, VoteFromDisk, SealGeneration, CopyCheckpoint, CopyBatches,
-               EnterGeneration, config::SignedRegistryChange>
+               EnterGeneration, config::SignedRegistryChange, ConfirmRetention>
       command;
   FENCELINE_FIELDS(command)
 };

@@ -7,9 +7,7 @@ again. With --control node 0 keeps its disk.
 import shutil
 
 from cluster_harness import Cluster, run_checked, wait_until
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 MAX_BYTES = 2_000_000_000
 with Cluster() as cluster:

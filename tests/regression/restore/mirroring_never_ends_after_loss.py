@@ -15,9 +15,7 @@ from restore_helpers import (
     read_stream,
     start_memory_nodes,
 )
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()

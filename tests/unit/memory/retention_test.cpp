@@ -122,6 +122,22 @@ TEST_F(RetentionTest, PeersWithAnOldCheckpointBlockNoRebuild) {
   }
 }
 
+TEST_F(RetentionTest, ConfirmedRuleSpreadsFromOneNodeUntilALaterOneReplacesIt) {
+  const RetentionRule rule{.max_bytes = kMaxBytes};
+  ASSERT_TRUE(run_command(0, {rule}).is_accepted);
+  run_for(1s);
+  EXPECT_EQ(sum_metric(get_nodes(), "retention_max_bytes"), kMaxBytes);
+  ASSERT_TRUE(run_command(0, {ConfirmRetention{rule, 1}}).is_accepted);
+  run_for(1s);
+  EXPECT_EQ(sum_metric(get_nodes(), "retention_max_bytes"), 5 * kMaxBytes);
+
+  crash_nodes({0, 1});
+  ASSERT_TRUE(run_command(2, {ConfirmRetention{{}, 2}}).is_accepted);
+  EXPECT_FALSE(run_command(2, {ConfirmRetention{rule, 1}}).is_accepted);
+  start_nodes({0, 1});
+  EXPECT_EQ(sum_metric(get_nodes(), "retention_max_bytes"), 0);
+}
+
 TEST_F(RetentionTest, CheckpointsLeaveAFullNodeRoomForARule) {
   write_intervals(log, 8);
   fill_disks({0});
