@@ -45,7 +45,8 @@ NodeState::NodeState(const config::ClusterConfig& config, storage::Store& store)
     : store_(store),
       pool_(kPooledIntervals * config.tuning.checkpoint_interval_bytes),
       regions_(config, pool_),
-      resolver_(history_, pool_) {}
+      resolver_(history_, pool_),
+      peer_trim_points_(config.get_memory_node_count()) {}
 
 Result<std::unique_ptr<NodeState>> NodeState::recover(const config::ClusterConfig& config,
                                                       storage::Store& store) {
@@ -69,6 +70,8 @@ Result<> NodeState::load_state() {
   control_ = snapshot->control;
   generation_ = snapshot->generation;
   checkpoint_ = snapshot->checkpoint;
+  snapshot->peer_trim_points.resize(peer_trim_points_.size());
+  peer_trim_points_ = snapshot->peer_trim_points;
   for (const DecidedRange& range : snapshot->resolver.unresolved_ranges) {
     resolver_.add_unresolved_range(range);
   }
@@ -212,6 +215,12 @@ void NodeState::add_mirrored_extent(const Extent& extent) {
   history_.add_extent(extent, account_bytes(extent.location.span.end));
 }
 
+void NodeState::record_peer_trim_point(MemoryNodeId peer, const LogPrefix& trim_point) {
+  if (get_peer_trim_point(peer).is_before(trim_point)) {
+    peer_trim_points_[peer.value] = trim_point;
+  }
+}
+
 void NodeState::override_control(const ControlState& control) {
   control_ = control;
   published_control_ = control;
@@ -349,7 +358,8 @@ void NodeState::save_snapshot() {
                               .intervals = history_.get_intervals(),
                               .resolver = resolver_.make_snapshot(),
                               .generation = generation_,
-                              .annotations = history_.get_annotations()};
+                              .annotations = history_.get_annotations(),
+                              .peer_trim_points = peer_trim_points_};
   storage::Position replay_position = snapshot.position;
   const auto include_log = [&](const LogSnapshot& log) {
     if (!log.span.is_empty()) {

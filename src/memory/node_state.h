@@ -61,6 +61,12 @@ class NodeState {
   void write_mirrored_batches(uint64_t first_batch, PackedRegisters batches,
                               std::function<void(PinnedCopyFile)> callback);
 
+  // Remembers, from the next snapshot on, that the disk of `peer` has reached `trim_point`.
+  void record_peer_trim_point(MemoryNodeId peer, const LogPrefix& trim_point);
+  [[nodiscard]] const LogPrefix& get_peer_trim_point(MemoryNodeId peer) const {
+    return peer_trim_points_[peer.value];
+  }
+
   // Replaces the control state in RAM only, at a start with a disk that is not known to be current.
   void override_control(const ControlState& control);
   // Publishes nothing further until the store has a new high-water mark.
@@ -143,6 +149,7 @@ class NodeState {
   RangeResolver resolver_;
   std::optional<Checkpoint> checkpoint_;
   GenerationState generation_;
+  std::vector<LogPrefix> peer_trim_points_;
   ControlState control_;
   ControlState published_control_;
   std::deque<UnpublishedControl> unpublished_controls_;

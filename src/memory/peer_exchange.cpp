@@ -27,6 +27,9 @@ void PeerExchange::handle_status(wire::LinkId link, MemoryNodeId sender, const P
   peer.link = link;
   peer.status = status;
   peer.status_time = context_.host.get_time();
+  if (status.has_all_batches) {
+    context_.state.record_peer_trim_point(sender, status.trim_point);
+  }
   for (const DecidedRange& range : status.unresolved_ranges) {
     context_.state.get_resolver().resolve_range(range);
   }
@@ -70,6 +73,7 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
       status.receiver_missing_bytes += state.get_history().measure_disk_bytes(gap);
     }
   }
+  status.receiver_trim_point = state.get_peer_trim_point(recipient);
   status.incarnation = incarnation_;
   status.generation = state.get_generation();
   status.control = state.get_published_control();

@@ -38,10 +38,12 @@ struct PeerStatus {
   std::vector<BatchRange> suspect_batches;
   // The disk space that the receiver's `missing_batches` take on the sender.
   uint64_t receiver_missing_bytes = 0;
+  // The highest trim point that the receiver's disk is known to have held.
+  LogPrefix receiver_trim_point;
   FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation,
                    generation, control, is_first_start, trim_point, batch_count, has_all_batches,
                    origin, is_at_retention_limit, unresolved_ranges, missing_batches,
-                   suspect_batches, receiver_missing_bytes)
+                   suspect_batches, receiver_missing_bytes, receiver_trim_point)
 
   // Whether the sender's history has an intact copy of `batch`, as far as it knows.
   [[nodiscard]] bool holds_batch(uint64_t batch) const {

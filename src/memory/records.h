@@ -182,8 +182,10 @@ struct NodeSnapshot {
   ResolverSnapshot resolver;
   GenerationState generation;
   IndexAnnotations annotations;
+  // By node: the highest trim point that it has reported as durable. Absent before version 3.
+  std::vector<LogPrefix> peer_trim_points;
   FENCELINE_FIELDS(position, accounted_position, control, checkpoint, epochs, intervals, resolver,
-                   generation, annotations)
+                   generation, annotations, peer_trim_points)
 };
 
 // Decodes the fields of a NodeRecord or NodeSnapshot of format version 1 into today's type.
@@ -199,7 +201,7 @@ template <typename T>
 [[nodiscard]] std::optional<T> decode_version_2(ByteView fields) {
   if constexpr (std::is_same_v<T, NodeSnapshot>) {
     Bytes extended = copy_bytes(fields);
-    wire::append_encoded(extended, IndexAnnotations{});
+    wire::append_encoded(extended, IndexAnnotations{}, std::vector<LogPrefix>());
     return wire::decode<T>(extended);
   } else {
     return wire::decode<T>(fields);

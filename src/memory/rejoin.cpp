@@ -41,8 +41,11 @@ Rejoin::Rejoin(NodeContext& context, const PeerTable& peers) : context_(context)
   if (!control.is_waiting && control.disk_trust != DiskTrust::kSynced) {
     control.lost_epoch = control.abstention_epoch;
   }
-  control.is_waiting = true;
-  control.disk_trust = assess_disk(condition, context.state.get_store().may_lack_commits());
+  // A rollback that a peer has shown stays known until the node has rejoined.
+  if (!std::exchange(control.is_waiting, true) || condition != DiskCondition::kMarkMissing ||
+      control.disk_trust != DiskTrust::kOutdated) {
+    control.disk_trust = assess_disk(condition, context.state.get_store().may_lack_commits());
+  }
   context.state.override_control(control);
   if (!is_first_start_) {
     context.host.write_log(
@@ -63,7 +66,9 @@ void Rejoin::advance_state() {
     return;
   }
   record_met_nodes();
-  if (control.is_waiting && has_voting_quorum()) {
+  if (is_disk_rolled_back()) {
+    record_rollback();
+  } else if (control.is_waiting && has_voting_quorum()) {
     start_abstention();
   } else if (has_recovered()) {
     become_healthy();
@@ -89,7 +94,7 @@ Result<> Rejoin::force_vote() {
     return make_error(ErrorCode::kInvalidArgument,
                       "the node's history generation has ended; see its log");
   }
-  if (control.disk_trust == DiskTrust::kOutdated) {
+  if (control.disk_trust == DiskTrust::kOutdated || is_disk_rolled_back()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the disk is old or empty and cannot vote; start {} other memory nodes, from "
                       "which this one rejoins",
@@ -144,6 +149,28 @@ void Rejoin::record_met_nodes() {
     ControlState control = context_.state.get_control();
     control.met_nodes = met_nodes;
     context_.state.write_control(control);
+  }
+}
+
+// Without its mark a disk cannot show that it is old, but a peer may remember a later state of it.
+// A disk that was lost or replaced abstains from the epochs of its predecessor's trim points.
+bool Rejoin::is_disk_rolled_back() const {
+  const ControlState& control = context_.state.get_control();
+  const auto has_seen_later_trim = [&](const Peer& peer) {
+    const LogPrefix& seen = peer.status.receiver_trim_point;
+    return initial_trim_point_.is_before(seen) && control.lost_epoch < seen.epoch;
+  };
+  return control.disk_trust == DiskTrust::kSynced && is_withholding_disk(control) &&
+         count_peers(peers_, has_seen_later_trim) > 0;
+}
+
+void Rejoin::record_rollback() {
+  ControlState control = context_.state.get_control();
+  control.disk_trust = DiskTrust::kOutdated;
+  if (context_.state.write_control(control)) {
+    context_.host.write_log(wire::LogLevel::kWarning,
+                            "a peer has seen a later checkpoint on this node; rejoining as a node "
+                            "with an old disk");
   }
 }
 

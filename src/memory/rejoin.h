@@ -30,6 +30,8 @@ class Rejoin {
  private:
   void advance_first_start();
   void record_met_nodes();
+  [[nodiscard]] bool is_disk_rolled_back() const;
+  void record_rollback();
   [[nodiscard]] bool has_voting_quorum() const;
   [[nodiscard]] bool is_site_restart() const;
   [[nodiscard]] bool has_recovered() const;
@@ -41,6 +43,7 @@ class Rejoin {
 
   NodeContext& context_;
   const PeerTable& peers_;
+  LogPrefix initial_trim_point_ = context_.state.get_trim_point();
   bool is_first_start_ = false;
   bool has_reported_loss_ = false;
   uint64_t abstention_count_ = 0;

@@ -46,7 +46,8 @@ Result<Manifest> decode_manifest(ByteView input) {
     wire::append_encoded(fields, Manifest().has_partial_page_file);
   }
   if (envelope->version <= 2) {
-    wire::append_encoded(fields, Manifest().may_lack_commits, Manifest().next_copy_number);
+    wire::append_encoded(fields, Manifest().may_lack_commits, Manifest().next_copy_number,
+                         Manifest().key_version);
   }
   std::optional<Manifest> manifest = wire::decode<Manifest>(fields);
   if (!manifest || !is_consistent(*manifest)) {

@@ -48,9 +48,11 @@ struct Manifest {
   std::optional<bool> may_lack_commits;
   // The metadata refers to no copy file from this number on.
   uint64_t next_copy_number = 0;
+  // Of the last process. Format versions 1 and 2 do not state it.
+  std::optional<uint64_t> key_version;
   FENCELINE_FIELDS(sequence, cluster_id, node, layout, condition, mark_identifier, first_segment,
                    end_segment, durable_position, replay_position, gaps, metadata,
-                   has_partial_page_file, may_lack_commits, next_copy_number)
+                   has_partial_page_file, may_lack_commits, next_copy_number, key_version)
 
   [[nodiscard]] Position get_first_position() const { return first_segment * layout.segment_bytes; }
   [[nodiscard]] Position get_allocated_end() const { return end_segment * layout.segment_bytes; }

@@ -217,6 +217,10 @@ Result<> recover_log(Disk& disk, const StoreOptions& options, RecoveredStore& st
   if (manifest.condition != DiskCondition::kFormatted || found != DiskCondition::kMarkMissing) {
     manifest.condition = std::max(manifest.condition, found);
   }
+  if (std::exchange(manifest.key_version, options.key_version).value_or(options.key_version) !=
+      options.key_version) {
+    manifest.condition = std::max(manifest.condition, DiskCondition::kOld);
+  }
   // A current disk now holds every commit. Any other keeps the statement of the process that wrote
   // it, whatever the durability is today.
   if (manifest.condition == DiskCondition::kCurrent || !manifest.may_lack_commits.has_value()) {

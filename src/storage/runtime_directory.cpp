@@ -82,6 +82,28 @@ bool is_orphaned(const Path& runtime_directory) {
                 : config.error().code == ErrorCode::kNotFound;
 }
 
+// A shared mark would make each copy's disk look old to the other.
+Result<> validate_owner(const Path& cluster_directory, const config::ClusterConfig& config,
+                        MemoryNodeId id) {
+  const Path runtime_directory = config::get_runtime_directory(config, id);
+  std::error_code error;
+  const Path owner = std::filesystem::read_symlink(runtime_directory / kOwnerLinkName, error);
+  if (error || std::filesystem::equivalent(owner, cluster_directory, error) ||
+      !std::filesystem::exists(config::get_data_directory(owner, id), error)) {
+    return {};
+  }
+  const Result<config::ClusterConfig> other = config::load_config(owner);
+  const config::NodeConfig& node = config.memory_nodes[id.value];
+  if (other && other->find_principal(node.key) == to_principal(id) &&
+      other->memory_nodes[id.value].get_address() != node.get_address()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} belongs to memory-{} in {}, which has another address; set another "
+                      "runtime_directory in cluster.toml of the copy, or move its data away",
+                      runtime_directory.string(), id.value, owner.string());
+  }
+  return {};
+}
+
 bool may_hold_unsynced_records(const Path& runtime_directory) {
   const Result<std::string> mark = find_mark_path(runtime_directory).and_then([](const Path& path) {
     return read_file(path, FileAccess::kOwnerOnly);
@@ -125,6 +147,7 @@ Result<FileDescriptor> lock_runtime_directory(const Path& cluster_directory,
   FENCELINE_RETURN_IF_ERROR(create_private_directory(runtime_directory));
   Result<FileDescriptor> lock = lock_directory(runtime_directory, LOCK_SH);
   FENCELINE_RETURN_IF_ERROR(lock);
+  FENCELINE_RETURN_IF_ERROR(validate_owner(cluster_directory, config, id));
   const Path link = runtime_directory / kOwnerLinkName;
   ::unlink(link.c_str());
   if (::symlink(std::filesystem::absolute(cluster_directory).c_str(), link.c_str()) != 0) {

@@ -22,7 +22,8 @@ namespace fenceline::storage {
     const std::filesystem::path& runtime_directory);
 
 // Records `cluster_directory` as the owner of the runtime directory of node `id`. The result
-// protects that directory from remove_orphaned_runtime_directories while it is open.
+// protects that directory from remove_orphaned_runtime_directories while it is open. Fails if the
+// owner is a copy of the cluster that runs the same node at another address.
 [[nodiscard]] Result<FileDescriptor> lock_runtime_directory(
     const std::filesystem::path& cluster_directory, const config::ClusterConfig& config,
     MemoryNodeId id);

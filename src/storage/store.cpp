@@ -285,6 +285,7 @@ std::string_view to_string(DiskCondition condition) {
 StoreOptions make_store_options(const config::ClusterConfig& config, MemoryNodeId id) {
   return {.cluster_id = config.id,
           .node = id,
+          .key_version = config.memory_nodes[id.value].key_version,
           .durability = config.durability,
           .segment_bytes = config.tuning.segment_bytes};
 }

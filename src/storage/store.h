@@ -35,7 +35,7 @@ enum class DiskCondition : uint8_t {
   kCurrent,      // The mark is present and the disk reaches it: only the process restarted.
   kFormatted,    // The first start after format_store.
   kMarkMissing,  // The disk is intact, but nothing shows that it is current: a reboot.
-  kOld,          // The mark shows that the disk lacks something that was committed.
+  kOld,          // The mark or the key version shows that the disk is outdated.
   kDamaged,      // The metadata, or records that replay needs, are lost.
   kEmpty,        // There was no store; open_store created one.
   kMaxValue = kEmpty
@@ -56,6 +56,8 @@ struct StoreOptions {
   // open_store refuses the disk of another cluster or node.
   config::ClusterId cluster_id{};
   MemoryNodeId node;
+  // A disk that was written under another key is old: the node has run elsewhere since.
+  uint64_t key_version = 0;
   config::Durability durability = config::Durability::kDisk;
   // Rounded up to kPageBytes. An existing store keeps the size with which it was created.
   uint64_t segment_bytes = 64 * kMiB;

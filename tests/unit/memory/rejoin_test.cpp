@@ -106,6 +106,32 @@ TEST_F(RejoinTest, OldDiskNeverVotesEvenAfterItsMarkIsGone) {
   EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("old or empty"));
 }
 
+TEST_F(RejoinTest, PeersExposeADiskThatIsRolledBackDuringASiteRestart) {
+  ScriptedLog log = start_log(1);
+  auto snapshot = get_node(0).get_disk().take_snapshot();
+  write_intervals(log, 2);
+  crash_nodes({});
+  get_node(0).get_disk().restore_snapshot(std::move(snapshot));
+  reboot_nodes({0, 1, 2});
+  EXPECT_EQ(read_table(1).voting_state, VotingState::kVoting);
+  EXPECT_EQ(read_table(0).voting_state, VotingState::kWaiting);
+  crash_nodes({1, 2});
+  reboot_nodes({0});
+  EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("old or empty"));
+}
+
+TEST_F(RejoinTest, ReplacedDiskThatHasNotCaughtUpIsNotTakenForARollback) {
+  ScriptedLog log = start_log(1);
+  write_intervals(log, 2);
+  get_node(0).restart_empty();
+  ASSERT_TRUE(
+      get_simulation().wait_until([&] { return read_table(0).abstention_epoch.has_value(); }));
+  ASSERT_FALSE(read_summary(0).checkpoint);
+  crash_nodes({});
+  reboot_nodes({0, 1, 2});
+  EXPECT_EQ(read_table(0).voting_state, VotingState::kAbstaining);
+}
+
 TEST_F(RejoinTest, SiteRestartKeepsTheAbstentionOfAnEarlierWipe) {
   const ScriptedLog log = start_log(2);
   get_node(0).restart_empty();

@@ -53,6 +53,15 @@ TEST_F(RecoveryTest, OldDiskStaysOldAfterItPassesTheMarkAndAfterAReboot) {
   EXPECT_EQ(open_disk(), DiskCondition::kOld);
 }
 
+TEST_F(RecoveryTest, DiskOfAnEarlierKeyIsOldAlthoughItReachesItsMark) {
+  open_and_renew_mark();
+  options.key_version = 2;
+  EXPECT_EQ(open_disk(), DiskCondition::kOld);
+  EXPECT_EQ(open_disk(), DiskCondition::kOld);
+  open_and_renew_mark();
+  EXPECT_EQ(open_disk(), DiskCondition::kCurrent);
+}
+
 TEST_F(RecoveryTest, DiskThatLacksOnlyMetadataIsOld) {
   open_and_renew_mark();
   const auto snapshot = disk.take_snapshot();
