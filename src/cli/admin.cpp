@@ -191,7 +191,11 @@ Result<> limit_history(const OperatorClient& client, const AdminOptions& options
 }
 
 Result<> vote_from_disk(const OperatorClient& client, const AdminOptions& /*options*/) {
-  return client.command_memory_nodes({memory::VoteFromDisk{}}, 1);
+  // A node that already votes confirms the command too.
+  const size_t required_count =
+      std::max<size_t>(client.get_status().list_reachable_nodes(Role::kMemoryNode).size(),
+                       client.get_config().get_quorums().memory_majority);
+  return client.command_memory_nodes({memory::VoteFromDisk{}}, required_count);
 }
 
 }  // namespace

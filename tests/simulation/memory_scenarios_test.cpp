@@ -1,4 +1,6 @@
 // Faults of memory nodes and their disks, under a whole cluster.
+#include <set>
+
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -253,6 +255,37 @@ TEST_F(MemoryScenario, SubscriberBehindRetentionGetsAnError) {
               testing::Optional(testing::Field(&Error::code, ErrorCode::kOutOfRetention)));
   EXPECT_LE(subscriber.get_next_slot(), get_node(0).get_metric("retention_slot"));
   promise_options.first_retained_slot = get_node(0).get_metric("trim_slot");
+}
+
+TEST_F(MemoryScenario, NodeWithAnOldCheckpointHangsNoSubscriber) {
+  simulation.add_scripted_peer(kOperatorPrincipal)
+      .send_to(simulation.get_memory_nodes(),
+               memory::OperatorRequest{memory::RetentionRule{.max_bytes = 512 * kKiB}});
+  run_load(1s);
+  Network& network = simulation.get_network();
+  network.disconnect_groups(simulation.get_memory_nodes({0}), simulation.get_memory_nodes());
+  network.disconnect_groups(simulation.get_memory_nodes({0}), simulation.get_replicas());
+  run_load(3s, {.max_payload_bytes = 2 * kKiB, .read_percent = 0});
+  simulation.stop_load();
+  const uint64_t removed_slot = get_node(0).get_metric("trim_slot") + 10;
+  const uint64_t retained_slot = get_node(1).get_metric("trim_slot");
+  EXPECT_GT(get_node(1).get_metric("retention_slot"), removed_slot);
+  // Each reader's first request times out.
+  std::set<const Process*> readers;
+  network.set_frame_filter([&](Process& sender, Process& /*receiver*/, ByteView frame) {
+    return frame[0] == memory::CheckpointRequest::kType && readers.insert(&sender).second
+               ? FrameAction::kHold
+               : FrameAction::kDeliver;
+  });
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    SubscriberProcess& late = simulation.add_subscriber(removed_slot);
+    SubscriberProcess& current = simulation.add_subscriber(retained_slot);
+    EXPECT_TRUE(simulation.wait_until(
+        [&] { return late.get_error() && current.get_next_slot() > retained_slot; }));
+  }
+  network.set_frame_filter({});
+  simulation.heal();
+  promise_options.first_retained_slot = retained_slot;
 }
 
 TEST_F(MemoryScenario, EachNodeHangsInTurnWithoutALeaderChange) {

@@ -8,9 +8,7 @@ import shutil
 
 from cluster_harness import Cluster, get_data_directory, get_memory_states, wait_until
 from storage_faults import cut_power
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()
