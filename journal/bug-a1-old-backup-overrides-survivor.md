@@ -20,6 +20,6 @@ If the newest checkpoint can be neither read nor rebuilt, the command fails unti
 **Cost.** A node that takes a long copy stores it as one interval, so reads in it replay from its start. See also
 [A11](bug-a11-damaged-survivor.md).
 
-**Tests.** `restore/old_backup_overrides_survivor`, and in `GenerationScenario`: `LaggingNodeDoesNotEndTheHistoryAtALostBatch`,
+**Tests.** `restore/old_backup_overrides_survivor`, the seeded `RestoreMixScenario`, and in `GenerationScenario`: `LaggingNodeDoesNotEndTheHistoryAtALostBatch`,
 which replaces the test that expected the loss, `SharedHistoryOnANodeThatCannotEnterTheGenerationIsCopied` and
 `CheckpointThatCannotBeRebuiltIsGivenUpOnlyOnRequest`.

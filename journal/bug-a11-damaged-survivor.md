@@ -14,9 +14,12 @@ and every subscriber stops at slot 482.
 So if no node of a voting generation is complete, the command looks for a batch that no node holds, and then starts
 another generation. It seals nothing while a node is absent.
 
-The first version of that check accepted a newly erased node as complete, since it knows of no gap. Its test showed that.
+An I/O error can pass, unlike a failed checksum. So the command fails on one until the operator passes `--skip-unreadable-data`.
 
-**Cost.** Trading resumes only after one pass over the retained history.
+The first version of the check on a voting cluster accepted a newly erased node as complete, since it knows of no gap. Its test showed that.
+
+**Cost.** Trading resumes only after one pass over the retained history. With 500 MB on two survivors, on one busy machine,
+the command took 2.2 to 2.7 s instead of 0.4 to 0.5 s, in three alternating runs each.
 
 **Tests.** `restore/damaged_survivor_hangs_subscriber`, and in `GenerationScenario`: `DamageThatTheSurvivorHasNotNoticedIsReported`
 and `LossOfTheOnlyCopyDuringMirroringNeedsAnotherGeneration`.

@@ -55,6 +55,18 @@ struct Generation {
 
 using SignedGeneration = OperatorSigned<Generation>;
 
+// The change that starts `generation`. Its number exceeds that of every change of an earlier
+// generation, known or not, so none of those can apply afterwards.
+[[nodiscard]] inline RegistryChange make_start_change(uint64_t generation) {
+  return {generation * kMaxTermsPerSecond, StartGeneration{generation}};
+}
+
+// Whether `change` is a result of make_start_change. Release 0.2.0 used the next number instead.
+[[nodiscard]] inline bool can_skip_numbers(const RegistryChange& change) {
+  const auto* action = std::get_if<StartGeneration>(&change.action);
+  return action != nullptr && change.number == make_start_change(action->number).number;
+}
+
 // The first byte of a batch that holds one registry change and nothing else. The operator appends
 // such batches to the kept history. No batch format version has this value.
 inline constexpr uint8_t kOperatorBatchTag = 0x80;

@@ -69,7 +69,8 @@ struct StartGeneration {
   FENCELINE_FIELDS(number)
 };
 
-// A log entry. It applies only if `number` is one more than that of the last applied change.
+// A log entry. It applies only if `number` is one more than that of the last applied change,
+// apart from those of make_start_change in generation.h.
 struct RegistryChange {
   static constexpr std::string_view kDomain = "fenceline registry change v1";
   uint64_t number = 0;

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "history/longest_history.h"
 
 namespace fenceline::history {
 namespace {
@@ -57,6 +58,27 @@ Result<> copy_history(NodeSource& node, SurvivingHistory& history, const Generat
     FENCELINE_RETURN_IF_ERROR(copy_batch(plan.tail[next_batch - first_tail_batch]));
   }
   return {};
+}
+
+// A snapshot of the logs of `nodes` that a replay can reach.
+Result<ClusterSnapshot> create_tail_snapshot(const config::ClusterConfig& config,
+                                             std::vector<Result<NodeSource>> sources,
+                                             consensus::NodeSet nodes) {
+  std::vector<consensus::NodeView> views(sources.size());
+  for (size_t id = 0; id < sources.size(); ++id) {
+    if (!nodes[id]) {
+      sources[id] = make_error(ErrorCode::kHistoryChanged, "its logs continue another history");
+    } else if (sources[id]) {
+      std::swap(views[id], sources[id]->view);
+    }
+  }
+  remove_unreachable_logs(views);
+  for (size_t id = 0; id < sources.size(); ++id) {
+    if (sources[id]) {
+      std::swap(views[id], sources[id]->view);
+    }
+  }
+  return ClusterSnapshot::create(config, std::move(sources));
 }
 
 class GenerationChange {
@@ -185,6 +207,9 @@ class GenerationChange {
 
   [[nodiscard]] uint64_t choose_number() const {
     uint64_t highest = log_.generations.empty() ? 0 : log_.generations.rbegin()->first;
+    if (!log_.changes.empty()) {
+      highest = std::max(highest, log_.changes.rbegin()->first / config::kMaxTermsPerSecond);
+    }
     for (const Result<NodeSource>& node : nodes_) {
       if (node) {
         highest = std::max({highest, get_generation(*node).min_next_number,
@@ -251,12 +276,7 @@ class GenerationChange {
     const auto take_snapshot = [&](consensus::NodeSet nodes) -> Result<ClusterSnapshot>& {
       std::vector<Result<NodeSource>> sources = reopen_nodes();
       exclude_failed_nodes(sources);
-      for (size_t id = 0; id < sources.size(); ++id) {
-        if (!nodes[id]) {
-          sources[id] = make_error(ErrorCode::kHistoryChanged, "its logs continue another history");
-        }
-      }
-      return snapshot.emplace(ClusterSnapshot::create(options_.config, std::move(sources)));
+      return snapshot.emplace(create_tail_snapshot(options_.config, std::move(sources), nodes));
     };
     Result<GenerationPlan> plan =
         plan_generation(history, {.config = options_.config,

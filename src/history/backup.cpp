@@ -125,6 +125,7 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
                                    BackupWriter& writer) {
   Result<ClusterSnapshot> snapshot = ClusterSnapshot::take(options);
   FENCELINE_RETURN_IF_ERROR(snapshot);
+  snapshot->remove_undecided_tail();
   const uint64_t required_batch_count = snapshot->get_preserved_batch_count();
   const uint64_t generation = snapshot->get_generation().statement.number;
   const bool is_complete = snapshot->is_complete();
@@ -151,6 +152,7 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
     }
     snapshot = ClusterSnapshot::take(options);
     FENCELINE_RETURN_IF_ERROR(snapshot);
+    snapshot->remove_undecided_tail();
     if (snapshot->get_generation().statement.number != generation) {
       return make_error(ErrorCode::kHistoryChanged,
                         "the history generation changed during the backup; repeat the command");

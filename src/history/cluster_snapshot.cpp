@@ -228,14 +228,18 @@ Result<> ClusterSnapshot::check_tail(LogView& log) {
 }
 
 void ClusterSnapshot::choose_history() {
-  consensus::Position end = consensus::find_decision(config_, views_, {}).position;
+  const consensus::Position decided = consensus::find_decision(config_, views_, {}).position;
+  consensus::Position end = decided;
+  std::optional<consensus::Position> lowest_base;
   consensus::NodeSet readable_nodes;
   consensus::NodeSet lossy_nodes;
   consensus::NodeSet outdated_nodes;
+  consensus::NodeSet unmarked_nodes;
   for (size_t node = 0; node < sources_.size(); ++node) {
     readable_nodes[node] = views_[node].is_active();
     lossy_nodes[node] = sources_[node] && sources_[node]->may_lack_writes;
     outdated_nodes[node] = sources_[node] && sources_[node]->may_be_outdated;
+    unmarked_nodes[node] = sources_[node] && sources_[node]->lacks_mark;
   }
   decided_batch_count_ = count_decided_batches(config_, views_, lossy_nodes);
   bool has_intact_majority = false;
@@ -243,6 +247,9 @@ void ClusterSnapshot::choose_history() {
        consensus::list_recovery_plans(config_, views_, readable_nodes, consensus::kMaxEpoch)) {
     has_intact_majority |= (plan.read_set & lossy_nodes).none();
     is_complete_ |= (plan.read_set & (lossy_nodes | outdated_nodes)).none();
+    if ((plan.read_set & (lossy_nodes | unmarked_nodes)).none()) {
+      lowest_base = plan.base.is_before(decided) ? decided : plan.base;
+    }
     if (end.is_before(plan.base)) {
       end = plan.base;
     }
@@ -250,7 +257,15 @@ void ClusterSnapshot::choose_history() {
   if (!has_intact_majority && lossy_nodes.any()) {
     end = find_longest_history(views_, get_newest_checkpoint().prefix, end);
   }
+  acknowledged_end_ = lowest_base.value_or(end);
+  set_history_end(end);
+}
+
+void ClusterSnapshot::remove_undecided_tail() { set_history_end(acknowledged_end_); }
+
+void ClusterSnapshot::set_history_end(const consensus::Position& end) {
   preserved_batch_count_ = end.batch_count;
+  untrimmed_logs_.clear();
   for (memory::LogPrefix prefix = end.prefix; const LogView* log = find_log(views_, prefix);) {
     untrimmed_logs_.insert(untrimmed_logs_.begin(), {prefix, log->certificate.opening});
     prefix = log->certificate.opening.anchor;

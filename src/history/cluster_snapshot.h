@@ -51,6 +51,10 @@ class ClusterSnapshot {
     return untrimmed_logs_;
   }
 
+  // Removes the part of the preserved tail that an intact majority proves undecided. The cluster
+  // can still drop that part, and report its orders as refused.
+  void remove_undecided_tail();
+
   // The node must be readable.
   [[nodiscard]] NodeReader& get_reader(size_t node) { return sources_[node]->reader; }
   // Each of these reads from whichever of `nodes` holds the data. If none does, the error is
@@ -76,6 +80,7 @@ class ClusterSnapshot {
   [[nodiscard]] Result<> check_openings();
   [[nodiscard]] Result<> check_tail(consensus::LogView& log);
   void choose_history();
+  void set_history_end(const consensus::Position& end);
   // Null if `node` is unreadable in every generation.
   [[nodiscard]] NodeReader* find_reader(size_t node);
   [[nodiscard]] uint64_t get_shared_batch_count(const NodeReader& reader) const;
@@ -94,6 +99,8 @@ class ClusterSnapshot {
   std::vector<consensus::NodeView> views_;
   uint64_t decided_batch_count_ = 0;
   uint64_t preserved_batch_count_ = 0;
+  // Every order that was acknowledged before the snapshot precedes this position.
+  consensus::Position acknowledged_end_;
   bool is_complete_ = false;
   std::vector<UntrimmedLog> untrimmed_logs_;
 };

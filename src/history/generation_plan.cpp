@@ -237,8 +237,8 @@ Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOpti
   std::ranges::for_each(list_missing_changes(log, machine.get_registry_number(), plan.report),
                         append_change);
   std::ranges::for_each(list_displaced_changes(log, machine, plan.report), append_change);
-  const config::RegistryChange start_change{machine.get_registry_number() + 1,
-                                            config::StartGeneration{number}};
+  config::RegistryChange start_change = config::make_start_change(number);
+  start_change.number = std::max(start_change.number, machine.get_registry_number() + 1);
   append_change(start_change);
   plan.start_change = config::sign_statement(start_change, config.id, operator_key);
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));

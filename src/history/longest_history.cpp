@@ -59,4 +59,17 @@ Position find_longest_history(std::span<const NodeView> views, const memory::Log
   return decided;
 }
 
+void remove_unreachable_logs(std::span<NodeView> views) {
+  memory::LogPrefix trim_point;
+  for (const NodeView& view : views) {
+    const memory::LogPrefix& prefix = view.get_checkpoint().prefix;
+    trim_point = trim_point.is_before(prefix) ? prefix : trim_point;
+  }
+  for (NodeView& view : views) {
+    std::erase_if(view.get_logs(), [&](const auto& entry) {
+      return !has_all_anchors(views, trim_point, entry.second.certificate.opening.anchor);
+    });
+  }
+}
+
 }  // namespace fenceline::history

@@ -1,7 +1,7 @@
 // Chooses the history to keep when no memory majority is intact, so that a batch on a single node
 // may have been acknowledged.
 //
-// Thread: any; this is a pure function.
+// Thread: any; these are pure functions.
 #pragma once
 
 #include "learner/quorum_rules.h"
@@ -13,5 +13,8 @@ namespace fenceline::history {
 [[nodiscard]] consensus::Position find_longest_history(std::span<const consensus::NodeView> views,
                                                        const memory::LogPrefix& trim_point,
                                                        const consensus::Position& decided);
+
+// Removes the logs that follow a batch which `views` lack, since no replay can reach them.
+void remove_unreachable_logs(std::span<consensus::NodeView> views);
 
 }  // namespace fenceline::history

@@ -30,8 +30,10 @@ Result<NodeSource> open_offline_source(const config::ClusterConfig& config, Memo
   link = open_offline_link(config, id, directory);
   FENCELINE_RETURN_IF_ERROR(link);
   const bool is_damaged = (*link)->has_found_damage();
-  NodeSource forced{
-      .reader = NodeReader(std::move(*link)), .is_offline = true, .is_damaged = is_damaged};
+  NodeSource forced{.reader = NodeReader(std::move(*link)),
+                    .is_offline = true,
+                    .lacks_mark = true,
+                    .is_damaged = is_damaged};
   if (!forced.reader.send_operator_request({memory::VoteFromDisk{}})) {
     forced.may_lack_writes = true;
     std::ignore = forced.reader.send_operator_request({memory::SealGeneration{UINT64_MAX}});

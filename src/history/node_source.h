@@ -19,6 +19,8 @@ struct NodeSource {
   bool is_offline = false;
   // The node does not answer, and nothing shows that this directory is its current one.
   bool may_be_outdated = false;
+  // The directory has no high-water mark, which would show that the node wrote nothing later.
+  bool lacks_mark = false;
   // Recovery found damage, so the view can end before the records that the node stored.
   bool is_damaged = false;
   // The disk is damaged or was not synced, so it can lack writes that the node reported.

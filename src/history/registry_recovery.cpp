@@ -40,10 +40,18 @@ std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
                                                          LossReport& report) {
   std::vector<config::RegistryChange> changes;
   for (auto entry = log.changes.upper_bound(applied_number); entry != log.changes.end(); ++entry) {
-    while (++applied_number < entry->first) {
-      changes.push_back({applied_number, config::RevokeClient{{config::kMaxClientCount}}});
-      report.lost_change_numbers.push_back(applied_number);
+    const uint64_t generation = (entry->first - 1) / config::kMaxTermsPerSecond;
+    while (applied_number + 1 < entry->first && !can_skip_numbers(entry->second.statement)) {
+      const config::RegistryChange start_change = config::make_start_change(generation);
+      const bool is_start_lost =
+          generation >= config::kMinGenerationNumber && start_change.number > applied_number;
+      changes.push_back(
+          is_start_lost ? start_change
+                        : config::RegistryChange{applied_number + 1,
+                                                 config::RevokeClient{{config::kMaxClientCount}}});
+      applied_number = report.lost_change_numbers.emplace_back(changes.back().number);
     }
+    applied_number = entry->first;
     changes.push_back(entry->second.statement);
     report.repeated_change_count +=
         std::holds_alternative<config::StartGeneration>(changes.back().action) ? 0 : 1;

@@ -45,7 +45,7 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
       writes_(context_),
       watches_(context_, permissions_),
       reads_(context_, permissions_),
-      trims_(context_),
+      trims_(context_, peers_),
       operator_(context_, rejoin_, generations_),
       retention_(context_, peers_),
       exchange_(context_, peers_, permissions_.get_incarnation(), rejoin_, retention_),

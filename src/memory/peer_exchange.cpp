@@ -78,6 +78,9 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
   status.generation = state.get_generation();
   status.control = state.get_published_control();
   status.is_first_start = rejoin_.is_first_start();
+  const storage::DiskFault fault = state.get_store().get_fault();
+  status.has_failed_disk =
+      fault == storage::DiskFault::kFailed || fault == storage::DiskFault::kHung;
   status.trim_point = state.get_trim_point();
   status.batch_count = state.get_history().get_intervals().back().batch_count;
   status.has_all_batches = state.get_history().has_all_batches() && state.is_history_saved();

@@ -23,6 +23,8 @@ struct PeerStatus {
   ControlState control;
   // The sender was formatted and has not heard that it ran before.
   bool is_first_start = false;
+  // Its disk fails or hangs. A full disk still serves its history.
+  bool has_failed_disk = false;
   LogPrefix trim_point;
   // The batches in the history at `trim_point`.
   uint64_t batch_count = 0;
@@ -41,9 +43,9 @@ struct PeerStatus {
   // The highest trim point that the receiver's disk is known to have held.
   LogPrefix receiver_trim_point;
   FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation,
-                   generation, control, is_first_start, trim_point, batch_count, has_all_batches,
-                   origin, is_at_retention_limit, unresolved_ranges, missing_batches,
-                   suspect_batches, receiver_missing_bytes, receiver_trim_point)
+                   generation, control, is_first_start, has_failed_disk, trim_point, batch_count,
+                   has_all_batches, origin, is_at_retention_limit, unresolved_ranges,
+                   missing_batches, suspect_batches, receiver_missing_bytes, receiver_trim_point)
 
   // Whether the sender's history has an intact copy of `batch`, as far as it knows.
   [[nodiscard]] bool holds_batch(uint64_t batch) const {

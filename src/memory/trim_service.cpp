@@ -10,11 +10,25 @@ namespace {
 constexpr Duration kStaggerDelay = std::chrono::milliseconds(3);
 // After this many state requests the node selects again, which favours a newer checkpoint.
 constexpr size_t kMaxStateRequests = 2 * kMaxNodeCount;
+// The link to a peer outlives that peer's power cut.
+constexpr Duration kMaxStatusAge = std::chrono::milliseconds(500);
+
+// Whether the logs of `state` hold every batch from its trim point to `prefix`.
+bool holds_history(const NodeState& state, std::optional<LogPrefix> prefix) {
+  while (prefix && state.get_trim_point().is_before(*prefix)) {
+    const LogRegion* log = state.get_regions().find_log(prefix->epoch);
+    if (log == nullptr || !log->holds_prefix(*prefix)) {
+      return false;
+    }
+    prefix = decode_anchor(log->get_certificate());
+  }
+  return true;
+}
 
 }  // namespace
 
-TrimService::TrimService(NodeContext& context)
-    : context_(context), votes_(context.config.get_replica_count()) {}
+TrimService::TrimService(NodeContext& context, const PeerTable& peers)
+    : context_(context), peers_(peers), votes_(context.config.get_replica_count()) {}
 
 bool TrimService::handle_trim(wire::LinkId link, ReplicaId replica, const TrimRequest& request) {
   const Checkpoint& checkpoint = request.checkpoint;
@@ -86,7 +100,8 @@ TimePoint TrimService::poll() {
   if (now < pending_->log_deadline && is_log_arriving(pending_->certified.checkpoint.prefix)) {
     return pending_->log_deadline;
   }
-  if (now >= pending_->next_request_time && !request_state(*pending_)) {
+  if (may_lose_log(pending_->certified.checkpoint.prefix) ||
+      (now >= pending_->next_request_time && !request_state(*pending_))) {
     end_trim();
     return selection_time_;
   }
@@ -171,6 +186,32 @@ bool TrimService::is_log_arriving(const LogPrefix& prefix) const {
   const EpochRegions* regions = context_.state.get_regions().find_epoch(prefix.epoch);
   return prefix.epoch >= control.epoch && control.accepts_writes_in(prefix.epoch) &&
          (regions == nullptr || regions->published_length < prefix.length);
+}
+
+// A trim across a gap discards the log before it, and relies on the peers for its batches. After
+// the loss of a majority, the log can be their only copy. The mirror still fetches such a
+// checkpoint from any peer that has installed it.
+bool TrimService::may_lose_log(const LogPrefix& prefix) const {
+  const RegionSet& regions = context_.state.get_regions();
+  const LogRegion* log = regions.find_log(prefix.epoch);
+  // Only a cluster that commits fills a window, so its majority is intact even if it is
+  // unreachable.
+  const bool needs_space =
+      log != nullptr && log->get_window_cost() >= context_.config.tuning.region_window_bytes / 2;
+  if (regions.get_epochs().empty() || needs_space || holds_history(context_.state, prefix)) {
+    return false;
+  }
+  const auto is_voting = [](const ControlState& control) {
+    return control.get_voting_state() == VotingState::kVoting;
+  };
+  const auto is_intact = [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return is_voting(peer.status.control) && !peer.status.has_failed_disk &&
+           context_.host.get_time() - peer.status_time <= kMaxStatusAge;
+  };
+  return std::ranges::count_if(peers_, is_intact) +
+             (is_voting(context_.state.get_control()) ? 1 : 0) <
+         context_.config.get_quorums().memory_majority;
 }
 
 bool TrimService::request_state(PendingTrim& trim) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "memory/checkpoint_installer.h"
+#include "memory/peer_table.h"
 
 namespace fenceline::memory {
 
@@ -24,7 +25,7 @@ class TrimService {
   // request waits this much longer.
   static constexpr Duration kStateTimeout = std::chrono::milliseconds(50);
 
-  explicit TrimService(NodeContext& context);
+  TrimService(NodeContext& context, const PeerTable& peers);
 
   // Returns false if the request is malformed.
   [[nodiscard]] bool handle_trim(wire::LinkId link, ReplicaId replica, const TrimRequest& request);
@@ -60,12 +61,14 @@ class TrimService {
   void schedule_selection();
   void select_checkpoint();
   [[nodiscard]] bool is_log_arriving(const LogPrefix& prefix) const;
+  [[nodiscard]] bool may_lose_log(const LogPrefix& prefix) const;
   // Returns false if no signer is left to ask.
   [[nodiscard]] bool request_state(PendingTrim& trim);
   TimePoint poll_installer();
   void end_trim();
 
   NodeContext& context_;
+  const PeerTable& peers_;
   // Indexed by replica. The oldest is dropped at kMaxPendingTrims.
   std::vector<std::deque<Vote>> votes_;
   TimePoint selection_time_ = kNoDeadline;

@@ -1,6 +1,7 @@
 #include "session/log_state.h"
 
 #include "base/overloaded.h"
+#include "config/generation.h"
 
 namespace fenceline::sequencer {
 namespace {
@@ -104,12 +105,16 @@ void LogState::close_session(ClientId client, CloseCause cause, StateObserver& o
   }
 }
 
-std::optional<config::SignedRegistryChange> LogState::decode_next_change(ByteView payload) const {
+std::optional<config::SignedRegistryChange> LogState::decode_next_change(
+    ByteView payload, uint64_t max_start_number) const {
   auto change = wire::decode<config::SignedRegistryChange>(payload);
-  if (change && change->statement.number != registry_number + 1) {
-    change.reset();
+  if (!change) {
+    return std::nullopt;
   }
-  return change;
+  const uint64_t number = change->statement.number;
+  const bool is_start =
+      can_skip_numbers(change->statement) && number > registry_number && number <= max_start_number;
+  return is_start || number == registry_number + 1 ? change : std::nullopt;
 }
 
 void LogState::apply_registry_change(const config::SignedRegistryChange& change,

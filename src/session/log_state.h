@@ -40,9 +40,10 @@ struct LogState {
   // Does nothing unless the session of `client` is open.
   void close_session(ClientId client, CloseCause cause, StateObserver& observer);
 
-  // Returns the change in `payload` if it has the next number. The caller checks its signature.
+  // Returns the change in `payload` if it has the next number, or starts a generation with a later
+  // one up to `max_start_number`. The caller checks its signature.
   [[nodiscard]] std::optional<config::SignedRegistryChange> decode_next_change(
-      ByteView payload) const;
+      ByteView payload, uint64_t max_start_number = 0) const;
   void apply_registry_change(const config::SignedRegistryChange& change, StateObserver& observer);
   // `key` is authentic.
   void record_node_key(Principal node, const wire::CertifiedKey& key);

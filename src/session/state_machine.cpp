@@ -70,7 +70,8 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
     return true;
   }
   if (const std::optional<ByteView> change = config::decode_operator_batch(term, batch)) {
-    return apply_registry_change({.payload = *change}, observer);
+    // No leader can start a generation that follows its own.
+    return apply_registry_change({.payload = *change}, observer, /*max_start_number=*/term);
   }
   if (version1::has_version(batch) && get_format_version() == 1) {
     version1::apply_batch(config_, term, batch, state_, observer);
@@ -213,8 +214,9 @@ bool StateMachine::apply_entry(ReplicaId ingress, const Entry& entry, StateObser
   return true;
 }
 
-bool StateMachine::apply_registry_change(const Entry& entry, StateObserver& observer) {
-  const auto change = state_.decode_next_change(entry.payload);
+bool StateMachine::apply_registry_change(const Entry& entry, StateObserver& observer,
+                                         uint64_t max_start_number) {
+  const auto change = state_.decode_next_change(entry.payload, max_start_number);
   if (!change || !change->is_authentic(config_)) {
     return false;
   }

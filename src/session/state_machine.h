@@ -84,7 +84,8 @@ class StateMachine {
   void prefetch_entry(const Entry& entry, StateObserver& observer) const;
   // Each returns false if it skips the entry.
   bool apply_entry(ReplicaId ingress, const Entry& entry, StateObserver& observer);
-  bool apply_registry_change(const Entry& entry, StateObserver& observer);
+  bool apply_registry_change(const Entry& entry, StateObserver& observer,
+                             uint64_t max_start_number = 0);
   bool apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer);
   bool apply_order_number(const Entry& entry, StateObserver& observer);
   bool apply_renewal(const Entry& entry, StateObserver& observer);

@@ -382,6 +382,49 @@ TEST_F(GenerationScenario, SubscriberThatDeliveredAnAbandonedSessionEventFails) 
       [&] { return order_subscriber.get_core().get_generation() == report.generation; }));
 }
 
+TEST_F(GenerationScenario, SurvivorsThatReturnAfterTheLossKeepTheirLogs) {
+  const uint64_t last_slot = get_known_slot();
+  simulation_.get_memory_node(3).crash();
+  simulation_.get_memory_node(4).crash();
+  trade_for(500ms);
+  erase_nodes(3);
+  simulation_.heal();
+  simulation_.run_for(3s);
+  const history::LossReport report = operator_.accept_loss().value().value();
+  EXPECT_GE(report.last_decided_slot, last_slot);
+  EXPECT_EQ(report.incomplete_history_slot, 0U);
+  resume_consumers();
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+TEST_F(GenerationScenario, TransientReadErrorsOnTheOnlyCopyLoseNoHistory) {
+  trade_for(2s);
+  SimulatedDisk& disk = simulation_.get_memory_node(4).get_disk();
+  disk.set_unreadable_page(storage::get_segment_file_name(0), 48 * kKiB);
+  erase_nodes(4);
+  const auto refusal = operator_.accept_loss();
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("memory-4"));
+  disk.set_read_fault({});
+  EXPECT_EQ(operator_.accept_loss().value().value().incomplete_history_slot, 0U);
+  resume_consumers();
+  expect_healthy_nodes();
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+TEST_F(GenerationScenario, LastingReadErrorsAreSkippedOnRequest) {
+  trade_for(2s);
+  const uint64_t last_slot = get_known_slot();
+  simulation_.get_memory_node(4).get_disk().set_unreadable_page(storage::get_segment_file_name(0),
+                                                                48 * kKiB);
+  erase_nodes(4);
+  operator_.skip_unreadable_data();
+  const history::LossReport report = operator_.accept_loss().value().value();
+  EXPECT_EQ(report.last_kept_slot, last_slot);
+  EXPECT_GT(report.incomplete_history_slot, 0U);
+  expect_healthy_nodes();
+}
+
 TEST(RebootScenario, OriginalDisksProveTheirDecisionsOnTheBackupPath) {
   SimulationOptions options;
   options.cluster.durability = config::Durability::kMemory;

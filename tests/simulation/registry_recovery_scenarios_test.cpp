@@ -88,6 +88,16 @@ TEST_F(RegistryRecoveryScenario, RevocationSurvivesABackupWithAnotherChangeOfIts
   EXPECT_TRUE(can_open_session(2));
 }
 
+TEST_F(RegistryRecoveryScenario, UnloggedChangeOfAnAbandonedHistoryCannotBeReplayed) {
+  take_backup();
+  ASSERT_THAT(submit_change(sign_revocation(1, 0)), Each(""));
+  ASSERT_THAT(submit_change(sign_revocation(2, 1)), Each(""));
+  restore_nodes();
+  accept_loss();
+  EXPECT_THAT(submit_change(sign_revocation(2, 1)), Each(HasSubstr("already used")));
+  EXPECT_TRUE(can_open_session(1));
+}
+
 TEST_F(RegistryRecoveryScenario, RevocationSurvivesWithoutTheRecordsOfItsGeneration) {
   take_backup();
   restore_nodes();

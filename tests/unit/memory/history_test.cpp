@@ -210,8 +210,9 @@ TEST_F(HistoryTest, SurvivorsAssembleAHistoryThatNoneOfThemHoldsWhole) {
   const ScriptedLog first = start_log(3, {0, 3, 4});
   const ScriptedLog second = start_successor(first, {1, 0}, 3, {1, 3, 4});
   const ScriptedLog third = start_successor(second, {2, 0}, 3, {2, 3, 4});
-  crash_nodes({1, 3, 4});
-  trim_log(third);
+  crash_nodes({3, 4});
+  trim_log(third, {0, 2});
+  crash_nodes({1});
   EXPECT_EQ(get_node(0).get_metric("retired_logs"), 1);
   crash_nodes({0});
   start_nodes({0, 1});
