@@ -3,6 +3,8 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
+#include <utility>
+
 #include "base/error.h"
 #include "base/overloaded.h"
 
@@ -52,6 +54,18 @@ void Database::run_statement(std::string_view sql, std::initializer_list<Paramet
   record_result(sqlite3_reset(statement));
 }
 
+bool Database::roll_back_if_disk_full() {
+  if (!std::exchange(is_disk_full_, false)) {
+    return false;
+  }
+  status_ = {};
+  // SQLite may have rolled back already.
+  if (sqlite3_get_autocommit(connection_.get()) == 0) {
+    run_statement("ROLLBACK");
+  }
+  return true;
+}
+
 void Database::record_result(int code) {
   if (status_ && code != SQLITE_OK) {
     // The statements are constants, so only a damaged file makes one invalid. A damaged version in
@@ -61,6 +75,7 @@ void Database::record_result(int code) {
         code == SQLITE_CONSTRAINT || code == SQLITE_TOOBIG ||
         (code == SQLITE_READONLY && sqlite3_extended_errcode(connection_.get()) == code &&
          ::access(path_.c_str(), W_OK) == 0);
+    is_disk_full_ = code == SQLITE_FULL;
     status_ = make_error(is_corrupt ? ErrorCode::kCorrupt : ErrorCode::kSystem, "{}: {}",
                          path_.string(), sqlite3_errstr(code));
   }

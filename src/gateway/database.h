@@ -38,6 +38,8 @@ class Database {
   void run_statement(std::string_view sql, std::initializer_list<Parameter> parameters = {},
                      const std::function<bool(const Row&)>& visit_row = {});
   [[nodiscard]] const Result<>& get_status() const { return status_; }
+  // If the failure was a full disk, undoes the transaction, clears the status and returns true.
+  [[nodiscard]] bool roll_back_if_disk_full();
 
  private:
   void record_result(int code);
@@ -46,6 +48,7 @@ class Database {
   std::shared_ptr<sqlite3> connection_;
   std::map<std::string_view, std::shared_ptr<sqlite3_stmt>> statements_;
   Result<> status_;
+  bool is_disk_full_ = false;
 };
 
 }  // namespace fenceline::gateway

@@ -177,6 +177,10 @@ std::string_view Gateway::find_health_problem() const {
   if (!probe_->is_cluster_reachable()) {
     return "the cluster does not answer";
   }
+  if (index_ && index_->is_disk_full() &&
+      (has_feeds_ || !service_.message_rule.engine_ids.empty())) {
+    return kDiskFullMessage;
+  }
   if (service_.message_rule.engine_ids.empty()) {
     const bool is_feed_stalled =
         has_feeds_ && index_ && Clock::now() > index_->get_last_progress_time() + kStreamTimeout;

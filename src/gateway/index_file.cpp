@@ -96,7 +96,9 @@ void IndexFile::store_range(StreamId id, StoredRange range) {
   database_.run_statement("REPLACE INTO streams VALUES (?, ?)", {id, range.end_number});
 }
 
-Result<IndexUpdate> IndexFile::read_summary() {
+Result<> IndexFile::load_verified_summary() {
+  state_ = {};
+  ranges_.clear();
   load_summary();
   bool is_intact = false;
   database_.run_statement("SELECT checksum FROM summary", {}, [&](const Row& row) {
@@ -106,6 +108,11 @@ Result<IndexUpdate> IndexFile::read_summary() {
   if (!is_intact) {
     return make_error(ErrorCode::kCorrupt, "the positions of the index have a wrong checksum");
   }
+  return {};
+}
+
+Result<IndexUpdate> IndexFile::read_summary() {
+  FENCELINE_RETURN_IF_ERROR(load_verified_summary());
   // The chunks of an incomplete update.
   database_.run_statement(
       "DELETE FROM chunks WHERE rowid IN (SELECT chunks.rowid FROM streams CROSS JOIN chunks "
@@ -120,7 +127,16 @@ Result<IndexUpdate> IndexFile::read_summary() {
 
 Result<> IndexFile::start_update(IndexUpdate update) {
   FENCELINE_RETURN_IF_ERROR(continue_update(kNoDeadline));
-  database_.run_statement("BEGIN");
+  if (is_disk_full_) {
+    return make_error(ErrorCode::kSystem, "{}", kDiskFullMessage);
+  }
+  update_ = std::move(update);
+  progress_ = {};
+  return write_transaction();
+}
+
+bool IndexFile::prepare_update() {
+  const IndexUpdate& update = *update_;
   if (update.is_restarted) {
     database_.run_statement("DELETE FROM chunks");
     database_.run_statement("DELETE FROM streams");
@@ -140,32 +156,47 @@ Result<> IndexFile::start_update(IndexUpdate update) {
     }
   }
   store_summary_checksum();
-  update_ = std::move(update);
-  stream_index_ = 0;
-  finish_transaction(is_divisible ? kTransactionBytes : SIZE_MAX);
-  return database_.get_status();
+  return is_divisible;
 }
 
 Result<> IndexFile::continue_update(TimePoint deadline) {
   while (update_) {
-    database_.run_statement("BEGIN");
-    finish_transaction(kTransactionBytes);
-    if (std::chrono::steady_clock::now() >= deadline) {
+    FENCELINE_RETURN_IF_ERROR(write_transaction());
+    if (is_disk_full_ || std::chrono::steady_clock::now() >= deadline) {
       break;
     }
   }
   return database_.get_status();
 }
 
-void IndexFile::finish_transaction(size_t max_bytes) {
+Result<> IndexFile::write_transaction() {
+  const UpdateProgress start_progress = progress_;
+  database_.run_statement("BEGIN");
+  const bool is_divisible = std::exchange(progress_.is_prepared, true) || prepare_update();
+  const bool is_complete = write_chunks(is_divisible ? kTransactionBytes : SIZE_MAX);
+  database_.run_statement("COMMIT");
+  is_disk_full_ = database_.roll_back_if_disk_full();
+  if (is_disk_full_) {
+    progress_ = start_progress;
+    return load_verified_summary();
+  }
+  if (is_complete) {
+    update_.reset();
+  }
+  return database_.get_status();
+}
+
+bool IndexFile::write_chunks(size_t max_bytes) {
+  size_t& stream_index = progress_.stream_index;
+  size_t& chunk_index = progress_.chunk_index;
   size_t written_bytes = 0;
-  for (; stream_index_ < update_->streams.size(); ++stream_index_, chunk_index_ = 0) {
-    const StreamUpdate& stream = update_->streams[stream_index_];
-    for (; chunk_index_ < stream.chunks.size(); ++chunk_index_) {
+  for (; stream_index < update_->streams.size(); ++stream_index, chunk_index = 0) {
+    const StreamUpdate& stream = update_->streams[stream_index];
+    for (; chunk_index < stream.chunks.size(); ++chunk_index) {
       if (written_bytes >= max_bytes) {
-        return database_.run_statement("COMMIT");
+        return false;
       }
-      const Chunk& chunk = stream.chunks[chunk_index_];
+      const Chunk& chunk = stream.chunks[chunk_index];
       database_.run_statement(
           "INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?)",
           {stream.id, chunk.first_number, chunk.first_packet_number, chunk.end_number,
@@ -181,8 +212,7 @@ void IndexFile::finish_transaction(size_t max_bytes) {
   database_.run_statement("REPLACE INTO state VALUES (0, ?, ?, ?)",
                           {state_.first_slot, state_.next_slot, state_.generation});
   store_summary_checksum();
-  database_.run_statement("COMMIT");
-  update_.reset();
+  return true;
 }
 
 void IndexFile::delete_oldest_chunks() {
@@ -207,6 +237,17 @@ void IndexFile::delete_oldest_chunks() {
 Result<> IndexFile::fill_reader(StreamReader& reader) {
   const StreamId id = reader.get_stream_id();
   const uint64_t first_number = reader.get_next_number();
+  const StreamUpdate* stream_update = nullptr;
+  if (update_) {
+    const auto stream = std::ranges::lower_bound(update_->streams, id, {}, &StreamUpdate::id);
+    stream_update = stream != update_->streams.end() && stream->id == id ? &*stream : nullptr;
+    // The file still holds the chunks that a restart replaces.
+    if (!progress_.is_prepared &&
+        (update_->is_restarted || (stream_update != nullptr && stream_update->is_restarted))) {
+      reader.set_error({ErrorCode::kSystem, kDiskFullMessage});
+      return {};
+    }
+  }
   const StoredRange range = ranges_.contains(id) ? ranges_.at(id) : StoredRange{};
   if (first_number < range.first_number) {
     reader.set_error(make_missing_message_error(first_number));
@@ -230,11 +271,8 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
   if (!is_intact || (has_capacity && reader.get_next_number() < range.end_number)) {
     return make_error(ErrorCode::kCorrupt, "a chunk of stream {} is missing or damaged", id);
   }
-  if (has_capacity && update_) {
-    const auto stream = std::ranges::lower_bound(update_->streams, id, {}, &StreamUpdate::id);
-    if (stream != update_->streams.end() && stream->id == id) {
-      has_capacity = reader.add_chunks(stream->chunks);
-    }
+  if (has_capacity && stream_update != nullptr) {
+    has_capacity = reader.add_chunks(stream_update->chunks);
   }
   if (has_capacity && reader.get_next_number() == first_number) {
     reader.set_error(make_missing_message_error(first_number));

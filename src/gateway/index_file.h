@@ -18,6 +18,7 @@
 namespace fenceline::gateway {
 
 inline constexpr int kIndexFormatVersion = 1;
+inline constexpr const char* kDiskFullMessage = "the gateway's index disk is full";
 
 struct IndexState {
   // The index has seen the slots from `first_slot` to below `next_slot`.
@@ -54,6 +55,9 @@ class IndexFile {
   // Writes transactions of the incomplete update until `deadline`, but at least one.
   [[nodiscard]] Result<> continue_update(TimePoint deadline);
   [[nodiscard]] bool has_incomplete_update() const { return update_.has_value(); }
+  // The last transaction found no disk space. That is no error: the update stays incomplete and
+  // readable, and continue_update repeats the transaction.
+  [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
   // Adds the messages of the file and of the incomplete update to `reader`, and leaves it suspended
   // or failed. On an error, the caller must fail it.
   [[nodiscard]] Result<> fill_reader(StreamReader& reader);
@@ -65,13 +69,25 @@ class IndexFile {
     uint64_t end_number = 1;
   };
 
+  // The position of the first unwritten chunk of the incomplete update.
+  struct UpdateProgress {
+    bool is_prepared = false;
+    size_t stream_index = 0;
+    size_t chunk_index = 0;
+  };
+
   void load_summary();
+  [[nodiscard]] Result<> load_verified_summary();
   // Adds the tables that a new file and a file of release 0.2.0 lack.
   void add_checksum_tables();
   [[nodiscard]] uint64_t compute_summary_checksum() const;
   void store_range(StreamId id, StoredRange range);
   void store_summary_checksum();
-  void finish_transaction(size_t max_bytes);
+  [[nodiscard]] Result<> write_transaction();
+  // Runs the deletions of the update. Returns false if it must complete in the same transaction.
+  [[nodiscard]] bool prepare_update();
+  // Returns true if the update is complete.
+  [[nodiscard]] bool write_chunks(size_t max_bytes);
   void delete_oldest_chunks();
 
   Database database_;
@@ -79,10 +95,10 @@ class IndexFile {
   // What the file must hold. The checksum comes from these copies, so it never covers later damage.
   IndexState state_;
   std::map<StreamId, StoredRange> ranges_;
-  // The incomplete update, and the position of its first unwritten chunk.
+  // The incomplete update.
   std::optional<IndexUpdate> update_;
-  size_t stream_index_ = 0;
-  size_t chunk_index_ = 0;
+  UpdateProgress progress_;
+  bool is_disk_full_ = false;
 };
 
 }  // namespace fenceline::gateway

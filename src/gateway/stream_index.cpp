@@ -94,6 +94,10 @@ void StreamIndex::finish_round() {
   } else if (is_overdue && is_ready_.exchange(false)) {
     write_log_(LogLevel::kWarning, fmt::format("the index lags at slot {}", next_slot - 1));
   }
+  // Members must not keep trading while the paused Subscriber withholds their messages.
+  if (is_disk_full_ && table_.get_unstored_bytes() >= kMaxUnstoredBytes) {
+    table_.fail_readers({ErrorCode::kSystem, kDiskFullMessage});
+  }
   if (!is_storing_ && next_slot != stored_next_slot_ &&
       (now >= store_time_ || table_.get_unstored_bytes() >= kMaxUnstoredBytes)) {
     store_update();
@@ -293,7 +297,8 @@ void StreamIndex::open_file() {
 }
 
 void StreamIndex::continue_storing() {
-  if (!last_write_time_) {
+  if (!last_write_time_ ||
+      (file_ && is_disk_full_ && Clock::now() < *last_write_time_ + kRetryInterval)) {
     return;
   }
   // The update gets as much time as the replays have just taken, so they cannot make the index lag.
@@ -301,6 +306,10 @@ void StreamIndex::continue_storing() {
   const TimePoint deadline = now + (now - *last_write_time_);
   if (const Result<> result = file_ ? (*file_)->continue_update(deadline) : Result<>(); !result) {
     close_failed_file(result.error());
+  }
+  const bool is_disk_full = file_ && (*file_)->is_disk_full();
+  if (!is_disk_full_.exchange(is_disk_full) && is_disk_full) {
+    write_log_(LogLevel::kError, fmt::format("{}: {}", options_.path.string(), kDiskFullMessage));
   }
   if (file_ && (*file_)->has_incomplete_update()) {
     last_write_time_ = Clock::now();

@@ -3,7 +3,7 @@
 //
 // Invariant: a reader starts only after the index has passed every order that was acknowledged
 // before open_reader, so it never gets a stale end or an abandoned history.
-// Limit: two updates of kMaxUnstoredBytes; a slower disk pauses the Subscriber.
+// Limit: two updates of kMaxUnstoredBytes; a slower or full disk pauses the Subscriber.
 // Thread: the public methods are thread-safe. One own thread follows the log and another uses the
 // file, so no disk access delays a live message.
 #pragma once
@@ -42,6 +42,7 @@ class StreamIndex {
 
   // False during a rebuild, after a failure, and while the index lags behind the log.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
   // False if retention removed MessageRule::first_slot before the index read it.
   [[nodiscard]] bool can_number_messages() const { return can_number_messages_; }
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
@@ -83,6 +84,7 @@ class StreamIndex {
   PollerThread log_thread_;
   PollerThread file_thread_;
   std::atomic<bool> is_ready_ = false;
+  std::atomic<bool> is_disk_full_ = false;
   std::atomic<bool> can_number_messages_ = true;
   std::atomic<uint64_t> last_slot_ = 0;
   std::atomic<TimePoint> last_progress_time_ = TimePoint::min();

@@ -1,5 +1,7 @@
 // A StreamTable and its IndexFile, driven as the StreamIndex drives them.
 #include <gmock/gmock.h>
+#include <sqlite3.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <numeric>
@@ -133,6 +135,59 @@ TEST_F(StreamStorageTest, ReaderDoesNotWaitForAnIncompleteUpdate) {
   EXPECT_TRUE(file->has_incomplete_update());
   reopen_file();
   EXPECT_EQ(read_from(1).value(), list_slots(1, 50'000));
+}
+
+// While it exists, SQLite's writes after the first `write_count` fail with ENOSPC.
+class FullDisk {
+ public:
+  explicit FullDisk(int write_count) {
+    remaining_write_count = write_count;
+    replace_write_call(reinterpret_cast<sqlite3_syscall_ptr>(&write_or_fail));
+  }
+  FullDisk(const FullDisk&) = delete;
+  FullDisk& operator=(const FullDisk&) = delete;
+  ~FullDisk() { replace_write_call(nullptr); }
+
+ private:
+  static void replace_write_call(sqlite3_syscall_ptr call) {
+    sqlite3_vfs* file_system = sqlite3_vfs_find(nullptr);
+    EXPECT_EQ(file_system->xSetSystemCall(file_system, "pwrite64", call), SQLITE_OK);
+  }
+
+  static ssize_t write_or_fail(int descriptor, const void* data, size_t size, off_t offset) {
+    errno = ENOSPC;
+    return --remaining_write_count < 0 ? -1 : ::pwrite(descriptor, data, size, offset);
+  }
+
+  static inline int remaining_write_count = 0;
+};
+
+TEST_F(StreamStorageTest, UpdateStaysReadableOnAFullDiskAndCompletesLater) {
+  uint64_t order_count = 0;
+  for (const int write_count : {0, 1, 20, 60, 120, 200}) {
+    add_orders(order_count + 1, 50'000);
+    order_count += 50'000;
+    {
+      const FullDisk disk(write_count);
+      store_update();
+      ASSERT_TRUE(file->is_disk_full());
+      EXPECT_EQ(read_from(1).value(), list_slots(1, order_count));
+    }
+    ASSERT_TRUE(file->continue_update(kNoDeadline));
+    EXPECT_FALSE(file->is_disk_full());
+    reopen_file();
+    EXPECT_EQ(read_from(1).value(), list_slots(1, order_count));
+  }
+}
+
+TEST_F(StreamStorageTest, RestartOnAFullDiskServesNoReplacedChunk) {
+  add_orders(1, 10);
+  store_update();
+  table = StreamTable({}, {.state = {100, 100}, .is_restarted = true});
+  add_orders(1, 10);
+  const FullDisk disk(0);
+  store_update();
+  expect_read_error(1, ErrorCode::kSystem);
 }
 
 TEST_F(StreamStorageTest, SlowLiveReaderContinuesFromTheFile) {

@@ -1,0 +1,28 @@
+# E20: a full disk or retention stops the gateway's index (partly fixed)
+
+An independent tester (a model) of the gateway saw the full disk. A review of the documents found the rest.
+
+## How it showed
+
+1. With the index's disk full, a `combined` member was disconnected at the next update, which cancels its orders.
+2. A gateway that was stopped while retention removed unindexed slots rejects every login with messages.
+3. Such logins are also rejected while the index lags. That was not tried.
+
+## Cause
+
+1. Any failed write failed all readers, and restarted the index from its file.
+2. Messages are numbered by counting from `messages.first_slot`, and only the indexes hold the counts.
+
+## Fix
+
+1. `IndexFile` rolls back a transaction that ends with `SQLITE_FULL` and keeps the update, which readers already use. The index retries
+   every second, so a full disk acts like a slow one. `/health` fails meanwhile. Memory stays bounded by two updates: after another
+   32 MiB the index pauses and fails its readers, so that nobody trades without fills. No test reaches that limit. Other write errors
+   still restart the index.
+2. Open, and not attempted. The counts would have to be in the checkpoints, or come from another gateway.
+
+## Tests
+
+1. `gateway/full_index_disk_disconnects_members`, which fails at `b1a8ac1`; `StreamStorageTest.UpdateStaysReadableOnAFullDiskAndCompletesLater`
+   and `StreamStorageTest.RestartOnAFullDiskServesNoReplacedChunk`.
+2. `gateway/retention_outruns_index`, expected to fail.
