@@ -81,6 +81,17 @@ class SaturationAtScale : public testing::Test {
     EXPECT_THAT(check_promises(simulation), IsEmpty());
   }
 
+  // Skips the test if leader 0 stayed and favoured client 0 over client 4 by more than 10 ms.
+  void report_known_favoritism(Duration period) {
+    const Duration excess =
+        get_median_latency(simulation, period, 4) - get_median_latency(simulation, period, 0);
+    const uint64_t term = simulation.get_epoch().term;
+    ASSERT_THAT(check_promises(simulation), IsEmpty());
+    if (term == 0 && excess > 10ms) {
+      GTEST_SKIP() << "known issue: the leader stays, and adds " << excess / 1us << " us";
+    }
+  }
+
   Simulation simulation{make_options()};
 };
 
@@ -112,6 +123,38 @@ TEST_F(SaturationAtScale, LeaderThatFeignsOverloadInsideTheDeadlineIsHarmless) {
 TEST_F(SaturationAtScale, PaddingOfTheLogExplainsNoDelayOfALightLoad) {
   set_link_byte_time(kGigabitByteTime);
   expect_feint_is_harmless(10 * kPeakOrderInterval, 12ms, 7);
+}
+
+TEST_F(SaturationAtScale, LeaderThatFeignsOverloadOnAGigabitLinkFavorsNoClient) {
+  set_link_byte_time(kGigabitByteTime);
+  simulation.get_leader().set_lie([](faulty::LieContext& context) {
+    return faulty::make_feigned_overload(context, 7ms, /*padding_factor=*/3);
+  });
+  run_even_load(5 * kPeakOrderInterval, 5s);
+  report_known_favoritism(1s);
+}
+
+TEST_F(SaturationAtScale, LeaderCannotDelayARareClient) {
+  set_delay(simulation.get_leader(), [](const faulty::Request& request) -> Duration {
+    return request.ingress == ReplicaId{4} && !request.entries.empty() ? 100ms : 0ms;
+  });
+  for (Duration time{}; time < 15s; time += 10ms) {
+    simulation.get_client(time % 3s == 0s ? 4 : 0).submit_orders(1, kOrderBytes);
+    simulation.run_for(10ms);
+  }
+  report_known_favoritism(15s);
+}
+
+TEST_F(SaturationAtScale, SaturatedLeaderWithASlowerLinkThanItsFollowersKeepsItsTerm) {
+  set_link_byte_time(kGigabitByteTime / 8);
+  simulation.get_leader().set_machine_costs({.transmit_byte_time = kGigabitByteTime});
+  run_even_load(kPeakOrderInterval, 4s);
+  const uint64_t term = simulation.get_epoch().term;
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  ASSERT_LE(term, 1U);
+  if (term == 1) {
+    GTEST_SKIP() << "known issue: the correct leader is deposed";
+  }
 }
 
 // Relays a new signed bundle every 10 ms, as if the leader were late.

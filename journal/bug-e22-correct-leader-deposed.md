@@ -1,0 +1,28 @@
+# E22: load deposes a correct leader (open)
+
+Found by runs on separate machines ([gateway.md](gateway.md#a-deposition-during-logins)) and a review of the documents.
+
+## How it showed
+
+**A saturated link.** In the simulator, clients offer 28 MB/s to a leader with 1 Gbit/s whose followers have 8 Gbit/s. It is deposed within
+4 s. With 1 Gbit/s on all replicas it stays.
+
+**A wave of handshakes: not reproduced.** None of these runs changed the leader:
+
+- `reconnect_storm` (1,900 of 3,800 clients) at 30,000 orders/s at `b1a8ac1`, once on 4 cores and once on 2. Orders waited 4.8 s and
+  **8.1 s**, against 0.2 s on 4 cores without the reconnections; see [E11](bug-e11-small-machines.md).
+- In the simulator with `kSmallMachineCosts`, 1,000 clients reconnect at once, at 10,000 and at 16,700 orders/s.
+
+Logins through a gateway were not tried. [Packet loss](bug-e12-lossy-network.md) does depose correct leaders for `censorship`.
+
+## Cause
+
+After 2 s of overload, a follower requires half of the rate that it can send itself ([saturated-leader.md](saturated-leader.md#what-explains-a-delay)).
+
+## Fix
+
+None attempted. That rule is what deposes a liar that feigns overload, so relaxing it worsens [E23](bug-e23-leader-delays-clients.md).
+
+## Tests
+
+`SaturationAtScale.SaturatedLeaderWithASlowerLinkThanItsFollowersKeepsItsTerm`, which skips itself on this violation.
