@@ -17,12 +17,12 @@ An independent tester (a model) of the gateway saw the full disk. A review of th
 
 1. `IndexFile` rolls back a transaction that ends with `SQLITE_FULL` and keeps the update, which readers already use. The index retries
    every second, so a full disk acts like a slow one. `/health` fails meanwhile. Memory stays bounded by two updates: after another
-   32 MiB the index pauses and fails its readers, so that nobody trades without fills. No test reaches that limit. Other write errors
+   32 MiB the index pauses and fails its readers, so that nobody trades without fills. Other write errors
    still restart the index.
 2. Open, and not attempted. The counts would have to be in the checkpoints, or come from another gateway.
 
 ## Tests
 
 1. `gateway/full_index_disk_disconnects_members`, which fails at `b1a8ac1`; `StreamStorageTest.UpdateStaysReadableOnAFullDiskAndCompletesLater`
-   and `StreamStorageTest.RestartOnAFullDiskServesNoReplacedChunk`.
+   and `StreamStorageTest.RestartOnAFullDiskServesNoReplacedChunk`. `gateway/full_index_disk_pauses_index` reaches the memory limit.
 2. `gateway/retention_outruns_index`, expected to fail.
