@@ -14,4 +14,5 @@ from the epochs of its backup. A copy is never added to originals, because it ca
 lower the last shared slot.
 
 **Tests.** `restore/repeated_accept_loss_denies_loss`, `restore/decided_slots_not_shared`, `InterruptionScenario` and
-`RebootScenario.OriginalDisksProveTheirDecisionsOnTheBackupPath`.
+`RebootScenario.OriginalDisksProveTheirDecisionsOnTheBackupPath`. The second script now cuts the power, because cleanly stopped
+disks vote without `accept-loss` since A7.

@@ -1,19 +1,14 @@
 """RD10, OP11: `accept-loss` calls slots unshared although a deciding quorum of original disks holds
 them.
 
-With memory durability, memory-3 and memory-4 are down, and the others stop cleanly and reboot. No
-order is lost. With --control all 5 nodes run until the reboot.
+With memory durability, memory-3 and memory-4 are down, and the others lose power while idle. No
+order is lost. With --control all 5 nodes run until the power cut.
 """
 import time
 
 from cluster_harness import Cluster, run_checked
-from restore_helpers import (
-    commit_orders,
-    parse_loss_report,
-    read_stream,
-    remove_runtime_directory,
-    start_memory_nodes,
-)
+from restore_helpers import commit_orders, parse_loss_report, read_stream, start_memory_nodes
+from storage_faults import cut_power
 from verdict import IS_CONTROL, finish
 
 with Cluster("--durability", "memory") as cluster:
@@ -24,11 +19,7 @@ with Cluster("--durability", "memory") as cluster:
     commit_orders(cluster, 10)
     last_slot = commit_orders(cluster, 5000)
     time.sleep(3)
-    for node_id in range(5):
-        cluster.nodes["memory", node_id].terminate()
-    for node_id in range(5):
-        cluster.nodes["memory", node_id].wait()
-        remove_runtime_directory(cluster, node_id)
+    cut_power(cluster, [("memory", node_id) for node_id in range(5)])
     start_memory_nodes(cluster, range(5))
     kept_slot, shared_slot = parse_loss_report(run_checked(cluster, "admin", "accept-loss"))[1:]
     code, _, errors = read_stream(cluster, last_slot + 1)
