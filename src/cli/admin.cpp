@@ -1,17 +1,15 @@
 // `fenceline admin`: the commands that need the operator's key.
-#include <absl/strings/ascii.h>
-
-#include "base/files.h"
 #include "cli/accept_loss.h"
+#include "cli/client_registration.h"
 #include "cli/command.h"
 #include "cli/operator_client.h"
 #include "cli/output.h"
+#include "cli/pending_key.h"
 #include "cli/record_registry.h"
 #include "cli/retention.h"
 #include "config/cluster_directory.h"
 #include "config/config_signatures.h"
 #include "config/replica_moves.h"
-#include "crypto/text_encoding.h"
 
 namespace fenceline::cli {
 namespace {
@@ -20,40 +18,15 @@ namespace {
 struct AdminOptions {
   std::filesystem::path directory;
   std::optional<uint32_t> successor;
-  uint32_t client_id = 0;
   uint32_t node_id = 0;
   std::string host;
   std::string durability;
-  std::optional<std::string> public_key;
-  bool should_replace_key = false;
+  RegistrationOptions registration;
   LossOptions loss;
   RetentionOptions retention;
 };
 
 using AdminAction = Result<> (*)(const OperatorClient&, const AdminOptions&);
-
-// A new key waits in DIR/pending until the cluster has accepted it. A failed command therefore
-// leaves the old key in place, and its repetition uses the same new key.
-class PendingKey {
- public:
-  PendingKey(const std::filesystem::path& directory, Principal principal)
-      : directory_(directory), pending_directory_(directory / "pending"), principal_(principal) {}
-
-  Result<crypto::PrivateKey> load_or_generate() const {
-    return config::load_or_generate_key(pending_directory_, principal_);
-  }
-
-  Result<> install_key(const crypto::PrivateKey& key) const {
-    FENCELINE_RETURN_IF_ERROR(config::save_key(directory_, principal_, key));
-    std::filesystem::remove(config::get_key_path(pending_directory_, principal_));
-    return {};
-  }
-
- private:
-  std::filesystem::path directory_;
-  std::filesystem::path pending_directory_;
-  Principal principal_;
-};
 
 Result<> transfer_leadership(const OperatorClient& client, const AdminOptions& options) {
   return client
@@ -63,67 +36,14 @@ Result<> transfer_leadership(const OperatorClient& client, const AdminOptions& o
           [](ReplicaId leader) { write_output(fmt::format("replica-{} leads.\n", leader.value)); });
 }
 
-// `record_path` then shows that the client has a key.
-Result<> register_public_key(const OperatorClient& client, ClientId id, std::string text,
-                             const std::filesystem::path& record_path) {
-  absl::StripAsciiWhitespace(&text);
-  crypto::PublicKey key;
-  if (!crypto::decode_hex(text, key) || !client.get_key().compute_shared_secret(key)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--public-key is not an Ed25519 public key; pass the {} hexadecimal digits "
-                      "that `fenceline keygen` prints",
-                      2 * key.size());
-  }
-  if (const std::optional<Principal> holder = client.get_config().find_principal(key)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--public-key is the key of {}; create another with `fenceline keygen`",
-                      to_string(*holder));
-  }
-  FENCELINE_RETURN_IF_ERROR(client.change_registry(config::AddClient{id, key}));
-  FENCELINE_RETURN_IF_ERROR(write_file(record_path, text + "\n", FileAccess::kPublic));
-  write_output(fmt::format("Client {} is registered.\n", id.value));
-  return {};
-}
-
-Result<> add_client(const OperatorClient& client, const AdminOptions& options) {
-  const ClientId id{options.client_id};
-  const std::filesystem::path key_path = config::get_key_path(options.directory, to_principal(id));
-  const auto record_path = std::filesystem::path(key_path).replace_extension(".pub");
-  if (!options.should_replace_key &&
-      (std::filesystem::exists(key_path) || std::filesystem::exists(record_path) ||
-       id.value < client.get_config().initial_client_keys.size())) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "client {} already has a key; choose another --client, or pass --replace-key "
-                      "to lock the old key out",
-                      id.value);
-  }
-  if (options.public_key) {
-    return register_public_key(client, id, *options.public_key, record_path);
-  }
-  const PendingKey pending_key(options.directory, to_principal(id));
-  const Result<crypto::PrivateKey> key = pending_key.load_or_generate();
-  FENCELINE_RETURN_IF_ERROR(key);
-  FENCELINE_RETURN_IF_ERROR(client.change_registry(config::AddClient{id, key->get_public_key()}));
-  FENCELINE_RETURN_IF_ERROR(pending_key.install_key(*key));
-  write_output(
-      fmt::format("Client {} is registered. Its key is {}.\n", id.value, key_path.string()));
-  return {};
-}
-
-Result<> revoke_client(const OperatorClient& client, const AdminOptions& options) {
-  FENCELINE_RETURN_IF_ERROR(client.change_registry(config::RevokeClient{{options.client_id}}));
-  write_output(fmt::format("Client {} is revoked.\n", options.client_id));
-  return {};
-}
-
 // Saves `config` in `directory` and in the bundle of the host of `node`, whose path it returns.
 Result<std::filesystem::path> save_bundle(const std::filesystem::path& directory,
                                           const config::ClusterConfig& config, Principal node,
                                           const crypto::PrivateKey& key) {
   std::filesystem::path bundle_directory = directory / "bundles" / config.get_node(node).host;
+  FENCELINE_RETURN_IF_ERROR(config::save_config(directory, config));
   FENCELINE_RETURN_IF_ERROR(config::save_key(bundle_directory, node, key));
   FENCELINE_RETURN_IF_ERROR(config::save_config(bundle_directory, config));
-  FENCELINE_RETURN_IF_ERROR(config::save_config(directory, config));
   return bundle_directory;
 }
 
@@ -155,6 +75,23 @@ Result<> set_durability(const OperatorClient& client, const AdminOptions& option
   return {};
 }
 
+// Applies the replacement to the log, to a memory majority and to `config`. An empty `host` keeps
+// the node's host.
+Result<> apply_replacement(const OperatorClient& client, Principal node,
+                           const crypto::PublicKey& key, const std::string& host,
+                           config::ClusterConfig& config) {
+  config::ReplaceNode action = config::make_replacement(config, node, key, client.get_key());
+  if (!host.empty()) {
+    action.replacement.host = host;
+  }
+  config.get_node(node) = action.replacement;
+  FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
+  const Result<config::SignedRegistryChange> change =
+      client.change_registry(action, client.get_status().registry_number);
+  FENCELINE_RETURN_IF_ERROR(change);
+  return client.command_memory_majority({*change});
+}
+
 template <Role NodeRole>
 Result<> replace_node(const OperatorClient& client, const AdminOptions& options) {
   const Principal node{NodeRole, options.node_id};
@@ -163,19 +100,13 @@ Result<> replace_node(const OperatorClient& client, const AdminOptions& options)
   const Result<crypto::PrivateKey> key = pending_key.load_or_generate();
   FENCELINE_RETURN_IF_ERROR(key);
   config::ClusterConfig config = client.get_config();
-  config::ReplaceNode action =
-      config::make_replacement(config, node, key->get_public_key(), client.get_key());
-  config::NodeConfig& replacement = action.replacement;
-  if (!options.host.empty()) {
-    replacement.host = options.host;
+  // An interrupted command may have written cluster.toml already.
+  if (const config::NodeConfig& current = config.get_node(node);
+      current.key != key->get_public_key() ||
+      (!options.host.empty() && current.host != options.host)) {
+    FENCELINE_RETURN_IF_ERROR(
+        apply_replacement(client, node, key->get_public_key(), options.host, config));
   }
-  config.get_node(node) = replacement;
-  FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
-
-  const Result<config::SignedRegistryChange> change = client.change_registry(action);
-  FENCELINE_RETURN_IF_ERROR(change);
-  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({*change}));
-
   const auto bundle_directory = save_bundle(options.directory, config, node, *key);
   FENCELINE_RETURN_IF_ERROR(bundle_directory);
   FENCELINE_RETURN_IF_ERROR(pending_key.install_key(*key));
@@ -221,15 +152,22 @@ void add_admin_command(CLI::App& app) {
                      "--to", options->successor, 0, kMaxNodeCount - 1,
                      "Replica to lead; by default the next running one");
 
-  CLI::App& registration = add_action("add-client", "Register a client key", add_client);
-  add_client_option(registration, options->client_id);
+  CLI::App& registration =
+      add_action("add-client", "Register a client key",
+                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                   return add_client(client, parsed.directory, parsed.registration);
+                 });
+  add_client_option(registration, options->registration.client_id);
   registration.add_option(
-      "--public-key", options->public_key,
+      "--public-key", options->registration.public_key,
       "The output of the member's `fenceline keygen`; without it, a key is created here");
-  registration.add_flag("--replace-key", options->should_replace_key,
+  registration.add_flag("--replace-key", options->registration.should_replace_key,
                         "Give an existing or revoked client a new key");
-  add_client_option(add_action("revoke-client", "Lock a client out", revoke_client),
-                    options->client_id);
+  add_client_option(add_action("revoke-client", "Lock a client out",
+                               [](const OperatorClient& client, const AdminOptions& parsed) {
+                                 return revoke_client(client, {parsed.registration.client_id});
+                               }),
+                    options->registration.client_id);
   add_action("record-registry", "Add the keys and revocations in effect to the operator's log",
              [](const OperatorClient& client, const AdminOptions& parsed) {
                return record_registry(client, parsed.directory);

@@ -1,5 +1,7 @@
 #include "cli/command.h"
 
+#include <cmath>
+
 #include "cli/output.h"
 #include "config/cluster_config.h"
 
@@ -20,6 +22,13 @@ std::string remove_leading_zeros(const std::string& text) {
   return text.substr(std::min(text.find_first_not_of('0'), text.empty() ? 0 : text.size() - 1));
 }
 
+std::string normalize_decimal(const std::string& text) {
+  if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
+    throw CLI::ValidationError(fmt::format("'{}' must consist of decimal digits", text));
+  }
+  return remove_leading_zeros(text);
+}
+
 void add_cluster_option(CLI::App& parser, std::filesystem::path& directory) {
   parser.add_option("--cluster", directory, "Cluster directory")->type_name("DIR")->required();
 }
@@ -33,7 +42,11 @@ void add_client_option(CLI::App& parser, uint32_t& client_id) {
 void add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
                          const std::string& description) {
   using Seconds = std::chrono::duration<double>;
-  const auto store_seconds = [&duration](double seconds) {
+  const auto store_seconds = [&duration, name](double seconds) {
+    // NaN passes the range check.
+    if (std::isnan(seconds)) {
+      throw CLI::ValidationError(name, "NaN is not a number of seconds");
+    }
     duration = std::chrono::duration_cast<Duration>(Seconds(seconds));
   };
   parser.add_option_function<double>(name, store_seconds, description)

@@ -60,6 +60,8 @@ void add_duration_option(CLI::App& parser, const std::string& name, Duration& du
 
 // CLI11 would read a leading zero as octal.
 [[nodiscard]] std::string remove_leading_zeros(const std::string& text);
+// Throws unless `text` consists of decimal digits, and removes its leading zeros.
+[[nodiscard]] std::string normalize_decimal(const std::string& text);
 
 // A decimal option from `min_value` to `max_value`.
 template <typename Integer>
@@ -68,7 +70,7 @@ CLI::Option* add_integer_option(CLI::App& parser, const std::string& name, Integ
                                 const std::string& description) {
   return parser.add_option(name, value, description)
       ->check(CLI::Range(min_value, max_value).description(""))
-      ->transform(remove_leading_zeros);
+      ->transform(normalize_decimal);
 }
 
 }  // namespace fenceline::cli

@@ -1,5 +1,10 @@
 #include "cli/init.h"
 
+#include <unistd.h>
+
+#include <set>
+
+#include "cli/directory_lock.h"
 #include "cli/output.h"
 #include "config/cluster_directory.h"
 #include "gateway/logins.h"
@@ -10,8 +15,10 @@ namespace {
 
 using KeyTable = std::map<Principal, crypto::PrivateKey>;
 
-// Writes `keys`, formats the memory nodes among their holders, and writes cluster.toml last, so
-// that an interrupted run never looks like a cluster.
+// In the order in which they appear, so that an interrupted run never looks like a cluster.
+constexpr std::array kEntryNames = {"gateway.toml", "keys", "data", "bundles", "cluster.toml"};
+
+// Writes `keys`, formats the memory nodes among their holders, and writes cluster.toml last.
 Result<> write_cluster_directory(const std::filesystem::path& directory,
                                  const config::ClusterConfig& config, const KeyTable& keys) {
   FENCELINE_RETURN_IF_ERROR(config::save_keys(directory, keys));
@@ -38,35 +45,85 @@ Result<> write_host_bundles(const std::filesystem::path& directory,
     FENCELINE_RETURN_IF_ERROR(
         write_cluster_directory(directory / "bundles" / host, cluster.config, keys));
   }
-  write_output(fmt::format("Copy each of the {} directories in {} to its host.\n",
-                           keys_by_host.size(), (directory / "bundles").string()));
+  return {};
+}
+
+Result<> stage_cluster(const std::filesystem::path& staging_directory,
+                       const config::GeneratedCluster& cluster) {
+  std::error_code error;
+  std::filesystem::remove_all(staging_directory, error);
+  if (error) {
+    return make_error(ErrorCode::kSystem, "cannot remove {}: {}", staging_directory.string(),
+                      error.message());
+  }
+  FENCELINE_RETURN_IF_ERROR(
+      gateway::write_initial_logins(staging_directory, cluster.config.initial_client_keys.size()));
+  FENCELINE_RETURN_IF_ERROR(write_host_bundles(staging_directory, cluster));
+  return write_cluster_directory(staging_directory, cluster.config, cluster.keys);
+}
+
+// Writes `cluster` to a subdirectory and moves its entries up. If an interrupted run has moved some
+// entries, it moves the rest of those instead.
+Result<> install_cluster(const std::filesystem::path& directory,
+                         const config::GeneratedCluster& cluster) {
+  std::error_code reported_by_next_step;
+  std::filesystem::create_directories(directory, reported_by_next_step);
+  const Result<FileDescriptor> lock = lock_cluster_directory(directory);
+  FENCELINE_RETURN_IF_ERROR(lock);
+  const std::filesystem::path staging_directory = directory / "init.partial";
+  const auto has_entry = [&](const std::filesystem::path& parent, const char* name) {
+    return std::filesystem::exists(parent / name, reported_by_next_step);
+  };
+  bool has_moved_entry = false;
+  for (const char* name : std::vector(kEntryNames.rbegin(), kEntryNames.rend())) {
+    if (!has_entry(directory, name)) {
+      continue;
+    }
+    if (has_entry(staging_directory, name) || !has_entry(staging_directory, kEntryNames.back())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} already exists, and init never overwrites a cluster; name another "
+                        "directory",
+                        (directory / name).string());
+    }
+    has_moved_entry = true;
+  }
+  if (!has_moved_entry) {
+    FENCELINE_RETURN_IF_ERROR(stage_cluster(staging_directory, cluster));
+  }
+  for (const char* name : kEntryNames) {
+    if (has_entry(staging_directory, name) &&
+        (::rename((staging_directory / name).c_str(), (directory / name).c_str()) != 0 ||
+         ::fsync(lock->get()) != 0)) {
+      return make_system_error("cannot create " + (directory / name).string());
+    }
+  }
+  std::error_code ignored;
+  std::filesystem::remove_all(staging_directory, ignored);
   return {};
 }
 
 }  // namespace
 
 Result<> initialize_cluster(const InitOptions& options) {
-  for (const char* name : {"cluster.toml", "gateway.toml", "keys", "data", "bundles"}) {
-    std::error_code error;
-    if (std::filesystem::exists(options.directory / name, error)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} already exists, and init never overwrites a cluster; name another "
-                        "directory",
-                        (options.directory / name).string());
-    }
-  }
   const Result<config::GeneratedCluster> cluster =
       config::generate_cluster(options.cluster, crypto::PrivateKey::generate().get_seed());
   FENCELINE_RETURN_IF_ERROR(cluster);
-  FENCELINE_RETURN_IF_ERROR(
-      gateway::write_initial_logins(options.directory, options.cluster.client_count));
-  FENCELINE_RETURN_IF_ERROR(
-      write_cluster_directory(options.directory, cluster->config, cluster->keys));
+  FENCELINE_RETURN_IF_ERROR(install_cluster(options.directory, *cluster));
+  const Result<config::ClusterConfig> config = config::load_config(options.directory);
+  FENCELINE_RETURN_IF_ERROR(config);
   write_output(fmt::format("Created {}: {} replicas ({} may lie), {} memory nodes, {} clients.\n",
-                           options.directory.string(), options.cluster.replica_count,
-                           options.cluster.max_byzantine_replicas,
-                           options.cluster.memory_node_count, options.cluster.client_count));
-  return write_host_bundles(options.directory, *cluster);
+                           options.directory.string(), config->get_replica_count(),
+                           config->max_byzantine_replicas, config->get_memory_node_count(),
+                           config->initial_client_keys.size()));
+  std::set<std::string> hosts;
+  for (const Principal node : config->list_nodes()) {
+    hosts.insert(config->get_node(node).host);
+  }
+  if (hosts.size() > 1) {
+    write_output(fmt::format("Copy each of the {} directories in {} to its host.\n", hosts.size(),
+                             (options.directory / "bundles").string()));
+  }
+  return {};
 }
 
 void add_init_options(CLI::App& parser, InitOptions& options) {

@@ -13,8 +13,13 @@ struct KeygenOptions {
 };
 
 Result<> generate_key(const KeygenOptions& options) {
-  const Result<crypto::PrivateKey> key =
-      config::load_or_generate_key(options.directory, to_principal(ClientId{options.client_id}));
+  const Principal principal = to_principal(ClientId{options.client_id});
+  const std::filesystem::path path = config::get_key_path(options.directory, principal);
+  if (std::error_code ignored; std::filesystem::exists(path, ignored)) {
+    fmt::print(stderr, "fenceline: {} exists, so this is not a new key; for one, move it away\n",
+               path.string());
+  }
+  const Result<crypto::PrivateKey> key = config::load_or_generate_key(options.directory, principal);
   FENCELINE_RETURN_IF_ERROR(key);
   write_output(crypto::encode_hex(key->get_public_key()) + "\n");
   return flush_output();

@@ -5,16 +5,17 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "cli/directory_lock.h"
 #include "config/cluster_directory.h"
 #include "consensus/operator_protocol.h"
 #include "history/operator_log.h"
 #include "net/status_query.h"
-#include "session/client_protocol.h"
 
 namespace fenceline::cli {
 namespace {
 
 constexpr std::chrono::seconds kCommandTimeout(20);
+constexpr std::chrono::milliseconds kPollPeriod(20);
 
 // Each returns why the node refused, or nullopt if it accepted.
 std::optional<std::string> get_refusal(const memory::OperatorReply& reply) {
@@ -30,14 +31,41 @@ std::optional<std::string> get_refusal(const consensus::TransferLeadershipReply&
                            : std::optional(fmt::format("it is in term {}", reply.current_term));
 }
 
+std::string describe_unreachable_nodes(const ClusterStatus& status, Role role) {
+  std::string text;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.role == role && !node.metrics) {
+      text += fmt::format("\n  {}: {}", to_string(node.node), node.metrics.error().message);
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 Result<OperatorClient> OperatorClient::open(const std::filesystem::path& directory) {
+  Result<FileDescriptor> lock = lock_cluster_directory(directory);
+  FENCELINE_RETURN_IF_ERROR(lock);
   Result<config::ClusterConfig> config = config::load_config(directory);
   FENCELINE_RETURN_IF_ERROR(config);
   const Result<crypto::PrivateKey> key = config::load_key(directory, kOperatorPrincipal);
   FENCELINE_RETURN_IF_ERROR(key);
-  return OperatorClient(directory, StatusReader(std::move(*config), *key));
+  return OperatorClient(directory, std::move(*lock), StatusReader(std::move(*config), *key));
+}
+
+Result<> OperatorClient::require_reachable_nodes(Role role, size_t required_count) const {
+  if (status_.list_reachable_nodes(role).size() < required_count) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the command was not sent, because it needs {} nodes; start more of these:{}",
+                      required_count, describe_unreachable_nodes(status_, role));
+  }
+  return {};
+}
+
+Result<> OperatorClient::require_quorums() const {
+  const config::Quorums quorums = get_config().get_quorums();
+  FENCELINE_RETURN_IF_ERROR(require_reachable_nodes(Role::kReplica, quorums.witness));
+  return require_reachable_nodes(Role::kMemoryNode, quorums.memory_majority);
 }
 
 template <typename Reply, typename Request>
@@ -47,17 +75,8 @@ Result<> OperatorClient::send_command(Role role, const Request& request,
                              .request = wire::encode_message(request),
                              .reply_type = Reply::kType,
                              .timeout = kCommandTimeout};
-  std::string failures;
-  for (const NodeStatus& node : status_.nodes) {
-    if (node.node.role == role && !node.metrics) {
-      failures += fmt::format("\n  {}: {}", to_string(node.node), node.metrics.error().message);
-    }
-  }
-  if (query.nodes.size() < required_count) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the command was not sent, because it needs {} nodes; start more of these:{}",
-                      required_count, failures);
-  }
+  FENCELINE_RETURN_IF_ERROR(require_reachable_nodes(role, required_count));
+  std::string failures = describe_unreachable_nodes(status_, role);
   const std::vector<Result<Bytes>> frames =
       net::query_nodes(get_config(), reader_.get_key(), query);
   size_t accepted_count = 0;
@@ -100,43 +119,91 @@ Result<uint64_t> OperatorClient::find_next_term(std::optional<ReplicaId> replica
   FENCELINE_RETURN_IF_ERROR(term);
   for (uint32_t offset = 1; offset <= get_config().get_replica_count(); ++offset) {
     const ReplicaId leader = get_config().get_leader(*term + offset);
-    if (leader == replica.value_or(leader) && status_.nodes[leader.value].metrics) {
+    if (leader == replica.value_or(leader) && status_.nodes[leader.value].metrics &&
+        (replica || offset < get_config().get_replica_count())) {
       return *term + offset;
     }
   }
-  return make_error(ErrorCode::kUnavailable, "{} running; `fenceline status` lists the replicas",
-                    replica ? to_string(to_principal(*replica)) + " is not" : "no replica is");
+  return make_error(
+      ErrorCode::kUnavailable, "{} running; `fenceline status` lists the replicas",
+      replica ? to_string(to_principal(*replica)) + " is not" : "no other replica is");
 }
 
 Result<ReplicaId> OperatorClient::transfer_leadership(std::optional<ReplicaId> successor) const {
-  if (successor && status_.epoch && get_config().get_leader(status_.epoch->term) == *successor) {
-    return *successor;
-  }
-  const Result<uint64_t> term = find_next_term(successor);
+  Result<uint64_t> term = get_current_term();
   FENCELINE_RETURN_IF_ERROR(term);
-  FENCELINE_RETURN_IF_ERROR(send_command<consensus::TransferLeadershipReply>(
-      Role::kReplica, consensus::TransferLeadership{*term}, get_config().get_quorums().witness));
+  const ReplicaId predecessor = get_config().get_leader(*term);
+  if (predecessor != successor || !status_.nodes[predecessor.value].metrics) {
+    term = find_next_term(successor);
+    FENCELINE_RETURN_IF_ERROR(term);
+    FENCELINE_RETURN_IF_ERROR(send_command<consensus::TransferLeadershipReply>(
+        Role::kReplica, consensus::TransferLeadership{*term}, get_config().get_quorums().witness));
+  }
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
     const ClusterStatus status = reader_.read_status();
-    if (status.epoch && status.epoch->term >= *term && status.is_committing) {
-      return get_config().get_leader(status.epoch->term);
+    const uint64_t current_term = status.epoch.value_or(Epoch{}).term;
+    const ReplicaId leader = get_config().get_leader(current_term);
+    if (current_term < *term || !status.is_committing ||
+        status.nodes[leader.value].get_state() != "leader") {
+      std::this_thread::sleep_for(kPollPeriod);
+    } else if (successor ? leader == *successor : leader != predecessor) {
+      return leader;
+    } else {
+      return make_error(ErrorCode::kUnavailable,
+                        "replica-{} lost term {} at once, and replica-{} leads; read the logs of "
+                        "the replicas",
+                        get_config().get_leader(*term).value, *term, leader.value);
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
   return make_error(ErrorCode::kTimeout,
                     "term {} did not start within {} s; see `fenceline status`", *term,
                     kCommandTimeout.count());
 }
 
-Result<config::SignedRegistryChange> OperatorClient::change_registry(
-    const RegistryAction& action) const {
-  const config::SignedRegistryChange change =
-      config::sign_statement(config::RegistryChange{status_.registry_number + 1, action},
-                             get_config().id, reader_.get_key());
-  FENCELINE_RETURN_IF_ERROR(send_command<sequencer::OperatorReply>(
-      Role::kReplica, sequencer::RegistryChangeRequest{change},
-      get_config().get_quorums().witness));
+Result<sequencer::ClientRegistration> OperatorClient::read_registration(ClientId id) const {
+  using Reply = sequencer::ClientRegistration;
+  FENCELINE_RETURN_IF_ERROR(require_quorums());
+  const net::NodeQuery query{.nodes = status_.list_reachable_nodes(Role::kReplica),
+                             .request = wire::encode_message(sequencer::RegistrationQuery{id}),
+                             .reply_type = Reply::kType};
+  const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    std::map<std::string, uint32_t> vote_counts;
+    std::optional<Reply> newest;
+    for (const Result<Bytes>& frame : net::query_nodes(get_config(), get_key(), query)) {
+      const auto message = wire::decode_message<std::variant<Reply>>(frame.value_or(Bytes()));
+      const Reply reply = message ? std::get<Reply>(*message) : Reply{};
+      if (reply.is_current &&
+          ++vote_counts[std::string(to_string_view(*frame))] >=
+              get_config().get_quorums().witness &&
+          (!newest || newest->registry_number < reply.registry_number)) {
+        newest = reply;
+      }
+    }
+    if (newest) {
+      return *newest;
+    }
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+  return make_error(ErrorCode::kTimeout,
+                    "the command was not sent, because no {} replicas agreed on the key of client "
+                    "{} within {} s; see `fenceline status`",
+                    get_config().get_quorums().witness, id.value, kCommandTimeout.count());
+}
+
+Result<config::SignedRegistryChange> OperatorClient::change_registry(const RegistryAction& action,
+                                                                     uint64_t last_number) const {
+  FENCELINE_RETURN_IF_ERROR(require_quorums());
+  const config::SignedRegistryChange change = config::sign_statement(
+      config::RegistryChange{last_number + 1, action}, get_config().id, reader_.get_key());
+  if (const Result<> sent = send_command<sequencer::OperatorReply>(
+          Role::kReplica, sequencer::RegistryChangeRequest{change},
+          get_config().get_quorums().witness);
+      !sent) {
+    return make_error(sent.error().code, "{}\nUnless it was refused, the change can still apply.",
+                      sent.error().message);
+  }
   FENCELINE_RETURN_IF_ERROR(history::save_operator_record(directory_, change));
   return change;
 }

@@ -1,8 +1,10 @@
 // Sends the operator's commands to a cluster and waits for the quorum that each one needs.
 #pragma once
 
+#include "base/file_descriptor.h"
 #include "cli/cluster_status.h"
 #include "memory_protocol/protocol.h"
+#include "session/client_protocol.h"
 
 namespace fenceline::cli {
 
@@ -10,7 +12,8 @@ class OperatorClient {
  public:
   using RegistryAction = decltype(config::RegistryChange::action);
 
-  // Loads the operator's key and reads the cluster's status.
+  // Locks `directory` for the lifetime of the result, loads the operator's key and reads the
+  // cluster's status.
   [[nodiscard]] static Result<OperatorClient> open(const std::filesystem::path& directory);
 
   [[nodiscard]] const config::ClusterConfig& get_config() const { return reader_.get_config(); }
@@ -19,9 +22,12 @@ class OperatorClient {
 
   // Returns once `successor` commits as the leader. Without one, it picks the next follower.
   [[nodiscard]] Result<ReplicaId> transfer_leadership(std::optional<ReplicaId> successor) const;
-  // Returns once a witness quorum has applied the change, and it is in the operator's log.
-  [[nodiscard]] Result<config::SignedRegistryChange> change_registry(
-      const RegistryAction& action) const;
+  // The newest registration on which a witness quorum agrees.
+  [[nodiscard]] Result<sequencer::ClientRegistration> read_registration(ClientId id) const;
+  // Returns once a witness quorum has applied the change, and it is in the operator's log. Fails
+  // unless `last_number` is that of the last change before it.
+  [[nodiscard]] Result<config::SignedRegistryChange> change_registry(const RegistryAction& action,
+                                                                     uint64_t last_number) const;
 
   // Sends `request` to all reachable memory nodes. Fails unless `required_count` accept it, and
   // warns about the others.
@@ -30,19 +36,24 @@ class OperatorClient {
   [[nodiscard]] Result<> command_memory_majority(const memory::OperatorRequest& request) const;
 
  private:
-  OperatorClient(std::filesystem::path directory, StatusReader reader)
+  OperatorClient(std::filesystem::path directory, FileDescriptor lock, StatusReader reader)
       : directory_(std::move(directory)),
+        lock_(std::move(lock)),
         reader_(std::move(reader)),
         status_(reader_.read_status()) {}
 
   [[nodiscard]] Result<uint64_t> get_current_term() const;
   // The first term after the current one that the reachable `replica` leads.
   [[nodiscard]] Result<uint64_t> find_next_term(std::optional<ReplicaId> replica) const;
+  // Fails unless `required_count` nodes of `role` have answered the status request.
+  [[nodiscard]] Result<> require_reachable_nodes(Role role, size_t required_count) const;
+  [[nodiscard]] Result<> require_quorums() const;
   template <typename Reply, typename Request>
   [[nodiscard]] Result<> send_command(Role role, const Request& request,
                                       size_t required_count) const;
 
   std::filesystem::path directory_;
+  FileDescriptor lock_;
   StatusReader reader_;
   ClusterStatus status_;
 };

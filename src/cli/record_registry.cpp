@@ -47,6 +47,7 @@ Result<> record_registry(const OperatorClient& client, const std::filesystem::pa
   FENCELINE_RETURN_IF_ERROR(replay_current_state(directory, replay));
 
   size_t added_count = 0;
+  uint64_t last_number = replay.get_state().get_registry_number();
   std::vector<config::SignedRegistryChange> changes = replay.get_state().get_node_replacements();
   const std::vector<sequencer::ClientState>& clients = replay.get_state().get_clients();
   for (ClientId id; id.value < clients.size(); ++id.value) {
@@ -59,9 +60,7 @@ Result<> record_registry(const OperatorClient& client, const std::filesystem::pa
     // The state does not hold the number of a revocation, so a new one replaces it.
     const bool is_revoked = !state.is_registered && state.key != crypto::PublicKey{};
     if (is_revoked && !has_revocation_after(*log, id, state.key_number)) {
-      const Result<OperatorClient> current_client = OperatorClient::open(directory);
-      FENCELINE_RETURN_IF_ERROR(current_client);
-      FENCELINE_RETURN_IF_ERROR(current_client->change_registry(config::RevokeClient{id}));
+      FENCELINE_RETURN_IF_ERROR(client.change_registry(config::RevokeClient{id}, last_number++));
       ++added_count;
     }
   }

@@ -13,6 +13,15 @@ void RegistryRequests::on_request(wire::LinkId link, const config::SignedRegistr
   reply_to_finished();
 }
 
+void RegistryRequests::on_query(wire::LinkId link, ClientId client, bool is_current) const {
+  ClientRegistration reply{is_current, context_.state.get_registry_number()};
+  if (const auto& clients = context_.state.get_clients(); client.value < clients.size()) {
+    reply.key = clients[client.value].key;
+    reply.is_registered = clients[client.value].is_registered;
+  }
+  context_.host.send(link, reply);
+}
+
 std::string RegistryRequests::validate_change(const config::SignedRegistryChange& change) const {
   if (!change.is_authentic(context_.config)) {
     return "the registry change has an invalid signature; sign it with this cluster's operator key";

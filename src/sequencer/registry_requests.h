@@ -16,6 +16,7 @@ class RegistryRequests {
   explicit RegistryRequests(const ReplicaContext& context) : context_(context) {}
 
   void on_request(wire::LinkId link, const config::SignedRegistryChange& change);
+  void on_query(wire::LinkId link, ClientId client, bool is_current) const;
   void on_link_down(wire::LinkId link);
   // Replies to each request whose number the state has reached.
   void reply_to_finished();

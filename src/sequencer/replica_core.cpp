@@ -116,7 +116,11 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
   if (peer.role != Role::kOperator || !message) {
     return false;
   }
-  registry_requests_.on_request(link, std::get<RegistryChangeRequest>(*message).change);
+  if (const auto* query = std::get_if<RegistrationQuery>(&*message)) {
+    registry_requests_.on_query(link, query->client, !log_.is_catching_up());
+  } else {
+    registry_requests_.on_request(link, std::get<RegistryChangeRequest>(*message).change);
+  }
   return true;
 }
 

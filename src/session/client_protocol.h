@@ -182,7 +182,27 @@ struct RegistryChangeRequest {
   FENCELINE_FIELDS(change)
 };
 
-using OperatorMessage = std::variant<RegistryChangeRequest>;
+// The reply is a ClientRegistration.
+struct RegistrationQuery {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 35;
+  ClientId client;
+  FENCELINE_FIELDS(client)
+};
+
+struct ClientRegistration {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 36;
+  // False while the replica is catching up.
+  bool is_current = false;
+  uint64_t registry_number = 0;
+  // A revoked client keeps its key.
+  crypto::PublicKey key{};
+  bool is_registered = false;
+  FENCELINE_FIELDS(is_current, registry_number, key, is_registered)
+
+  [[nodiscard]] bool has_key() const { return key != crypto::PublicKey{}; }
+};
+
+using OperatorMessage = std::variant<RegistryChangeRequest, RegistrationQuery>;
 
 struct OperatorReply {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 34;

@@ -71,6 +71,31 @@ TEST_F(AdminTest, AddsRevokesAndRekeysAClientWithoutARestart) {
             "1\tclient-5000\tadded\n2\tclient-5000\trekeyed\n");
 }
 
+TEST_F(AdminTest, MistypedClientIdentifierRevokesNobody) {
+  start_cluster();
+  for (const char* client : {" 011", "+010", "0x3", "3 ", "3.0", "true", ""}) {
+    const harness::CommandResult result =
+        require_value(get_cluster().run_cli({"admin", "revoke-client", "--client", client}));
+    EXPECT_NE(result.exit_code, 0) << client << ": " << result.output;
+  }
+  EXPECT_THAT(run_expecting_error({"admin", "revoke-client", "--client", "9999"}),
+              HasSubstr("never registered"));
+  EXPECT_EQ(query_metric(find_leader(), "registry_number"), 0);
+  EXPECT_EQ(run_successfully({"admin", "revoke-client", "--client", "011"}),
+            "Client 11 is revoked.\n");
+}
+
+TEST_F(AdminTest, TransferToALeaderThatIsDownFails) {
+  start_cluster({.cluster = {.tuning = make_stable_tuning()}});
+  const std::string leader = std::to_string(find_leader().index);
+  for (const Principal replica : list_nodes(Role::kReplica)) {
+    get_cluster().pause_node(replica);
+  }
+  get_cluster().kill_nodes(list_nodes(Role::kReplica));
+  EXPECT_THAT(run_expecting_error({"admin", "transfer-leadership", "--to", leader}),
+              HasSubstr("is not running"));
+}
+
 TEST_F(AdminTest, ReplacedReplicaIsLockedOutAndOldHistoryStillVerifies) {
   start_cluster();
   start_load();

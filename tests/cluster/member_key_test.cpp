@@ -49,5 +49,26 @@ TEST_F(MemberKeyTest, MemberTradesWithAKeyThatTheOperatorNeverHolds) {
   EXPECT_EQ(run_successfully({"tail", "--no-follow"}), "1\tclient-500\torder\n");
 }
 
+TEST_F(MemberKeyTest, KeyThatWasEverRegisteredIsRefused) {
+  start_cluster();
+  const auto generate_key = [] {
+    return crypto::encode_hex(crypto::PrivateKey::generate().get_public_key());
+  };
+  const auto make_replacement = [](const std::string& key) {
+    return Arguments{"admin", "add-client", "--client", "1", "--replace-key", "--public-key", key};
+  };
+  const std::array keys = {crypto::encode_hex(get_cluster().get_config().initial_client_keys[1]),
+                           generate_key(), generate_key()};
+  run_successfully(make_replacement(keys[1]));
+  run_successfully(make_replacement(keys[2]));
+  EXPECT_THAT(run_expecting_error(make_replacement(keys[2])), HasSubstr("already has this key"));
+  run_successfully({"admin", "revoke-client", "--client", "1"});
+  for (const std::string& key : keys) {
+    EXPECT_THAT(run_expecting_error(make_replacement(key)), HasSubstr("already has this key"));
+  }
+  std::filesystem::remove_all(get_cluster().get_directory() / "operator-log");
+  EXPECT_THAT(run_expecting_error(make_replacement(keys[2])), HasSubstr("already has this key"));
+}
+
 }  // namespace
 }  // namespace fenceline

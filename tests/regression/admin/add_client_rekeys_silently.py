@@ -7,9 +7,7 @@ same identifier. With --control both commands use one directory.
 import shutil
 
 from cluster_harness import Cluster, run_checked
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -8,9 +8,7 @@ import signal
 
 import tomllib
 from cluster_harness import PIPE, Cluster, wait_until
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 LOST_IDS = (2, 3, 4)
 with Cluster() as cluster:

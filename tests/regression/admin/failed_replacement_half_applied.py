@@ -6,9 +6,7 @@ an order. With --control the command is not run.
 import time
 
 from cluster_harness import NODES, Cluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()

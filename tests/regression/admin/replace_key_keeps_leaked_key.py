@@ -6,9 +6,7 @@ that it is to replace. With --control the member deletes its key file before the
 import shutil
 
 from cluster_harness import Cluster, run_checked
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()
