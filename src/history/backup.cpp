@@ -12,7 +12,8 @@ namespace {
 
 using memory::CheckpointSelector;
 
-// A copy that is twice as fast as the log stays ahead of retention in half of its attempts.
+// Where no node holds retention off (memory/retention_holds.h), a copy that is twice as fast as the
+// log stays ahead of it in half of its attempts.
 constexpr int kMaxAttemptCount = 50;
 // Consecutive snapshots from which no batch could be copied.
 constexpr int kMaxStalledPassCount = 3;
@@ -138,6 +139,8 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   FENCELINE_RETURN_IF_ERROR(writer.write_origin(*origin));
 
   // A new snapshot shows what the nodes have trimmed since, and reaches those that have restarted.
+  // The links of the previous one hold retention off until the new ones have read.
+  std::optional<ClusterSnapshot> previous_snapshot;
   for (int stalled_pass_count = 0;;) {
     const uint64_t first_batch = writer.get_batch_count();
     const Result<uint64_t> batch_count = complete_backup(*snapshot, required_batch_count, writer);
@@ -150,6 +153,7 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
         stalled_pass_count == kMaxStalledPassCount) {
       return tl::make_unexpected(batch_count.error());
     }
+    previous_snapshot = std::move(*snapshot);
     snapshot = ClusterSnapshot::take(options);
     FENCELINE_RETURN_IF_ERROR(snapshot);
     snapshot->remove_undecided_tail();

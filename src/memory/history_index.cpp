@@ -217,7 +217,8 @@ void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now, Wall
     const bool is_too_large = rule.max_bytes > 0 && remaining_bytes > rule.max_bytes;
     const bool is_too_old = is_expired(oldest, rule, time);
     // The newest interval always stays: learners that are slightly behind the trim read it.
-    if ((!is_too_large && !is_too_old) || count + 2 == intervals_.size()) {
+    if ((!is_too_large && !is_too_old) || count + 2 == intervals_.size() ||
+        oldest.batch_count > held_batch_) {
       break;
     }
     remaining_bytes -= oldest.disk_bytes;
@@ -228,6 +229,7 @@ void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now, Wall
 
 RetentionEstimate HistoryIndex::estimate_retention(const RetentionRule& rule, WallTime now) const {
   HistoryIndex copy = *this;
+  copy.set_held_batch(UINT64_MAX);
   copy.apply_retention(rule, now, now);
   return {get_origin().seek_key, copy.get_origin().seek_key};
 }

@@ -46,6 +46,8 @@ class HistoryIndex {
   // Raises the newest interval's timestamp to the local time `now`. One slow clock among a bare
   // witness quorum keeps the log's time in the past, so that time alone must not give an age.
   void raise_newest_timestamp(WallTime now);
+  // apply_retention keeps `batch` and all later ones.
+  void set_held_batch(uint64_t batch) { held_batch_ = batch; }
   // An interval is too old only if it is so at both the local time `now` and at `log_time`.
   void apply_retention(const RetentionRule& rule, WallTime now, WallTime log_time);
   // What `rule` removes once the log's time, which lags after a shutdown, has reached `now`.
@@ -130,6 +132,7 @@ class HistoryIndex {
   std::vector<uint64_t> lost_checkpoints_;
   uint64_t disk_bytes_ = 0;
   uint64_t version_ = 0;
+  uint64_t held_batch_ = UINT64_MAX;
 };
 
 }  // namespace fenceline::memory

@@ -80,6 +80,7 @@ void MemoryCore::on_link_down(wire::LinkId link) {
   writes_.remove_link(link);
   watches_.remove_link(link);
   reads_.remove_link(link);
+  holds_.remove_link(link);
   exchange_.remove_link(link);
 }
 
@@ -158,6 +159,9 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
     drop_link(link);
     return true;
   }
+  if (sender.role == Role::kOperator) {
+    holds_.record_request(link, *request);
+  }
   const ReplicaId replica{sender.index};
   bool is_valid = true;
   const Overloaded handle{
@@ -218,6 +222,7 @@ void MemoryCore::run_maintenance() {
 }
 
 void MemoryCore::maintain_history() {
+  holds_.apply_holds();
   retention_.update_origin();
   if (state_->get_history().get_gaps().empty() || exchange_.is_history_replicated()) {
     state_->get_resolver().release_logs();

@@ -12,6 +12,7 @@
 #include "memory/operator_service.h"
 #include "memory/peer_exchange.h"
 #include "memory/read_service.h"
+#include "memory/retention_holds.h"
 #include "memory/scrubber.h"
 #include "memory/trim_service.h"
 #include "memory/watch_service.h"
@@ -79,6 +80,7 @@ class MemoryCore final : public wire::Endpoint {
   TrimService trims_;
   OperatorService operator_;
   RetentionService retention_;
+  RetentionHolds holds_{context_};
   PeerExchange exchange_;
   Mirror mirror_;
   Scrubber scrubber_;

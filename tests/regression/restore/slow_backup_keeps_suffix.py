@@ -1,4 +1,4 @@
-"""OP9: a `backup` that is slower than the log must fail, and not keep only the newest slots.
+"""OP9: a `backup` that is slower than the log must not succeed with only the newest slots.
 
 The command runs for 1% of the time, while retention is at its limit. With --control it is not
 slowed down.
