@@ -18,6 +18,7 @@ struct ClientCounters {
   uint64_t ingress_timeouts = 0;
   uint64_t rejected_ingresses = 0;
   uint64_t slow_ingresses = 0;
+  uint64_t read_ingress_changes = 0;
   uint64_t followed_hints = 0;
   uint64_t silent_links = 0;
   uint64_t retransmissions = 0;
@@ -27,6 +28,20 @@ struct ClientCounters {
   uint64_t invalid_macs = 0;
   uint64_t rejected_frames = 0;
   uint64_t answered_queries = 0;
+};
+
+// What quorums have stated to the client.
+struct VerifiedLogState {
+  // The highest slot that is known to be assigned.
+  uint64_t assigned_slot = 0;
+  // The first and the last slot of the session's last confirmed entry.
+  std::pair<uint64_t, uint64_t> last_confirmed_slots;
+  // The history generation of the first status. Answers from any other are invalid.
+  std::optional<uint64_t> generation;
+  // Set once a quorum has stated another generation.
+  std::optional<Error> generation_error;
+
+  void record_assigned_slot(uint64_t slot) { assigned_slot = std::max(assigned_slot, slot); }
 };
 
 // Returns the secret that `client_key`, a replaced key of the client, shares with the stream key,
@@ -45,6 +60,7 @@ struct ClientContext {
   config::ReplacedKeys* replaced_keys = nullptr;
   // Shared by `key` and the stream key. Order keys derive from it.
   crypto::Secret stream_secret;
+  VerifiedLogState log;
   ClientCounters counters;
 
   // A random duration from `minimum` to twice that, which keeps clients from acting in unison.

@@ -26,9 +26,14 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
       replicas_(context_),
       links_(context_, replicas_),
       selector_(context_, replicas_, links_, options_.has_standby_connections),
-      queries_(context_, replicas_, selector_),
+      read_router_(context_, replicas_, links_, selector_),
+      session_queries_(context_, replicas_, selector_, selector_, sequencer::QueryClass::kSession),
+      read_queries_(context_, replicas_, selector_,
+                    options_.is_read_only ? static_cast<QueryRoute&>(selector_) : read_router_,
+                    sequencer::QueryClass::kRead),
+      queries_(options_.is_read_only ? read_queries_ : session_queries_),
       orders_(options_),
-      reads_(context_, selector_, queries_, orders_, options_) {
+      reads_(context_, selector_, read_queries_, orders_, options_) {
   options_.should_resume |= options_.has_permanent_order_numbers;
   if (const auto stream_secret = key.compute_shared_secret(config.stream_key)) {
     context_.stream_secret = *stream_secret;
@@ -38,7 +43,7 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
   }
   if (!options_.is_read_only) {
     SessionObserver& observer = *this;
-    session_.emplace(context_, replicas_, links_, selector_, queries_, orders_, observer,
+    session_.emplace(context_, replicas_, links_, selector_, session_queries_, orders_, observer,
                      select_numbering(options_), std::move(lease_binding));
   }
 }
@@ -84,6 +89,7 @@ void ClientCore::reconnect() {
 void ClientCore::on_link_up(wire::LinkId link, Principal peer, bool /*is_outgoing*/) {
   links_.on_link_up(link, {peer.index});
   selector_.on_link_up({peer.index});
+  read_router_.on_link_up({peer.index});
   if (LeaseMember* lease = get_lease()) {
     lease->on_link_up({peer.index});
   }
@@ -128,7 +134,7 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
                    if (body.request_id == kProbeRequestId) {
                      selector_.on_probe_reply(sender, body);
                    } else {
-                     handle_query_reply(sender, body);
+                     handle_query_reply(sender, link, body);
                    }
                  },
                  [&](const sequencer::SessionEndHint& body) {
@@ -158,13 +164,18 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
       *message);
 }
 
-void ClientCore::handle_query_reply(ReplicaId sender, const sequencer::QueryReply& reply) {
+void ClientCore::handle_query_reply(ReplicaId sender, wire::LinkId link,
+                                    const sequencer::QueryReply& reply) {
+  if (session_ && reply.request_id >= kFirstReadRequestId) {
+    read_queries_.on_reply(sender, link, reply);
+    return;
+  }
   // Some reads succeed in an outage, so an answer cannot show that another request is merely late.
   if (!queries_.has_older_request(reply.request_id) &&
       !(session_ && session_->is_awaiting_acknowledgment())) {
     selector_.get_timer().record_reply(sender);
   }
-  queries_.on_reply(sender, reply);
+  queries_.on_reply(sender, link, reply);
 }
 
 TimePoint ClientCore::get_oldest_request_time() const {
@@ -175,7 +186,7 @@ TimePoint ClientCore::get_oldest_request_time() const {
 TimePoint ClientCore::poll() {
   const TimePoint now = context_.host.get_time();
   if (!close_error_) {
-    close_error_ = queries_.get_generation_error();
+    close_error_ = context_.log.generation_error;
   }
   if (close_error_) {
     enter_closed_state(*close_error_);
@@ -211,6 +222,9 @@ TimePoint ClientCore::poll() {
          "abort_session ended the session before the order was delivered"});
   }
   const TimePoint session_time = session_ ? session_->poll() : kNoDeadline;
+  if (session_) {
+    read_time = std::min(read_time, poll_routed_reads());
+  }
   // A request that has just begun needs its timer.
   if (get_oldest_request_time() < oldest_request_time || get_move_time() != move_time) {
     return now;
@@ -219,10 +233,21 @@ TimePoint ClientCore::poll() {
       {read_time, lease_time, selector_time, query_time, session_time, orders_.get_expiry_time()});
 }
 
+TimePoint ClientCore::poll_routed_reads() {
+  const TimePoint oldest_read_time = read_queries_.get_oldest_request_time();
+  const TimePoint router_time = read_router_.poll(oldest_read_time);
+  const bool has_new_ingress = read_router_.take_ingress_change();
+  if (read_router_.take_exclusion_change() || has_new_ingress) {
+    read_queries_.restart_queries();
+  }
+  return std::min({router_time, read_queries_.poll(), links_.poll()});
+}
+
 void ClientCore::on_session_opened() {
   if (options_.should_resume && session_) {
-    reads_.walk_series(session_->make_last_entry_query(), SeriesWalk::kLastOrderOnly,
-                       Duration::max(), [this](const auto& walk) { finish_resumption(walk); });
+    reads_.walk_series(session_queries_, session_->make_last_entry_query(),
+                       SeriesWalk::kLastOrderOnly, Duration::max(),
+                       [this](const auto& walk) { finish_resumption(walk); });
   } else {
     enter_ready_state();
   }
@@ -271,7 +296,8 @@ void ClientCore::enter_closed_state(const Error& error) {
   links_.retain_replicas(0);
   orders_.abandon_orders(error);
   reads_.fail_reads(error);
-  queries_.fail_queries(error);
+  session_queries_.fail_queries(error);
+  read_queries_.fail_queries(error);
   if (options_.on_closed) {
     options_.on_closed(error);
   }
@@ -289,6 +315,7 @@ void ClientCore::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("ingress_timeouts_total", counters.ingress_timeouts);
   metrics.add_counter("rejected_ingresses_total", counters.rejected_ingresses);
   metrics.add_counter("slow_ingresses_total", counters.slow_ingresses);
+  metrics.add_counter("read_ingress_changes_total", counters.read_ingress_changes);
   metrics.add_counter("followed_hints_total", counters.followed_hints);
   metrics.add_counter("silent_links_total", counters.silent_links);
   metrics.add_counter("retransmissions_total", counters.retransmissions);

@@ -4,6 +4,7 @@
 // Thread: the host's. The host must poll the core after each operation.
 #pragma once
 
+#include "client/read_router.h"
 #include "client/read_service.h"
 #include "client/session.h"
 
@@ -40,7 +41,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   void reconnect();
 
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
-  [[nodiscard]] std::optional<uint64_t> get_generation() const { return queries_.get_generation(); }
+  [[nodiscard]] std::optional<uint64_t> get_generation() const { return context_.log.generation; }
   [[nodiscard]] size_t get_pending_count() const { return orders_.get_pending_count(); }
   [[nodiscard]] std::optional<Error> get_connection_error() const {
     return links_.get_connection_error();
@@ -77,7 +78,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] LeaseMember* get_lease() const {
     return session_ ? session_->get_lease() : nullptr;
   }
-  void handle_query_reply(ReplicaId sender, const sequencer::QueryReply& reply);
+  void handle_query_reply(ReplicaId sender, wire::LinkId link, const sequencer::QueryReply& reply);
+  TimePoint poll_routed_reads();
   void finish_resumption(const Result<const SeriesWalk*>& walk);
   void enter_ready_state();
   void enter_closed_state(const Error& error);
@@ -94,7 +96,12 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   ReplicaSet replicas_;
   ReplicaLinks links_;
   IngressSelector selector_;
-  QueryChannel queries_;
+  // Unused in a read-only client.
+  ReadRouter read_router_;
+  QueryChannel session_queries_;
+  QueryChannel read_queries_;
+  // The one of these two that uses the ingress of `selector_`, and runs its timeout.
+  QueryChannel& queries_;
   OrderQueue orders_;
   ReadService reads_;
   // Empty in a read-only client.

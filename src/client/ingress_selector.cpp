@@ -24,11 +24,7 @@ constexpr uint32_t kEarlyMovesPerLiar = 2;
 
 IngressSelector::IngressSelector(ClientContext& context, const ReplicaSet& replicas,
                                  ReplicaLinks& links, bool has_standby_link)
-    : context_(context),
-      replicas_(replicas),
-      links_(links),
-      has_standby_link_(has_standby_link),
-      timer_(replicas, context.config.tuning.ingress_timeout) {
+    : QueryRoute(context, replicas), links_(links), has_standby_link_(has_standby_link) {
   links_.request_link();
 }
 
@@ -62,19 +58,6 @@ void IngressSelector::on_deposition(ReplicaId sender, ReplicaId leader) {
     avoidance_.record_failure(leader, now);
     enter_ingress(sender, /*is_hinted=*/true);
   }
-}
-
-ReplicaMask IngressSelector::verify_macs(ReplicaId sender, ByteView message, ReplicaMask replicas,
-                                         ByteView macs) {
-  const ReplicaMask valid_replicas = replicas_.verify_macs(message, replicas, macs);
-  if (valid_replicas != replicas && ingress_ && ingress_->replica == sender) {
-    ++context_.counters.invalid_macs;
-    const ReplicaMask excluded = ingress_->excluded_replicas | (replicas & ~valid_replicas);
-    has_new_exclusion_ |= std::exchange(ingress_->excluded_replicas, excluded) != excluded;
-    // A correct replica's MAC has failed, so the ingress has altered it.
-    ingress_->is_rejected |= replicas_.is_quorum(excluded);
-  }
-  return valid_replicas;
 }
 
 void IngressSelector::reject_ingress(ReplicaId sender) {
@@ -320,8 +303,10 @@ void IngressSelector::try_candidate() {
   } else if (!candidate_->is_hinted) {
     candidate_->probe_time = now;
     candidate_->probe = {context_.host.generate_random<sequencer::Nonce>()};
-    context_.host.send(
-        *link, sequencer::QueryRequest{.request_id = kProbeRequestId, .query = candidate_->probe});
+    context_.host.send(*link,
+                       sequencer::QueryRequest{.request_id = kProbeRequestId,
+                                               .query = candidate_->probe,
+                                               .query_class = sequencer::QueryClass::kSession});
   } else if (select_hinted_replica(now) == candidate_->replica &&
              timer_.get_deadline() - now > timer_.get_timeout() / 2) {
     ++context_.counters.followed_hints;

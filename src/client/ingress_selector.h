@@ -1,4 +1,5 @@
-// Chooses the replica through which a client submits and reads, and keeps a standby link.
+// Chooses the replica through which a client submits, and keeps a standby link. A read-only client
+// reads through it.
 //
 // The client must leave an ingress that times out, loses its link or relays what no correct replica
 // would; it then takes the next replica in the order of ReplicaLinks. A *review* decides on moves
@@ -9,8 +10,8 @@
 
 #include "client/avoidance_list.h"
 #include "client/delay_survey.h"
-#include "client/ingress_timer.h"
 #include "client/latency_sampler.h"
+#include "client/query_route.h"
 #include "client/replica_links.h"
 
 namespace fenceline::client {
@@ -18,20 +19,7 @@ namespace fenceline::client {
 // The QueryRequest::request_id of the reads that measure another replica's latency.
 inline constexpr uint64_t kProbeRequestId = 0;
 
-// The state of one stay at an ingress.
-struct Ingress {
-  ReplicaId replica;
-  wire::LinkId link;
-  sequencer::ReplicaMask excluded_replicas = 0;
-  bool is_rejected = false;
-  // Whether the timeout has grown during this stay.
-  bool is_extended = false;
-  bool has_answered_survey = false;
-  // Since the oldest request last completed.
-  uint8_t timeout_count = 0;
-};
-
-class IngressSelector {
+class IngressSelector final : public QueryRoute {
  public:
   IngressSelector(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
                   bool has_standby_link);
@@ -48,10 +36,6 @@ class IngressSelector {
   // `oldest_request_time` is when the client accepted its oldest pending request, or kNoDeadline.
   TimePoint poll(TimePoint oldest_request_time);
 
-  // Returns the replicas whose MAC on `message` is valid. If `sender` is the ingress, the others
-  // join Ingress::excluded_replicas.
-  [[nodiscard]] sequencer::ReplicaMask verify_macs(ReplicaId sender, ByteView message,
-                                                   sequencer::ReplicaMask replicas, ByteView macs);
   // If `sender` is the ingress, the next poll leaves it.
   void reject_ingress(ReplicaId sender);
   // A request that is typical of the client has completed.
@@ -62,14 +46,9 @@ class IngressSelector {
   }
   // Replaces all links, and blames no replica.
   void redial_links();
+  // A review also closes the links that the session does not need.
+  void schedule_review();
 
-  [[nodiscard]] IngressTimer& get_timer() { return timer_; }
-  [[nodiscard]] const std::optional<Ingress>& get_ingress() const { return ingress_; }
-  [[nodiscard]] bool is_ingress(ReplicaId id) const { return ingress_ && ingress_->replica == id; }
-  // Whether a new stay has begun since the last call. All pending requests must then be sent again.
-  [[nodiscard]] bool take_ingress_change() { return std::exchange(has_new_ingress_, false); }
-  // The same for a change of Ingress::excluded_replicas.
-  [[nodiscard]] bool take_exclusion_change() { return std::exchange(has_new_exclusion_, false); }
   [[nodiscard]] bool is_storage_full() const {
     return ingress_ && (storage_full_reporters_ & sequencer::to_mask(ingress_->replica)) != 0;
   }
@@ -99,18 +78,13 @@ class IngressSelector {
   void enter_ingress(ReplicaId replica, bool is_hinted = false);
   void restart_timers(TimePoint now, bool keeps_deadline = false);
   void record_median(Duration median, TimePoint now);
-  void schedule_review();
   void review_placement(ReplicaId ingress, TimePoint now);
   [[nodiscard]] std::optional<ReplicaId> select_faster_replica(TimePoint now) const;
   [[nodiscard]] std::optional<ReplicaId> select_hinted_replica(TimePoint now) const;
   void try_candidate();
 
-  ClientContext& context_;
-  const ReplicaSet& replicas_;
   ReplicaLinks& links_;
   bool has_standby_link_;
-  bool has_new_ingress_ = false;
-  bool has_new_exclusion_ = false;
   // Whether no request was pending at the last poll.
   bool is_idle_ = false;
   // Whether an ingress has failed since the oldest request last completed. Further failures then
@@ -127,11 +101,9 @@ class IngressSelector {
   sequencer::ReplicaMask storage_full_reporters_ = 0;
   // The ingresses that have failed since the last review.
   sequencer::ReplicaMask failed_replicas_ = 0;
-  std::optional<Ingress> ingress_;
   TimePoint review_time_ = kNoDeadline;
   // The lowest latency of any request so far.
   Duration min_latency_ = Duration::max();
-  IngressTimer timer_;
   DelaySurvey survey_;
   LatencySampler sampler_;
   // Of the last window at this ingress, or 0.

@@ -18,6 +18,20 @@ bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
 
 }  // namespace
 
+const ClientStatus* QueryChannel::Request::find_unconfirmed_status(ReplicaId ingress) const {
+  const auto found = replies.find(ingress);
+  if (found == replies.end()) {
+    return nullptr;
+  }
+  const std::optional<ClientStatus>& status = found->second.unconfirmed_status;
+  return status ? &*status : nullptr;
+}
+
+sequencer::Query QueryChannel::Request::get_current_query(ReplicaId ingress) const {
+  const ClientStatus* status = find_unconfirmed_status(ingress);
+  return status != nullptr ? sequencer::SlotQuery{status->last_slot} : query;
+}
+
 Error QueryChannel::make_retention_error() {
   return {ErrorCode::kOutOfRetention,
           "the retention rule has removed the entry; only a backup holds it"};
@@ -30,7 +44,8 @@ void QueryChannel::start_latest_slot_query(Callback<ClientStatus> callback) {
 
 void QueryChannel::on_generation_hint(ReplicaId sender, uint64_t generation) {
   const sequencer::ReplicaMask sender_mask = sequencer::to_mask(sender);
-  if (generation_ && generation > *generation_ && (generation_hint_senders_ & sender_mask) == 0) {
+  if (context_.log.generation && generation > *context_.log.generation &&
+      (generation_hint_senders_ & sender_mask) == 0) {
     generation_hint_senders_ |= sender_mask;
     if (std::exchange(is_checking_generation_, true)) {
       return;
@@ -54,7 +69,8 @@ void QueryChannel::add_request(Request request) {
 }
 
 void QueryChannel::activate_requests() {
-  const size_t max_count = is_checking_generation_ ? 1 : sequencer::kMaxPendingQueries;
+  const size_t max_count =
+      is_checking_generation_ ? 1 : sequencer::get_max_pending_queries(query_class_);
   while (!waiting_requests_.empty() && active_requests_.size() < max_count) {
     waiting_requests_.front().start_time = context_.host.get_time();
     active_requests_.emplace(next_request_id_++, std::move(waiting_requests_.front()));
@@ -68,7 +84,8 @@ void QueryChannel::fail_queries(const Error& error) {
   }
 }
 
-void QueryChannel::on_reply(ReplicaId sender, const sequencer::QueryReply& reply) {
+void QueryChannel::on_reply(ReplicaId sender, wire::LinkId link,
+                            const sequencer::QueryReply& reply) {
   const auto position = active_requests_.find(reply.request_id);
   const auto answer = wire::decode<sequencer::Answer>(reply.answer);
   context_.counters.rejected_frames += answer ? 0 : 1;
@@ -76,69 +93,74 @@ void QueryChannel::on_reply(ReplicaId sender, const sequencer::QueryReply& reply
     return;
   }
   Request& request = position->second;
-  const sequencer::Query query = request.get_current_query();
+  const sequencer::Query query = request.get_current_query(sender);
   const auto* status = std::get_if<ClientStatus>(&*answer);
-  // A statement can arrive after the SlotQuery has replaced its query. One that another replica
-  // relays could overstate the last slot, and the ingress would take the blame.
-  if (std::holds_alternative<sequencer::StatusQuery>(query) != (status != nullptr) ||
-      (status != nullptr && request.needs_assigned_slot && !selector_.is_ingress(sender))) {
+  // A statement can arrive after the SlotQuery has replaced its query.
+  if (std::holds_alternative<sequencer::StatusQuery>(query) != (status != nullptr)) {
     return;
   }
-  const sequencer::ReplicaMask valid_replicas = selector_.verify_macs(
+  const sequencer::ReplicaMask valid_replicas = route_.verify_macs(
       sender,
       sequencer::compute_answer_digest(context_.id, wire::encode(query), reply.answer,
-                                       status != nullptr ? 0 : generation_.value_or(0)),
+                                       status != nullptr ? 0 : context_.log.generation.value_or(0)),
       reply.replicas, reply.macs);
   if (status != nullptr) {
     for (uint32_t index = 0; index < kMaxNodeCount; ++index) {
-      // A former ingress must not replace a statement by an older one.
-      if ((valid_replicas & sequencer::to_mask({index})) != 0 &&
-          (selector_.is_ingress(sender) || !request.statements.contains({index}))) {
-        request.statements[{index}] = *status;
+      if ((valid_replicas & sequencer::to_mask({index})) != 0) {
+        request.replies[sender].statements[{index}] = *status;
       }
     }
-    handle_statements(position);
+    handle_statements(sender, link, position);
   } else if (replicas_.is_quorum(valid_replicas)) {
-    record_assigned_slot(request.unconfirmed_status ? request.unconfirmed_status->last_slot : 0);
-    finish_request(position, request.unconfirmed_status ? *request.unconfirmed_status : *answer);
+    const ClientStatus* confirmed = request.find_unconfirmed_status(sender);
+    context_.log.record_assigned_slot(confirmed != nullptr ? confirmed->last_slot : 0);
+    finish_request(position, confirmed != nullptr ? *confirmed : *answer);
   }
 }
 
-void QueryChannel::handle_statements(Requests::iterator position) {
+void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
+                                     Requests::iterator position) {
   Request& request = position->second;
+  StatusReplies& replies = request.replies[sender];
   const uint32_t quorum_size = replicas_.get_quorum_size();
   std::optional<ClientStatus> status;
   std::vector<uint64_t> slots;
-  for (const auto& statement : request.statements) {
+  for (const auto& statement : replies.statements) {
     slots.push_back(statement.second.last_slot);
     const auto is_equal = [&](const auto& other) {
       return has_equal_session(other.second, statement.second);
     };
-    if (std::ranges::count_if(request.statements, is_equal) >= quorum_size) {
+    if (std::ranges::count_if(replies.statements, is_equal) >= quorum_size) {
       status = statement.second;
     }
   }
   if (!status) {
     return;
   }
-  if (generation_ && status->generation != *generation_) {
-    generation_error_ = {
+  if (context_.log.generation && status->generation != *context_.log.generation) {
+    context_.log.generation_error = {
         ErrorCode::kHistoryChanged,
         fmt::format("the operator has replaced history generation {} by generation {}, so "
                     "acknowledged orders may be lost; connect again with should_resume to learn "
                     "the last order that was kept",
-                    *generation_, status->generation)};
-    finish_request(position, tl::make_unexpected(*generation_error_));
+                    *context_.log.generation, status->generation)};
+    finish_request(position, tl::make_unexpected(*context_.log.generation_error));
     return;
   }
-  generation_ = status->generation;
+  context_.log.generation = status->generation;
   // Any quorum includes a correct replica, whose slot is assigned and not stale.
   std::sort(slots.begin(), slots.end());
-  record_assigned_slot(slots[slots.size() - quorum_size]);
+  context_.log.record_assigned_slot(slots[slots.size() - quorum_size]);
   status->last_slot = slots[quorum_size - 1];
-  if (request.needs_assigned_slot && status->last_slot > assigned_slot_) {
-    request.unconfirmed_status = status;
-    request.is_sent = false;
+  if (request.needs_assigned_slot && status->last_slot > context_.log.assigned_slot) {
+    replies.unconfirmed_status = status;
+    if (route_.is_ingress(sender)) {
+      request.is_sent = false;
+    } else {
+      context_.host.send(
+          link, sequencer::QueryRequest{position->first, 0, request.get_current_query(sender),
+                                        query_class_});
+    }
   } else {
     finish_request(position, *status);
   }
@@ -154,7 +176,7 @@ void QueryChannel::finish_request(Requests::iterator position,
     // timeout.
     latency_ = std::min(request.timer.measure_latency(request.start_time, context_.host.get_time()),
                         context_.config.tuning.ingress_timeout / 8);
-    selector_.get_timer().record_completion();
+    route_.get_timer().record_completion();
   }
   request.callback(result);
 }
@@ -162,16 +184,12 @@ void QueryChannel::finish_request(Requests::iterator position,
 void QueryChannel::restart_queries() {
   for (auto& [request_id, request] : active_requests_) {
     request.is_sent = false;
-    if (request.needs_assigned_slot) {
-      request.statements.clear();
-    }
-    request.unconfirmed_status.reset();
   }
 }
 
 TimePoint QueryChannel::poll_requests() {
   const TimePoint now = context_.host.get_time();
-  const std::optional<Ingress>& ingress = selector_.get_ingress();
+  const std::optional<Ingress>& ingress = route_.get_ingress();
   TimePoint next_time = kNoDeadline;
   for (auto position = active_requests_.begin(); position != active_requests_.end();) {
     const uint64_t request_id = position->first;
@@ -183,7 +201,8 @@ TimePoint QueryChannel::poll_requests() {
     }
     if (ingress && (!request.is_sent || request.timer.take_expiry(context_, now))) {
       const sequencer::QueryRequest message{request_id, ingress->excluded_replicas,
-                                            request.get_current_query()};
+                                            request.get_current_query(ingress->replica),
+                                            query_class_};
       if (std::exchange(request.is_sent, true)) {
         ++context_.counters.retransmissions;
         context_.host.send(ingress->link, message);

@@ -1,7 +1,7 @@
-// Sends a client's queries through its ingress, repeats them, and verifies the answers.
+// Sends a client's queries of one class through an ingress, repeats them, and verifies the answers.
 //
 // Invariant: a callback gets only what a witness quorum has stated in answer to that query.
-// Limit: sequencer::kMaxPendingQueries are active and the rest wait; the callers bound their
+// Limit: get_max_pending_queries are active and the rest wait; the callers bound their
 // number. Thread: the core's. A callback may start another query.
 #pragma once
 
@@ -13,14 +13,25 @@
 
 namespace fenceline::client {
 
+// The QueryRequest::request_id of every query of a session is lower.
+inline constexpr uint64_t kFirstReadRequestId = uint64_t{1} << 63;
+
 class QueryChannel {
  public:
   // Views in the answer are valid during the call.
   template <typename Answer>
   using Callback = std::function<void(const Result<Answer>&)>;
 
-  QueryChannel(ClientContext& context, const ReplicaSet& replicas, IngressSelector& selector)
-      : context_(context), replicas_(replicas), selector_(selector) {}
+  // `route` chooses the ingress, and `selector` describes timeouts.
+  QueryChannel(ClientContext& context, const ReplicaSet& replicas, const IngressSelector& selector,
+               QueryRoute& route, sequencer::QueryClass query_class)
+      : context_(context),
+        replicas_(replicas),
+        selector_(selector),
+        route_(route),
+        query_class_(query_class),
+        next_request_id_(query_class == sequencer::QueryClass::kRead ? kFirstReadRequestId
+                                                                     : kProbeRequestId + 1) {}
 
   // `Answer` is the type that answers `query`. The query fails at `deadline`, or with
   // kOutOfRetention. ClientStatus::last_slot is not stale, but a liar can have overstated it.
@@ -35,23 +46,14 @@ class QueryChannel {
   }
   void fail_queries(const Error& error);
 
-  void on_reply(ReplicaId sender, const sequencer::QueryReply& reply);
-  // The next poll sends all active queries again.
+  void on_reply(ReplicaId sender, wire::LinkId link, const sequencer::QueryReply& reply);
+  // The next poll sends all active queries again. Answers from earlier ingresses still count.
   void restart_queries();
   TimePoint poll() { return is_idle() ? kNoDeadline : poll_requests(); }
 
-  // The history generation of the first verified status. Answers from any other are invalid.
-  [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
-  // Set once a quorum has stated another generation.
-  [[nodiscard]] const std::optional<Error>& get_generation_error() const {
-    return generation_error_;
-  }
   // `sender` claims to be in `generation`. Each replica can cause one query that checks this.
   void on_generation_hint(ReplicaId sender, uint64_t generation);
 
-  // A quorum has attested that `slot` is assigned.
-  void record_assigned_slot(uint64_t slot) { assigned_slot_ = std::max(assigned_slot_, slot); }
-  [[nodiscard]] uint64_t get_assigned_slot() const { return assigned_slot_; }
   // When the oldest active query became active, or kNoDeadline.
   [[nodiscard]] TimePoint get_oldest_request_time() const {
     return active_requests_.empty() ? kNoDeadline : active_requests_.begin()->second.start_time;
@@ -61,6 +63,14 @@ class QueryChannel {
   }
 
  private:
+  // What one ingress has relayed for a StatusQuery.
+  struct StatusReplies {
+    // Each replica's latest statement.
+    std::map<ReplicaId, sequencer::ClientStatus> statements;
+    // The result, while a SlotQuery to that ingress confirms that its last slot exists.
+    std::optional<sequencer::ClientStatus> unconfirmed_status;
+  };
+
   struct Request {
     sequencer::Query query;
     TimePoint deadline;
@@ -69,14 +79,12 @@ class QueryChannel {
     bool is_sent = false;
     TimePoint start_time;
     RetransmissionTimer timer;
-    // For a StatusQuery: each replica's latest statement.
-    std::map<ReplicaId, sequencer::ClientStatus> statements;
-    // The result of a StatusQuery, while a SlotQuery confirms that its last slot exists.
-    std::optional<sequencer::ClientStatus> unconfirmed_status;
+    // By ingress, because a liar's statements could block a correct ingress's answer.
+    std::map<ReplicaId, StatusReplies> replies;
 
-    [[nodiscard]] sequencer::Query get_current_query() const {
-      return unconfirmed_status ? sequencer::SlotQuery{unconfirmed_status->last_slot} : query;
-    }
+    // Returns null unless a SlotQuery to `ingress` has replaced `query`.
+    [[nodiscard]] const sequencer::ClientStatus* find_unconfirmed_status(ReplicaId ingress) const;
+    [[nodiscard]] sequencer::Query get_current_query(ReplicaId ingress) const;
   };
   // By request identifier.
   using Requests = std::map<uint64_t, Request>;
@@ -97,20 +105,19 @@ class QueryChannel {
   void add_request(Request request);
   void activate_requests();
   TimePoint poll_requests();
-  void handle_statements(Requests::iterator position);
+  void handle_statements(ReplicaId sender, wire::LinkId link, Requests::iterator position);
   void finish_request(Requests::iterator position, const Result<sequencer::Answer>& result);
 
   ClientContext& context_;
   const ReplicaSet& replicas_;
-  IngressSelector& selector_;
-  uint64_t assigned_slot_ = 0;
-  std::optional<uint64_t> generation_;
-  std::optional<Error> generation_error_;
+  const IngressSelector& selector_;
+  QueryRoute& route_;
+  sequencer::QueryClass query_class_;
   bool is_checking_generation_ = false;
   sequencer::ReplicaMask generation_hint_senders_ = 0;
   Requests active_requests_;
   std::deque<Request> waiting_requests_;
-  uint64_t next_request_id_ = kProbeRequestId + 1;
+  uint64_t next_request_id_;
   // Of the last answered query.
   Duration latency_{};
 };

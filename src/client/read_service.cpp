@@ -25,7 +25,8 @@ ReadService::ReadService(ClientContext& context, IngressSelector& selector, Quer
       orders_(orders),
       timeout_(options.timeout),
       is_read_only_(options.is_read_only),
-      decryptor_(context) {}
+      decryptor_(context),
+      slots_(context, queries, decryptor_, timeout_) {}
 
 template <typename T>
 bool ReadService::admit_read(std::function<void(const Result<T>&)>& callback) {
@@ -60,8 +61,8 @@ void ReadService::read_slot(uint64_t slot, SlotCallback callback) {
     return;
   }
   const TimePoint deadline = get_deadline();
-  if (slot != 0 && slot <= queries_.get_assigned_slot()) {
-    read_assigned_slot(slot, deadline, std::move(callback));
+  if (slot != 0 && slot <= context_.log.assigned_slot) {
+    slots_.read_slot(slot, deadline, std::move(callback));
     return;
   }
   auto continue_read = [this, slot, deadline,
@@ -73,32 +74,10 @@ void ReadService::read_slot(uint64_t slot, SlotCallback callback) {
                           "slot {} is not assigned; slots start at 1 and {} are assigned", slot,
                           *last_slot));
     } else {
-      read_assigned_slot(slot, deadline, callback);
+      slots_.read_slot(slot, deadline, callback);
     }
   };
   latest_slot_reads_.push_back({deadline, std::move(continue_read), query_count_});
-}
-
-void ReadService::read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCallback callback) {
-  const auto make_content = [this, slot](const EntryRecord& record) -> Result<SlotContent> {
-    SlotContent content{slot, record.timestamp.time_since_epoch().count(), record.client.value};
-    if (record.client != context_.id || !record.contains_slot(slot)) {
-      return content;
-    }
-    const Result<const OrderDecryptor*> decrypted = decryptor_.decrypt_entry(record);
-    FENCELINE_RETURN_IF_ERROR(decrypted);
-    if (const OrderDecryptor* orders = *decrypted) {
-      const size_t index = slot - record.get_first_slot();
-      content.own_order = OwnOrder{orders->get_first_order_number() + index,
-                                   std::string(orders->get_payload(index))};
-    }
-    return content;
-  };
-  queries_.start_query<EntryRecord>(
-      sequencer::SlotQuery{slot}, deadline,
-      [make_content, callback = std::move(callback)](const Result<EntryRecord>& record) {
-        callback(record.and_then(make_content));
-      });
 }
 
 void ReadService::read_latest_slot(LatestSlotCallback callback) {
@@ -118,7 +97,7 @@ void ReadService::query_latest_slot() {
     while (!latest_slot_reads_.empty() && latest_slot_reads_.front().query_index <= query_index) {
       // An acknowledgment can have shown a later slot, and results must not decrease.
       take_oldest_read(latest_slot_reads_).callback(status.map([this](const auto& value) {
-        return std::max(value.last_slot, queries_.get_assigned_slot());
+        return std::max(value.last_slot, context_.log.assigned_slot);
       }));
     }
   });
@@ -141,19 +120,21 @@ void ReadService::start_history_read(HistoryRead read, const sequencer::EntryQue
         [callback = std::move(read.callback)] { callback(std::vector<OrderRange>()); });
     return;
   }
-  walk_series(last_entry, read.first_order_number, timeout_,
+  walk_series(queries_, last_entry, read.first_order_number, timeout_,
               [callback = std::move(read.callback)](const Result<const SeriesWalk*>& walk) {
                 callback(walk.and_then(&SeriesWalk::get_ranges));
               });
 }
 
-void ReadService::walk_series(const sequencer::EntryQuery& last_entry, uint64_t first_order_number,
-                              Duration step_timeout, WalkCallback callback) {
-  queries_.start_query<EntryRecord>(
+void ReadService::walk_series(QueryChannel& queries, const sequencer::EntryQuery& last_entry,
+                              uint64_t first_order_number, Duration step_timeout,
+                              WalkCallback callback) {
+  queries.start_query<EntryRecord>(
       last_entry, compute_deadline(context_.host.get_time(), step_timeout),
-      [=, this, callback = std::move(callback)](const Result<EntryRecord>& record) {
+      [=, this, &queries, callback = std::move(callback)](const Result<EntryRecord>& record) {
         if (record) {
-          continue_walk(std::make_shared<SeriesWalk>(decryptor_, *record, first_order_number),
+          continue_walk(queries,
+                        std::make_shared<SeriesWalk>(decryptor_, *record, first_order_number),
                         step_timeout, callback);
         } else {
           callback(tl::make_unexpected(record.error()));
@@ -161,21 +142,21 @@ void ReadService::walk_series(const sequencer::EntryQuery& last_entry, uint64_t 
       });
 }
 
-void ReadService::continue_walk(const std::shared_ptr<SeriesWalk>& walk, Duration step_timeout,
-                                const WalkCallback& callback) {
+void ReadService::continue_walk(QueryChannel& queries, const std::shared_ptr<SeriesWalk>& walk,
+                                Duration step_timeout, const WalkCallback& callback) {
   const std::optional<sequencer::SeriesQuery> next_query = walk->make_query();
   if (!next_query) {
     callback(walk.get());
     return;
   }
-  queries_.start_query<sequencer::SeriesRecords>(
+  queries.start_query<sequencer::SeriesRecords>(
       *next_query, compute_deadline(context_.host.get_time(), step_timeout),
-      [=, this, query = *next_query](const Result<sequencer::SeriesRecords>& answer) {
+      [=, this, &queries, query = *next_query](const Result<sequencer::SeriesRecords>& answer) {
         walk->apply_answer(query, answer);
         if (close_error_) {
           callback(tl::make_unexpected(*close_error_));
         } else {
-          continue_walk(walk, step_timeout, callback);
+          continue_walk(queries, walk, step_timeout, callback);
         }
       });
 }
@@ -186,8 +167,9 @@ void ReadService::fail_reads(const Error& error) {
 }
 
 TimePoint ReadService::get_expiry_time() const {
-  return std::min(latest_slot_reads_.empty() ? kNoDeadline : latest_slot_reads_.front().deadline,
-                  history_reads_.empty() ? kNoDeadline : history_reads_.front().deadline);
+  return std::min({slots_.get_expiry_time(),
+                   latest_slot_reads_.empty() ? kNoDeadline : latest_slot_reads_.front().deadline,
+                   history_reads_.empty() ? kNoDeadline : history_reads_.front().deadline});
 }
 
 void ReadService::expire_reads(TimePoint time, const Error& error) {
@@ -199,6 +181,7 @@ void ReadService::expire_reads(TimePoint time, const Error& error) {
   };
   expire_queue(latest_slot_reads_);
   expire_queue(history_reads_);
+  slots_.expire_reads(time, error);
 }
 
 TimePoint ReadService::poll(const std::optional<sequencer::EntryQuery>& last_entry) {
@@ -216,6 +199,7 @@ TimePoint ReadService::poll(const std::optional<sequencer::EntryQuery>& last_ent
   if (!latest_slot_reads_.empty() && !is_querying_) {
     query_latest_slot();
   }
+  slots_.start_queries();
   return deferred_callbacks_.empty() ? get_expiry_time() : now;
 }
 

@@ -8,8 +8,8 @@
 #include <memory>
 
 #include "client/order_queue.h"
-#include "client/query_channel.h"
 #include "client/series_walk.h"
+#include "client/slot_reader.h"
 
 namespace fenceline::client {
 
@@ -28,8 +28,8 @@ class ReadService {
   void read_latest_slot(LatestSlotCallback callback);
   void read_order_history(uint64_t first_order_number, OrderHistoryCallback callback);
   // Walks the series of the client's entry `last_entry`, from that entry back.
-  void walk_series(const sequencer::EntryQuery& last_entry, uint64_t first_order_number,
-                   Duration step_timeout, WalkCallback callback);
+  void walk_series(QueryChannel& queries, const sequencer::EntryQuery& last_entry,
+                   uint64_t first_order_number, Duration step_timeout, WalkCallback callback);
   // Fails all future reads, and the present ones that wait for no query.
   void fail_reads(const Error& error);
 
@@ -63,10 +63,9 @@ class ReadService {
   [[nodiscard]] TimePoint get_expiry_time() const;
   void expire_reads(TimePoint time, const Error& error);
   void query_latest_slot();
-  void read_assigned_slot(uint64_t slot, TimePoint deadline, SlotCallback callback);
   void start_history_read(HistoryRead read, const sequencer::EntryQuery& last_entry);
-  void continue_walk(const std::shared_ptr<SeriesWalk>& walk, Duration step_timeout,
-                     const WalkCallback& callback);
+  void continue_walk(QueryChannel& queries, const std::shared_ptr<SeriesWalk>& walk,
+                     Duration step_timeout, const WalkCallback& callback);
 
   size_t pending_count_ = 0;
   std::vector<std::function<void()>> deferred_callbacks_;
@@ -83,6 +82,7 @@ class ReadService {
   std::deque<LatestSlotRead> latest_slot_reads_;
   std::deque<HistoryRead> history_reads_;
   OwnEntryDecryptor decryptor_;
+  SlotReader slots_;
   std::optional<Error> close_error_;
 };
 

@@ -131,9 +131,13 @@ void ReplicaLinks::retain_replicas(sequencer::ReplicaMask replicas) {
 
 void ReplicaLinks::demote_replica(ReplicaId replica) {
   move_to_end(replica);
+  probe_link(replica);
+}
+
+void ReplicaLinks::probe_link(ReplicaId replica) {
   const Peer& peer = peers_[replica.value];
   if (peer.link && peer.silence_deadline > context_.host.get_time() + kSilenceTimeout) {
-    context_.host.send(*peer.link, sequencer::IngressStatusRequest{});
+    context_.host.send_urgently(*peer.link, sequencer::IngressStatusRequest{});
     start_silence_timer(replica, kSilenceTimeout);
   }
 }

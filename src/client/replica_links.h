@@ -30,9 +30,11 @@ class ReplicaLinks {
   void redial_replicas(sequencer::ReplicaMask replicas);
   // Disconnects all other replicas that are not pinned, and ends request_link.
   void retain_replicas(sequencer::ReplicaMask replicas);
-  // Moves `replica` to the end of the order, and closes its link unless that still carries frames.
-  // A working link stays, so that an outage of the cluster causes no stream of handshakes.
+  // Moves `replica` to the end of the order, and probes its link.
   void demote_replica(ReplicaId replica);
+  // Closes the link to `replica` unless it still carries frames. A working link stays, so that an
+  // outage of the cluster causes no stream of handshakes.
+  void probe_link(ReplicaId replica);
   // Closes the link to `replica`, which must be up, unless a frame arrives within `timeout`.
   void start_silence_timer(ReplicaId replica, Duration timeout);
   // The link to a pinned replica, or the attempt to dial it, ends only if it fails.

@@ -94,7 +94,7 @@ void Session::open_session(uint64_t number) {
   number_ = number;
   nonce_ = context_.host.generate_random<sequencer::Nonce>();
   leave_lease();
-  const uint64_t generation = queries_.get_generation().value_or(0);
+  const uint64_t generation = context_.log.generation.value_or(0);
   if (lease_binding_.lease) {
     lease_ =
         std::make_unique<LeaseMember>(lease_binding_, context_, replicas_, links_,
@@ -119,18 +119,7 @@ void Session::end_session(const Error& cause) {
   end_cause_ = cause;
   leave_lease();
   move_.reset();
-  if (!has_pending_entries()) {
-    finish_resolution();
-    return;
-  }
-  queries_.start_query<sequencer::EntryRecord>(
-      sequencer::EntryQuery{number_, UINT64_MAX}, kNoDeadline, [this](const auto& last_record) {
-        if (last_record) {
-          resolve_entries(last_record->entry.sequence + 1);
-        } else {
-          observer_.on_session_ended(make_lost_evidence_error());
-        }
-      });
+  resolve_entries(/*fence_sequence=*/UINT64_MAX);
 }
 
 void Session::request_close(std::optional<uint64_t> uncertain_order_number) {
@@ -242,7 +231,7 @@ void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgmen
         limit_latency(context_, retransmission_timer_.measure_latency(move_->send_time, now));
     issuer_->confirm_move();
     first_fresh_move_number_ = move_->number + 1;
-    queries_.record_assigned_slot(acknowledgment.last_slot);
+    context_.log.record_assigned_slot(acknowledgment.last_slot);
     resolve_entries(acknowledgment.sequence);
   } else {
     handle_late_acknowledgment(acknowledgment);
@@ -305,11 +294,13 @@ void Session::commit_confirmed_entries() {
     const size_t order_count = entry->order_count;
     last_confirmed_sequence_ = log_->get_first_sequence();
     log_->remove_oldest_entry();
-    queries_.record_assigned_slot(last_slot);
+    context_.log.record_assigned_slot(last_slot);
     for (size_t index = 0; index < order_count; ++index) {
       selector_.record_latency(orders_.get_acceptance_time(index), now);
     }
-    orders_.commit_run(order_count, last_slot - order_count + 1, path);
+    const uint64_t first_slot = last_slot - order_count + 1;
+    context_.log.last_confirmed_slots = {first_slot, last_slot};
+    orders_.commit_run(order_count, first_slot, path);
     if (kind == EntryKind::kCloseSession) {
       leave_lease();
       end_cause_ = make_session_closed_error();

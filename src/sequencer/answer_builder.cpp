@@ -35,15 +35,19 @@ bool can_answer_query(const StateMachine& state, ClientId client, const Query& q
 AnswerBuilder::AnswerBuilder(const StateMachine& state, ClientId client, const Query& query)
     : client_(client), query_(query) {
   const ClientState& client_state = state.get_clients()[client.value];
-  const Overloaded start{
-      [](const StatusQuery& /*status*/) {},
-      [&](const SlotQuery& slot) { next_ = EntryLocation{.slot = slot.slot}; },
-      [&](const SeriesQuery& series) { set_next_location(series.start); },
-      [&](const auto& session_query) {
-        const bool is_superseded = client_state.last_entry.session > session_query.session;
-        set_next_location(
-            (is_superseded ? client_state.previous_session_end : client_state.last_entry).position);
-      }};
+  const auto get_last_entry = [&](uint64_t session) {
+    const bool is_superseded = client_state.last_entry.session > session;
+    return is_superseded ? client_state.previous_session_end : client_state.last_entry;
+  };
+  const Overloaded start{[](const StatusQuery& /*status*/) {},
+                         [&](const SlotQuery& slot) { next_ = EntryLocation{.slot = slot.slot}; },
+                         [&](const SeriesQuery& series) { set_next_location(series.start); },
+                         [&](const AttestationQuery& range) {
+                           continue_attestation(range, get_last_entry(range.session));
+                         },
+                         [&](const EntryQuery& target) {
+                           set_next_location(get_last_entry(target.session).position);
+                         }};
   std::visit(start, query);
 }
 
@@ -64,10 +68,7 @@ void AnswerBuilder::add_record(const EntryRecord& record) {
         if (entry.session == range.session && entry.sequence - range.first_sequence < range.count) {
           attestations_.push_back(record.get_attestation());
         }
-        if (std::tie(previous.session, previous.sequence) >=
-            std::tie(range.session, range.first_sequence)) {
-          set_next_location(previous.position);
-        }
+        continue_attestation(range, previous);
       },
       [&](const EntryQuery& target) {
         if (std::tie(entry.session, entry.sequence) <= std::tie(target.session, target.sequence)) {
@@ -103,6 +104,13 @@ Bytes AnswerBuilder::encode_answer() const {
     answer = records_.front();
   }
   return wire::encode(answer);
+}
+
+void AnswerBuilder::continue_attestation(const AttestationQuery& range,
+                                         const EntryReference& entry) {
+  if (std::tie(entry.session, entry.sequence) >= std::tie(range.session, range.first_sequence)) {
+    set_next_location(entry.position);
+  }
 }
 
 void AnswerBuilder::set_next_location(const EntryPosition& position) {

@@ -28,6 +28,8 @@ class AnswerBuilder {
   [[nodiscard]] Bytes encode_answer() const;
 
  private:
+  // Visits `entry` next, unless it precedes `range`.
+  void continue_attestation(const AttestationQuery& range, const EntryReference& entry);
   void set_next_location(const EntryPosition& position);
   void keep_record(const EntryRecord& record, bool should_keep_payload);
 

@@ -6,8 +6,6 @@ namespace {
 constexpr size_t kLookupsPerPoll = 8;
 constexpr size_t kRecordsPerLookupStep = 16;
 constexpr uint64_t kMaxReplayCount = 8;
-// Covers the moves and renewals that follow a session's last orders while it waits.
-constexpr uint64_t kSessionTailEntryCount = 16;
 
 // Bandwidth and the core thread limit the replay of a default checkpoint interval. Round trips
 // limit that of a shorter one, so several can share the same resources.
@@ -17,22 +15,13 @@ uint64_t compute_replay_count(const config::Tuning& tuning) {
       kMaxReplayCount);
 }
 
-// A resumption reads the end of the previous session, and a client reads its latest orders. Under
-// overload, one round over all clients' backlogs exceeds the cache, and replays for these reads
-// would take the bandwidth that drains the backlogs.
-bool is_session_tail(const StateMachine& state, const EntryRecord& record) {
-  const EntryReference& last_entry = state.get_clients()[record.client.value].last_entry;
-  return record.entry.session != last_entry.session ||
-         last_entry.sequence - record.entry.sequence < kSessionTailEntryCount;
-}
-
 }  // namespace
 
-EntryFinder::EntryFinder(const ReplicaContext& context, HistorySource history)
+EntryFinder::EntryFinder(const ReplicaContext& context, const RecentEntries& recent_entries,
+                         HistorySource history)
     : context_(context),
       history_(std::move(history)),
-      recent_entries_(compute_cache_capacity(context.config.tuning),
-                      std::bind_front(is_session_tail, std::cref(context.state))),
+      recent_entries_(recent_entries),
       slots_per_range_(compute_cache_capacity(context.config.tuning).record_count) {
   while (replay_queues_.size() < compute_replay_count(context.config.tuning)) {
     replay_queues_.emplace_back(context, history_);
@@ -57,7 +46,7 @@ TimePoint EntryFinder::poll() {
 }
 
 const EntryRecord* EntryFinder::find_record(const Lookup& lookup) const {
-  const EntryRecord* record = lookup.location.find_record(recent_entries_, lookup.payload_client);
+  const EntryRecord* record = recent_entries_.find_record(lookup.location, lookup.payload_client);
   for (size_t index = 0; record == nullptr && index < replay_queues_.size(); ++index) {
     record = replay_queues_[index].find_record(lookup);
   }
@@ -66,7 +55,7 @@ const EntryRecord* EntryFinder::find_record(const Lookup& lookup) const {
 
 const EntryRecord* EntryFinder::find_recent_record(EntryLocation location,
                                                    std::optional<ClientId> payload_client) const {
-  const EntryRecord* record = location.find_record(recent_entries_, payload_client);
+  const EntryRecord* record = recent_entries_.find_record(location, payload_client);
   return record != nullptr && !is_removed(*record) ? record : nullptr;
 }
 

@@ -5,16 +5,15 @@
 // Thread: the core thread.
 #pragma once
 
+#include "sequencer/recent_entries.h"
 #include "sequencer/replay_queue.h"
 
 namespace fenceline::sequencer {
 
 class EntryFinder {
  public:
-  EntryFinder(const ReplicaContext& context, HistorySource history);
-
-  // The owner appends each applied entry to it.
-  [[nodiscard]] EntryCache& get_recent_entries() { return recent_entries_; }
+  EntryFinder(const ReplicaContext& context, const RecentEntries& recent_entries,
+              HistorySource history);
 
   // Returns null unless the entry is in the cache of recent ones, and retained.
   [[nodiscard]] const EntryRecord* find_recent_record(EntryLocation location,
@@ -29,7 +28,7 @@ class EntryFinder {
 
   const ReplicaContext& context_;
   HistorySource history_;
-  EntryCache recent_entries_;
+  const RecentEntries& recent_entries_;
   std::deque<Lookup> runnable_;
   // Consecutive ranges of `slots_per_range_` slots belong to the queues in turn.
   std::deque<ReplayQueue> replay_queues_;

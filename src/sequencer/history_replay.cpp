@@ -10,25 +10,38 @@ const EntryRecord* EntryLocation::find_record(const EntryCache& cache,
   return lacks_payload ? nullptr : record;
 }
 
-HistoryReplay::HistoryReplay(const config::ClusterConfig& config, EntryCache& cache,
-                             EntryLocation target, uint64_t last_number)
-    : state_(config),
-      cache_(cache),
-      target_(target),
-      last_number_(last_number),
-      remaining_(compute_cache_capacity(config.tuning)) {
+void HistoryReplay::set_target(EntryLocation target, uint64_t last_number) {
+  target_ = target;
+  last_number_ = last_number;
+  if (std::exchange(has_reached_target_, false)) {
+    max_replayed_bytes_ = replayed_bytes_ + tuning_.checkpoint_interval_bytes;
+  }
+  remaining_ = compute_cache_capacity(tuning_);
   remaining_.record_count /= 2;
   remaining_.payload_bytes /= 2;
+}
+
+bool HistoryReplay::is_close_behind(EntryLocation target) const {
+  const uint64_t slot = state_.get_last_slot();
+  if (is_finished_ || target.is_reached_at({state_.get_entry_count(), slot})) {
+    return false;
+  }
+  // A new replay starts half of an interval before its target, on average.
+  const uint64_t bytes_per_slot = replayed_bytes_ / (slot - start_slot_ + 1) + 1;
+  return target.slot - slot <= tuning_.checkpoint_interval_bytes / 2 / bytes_per_slot;
 }
 
 void HistoryReplay::on_restore(uint64_t /*batch_count*/, ByteView state) {
   is_finished_ = !state_.restore_checkpoint(state) || state_.get_entry_count() >= last_number_;
   cache_.reset(state_.get_entry_count());
+  start_slot_ = state_.get_last_slot();
 }
 
 void HistoryReplay::on_batch(const consensus::DecidedBatch& batch) {
   if (!is_finished_) {
     state_.apply_batch(batch.term, batch.payload, *this);
+    replayed_bytes_ += batch.payload.size();
+    is_finished_ |= !has_reached_target_ && replayed_bytes_ > max_replayed_bytes_;
   }
 }
 
@@ -43,16 +56,12 @@ void HistoryReplay::on_entry(const EntryRecord& record) {
   }
   cache_.append_record(record);
   const EntryPosition& entry = record.entry.position;
-  // Comparing slots too bounds the replay when a client names a number that does not fit its slot.
-  const bool has_reached_target =
-      target_.number == 0 ? entry.last_slot >= target_.slot
-                          : entry.number >= target_.number || entry.last_slot > target_.slot;
-  if (has_reached_target) {
+  has_reached_target_ |= target_.is_reached_at(entry) || entry.number >= last_number_;
+  if (has_reached_target_) {
     --remaining_.record_count;
     remaining_.payload_bytes -= record.payload.size();
   }
-  is_finished_ = entry.number >= last_number_ || remaining_.record_count == 0 ||
-                 remaining_.payload_bytes < kMaxEntryPayloadBytes;
+  is_finished_ = remaining_.record_count == 0 || remaining_.payload_bytes < kMaxEntryPayloadBytes;
 }
 
 }  // namespace fenceline::sequencer

@@ -1,8 +1,7 @@
-// Rebuilds the records around one old entry, by running a private state machine from the checkpoint
-// before it. It continues for up to half of the cache beyond that entry, since other clients
-// usually need its neighbours.
+// Rebuilds the records up to an old entry, its *target*, by running a private state machine from an
+// earlier checkpoint. It can then continue to a later target.
 //
-// Invariant: once finished without an error, the cache holds the target if the target exists.
+// Invariant: once it has reached a target that exists, the cache holds that until the next target.
 // Thread: the core thread.
 #pragma once
 
@@ -21,6 +20,12 @@ struct EntryLocation {
 
   friend bool operator==(EntryLocation, EntryLocation) = default;
 
+  // Whether the log holds this entry once it has reached `position`. Comparing slots too bounds a
+  // replay when a client names a number that does not fit its slot.
+  [[nodiscard]] bool is_reached_at(EntryPosition position) const {
+    return number == 0 ? position.last_slot >= slot
+                       : position.number >= number || position.last_slot > slot;
+  }
   // Returns null on a miss. A record of `payload_client` must have its payload.
   [[nodiscard]] const EntryRecord* find_record(
       const EntryCache& cache, std::optional<ClientId> payload_client = std::nullopt) const;
@@ -38,26 +43,42 @@ struct HistorySource {
 
 class HistoryReplay final : public consensus::LearnerListener, private StateObserver {
  public:
-  // Fills `cache`, and stops at the latest after entry `last_number`, which must be decided.
-  HistoryReplay(const config::ClusterConfig& config, EntryCache& cache, EntryLocation target,
-                uint64_t last_number);
+  HistoryReplay(const config::ClusterConfig& config, EntryCache& cache)
+      : tuning_(config.tuning), state_(config), cache_(cache) {}
+
+  // The target counts as reached at the latest after entry `last_number`, which must be decided.
+  void set_target(EntryLocation target, uint64_t last_number);
+  // Whether continuing to `target` is probably faster than a new replay.
+  [[nodiscard]] bool is_close_behind(EntryLocation target) const;
 
   void on_restore(uint64_t batch_count, ByteView state) override;
   void on_batch(const consensus::DecidedBatch& batch) override;
   void on_learner_error(const Error& error) override;
 
+  [[nodiscard]] bool needs_batches() const { return !is_finished_ && !has_reached_target_; }
+  [[nodiscard]] bool can_advance() const {
+    return !is_finished_ && state_.get_entry_count() < last_number_;
+  }
+  // A finished replay ignores further batches.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] bool is_out_of_retention() const { return is_out_of_retention_; }
 
  private:
   void on_entry(const EntryRecord& record) override;
 
+  const config::Tuning& tuning_;
   StateMachine state_;
   EntryCache& cache_;
   EntryLocation target_;
-  uint64_t last_number_;
+  uint64_t last_number_ = 0;
+  // The last slot of the checkpoint, and the size of the batches since.
+  uint64_t start_slot_ = 0;
+  uint64_t replayed_bytes_ = 0;
+  // Beyond this size, a later checkpoint precedes the target.
+  uint64_t max_replayed_bytes_ = UINT64_MAX;
   // What may still be appended from the target on.
   CacheCapacity remaining_;
+  bool has_reached_target_ = false;
   bool is_finished_ = false;
   bool is_out_of_retention_ = false;
 };

@@ -61,7 +61,8 @@ struct PeerQuery {
   // The key of the client's link, which the operator may have replaced since.
   crypto::PublicKey client_key{};
   Query query;
-  FENCELINE_FIELDS(query_id, client, client_key, query)
+  QueryClass query_class = QueryClass::kRead;
+  FENCELINE_FIELDS(query_id, client, client_key, query, query_class)
 };
 
 struct PeerAnswer {

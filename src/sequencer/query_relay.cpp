@@ -11,6 +11,11 @@ constexpr size_t kMaxPeerBacklogBytes = kMiB;
 // A reply can be 2,000 times the size of its request. A client with this backlog gets none.
 constexpr size_t kMaxClientBacklogBytes = 32 * kMaxEntryPayloadBytes;
 
+// Reads alone cannot reach the backlog at which the queries of sessions stop.
+size_t scale_limit(size_t backlog_bytes, QueryClass query_class) {
+  return query_class == QueryClass::kRead ? backlog_bytes : backlog_bytes + kMaxQueuedReplyBytes;
+}
+
 }  // namespace
 
 QueryRelay::QueryRelay(const ReplicaContext& context, const PeerTable& peers,
@@ -23,10 +28,14 @@ QueryRelay::QueryRelay(const ReplicaContext& context, const PeerTable& peers,
 
 void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
                             const QueryRequest& request) {
-  LinkQueries& queries = links_[link];
+  if (replies_.has_queued_reply(link, request.request_id)) {
+    return;
+  }
+  ClassQueues& queues = classes_[request.query_class];
+  LinkQueries& queries = queues.links[link];
   PendingQuery* pending = match_request(queries, request);
   if (pending == nullptr) {
-    if (queries.pending.size() > kMaxPendingQueries) {
+    if (queries.pending.size() > get_max_pending_queries(request.query_class)) {
       ++context_.counters.refused_queue_full;
       remove_query(queries.pending.front());
     }
@@ -35,7 +44,8 @@ void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
     pending = &queries_[query_id];
     pending->link = link;
     pending->request_id = request.request_id;
-    pending->query = {query_id, client_link.client, client_link.key, request.query};
+    pending->query = {query_id, client_link.client, client_link.key, request.query,
+                      request.query_class};
     pending->answers.resize(context_.config.get_replica_count());
   }
   pending->excluded_replicas = request.excluded_replicas;
@@ -44,7 +54,7 @@ void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
     queries.unsent.push_back(pending->query.query_id);
   }
   if (!std::exchange(queries.is_in_rotation, true)) {
-    rotation_.push_back(link);
+    queues.rotation.push_back(link);
   }
   relay_answer(*pending);
 }
@@ -69,40 +79,47 @@ QueryRelay::PendingQuery* QueryRelay::match_request(const LinkQueries& queries,
 }
 
 void QueryRelay::on_link_down(wire::LinkId link) {
-  if (const auto found = links_.find(link); found != links_.end()) {
-    while (!found->second.pending.empty()) {
-      remove_query(found->second.pending.back());
+  for (ClassQueues& queues : classes_.values) {
+    if (const auto found = queues.links.find(link); found != queues.links.end()) {
+      while (!found->second.pending.empty()) {
+        remove_query(found->second.pending.back());
+      }
+      queues.links.erase(found);
     }
-    links_.erase(found);
   }
 }
 
 TimePoint QueryRelay::poll() {
-  const TimePoint now = context_.host.get_time();
   while (!held_statuses_.empty() &&
          held_statuses_.begin()->first <= context_.state.get_last_slot()) {
     relay_statuses(queries_.at(held_statuses_.extract(held_statuses_.begin()).value().second));
   }
-  while (!window_.empty() && window_.begin()->second <= now) {
-    window_.erase(window_.begin());
+  const TimePoint session_time = forward_queries(classes_[QueryClass::kSession]);
+  return std::min(session_time, forward_queries(classes_[QueryClass::kRead]));
+}
+
+TimePoint QueryRelay::forward_queries(ClassQueues& queues) {
+  const TimePoint now = context_.host.get_time();
+  while (!queues.window.empty() && queues.window.begin()->second <= now) {
+    queues.window.erase(queues.window.begin());
   }
   bool has_forwarded = false;
-  for (size_t step = 0; step < kLinksPerPoll && !rotation_.empty(); ++step) {
-    if (window_.size() >= kQueryWindow) {
-      return window_.begin()->second;
+  for (size_t step = 0; step < kLinksPerPoll && !queues.rotation.empty(); ++step) {
+    if (queues.window.size() >= kQueryWindow) {
+      return queues.window.begin()->second;
     }
-    const wire::LinkId link = rotation_.front();
-    rotation_.pop_front();
-    if (const auto found = links_.find(link); found != links_.end()) {
+    const wire::LinkId link = queues.rotation.front();
+    queues.rotation.pop_front();
+    if (const auto found = queues.links.find(link); found != queues.links.end()) {
       LinkQueries& queries = found->second;
       has_forwarded = (!queries.unsent.empty() && forward_next_query(queries)) || has_forwarded;
       queries.is_in_rotation = !queries.unsent.empty();
       if (queries.is_in_rotation) {
-        rotation_.push_back(link);
+        queues.rotation.push_back(link);
       }
     }
   }
-  return has_forwarded && !rotation_.empty() ? now : kNoDeadline;
+  return has_forwarded && !queues.rotation.empty() ? now : kNoDeadline;
 }
 
 bool QueryRelay::forward_next_query(LinkQueries& queries) {
@@ -110,18 +127,21 @@ bool QueryRelay::forward_next_query(LinkQueries& queries) {
   const PeerQuery& query = pending.query;
   std::rotate(queries.unsent.begin(), queries.unsent.begin() + 1, queries.unsent.end());
   if (!can_answer_query(context_.state, query.client, query.query) ||
-      context_.host.get_backlog_bytes(pending.link) > kMaxClientBacklogBytes) {
+      context_.host.get_backlog_bytes(pending.link) >
+          scale_limit(kMaxClientBacklogBytes, query.query_class)) {
     return false;
   }
   queries.unsent.pop_back();
   pending.repeat_time = context_.host.get_time() + 2 * peers_.get_round_trip(context_.self);
   // A query that takes longer waits for the history or for an outage, and loads no link.
-  window_.try_emplace(query.query_id, context_.host.get_time() + config::Tuning().leader_timeout);
+  classes_[query.query_class].window.try_emplace(
+      query.query_id, context_.host.get_time() + config::Tuning().leader_timeout);
   for (ReplicaId replica; replica.value < pending.answers.size(); ++replica.value) {
     const wire::LinkId link = peers_.get_request_link(replica);
     if (replica == context_.self) {
       local_service_.enqueue_query(replica, query);
-    } else if (context_.host.get_backlog_bytes(link) < kMaxPeerBacklogBytes) {
+    } else if (context_.host.get_backlog_bytes(link) <
+               scale_limit(kMaxPeerBacklogBytes, query.query_class)) {
       context_.host.send(link, query);
     }
   }
@@ -166,9 +186,11 @@ void QueryRelay::relay_answer(PendingQuery& pending) {
   }
   const MacQuorum quorum(candidates, witness_quorum_,
                          [&](size_t replica) { return pending.answers[replica]->mac; });
-  if (context_.host.get_backlog_bytes(pending.link) <= kMaxClientBacklogBytes) {
-    replies_.send_reply(pending.link, QueryReply{pending.request_id, pending.own_answer,
-                                                 quorum.get_replicas(), quorum.get_macs()});
+  if (context_.host.get_backlog_bytes(pending.link) <=
+      scale_limit(kMaxClientBacklogBytes, pending.query.query_class)) {
+    replies_.send_reply(pending.link, pending.query.query_class,
+                        QueryReply{pending.request_id, pending.own_answer, quorum.get_replicas(),
+                                   quorum.get_macs()});
   }
   remove_query(pending.query.query_id);
 }
@@ -193,7 +215,7 @@ void QueryRelay::relay_statuses(PendingQuery& pending) {
     }
   }
   pending.relayed_replicas = candidates;
-  window_.erase(pending.query.query_id);
+  classes_[pending.query.query_class].window.erase(pending.query.query_id);
   if (std::popcount(candidates) == std::ssize(pending.answers)) {
     remove_query(pending.query.query_id);
   }
@@ -206,10 +228,11 @@ void QueryRelay::remove_query(uint64_t query_id) {
       held_statuses_.erase({answer->status->last_slot, query_id});
     }
   }
-  LinkQueries& queries = links_.at(node.mapped().link);
+  ClassQueues& queues = classes_[node.mapped().query.query_class];
+  LinkQueries& queries = queues.links.at(node.mapped().link);
   std::erase(queries.pending, query_id);
   std::erase(queries.unsent, query_id);
-  window_.erase(query_id);
+  queues.window.erase(query_id);
 }
 
 }  // namespace fenceline::sequencer

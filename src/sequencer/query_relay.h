@@ -1,9 +1,9 @@
 // An ingress's side of queries: forwards each to all replicas once it has applied what the query
 // names, and relays the answer with the MACs of a witness quorum.
 //
-// Links are served round robin, within a window of unanswered queries, so that no client can flood
-// the links between replicas.
-// Limit: kMaxPendingQueries per link; a further query replaces the link's oldest.
+// In each QueryClass, links are served round robin, within a window of unanswered queries, so that
+// no client can flood the links between replicas.
+// Limit: get_max_pending_queries per link; a further query replaces the link's oldest of its class.
 // Thread: the core thread.
 #pragma once
 
@@ -53,11 +53,20 @@ class QueryRelay {
     bool is_in_rotation = false;
   };
 
+  // The state of one QueryClass.
+  struct ClassQueues {
+    absl::flat_hash_map<wire::LinkId, LinkQueries> links;
+    std::deque<wire::LinkId> rotation;
+    // For each forwarded query that lacks a quorum, the time at which it stops counting.
+    std::map<uint64_t, TimePoint> window;
+  };
+
   // The last slot that a status states, and the identifier of its query.
   using HeldStatus = std::pair<uint64_t, uint64_t>;
 
   // Returns the pending query that `request` repeats, or nullptr. Removes those that it replaces.
   PendingQuery* match_request(const LinkQueries& queries, const QueryRequest& request);
+  TimePoint forward_queries(ClassQueues& queues);
   // Returns false if the link's next query names something that is not applied yet.
   bool forward_next_query(LinkQueries& queries);
   void relay_answer(PendingQuery& pending);
@@ -72,10 +81,7 @@ class QueryRelay {
   // It starts at random, so that an answer to an earlier process matches no query.
   uint64_t next_query_id_;
   std::map<uint64_t, PendingQuery> queries_;
-  absl::flat_hash_map<wire::LinkId, LinkQueries> links_;
-  std::deque<wire::LinkId> rotation_;
-  // For each forwarded query that lacks a quorum, the time at which it stops counting.
-  std::map<uint64_t, TimePoint> window_;
+  PerQueryClass<ClassQueues> classes_;
   // A status above the applied slot may be a lie, which the client would wait for in vain.
   std::set<HeldStatus> held_statuses_;
 };

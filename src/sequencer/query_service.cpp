@@ -5,7 +5,7 @@
 namespace fenceline::sequencer {
 namespace {
 
-// All of these are per ingress. Every client may open its session at once.
+// All of these are per ingress and class. Every client may open its session at once.
 constexpr size_t kMaxQueuedQueries = config::kMaxClientCount;
 constexpr size_t kMaxLookups = 4096;
 // About 200 microseconds of the core thread.
@@ -15,17 +15,29 @@ constexpr size_t kAnswerCost = 64;
 
 }  // namespace
 
-QueryService::QueryService(const ReplicaContext& context, MacKeys& mac_keys, HistorySource history,
-                           BarrierSource barriers, AnswerSink send_answer)
+QueryService::QueryService(const ReplicaContext& context, MacKeys& mac_keys,
+                           const HistorySource& history, BarrierSource barriers,
+                           AnswerSink send_answer)
     : context_(context),
       mac_keys_(mac_keys),
-      finder_(context, std::move(history)),
+      recent_entries_(context),
       barriers_(std::move(barriers)),
       send_answer_(std::move(send_answer)),
-      ingresses_(context.config.get_replica_count()) {}
+      classes_{{ClassQueues{{context, recent_entries_, history}},
+                ClassQueues{{context, recent_entries_, history}}}} {
+  for (ClassQueues& queues : classes_.values) {
+    queues.ingresses.resize(context.config.get_replica_count());
+  }
+}
+
+void QueryService::on_link_down(ReplicaId ingress) {
+  for (ClassQueues& queues : classes_.values) {
+    queues.ingresses[ingress.value].queries.clear();
+  }
+}
 
 void QueryService::enqueue_query(ReplicaId ingress, const PeerQuery& query) {
-  IngressQueries& queues = ingresses_[ingress.value];
+  IngressQueries& queues = classes_[query.query_class].ingresses[ingress.value];
   if (queues.queries.size() + queues.status_reads.size() >= kMaxQueuedQueries) {
     ++context_.counters.refused_queue_full;
   } else if (std::holds_alternative<StatusQuery>(query.query)) {
@@ -38,19 +50,23 @@ void QueryService::enqueue_query(ReplicaId ingress, const PeerQuery& query) {
 
 TimePoint QueryService::poll() {
   bool has_work = std::exchange(has_new_barrier_, false);
-  for (ReplicaId ingress; ingress.value < ingresses_.size(); ++ingress.value) {
-    const uint64_t max_cost = get_total_cost() + kCostPerPoll;
-    while (get_total_cost() < max_cost && serve_ingress(ingress)) {
-      cost_ += kAnswerCost;
+  TimePoint deadline = kNoDeadline;
+  for (ClassQueues& queues : classes_.values) {
+    for (ReplicaId ingress; ingress.value < queues.ingresses.size(); ++ingress.value) {
+      const uint64_t max_cost = get_total_cost() + kCostPerPoll;
+      while (get_total_cost() < max_cost &&
+             serve_ingress(ingress, queues.ingresses[ingress.value])) {
+        cost_ += kAnswerCost;
+      }
+      has_work = has_work || get_total_cost() >= max_cost;
     }
-    has_work = has_work || get_total_cost() >= max_cost;
+    deadline = std::min(deadline, queues.finder.poll());
   }
-  const TimePoint deadline = finder_.poll();
   return has_work ? context_.host.get_time() : deadline;
 }
 
-bool QueryService::serve_ingress(ReplicaId ingress) {
-  auto& [queries, status_reads, lookups] = ingresses_[ingress.value];
+bool QueryService::serve_ingress(ReplicaId ingress, IngressQueries& queues) {
+  auto& [queries, status_reads, lookups] = queues;
   const bool has_status =
       !status_reads.empty() && barriers_.has_passed_barrier(status_reads.front().barrier);
   if (has_status) {
@@ -87,7 +103,8 @@ void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
 void QueryService::answer_from_records(ReplicaId ingress, const PeerQuery& query) {
   AnswerBuilder builder(context_.state, query.client, query.query);
   for (size_t record_count = 0; const auto location = builder.get_next_location(); ++record_count) {
-    const EntryRecord* record = finder_.find_recent_record(*location, builder.get_payload_client());
+    const EntryRecord* record = classes_[query.query_class].finder.find_recent_record(
+        *location, builder.get_payload_client());
     if (record == nullptr || record_count == size_t{2} * kMaxAttestationCount) {
       start_lookup(ingress, query, *location, std::move(builder));
       return;
@@ -100,10 +117,12 @@ void QueryService::answer_from_records(ReplicaId ingress, const PeerQuery& query
 
 void QueryService::start_lookup(ReplicaId ingress, const PeerQuery& query, EntryLocation location,
                                 AnswerBuilder builder) {
-  auto& lookups = ingresses_[ingress.value].lookups;
+  ClassQueues& queues = classes_[query.query_class];
+  auto& lookups = queues.ingresses[ingress.value].lookups;
   const size_t client_lookup_count = std::distance(lookups.lower_bound({query.client, 0}),
                                                    lookups.upper_bound({query.client, UINT64_MAX}));
-  if (lookups.size() >= kMaxLookups || client_lookup_count >= kMaxPendingQueries) {
+  if (lookups.size() >= kMaxLookups ||
+      client_lookup_count >= get_max_pending_queries(query.query_class)) {
     ++context_.counters.refused_queue_full;
     return;
   }
@@ -111,30 +130,34 @@ void QueryService::start_lookup(ReplicaId ingress, const PeerQuery& query, Entry
     return;
   }
   // A client that changes its ingress repeats its queries there.
-  const auto [shared, is_new] = shared_lookups_.try_emplace(
+  const auto [shared, is_new] = queues.shared_lookups.try_emplace(
       {query.client, wire::encode(query.query)}, SharedLookup{std::move(builder)});
   shared->second.queries.emplace_back(ingress, query);
   if (!is_new) {
     return;
   }
-  const auto add_record = [this, position = shared](const EntryRecord& record) {
+  const auto add_record = [this, query_class = query.query_class,
+                           position = shared](const EntryRecord& record) {
     position->second.builder.add_record(record);
     const std::optional<EntryLocation> next = position->second.builder.get_next_location();
     if (!next) {
-      finish_lookup(position, /*has_answer=*/true);
+      finish_lookup(query_class, position, /*has_answer=*/true);
     }
     return next;
   };
-  finder_.start_lookup({location, add_record,
-                        std::bind_front(&QueryService::finish_lookup, this, shared),
-                        shared->second.builder.get_payload_client()});
+  queues.finder.start_lookup(
+      {location, add_record,
+       std::bind_front(&QueryService::finish_lookup, this, query.query_class, shared),
+       shared->second.builder.get_payload_client()});
 }
 
-void QueryService::finish_lookup(SharedLookups::iterator position, bool has_answer) {
-  const SharedLookup lookup = std::move(shared_lookups_.extract(position).mapped());
+void QueryService::finish_lookup(QueryClass query_class, SharedLookups::iterator position,
+                                 bool has_answer) {
+  ClassQueues& queues = classes_[query_class];
+  const SharedLookup lookup = std::move(queues.shared_lookups.extract(position).mapped());
   const Bytes encoded = lookup.builder.encode_answer();
   for (const auto& [ingress, query] : lookup.queries) {
-    ingresses_[ingress.value].lookups.erase({query.client, query.query_id});
+    queues.ingresses[ingress.value].lookups.erase({query.client, query.query_id});
     if (has_answer) {
       send_answer(ingress, query, encoded);
     }

@@ -1,9 +1,9 @@
 // Answers the queries that the ingresses forward, this replica's own included, and MACs the
 // answers.
 //
-// Each ingress has a FIFO queue and a budget of work per poll, so a liar delays only its own
-// queries. A query that this replica cannot answer yet blocks its queue: a correct ingress forwards
-// only what is decided.
+// In each QueryClass, each ingress has a FIFO queue and a budget of work per poll, so a liar delays
+// only its own queries. A query that this replica cannot answer yet blocks its queue: a correct
+// ingress forwards only what is decided.
 // Limits: queries per ingress, and lookups in the history per ingress and per client. Further
 // queries are dropped, and their clients repeat them.
 // Thread: the core thread.
@@ -31,16 +31,16 @@ using AnswerSink =
 
 class QueryService {
  public:
-  QueryService(const ReplicaContext& context, MacKeys& mac_keys, HistorySource history,
+  QueryService(const ReplicaContext& context, MacKeys& mac_keys, const HistorySource& history,
                BarrierSource barriers, AnswerSink send_answer);
 
   // Requires is_valid_query.
   void enqueue_query(ReplicaId ingress, const PeerQuery& query);
   // Drops the queued queries of `ingress`, whose process may have ended.
-  void on_link_down(ReplicaId ingress) { ingresses_[ingress.value].queries.clear(); }
+  void on_link_down(ReplicaId ingress);
 
-  void on_entry(const EntryRecord& record) { finder_.get_recent_entries().append_record(record); }
-  void on_restore() { finder_.get_recent_entries().reset(context_.state.get_entry_count()); }
+  void on_entry(const EntryRecord& record) { recent_entries_.append_record(record); }
+  void on_restore() { recent_entries_.on_restore(); }
   TimePoint poll();
   void set_latency_margin(Duration margin) {
     latency_margin_us_ = margin / std::chrono::microseconds(1);
@@ -55,7 +55,7 @@ class QueryService {
   struct IngressQueries {
     std::deque<PeerQuery> queries;
     std::deque<StatusRead> status_reads;
-    // The client and the identifier of each query that `finder_` works on.
+    // The client and the identifier of each query that the finder works on.
     std::set<std::pair<ClientId, uint64_t>> lookups;
   };
 
@@ -67,25 +67,31 @@ class QueryService {
   // By client and encoded query.
   using SharedLookups = std::map<std::pair<ClientId, Bytes>, SharedLookup>;
 
+  // The state of one QueryClass.
+  struct ClassQueues {
+    EntryFinder finder;
+    // Indexed by replica.
+    std::vector<IngressQueries> ingresses;
+    SharedLookups shared_lookups;
+  };
+
   // Returns false if no query of `ingress` can be answered now.
-  bool serve_ingress(ReplicaId ingress);
+  bool serve_ingress(ReplicaId ingress, IngressQueries& queues);
   void answer_status(ReplicaId ingress, const PeerQuery& query);
   void answer_from_records(ReplicaId ingress, const PeerQuery& query);
   void start_lookup(ReplicaId ingress, const PeerQuery& query, EntryLocation location,
                     AnswerBuilder builder);
-  void finish_lookup(SharedLookups::iterator position, bool has_answer);
+  void finish_lookup(QueryClass query_class, SharedLookups::iterator position, bool has_answer);
   void send_answer(ReplicaId ingress, const PeerQuery& query, ByteView encoded,
                    const std::optional<ClientStatus>& status = std::nullopt);
   [[nodiscard]] uint64_t get_total_cost() const;
 
   const ReplicaContext& context_;
   MacKeys& mac_keys_;
-  EntryFinder finder_;
+  RecentEntries recent_entries_;
   BarrierSource barriers_;
   AnswerSink send_answer_;
-  // Indexed by replica.
-  std::vector<IngressQueries> ingresses_;
-  SharedLookups shared_lookups_;
+  PerQueryClass<ClassQueues> classes_;
   // The learner begins a barrier's read in its next poll.
   bool has_new_barrier_ = false;
   // The work so far, other than key agreements, in the unit of bundle_limits.h.

@@ -3,8 +3,8 @@
 namespace fenceline::sequencer {
 namespace {
 
-// A replay costs its duration and a pause of equal length, up to kMaxReplayPause. Idle time pays
-// for up to kMaxReplayCredit in advance, so the replays that follow an outage do not pause.
+// Replaying to a target costs its duration and a pause of equal length, up to kMaxReplayPause. Idle
+// time pays for up to kMaxReplayCredit in advance, so the replays after an outage do not pause.
 constexpr Duration kMaxReplayPause = std::chrono::milliseconds(500);
 constexpr Duration kMaxReplayCredit = std::chrono::seconds(3);
 constexpr Duration kReplayCacheLifetime = std::chrono::seconds(5);
@@ -17,26 +17,31 @@ constexpr int64_t kMaxExtraReplaySteps = 64;
 
 TimePoint ReplayQueue::poll_replay() {
   const TimePoint now = context_.host.get_time();
-  if (!replay_ && !blocked_.empty() && resumed_.empty()) {
-    if (now < next_replay_time_) {
-      return next_replay_time_;
-    }
-    start_replay();
+  // The duration of a replay includes the round of its last steps.
+  if (is_replaying_ && !replay_->listener.needs_batches()) {
+    suspend_replay();
   }
-  if (replay_) {
-    const TimePoint deadline = advance_replay();
+  if (sweep_.empty()) {
+    sweep_.swap(next_sweep_);
     resume_lookups();
-    if (!replay_->listener.is_finished() && !is_replay_obsolete()) {
-      return resumed_.empty() ? deadline : now;
-    }
-    finish_replay();
   }
   if (!resumed_.empty()) {
     return now;
   }
+  if (!is_replaying_ && !sweep_.empty()) {
+    if (now < next_replay_time_) {
+      return next_replay_time_;
+    }
+    start_replay(sweep_.begin()->second);
+  }
+  if (is_replaying_) {
+    const TimePoint deadline = advance_replay();
+    return replay_->listener.needs_batches() ? deadline : now;
+  }
   if (now < cache_expiry_) {
     return cache_expiry_;
   }
+  replay_.reset();
   cache_.reset();
   return kNoDeadline;
 }
@@ -54,17 +59,25 @@ uint64_t ReplayQueue::choose_first_slot(const Lookup& lookup) const {
   return slot - std::min((lookup.origin.slot - slot) / divisor, retained_slot_count);
 }
 
-void ReplayQueue::start_replay() {
-  ++context_.counters.history_replays;
-  if (!cache_) {
-    cache_ = std::make_unique<EntryCache>(compute_cache_capacity(context_.config.tuning));
+void ReplayQueue::start_replay(const Lookup& lookup) {
+  if (replay_ && replay_->listener.is_close_behind(lookup.location)) {
+    replay_->is_conclusive = false;
+  } else {
+    ++context_.counters.history_replays;
+    if (!cache_) {
+      cache_ = std::make_unique<EntryCache>(compute_cache_capacity(context_.config.tuning));
+    }
+    replay_ = std::make_unique<Replay>(context_.config, *cache_);
   }
-  replay_ = std::make_unique<Replay>(context_.config, *cache_, blocked_.front().location,
-                                     context_.state.get_entry_count());
+  replay_->listener.set_target(lookup.location, context_.state.get_entry_count());
+  if (!replay_->reader) {
+    const uint64_t first_slot = choose_first_slot(lookup);
+    replay_->is_conclusive = first_slot == lookup.location.slot;
+    replay_->last_poll_time = context_.host.get_time();
+    replay_->reader = history_.create_reader(first_slot, replay_->listener);
+  }
   replay_->start_time = context_.host.get_time();
-  replay_->last_poll_time = replay_->start_time;
-  replay_->first_slot = choose_first_slot(blocked_.front());
-  replay_->reader = history_.create_reader(replay_->first_slot, replay_->listener);
+  is_replaying_ = true;
 }
 
 TimePoint ReplayQueue::advance_replay() {
@@ -73,46 +86,35 @@ TimePoint ReplayQueue::advance_replay() {
       std::min((now - std::exchange(replay_->last_poll_time, now)) / kReplayStepInterval,
                kMaxExtraReplaySteps);
   TimePoint deadline = replay_->reader();
-  while (extra_step_count-- > 0 && deadline <= now && !replay_->listener.is_finished()) {
+  while (extra_step_count-- > 0 && deadline <= now && replay_->listener.can_advance()) {
     deadline = replay_->reader();
   }
   return deadline;
 }
 
 void ReplayQueue::resume_lookups() {
-  for (; !blocked_.empty() && find_record(blocked_.front()) != nullptr; blocked_.pop_front()) {
-    resumed_.push_back(std::move(blocked_.front()));
+  while (!sweep_.empty() && find_record(sweep_.begin()->second) != nullptr) {
+    resumed_.push_back(std::move(sweep_.extract(sweep_.begin()).mapped()));
   }
 }
 
-// Whether the replay has passed its target, and its own or the next lookup needs earlier entries.
-bool ReplayQueue::is_replay_obsolete() const {
-  const uint64_t target_slot = replay_->target.slot;
-  return (replay_->first_slot < target_slot ||
-          (!blocked_.empty() && blocked_.front().location.slot < target_slot)) &&
-         replay_->target.find_record(*cache_) != nullptr;
-}
-
-void ReplayQueue::finish_replay() {
-  const std::unique_ptr<Replay> replay = std::move(replay_);
+void ReplayQueue::suspend_replay() {
   const TimePoint now = context_.host.get_time();
-  const Duration duration = now - replay->start_time;
-  next_replay_time_ = std::max(next_replay_time_, replay->start_time - kMaxReplayCredit) +
+  const Duration duration = now - replay_->start_time;
+  next_replay_time_ = std::max(next_replay_time_, replay_->start_time - kMaxReplayCredit) +
                       duration + std::min(duration, kMaxReplayPause);
   cache_expiry_ = now + kReplayCacheLifetime;
-  // The lookup that started the replay is still first, unless the replay has reached it.
-  if (!blocked_.empty() && blocked_.front().location == replay->target &&
-      find_record(blocked_.front()) == nullptr) {
-    if (replay->first_slot < replay->target.slot) {
-      // Only the history before the target's interval may be missing.
-      blocked_.front().origin = replay->target;
+  is_replaying_ = false;
+  if (Lookup& lookup = sweep_.begin()->second; find_record(lookup) == nullptr) {
+    if (replay_->is_conclusive) {
+      lookup.on_failure(replay_->listener.is_out_of_retention());
+      sweep_.erase(sweep_.begin());
     } else {
-      blocked_.front().on_failure(replay->listener.is_out_of_retention());
-      blocked_.pop_front();
+      lookup.origin = lookup.location;
     }
+    replay_.reset();
   }
-  std::move(blocked_.begin(), blocked_.end(), std::back_inserter(resumed_));
-  blocked_.clear();
+  resume_lookups();
 }
 
 }  // namespace fenceline::sequencer

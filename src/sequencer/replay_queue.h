@@ -1,10 +1,12 @@
 // Replays history for lookups that missed all caches.
 //
-// One replay runs at a time, for the lookup that has waited longest, and serves all others that it
-// covers. After a burst, replays run at most half of the time. Thread: the core thread.
+// It serves the waiting lookups in a *sweep* of ascending slots, so one replay continues from each
+// to the next. A lookup that arrives during a sweep joins the next one. After a burst, replays run
+// at most half of the time. Thread: the core thread.
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "sequencer/history_replay.h"
 #include "sequencer/replica_context.h"
@@ -30,9 +32,11 @@ class ReplayQueue {
   ReplayQueue(const ReplicaContext& context, const HistorySource& history)
       : context_(context), history_(history) {}
 
-  void add_lookup(Lookup lookup) { blocked_.push_back(std::move(lookup)); }
-  // Lookups that a replay has reached, or that were blocked when it ended. The next replay waits
-  // until the owner has taken them.
+  void add_lookup(Lookup lookup) {
+    const std::pair position(lookup.location.slot, lookup.location.number);
+    next_sweep_.emplace(position, std::move(lookup));
+  }
+  // Lookups that a replay has reached. It waits until the owner has taken them.
   [[nodiscard]] std::deque<Lookup>& get_resumed_lookups() { return resumed_; }
   // Returns null unless the last replay has cached the record at `lookup.location`.
   [[nodiscard]] const EntryRecord* find_record(const Lookup& lookup) const {
@@ -40,40 +44,44 @@ class ReplayQueue {
   }
   TimePoint poll() {
     // Every replay has a cache.
-    return blocked_.empty() && !cache_ ? kNoDeadline : poll_replay();
+    return sweep_.empty() && next_sweep_.empty() && !cache_ ? kNoDeadline : poll_replay();
   }
 
  private:
   struct Replay {
-    Replay(const config::ClusterConfig& config, EntryCache& cache, EntryLocation location,
-           uint64_t last_number)
-        : target(location), listener(config, cache, location, last_number) {}
+    Replay(const config::ClusterConfig& config, EntryCache& cache) : listener(config, cache) {}
 
-    EntryLocation target;
-    // The replay starts at the checkpoint before this slot.
-    uint64_t first_slot = 0;
+    // Whether it started at the last checkpoint before its target. Otherwise, a failure may only
+    // concern earlier history.
+    bool is_conclusive = false;
     HistoryReplay listener;
     HistoryReader reader;
     TimePoint start_time;
     TimePoint last_poll_time;
   };
 
+  // By slot and entry number.
+  using Sweep = std::multimap<std::pair<uint64_t, uint64_t>, Lookup>;
+
   TimePoint poll_replay();
   [[nodiscard]] uint64_t choose_first_slot(const Lookup& lookup) const;
-  void start_replay();
+  // Continues the suspended replay, or replaces it.
+  void start_replay(const Lookup& lookup);
   TimePoint advance_replay();
   void resume_lookups();
-  [[nodiscard]] bool is_replay_obsolete() const;
-  void finish_replay();
+  void suspend_replay();
 
   const ReplicaContext& context_;
   const HistorySource& history_;
   // Allocated while history is in use.
   std::unique_ptr<EntryCache> cache_;
   std::unique_ptr<Replay> replay_;
+  // Whether `replay_` is on its way to the first lookup of `sweep_`.
+  bool is_replaying_ = false;
   TimePoint next_replay_time_ = TimePoint::min();
   TimePoint cache_expiry_;
-  std::deque<Lookup> blocked_;
+  Sweep sweep_;
+  Sweep next_sweep_;
   std::deque<Lookup> resumed_;
 };
 

@@ -22,8 +22,12 @@ inline ReplicaMask to_mask(ReplicaId replica) { return 1U << replica.value; }
 
 // The limit on Submission::entries.
 inline constexpr size_t kMaxEntryRunBytes = 64 * kKiB;
-// A client's window of unanswered queries. An ingress discards further ones.
+// A client's window of unanswered reads. An ingress discards further ones.
 inline constexpr size_t kMaxPendingQueries = 128;
+
+[[nodiscard]] constexpr size_t get_max_pending_queries(QueryClass query_class) {
+  return query_class == QueryClass::kRead ? kMaxPendingQueries : 8;
+}
 
 // ---- Client to ingress ----
 
@@ -50,7 +54,8 @@ struct QueryRequest {
   uint64_t request_id = 0;
   ReplicaMask excluded_replicas = 0;
   Query query;
-  FENCELINE_FIELDS(request_id, excluded_replicas, query)
+  QueryClass query_class = QueryClass::kRead;
+  FENCELINE_FIELDS(request_id, excluded_replicas, query, query_class)
 };
 
 // Answered at once by IngressStatus, even in an outage. It tells a silent link from a stalled log.

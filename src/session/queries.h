@@ -28,7 +28,8 @@ struct SlotQuery {
   FENCELINE_FIELDS(slot)
 };
 
-// Answered by Attestations, for `count` applied entries of the client from `first_sequence` on.
+// Answered by Attestations, for `count` applied entries of the client from `first_sequence` on,
+// or as many as the session had when it ended.
 struct AttestationQuery {
   uint64_t session = 0;
   uint64_t first_sequence = 0;
@@ -55,6 +56,23 @@ struct SeriesQuery {
 };
 
 using Query = std::variant<StatusQuery, SlotQuery, AttestationQuery, EntryQuery, SeriesQuery>;
+
+// The classes share no queue, limit or replay, in the client, the ingress or the replica.
+enum class QueryClass : uint8_t {
+  // Serves a read of the application.
+  kRead,
+  // Opens, moves, resumes or ends a session.
+  kSession,
+  kMaxValue = kSession
+};
+
+// One `T` for each QueryClass.
+template <typename T>
+struct PerQueryClass {
+  std::array<T, 2> values;
+
+  T& operator[](QueryClass query_class) { return values[static_cast<size_t>(query_class)]; }
+};
 
 struct ClientStatus {
   // Of the whole log. A slot that is no lower than those of a witness quorum is not stale.

@@ -179,6 +179,10 @@ void ClientProcess::record_outcome(const OrderOutcome& outcome) {
   if (outcome.status != OrderStatus::kUnknown) {
     pending_orders_.erase(order);
   }
+  if (outcome.status == OrderStatus::kCommitted && read_back_percent_ > 0 &&
+      get_network().get_random().draw_chance(read_back_percent_)) {
+    read_slot(outcome.slot);
+  }
 }
 
 }  // namespace fenceline::simulation

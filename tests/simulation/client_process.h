@@ -22,6 +22,9 @@ class ClientProcess final : public Process {
   // The options of the next start, except for the callbacks and `should_resume`.
   [[nodiscard]] ClientOptions& get_options() { return options_; }
 
+  // The process reads the slot of this share of its orders when it gets their acknowledgment.
+  void set_read_back_percent(uint32_t percent) { read_back_percent_ = percent; }
+
   // These do nothing unless is_ready() and the process is not paused.
 
   // Returns how many orders the client accepted.
@@ -81,6 +84,7 @@ class ClientProcess final : public Process {
   ClientOptions options_;
   std::map<crypto::PublicKey, crypto::PrivateKey> retired_keys_;
   uint32_t incarnation_ = 0;
+  uint32_t read_back_percent_ = 0;
   bool is_read_only_ = false;
   WaitTimer session_timer_;
   // By order number.

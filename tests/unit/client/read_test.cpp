@@ -24,6 +24,16 @@ class ReadTest : public ClientTest {
   void read_slot(uint64_t slot) { cluster.get_client().read_slot(slot, append_to(contents)); }
   void read_latest_slot() { cluster.get_client().read_latest_slot(append_to(latest_slots)); }
   QueryRequest take_request() { return cluster.take_messages<QueryRequest>(0).at(0); }
+  void answer_requests(uint32_t replica) {
+    for (const QueryRequest& request : cluster.take_messages<QueryRequest>(replica)) {
+      cluster.send_answer(request, cluster.compute_answer(request.query), {0, 1, 2}, replica);
+    }
+  }
+  // Commits one entry for each query of a full window.
+  void commit_many_entries() {
+    submit_orders(std::vector<std::string>(sequencer::kMaxPendingQueries, "c"));
+    cluster.serve_requests();
+  }
 
   std::vector<Result<SlotContent>> contents;
   std::vector<Result<uint64_t>> latest_slots;
@@ -79,7 +89,7 @@ TEST_F(ReadTest, OverstatedSlotIsForgottenAtTheNextIngress) {
   cluster.send_answer(request, ClientStatus{99}, {3, 4});
   cluster.send_answer(request, ClientStatus{2}, {2});
   cluster.advance_time(ingress_timeout);
-  cluster.serve_requests();
+  answer_requests(1);
   EXPECT_EQ(latest_slots.at(0).value(), 2);
 }
 
@@ -91,14 +101,17 @@ TEST_F(ReadTest, ReadOnlyClientOpensNoSession) {
   EXPECT_THAT(cluster.take_submitted_entries(), IsEmpty());
 }
 
-TEST_F(ReadTest, ReadsThatExpireEarlyStillMoveTheClient) {
+TEST_F(ReadTest, ReadsThatExpireEarlyLeaveTheIngressWithoutTheSession) {
   cluster.start_ready_client({.timeout = 100ms});
   for (int index = 0; index < 5; ++index) {
     read_slot(1);
     cluster.advance_time(100ms);
   }
   EXPECT_THAT(contents, SizeIs(5));
-  EXPECT_EQ(cluster.get_ingress(), 1);
+  read_slot(1);
+  answer_requests(1);
+  EXPECT_TRUE(contents.at(5));
+  EXPECT_EQ(cluster.get_ingress(), 0);
 }
 
 TEST_F(ReadTest, ReadOnlyClientHasNoOrderHistory) {
@@ -109,8 +122,9 @@ TEST_F(ReadTest, ReadOnlyClientHasNoOrderHistory) {
 }
 
 TEST_F(ReadTest, ReadsAreBoundedAndTimeOut) {
+  commit_many_entries();
   for (size_t index = 0; index <= ReadService::kMaxPendingReads; ++index) {
-    read_slot(1 + index % 3);
+    read_slot(1 + index % 200);
   }
   EXPECT_THAT(contents, IsEmpty());
   EXPECT_THAT(cluster.take_messages<QueryRequest>(0), SizeIs(sequencer::kMaxPendingQueries));
@@ -118,6 +132,56 @@ TEST_F(ReadTest, ReadsAreBoundedAndTimeOut) {
   ASSERT_THAT(contents, SizeIs(ReadService::kMaxPendingReads + 1));
   EXPECT_EQ(contents.front().error().code, ErrorCode::kBackPressure);
   EXPECT_EQ(contents.back().error().code, ErrorCode::kTimeout);
+}
+
+TEST_F(ReadTest, QueryOfAMoveOvertakesAllPendingReads) {
+  commit_many_entries();
+  for (uint64_t slot = 1; slot <= 200; ++slot) {
+    read_slot(slot);
+  }
+  decide_orders({"unacknowledged"});
+  cluster.close_replica_link(0);
+  cluster.send_acknowledgment(decide_orders({}).at(0));
+  for (const QueryRequest& request : cluster.take_messages<QueryRequest>(1)) {
+    if (std::holds_alternative<sequencer::AttestationQuery>(request.query)) {
+      cluster.send_answer(request, cluster.compute_answer(request.query));
+    }
+  }
+  EXPECT_EQ(cluster.get_client().get_pending_count(), 0);
+  EXPECT_THAT(contents, IsEmpty());
+}
+
+TEST_F(ReadTest, LateAnswersOfAFormerIngressCompleteTheLatestSlot) {
+  decide_orders({"c"});
+  read_latest_slot();
+  const QueryRequest request = take_request();
+  cluster.advance_time(ingress_timeout);
+  std::ignore = cluster.take_messages<QueryRequest>(0);
+  cluster.send_answer(request, ClientStatus{2}, {0, 1}, /*sender=*/0);
+  cluster.send_answer(request, ClientStatus{3}, {2}, /*sender=*/0);
+  answer_requests(0);
+  EXPECT_EQ(latest_slots.at(0).value(), 3);
+}
+
+TEST_F(ReadTest, QueriesAscendAndOneServesAllReadsOfAnEntry) {
+  for (const char* payload : {"c", "d", "e"}) {
+    ASSERT_TRUE(cluster.get_client().submit(payload));
+  }
+  cluster.serve_requests();
+  for (const uint64_t slot : {4, 2, 3, 1, 4}) {
+    read_slot(slot);
+  }
+  std::vector<uint64_t> queried_slots;
+  for (const QueryRequest& request : cluster.take_messages<QueryRequest>(0)) {
+    queried_slots.push_back(std::get<sequencer::SlotQuery>(request.query).slot);
+    cluster.send_answer(request, cluster.compute_answer(request.query));
+  }
+  EXPECT_THAT(queried_slots, testing::ElementsAre(1, 2, 5));
+  std::string payloads;
+  for (const Result<SlotContent>& content : contents) {
+    payloads += content.value().own_order.value().payload;
+  }
+  EXPECT_EQ(payloads, "abcdd");
 }
 
 }  // namespace

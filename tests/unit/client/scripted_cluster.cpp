@@ -220,7 +220,14 @@ Answer ScriptedCluster::find_attestations(const sequencer::AttestationQuery& que
       result.values.push_back(record.get_attestation());
     }
   }
-  return result.values.size() < query.count ? Answer(sequencer::OutOfRetention{}) : result;
+  const sequencer::ClientState& client = *state_.find_client(kClient);
+  const sequencer::EntryReference& last_entry =
+      client.last_entry.session > query.session ? client.previous_session_end : client.last_entry;
+  const uint64_t end_sequence =
+      std::min(query.first_sequence + query.count, last_entry.sequence + 1);
+  return query.first_sequence + result.values.size() < end_sequence
+             ? Answer(sequencer::OutOfRetention{})
+             : result;
 }
 
 Answer ScriptedCluster::find_series(const sequencer::SeriesQuery& query) const {

@@ -96,6 +96,15 @@ TEST_F(SessionFailureTest, SupersededClientCommitsThePrefixAndRefusesTheRest) {
   EXPECT_THAT(client.submit("c").error().message, testing::HasSubstr("another process"));
 }
 
+TEST_F(SessionFailureTest, SupersededClientNeedsNoAcknowledgedEntryToRefuseAnOrder) {
+  cluster.start_ready_client();
+  cluster.remove_history();
+  open_rival_session(2);
+  decide_orders({"a"});
+  serve_next_ingress();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
+}
+
 TEST_F(SessionFailureTest, RecoveryFromTamperingDoesNotSupersedeANewerProcess) {
   cluster.start_ready_client();
   open_rival_session(decide_orders({"a"}, /*tampered_index=*/0)[0].entry.session + 1);

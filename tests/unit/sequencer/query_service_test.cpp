@@ -236,6 +236,36 @@ TEST_F(QueryServiceTest, OneReplayServesABoundedNumberOfReads) {
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
+TEST_F(QueryServiceTest, QueryOfASessionWaitsForNoReadAndSharesNoLimit) {
+  apply_other_traffic();
+  apply_entries({make_run(alice, 2)});
+  apply_other_traffic();
+  for (uint64_t slot = 1; slot <= kMaxPendingQueries; ++slot) {
+    enqueue_query(SlotQuery{slot});
+  }
+  enqueue_query(SlotQuery{UINT64_MAX});
+  queries->enqueue_query(kIngress, {++query_id, kAlice, get_key(kAlice).get_public_key(),
+                                    AttestationQuery{1, 1, 2}, QueryClass::kSession});
+  poll_until_idle();
+  EXPECT_THAT(answers, testing::Contains(encode_attestations({602, 603})));
+}
+
+TEST_F(QueryServiceTest, ResumptionNeedsNoReplayAtAnyAge) {
+  apply_entries({alice.make_orders(), SessionWriter(kAlice, 2).make_move()});
+  apply_other_traffic();
+  EXPECT_EQ(run_query(EntryQuery{2, 0}), encode_record(3, false));
+  EXPECT_EQ(run_query(SeriesQuery{records[2].entry.position, 1, 1}),
+            wire::encode(Answer(SeriesRecords{{records[2]}})));
+  EXPECT_EQ(counters.history_replays, 0U);
+}
+
+TEST_F(QueryServiceTest, AttestsThatASessionEndedEvenIfItsEntriesAreRemoved) {
+  apply_entries({alice.make_orders(), SessionWriter(kAlice, 2).make_move()});
+  last_removed_slot = 1;
+  EXPECT_EQ(run_query(AttestationQuery{1, 2, 1}), encode_attestations({}));
+  EXPECT_EQ(run_query(AttestationQuery{1, 1, 2}), out_of_retention);
+}
+
 TEST_F(QueryServiceTest, BacklogOfOtherClientsDoesNotEvictTheEndOfASession) {
   apply_entries({make_run(alice, 20)});
   for (int index = 0; index < 20; ++index) {
@@ -354,6 +384,14 @@ TEST_F(SlowReplayTest, ReadsWaitForNoBatchBeyondTheirSlotsAndForNoPause) {
   poll_until_answered(3);
   // The first interval also holds the batches with the clocks and the openings.
   EXPECT_EQ(host.time - start_time, (3 * 10 + 2) * kBatchDelay);
+}
+
+TEST_F(SlowReplayTest, OneReplayServesScatteredReadsInAnyOrder) {
+  for (uint64_t slot = 4 * kSlotsPerInterval; slot > 0; slot -= 10) {
+    enqueue_query(SlotQuery{slot});
+  }
+  poll_until_answered(4 * kSlotsPerInterval / 10);
+  EXPECT_EQ(counters.history_replays, 1U);
 }
 
 TEST_F(SlowReplayTest, SustainedReplaysRunHalfOfTheTime) {

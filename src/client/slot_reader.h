@@ -1,0 +1,62 @@
+// Reads assigned slots. One answer serves all pending reads of its entry. The queries go out in
+// *sweeps* of ascending slots, so that a replica replays old history once per sweep. A read that
+// arrives during a sweep joins the next one.
+//
+// The owner bounds the number of reads. Thread: the core's.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/own_entry_decryptor.h"
+#include "client/query_channel.h"
+#include "fenceline/client_types.h"
+
+namespace fenceline::client {
+
+class SlotReader {
+ public:
+  // A query ends `timeout` after its start.
+  SlotReader(ClientContext& context, QueryChannel& queries, OwnEntryDecryptor& decryptor,
+             Duration timeout)
+      : context_(context), queries_(queries), decryptor_(decryptor), timeout_(timeout) {}
+
+  void read_slot(uint64_t slot, TimePoint deadline, SlotCallback callback);
+  void start_queries();
+  // Fails the reads whose deadline is at most `time`.
+  void expire_reads(TimePoint time, const Error& error);
+  [[nodiscard]] TimePoint get_expiry_time() const {
+    return deadlines_.empty() ? kNoDeadline : deadlines_.begin()->first;
+  }
+
+ private:
+  // The slot, and the number of earlier reads.
+  using ReadKey = std::pair<uint64_t, uint64_t>;
+
+  struct Read {
+    TimePoint deadline;
+    SlotCallback callback;
+  };
+
+  // Each element maps the slot of a query to the first slot that is known to share its entry.
+  using Queries = std::map<uint64_t, uint64_t>;
+
+  void handle_record(const sequencer::EntryRecord& record);
+  // Reports `get_result(slot)` to the present reads of the slots from `first_slot` to `last_slot`.
+  void finish_reads(uint64_t first_slot, uint64_t last_slot,
+                    const std::function<Result<SlotContent>(uint64_t slot)>& get_result);
+  [[nodiscard]] SlotCallback take_callback(ReadKey key);
+
+  ClientContext& context_;
+  QueryChannel& queries_;
+  OwnEntryDecryptor& decryptor_;
+  Duration timeout_;
+  uint64_t read_count_ = 0;
+  std::map<ReadKey, Read> reads_;
+  std::set<std::pair<TimePoint, ReadKey>> deadlines_;
+  Queries sweep_;
+  Queries next_sweep_;
+  size_t active_query_count_ = 0;
+};
+
+}  // namespace fenceline::client
