@@ -46,6 +46,13 @@ struct OwnOrder {
   std::string payload;
 };
 
+// An addressed message that the reading client submitted.
+struct OwnMessage {
+  uint64_t order_number = 0;
+  uint32_t recipient_id = 0;
+  std::string payload;
+};
+
 struct SlotContent {
   uint64_t slot = 0;
   // Unix time of the slot's batch.
@@ -53,6 +60,8 @@ struct SlotContent {
   uint32_t client_id = 0;
   // Empty if the slot belongs to another client, or is void.
   std::optional<OwnOrder> own_order;
+  // Set if the slot is void because it holds a message of this client.
+  std::optional<OwnMessage> own_message;
 };
 
 // Delivered orders of one client with consecutive numbers and consecutive slots.
@@ -103,7 +112,8 @@ struct ClientOptions {
   bool has_permanent_order_numbers = false;
   // Cancel-on-disconnect: subscribers see the session close within 15 s after its Poller stops
   // being polled or loses the cluster. Time in which the cluster commits nothing does not count.
-  // All such sessions of one Poller share a lease, which costs one signature per second.
+  // All such sessions of one Poller and one cluster share a lease, which costs one signature per
+  // second, and keeps connections to three of five replicas.
   bool has_lease = false;
   // The clients of one Poller and one cluster that set this share one connection per replica, and
   // their messages of one poll share packets. Each still proves its own key. Set it for many

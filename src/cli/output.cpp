@@ -47,6 +47,12 @@ void append_payload_member(std::string& json, std::string_view payload) {
   }
 }
 
+void append_message_member(std::string& line, uint32_t recipient_id, std::string_view payload) {
+  line += fmt::format(R"(, "message": {{"recipient": {}, )", recipient_id);
+  append_payload_member(line, payload);
+  line += '}';
+}
+
 void append_json_line(std::string& line, const DeliveredOrder& order,
                       std::string_view extra_members) {
   fmt::format_to(std::back_inserter(line),
@@ -54,9 +60,7 @@ void append_json_line(std::string& line, const DeliveredOrder& order,
                  order.slot, order.timestamp_ns, order.client_id, order.is_void);
   append_payload_member(line, order.payload);
   if (order.message) {
-    line += fmt::format(R"(, "message": {{"recipient": {}, )", order.message->recipient_id);
-    append_payload_member(line, order.message->payload);
-    line += '}';
+    append_message_member(line, order.message->recipient_id, order.message->payload);
   }
   line += extra_members;
   line += "}\n";

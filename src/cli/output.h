@@ -15,6 +15,8 @@ void write_output(std::string_view text);
 
 // Appends the member "payload" if `payload` is UTF-8, and "payload_base64" otherwise.
 void append_payload_member(std::string& json, std::string_view payload);
+// Appends a comma and the member `message`.
+void append_message_member(std::string& line, uint32_t recipient_id, std::string_view payload);
 // `extra_members` is empty or starts with a comma.
 void append_json_line(std::string& line, const DeliveredOrder& order,
                       std::string_view extra_members = {});

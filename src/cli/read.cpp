@@ -20,6 +20,8 @@ std::string format_slot_content(const SlotContent& content) {
   if (content.own_order) {
     json += ", ";
     append_payload_member(json, content.own_order->payload);
+  } else if (content.own_message) {
+    append_message_member(json, content.own_message->recipient_id, content.own_message->payload);
   }
   return json + "}\n";
 }

@@ -61,8 +61,13 @@ void SlotReader::handle_record(const sequencer::EntryRecord& record) {
     SlotContent content{slot, record.timestamp.time_since_epoch().count(), record.client.value};
     if (const OrderDecryptor* orders = *decrypted) {
       const size_t index = slot - record.get_first_slot();
-      content.own_order = OwnOrder{orders->get_first_order_number() + index,
-                                   std::string(orders->get_payload(index))};
+      const uint64_t order_number = orders->get_first_order_number() + index;
+      std::string payload(orders->get_payload(index));
+      if (const std::optional<ClientId> recipient = orders->get_recipient(index)) {
+        content.own_message = OwnMessage{order_number, recipient->value, std::move(payload)};
+      } else {
+        content.own_order = OwnOrder{order_number, std::move(payload)};
+      }
     }
     return content;
   };

@@ -11,7 +11,7 @@ from fenceline._client_base import ClientBase
 from fenceline._drivers import AsyncDriver
 from fenceline._submission import Submission
 from fenceline.errors import FencelineError
-from fenceline.records import OrderOutcome, OrderRange, SlotContent
+from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
 # The driver of each event loop's clients with `should_share_links`.
 _shared_drivers = WeakValueDictionary[asyncio.AbstractEventLoop, AsyncDriver]()
@@ -72,7 +72,7 @@ class AsyncClient(ClientBase):
     async def read_slot(self, slot: int) -> SlotContent:
         """Reads `slot`. Raises NOT_FOUND if it is not yet assigned."""
         fields = await self._read(lambda request: self._get_native().read_slot(request, slot))
-        return SlotContent(*fields)
+        return make_slot_content(fields)
 
     async def read_latest_slot(self) -> int:
         """Returns the highest assigned slot, or 0."""

@@ -9,7 +9,7 @@ from fenceline._client_base import ClientBase
 from fenceline._drivers import BlockingDriver
 from fenceline._submission import Submission
 from fenceline.errors import ErrorCode, FencelineError
-from fenceline.records import OrderOutcome, OrderRange, SlotContent
+from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
 
 class Client(ClientBase):
@@ -79,7 +79,8 @@ class Client(ClientBase):
 
     def read_slot(self, slot: int) -> SlotContent:
         """Reads `slot`. Raises NOT_FOUND if it is not yet assigned."""
-        return SlotContent(*self._read(lambda request: self._get_native().read_slot(request, slot)))
+        fields = self._read(lambda request: self._get_native().read_slot(request, slot))
+        return make_slot_content(fields)
 
     def read_latest_slot(self) -> int:
         """Returns the highest assigned slot, or 0."""

@@ -1,7 +1,8 @@
 """The values that clients and subscribers report."""
 
+from collections.abc import Iterable
 from enum import Enum
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 
 class OrderStatus(Enum):
@@ -22,14 +23,34 @@ class OrderOutcome(NamedTuple):
     reason: str
 
 
+class AddressedMessage(NamedTuple):
+    """A message to one client. Any client can send one, so its reader must check the sender."""
+
+    recipient_id: int
+    order_number: int
+    payload: bytes
+
+
 class SlotContent(NamedTuple):
-    """A slot. `order_number` and `payload` are None unless it holds the reader's own order."""
+    """A slot. `order_number` and `payload` are None unless it holds the reader's own order.
+
+    `message` is None unless it holds a message that the reader sent.
+    """
 
     slot: int
     timestamp_ns: int
     client_id: int
     order_number: int | None
     payload: bytes | None
+    message: AddressedMessage | None = None
+
+
+def make_slot_content(fields: Iterable[Any]) -> SlotContent:
+    """Converts the native module's tuple."""
+    content = SlotContent._make(fields)
+    if content.message is None:
+        return content
+    return content._replace(message=AddressedMessage._make(content.message))
 
 
 class OrderRange(NamedTuple):
@@ -38,14 +59,6 @@ class OrderRange(NamedTuple):
     first_order_number: int
     first_slot: int
     order_count: int
-
-
-class AddressedMessage(NamedTuple):
-    """A message to one client. Any client can send one, so its reader must check the sender."""
-
-    recipient_id: int
-    order_number: int
-    payload: bytes
 
 
 class DeliveredOrder(NamedTuple):

@@ -53,8 +53,13 @@ py::object to_python(const SlotContent& content) {
     order_number = py::int_(content.own_order->order_number);
     payload = py::bytes(content.own_order->payload);
   }
+  py::object message = py::none();
+  if (content.own_message) {
+    message = py::make_tuple(content.own_message->recipient_id, content.own_message->order_number,
+                             py::bytes(content.own_message->payload));
+  }
   return py::make_tuple(content.slot, content.timestamp_ns, content.client_id, order_number,
-                        payload);
+                        payload, message);
 }
 
 py::object to_python(const std::vector<OrderRange>& ranges) {

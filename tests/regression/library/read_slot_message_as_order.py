@@ -6,9 +6,7 @@ import json
 
 from cluster_harness import Cluster
 from fenceline import Client, Subscriber
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 PAYLOAD = b"SELL 100 23647"
 

@@ -184,5 +184,14 @@ TEST_F(ReadTest, QueriesAscendAndOneServesAllReadsOfAnEntry) {
   EXPECT_EQ(payloads, "abcdd");
 }
 
+TEST_F(ReadTest, AddressedMessageIsNoOrder) {
+  ASSERT_TRUE(cluster.get_client().submit_content({"fill", ClientId{7}}, std::nullopt));
+  cluster.serve_requests();
+  read_slot(3);
+  cluster.serve_requests();
+  EXPECT_FALSE(contents.at(0).value().own_order);
+  EXPECT_THAT(contents.at(0).value().own_message, testing::Optional(FieldsAre(3, 7, "fill")));
+}
+
 }  // namespace
 }  // namespace fenceline::client
