@@ -218,6 +218,19 @@ void Ingress::on_session_closed(ClientId client, uint64_t session, CloseCause ca
   }
 }
 
+void Ingress::on_restore() {
+  synchronize_registry();
+  const std::vector<ClientState>& states = context_.state.get_clients();
+  for (ClientId client; client.value < states.size(); ++client.value) {
+    for (const wire::LinkId link : clients_.get_links(client)) {
+      const uint64_t session = clients_.find_link(link)->session;
+      if (session != 0 && states[client.value].has_passed(session, UINT64_MAX)) {
+        context_.host.send(link, SessionEndHint{session});
+      }
+    }
+  }
+}
+
 void Ingress::synchronize_registry() {
   clients_.synchronize_registry();
   const std::vector<config::SignedRegistryChange>& changes = context_.state.get_node_replacements();

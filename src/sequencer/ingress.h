@@ -32,6 +32,8 @@ class Ingress {
   // A move to this ingress was applied.
   void on_move(const EntryRecord& record);
   void on_session_closed(ClientId client, uint64_t session, CloseCause cause);
+  // The state has been replaced by a checkpoint, which can skip any number of closes.
+  void on_restore();
   // Call after the state's registry may have changed.
   void synchronize_registry();
 

@@ -273,7 +273,7 @@ void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
   // A correct replica produced every certified checkpoint.
   const bool has_supported_checkpoint_format = state_.restore_checkpoint(state);
   FENCELINE_CHECK(has_supported_checkpoint_format);
-  ingress_.synchronize_registry();
+  ingress_.on_restore();
   registry_requests_.reply_to_finished();
   query_service_.on_restore();
   statistics_.on_restore();

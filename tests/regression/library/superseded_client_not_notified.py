@@ -10,9 +10,7 @@ import time
 
 from cluster_harness import LIGHT, Cluster
 from fenceline import Client, FencelineError
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDERS_PER_PHASE = 5 if IS_CONTROL else 10000
 WAIT_SECONDS = 70

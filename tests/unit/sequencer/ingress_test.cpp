@@ -231,5 +231,16 @@ TEST_F(IngressTest, BoundedNumberOfRenewalsOvertakesTheOrdersOfTheirClient) {
   EXPECT_EQ(take_bundled_entries(), join_bytes(expected_entries));
 }
 
+TEST_F(IngressTest, RestoreReportsOnlyTheSessionsThatHaveEnded) {
+  ingress.on_restore();
+  EXPECT_THAT(host.get_messages<SessionEndHint>(kAliceLink), IsEmpty());
+  // The fixture does not pass the close on to the ingress.
+  apply_entries({SessionWriter(kAlice, 2).make_move()});
+  ingress.on_restore();
+  EXPECT_THAT(host.get_messages<SessionEndHint>(kAliceLink),
+              ElementsAre(Field(&SessionEndHint::session, 1)));
+  EXPECT_THAT(host.get_messages<SessionEndHint>(kBobLink), IsEmpty());
+}
+
 }  // namespace
 }  // namespace fenceline::sequencer
