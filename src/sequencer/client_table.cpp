@@ -24,10 +24,14 @@ void ClientTable::add_link(wire::LinkId link, ClientId client) {
   links_[link] = {.client = client, .key = state != nullptr ? state->key : crypto::PublicKey{}};
   LinkList& links = get_or_create(links_by_client_, client);
   if (links.size() == kMaxLinksPerClient) {
-    context_.host.close_link(links.front());
+    const uint64_t latest_session =
+        std::max<uint64_t>(state != nullptr ? state->last_entry.session : 0, 1);
+    const wire::LinkId* evicted = std::ranges::min_element(
+        links, {}, [&](wire::LinkId other) { return links_[other].session >= latest_session; });
+    context_.host.close_link(*evicted);
     // The link leaves the list that synchronize_registry visits, so it must not submit any more.
-    links_[links.front()].is_revoked = true;
-    links.erase(links.begin());
+    links_[*evicted].is_revoked = true;
+    links.erase(evicted);
   }
   links.push_back(link);
   revoke_if_unregistered(link);

@@ -15,7 +15,7 @@
 
 namespace fenceline::sequencer {
 
-// A further link closes the client's oldest one.
+// A further link closes the client's oldest one, and spares those of its latest session if it can.
 inline constexpr size_t kMaxLinksPerClient = 4;
 
 struct ClientLink {

@@ -7,9 +7,7 @@ import time
 
 from cluster_harness import Cluster, get_script_command
 from fenceline import Client, OrderStatus
-from verdict import IS_CONTROL, expect_failure, fail_setup, fail_test, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 READER_COUNT, TRADING_SECONDS, STALL_SECONDS = 40, 15, 0.4
 

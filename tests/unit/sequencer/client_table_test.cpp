@@ -37,6 +37,17 @@ TEST_F(ClientTableTest, ExcessLinkClosesTheOldest) {
   EXPECT_EQ(clients.get_link_count(), kMaxLinksPerClient);
 }
 
+TEST_F(ClientTableTest, ExcessLinkSparesThatOfTheOpenSession) {
+  ClientTable clients(context);
+  clients.add_link({1}, kAlice);
+  clients.find_link({1})->session = 1;
+  apply_entries({alice.make_move()});
+  for (uint64_t link = 2; link <= kMaxLinksPerClient + 1; ++link) {
+    clients.add_link({link}, kAlice);
+  }
+  EXPECT_THAT(host.closed_links, ElementsAre(wire::LinkId{2}));
+}
+
 TEST_F(RegistryRequestsTest, OnlyOneOfTwoChangesWithTheSameNumberSucceeds) {
   RegistryRequests requests(context);
   requests.on_request({1}, sign_change({1, config::RevokeClient{kAlice}}));
