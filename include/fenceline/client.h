@@ -64,7 +64,8 @@ class Client {
   [[nodiscard]] std::optional<uint64_t> get_generation() const;
   // Orders without a final outcome.
   [[nodiscard]] size_t get_pending_count() const;
-  // The latest failure to reach a replica that is still unreachable.
+  // The latest failure to reach a replica that is still unreachable. Its code is kUnauthorized only
+  // if authentication has failed with a witness quorum of replicas.
   [[nodiscard]] std::optional<Error> get_connection_error() const;
 
  private:

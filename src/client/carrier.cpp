@@ -115,9 +115,12 @@ void Carrier::handle_message(const sequencer::ChannelClose& message) {
       end_carrier();
     }
     removed.mapped().owner->on_channel_end(
-        target_.replica, make_failure(ErrorCode::kUnauthorized,
-                                      "the peer refused this key as unknown or revoked; use a key "
-                                      "that is registered in this cluster"));
+        target_.replica,
+        message.is_key_refused
+            ? make_failure(ErrorCode::kUnauthorized,
+                           "the peer refused this key as unknown or revoked; use a key "
+                           "that is registered in this cluster")
+            : make_failure(ErrorCode::kUnavailable, "the replica closed the channel"));
   }
 }
 

@@ -22,6 +22,16 @@ class ConnectionErrors {
   [[nodiscard]] std::optional<Error> get_latest_error() const {
     return errors_.empty() ? std::nullopt : std::optional(errors_.back().second);
   }
+  // Oldest first.
+  [[nodiscard]] std::vector<Error> select_errors(ErrorCode code) const {
+    std::vector<Error> errors;
+    for (const auto& [peer, error] : errors_) {
+      if (error.code == code) {
+        errors.push_back(error);
+      }
+    }
+    return errors;
+  }
 
  private:
   std::vector<std::pair<Principal, Error>> errors_;

@@ -1,5 +1,7 @@
 #include "client/replica_links.h"
 
+#include <fmt/core.h>
+
 namespace fenceline::client {
 namespace {
 
@@ -150,6 +152,20 @@ void ReplicaLinks::start_silence_timer(ReplicaId replica, Duration timeout) {
 
 size_t ReplicaLinks::count_links() const {
   return std::count_if(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.link; });
+}
+
+std::optional<Error> ReplicaLinks::get_connection_error() const {
+  const std::vector<Error> refusals = connection_errors_.select_errors(ErrorCode::kUnauthorized);
+  if (refusals.size() >= replicas_.get_quorum_size()) {
+    return refusals.back();
+  }
+  std::optional<Error> error = connection_errors_.get_latest_error();
+  if (error && error->code == ErrorCode::kUnauthorized) {
+    error->code = ErrorCode::kUnavailable;
+    error->message += fmt::format(" (unconfirmed: {} of the required {} replicas state this)",
+                                  refusals.size(), replicas_.get_quorum_size());
+  }
+  return error;
 }
 
 void ReplicaLinks::record_failure(ReplicaId replica) {

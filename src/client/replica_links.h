@@ -53,9 +53,7 @@ class ReplicaLinks {
     return found == order_.end() ? std::nullopt : std::optional(*found);
   }
   [[nodiscard]] size_t count_links() const;
-  [[nodiscard]] std::optional<Error> get_connection_error() const {
-    return connection_errors_.get_latest_error();
-  }
+  [[nodiscard]] std::optional<Error> get_connection_error() const;
 
  private:
   struct Peer {

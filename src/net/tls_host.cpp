@@ -239,6 +239,11 @@ void TlsHost::handle_accept_result(Listener& listener, Result<AuthenticatedStrea
     return;
   }
   const std::optional<Principal> peer = endpoint_->identify_peer(result->peer_key);
+  if (!peer && listener.get_link_class() == LinkClass::kClient &&
+      !endpoint_->has_current_registry()) {
+    record_refusal("the peer's key is unknown, and this replica has not read the current registry");
+    return;
+  }
   // A client at the node port would get a node's frame and backlog limits.
   if (!peer || (peer->role == Role::kClient && listener.get_link_class() != LinkClass::kClient)) {
     listener.refuse_stream(std::move(result->stream));

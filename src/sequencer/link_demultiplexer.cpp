@@ -192,7 +192,8 @@ void LinkDemultiplexer::answer_request(Carrier& carrier, const ChannelRequest& r
       !mac_keys_->verify_mac({peer->index}, make_proof_input(carrier.challenge, request.channel),
                              request.proof)) {
     ++refused_channel_count_;
-    carrier.sender.send_control_message(ChannelClose{request.channel});
+    carrier.sender.send_control_message(
+        ChannelClose{request.channel, /*is_key_refused=*/!peer && has_current_registry()});
     close_if_unused(carrier);
     return;
   }

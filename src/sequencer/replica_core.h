@@ -22,6 +22,9 @@ class ReplicaCore final : public wire::Endpoint,
               const crypto::PrivateKey& key);
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
+  [[nodiscard]] bool has_current_registry() const override {
+    return !log_.is_catching_up() && log_.is_term_deciding();
+  }
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;
   void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;

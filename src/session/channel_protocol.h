@@ -48,7 +48,9 @@ struct ChannelAccept {
 struct ChannelClose {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 100;
   ChannelId channel;
-  FENCELINE_FIELDS(channel)
+  // From a replica: its current registry lacks the key of the ChannelRequest.
+  bool is_key_refused = false;
+  FENCELINE_FIELDS(channel, is_key_refused)
 };
 
 // In either direction: one frame of session/client_protocol.h.

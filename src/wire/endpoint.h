@@ -129,6 +129,8 @@ class Endpoint {
       const crypto::PublicKey& /*key*/) const {
     return std::nullopt;
   }
+  // False while identify_peer may refuse a valid key. A refused peer is then told no cause.
+  [[nodiscard]] virtual bool has_current_registry() const { return true; }
 
   // One principal can have several links at once. `is_outgoing` marks those from Host::connect.
   virtual void on_link_up(LinkId link, Principal peer, bool is_outgoing) = 0;

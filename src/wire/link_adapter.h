@@ -41,6 +41,9 @@ class LinkAdapter : public Host, public Endpoint {
       const crypto::PublicKey& key) const override {
     return endpoint_->identify_peer(key);
   }
+  [[nodiscard]] bool has_current_registry() const override {
+    return endpoint_->has_current_registry();
+  }
   void on_link_up(LinkId link, Principal peer, bool is_outgoing) override {
     endpoint_->on_link_up(link, peer, is_outgoing);
   }

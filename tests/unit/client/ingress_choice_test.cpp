@@ -134,5 +134,17 @@ TEST_F(IngressChoiceTest, ReplicasThatStateAnEqualLatencyAreNotDialed) {
   EXPECT_THAT(trade_for(3s, 100ms, /*latency_margin_us=*/100'000), ElementsAre(1));
 }
 
+TEST_F(IngressChoiceTest, KeyCountsAsRefusedOnlyByAWitnessQuorum) {
+  ClientCore& client = cluster.start_client();
+  for (const uint32_t replica : {1, 2, 2}) {
+    client.on_connect_failed(to_principal(ReplicaId{replica}),
+                             {ErrorCode::kUnauthorized, "refused"});
+  }
+  EXPECT_EQ(client.get_connection_error().value().code, ErrorCode::kUnavailable);
+  client.on_connect_failed(to_principal(ReplicaId{3}), {ErrorCode::kUnauthorized, "refused"});
+  client.on_connect_failed(to_principal(ReplicaId{4}), {ErrorCode::kUnavailable, "down"});
+  EXPECT_EQ(client.get_connection_error().value().code, ErrorCode::kUnauthorized);
+}
+
 }  // namespace
 }  // namespace fenceline::client
