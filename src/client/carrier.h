@@ -60,13 +60,16 @@ class Carrier final : public wire::Endpoint {
   [[nodiscard]] const CarrierTarget& get_target() const { return target_; }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
-  // None of these five calls on_channel_open, on_channel_frame or on_channel_end.
+  // None of these six calls on_channel_open, on_channel_frame or on_channel_end.
   void add_channel(sequencer::ChannelId channel, ChannelOwner& owner);
   void remove_channel(sequencer::ChannelId channel);
   // `channel` must be open.
   [[nodiscard]] MutableByteView allocate_frame(sequencer::ChannelId channel, size_t size);
   [[nodiscard]] MutableByteView allocate_urgent_frame(sequencer::ChannelId channel, size_t size);
   [[nodiscard]] size_t get_backlog_bytes(sequencer::ChannelId channel) const;
+  [[nodiscard]] wire::SendProgress get_send_progress(sequencer::ChannelId channel) const {
+    return sender_->get_send_progress(channel);
+  }
 
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;

@@ -19,6 +19,8 @@ constexpr uint8_t kTimeoutsPerRepeatedMove = 5;
 // Bounds the moves before a raised timeout, until one expires. Replies to a survey can be false,
 // and omit delays on the client's side, so unlimited moves could each supersede the last.
 constexpr uint32_t kEarlyMovesPerLiar = 2;
+// Two liars that trickle the client's bytes then cost it 3 s, with the default timeout.
+constexpr uint8_t kMaxPostponedChecks = 2;
 
 }  // namespace
 
@@ -80,6 +82,9 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
     is_recovering_ = false;
     if (ingress_) {
       ingress_->timeout_count = 0;
+      if (*latency < context_.config.tuning.ingress_timeout) {
+        ingress_->postponed_check_count = 0;
+      }
     }
     // The standby's handshake must not compete with the first request.
     review_time_ = min_latency_ == Duration::max() ? now : review_time_;
@@ -102,7 +107,8 @@ TimePoint IngressSelector::poll(TimePoint oldest_request_time) {
     review_placement(ingress_->replica, now);
   }
   const TimePoint link_time = links_.poll();
-  return ingress_ ? std::min({link_time, timer_.get_check_time(), get_survey_time(), review_time_})
+  return ingress_ ? std::min({link_time, timer_.get_check_time(), get_survey_time(), review_time_,
+                              congestion_.poll(ingress_->link, timer_.get_check_time())})
                   : link_time;
 }
 
@@ -126,6 +132,14 @@ ReplicaMask IngressSelector::select_slow_replicas(Duration timeout) const {
 
 void IngressSelector::check_ingress(Ingress& ingress, TimePoint oldest_request_time,
                                     TimePoint now) {
+  if (congestion_.take_congestion(ingress.link)) {
+    has_congestion_ = true;
+    if (ingress.postponed_check_count < kMaxPostponedChecks) {
+      ++ingress.postponed_check_count;
+      restart_timers(now);
+      return;
+    }
+  }
   const ReplicaMask repliers = select_slow_replicas({});
   const ReplicaMask slow_replicas = select_slow_replicas(timer_.get_stall_duration(now));
   ingress.has_answered_survey |= (repliers & to_mask(ingress.replica)) != 0;

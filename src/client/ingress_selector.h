@@ -9,6 +9,7 @@
 #pragma once
 
 #include "client/avoidance_list.h"
+#include "client/congestion_detector.h"
 #include "client/delay_survey.h"
 #include "client/latency_sampler.h"
 #include "client/query_route.h"
@@ -49,6 +50,8 @@ class IngressSelector final : public QueryRoute {
   // A review also closes the links that the session does not need.
   void schedule_review();
 
+  // Whether a request has stalled behind the output of the ingress's link since the last call.
+  [[nodiscard]] bool take_congestion() { return std::exchange(has_congestion_, false); }
   [[nodiscard]] bool is_storage_full() const {
     return ingress_ && (storage_full_reporters_ & sequencer::to_mask(ingress_->replica)) != 0;
   }
@@ -85,6 +88,7 @@ class IngressSelector final : public QueryRoute {
 
   ReplicaLinks& links_;
   bool has_standby_link_;
+  bool has_congestion_ = false;
   // Whether no request was pending at the last poll.
   bool is_idle_ = false;
   // Whether an ingress has failed since the oldest request last completed. Further failures then
@@ -104,6 +108,7 @@ class IngressSelector final : public QueryRoute {
   TimePoint review_time_ = kNoDeadline;
   // The lowest latency of any request so far.
   Duration min_latency_ = Duration::max();
+  CongestionDetector congestion_{context_};
   DelaySurvey survey_;
   LatencySampler sampler_;
   // Of the last window at this ingress, or 0.

@@ -16,6 +16,8 @@ struct Ingress {
   bool has_answered_survey = false;
   // Since the oldest request last completed.
   uint8_t timeout_count = 0;
+  // The checks that congestion has postponed since a request last met the configured timeout.
+  uint8_t postponed_check_count = 0;
 };
 
 // A subclass chooses the ingress.

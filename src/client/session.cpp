@@ -10,6 +10,9 @@ namespace {
 
 using sequencer::EntryKind;
 
+// A move sends the whole window again.
+constexpr size_t kCongestedWindowBytes = 16 * kKiB;
+
 Error make_lost_evidence_error() {
   return {ErrorCode::kOutOfRetention,
           "the retention rule removed entries before they were acknowledged; look up the unknown "
@@ -218,6 +221,9 @@ void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgmen
       return;
     }
     entry->confirmation = Confirmation{acknowledgment.last_slot, acknowledgment.path};
+    if (now - entry->append_time < context_.config.tuning.ingress_timeout) {
+      window_bytes_ = std::min(window_bytes_ + entry->size, kMaxPendingBytes);
+    }
     if (!move_ && acknowledgment.sequence == log_->get_first_sequence()) {
       latency_ =
           limit_latency(context_, retransmission_timer_.measure_latency(entry->append_time, now));
@@ -317,6 +323,9 @@ TimePoint Session::poll() {
     return kNoDeadline;
   }
   const TimePoint now = context_.host.get_time();
+  if (selector_.take_congestion()) {
+    window_bytes_ = kCongestedWindowBytes;
+  }
   const TimePoint append_time = log_ && !move_ ? append_entries(*log_, now) : kNoDeadline;
   if (!is_awaiting_acknowledgment()) {
     return append_time;
@@ -348,7 +357,7 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
   uint64_t sequence = log.get_end_sequence();
   // A run can need two entries.
   while (orders_.has_unsealed_orders() && log.get_entry_count() + 2 <= kMaxPendingEntries &&
-         log.get_byte_count() < kMaxPendingBytes) {
+         log.get_byte_count() < window_bytes_) {
     if (const std::optional<uint64_t> gap_end = orders_.find_gap_end()) {
       log.append_statement(EntryKind::kOrderNumberGap, gap_end);
     }
@@ -369,8 +378,9 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
 
 void Session::retransmit_entries(const Ingress& ingress) {
   const wire::LinkId link = ingress.link;
-  // Frames that have not left the process are not lost.
-  if (context_.host.get_backlog_bytes(link) >= sequencer::kMaxEntryRunBytes) {
+  // Frames that have not left the host are not lost.
+  if (context_.host.get_backlog_bytes(link) >= sequencer::kMaxEntryRunBytes ||
+      context_.host.get_send_progress(link).unsent_bytes > 0) {
     return;
   }
   ++context_.counters.retransmissions;

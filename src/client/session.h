@@ -125,6 +125,8 @@ class Session {
   uint32_t first_fresh_move_number_ = 0;
   std::optional<SessionLog> log_;
   uint64_t last_confirmed_sequence_ = 0;
+  // The present limit on pending bytes. Congestion resets it, and prompt acknowledgments raise it.
+  size_t window_bytes_ = kMaxPendingBytes;
   RetransmissionTimer retransmission_timer_;
   // Of the last acknowledged entry or move.
   Duration latency_{};

@@ -70,6 +70,11 @@ size_t SharedLinkHost::get_backlog_bytes(wire::LinkId link) const {
   return peer == nullptr ? 0 : peer->carrier->get_backlog_bytes(peer->channel);
 }
 
+wire::SendProgress SharedLinkHost::get_send_progress(wire::LinkId link) const {
+  const Peer* peer = find_open_link(link);
+  return peer == nullptr ? wire::SendProgress{} : peer->carrier->get_send_progress(peer->channel);
+}
+
 TimePoint SharedLinkHost::poll() {
   for (const wire::LinkId link : std::exchange(closed_links_, {})) {
     get_endpoint().on_link_down(link);

@@ -1,6 +1,7 @@
 #include "net/connection.h"
 
 #include "net/framing.h"
+#include "net/send_progress.h"
 
 namespace fenceline::net {
 
@@ -124,6 +125,10 @@ void Connection::receive_node_datagrams() {
 }
 
 size_t Connection::get_backlog_bytes() const { return output_.size() + reported_backlog_bytes_; }
+
+wire::SendProgress Connection::get_send_progress() const {
+  return read_send_progress(setup_.stream->get_descriptor());
+}
 
 void Connection::set_reading(bool is_enabled) {
   is_reading_ = is_enabled;

@@ -49,6 +49,7 @@ class Connection final : public Link, DatagramObserver, ChannelTransport {
   [[nodiscard]] MutableByteView allocate_unreliable_frame(size_t size) override;
   void flush() override;
   [[nodiscard]] size_t get_backlog_bytes() const override;
+  [[nodiscard]] wire::SendProgress get_send_progress() const override;
   void set_reading(bool is_enabled) override;
   [[nodiscard]] LinkClass get_link_class() const { return setup_.link_class; }
 

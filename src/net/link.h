@@ -75,6 +75,7 @@ class Link : Immovable {
   // Sends the frames that were allocated since the last call.
   virtual void flush() = 0;
   [[nodiscard]] virtual size_t get_backlog_bytes() const = 0;
+  [[nodiscard]] virtual wire::SendProgress get_send_progress() const { return {}; }
   virtual void set_reading(bool is_enabled) = 0;
 };
 

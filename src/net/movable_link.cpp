@@ -28,6 +28,10 @@ size_t MovableLink::get_backlog_bytes() const {
   return link_ ? link_->get_backlog_bytes() : deferred_frames_.size();
 }
 
+wire::SendProgress MovableLink::get_send_progress() const {
+  return link_ ? link_->get_send_progress() : wire::SendProgress{};
+}
+
 void MovableLink::set_reading(bool is_enabled) {
   is_reading_ = is_enabled;
   if (link_) {

@@ -18,6 +18,7 @@ class MovableLink final : public Link, public std::enable_shared_from_this<Movab
   [[nodiscard]] MutableByteView allocate_unreliable_frame(size_t size) override;
   void flush() override;
   [[nodiscard]] size_t get_backlog_bytes() const override;
+  [[nodiscard]] wire::SendProgress get_send_progress() const override;
   void set_reading(bool is_enabled) override;
 
   // Only for a node link. It must not be called from the observer.

@@ -152,6 +152,11 @@ size_t TlsHost::get_backlog_bytes(wire::LinkId link) const {
   return record == links_.end() ? 0 : record->second.link->get_backlog_bytes();
 }
 
+wire::SendProgress TlsHost::get_send_progress(wire::LinkId link) const {
+  const auto record = links_.find(link);
+  return record == links_.end() ? wire::SendProgress{} : record->second.link->get_send_progress();
+}
+
 void TlsHost::set_reading(wire::LinkId link, bool is_enabled) {
   if (LinkRecord* record = find_open_link(link)) {
     record->link->set_reading(is_enabled);

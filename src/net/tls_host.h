@@ -66,6 +66,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] MutableByteView allocate_unreliable_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
+  [[nodiscard]] wire::SendProgress get_send_progress(wire::LinkId link) const override;
   void set_reading(wire::LinkId link, bool is_enabled) override;
 
  private:

@@ -25,6 +25,10 @@ class ChannelSender {
   [[nodiscard]] MutableByteView allocate_frame(ChannelId channel, size_t size);
   [[nodiscard]] MutableByteView allocate_urgent_frame(ChannelId channel, size_t size);
   [[nodiscard]] size_t get_backlog_bytes(ChannelId channel) const;
+  // The delivered bytes are those of all channels.
+  [[nodiscard]] wire::SendProgress get_send_progress(ChannelId channel) const {
+    return {host_.get_send_progress(carrier_).delivered_bytes, get_backlog_bytes(channel)};
+  }
   void discard_frames(ChannelId channel) { queues_.erase(channel); }
   // `message` overtakes the queued frames.
   template <typename Message>

@@ -41,6 +41,14 @@ struct CertifiedKey {
   FENCELINE_FIELDS(key, version, signature)
 };
 
+// How far the network has carried the output of a link.
+struct SendProgress {
+  // Counts what the peer's host has acknowledged.
+  uint64_t delivered_bytes = 0;
+  // Output that waits for the network's capacity.
+  uint64_t unsent_bytes = 0;
+};
+
 enum class LogLevel { kInfo, kWarning, kError };
 
 class Host {
@@ -83,6 +91,8 @@ class Host {
   // while this is high; the host polls the core again when a backlog shrinks, and closes a link
   // whose backlog passes its limit.
   [[nodiscard]] virtual size_t get_backlog_bytes(LinkId link) const = 0;
+  // Only for the outgoing links of clients. It costs a system call.
+  [[nodiscard]] virtual SendProgress get_send_progress(LinkId /*link*/) const { return {}; }
   // Stops or resumes reading from `link`, which pushes back on the peer. A bounded number of
   // frames that were already read can still arrive.
   virtual void set_reading(LinkId link, bool is_enabled) = 0;

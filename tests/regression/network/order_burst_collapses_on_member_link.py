@@ -10,9 +10,7 @@ import time
 
 from cluster_harness import wait_until
 from namespace_cluster import NamespaceCluster
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 ORDER_COUNT, ORDER_BYTES, MAX_WAIT_S = 12_000, 200, 5
 client_count = 1 if IS_CONTROL else 12

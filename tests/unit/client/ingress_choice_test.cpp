@@ -146,5 +146,26 @@ TEST_F(IngressChoiceTest, KeyCountsAsRefusedOnlyByAWitnessQuorum) {
   EXPECT_EQ(client.get_connection_error().value().code, ErrorCode::kUnauthorized);
 }
 
+TEST_F(IngressChoiceTest, LinkThatStillDeliversGetsThreeTimeoutsAndNoRetransmission) {
+  cluster.start_ready_client();
+  submit_orders({"a"});
+  cluster.send_progress.unsent_bytes = 1000;
+  for (int step = 0; step < 12; ++step) {
+    ASSERT_EQ(cluster.get_ingress(), 0);
+    ++cluster.send_progress.delivered_bytes;
+    cluster.advance_time(ingress_timeout / 4);
+  }
+  EXPECT_EQ(cluster.get_ingress(), 1);
+  EXPECT_EQ(cluster.get_metric("retransmissions_total"), 0);
+}
+
+TEST_F(IngressChoiceTest, LinkThatDeliversNothingGetsOneTimeout) {
+  cluster.start_ready_client();
+  submit_orders({"a"});
+  cluster.send_progress = {.delivered_bytes = 5000, .unsent_bytes = 1000};
+  cluster.advance_time(ingress_timeout);
+  EXPECT_EQ(cluster.get_ingress(), 1);
+}
+
 }  // namespace
 }  // namespace fenceline::client

@@ -107,10 +107,14 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId /*link*/) const override {
     return backlog_bytes;
   }
+  [[nodiscard]] wire::SendProgress get_send_progress(wire::LinkId /*link*/) const override {
+    return send_progress;
+  }
   void set_reading(wire::LinkId /*link*/, bool /*is_enabled*/) override {}
 
   WallTime wall_time{std::chrono::hours(1)};
   size_t backlog_bytes = 0;
+  wire::SendProgress send_progress;
   std::optional<config::ReplacedKeys> replaced_keys;
   uint32_t submission_interval_us = 0;
   // The key that the client expects of each replica that it dials.
