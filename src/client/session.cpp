@@ -76,7 +76,8 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
                              context_.id.value)});
   } else if (status.latest_session < number_ || (is_own_session && status.is_session_open)) {
     return;
-  } else if (!is_open_) {
+  } else if (!issuer_ || (!is_open_ && status.latest_session == number_)) {
+    // With a higher number, a later process may have superseded the unacknowledged opening.
     context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
     open_session(status.latest_session + 1);
   } else if (is_own_session && status.is_lease_expired) {

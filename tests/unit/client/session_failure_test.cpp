@@ -105,6 +105,16 @@ TEST_F(SessionFailureTest, SupersededClientNeedsNoAcknowledgedEntryToRefuseAnOrd
   EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
 }
 
+TEST_F(SessionFailureTest, SupersededOpeningIsNotRepeatedAlthoughItWasNotAcknowledged) {
+  cluster.start_client();
+  cluster.answer_queries();
+  open_rival_session(decide_orders({"a"}).at(0).entry.session + 1);
+  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+}
+
 TEST_F(SessionFailureTest, RecoveryFromTamperingDoesNotSupersedeANewerProcess) {
   cluster.start_ready_client();
   open_rival_session(decide_orders({"a"}, /*tampered_index=*/0)[0].entry.session + 1);
