@@ -83,8 +83,8 @@ struct ClientOptions {
   std::function<void(const OrderOutcome&)> on_outcome;
   // The client can submit no more: close_session has completed, its lease expired (kTimeout), the
   // operator revoked its key, or another process opened a session with it. Every order has had its
-  // final outcome. The exception is kOutOfRetention: the history that the client needs is gone, and
-  // sent orders stay unknown.
+  // final outcome. Sent orders stay unknown only if the history that the client needs is gone
+  // (kOutOfRetention), or if its key was revoked while it reached no working replica.
   std::function<void(const Error&)> on_closed;
 
   // Continues the order numbers of this client's previous process. The client closes that process's

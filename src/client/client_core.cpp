@@ -188,6 +188,10 @@ TimePoint ClientCore::poll() {
   if (!close_error_) {
     close_error_ = context_.log.generation_error;
   }
+  // No replica will report the end of the session, or the outcome of an order.
+  if (!close_error_ && !selector_.get_ingress() && session_ && session_->was_opened()) {
+    close_error_ = links_.find_confirmed_refusal();
+  }
   if (close_error_) {
     enter_closed_state(*close_error_);
     return reads_.poll(std::nullopt);

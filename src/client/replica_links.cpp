@@ -114,7 +114,11 @@ void ReplicaLinks::request_link() {
 
 void ReplicaLinks::redial_replicas(sequencer::ReplicaMask replicas) {
   for (const ReplicaId replica : order_) {
-    if ((replicas & to_mask(replica)) != 0 && std::exchange(peers_[replica.value], {}).is_dialed) {
+    if ((replicas & to_mask(replica)) == 0) {
+      continue;
+    }
+    connection_errors_.clear_error(to_principal(replica));
+    if (std::exchange(peers_[replica.value], {}).is_dialed) {
       context_.host.disconnect(to_principal(replica));
       dial_replica(replica);
     }
@@ -154,16 +158,21 @@ size_t ReplicaLinks::count_links() const {
   return std::count_if(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.link; });
 }
 
-std::optional<Error> ReplicaLinks::get_connection_error() const {
+std::optional<Error> ReplicaLinks::find_confirmed_refusal() const {
   const std::vector<Error> refusals = connection_errors_.select_errors(ErrorCode::kUnauthorized);
-  if (refusals.size() >= replicas_.get_quorum_size()) {
-    return refusals.back();
+  return refusals.size() >= replicas_.get_quorum_size() ? std::optional(refusals.back())
+                                                        : std::nullopt;
+}
+
+std::optional<Error> ReplicaLinks::get_connection_error() const {
+  if (std::optional<Error> refusal = find_confirmed_refusal()) {
+    return refusal;
   }
   std::optional<Error> error = connection_errors_.get_latest_error();
   if (error && error->code == ErrorCode::kUnauthorized) {
     error->code = ErrorCode::kUnavailable;
-    error->message += fmt::format(" (unconfirmed: {} of the required {} replicas state this)",
-                                  refusals.size(), replicas_.get_quorum_size());
+    error->message += fmt::format(" (unconfirmed: fewer than {} replicas state this)",
+                                  replicas_.get_quorum_size());
   }
   return error;
 }

@@ -59,6 +59,7 @@ class Session {
   [[nodiscard]] TimePoint get_oldest_request_time() const {
     return std::min({orders_.get_acceptance_time(0), move_start_time_, close_time_});
   }
+  [[nodiscard]] bool was_opened() const { return is_open_; }
   [[nodiscard]] bool is_awaiting_acknowledgment() const {
     return !end_cause_ && (move_ ? !move_->attestation : has_pending_entries());
   }

@@ -144,6 +144,21 @@ TEST_F(SessionFailureTest, RevocationRefusesPendingOrders) {
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnauthorized);
 }
 
+TEST_F(SessionFailureTest, ClientThatMissedItsRevocationClosesOnceAQuorumRefusesItsKey) {
+  ClientCore& client = cluster.start_ready_client();
+  submit_orders({"a"});
+  cluster.close_replica_link(0);
+  cluster.close_replica_link(1);
+  for (const uint32_t replica : {2, 3, 4}) {
+    EXPECT_FALSE(cluster.close_error_code);
+    client.on_connect_failed(to_principal(ReplicaId{replica}),
+                             {ErrorCode::kUnauthorized, "refused"});
+    client.poll();
+  }
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnauthorized);
+  EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kUnknown)));
+}
+
 TEST_F(SessionFailureTest, TakenSessionNumberCostsOneRetryAndLiarsCannotRaiseIt) {
   cluster.start_client();
   cluster.answer_queries();
