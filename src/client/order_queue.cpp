@@ -20,7 +20,7 @@ static_assert(sizeof(uint64_t) + kMaxRunBytes + crypto::kAeadTagBytes <=
 void OrderQueue::set_last_committed_number(uint64_t order_number) {
   FENCELINE_CHECK(orders_.is_empty());
   last_committed_number_ = order_number;
-  last_sealed_number_ = order_number;
+  sealed_bound_ = order_number;
   first_unsealed_ = order_number + 1;
   orders_ = FifoBuffer<Order>(first_unsealed_);
 }
@@ -63,15 +63,26 @@ OrderRun OrderQueue::take_run() {
     }
     run_bytes += order.size;
   }
-  last_sealed_number_ = first_unsealed_ - 1;
+  sealed_bound_ += run.order_count;
   skip_refused_orders();
   run.encoded_orders = encoded_orders_.get_span(orders_[run.first_order_number].offset, run_bytes);
   return run;
 }
 
+std::optional<uint64_t> OrderQueue::take_gap_bound() {
+  if (first_unsealed_ - 1 <= sealed_bound_) {
+    return std::nullopt;
+  }
+  sealed_bound_ = first_unsealed_ - 1;
+  for (uint64_t number = first_unsealed_; number < get_next_number(); ++number) {
+    sealed_bound_ += orders_[number].state == State::kRefused ? 1 : 0;
+  }
+  return sealed_bound_;
+}
+
 void OrderQueue::unseal_orders() {
   first_unsealed_ = orders_.get_begin_index();
-  last_sealed_number_ = last_committed_number_;
+  sealed_bound_ = last_committed_number_;
 }
 
 void OrderQueue::commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path) {

@@ -34,11 +34,9 @@ class OrderQueue {
   // Seals the oldest unsealed orders, which must exist: as many as fit in one entry. The run is
   // valid until the next call.
   [[nodiscard]] OrderRun take_run();
-  // The last refused number between the sealed orders and the next run, if there is one.
-  [[nodiscard]] std::optional<uint64_t> find_gap_end() const {
-    return first_unsealed_ - 1 > last_sealed_number_ ? std::optional(first_unsealed_ - 1)
-                                                     : std::nullopt;
-  }
+  // The number for a gap entry, if the next run would otherwise exceed the log's OrderNumberBound.
+  // It also allows for the refused orders after that run, because each gap entry costs a signature.
+  [[nodiscard]] std::optional<uint64_t> take_gap_bound();
   // The caller has proof that no sealed order is or will be delivered from its current entry.
   void unseal_orders();
 
@@ -87,8 +85,8 @@ class OrderQueue {
   FifoBuffer<uint8_t> encoded_orders_;
   uint64_t first_unsealed_ = 1;
   uint64_t last_committed_number_ = 0;
-  // The runs and gaps that were taken cover the numbers up to this one.
-  uint64_t last_sealed_number_ = 0;
+  // The runs and gaps that were taken raise the log's OrderNumberBound to at least this.
+  uint64_t sealed_bound_ = 0;
   size_t pending_count_ = 0;
   TimePoint expiry_time_ = kNoDeadline;
 };

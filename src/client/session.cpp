@@ -359,8 +359,8 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
   // A run can need two entries.
   while (orders_.has_unsealed_orders() && log.get_entry_count() + 2 <= kMaxPendingEntries &&
          log.get_byte_count() < window_bytes_) {
-    if (const std::optional<uint64_t> gap_end = orders_.find_gap_end()) {
-      log.append_statement(EntryKind::kOrderNumberGap, gap_end);
+    if (const std::optional<uint64_t> bound = orders_.take_gap_bound()) {
+      log.append_statement(EntryKind::kOrderNumberGap, bound);
     }
     log.append_orders(orders_.take_run());
   }

@@ -176,5 +176,19 @@ TEST_F(SubmissionTest, FollowsOnlyAuthenticAndNewerReplicaReplacements) {
   EXPECT_FALSE(announce_key(kOperatorPrincipal, 2));
 }
 
+TEST_F(SubmissionTest, OneSignatureBoundsTheNumbersAcrossAllRefusedOrders) {
+  ClientCore& client = cluster.start_client();
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_TRUE(client.submit("refused", 1ms));
+    ASSERT_TRUE(client.submit("committed"));
+  }
+  cluster.advance_time(10ms);
+  cluster.answer_queries();
+  cluster.send_acknowledgment(decide_orders({}).at(0));
+  const std::vector<sequencer::EntryRecord> records = decide_orders({});
+  ASSERT_THAT(records, SizeIs(11));
+  EXPECT_EQ(records.back().series.bound.max_value + records.back().order_count, 20);
+}
+
 }  // namespace
 }  // namespace fenceline::client
