@@ -36,6 +36,14 @@ class EntryQueue {
 
   void pop_entry(const QueuedEntry& front) { offset_ += front.encoded.size(); }
 
+  // Removes the last entry, which has `entry_bytes`, if its payload equals `payload`.
+  bool remove_last_entry(size_t entry_bytes, ByteView payload) {
+    const bool is_equal =
+        std::ranges::equal(ByteView(buffer_).last(entry_bytes - kEntryHeaderBytes), payload);
+    buffer_.resize(buffer_.size() - (is_equal ? entry_bytes : 0));
+    return is_equal;
+  }
+
   [[nodiscard]] size_t get_size_bytes() const { return buffer_.size() - offset_; }
   [[nodiscard]] size_t get_capacity_bytes() const { return buffer_.capacity(); }
   [[nodiscard]] bool is_empty() const { return get_size_bytes() == 0; }

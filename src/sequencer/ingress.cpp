@@ -14,6 +14,15 @@ constexpr size_t kLeaderHintCost = 16;
 // A DelayReply includes the last bundle for this long, so an idle ingress reports no past outage.
 constexpr Duration kTurnaroundLifetime = std::chrono::milliseconds(200);
 
+// The payload of the link's last move, or no bytes if a datagram has delayed `move` behind that.
+ByteView get_superseded_move(const ClientLink& client_link, const SessionMove& move) {
+  const auto previous = wire::decode<SessionMove>(client_link.move);
+  return previous &&
+                 std::tie(previous->session, previous->number) < std::tie(move.session, move.number)
+             ? ByteView(client_link.move)
+             : ByteView();
+}
+
 }  // namespace
 
 Ingress::Ingress(const ReplicaContext& context, const PeerTable& peers, ClientTable& clients,
@@ -100,7 +109,8 @@ void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
     assembler_.set_destination(client, link, submission.excluded_replicas);
     assembler_.repeat_acknowledgments(client, submission, 1);
   } else if (!std::ranges::equal(payload, client_link.move) &&
-             scheduler_.enqueue_entries(client, submission.entries, submission.path)) {
+             scheduler_.enqueue_move(client, submission.entries,
+                                     get_superseded_move(client_link, move), submission.path)) {
     client_link.move = copy_bytes(payload);
     client_link.session = move.session;
   }

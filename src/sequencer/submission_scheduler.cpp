@@ -27,7 +27,22 @@ bool SubmissionScheduler::enqueue_entries(ClientId client, ByteView run, wire::C
   }
   queue.entries.push_run(run);
   queue.path = path;
+  queue.last_move_bytes = 0;
   queued_bytes_ += run.size();
+  return true;
+}
+
+bool SubmissionScheduler::enqueue_move(ClientId client, ByteView move, ByteView superseded_payload,
+                                       wire::CausalPath path) {
+  ClientQueue& queue = get_or_create(queues_, client);
+  if (!queue.entries.is_empty() && queue.last_move_bytes > 0 &&
+      queue.entries.remove_last_entry(queue.last_move_bytes, superseded_payload)) {
+    queue.entries.push_run(move);
+    queued_bytes_ = queued_bytes_ + move.size() - queue.last_move_bytes;
+  } else if (!enqueue_entries(client, move, path)) {
+    return false;
+  }
+  queue.last_move_bytes = move.size();
   return true;
 }
 

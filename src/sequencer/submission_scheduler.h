@@ -26,6 +26,10 @@ class SubmissionScheduler {
 
   // `run` must have passed decode_entries, and hold at least one entry, all of a known `client`.
   [[nodiscard]] bool enqueue_entries(ClientId client, ByteView run, wire::CausalPath path);
+  // Like enqueue_entries, for one move. It replaces a move with `superseded_payload` at the end of
+  // the queue, so the moves of a long outage do not accumulate.
+  [[nodiscard]] bool enqueue_move(ClientId client, ByteView move, ByteView superseded_payload,
+                                  wire::CausalPath path);
   // Drops the entries of sessions that have left this ingress.
   void fill_bundle(BundleBuilder& builder);
 
@@ -45,6 +49,8 @@ class SubmissionScheduler {
     // The client is served while this is below `granted_cost_`.
     uint64_t used_cost = 0;
     wire::CausalPath path;
+    // The size of the entry that was queued last if it is a move, otherwise 0.
+    uint32_t last_move_bytes = 0;
   };
 
   void start_round();

@@ -242,5 +242,18 @@ TEST_F(IngressTest, RestoreReportsOnlyTheSessionsThatHaveEnded) {
   EXPECT_THAT(host.get_messages<SessionEndHint>(kBobLink), IsEmpty());
 }
 
+TEST_F(IngressTest, QueuedMoveIsReplacedOnlyByALaterOneOfItsLink) {
+  const Bytes delayed_move = alice.make_move();
+  submit_entries(0, alice.make_move());
+  const Bytes latest_move = alice.make_move();
+  submit_entries(0, latest_move);
+  submit_entries(0, delayed_move);
+  const wire::LinkId other_link{3};
+  ingress.on_link_up(other_link, kAlice);
+  const Bytes next_opening = SessionWriter(kAlice, 2).make_move();
+  receive_message(Submission{.entries = next_opening}, other_link);
+  EXPECT_EQ(take_bundled_entries(), join_bytes({latest_move, delayed_move, next_opening}));
+}
+
 }  // namespace
 }  // namespace fenceline::sequencer
