@@ -65,7 +65,7 @@ class Client {
   // Orders without a final outcome.
   [[nodiscard]] size_t get_pending_count() const;
   // The latest failure to reach a replica that is still unreachable. Its code is kUnauthorized only
-  // if authentication has failed with a witness quorum of replicas.
+  // if a witness quorum of replicas has refused the client's key.
   [[nodiscard]] std::optional<Error> get_connection_error() const;
 
  private:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "wire/key_refusal.h"
+
 namespace fenceline::client {
 namespace {
 
@@ -117,9 +119,7 @@ void Carrier::handle_message(const sequencer::ChannelClose& message) {
     removed.mapped().owner->on_channel_end(
         target_.replica,
         message.is_key_refused
-            ? make_failure(ErrorCode::kUnauthorized,
-                           "the peer refused this key as unknown or revoked; use a key "
-                           "that is registered in this cluster")
+            ? make_failure(ErrorCode::kUnauthorized, wire::kKeyRefusalMessage)
             : make_failure(ErrorCode::kUnavailable, "the replica closed the channel"));
   }
 }

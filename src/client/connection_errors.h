@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "fenceline/result.h"
+#include "wire/key_refusal.h"
 
 namespace fenceline::client {
 
@@ -23,10 +24,10 @@ class ConnectionErrors {
     return errors_.empty() ? std::nullopt : std::optional(errors_.back().second);
   }
   // Oldest first.
-  [[nodiscard]] std::vector<Error> select_errors(ErrorCode code) const {
+  [[nodiscard]] std::vector<Error> select_key_refusals() const {
     std::vector<Error> errors;
     for (const auto& [peer, error] : errors_) {
-      if (error.code == code) {
+      if (wire::is_key_refusal(error)) {
         errors.push_back(error);
       }
     }

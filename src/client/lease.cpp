@@ -232,7 +232,7 @@ void LeaseMember::on_link_up(ReplicaId replica) {
 }
 
 void LeaseMember::on_connect_failed(ReplicaId replica, const Error& error) {
-  if (error.code != ErrorCode::kUnauthorized) {
+  if (!wire::is_key_refusal(error)) {
     return;
   }
   refusing_replicas_ |= to_mask(replica);

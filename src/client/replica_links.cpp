@@ -114,11 +114,7 @@ void ReplicaLinks::request_link() {
 
 void ReplicaLinks::redial_replicas(sequencer::ReplicaMask replicas) {
   for (const ReplicaId replica : order_) {
-    if ((replicas & to_mask(replica)) == 0) {
-      continue;
-    }
-    connection_errors_.clear_error(to_principal(replica));
-    if (std::exchange(peers_[replica.value], {}).is_dialed) {
+    if ((replicas & to_mask(replica)) != 0 && std::exchange(peers_[replica.value], {}).is_dialed) {
       context_.host.disconnect(to_principal(replica));
       dial_replica(replica);
     }
@@ -159,7 +155,7 @@ size_t ReplicaLinks::count_links() const {
 }
 
 std::optional<Error> ReplicaLinks::find_confirmed_refusal() const {
-  const std::vector<Error> refusals = connection_errors_.select_errors(ErrorCode::kUnauthorized);
+  const std::vector<Error> refusals = connection_errors_.select_key_refusals();
   return refusals.size() >= replicas_.get_quorum_size() ? std::optional(refusals.back())
                                                         : std::nullopt;
 }
@@ -171,6 +167,8 @@ std::optional<Error> ReplicaLinks::get_connection_error() const {
   std::optional<Error> error = connection_errors_.get_latest_error();
   if (error && error->code == ErrorCode::kUnauthorized) {
     error->code = ErrorCode::kUnavailable;
+  }
+  if (error && error->message.ends_with(wire::kKeyRefusalMessage)) {
     error->message += fmt::format(" (unconfirmed: fewer than {} replicas state this)",
                                   replicas_.get_quorum_size());
   }

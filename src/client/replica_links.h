@@ -53,7 +53,7 @@ class ReplicaLinks {
     return found == order_.end() ? std::nullopt : std::optional(*found);
   }
   [[nodiscard]] size_t count_links() const;
-  // Set if authentication has failed with a witness quorum since the last retain_replicas.
+  // Set if a witness quorum has refused the client's key since the last retain_replicas.
   [[nodiscard]] std::optional<Error> find_confirmed_refusal() const;
   [[nodiscard]] std::optional<Error> get_connection_error() const;
 

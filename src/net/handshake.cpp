@@ -4,6 +4,7 @@
 #include "net/framing.h"
 #include "net/socket.h"
 #include "net/system_limits.h"
+#include "wire/key_refusal.h"
 
 namespace fenceline::net {
 namespace {
@@ -120,9 +121,7 @@ Result<> Handshake::read_admission() {
     return consumed_size;
   });
   if (admission == Admission::kRefused) {
-    return make_error(ErrorCode::kUnauthorized,
-                      "the peer refused this key as unknown or revoked; use a key that is "
-                      "registered in this cluster");
+    return make_error(ErrorCode::kUnauthorized, wire::kKeyRefusalMessage);
   }
   if (stream_->get_failure()) {
     return identity_->make_handshake_error();

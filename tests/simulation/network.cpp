@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "simulation/process.h"
+#include "wire/key_refusal.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -181,7 +182,9 @@ std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
   const std::optional<Principal> identity =
       listener->get_endpoint().identify_peer(dialer.get_key().get_public_key());
   if (!identity) {
-    return DialFailure{{ErrorCode::kUnauthorized, "the peer refused this key"}};
+    return DialFailure{listener->get_endpoint().has_current_registry()
+                           ? Error{ErrorCode::kUnauthorized, wire::kKeyRefusalMessage}
+                           : Error{ErrorCode::kUnavailable, "the peer closed the connection"}};
   }
   const auto outgoing = std::make_shared<Socket>(
       Socket{.owner = &dialer, .remote_process = listener, .peer = peer, .is_outgoing = true});

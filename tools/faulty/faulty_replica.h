@@ -28,6 +28,7 @@ class FaultyReplica : public wire::Endpoint {
   [[nodiscard]] sequencer::MacKeys& get_mac_keys() { return core_.get_mac_keys(); }
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
+  [[nodiscard]] bool has_current_registry() const override { return core_.has_current_registry(); }
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;
   void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;

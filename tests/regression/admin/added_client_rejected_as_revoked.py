@@ -5,9 +5,7 @@ import time
 
 from cluster_harness import Cluster, run_checked
 from operator_support import SoupConnection, load_account, start_gateway
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 CLIENT_ID = 100
 with Cluster() as cluster:

@@ -138,10 +138,11 @@ TEST_F(IngressChoiceTest, KeyCountsAsRefusedOnlyByAWitnessQuorum) {
   ClientCore& client = cluster.start_client();
   for (const uint32_t replica : {1, 2, 2}) {
     client.on_connect_failed(to_principal(ReplicaId{replica}),
-                             {ErrorCode::kUnauthorized, "refused"});
+                             {ErrorCode::kUnauthorized, wire::kKeyRefusalMessage});
   }
   EXPECT_EQ(client.get_connection_error().value().code, ErrorCode::kUnavailable);
-  client.on_connect_failed(to_principal(ReplicaId{3}), {ErrorCode::kUnauthorized, "refused"});
+  client.on_connect_failed(to_principal(ReplicaId{3}),
+                           {ErrorCode::kUnauthorized, wire::kKeyRefusalMessage});
   client.on_connect_failed(to_principal(ReplicaId{4}), {ErrorCode::kUnavailable, "down"});
   EXPECT_EQ(client.get_connection_error().value().code, ErrorCode::kUnauthorized);
 }

@@ -152,7 +152,7 @@ TEST_F(SessionFailureTest, ClientThatMissedItsRevocationClosesOnceAQuorumRefuses
   for (const uint32_t replica : {2, 3, 4}) {
     EXPECT_FALSE(cluster.close_error_code);
     client.on_connect_failed(to_principal(ReplicaId{replica}),
-                             {ErrorCode::kUnauthorized, "refused"});
+                             {ErrorCode::kUnauthorized, wire::kKeyRefusalMessage});
     client.poll();
   }
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnauthorized);
