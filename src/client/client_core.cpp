@@ -297,6 +297,7 @@ void ClientCore::enter_closed_state(const Error& error) {
   if (session_) {
     session_->release_lease();
   }
+  links_.set_read_replicas(0);
   links_.retain_replicas(0);
   orders_.abandon_orders(error);
   reads_.fail_reads(error);

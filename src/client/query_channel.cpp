@@ -112,6 +112,10 @@ void QueryChannel::on_reply(ReplicaId sender, wire::LinkId link,
     }
     handle_statements(sender, link, position);
   } else if (replicas_.is_quorum(valid_replicas)) {
+    is_probing_ingress_ &= !route_.is_ingress(sender);
+    for (auto later = std::next(position); later != active_requests_.end(); ++later) {
+      later->second.is_queue_advancing = true;
+    }
     const ClientStatus* confirmed = request.find_unconfirmed_status(sender);
     context_.log.record_assigned_slot(confirmed != nullptr ? confirmed->last_slot : 0);
     finish_request(position, confirmed != nullptr ? *confirmed : *answer);
@@ -148,6 +152,7 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
     return;
   }
   context_.log.generation = status->generation;
+  is_probing_ingress_ &= !route_.is_ingress(sender);
   // Any quorum includes a correct replica, whose slot is assigned and not stale.
   std::sort(slots.begin(), slots.end());
   context_.log.record_assigned_slot(slots[slots.size() - quorum_size]);
@@ -183,8 +188,33 @@ void QueryChannel::finish_request(Requests::iterator position,
 
 void QueryChannel::restart_queries() {
   for (auto& [request_id, request] : active_requests_) {
-    request.is_sent = false;
+    request.is_restarted |= std::exchange(request.is_sent, false);
   }
+  is_probing_ingress_ = query_class_ == sequencer::QueryClass::kRead;
+}
+
+TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id,
+                                     Request& request) {
+  const TimePoint now = context_.host.get_time();
+  if (is_probing_ingress_ && request.is_restarted && has_older_request(request_id)) {
+    return kNoDeadline;
+  }
+  if (request.is_sent && now < request.timer.get_deadline()) {
+    return request.timer.get_deadline();
+  }
+  const sequencer::QueryRequest message{request_id, ingress.excluded_replicas,
+                                        request.get_current_query(ingress.replica), query_class_};
+  const bool is_queue_advancing = std::exchange(request.is_queue_advancing, false);
+  if (!std::exchange(request.is_sent, true)) {
+    request.timer.start_timer(context_, now, latency_);
+    context_.host.send_unreliably(ingress.link, message);
+  } else if (is_queue_advancing) {
+    request.timer.start_timer(context_, now, latency_);
+  } else if (request.timer.take_expiry(context_, now)) {
+    ++context_.counters.retransmissions;
+    context_.host.send(ingress.link, message);
+  }
+  return request.timer.get_deadline();
 }
 
 TimePoint QueryChannel::poll_requests() {
@@ -199,20 +229,8 @@ TimePoint QueryChannel::poll_requests() {
       position = active_requests_.upper_bound(request_id);
       continue;
     }
-    if (ingress && (!request.is_sent || request.timer.take_expiry(context_, now))) {
-      const sequencer::QueryRequest message{request_id, ingress->excluded_replicas,
-                                            request.get_current_query(ingress->replica),
-                                            query_class_};
-      if (std::exchange(request.is_sent, true)) {
-        ++context_.counters.retransmissions;
-        context_.host.send(ingress->link, message);
-      } else {
-        request.timer.start_timer(context_, now, latency_);
-        context_.host.send_unreliably(ingress->link, message);
-      }
-    }
-    next_time = std::min(
-        {next_time, request.deadline, ingress ? request.timer.get_deadline() : kNoDeadline});
+    next_time = std::min({next_time, request.deadline,
+                          ingress ? send_request(*ingress, request_id, request) : kNoDeadline});
     ++position;
   }
   return next_time;

@@ -47,7 +47,8 @@ class QueryChannel {
   void fail_queries(const Error& error);
 
   void on_reply(ReplicaId sender, wire::LinkId link, const sequencer::QueryReply& reply);
-  // The next poll sends all active queries again. Answers from earlier ingresses still count.
+  // Sends the active queries again. Answers from earlier ingresses still count, and can be filling
+  // the client's link, so only the oldest read is repeated until the ingress has completed one.
   void restart_queries();
   TimePoint poll() { return is_idle() ? kNoDeadline : poll_requests(); }
 
@@ -77,6 +78,10 @@ class QueryChannel {
     Callback<sequencer::Answer> callback;
     bool needs_assigned_slot = false;
     bool is_sent = false;
+    // Whether restart_queries has reset `is_sent`.
+    bool is_restarted = false;
+    // Whether an earlier query has been answered since `timer` started.
+    bool is_queue_advancing = false;
     TimePoint start_time;
     RetransmissionTimer timer;
     // By ingress, because a liar's statements could block a correct ingress's answer.
@@ -105,6 +110,8 @@ class QueryChannel {
   void add_request(Request request);
   void activate_requests();
   TimePoint poll_requests();
+  // Returns the time of the next attempt.
+  TimePoint send_request(const Ingress& ingress, uint64_t request_id, Request& request);
   void handle_statements(ReplicaId sender, wire::LinkId link, Requests::iterator position);
   void finish_request(Requests::iterator position, const Result<sequencer::Answer>& result);
 
@@ -113,6 +120,7 @@ class QueryChannel {
   const IngressSelector& selector_;
   QueryRoute& route_;
   sequencer::QueryClass query_class_;
+  bool is_probing_ingress_ = false;
   bool is_checking_generation_ = false;
   sequencer::ReplicaMask generation_hint_senders_ = 0;
   Requests active_requests_;

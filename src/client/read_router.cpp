@@ -16,6 +16,7 @@ TimePoint ReadRouter::poll(TimePoint oldest_read_time) {
   }
   if (return_time_ && now >= *return_time_) {
     return_time_.reset();
+    used_replicas_ = 0;
     selector_.schedule_review();
   }
   if (ingress_ && links_.find_link(ingress_->replica) != ingress_->link) {
@@ -32,7 +33,12 @@ TimePoint ReadRouter::poll(TimePoint oldest_read_time) {
       (!ingress_ || (!return_time_ && ingress_->link != session_ingress->link))) {
     enter_ingress(session_ingress->replica);
   }
-  return ingress_ ? timer_.get_deadline() : kNoDeadline;
+  if (ingress_ && return_time_) {
+    used_replicas_ |= failed_replicas_ | sequencer::to_mask(ingress_->replica);
+  }
+  links_.set_read_replicas(used_replicas_);
+  return std::min(ingress_ ? timer_.get_deadline() : kNoDeadline,
+                  return_time_.value_or(kNoDeadline));
 }
 
 void ReadRouter::leave_ingress(Ingress ingress, TimePoint now) {

@@ -32,6 +32,8 @@ class ReadRouter final : public QueryRoute {
   IngressSelector& selector_;
   // Since the oldest read last completed.
   sequencer::ReplicaMask failed_replicas_ = 0;
+  // The ingresses since the reads left that of the session.
+  sequencer::ReplicaMask used_replicas_ = 0;
   // Until then, the reads do not follow the session's ingress.
   std::optional<TimePoint> return_time_;
 };

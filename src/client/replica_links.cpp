@@ -125,7 +125,7 @@ void ReplicaLinks::retain_replicas(sequencer::ReplicaMask replicas) {
   dial_time_ = kNoDeadline;
   connection_errors_ = {};
   for (uint32_t index = 0; index < order_.size(); ++index) {
-    if ((replicas & to_mask({index})) == 0 && !pinned_replicas_[index]) {
+    if (((replicas | read_replicas_) & to_mask({index})) == 0 && !pinned_replicas_[index]) {
       disconnect_replica({index});
     }
   }

@@ -41,6 +41,8 @@ class ReplicaLinks {
   void set_pinned(ReplicaId replica, bool is_pinned) {
     pinned_replicas_[replica.value] = is_pinned;
   }
+  // retain_replicas also keeps the links to `replicas`, which may have answers under way.
+  void set_read_replicas(sequencer::ReplicaMask replicas) { read_replicas_ = replicas; }
 
   [[nodiscard]] std::optional<wire::LinkId> find_link(ReplicaId replica) const {
     return peers_[replica.value].link;
@@ -80,6 +82,7 @@ class ReplicaLinks {
   TimePoint silence_check_time_ = kNoDeadline;
   std::array<Peer, kMaxNodeCount> peers_;
   std::bitset<kMaxNodeCount> pinned_replicas_;
+  sequencer::ReplicaMask read_replicas_ = 0;
   std::vector<ReplicaId> order_;
   ConnectionErrors connection_errors_;
 };

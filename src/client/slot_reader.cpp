@@ -8,6 +8,8 @@ namespace {
 
 // Leaves room for a query of the latest slot.
 constexpr size_t kMaxActiveQueries = sequencer::kMaxPendingQueries - 1;
+// Equal to the window of orders, so a client can read its entries as fast as it submits them.
+constexpr size_t kMaxExpectedBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -25,7 +27,9 @@ void SlotReader::read_slot(uint64_t slot, TimePoint deadline, SlotCallback callb
 }
 
 void SlotReader::start_queries() {
-  while (active_query_count_ < kMaxActiveQueries && !(sweep_.empty() && next_sweep_.empty())) {
+  while (active_query_count_ < kMaxActiveQueries &&
+         active_query_count_ * expected_payload_bytes_ < kMaxExpectedBytes &&
+         !(sweep_.empty() && next_sweep_.empty())) {
     if (sweep_.empty()) {
       sweep_.swap(next_sweep_);
     }
@@ -54,6 +58,7 @@ void SlotReader::start_queries() {
 }
 
 void SlotReader::handle_record(const sequencer::EntryRecord& record) {
+  expected_payload_bytes_ = (3 * expected_payload_bytes_ + record.payload.size()) / 4;
   const Result<const OrderDecryptor*> decrypted =
       record.client == context_.id ? decryptor_.decrypt_entry(record) : nullptr;
   const auto make_content = [&](uint64_t slot) -> Result<SlotContent> {

@@ -2,7 +2,8 @@
 // *sweeps* of ascending slots, so that a replica replays old history once per sweep. A read that
 // arrives during a sweep joins the next one.
 //
-// The owner bounds the number of reads. Thread: the core's.
+// Limit: the answers share a link with acknowledgments, so their expected size bounds the active
+// queries too. The owner bounds the number of reads. Thread: the core's.
 #pragma once
 
 #include <map>
@@ -57,6 +58,8 @@ class SlotReader {
   Queries sweep_;
   Queries next_sweep_;
   size_t active_query_count_ = 0;
+  // A moving average.
+  size_t expected_payload_bytes_ = sequencer::kMaxEntryPayloadBytes;
 };
 
 }  // namespace fenceline::client

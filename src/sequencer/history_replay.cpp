@@ -31,6 +31,12 @@ bool HistoryReplay::is_close_behind(EntryLocation target) const {
   return target.slot - slot <= tuning_.checkpoint_interval_bytes / 2 / bytes_per_slot;
 }
 
+bool HistoryReplay::should_read_ahead() const {
+  const CacheCapacity capacity = compute_cache_capacity(tuning_);
+  return can_advance() && remaining_.record_count > capacity.record_count / 4 &&
+         remaining_.payload_bytes > capacity.payload_bytes / 4;
+}
+
 void HistoryReplay::on_restore(uint64_t /*batch_count*/, ByteView state) {
   is_finished_ = !state_.restore_checkpoint(state) || state_.get_entry_count() >= last_number_;
   cache_.reset(state_.get_entry_count());

@@ -59,6 +59,8 @@ class HistoryReplay final : public consensus::LearnerListener, private StateObse
   [[nodiscard]] bool can_advance() const {
     return !is_finished_ && state_.get_entry_count() < last_number_;
   }
+  // True up to a quarter of the cache beyond the target, whose neighbours other reads usually need.
+  [[nodiscard]] bool should_read_ahead() const;
   // A finished replay ignores further batches.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] bool is_out_of_retention() const { return is_out_of_retention_; }

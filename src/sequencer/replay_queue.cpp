@@ -38,12 +38,16 @@ TimePoint ReplayQueue::poll_replay() {
     const TimePoint deadline = advance_replay();
     return replay_->listener.needs_batches() ? deadline : now;
   }
-  if (now < cache_expiry_) {
-    return cache_expiry_;
+  if (now >= cache_expiry_) {
+    replay_.reset();
+    cache_.reset();
+    return kNoDeadline;
   }
-  replay_.reset();
-  cache_.reset();
-  return kNoDeadline;
+  if (replay_ && replay_->listener.should_read_ahead()) {
+    charge_replay_time();
+    return std::min(advance_replay(), cache_expiry_);
+  }
+  return cache_expiry_;
 }
 
 // A walk goes backwards, and would need one replay per checkpoint interval. Its replay therefore
@@ -98,12 +102,17 @@ void ReplayQueue::resume_lookups() {
   }
 }
 
-void ReplayQueue::suspend_replay() {
+void ReplayQueue::charge_replay_time() {
   const TimePoint now = context_.host.get_time();
   const Duration duration = now - replay_->start_time;
   next_replay_time_ = std::max(next_replay_time_, replay_->start_time - kMaxReplayCredit) +
                       duration + std::min(duration, kMaxReplayPause);
-  cache_expiry_ = now + kReplayCacheLifetime;
+  replay_->start_time = now;
+}
+
+void ReplayQueue::suspend_replay() {
+  charge_replay_time();
+  cache_expiry_ = context_.host.get_time() + kReplayCacheLifetime;
   is_replaying_ = false;
   if (Lookup& lookup = sweep_.begin()->second; find_record(lookup) == nullptr) {
     if (replay_->is_conclusive) {

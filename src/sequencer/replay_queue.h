@@ -70,6 +70,8 @@ class ReplayQueue {
   TimePoint advance_replay();
   void resume_lookups();
   void suspend_replay();
+  // Adds the pause for the time since Replay::start_time, and resets that.
+  void charge_replay_time();
 
   const ReplicaContext& context_;
   const HistorySource& history_;

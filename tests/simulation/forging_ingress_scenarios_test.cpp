@@ -172,7 +172,7 @@ TEST_F(ForgingIngressScenario, ClientDoesNotBelieveTheOnlyReplicaThatItReaches) 
   set_ingress_script(liar, {.invent_reply = claim_session_end});
   client.read_latest_slot();
   simulation.run_for(1s);
-  EXPECT_GT(client.get_metric("ingress_timeouts_total"), 0U);
+  EXPECT_GT(client.get_metric("read_ingress_changes_total"), 0U);
   EXPECT_TRUE(client.is_ready());
   EXPECT_EQ(client.get_pending_count(), 1U);
 
@@ -192,7 +192,7 @@ TEST_F(ForgingIngressScenario, TwoLiarsCannotRaiseTheLatestSlot) {
   claim_last_slot(1'000'000);
   client.read_latest_slot();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
-  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 1U);
+  EXPECT_EQ(client.get_metric("read_ingress_changes_total"), 1U);
 }
 
 TEST_F(ForgingIngressScenario, DistantClientResumesInTimeBehindThousandsOfVoidEntries) {

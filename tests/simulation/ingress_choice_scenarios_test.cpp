@@ -149,6 +149,7 @@ TEST_F(IngressChoiceScenario, OutageCausesNoStreamOfHandshakesAndNoLongerTimeout
   const wire::LinkId last_link = client.get_sockets().rbegin()->first;
   network.disconnect_groups(simulation.get_replicas(), simulation.get_memory_nodes());
   client.read_latest_slot();
+  client.submit_orders(1);
   // The client uses more than one block of move tokens.
   simulation.run_for(20s);
   EXPECT_LE(client.get_sockets().rbegin()->first.value, last_link.value + 3);
@@ -159,7 +160,7 @@ TEST_F(IngressChoiceScenario, OutageCausesNoStreamOfHandshakesAndNoLongerTimeout
   }
   simulation.heal();
   simulation.end_outage();
-  check_waits(simulation, 3s);
+  EXPECT_TRUE(simulation.wait_until_ready(3s));
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 

@@ -16,9 +16,7 @@ from functools import partial
 
 from cluster_harness import Cluster
 from fenceline import AsyncClient, FencelineError, OrderOutcome
-from verdict import expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import fail_setup, finish
 
 CLIENT_COUNT, OBSERVATION_SECONDS = 4, 30
 

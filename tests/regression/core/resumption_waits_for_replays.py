@@ -15,9 +15,7 @@ from pathlib import Path
 
 from cluster_harness import PIPE, Cluster, read_line
 from fenceline import AsyncClient
-from verdict import expect_failure, fail_setup, fail_test, finish
-
-expect_failure()
+from verdict import fail_setup, fail_test, finish
 
 BUSY_CLIENT_COUNT, QUIET_CLIENT_COUNT, LOAD_SECONDS, RESUMPTION_TIMEOUT = 500, 500, 75, 45
 QUIET_CLIENTS = range(BUSY_CLIENT_COUNT, BUSY_CLIENT_COUNT + QUIET_CLIENT_COUNT)

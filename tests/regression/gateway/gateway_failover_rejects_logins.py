@@ -17,9 +17,7 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import PASSWORD, Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 MEMBER_COUNT, LOAD_SECONDS = int(os.environ.get("MEMBER_COUNT", 2000)), 40
 CLIENTS = range(100, 100 + MEMBER_COUNT)

@@ -13,9 +13,7 @@ from typing import Any
 
 from cluster_harness import Cluster
 from fenceline import AsyncClient, FencelineError, OrderStatus
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 OLD_ORDER_COUNT, OLD_ORDER_BYTES, READ_COUNT, TRADING_SECONDS = 25000, 8000, 4000, 25
 MAX_PENDING_READS = 100 if "--limit-reads" in sys.argv else READ_COUNT

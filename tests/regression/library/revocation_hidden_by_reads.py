@@ -8,9 +8,7 @@ import asyncio
 
 from cluster_harness import NULL, Cluster
 from fenceline import AsyncClient, FencelineError, OrderStatus
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 READER_COUNT = 100 if IS_CONTROL else 200
 TIMEOUT_SECONDS, WAIT_SECONDS = 5, 20

@@ -68,7 +68,7 @@ TEST_F(ReadTest, QueryDoesNotAnswerALaterRead) {
   cluster.send_answer({take_request().request_id, 0, request.query}, ClientStatus{2});
   ASSERT_THAT(latest_slots, SizeIs(1));
   EXPECT_EQ(latest_slots[0].value(), 2);
-  cluster.serve_requests();
+  answer_requests(1);
   EXPECT_EQ(latest_slots.at(1).value(), 3);
 }
 
@@ -123,6 +123,17 @@ TEST_F(ReadTest, ReadOnlyClientHasNoOrderHistory) {
 
 TEST_F(ReadTest, ReadsAreBoundedAndTimeOut) {
   commit_many_entries();
+  // Until answers have proved small, the client expects the largest entries.
+  for (uint64_t slot = 3; slot <= 100; ++slot) {
+    read_slot(slot);
+  }
+  const std::vector<QueryRequest> requests = cluster.take_messages<QueryRequest>(0);
+  EXPECT_THAT(requests, SizeIs(7));
+  for (const QueryRequest& request : requests) {
+    cluster.send_answer(request, cluster.compute_answer(request.query));
+  }
+  cluster.serve_requests();
+  contents.clear();
   for (size_t index = 0; index <= ReadService::kMaxPendingReads; ++index) {
     read_slot(1 + index % 200);
   }

@@ -386,12 +386,13 @@ TEST_F(SlowReplayTest, ReadsWaitForNoBatchBeyondTheirSlotsAndForNoPause) {
   EXPECT_EQ(host.time - start_time, (3 * 10 + 2) * kBatchDelay);
 }
 
-TEST_F(SlowReplayTest, OneReplayServesScatteredReadsInAnyOrder) {
+TEST_F(SlowReplayTest, OneSweepServesScatteredReadsInAnyOrder) {
   for (uint64_t slot = 4 * kSlotsPerInterval; slot > 0; slot -= 10) {
     enqueue_query(SlotQuery{slot});
   }
   poll_until_answered(4 * kSlotsPerInterval / 10);
-  EXPECT_EQ(counters.history_replays, 1U);
+  // The first sweep starts before all reads have been looked up.
+  EXPECT_EQ(counters.history_replays, 2U);
 }
 
 TEST_F(SlowReplayTest, SustainedReplaysRunHalfOfTheTime) {

@@ -1,0 +1,37 @@
+# C1: reads blocked their session, and a stall at peak sustained itself
+
+Independent testers (models) of the core and the library found it.
+
+## Symptom and cause
+
+After a 5 s outage at peak, or a 2 s leader pause with one busy client, orders waited 11 to 19 s. Without any fault, a few thousand
+reads of old slots stopped their client's orders, and 200 pending reads hid a revocation.
+
+1. A slow read ran the session's timeout, so the session moved. The move's query then waited behind all reads: in the client's window,
+   in the ingress, and for the replica's only replay.
+2. A read of an own order returns its whole entry. After a stall an entry holds up to 256 orders, and it was sent once for each read.
+3. A replay served the oldest lookup and then ended, so the next one started at a checkpoint again.
+
+## Fix
+
+- Queries have a class, read or session, with separate windows, queues, limits and replays from the client to the replica.
+- `ReadRouter` takes late reads to another replica without moving the session. The client keeps each ingress's statements apart, so a late
+  answer always counts, and this timeout need not grow.
+- `SlotReader` sends its queries in slot order, and one answer completes all reads of its entry.
+- `ReplayQueue` serves lookups in slot order, and continues a suspended replay.
+- An ingress ignores a repeated query whose answer it has queued.
+
+With only these changes, an order still waited 24 s behind 4,000 reads of 32 KiB entries. The replicas computed each answer about eight times.
+The remaining shared queue was the link: a window of answers is 4 MiB, and retransmissions and each change of ingress repeated it. The client now
+awaits about 256 KiB, retransmits no query while earlier ones are being answered, and repeats only its oldest read at a new ingress until that
+has answered one.
+
+## Cost
+
+A replica can hold a second replay cache. A hung ingress that only reads have noticed keeps an idle session for up to 1 s longer.
+
+## Tests
+
+`ReadBacklogAtScale.*`, `ReadTest.QueryOfAMoveOvertakesAllPendingReads`, `QueryServiceTest.QueryOfASessionWaitsForNoReadAndSharesNoLimit`,
+and the regression tests `library/pending_reads_expire_leases`, `library/revocation_hidden_by_reads` and `core/old_reads_expire_leases`.
+A unit test that required slow reads to move the session now requires that only the reads move.
