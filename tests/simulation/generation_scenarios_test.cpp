@@ -335,13 +335,20 @@ TEST_F(GenerationScenario, SharedHistoryOnANodeThatCannotEnterTheGenerationIsCop
 
 TEST_F(GenerationScenario, CheckpointThatCannotBeRebuiltIsGivenUpOnlyOnRequest) {
   trade_for(2s);
+  // No later checkpoint may replace the one that is damaged below.
+  std::ranges::for_each(simulation_.get_replicas(), &Process::pause);
+  simulation_.run_for(50ms);
   history::NodeReader reader(operator_.open_link({4}));
   const history::LoadedCheckpoint newest =
       reader.read_checkpoint(memory::CheckpointSelector::kNewest, 0).value();
   const uint64_t batch_count = newest.certified.checkpoint.batch_count;
+  const uint64_t previous_batch_count =
+      reader.read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost, batch_count - 1)
+          .value()
+          .certified.checkpoint.batch_count;
   ByteView longest_batch;
   for (const memory::PackedRegisters run =
-           reader.read_history(batch_count - 10, batch_count).value();
+           reader.read_history(previous_batch_count, batch_count).value();
        const ByteView batch : run) {
     longest_batch = std::ranges::max(longest_batch, batch, {}, &ByteView::size);
   }
@@ -349,6 +356,7 @@ TEST_F(GenerationScenario, CheckpointThatCannotBeRebuiltIsGivenUpOnlyOnRequest) 
   damage_value(4, newest.state);
   erase_nodes(4);
   const auto refusal = operator_.accept_loss();
+  std::ranges::for_each(simulation_.get_replicas(), &Process::resume);
   ASSERT_FALSE(refusal);
   EXPECT_THAT(refusal.error().message, testing::HasSubstr("--skip-unreadable-data"));
 
