@@ -70,7 +70,11 @@ TEST_P(ReadErrorScenario, LastingErrorsOfDifferentPagesOnEveryNodeAreRepaired) {
         storage::get_segment_file_name(0),
         (first_page + uint64_t{3} * index) * storage::kPageBytes);
   }
+  // Every node finds its damage before any can repair it.
+  const ProcessGroup nodes = simulation.get_memory_nodes();
+  simulation.get_network().disconnect_groups(nodes, nodes);
   simulation.run_for(4s);
+  simulation.heal();
   EXPECT_TRUE(wait_until_healthy());
   EXPECT_GT(sum_metric(simulation.get_memory_nodes(), "repairs_total"), 0);
   for (const uint32_t index : random.draw_sample(node_indexes, 2)) {

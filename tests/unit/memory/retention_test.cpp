@@ -3,11 +3,11 @@
 namespace fenceline::memory {
 namespace {
 
-constexpr uint64_t kMaxBytes = 24 * kMiB;
+constexpr uint64_t kMaxBytes = 12 * kMiB;
 // The limit plus five segments, as documented.
 constexpr uint64_t kDiskBytes = kMaxBytes + 10 * kMiB;
 // Enough to exceed kMaxBytes.
-constexpr size_t kIntervalCount = 64;
+constexpr size_t kIntervalCount = 32;
 
 class RetentionTest : public MemoryFixture {
  protected:
@@ -17,6 +17,13 @@ class RetentionTest : public MemoryFixture {
     }
     write_intervals(log, 16);
     ASSERT_EQ(sum_metric(get_nodes(), "disk_full"), nodes.size());
+  }
+  // A node that holds this interval and the retained ones is still below the limit, so its own
+  // retention does not remove the gap between them.
+  void write_small_first_interval() {
+    set_retention({.max_bytes = 2200 * kKiB});
+    write_batches(log, 1);
+    trim_log(log);
   }
   // A restarted node needs a checkpoint of a later epoch.
   void start_next_round() {
@@ -88,8 +95,7 @@ TEST_F(RetentionTest, NodesAreHealthyAgainIfThatPeerLosesItsDiskFirst) {
 }
 
 TEST_F(RetentionTest, GapThatTheOnlyReachableHolderHasExpiredIsGivenUp) {
-  set_retention({.max_bytes = 2 * kMiB});
-  write_intervals(log, 1);
+  write_small_first_interval();
   crash_nodes({0, 1});
   write_intervals(log, 12);
   crash_nodes({3, 4});
@@ -100,8 +106,7 @@ TEST_F(RetentionTest, GapThatTheOnlyReachableHolderHasExpiredIsGivenUp) {
 }
 
 TEST_F(RetentionTest, PeersWithAnOldCheckpointBlockNoRebuild) {
-  set_retention({.max_bytes = 2 * kMiB});
-  write_intervals(log, 1);
+  write_small_first_interval();
   get_simulation().get_network().set_frame_filter(
       [&](simulation::Process& sender, simulation::Process& /*receiver*/, ByteView frame) {
         const bool is_stale = &sender == &get_node(0) || &sender == &get_node(1);
