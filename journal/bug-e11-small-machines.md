@@ -23,7 +23,9 @@ needs 22 idle cores and was not run, and the feed's wait at a paused gateway was
 
 ## Fix
 
-None attempted. `b56960b` precedes the fixes of C1 and C12, so measure again with them.
+None attempted.
+
+The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 14.9 s.
 
 ## Tests
 

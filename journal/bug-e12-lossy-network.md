@@ -25,7 +25,9 @@ deposed four correct leaders for `censorship`, about one a second. That suggests
 
 ## Fix
 
-None attempted. `b56960b` precedes the fixes of C1 and C12, so measure again with them.
+None attempted.
+
+The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 20.1 s and 12.7 s.
 
 ## Tests
 

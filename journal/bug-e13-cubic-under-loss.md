@@ -22,6 +22,8 @@ at about a quarter of its load.
 None. Two changes to the socket layer were considered and not built. A warning ends no stall. Refusing to start without BBR would stop
 every existing cluster on hosts that lack it, also on networks without loss. The fix of E12 should come first.
 
+The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 17.8 s.
+
 ## Tests
 
 `overload/cubic_stalls_under_loss`, expected to fail.

@@ -19,6 +19,8 @@ carries in 5 s, and its orders wait behind each other.
 
 None attempted. The library would have to apply back-pressure by its confirmed rate.
 
+The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 11.7 s.
+
 ## Tests
 
 `overload/accepted_large_orders_wait`, expected to fail.

@@ -23,6 +23,8 @@ Not established. At `b56960b` the leader did not change, and one client had no a
 
 None attempted.
 
+The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 16.2 s.
+
 ## Tests
 
 `overload/slow_disks_starve_clients`, expected to fail.
