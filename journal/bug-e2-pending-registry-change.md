@@ -12,6 +12,6 @@ can hold an unconfirmed change whose number the cluster later gave to a confirme
 **Fix.** The command compares the last logged change of each client and node with the state, and appends it again under a new
 number unless it is in effect or a later key has superseded it.
 
-**Cost.** A client that was enabled again with its old key, by a change that is not logged, is revoked again.
+**Cost.** The comparison caused [a regression](bug-accept-loss-repeats-old-revocation.md).
 
 **Test.** `RegistryRecoveryScenario.RevocationSurvivesABackupWithAnotherChangeOfItsNumber`.

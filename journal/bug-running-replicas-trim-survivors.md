@@ -19,6 +19,6 @@ log. The check now follows the anchors back to the node's own checkpoint.
 checkpoint counted get new slots. `HistoryTest.SurvivorsAssembleAHistoryThatNoneOfThemHoldsWhole` now stops its third node after the trim.
 
 **Not fixed.** A survivor that installed such a checkpoint before the loss, and had not yet mirrored the gap, still serves nothing from that
-interval. The generation then starts at that checkpoint, as its report says.
+interval. The generation then starts at that checkpoint, as its report says. See [full survivors](bug-full-survivors-hide-restored-history.md).
 
 **Tests.** `restore/running_replicas_trim_survivors` and `GenerationScenario.SurvivorsThatReturnAfterTheLossKeepTheirLogs`.

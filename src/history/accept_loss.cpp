@@ -1,5 +1,6 @@
 #include "history/accept_loss.h"
 
+#include <deque>
 #include <thread>
 
 #include "base/error.h"
@@ -272,11 +273,12 @@ class GenerationChange {
 
   // Excludes every node whose link fails meanwhile.
   Result<GenerationPlan> read_plan(SurvivingHistory& history, uint64_t number) {
-    std::optional<Result<ClusterSnapshot>> snapshot;
+    std::deque<Result<ClusterSnapshot>> snapshots;
     const auto take_snapshot = [&](consensus::NodeSet nodes) -> Result<ClusterSnapshot>& {
       std::vector<Result<NodeSource>> sources = reopen_nodes();
       exclude_failed_nodes(sources);
-      return snapshot.emplace(create_tail_snapshot(options_.config, std::move(sources), nodes));
+      return snapshots.emplace_back(
+          create_tail_snapshot(options_.config, std::move(sources), nodes));
     };
     Result<GenerationPlan> plan =
         plan_generation(history, {.config = options_.config,
@@ -286,8 +288,10 @@ class GenerationChange {
                                   .can_skip_unreadable_data = options_.can_skip_unreadable_data,
                                   .take_snapshot = take_snapshot});
     exclude_failed_nodes(history.get_sources());
-    if (snapshot && *snapshot) {
-      exclude_failed_nodes((*snapshot)->get_sources());
+    for (const Result<ClusterSnapshot>& snapshot : snapshots) {
+      if (snapshot) {
+        exclude_failed_nodes(snapshot->get_sources());
+      }
     }
     return plan;
   }

@@ -192,15 +192,13 @@ std::vector<config::SharedPrefix> list_shared_prefixes(const config::Generation&
   return prefixes;
 }
 
-}  // namespace
-
-Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOptions& options) {
+Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedCheckpoint newest,
+                                            const PlanOptions& options) {
   const config::ClusterConfig& config = options.config;
   const crypto::PrivateKey& operator_key = options.operator_key;
   const OperatorLog& log = options.log;
   const uint64_t number = options.number;
   GenerationPlan plan{.parent = history.get_generation()};
-  LoadedCheckpoint newest = history.read_newest_checkpoint();
   CheckpointBuilder builder(config);
   FENCELINE_RETURN_IF_ERROR(builder.restore_checkpoint(newest));
   const Result<config::SharedPrefix> decided = replay_history(history, options, builder, plan.tail);
@@ -216,6 +214,7 @@ Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOpti
   plan.generation = config::sign_statement(generation, config.id, operator_key);
 
   const sequencer::StateMachine& machine = builder.get_machine();
+  plan.kept_registry_number = machine.get_registry_number();
   plan.report = {
       .generation = number,
       .last_kept_slot = machine.get_last_slot(),
@@ -244,6 +243,43 @@ Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOpti
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));
   plan.start = builder.make_checkpoint({generation.first_term, 1});
   plan.report.batch_count = builder.get_batch_count();
+  return plan;
+}
+
+bool has_member_majority(const SurvivingHistory& history, const GenerationPlan& plan,
+                         const config::ClusterConfig& config) {
+  const auto is_member = [&](const Result<NodeSource>& node) {
+    return node && can_enter_generation(*node, plan.generation.statement);
+  };
+  return std::ranges::count_if(history.get_sources(), is_member) >=
+         config.get_quorums().memory_majority;
+}
+
+bool has_readable_slot(const GenerationPlan& plan) {
+  return plan.generation.statement.surviving_origin.last_slot < plan.report.last_kept_slot;
+}
+
+}  // namespace
+
+Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOptions& options) {
+  Result<GenerationPlan> plan = plan_from_checkpoint(
+      history, history.read_checkpoint(history.get_newest_checkpoint().batch_count), options);
+  if (!plan || plan->report.last_kept_slot == 0 || has_readable_slot(*plan)) {
+    return plan;
+  }
+  // No slot follows the lost batches. If they held none either, a history that ends before them
+  // keeps the same slots, and can serve them.
+  PlanOptions earlier_options = options;
+  earlier_options.can_skip_unreadable_data = true;
+  Result<GenerationPlan> earlier = plan_from_checkpoint(
+      history, history.read_checkpoint(plan->generation.statement.surviving_origin.batch_count - 1),
+      earlier_options);
+  FENCELINE_RETURN_IF_ERROR(earlier);
+  if (earlier->report.last_kept_slot == plan->report.last_kept_slot &&
+      earlier->kept_registry_number == plan->kept_registry_number && has_readable_slot(*earlier) &&
+      has_member_majority(history, *earlier, options.config)) {
+    return earlier;
+  }
   return plan;
 }
 

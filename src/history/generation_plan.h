@@ -22,6 +22,8 @@ struct GenerationPlan {
   // The last batches before `start`. The SurvivingHistory serves the earlier ones after `base`.
   std::vector<Bytes> tail;
   LoadedCheckpoint start;
+  // That of the kept history, before the operator's batches.
+  uint64_t kept_registry_number = 0;
   LossReport report;
 };
 

@@ -62,8 +62,8 @@ SurvivingHistory::SurvivingHistory(std::vector<Result<NodeSource>> sources)
                            [](const UntrimmedLog& log) { return log.opening.epoch; });
 }
 
-LoadedCheckpoint SurvivingHistory::read_newest_checkpoint() {
-  return find_checkpoint(newest_checkpoint_.batch_count, readable_nodes_);
+LoadedCheckpoint SurvivingHistory::read_checkpoint(uint64_t max_batch_count) {
+  return find_checkpoint(max_batch_count, readable_nodes_);
 }
 
 Result<> SurvivingHistory::visit_batches(uint64_t first_batch, uint64_t end_batch,

@@ -41,8 +41,8 @@ class SurvivingHistory {
     return newest_checkpoint_;
   }
 
-  // The newest checkpoint whose state is readable, or else the empty history.
-  [[nodiscard]] LoadedCheckpoint read_newest_checkpoint();
+  // The newest readable checkpoint up to `max_batch_count`, or else the empty history.
+  [[nodiscard]] LoadedCheckpoint read_checkpoint(uint64_t max_batch_count);
   // Visits the batches below the nodes' checkpoints, and those that find_range has verified.
   [[nodiscard]] Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
                                        const BatchVisitor& visit);
