@@ -189,8 +189,9 @@ TimePoint ClientCore::poll() {
     close_error_ = context_.log.generation_error;
   }
   // No replica will report the end of the session, or the outcome of an order.
-  if (!close_error_ && !selector_.get_ingress() && session_ && session_->was_opened()) {
-    close_error_ = links_.find_confirmed_refusal();
+  if (!close_error_ && links_.is_key_revoked() && !selector_.get_ingress() && session_ &&
+      session_->was_opened()) {
+    close_error_ = links_.get_connection_error();
   }
   if (close_error_) {
     enter_closed_state(*close_error_);

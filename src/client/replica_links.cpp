@@ -13,6 +13,8 @@ using sequencer::to_mask;
 constexpr Duration kDialInterval = std::chrono::milliseconds(500);
 // A link that cannot carry one round trip in twice the time for a handshake is replaced.
 constexpr Duration kSilenceTimeout = 2 * kDialInterval;
+// A replica that has just learned an old decision takes its registry for current, but not for long.
+constexpr Duration kMinRefusalDuration = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -30,6 +32,8 @@ ReplicaLinks::ReplicaLinks(ClientContext& context, const ReplicaSet& replicas)
 void ReplicaLinks::on_link_up(wire::LinkId link, ReplicaId replica) {
   peers_[replica.value].link = link;
   connection_errors_.clear_error(to_principal(replica));
+  first_refusal_times_ = {};
+  refusing_replicas_ = 0;
   dial_time_ = kNoDeadline;
   for (uint32_t index = 0; index < order_.size(); ++index) {
     if (!peers_[index].link && !pinned_replicas_[index]) {
@@ -48,6 +52,15 @@ bool ReplicaLinks::on_link_down(wire::LinkId link) {
 
 void ReplicaLinks::on_connect_failed(ReplicaId replica, const Error& error) {
   connection_errors_.record_error(to_principal(replica), error);
+  std::optional<TimePoint>& first_refusal_time = first_refusal_times_[replica.value];
+  if (!wire::is_key_refusal(error)) {
+    first_refusal_time.reset();
+    refusing_replicas_ &= ~to_mask(replica);
+  } else if (!first_refusal_time) {
+    first_refusal_time = context_.host.get_time();
+  } else if (context_.host.get_time() - *first_refusal_time >= kMinRefusalDuration) {
+    refusing_replicas_ |= to_mask(replica);
+  }
   record_failure(replica);
   // A process that is out of descriptors fails every dial at once, for thousands of clients.
   if (dial_time_ != kNoDeadline && count_links() == 0) {
@@ -154,15 +167,10 @@ size_t ReplicaLinks::count_links() const {
   return std::count_if(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.link; });
 }
 
-std::optional<Error> ReplicaLinks::find_confirmed_refusal() const {
-  const std::vector<Error> refusals = connection_errors_.select_key_refusals();
-  return refusals.size() >= replicas_.get_quorum_size() ? std::optional(refusals.back())
-                                                        : std::nullopt;
-}
-
 std::optional<Error> ReplicaLinks::get_connection_error() const {
-  if (std::optional<Error> refusal = find_confirmed_refusal()) {
-    return refusal;
+  const std::vector<Error> refusals = connection_errors_.select_key_refusals();
+  if (refusals.size() >= replicas_.get_quorum_size()) {
+    return refusals.back();
   }
   std::optional<Error> error = connection_errors_.get_latest_error();
   if (error && error->code == ErrorCode::kUnauthorized) {

@@ -55,8 +55,8 @@ class ReplicaLinks {
     return found == order_.end() ? std::nullopt : std::optional(*found);
   }
   [[nodiscard]] size_t count_links() const;
-  // Set if a witness quorum has refused the client's key since the last retain_replicas.
-  [[nodiscard]] std::optional<Error> find_confirmed_refusal() const;
+  // Whether a witness quorum has kept refusing the client's key since the last link came up.
+  [[nodiscard]] bool is_key_revoked() const { return replicas_.is_quorum(refusing_replicas_); }
   [[nodiscard]] std::optional<Error> get_connection_error() const;
 
  private:
@@ -85,6 +85,9 @@ class ReplicaLinks {
   sequencer::ReplicaMask read_replicas_ = 0;
   std::vector<ReplicaId> order_;
   ConnectionErrors connection_errors_;
+  // Since when each replica has refused the key at every dial, and those for which that has lasted.
+  std::array<std::optional<TimePoint>, kMaxNodeCount> first_refusal_times_;
+  sequencer::ReplicaMask refusing_replicas_ = 0;
 };
 
 }  // namespace fenceline::client

@@ -149,11 +149,15 @@ TEST_F(SessionFailureTest, ClientThatMissedItsRevocationClosesOnceAQuorumRefuses
   submit_orders({"a"});
   cluster.close_replica_link(0);
   cluster.close_replica_link(1);
-  for (const uint32_t replica : {2, 3, 4}) {
-    EXPECT_FALSE(cluster.close_error_code);
-    client.on_connect_failed(to_principal(ReplicaId{replica}),
-                             {ErrorCode::kUnauthorized, wire::kKeyRefusalMessage});
-    client.poll();
+  // Replicas that lag can refuse a valid key for a moment.
+  for (int second = 0; second <= 3; ++second) {
+    cluster.advance_time(1s);
+    for (const uint32_t replica : {2, 3, 4}) {
+      EXPECT_FALSE(cluster.close_error_code);
+      client.on_connect_failed(to_principal(ReplicaId{replica}),
+                               {ErrorCode::kUnauthorized, wire::kKeyRefusalMessage});
+      client.poll();
+    }
   }
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnauthorized);
   EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kUnknown)));
