@@ -69,6 +69,16 @@ Result<> set_durability(const OperatorClient& client, const AdminOptions& option
   config::ClusterConfig config = client.get_config();
   config.durability =
       options.durability == "disk" ? config::Durability::kDisk : config::Durability::kMemory;
+  // A data directory of release 0.2.0 states how it was written only once this release has run it.
+  const uint32_t majority = config.get_quorums().memory_majority;
+  if (config.durability == config::Durability::kDisk &&
+      client.get_config().durability == config::Durability::kMemory &&
+      client.get_status().list_reachable_nodes(Role::kMemoryNode).size() < majority) {
+    return make_error(ErrorCode::kUnavailable,
+                      "start at least {} memory nodes with the current cluster.toml first, so that "
+                      "their disks record that they may lack unsynced orders",
+                      majority);
+  }
   config::sign_config(config, client.get_key());
   FENCELINE_RETURN_IF_ERROR(config::save_config(options.directory, config));
   write_output("Stop all nodes, copy the new cluster.toml to their hosts, and start them.\n");

@@ -164,7 +164,10 @@ bool HistoryIndex::mark_batch_suspect(uint64_t batch) {
 }
 
 bool HistoryIndex::mark_checkpoint_suspect(uint64_t batch_count) {
-  if (!insert_sorted(annotations_.suspect_checkpoints, batch_count)) {
+  if (batch_count == 0) {
+    // It equals the empty history, which needs no stored copy.
+    intervals_.front().checkpoint_parts = {};
+  } else if (!insert_sorted(annotations_.suspect_checkpoints, batch_count)) {
     return false;
   }
   update_totals();
@@ -188,7 +191,7 @@ void HistoryIndex::remove_checkpoint(uint64_t batch_count) {
     return;
   }
   if (next == 1) {
-    remove_oldest(1);
+    expire_oldest(1);
   } else {
     merge_into_next(next - 1);
     update_totals();
@@ -197,6 +200,10 @@ void HistoryIndex::remove_checkpoint(uint64_t batch_count) {
 
 void HistoryIndex::remove_before(uint64_t batch_count) {
   remove_oldest(std::max<size_t>(find_interval(batch_count), 1) - 1);
+}
+
+void HistoryIndex::expire_before(uint64_t batch_count) {
+  expire_oldest(std::max<size_t>(find_interval(batch_count), 1) - 1);
 }
 
 void HistoryIndex::raise_newest_timestamp(WallTime now) {
@@ -224,7 +231,7 @@ void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now, Wall
     remaining_bytes -= oldest.disk_bytes;
     annotations_.origin_size_limit = is_too_large ? rule.max_bytes : 0;
   }
-  remove_oldest(count);
+  expire_oldest(count);
 }
 
 RetentionEstimate HistoryIndex::estimate_retention(const RetentionRule& rule, WallTime now) const {
@@ -246,6 +253,7 @@ void HistoryIndex::skip_missing_prefix(const Interval& origin) {
       intervals_.size() > 1 && origin.batch_count < intervals_[1].batch_count &&
       intervals_[1].extents.empty()) {
     intervals_.front() = make_missing_origin(origin);
+    record_expiry(origin.batch_count);
     update_totals();
   }
 }
@@ -386,8 +394,18 @@ void HistoryIndex::remove_oldest(size_t count) {
   }
 }
 
+void HistoryIndex::expire_oldest(size_t count) {
+  if (count > 0) {
+    record_expiry(intervals_[count].batch_count);
+    remove_oldest(count);
+  }
+}
+
+void HistoryIndex::record_expiry(uint64_t batch_count) {
+  annotations_.expired_batch_count = std::max(annotations_.expired_batch_count, batch_count);
+}
+
 void HistoryIndex::update_annotations() {
-  annotations_.highest_origin = std::max(annotations_.highest_origin, get_origin().batch_count);
   std::erase_if(annotations_.suspect_checkpoints, [&](uint64_t batch_count) {
     const size_t index = find_interval(batch_count);
     return index == 0 || intervals_[index - 1].batch_count != batch_count;

@@ -43,6 +43,8 @@ class HistoryIndex {
   void remove_checkpoint(uint64_t batch_count);
   // Makes the newest checkpoint at or below `batch_count` the origin.
   void remove_before(uint64_t batch_count);
+  // The same, for history that retention has removed on other nodes.
+  void expire_before(uint64_t batch_count);
   // Raises the newest interval's timestamp to the local time `now`. One slow clock among a bare
   // witness quorum keeps the log's time in the past, so that time alone must not give an age.
   void raise_newest_timestamp(WallTime now);
@@ -119,6 +121,8 @@ class HistoryIndex {
   void merge_into_next(size_t index);
   void merge_smallest_intervals();
   void remove_oldest(size_t count);
+  void expire_oldest(size_t count);
+  void record_expiry(uint64_t batch_count);
   void update_annotations();
   void update_totals();
 

@@ -372,7 +372,7 @@ void Mirror::abandon_task(Task& task) {
     const bool is_stored =
         !history.find_gap({history.get_intervals()[index - 1].batch_count, split->end_batch});
     if (retention_.may_abandon_history(split->end_batch, is_stored)) {
-      history.remove_before(split->end_batch);
+      history.expire_before(split->end_batch);
     } else if (is_stored || is_refused_by_majority(task)) {
       // No peer has the whole interval, but together the nodes may hold every batch.
       start_copy(split->end_batch);

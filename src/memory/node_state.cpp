@@ -59,6 +59,12 @@ Result<> NodeState::load_state() {
   std::optional<NodeSnapshot> snapshot(std::in_place);
   if (!store_.get_metadata().empty()) {
     snapshot = decode_stored<NodeSnapshot>(store_.get_metadata());
+    // Versions 1 and 2 do not say why the history starts late. Outside a backup it is retention.
+    if (snapshot && store_.get_metadata()[0] <= 2 && !snapshot->intervals.empty() &&
+        store_.get_condition() != storage::DiskCondition::kDamaged) {
+      snapshot->annotations = {.expired_batch_count = snapshot->intervals.front().batch_count,
+                               .origin_size_limit = snapshot->control.retention.max_bytes};
+    }
     if (!snapshot || !history_.restore_intervals(std::move(snapshot->intervals),
                                                  std::move(snapshot->annotations))) {
       return make_format_error("the snapshot");

@@ -85,6 +85,7 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
   status.batch_count = state.get_history().get_intervals().back().batch_count;
   status.has_all_batches = state.get_history().has_all_batches() && state.is_history_saved();
   status.origin = state.get_history().get_origin();
+  status.expired_batch_count = state.get_history().get_annotations().expired_batch_count;
   status.is_at_retention_limit = !retention_.can_retain_more();
   status.unresolved_ranges = state.get_resolver().get_unresolved_ranges();
   status.missing_batches = state.get_history().get_gaps();

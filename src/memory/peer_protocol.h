@@ -32,6 +32,8 @@ struct PeerStatus {
   bool has_all_batches = false;
   // The checkpoint at which its retained history starts.
   Interval origin;
+  // As in IndexAnnotations.
+  uint64_t expired_batch_count = 0;
   // Its retention rule keeps nothing before `origin`.
   bool is_at_retention_limit = false;
   std::vector<DecidedRange> unresolved_ranges;
@@ -44,8 +46,9 @@ struct PeerStatus {
   LogPrefix receiver_trim_point;
   FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation,
                    generation, control, is_first_start, has_failed_disk, trim_point, batch_count,
-                   has_all_batches, origin, is_at_retention_limit, unresolved_ranges,
-                   missing_batches, suspect_batches, receiver_missing_bytes, receiver_trim_point)
+                   has_all_batches, origin, expired_batch_count, is_at_retention_limit,
+                   unresolved_ranges, missing_batches, suspect_batches, receiver_missing_bytes,
+                   receiver_trim_point)
 
   // Whether the sender's history has an intact copy of `batch`, as far as it knows.
   [[nodiscard]] bool holds_batch(uint64_t batch) const {

@@ -163,11 +163,11 @@ struct IndexAnnotations {
   std::vector<uint64_t> suspect_batches;
   // The batch_count of each checkpoint whose read has failed. Ascending.
   std::vector<uint64_t> suspect_checkpoints;
-  // The highest batch_count that the origin has had.
-  uint64_t highest_origin = 0;
+  // The highest origin that retention has set. That of a partial backup is not one.
+  uint64_t expired_batch_count = 0;
   // The RetentionRule::max_bytes that removed the batches before the origin, or 0.
   uint64_t origin_size_limit = 0;
-  FENCELINE_FIELDS(suspect_batches, suspect_checkpoints, highest_origin, origin_size_limit)
+  FENCELINE_FIELDS(suspect_batches, suspect_checkpoints, expired_batch_count, origin_size_limit)
 };
 
 struct NodeSnapshot {

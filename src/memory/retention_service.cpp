@@ -29,8 +29,14 @@ void RetentionService::update_origin() {
   if (context_.state.get_store().get_fault() == storage::DiskFault::kFull) {
     // A full disk takes no new history, so its own count may never reach the size limit.
     std::erase_if(statuses, [&](const PeerStatus* status) { return !is_at_same_limit(*status); });
-    history.remove_before(find_majority_origin(std::move(statuses)));
+    history.expire_before(find_majority_origin(std::move(statuses)));
     return;
+  }
+  // A node that was restored from a partial backup owes the earlier history, as an empty one does.
+  if (history.get_origin().batch_count > std::max(history.get_annotations().expired_batch_count,
+                                                  history.get_surviving_origin().batch_count) &&
+      can_retain_more()) {
+    history.extend_origin({});
   }
   for (const PeerStatus* status : statuses) {
     const uint64_t origin = history.get_origin().batch_count;
@@ -65,9 +71,9 @@ bool RetentionService::may_abandon_history(uint64_t end_batch, bool is_stored) c
   const auto has_expired_batch = [&](const PeerStatus* status) {
     return is_at_same_limit(*status) && status->origin.batch_count >= end_batch;
   };
-  // The origin was above these batches until a peer offered them.
+  // Retention had removed these batches before a peer offered them.
   const bool is_extension =
-      !is_stored && end_batch <= context_.state.get_history().get_annotations().highest_origin;
+      !is_stored && end_batch <= context_.state.get_history().get_annotations().expired_batch_count;
   return !is_batch_held(statuses, end_batch - 1) &&
          (is_extension || std::ranges::any_of(statuses, has_expired_batch));
 }
@@ -105,10 +111,12 @@ std::vector<const PeerStatus*> RetentionService::list_statuses() const {
 }
 
 uint64_t RetentionService::find_majority_origin(Statuses statuses) const {
-  std::ranges::sort(statuses, std::greater(),
-                    [](const PeerStatus* status) { return status->origin.batch_count; });
+  const auto get_origin = [](const PeerStatus* status) {
+    return std::min(status->origin.batch_count, status->expired_batch_count);
+  };
+  std::ranges::sort(statuses, std::greater(), get_origin);
   const uint32_t majority = context_.config.get_quorums().memory_majority;
-  return statuses.size() < majority ? 0 : statuses[majority - 1]->origin.batch_count;
+  return statuses.size() < majority ? 0 : get_origin(statuses[majority - 1]);
 }
 
 }  // namespace fenceline::memory

@@ -31,7 +31,7 @@ class RetentionService {
   [[nodiscard]] bool is_at_same_limit(const PeerStatus& status) const;
   // Of the peers of this generation whose status is recent and not from before the current rule.
   [[nodiscard]] Statuses list_statuses() const;
-  // The batch below which q of `statuses` have no history.
+  // The batch below which retention has removed the history of q of `statuses`.
   [[nodiscard]] uint64_t find_majority_origin(Statuses statuses) const;
 
   NodeContext& context_;

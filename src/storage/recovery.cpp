@@ -223,8 +223,10 @@ Result<> recover_log(Disk& disk, const StoreOptions& options, RecoveredStore& st
   }
   // A current disk now holds every commit. Any other keeps the statement of the process that wrote
   // it, whatever the durability is today.
-  if (manifest.condition == DiskCondition::kCurrent || !manifest.may_lack_commits.has_value()) {
+  if (manifest.condition == DiskCondition::kCurrent) {
     manifest.may_lack_commits = options.durability == config::Durability::kMemory;
+  } else if (!manifest.may_lack_commits.has_value()) {
+    manifest.may_lack_commits = options.assumed_durability == config::Durability::kMemory;
   }
   const bool is_tail_reusable = found != DiskCondition::kDamaged && tail->is_readable;
   if (!is_tail_reusable) {

@@ -287,6 +287,7 @@ StoreOptions make_store_options(const config::ClusterConfig& config, MemoryNodeI
           .node = id,
           .key_version = config.memory_nodes[id.value].key_version,
           .durability = config.durability,
+          .assumed_durability = config.durability,
           .segment_bytes = config.tuning.segment_bytes};
 }
 

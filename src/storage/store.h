@@ -59,6 +59,8 @@ struct StoreOptions {
   // A disk that was written under another key is old: the node has run elsewhere since.
   uint64_t key_version = 0;
   config::Durability durability = config::Durability::kDisk;
+  // Stands in for the statement that a manifest of format version 1 or 2 lacks.
+  config::Durability assumed_durability = config::Durability::kDisk;
   // Rounded up to kPageBytes. An existing store keeps the size with which it was created.
   uint64_t segment_bytes = 64 * kMiB;
   // Seeds the checksums of a new store. If it is random, no payload can imitate a record.

@@ -145,6 +145,26 @@ TEST_P(DiskUpgradeTest, AnyMajorityOfDataDirectoriesHoldsTheWholeHistory) {
   expect_whole_history_and_trading();
 }
 
+class MemoryUpgradeTest : public UpgradeTest {};
+
+TEST_P(MemoryUpgradeTest, DataDirectoriesWithoutMarksAreNeverTakenForSynced) {
+  require_value(
+      harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
+  const auto read_offline_warnings = [&] {
+    return require_value(get_cluster().run_cli({"inspect", "--offline"}, "")).error_output;
+  };
+  EXPECT_THAT(read_offline_warnings(), HasSubstr("warning"));
+  EXPECT_THAT(run_expecting_error({"admin", "set-durability", "disk"}), HasSubstr("unsynced"));
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    require_value(get_cluster().start_node(node));
+    wait_for_metric(node, "waiting", 1);
+  }
+  EXPECT_THAT(run_expecting_error({"admin", "vote-from-disk"}), HasSubstr("accept-loss"));
+  run_successfully({"admin", "set-durability", "disk"});
+  get_cluster().kill_nodes(list_nodes(Role::kMemoryNode));
+  EXPECT_THAT(read_offline_warnings(), HasSubstr("warning"));
+}
+
 TEST_P(UpgradeTest, BackupRestoresWholeAndTradingContinues) {
   for (const Principal node : list_nodes(Role::kMemoryNode)) {
     require_value(get_cluster().erase_disk({node.index}));
@@ -201,6 +221,9 @@ INSTANTIATE_TEST_SUITE_P(Version1, DiskUpgradeTest,
 INSTANTIATE_TEST_SUITE_P(Version2, UpgradeTest,
                          testing::Values(make_version_2_fixture("disk"),
                                          make_version_2_fixture("memory")),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Version2, MemoryUpgradeTest,
+                         testing::Values(make_version_2_fixture("memory")),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Version2, DiskUpgradeTest, testing::Values(make_version_2_fixture("disk")),
                          testing::PrintToStringParamName());

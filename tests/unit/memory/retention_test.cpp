@@ -1,4 +1,5 @@
 #include "memory_fixture.h"
+#include "storage/manifest.h"
 
 namespace fenceline::memory {
 namespace {
@@ -141,6 +142,26 @@ TEST_F(RetentionTest, ConfirmedRuleSpreadsFromOneNodeUntilALaterOneReplacesIt) {
   EXPECT_FALSE(run_command(2, {ConfirmRetention{rule, 1}}).is_accepted);
   start_nodes({0, 1});
   EXPECT_EQ(sum_metric(get_nodes(), "retention_max_bytes"), 0);
+}
+
+TEST_F(RetentionTest, Version2SnapshotAtItsSizeLimitLacksNoHistory) {
+  set_retention({.max_bytes = 3 * kMiB});
+  write_intervals(log, 10);
+  crash_nodes({});
+  simulation::SimulatedDisk& disk = get_node(0).get_disk();
+  const storage::FileSizes files = disk.list_files().value();
+  storage::LoadedManifest loaded =
+      storage::load_manifest(disk, files).value().value_or(storage::LoadedManifest{});
+  // Version 2 is today's snapshot without its last two fields.
+  Bytes& metadata = loaded.manifest.metadata;
+  const NodeSnapshot snapshot = decode_stored<NodeSnapshot>(metadata).value_or(NodeSnapshot{});
+  metadata.resize(metadata.size() -
+                  wire::get_encoded_size(snapshot.annotations, snapshot.peer_trim_points));
+  metadata[0] = 2;
+  ASSERT_TRUE(storage::store_manifest(disk, files, loaded));
+  start_nodes({0});
+  EXPECT_FALSE(read_table(0).health.can_retain_more);
+  EXPECT_TRUE(get_node(0).is_healthy());
 }
 
 TEST_F(RetentionTest, CheckpointsLeaveAFullNodeRoomForARule) {
