@@ -15,6 +15,9 @@ from a peer that has it. A half-full window overrides the rule, so a node that o
 The first attempt checked only the log of the checkpoint's epoch, and the test still failed: the leader had sent the survivors that whole
 log. The check now follows the anchors back to the node's own checkpoint.
 
+The deferral at first had no limit on the number of logs: `DeletionScenario.NodeAtItsLimitOfRetiredLogsEvictsNoDecidedBatch` failed, and
+its node collected 427 where the limit is 320. Half of `kMaxUntrimmedRounds` untrimmed logs now override the rule too.
+
 **Cost.** The history ends where the survivors' logs do, as it would without running replicas. Later orders that only the replicas'
 checkpoint counted get new slots. `HistoryTest.SurvivorsAssembleAHistoryThatNoneOfThemHoldsWhole` now stops its third node after the trim.
 

@@ -194,10 +194,11 @@ bool TrimService::is_log_arriving(const LogPrefix& prefix) const {
 bool TrimService::may_lose_log(const LogPrefix& prefix) const {
   const RegionSet& regions = context_.state.get_regions();
   const LogRegion* log = regions.find_log(prefix.epoch);
-  // Only a cluster that commits fills a window, so its majority is intact even if it is
-  // unreachable.
+  // Only a cluster that commits fills a window or writes many logs, so its majority is intact even
+  // if it is unreachable.
   const bool needs_space =
-      log != nullptr && log->get_window_cost() >= context_.config.tuning.region_window_bytes / 2;
+      regions.get_epochs().size() >= kMaxUntrimmedRounds / 2 ||
+      (log != nullptr && log->get_window_cost() >= context_.config.tuning.region_window_bytes / 2);
   if (regions.get_epochs().empty() || needs_space || holds_history(context_.state, prefix)) {
     return false;
   }
