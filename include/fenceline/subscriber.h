@@ -34,6 +34,8 @@ class Subscriber {
 
   // The slot of the next on_order call.
   [[nodiscard]] uint64_t get_next_slot() const;
+  // Rises while the Subscriber advances, also through history without orders.
+  [[nodiscard]] uint64_t get_applied_batch_count() const;
   // After kOutOfRetention, the lowest SubscriberOptions::from_slot that retention still allows.
   [[nodiscard]] uint64_t get_first_retained_slot() const;
   // The cluster's history generation: 0 until the operator accepts a loss. Save it with the slot at

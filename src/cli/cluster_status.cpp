@@ -31,9 +31,10 @@ uint64_t get_witnessed_value(const ClusterStatus& status, std::string_view metri
   return values.empty() ? 0 : values[std::min(witness_count, values.size()) - 1];
 }
 
-uint32_t count_nodes_in_state(const ClusterStatus& status, std::string_view state) {
-  return std::count_if(status.nodes.begin(), status.nodes.end(),
-                       [&](const NodeStatus& node) { return node.get_state() == state; });
+uint32_t count_committing_nodes(const ClusterStatus& status, std::string_view state) {
+  return std::count_if(status.nodes.begin(), status.nodes.end(), [&](const NodeStatus& node) {
+    return node.is_committing() && node.get_state() == state;
+  });
 }
 
 uint32_t compute_surplus(uint32_t node_count, uint32_t quorum_size) {
@@ -125,10 +126,10 @@ ClusterStatus StatusReader::read_status() const {
   status.is_committing =
       committing.size() >= quorums.witness && committing[quorums.witness - 1] != 0;
   status.tolerable_replica_failures = compute_surplus(
-      count_nodes_in_state(status, "leader") + count_nodes_in_state(status, "follower"),
+      count_committing_nodes(status, "leader") + count_committing_nodes(status, "follower"),
       quorums.witness);
   status.tolerable_memory_node_failures =
-      compute_surplus(count_nodes_in_state(status, "healthy"), quorums.memory_majority);
+      compute_surplus(count_committing_nodes(status, "healthy"), quorums.memory_majority);
   return status;
 }
 

@@ -18,6 +18,9 @@ struct NodeStatus {
 
   // "down", or monitoring::NodeHealth::state.
   [[nodiscard]] std::string_view get_state() const;
+  [[nodiscard]] bool is_committing() const {
+    return metrics && metrics->get_value("committing") != 0;
+  }
 };
 
 struct ClusterStatus {

@@ -120,7 +120,8 @@ Result<uint64_t> OperatorClient::find_next_term(std::optional<ReplicaId> replica
   for (uint32_t offset = 1; offset <= get_config().get_replica_count(); ++offset) {
     const ReplicaId leader = get_config().get_leader(*term + offset);
     if (leader == replica.value_or(leader) && status_.nodes[leader.value].metrics &&
-        (replica || offset < get_config().get_replica_count())) {
+        (replica || (offset < get_config().get_replica_count() &&
+                     (status_.nodes[leader.value].is_committing() || !status_.is_committing)))) {
       return *term + offset;
     }
   }

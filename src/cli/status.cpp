@@ -41,6 +41,7 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
     json["error"] = node.metrics.error().message;
     return json;
   }
+  json["committing"] = node.is_committing();
   json["version"] = get_node_version(*node.metrics);
   if (node.node.role == Role::kMemoryNode) {
     json["disk_space_low"] =
@@ -83,6 +84,9 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
   if (!node.metrics) {
     return node.metrics.error().message;
   }
+  if (node.get_state() == "replaced") {
+    return "finish `admin replace-replica` and start its successor";
+  }
   const Metrics& metrics = *node.metrics;
   if (node.node.role == Role::kReplica) {
     const uint64_t last_slot = metrics.get_value("last_slot");
@@ -119,8 +123,9 @@ std::string format_table(const config::ClusterConfig& config, const ClusterStatu
   text += fmt::format("Further failures tolerated: {} of the replicas, {} of the memory nodes\n\n",
                       status.tolerable_replica_failures, status.tolerable_memory_node_failures);
   for (const NodeStatus& node : status.nodes) {
-    text += fmt::format("{:<10} {:<21} {:<12} {}{}\n", to_string(node.node),
+    text += fmt::format("{:<10} {:<21} {:<12} {}{}{}\n", to_string(node.node),
                         to_string(config.get_node(node.node).get_address()), node.get_state(),
+                        node.metrics && !node.is_committing() ? "NOT COMMITTING, " : "",
                         describe_node(node, status.last_slot),
                         node.metrics ? ", version " + get_node_version(*node.metrics) : "");
   }

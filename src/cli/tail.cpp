@@ -62,8 +62,12 @@ Result<> print_stream(const TailOptions& options) {
 
   while (!result) {
     line.clear();
-    const bool has_progressed =
-        poller->poll_until([&] { return result || !line.empty(); }, options.timeout);
+    const uint64_t batch_count = subscriber->get_applied_batch_count();
+    const bool has_progressed = poller->poll_until(
+        [&] {
+          return result || !line.empty() || subscriber->get_applied_batch_count() > batch_count;
+        },
+        options.timeout);
     FENCELINE_RETURN_IF_ERROR(flush_output());
     if (!has_progressed && !is_caught_up) {
       return make_timeout_error("the end of the log was not confirmed", options.timeout,

@@ -141,6 +141,7 @@ void SubscriberCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
 }
 
 void SubscriberCore::on_batch(const consensus::DecidedBatch& batch) {
+  ++applied_batch_count_;
   if (!has_failed_) {
     stream_->decoder.apply_batch(batch.term, batch.payload, batch.number);
     update_learner_pause();

@@ -28,6 +28,7 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
     return stream_->memory.get_decision().position;
   }
   [[nodiscard]] uint64_t get_next_slot() const { return stream_->decoder.get_next_slot(); }
+  [[nodiscard]] uint64_t get_applied_batch_count() const { return applied_batch_count_; }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
   [[nodiscard]] uint64_t get_first_retained_slot() const;
   [[nodiscard]] std::optional<Error> get_connection_error() const {
@@ -78,6 +79,7 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   // One for each call of catch_up that is unanswered.
   std::deque<CatchUp> catch_ups_;
   ConnectionErrors connection_errors_;
+  uint64_t applied_batch_count_ = 0;
   bool has_failed_ = false;
   bool is_out_of_retention_ = false;
   // It waits for the events that precede it.

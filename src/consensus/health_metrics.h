@@ -1,8 +1,8 @@
 // A replica's view of the cluster's health: whether it commits, and how many more nodes can fail.
 //
-// Invariant: the memory nodes judge themselves and say which replicas write. An open link proves
-// nothing, and the fast path decides batches even when too few replicas can acknowledge them.
-// Thread: the core thread.
+// Invariant: the memory nodes judge themselves and say which replicas write and report no stall. An
+// open link proves nothing, and the fast path decides batches even when too few replicas can
+// acknowledge them. Thread: the core thread.
 #pragma once
 
 #include "consensus/replica_context.h"

@@ -57,6 +57,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"ingress_entries_total", "Applied entries, by ingress."},
     {"ingress_sessions", "Open sessions, by ingress."},
     {"is_leader", "1 while this replica leads."},
+    {"key_replaced", "1 if the log has replaced this replica's key."},
     {"lag_batches", "Decided batches that are not yet applied."},
     {"last_slot", "Last applied slot."},
     {"leader_changes_total", "Terms entered, by this replica's cause."},

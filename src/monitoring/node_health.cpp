@@ -7,6 +7,9 @@ namespace {
 
 std::string_view classify_node(Role role, const Metrics& metrics) {
   if (role == Role::kReplica) {
+    if (metrics.get_value("key_replaced") != 0) {
+      return "replaced";
+    }
     if (metrics.get_value("is_leader") != 0) {
       return "leader";
     }

@@ -12,8 +12,8 @@ namespace fenceline::monitoring {
 inline constexpr uint64_t kLowDiskSpacePercent = 25;
 
 struct NodeHealth {
-  // "leader", "follower" or "catching_up" for a replica. "disk_failed", "disk_hung", "disk_full",
-  // "healthy", "mirroring" or "waiting" for a memory node.
+  // "leader", "follower", "catching_up" or "replaced" for a replica. "disk_failed", "disk_hung",
+  // "disk_full", "healthy", "mirroring" or "waiting" for a memory node.
   std::string_view state;
   bool has_disk_fault = false;
   bool is_disk_space_low = false;

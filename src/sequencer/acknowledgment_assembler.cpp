@@ -22,12 +22,14 @@ AcknowledgmentAssembler::AcknowledgmentAssembler(const ReplicaContext& context, 
 void AcknowledgmentAssembler::set_destination(ClientId client, wire::LinkId link,
                                               ReplicaMask excluded_replicas) {
   Destination& destination = get_or_create(destinations_, client);
+  context_.counters.record_rejected_macs(excluded_replicas);
   destination.link = link;
   destination.excluded_replicas = excluded_replicas;
 }
 
 void AcknowledgmentAssembler::add_entry(const EntryRecord& record, const crypto::Mac& own_mac,
                                         wire::CausalPath path) {
+  ++context_.counters.awaited_acknowledgments;
   const uint64_t index = end_index_++;
   const uint64_t previous_index =
       std::exchange(get_or_create(destinations_, record.client).last_index, index);

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 
+#include "base/ids.h"
 #include "base/metrics.h"
 #include "base/time.h"
 
@@ -30,7 +32,12 @@ struct Counters {
   // From the creation of each of this replica's bundles to its decision.
   LatencyHistogram commit_latency;
 
+  uint64_t awaited_acknowledgments = 0;
   uint64_t relayed_acknowledgments = 0;
+  uint64_t forwarded_status_queries = 0;
+  uint64_t relayed_statuses = 0;
+  // Indexed by the ReplicaMask of the replicas whose MACs a client has rejected.
+  std::bitset<1U << kMaxNodeCount> rejected_mac_sets;
   uint64_t resent_submissions = 0;
   uint64_t relayed_bundles = 0;
   uint64_t forwarded_bundles = 0;
@@ -48,6 +55,9 @@ struct Counters {
   uint64_t detected_censorship = 0;
   uint64_t detected_clock_skew = 0;
 
+  void record_rejected_macs(size_t replicas) {
+    rejected_mac_sets[replicas % rejected_mac_sets.size()] = true;
+  }
   void collect_metrics(Metrics& metrics) const;
 };
 

@@ -71,6 +71,14 @@ bool PeerTable::has_reachable_majority() const {
   return 2 * count > peers_.size();
 }
 
+ReplicaMask PeerTable::get_running_replicas() const {
+  ReplicaMask replicas = 0;
+  for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {
+    replicas |= is_running(peers_[replica.value]) ? to_mask(replica) : 0;
+  }
+  return replicas;
+}
+
 ClientCapacity PeerTable::get_capacity(ReplicaId replica) const {
   const Peer& peer = peers_[replica.value];
   return is_running(peer) ? peer.capacity : ClientCapacity::kNone;

@@ -26,6 +26,7 @@ class PeerTable {
 
   // Whether a witness quorum, this replica included, is known to be running.
   [[nodiscard]] bool has_witness_quorum() const;
+  [[nodiscard]] ReplicaMask get_running_replicas() const;
   [[nodiscard]] ClientCapacity get_capacity(ReplicaId replica) const;
   // Whether statuses pass in both directions.
   [[nodiscard]] bool is_reachable(ReplicaId replica) const {

@@ -49,6 +49,7 @@ void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
     pending->answers.resize(context_.config.get_replica_count());
   }
   pending->excluded_replicas = request.excluded_replicas;
+  context_.counters.record_rejected_macs(request.excluded_replicas);
   if (context_.host.get_time() >= pending->repeat_time &&
       std::ranges::count(queries.unsent, pending->query.query_id) == 0) {
     queries.unsent.push_back(pending->query.query_id);
@@ -132,6 +133,8 @@ bool QueryRelay::forward_next_query(LinkQueries& queries) {
     return false;
   }
   queries.unsent.pop_back();
+  context_.counters.forwarded_status_queries +=
+      std::holds_alternative<StatusQuery>(query.query) ? 1 : 0;
   pending.repeat_time = context_.host.get_time() + 2 * peers_.get_round_trip(context_.self);
   // A query that takes longer waits for the history or for an outage, and loads no link.
   classes_[query.query_class].window.try_emplace(
@@ -214,6 +217,7 @@ void QueryRelay::relay_statuses(PendingQuery& pending) {
                                    to_mask(replica), answer.mac});
     }
   }
+  ++context_.counters.relayed_statuses;
   pending.relayed_replicas = candidates;
   classes_[pending.query.query_class].window.erase(pending.query.query_id);
   if (std::popcount(candidates) == std::ssize(pending.answers)) {

@@ -174,10 +174,32 @@ TimePoint ReplicaCore::poll() {
        leader_monitor_.poll(), query_relay_.poll(), query_service_.poll(),
        query_relay_.send_replies(), clients_.poll(), advance_shutdown()});
   ingress_.update_hints(log_.get_epoch().term, log_.is_storage_full());
+  report_stall();
   // The load's commit time is too low if commits are sparse.
   query_service_.set_latency_margin(std::max(ingress_.get_load().get_latency_margin(),
                                              2 * leader_monitor_.get_recent_round_trip()));
   return std::max(deadline, context_.host.get_time());
+}
+
+bool ReplicaCore::is_key_replaced() const {
+  const config::NodeConfig* node = state_.find_replaced_node(to_principal(context_.self));
+  return node != nullptr && node->key_version > config_.replicas[context_.self.value].key_version;
+}
+
+void ReplicaCore::report_stall() {
+  const TimePoint now = context_.host.get_time();
+  if (now < stall_sample_time_) {
+    return;
+  }
+  const bool is_stalled =
+      stall_detector_.add_sample(now, peers_.get_running_replicas(),
+                                 bundles_.get_timing(context_.self).oldest_start_time, counters_) ||
+      is_key_replaced();
+  if (std::exchange(reported_stall_, is_stalled) != is_stalled) {
+    log_.get_memory_client().get_remote().set_standing_request(memory::StallReport{is_stalled});
+  }
+  // The end of a stall is reported at once.
+  stall_sample_time_ = is_stalled ? now : now + StallDetector::kSamplePeriod;
 }
 
 TimePoint ReplicaCore::publish_status() {
@@ -389,6 +411,7 @@ void ReplicaCore::collect_metrics(Metrics& metrics) const {
   log_.collect_metrics(metrics);
   counters_.collect_metrics(metrics);
   metrics.add_gauge("last_slot", state_.get_last_slot());
+  metrics.add_gauge("key_replaced", is_key_replaced());
   metrics.add_gauge("registry_number", state_.get_registry_number());
   metrics.add_gauge("leader_rate_limit_bytes_per_second", rate_limiter_.get_rate());
   ingress_.collect_metrics(metrics);

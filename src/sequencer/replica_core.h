@@ -10,6 +10,7 @@
 #include "sequencer/leader_monitor.h"
 #include "sequencer/link_rate_limiter.h"
 #include "sequencer/registry_requests.h"
+#include "sequencer/stall_detector.h"
 
 namespace fenceline::sequencer {
 
@@ -69,6 +70,8 @@ class ReplicaCore final : public wire::Endpoint,
   void send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteView encoded);
   void apply_batch(const consensus::DecidedBatch& batch);
   void count_commit(uint64_t order_count, wire::CausalPath path);
+  [[nodiscard]] bool is_key_replaced() const;
+  void report_stall();
   TimePoint publish_status();
   TimePoint submit_bundles();
   TimePoint propose_batches();
@@ -97,6 +100,9 @@ class ReplicaCore final : public wire::Endpoint,
   QueryRelay query_relay_;
   Ingress ingress_;
   IngressStatistics statistics_;
+  StallDetector stall_detector_{config_};
+  TimePoint stall_sample_time_;
+  std::optional<bool> reported_stall_;
 
   // The peers of all links that are not clients'.
   absl::flat_hash_map<wire::LinkId, Principal> node_links_;

@@ -8,8 +8,11 @@
 #include "base/version.h"
 #include "command_fixture.h"
 #include "config/cluster_directory.h"
+#include "config/config_signatures.h"
 #include "harness/http.h"
 #include "net/socket.h"
+#include "net/status_query.h"
+#include "session/client_protocol.h"
 
 namespace fenceline {
 namespace {
@@ -107,6 +110,26 @@ TEST_F(HealthTest, PausedFollowersCountAsFailedThoughTheirLinksStayOpen) {
   get_cluster().pause_node(followers[1]);
   get_cluster().pause_node(followers[2]);
   expect_not_committing({leader, kMemoryNode});
+}
+
+// An interrupted `replace-replica` has reached the replicas, but not the memory nodes.
+TEST_F(HealthTest, ReplicaWhoseKeyTheLogHasReplacedDoesNotCount) {
+  start_cluster();
+  const config::ClusterConfig& config = get_cluster().get_config();
+  const crypto::PrivateKey operator_key =
+      require_value(config::load_key(get_cluster().get_directory(), kOperatorPrincipal));
+  const config::RegistryChange change{
+      1, config::make_replacement(config, kReplica, crypto::PrivateKey::generate().get_public_key(),
+                                  operator_key)};
+  std::ignore = net::query_nodes(config, operator_key,
+                                 {list_nodes(Role::kReplica),
+                                  wire::encode_message(sequencer::RegistryChangeRequest{
+                                      config::sign_statement(change, config.id, operator_key)}),
+                                  sequencer::OperatorReply::kType, harness::kDefaultTimeout});
+  ASSERT_TRUE(wait_until([&] { return read_status()["replicas"][0]["state"] == "replaced"; }));
+  EXPECT_LE(read_status()["tolerable_failures"]["replicas"], 1);
+  EXPECT_TRUE(wait_until([&] { return fetch_page(kReplica, "/health").status == 503; }));
+  EXPECT_TRUE(wait_for_sample({Role::kReplica, 1}, "tolerable_failures{role=\"replica\"} 1"));
 }
 
 TEST_F(HealthTest, MetricsPassPromtool) {

@@ -71,6 +71,10 @@ void Subscriber::catch_up(CatchUpCallback callback) {
 
 uint64_t Subscriber::get_next_slot() const { return impl_->get_core().get_next_slot(); }
 
+uint64_t Subscriber::get_applied_batch_count() const {
+  return impl_->get_core().get_applied_batch_count();
+}
+
 std::optional<uint64_t> Subscriber::get_generation() const {
   return impl_->get_core().get_generation();
 }

@@ -5,9 +5,7 @@ import time
 
 from cluster_harness import NODES, Cluster
 from operator_support import drop_packets, start_nodes_in_groups
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster() as cluster:
     start_nodes_in_groups(cluster)

@@ -4,9 +4,7 @@ true.
 import time
 
 from cluster_harness import BIN, NULL, PIPE, Cluster
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 
 def list_true_critical_rules(cluster: Cluster) -> list[str]:

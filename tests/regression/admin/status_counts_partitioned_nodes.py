@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import NODES, Cluster
 from operator_support import drop_packets, start_nodes_in_groups, stop_nodes
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 kind, status_key = (
     ("replica", "replicas") if "--replicas" in sys.argv else ("memory", "memory_nodes")

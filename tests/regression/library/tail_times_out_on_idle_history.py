@@ -11,9 +11,7 @@ import time
 
 from cluster_harness import Cluster
 from fenceline import AsyncClient
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 LEASE_COUNT, IDLE_SECONDS, TAIL_TIMEOUT_SECONDS = 500, 80, 1
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

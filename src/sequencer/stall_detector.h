@@ -1,0 +1,52 @@
+// Decides, for monitoring only, whether the clients of this replica can get acknowledgments. A log
+// that advances does not show that: heartbeats need neither links between replicas nor valid MACs.
+//
+// Invariant: a client is believed about the MACs of at most f replicas, so it cannot fake a stall
+// while all replicas run. Thread: the core thread.
+#pragma once
+
+#include <map>
+
+#include "config/cluster_config.h"
+#include "sequencer/counters.h"
+#include "session/client_protocol.h"
+
+namespace fenceline::sequencer {
+
+class StallDetector {
+ public:
+  static constexpr Duration kSamplePeriod = std::chrono::milliseconds(100);
+  // A waiting client returns to each ingress within this time.
+  static constexpr Duration kEvidenceLifetime = std::chrono::seconds(15);
+
+  explicit StallDetector(const config::ClusterConfig& config) : config_(config) {}
+
+  // Returns whether the replica is stalled, and clears counters.rejected_mac_sets.
+  // `oldest_bundle_time` is when its oldest undecided bundle was submitted.
+  [[nodiscard]] bool add_sample(TimePoint now, ReplicaMask running_replicas,
+                                std::optional<TimePoint> oldest_bundle_time, Counters& counters);
+
+ private:
+  // The period in which requests of one kind have arrived and none has got a quorum of MACs.
+  class UnansweredPeriod {
+   public:
+    // Returns whether it has lasted too long.
+    [[nodiscard]] bool add_sample(TimePoint now, uint64_t request_count, uint64_t answer_count);
+    void clear_period() { first_time_.reset(); }
+
+   private:
+    uint64_t request_count_ = 0;
+    uint64_t answer_count_ = 0;
+    std::optional<TimePoint> first_time_;
+    TimePoint last_time_;
+  };
+
+  const config::ClusterConfig& config_;
+  ReplicaMask running_replicas_ = 0;
+  UnansweredPeriod entries_;
+  UnansweredPeriod status_queries_;
+  // When a client last rejected the MACs of each set of replicas.
+  std::map<ReplicaMask, TimePoint> rejection_times_;
+};
+
+}  // namespace fenceline::sequencer
