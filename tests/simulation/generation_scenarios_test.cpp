@@ -511,13 +511,13 @@ TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
   client.read_slot(last_slot);
   ASSERT_TRUE(simulation_.wait_until_ready());
   // Only the stalled nodes may hold this slot. The read must then outlast the stall.
-  const size_t read_count = simulation_.get_history().get_completed_read_count();
+  const size_t read_count = simulation_.get_history().get_slot_read_count();
   client.read_slot(backup_slot_ + 1);
   simulation_.run_for(8s);
   simulation_.heal();
   simulation_.end_outage();
   ASSERT_TRUE(simulation_.wait_until_ready());
-  EXPECT_EQ(simulation_.get_history().get_completed_read_count(), read_count + 1);
+  EXPECT_EQ(simulation_.get_history().get_slot_read_count(), read_count + 1);
   trade_for(500ms);
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }

@@ -76,6 +76,8 @@ class History {
   [[nodiscard]] uint64_t get_known_slot() const { return known_slot_; }
   [[nodiscard]] size_t get_acknowledged_count() const { return acknowledged_count_; }
   [[nodiscard]] size_t get_completed_read_count() const { return completed_read_count_; }
+  // The reads that have returned the content of a slot.
+  [[nodiscard]] size_t get_slot_read_count() const { return slot_reads_.size(); }
   [[nodiscard]] WaitTracker& get_waits() { return waits_; }
   [[nodiscard]] SessionChecker& get_sessions() { return sessions_; }
   [[nodiscard]] size_t count_void_slots() const;
