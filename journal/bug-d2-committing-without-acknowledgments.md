@@ -19,6 +19,6 @@ A memory node also needs a log write within 2 s.
 **What no node can know.** Only a client can check a MAC, so false ones show once a client asks, and not on an idle cluster. A client is believed about at most f
 replicas. It cannot fake a stall while all replicas run, but it can while one is down. No decision of the protocol or of a revocation depends on the verdict.
 
-**Cost.** One message to each memory node per change of the verdict.
+**Cost.** One message to each memory node once a stall has lasted 500 ms, and one at its end.
 
 **Tests.** `admin/committing_without_replica_links`, `admin/liars_silence_critical_alerts`, `admin/memory_health_without_log_progress`, `StallDetectorTest.*`.

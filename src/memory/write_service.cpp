@@ -63,13 +63,12 @@ uint16_t WriteService::get_active_replicas() const {
       replicas |= 1U << index;
     }
   }
-  // A second process with the same key must not mask a working one.
-  uint32_t stalled_replicas = 0;
-  uint32_t serving_replicas = 0;
   for (const auto& [link, report] : stall_reports_) {
-    (report.second.is_stalled ? stalled_replicas : serving_replicas) |= 1U << report.first.value;
+    if (report.second.is_stalled) {
+      replicas &= ~(1U << report.first.value);
+    }
   }
-  return replicas & (serving_replicas | ~stalled_replicas);
+  return replicas;
 }
 
 void WriteService::collect_metrics(Metrics& metrics) const {

@@ -195,8 +195,11 @@ void ReplicaCore::report_stall() {
       stall_detector_.add_sample(now, peers_.get_running_replicas(),
                                  bundles_.get_timing(context_.self).oldest_start_time, counters_) ||
       is_key_replaced();
-  if (std::exchange(reported_stall_, is_stalled) != is_stalled) {
-    log_.get_memory_client().get_remote().set_standing_request(memory::StallReport{is_stalled});
+  stall_start_time_ = is_stalled ? std::optional(stall_start_time_.value_or(now)) : std::nullopt;
+  // A replica that has just started or resumed needs a status interval to hear from its peers.
+  const bool should_report = now - stall_start_time_.value_or(now) > kStatusInterval;
+  if (std::exchange(is_stall_reported_, should_report) != should_report) {
+    log_.get_memory_client().get_remote().set_standing_request(memory::StallReport{should_report});
   }
   // The end of a stall is reported at once.
   stall_sample_time_ = is_stalled ? now : now + StallDetector::kSamplePeriod;

@@ -102,7 +102,8 @@ class ReplicaCore final : public wire::Endpoint,
   IngressStatistics statistics_;
   StallDetector stall_detector_{config_};
   TimePoint stall_sample_time_;
-  std::optional<bool> reported_stall_;
+  std::optional<TimePoint> stall_start_time_;
+  bool is_stall_reported_ = false;
 
   // The peers of all links that are not clients'.
   absl::flat_hash_map<wire::LinkId, Principal> node_links_;
