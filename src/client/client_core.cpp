@@ -220,6 +220,9 @@ TimePoint ClientCore::poll() {
       session_->request_retransmission();
     }
   }
+  if (const std::optional<wire::LinkId> link = selector_.take_hedge_link()) {
+    session_queries_.hedge_queries(*link);
+  }
   const TimePoint query_time = queries_.poll();
   if (is_aborted_) {
     orders_.refuse_unsealed_orders(

@@ -147,15 +147,25 @@ void IngressSelector::check_ingress(Ingress& ingress, TimePoint oldest_request_t
   // A correct replica is fast, or the ingress is silent while others reply.
   const bool is_ingress_suspect =
       ingress.has_answered_survey ? replicas_.is_quorum(repliers & ~slow_replicas) : repliers != 0;
+  // The next replicas can be silent too, whereas a quorum includes a correct one.
+  const ReplicaMask preferred_replicas =
+      !ingress.has_answered_survey && replicas_.is_quorum(repliers) ? repliers : 0;
+  is_hedge_due_ = true;
   if (now >= (is_delay_explained ? timer_.get_request_deadline() : timer_.get_deadline())) {
     early_move_count_ = 0;
-    handle_timeout(ingress, oldest_request_time, now);
+    // A correct ingress was late too, so this one may be about to reply. The next may be a liar.
+    if (record_timeout(ingress, oldest_request_time, now) && !is_ingress_suspect &&
+        !std::exchange(ingress.is_extended, true)) {
+      restart_timers(now, /*keeps_deadline=*/true);
+    } else {
+      leave_failed_ingress(ingress.replica, now, preferred_replicas);
+    }
   } else if (!is_delay_explained && is_ingress_suspect &&
              early_move_count_ < kEarlyMovesPerLiar * context_.config.max_byzantine_replicas) {
     // A timeout whose cause has passed must not protect a lying ingress.
     ++early_move_count_;
     ++context_.counters.slow_ingresses;
-    leave_failed_ingress(ingress.replica, now);
+    leave_failed_ingress(ingress.replica, now, preferred_replicas);
   } else {
     restart_timers(now, /*keeps_deadline=*/true);
     // The next survey needs more replies for either quorum.
@@ -166,7 +176,7 @@ void IngressSelector::check_ingress(Ingress& ingress, TimePoint oldest_request_t
   timer_.record_check(now);
 }
 
-void IngressSelector::handle_timeout(Ingress& ingress, TimePoint oldest_request_time,
+bool IngressSelector::record_timeout(Ingress& ingress, TimePoint oldest_request_time,
                                      TimePoint now) {
   ++context_.counters.ingress_timeouts;
   const bool has_grown =
@@ -176,21 +186,36 @@ void IngressSelector::handle_timeout(Ingress& ingress, TimePoint oldest_request_
     // A longer timeout already allows for a long queue, and five of them would take minutes.
     ingress.timeout_count = kTimeoutsPerRepeatedMove;
   }
-  // A correct ingress was late too, so this one may be about to reply. The next may be a liar.
-  if (has_grown && !std::exchange(ingress.is_extended, true)) {
-    restart_timers(now, /*keeps_deadline=*/true);
-  } else {
-    leave_failed_ingress(ingress.replica, now);
-  }
+  return has_grown;
 }
 
-void IngressSelector::leave_failed_ingress(ReplicaId replica, TimePoint now) {
+std::optional<wire::LinkId> IngressSelector::take_hedge_link() {
+  if (!std::exchange(is_hedge_due_, false)) {
+    return std::nullopt;
+  }
+  const uint32_t replica_count = context_.config.get_replica_count();
+  for (uint32_t step = 0; step < replica_count; ++step) {
+    hedge_replica_ = {(hedge_replica_.value + 1) % replica_count};
+    if (const auto link = links_.find_link(hedge_replica_); link && !is_ingress(hedge_replica_)) {
+      return link;
+    }
+  }
+  return std::nullopt;
+}
+
+void IngressSelector::leave_failed_ingress(ReplicaId replica, TimePoint now,
+                                           ReplicaMask preferred_replicas) {
   failed_replicas_ |= to_mask(replica);
   if (!std::exchange(is_recovering_, true)) {
     avoidance_.record_failure(replica, now);
   }
   links_.demote_replica(replica);
-  const auto next = links_.find_replica([this](ReplicaId id) { return links_.find_link(id); });
+  const auto find_linked_replica = [this](ReplicaMask replicas) {
+    return links_.find_replica(
+        [&](ReplicaId id) { return (replicas & to_mask(id)) != 0 && links_.find_link(id); });
+  };
+  const std::optional<ReplicaId> preferred = find_linked_replica(preferred_replicas);
+  const std::optional<ReplicaId> next = preferred ? preferred : find_linked_replica(UINT16_MAX);
   if (!next || (failed_replicas_ & to_mask(*next)) != 0) {
     links_.request_link();
   }
@@ -208,6 +233,7 @@ void IngressSelector::enter_ingress(ReplicaId replica, bool is_hinted) {
   const TimePoint now = context_.host.get_time();
   ingress_ = Ingress{replica, links_.find_link(replica).value_or(wire::LinkId{})};
   has_new_ingress_ = true;
+  is_hedge_due_ = false;
   is_hint_unverified_ = is_hinted;
   was_hinted_while_idle_ = is_hinted && is_idle_;
   sampler_.restart_window(now);

@@ -52,6 +52,8 @@ class IngressSelector final : public QueryRoute {
 
   // Whether a request has stalled behind the output of the ingress's link since the last call.
   [[nodiscard]] bool take_congestion() { return std::exchange(has_congestion_, false); }
+  // After each check that keeps a stalled ingress, returns a link to another replica, in turn.
+  [[nodiscard]] std::optional<wire::LinkId> take_hedge_link();
   [[nodiscard]] bool is_storage_full() const {
     return ingress_ && (storage_full_reporters_ & sequencer::to_mask(ingress_->replica)) != 0;
   }
@@ -76,8 +78,10 @@ class IngressSelector final : public QueryRoute {
   // The replicas whose reply for this check shows that they need at least `timeout`.
   [[nodiscard]] sequencer::ReplicaMask select_slow_replicas(Duration timeout) const;
   void check_ingress(Ingress& ingress, TimePoint oldest_request_time, TimePoint now);
-  void handle_timeout(Ingress& ingress, TimePoint oldest_request_time, TimePoint now);
-  void leave_failed_ingress(ReplicaId replica, TimePoint now);
+  // Returns whether the timeout has grown.
+  [[nodiscard]] bool record_timeout(Ingress& ingress, TimePoint oldest_request_time, TimePoint now);
+  void leave_failed_ingress(ReplicaId replica, TimePoint now,
+                            sequencer::ReplicaMask preferred_replicas = 0);
   void enter_ingress(ReplicaId replica, bool is_hinted = false);
   void restart_timers(TimePoint now, bool keeps_deadline = false);
   void record_median(Duration median, TimePoint now);
@@ -100,6 +104,8 @@ class IngressSelector final : public QueryRoute {
   // An ingress that attracted idle clients must be able to shed them, although its overload makes
   // them appear distant.
   bool was_hinted_while_idle_ = false;
+  bool is_hedge_due_ = false;
+  ReplicaId hedge_replica_;
   // The moves that surveys have caused since the last timeout.
   uint8_t early_move_count_ = 0;
   sequencer::ReplicaMask storage_full_reporters_ = 0;

@@ -193,6 +193,13 @@ void QueryChannel::restart_queries() {
   is_probing_ingress_ = query_class_ == sequencer::QueryClass::kRead;
 }
 
+void QueryChannel::hedge_queries(wire::LinkId link) {
+  for (const auto& [request_id, request] : active_requests_) {
+    ++context_.counters.retransmissions;
+    context_.host.send(link, sequencer::QueryRequest{request_id, 0, request.query, query_class_});
+  }
+}
+
 TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id,
                                      Request& request) {
   const TimePoint now = context_.host.get_time();

@@ -50,6 +50,8 @@ class QueryChannel {
   // Sends the active queries again. Answers from earlier ingresses still count, and can be filling
   // the client's link, so only the oldest read is repeated until the ingress has completed one.
   void restart_queries();
+  // Sends the active queries on `link` too. Unlike an order, a query needs no move for that.
+  void hedge_queries(wire::LinkId link);
   TimePoint poll() { return is_idle() ? kNoDeadline : poll_requests(); }
 
   // `sender` claims to be in `generation`. Each replica can cause one query that checks this.

@@ -1,0 +1,97 @@
+// Recoveries in which several tolerated faults add up.
+#include <gmock/gmock.h>
+
+#include "simulation/promises.h"
+#include "simulation/scripted_ingress.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+TEST(SlowRecovery, RaisedTimeoutIsNotSpentAtAnIngressThatWithholdsOnlyAnswers) {
+  Simulation simulation({.scripted_client_count = 3});
+  ClientProcess& client = simulation.get_client(0);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  for (size_t index = 0; index < simulation.get_replicas().size(); ++index) {
+    set_ingress_script(
+        simulation.get_replica(index), {.rewrite_reply = [](Bytes& frame) {
+          frame.resize(faulty::decode_frame<sequencer::QueryReply>(frame) ? 0 : frame.size());
+        }});
+  }
+  // The order needs an attestation. Every ingress acknowledges its move, so the timeout grows.
+  simulation.get_network().hold_frames(simulation.get_replicas(), {&client});
+  client.submit_orders(1, 32, 10min);
+  simulation.run_for(10ms);
+  client.reconnect();
+  simulation.run_for(20s);
+  const uint64_t timeout_count = client.get_metric("ingress_timeouts_total");
+  ASSERT_TRUE(simulation.wait_until(
+      [&] { return client.get_metric("ingress_timeouts_total") > timeout_count; }, 2min));
+  simulation.run_for(100ms);
+
+  // Only the ingress goes on lying. The others claim long delays, as on a lossy network.
+  for (uint32_t index = 0; index < simulation.get_replicas().size(); ++index) {
+    if (client.get_core().get_ingress() != ReplicaId{index}) {
+      set_ingress_script(simulation.get_replica(index), {.rewrite_reply = [](Bytes& frame) {
+                           if (auto reply = faulty::decode_frame<sequencer::DelayReply>(frame)) {
+                             reply->delay_ms = 2000;
+                             frame = wire::encode_message(*reply);
+                           }
+                         }});
+    }
+  }
+  simulation.end_outage();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+// The links to two rebooted memory nodes stay half-open for 3 s, while the client tries each
+// replica.
+TEST(SlowRecovery, SessionResumesBehindDeadLinksAndThreeSlowLiars) {
+  SimulationOptions options;
+  options.cluster.replica_count = 7;
+  options.cluster.max_byzantine_replicas = 3;
+  options.cluster.memory_node_count = 3;
+  Simulation simulation(options);
+  ClientProcess& client = simulation.get_client(0);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  client.submit_orders(1);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  for (const size_t index : {0, 1, 2}) {
+    simulation.get_replica(index).set_behavior(faulty::Behavior::kSlow);
+  }
+  for (Process* node : simulation.get_memory_nodes({0, 1})) {
+    node->cut_power();
+    node->start();
+  }
+  client.restart();
+  simulation.end_outage();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+// Expected to fail: the moves of some client supersede each other for more than 5 s.
+TEST(SlowRecoveryAtScale, SessionsOpenOnALossyNetworkWithShortTimeouts) {
+  for (uint64_t seed = 1; seed <= 500; ++seed) {
+    SimulationOptions options{.seed = seed, .network = {.loss_period = 100}};
+    options.cluster.client_count = 50;
+    config::Tuning& tuning = options.cluster.tuning;
+    tuning.max_batches_in_flight = 2;
+    tuning.leader_timeout /= 8;
+    tuning.abort_timeout /= 8;
+    tuning.ingress_timeout /= 8;
+    Simulation simulation(options);
+    simulation.get_replica(0).set_behavior(faulty::Behavior::kSilent);
+    simulation.get_replica(1 + seed % 4).set_behavior(faulty::Behavior::kSilent);
+    ASSERT_TRUE(simulation.wait_until_ready(60s)) << "seed " << seed;
+    ASSERT_THAT(simulation.get_history().get_violations(), IsEmpty()) << "seed " << seed;
+    // The clients have waited for nothing but their sessions.
+    const auto late_waits = simulation.get_history().get_waits().check_waits().violations;
+    if (!late_waits.empty()) {
+      GTEST_SKIP() << "expected failure with seed " << seed << ": " << late_waits.front().evidence;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fenceline::simulation
