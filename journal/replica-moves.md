@@ -42,8 +42,8 @@ Every `Client` started from the file, so even each new login at a running gatewa
 | Rewrite `cluster.toml` | Concurrent processes can lose an update, and deploying the old file undoes it |
 | One empty file for each replaced key | Chosen. It only grows and needs no lock. With a read-only directory it lasts for the process |
 
-A client that has never reached a correct replica since the replacements cannot be protected: the holder of w keys
-of its file can show it exactly what the cluster would have shown without them.
+A client that has never reached a correct replica since the replacements is not protected. This page first called that
+unavoidable, [which is wrong](bug-e9-stale-cluster-file.md).
 
 ### Checkpoints
 

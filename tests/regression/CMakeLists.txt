@@ -12,7 +12,7 @@ foreach(source ${program_sources})
     add_library(${name} MODULE ${source})
   else()
     add_executable(${name} ${source})
-    target_link_libraries(${name} PRIVATE fenceline_client)
+    target_link_libraries(${name} PRIVATE fenceline_client fenceline_config)
   endif()
   set_target_properties(${name} PROPERTIES PREFIX "" SUFFIX ""
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
