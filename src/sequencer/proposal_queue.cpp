@@ -198,6 +198,13 @@ std::optional<Duration> ProposalQueue::on_batch_decided() {
   return context_.host.get_time() - batch.proposal_time;
 }
 
+void ProposalQueue::on_term_change() {
+  for (BundleQueue& queue : queues_) {
+    queue.bundles.clear();
+    queue.queued_cost = 0;
+  }
+}
+
 void ProposalQueue::on_leadership_lost() {
   while (!undecided_batches_.empty()) {
     on_batch_decided();

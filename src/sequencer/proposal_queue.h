@@ -1,5 +1,5 @@
 // The leader's input: bundles and clock statements, from which it builds batches. Every replica has
-// one, because a submission can arrive before the term that it is meant for.
+// one, because its input arrives before it has opened an epoch.
 //
 // Each pair of a sender and an ingress has a FIFO queue. Batches take from the queues by fair
 // queueing, so a small bundle does not wait for large ones. A sender may have one window of its own
@@ -48,6 +48,9 @@ class ProposalQueue {
   // orders.
   std::optional<Duration> on_batch_decided();
   void on_leadership_lost();
+  // Drops the queued bundles, whose senders may have stopped by this replica's next term. A running
+  // sender resends its bundles in every epoch.
+  void on_term_change();
 
  private:
   struct QueuedBundle {

@@ -352,6 +352,7 @@ consensus::Snapshot ReplicaCore::create_snapshot() {
 void ReplicaCore::on_term_change(uint64_t /*term*/) {
   lease_timer_.discard_excess_lead();
   leader_monitor_.on_term_change();
+  proposals_.on_term_change();
 }
 
 void ReplicaCore::on_leadership_gained() {}

@@ -139,5 +139,12 @@ TEST_F(ProposalQueueTest, DoesNotProposeTheLastClockOfAStoppedReplica) {
   EXPECT_FALSE(queue.build_batch(0, SIZE_MAX));
 }
 
+TEST_F(ProposalQueueTest, DoesNotProposeBundlesOfAnEarlierTerm) {
+  add_bundles({1}, 2);
+  queue.on_term_change();
+  add_bundles({2}, 1);
+  EXPECT_THAT(build_batch(), ElementsAre(2));
+}
+
 }  // namespace
 }  // namespace fenceline::sequencer
