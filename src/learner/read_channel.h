@@ -3,7 +3,9 @@
 // A read that times out doubles the next one's timeout, and a refused read delays the next one, so
 // that a caller can simply retry whenever the channel is idle. The timeout also follows the latency
 // of the last answered read, or each read on a slow network would be sent several times.
-// Thread: the core thread.
+// A read does not time out while its link still delivers what precedes the reply. One that has
+// timed out stays open until the caller accepts another reply, so a late reply is used. Thread: the
+// core thread.
 #pragma once
 
 #include "learner/remote_memory.h"
@@ -14,15 +16,15 @@ class ReadChannel {
  public:
   explicit ReadChannel(RemoteMemory& memory) : memory_(&memory) {}
 
-  // Abandons a read whose link closed or whose deadline passed. Returns whether the channel is
-  // idle. Take the replies first.
+  // Stops waiting for a read whose link closed or whose deadline passed. Returns whether the
+  // channel is idle. Take the replies first.
   [[nodiscard]] bool poll_idle();
 
   // Sends `request` to one of `candidates`, or does nothing if there is none.
   template <typename Request>
   void send_request(NodeSet candidates, Request request) {
     if (candidates.any()) {
-      start_read(candidates);
+      await_reply(memory_->start_read(candidates));
       request.request_id = read_->request_id;
       memory_->send(read_->node, request);
     }
@@ -44,9 +46,12 @@ class ReadChannel {
   void fail_read();
 
  private:
-  void start_read(NodeSet candidates);
+  // Returns false if `read_` should time out instead.
+  [[nodiscard]] bool extend_deadline();
+  void await_reply(std::shared_ptr<PendingRead> read);
+  void restart_timeout();
+  [[nodiscard]] std::shared_ptr<PendingRead> take_answered_read();
   bool take_frame();
-  [[nodiscard]] Duration get_timeout() const;
 
   RemoteMemory* memory_;
   std::shared_ptr<PendingRead> read_;
@@ -55,8 +60,14 @@ class ReadChannel {
   bool is_backing_off_ = false;
   // Since the last successful read.
   uint32_t failure_count_ = 0;
-  // Unset once the first reply to `read_` is taken.
-  std::optional<TimePoint> request_time_;
+  // The oldest read of each node that has timed out.
+  std::map<MemoryNodeId, std::shared_ptr<PendingRead>> overdue_reads_;
+  // The caller has taken a reply without failing the read, which makes the overdue reads obsolete.
+  bool is_reply_accepted_ = false;
+  // Of the link of `read_`, when its timeout last started.
+  uint64_t received_byte_count_ = 0;
+  TimePoint silence_deadline_;
+  std::optional<uint64_t> ping_id_;
   Duration last_latency_{};
 };
 

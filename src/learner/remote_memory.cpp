@@ -101,6 +101,11 @@ uint64_t RemoteMemory::start_ping(ByteView padding) {
   return last_request_id_;
 }
 
+uint64_t RemoteMemory::start_ping(MemoryNodeId node) {
+  send(node, memory::PingRequest{++last_request_id_, {}});
+  return last_request_id_;
+}
+
 size_t RemoteMemory::count_ping_replies(uint64_t request_id) const {
   return std::ranges::count_if(connections_, [request_id](const Connection& connection) {
     return connection.last_ping_id >= request_id;
@@ -112,7 +117,7 @@ std::shared_ptr<PendingRead> RemoteMemory::start_read(NodeSet candidates) {
     return candidates[id.value] ? connections_[id.value].last_failed_read : UINT64_MAX;
   });
   auto read = std::make_shared<PendingRead>(
-      PendingRead{++last_request_id_, node, get_link(node), kNoDeadline, {}});
+      PendingRead{++last_request_id_, node, get_link(node), kNoDeadline, {}, get_time()});
   std::erase_if(reads_, [](const auto& reference) { return reference.expired(); });
   reads_.push_back(read);
   return read;

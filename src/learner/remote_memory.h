@@ -31,6 +31,9 @@ struct PendingRead {
   TimePoint deadline;
   // Encoded replies; the request bounds their size.
   std::deque<Bytes> replies;
+  TimePoint start_time;
+  // The requester has taken a reply.
+  bool is_answered = false;
 };
 
 class RemoteMemory {
@@ -78,6 +81,11 @@ class RemoteMemory {
   uint64_t start_ping(ByteView padding);
   // The nodes that have answered that request, or a later one.
   [[nodiscard]] size_t count_ping_replies(uint64_t request_id) const;
+  // The same for one node.
+  uint64_t start_ping(MemoryNodeId node);
+  [[nodiscard]] bool has_answered_ping(MemoryNodeId node, uint64_t request_id) const {
+    return connections_[node.value].last_ping_id >= request_id;
+  }
 
   // Registers a read from the one of `candidates` whose last failed read is the oldest.
   [[nodiscard]] std::shared_ptr<PendingRead> start_read(NodeSet candidates);

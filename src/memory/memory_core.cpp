@@ -20,9 +20,8 @@ bool is_permitted(const Request& request, Role role) {
   if (holds_any<SummaryRequest>(request)) {
     return role != Role::kReplica;
   }
-  return role == Role::kReplica ||
-         holds_any<WatchRequest, SyncRequest, ReadRequest, CheckpointRequest, HistoryRequest>(
-             request);
+  return role == Role::kReplica || holds_any<WatchRequest, SyncRequest, PingRequest, ReadRequest,
+                                             CheckpointRequest, HistoryRequest>(request);
 }
 
 }  // namespace
@@ -78,6 +77,7 @@ void MemoryCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing)
 void MemoryCore::on_link_down(wire::LinkId link) {
   links_.erase(link);
   writes_.remove_link(link);
+  permissions_.remove_link(link);
   watches_.remove_link(link);
   reads_.remove_link(link);
   holds_.remove_link(link);
@@ -168,7 +168,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
       [&](const WriteRequest& write) { is_valid = writes_.handle_write(link, replica, write); },
       [&](const EchoRequest& echo) { writes_.handle_echo(replica, echo); },
       [&](const StallReport& report) { writes_.handle_report(link, replica, report); },
-      [&](const TermRequest& term) { permissions_.request_term(replica, term); },
+      [&](const TermRequest& term) { permissions_.request_term(link, replica, term); },
       [&](const FenceRequest& fence) { is_valid = permissions_.request_fence(replica, fence); },
       [&](const TrimRequest& trim) { is_valid = trims_.handle_trim(link, replica, trim); },
       [&](const StateReply& state) { trims_.handle_state(link, state); },

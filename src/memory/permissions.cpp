@@ -9,11 +9,19 @@ Permissions::Permissions(NodeContext& context)
     : context_(context),
       incarnation_{context.host.generate_random<uint64_t>() | 1},
       requested_terms_(context.config.get_replica_count()),
+      request_links_(context.config.get_replica_count()),
       fences_(context.config.get_replica_count()) {}
 
-void Permissions::request_term(ReplicaId replica, const TermRequest& request) {
+void Permissions::request_term(wire::LinkId link, ReplicaId replica, const TermRequest& request) {
+  request_links_[replica.value] = link;
   if (std::exchange(requested_terms_[replica.value], request.term) != request.term) {
     apply_requests();
+  }
+}
+
+void Permissions::remove_link(wire::LinkId link) {
+  if (const auto found = std::ranges::find(request_links_, link); found != request_links_.end()) {
+    requested_terms_[found - request_links_.begin()] = 0;
   }
 }
 
@@ -33,7 +41,7 @@ bool Permissions::request_fence(ReplicaId replica, const FenceRequest& request) 
 
 void Permissions::forget_requests(ReplicaId replica) {
   fences_[replica.value].reset();
-  request_term(replica, {});
+  request_term({}, replica, {});
 }
 
 void Permissions::apply_requests() {

@@ -17,7 +17,9 @@ class Permissions {
  public:
   explicit Permissions(NodeContext& context);
 
-  void request_term(ReplicaId replica, const TermRequest& request);
+  // The request counts until `link` closes. A running replica repeats it on its next link.
+  void request_term(wire::LinkId link, ReplicaId replica, const TermRequest& request);
+  void remove_link(wire::LinkId link);
   // Returns false if `replica` does not lead the term or the incarnation is 0.
   [[nodiscard]] bool request_fence(ReplicaId replica, const FenceRequest& request);
   // Forgets the requests made with a key that the operator has replaced.
@@ -54,6 +56,7 @@ class Permissions {
   // Both are indexed by replica.
   // Indexed by replica. They are not stored: a replica repeats its request on each new link.
   std::vector<uint64_t> requested_terms_;
+  std::vector<wire::LinkId> request_links_;
   std::vector<std::optional<FenceRequest>> fences_;
   RoundBudget round_budget_;
   PublishedHealth health_;

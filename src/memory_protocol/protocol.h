@@ -137,7 +137,7 @@ struct SyncReply {
   FENCELINE_FIELDS(request_id)
 };
 
-// From a replica, which measures its link. The node replies at once, and ignores `padding`.
+// From a reader, which measures its link. The node replies at once, and ignores `padding`.
 struct PingRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 50;
   uint64_t request_id = 0;

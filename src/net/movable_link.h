@@ -25,6 +25,9 @@ class MovableLink final : public Link, public std::enable_shared_from_this<Movab
   void move_to(IoThread* thread);
   // During a move, this is the destination.
   [[nodiscard]] IoThread* get_thread() const { return thread_; }
+  [[nodiscard]] uint64_t get_received_byte_count() const {
+    return setup_.stream->get_received_byte_count();
+  }
   [[nodiscard]] bool is_node_sending_datagrams() const {
     return setup_.node_channel && setup_.node_channel->is_sending_datagrams;
   }

@@ -163,6 +163,11 @@ void TlsHost::set_reading(wire::LinkId link, bool is_enabled) {
   }
 }
 
+uint64_t TlsHost::get_received_byte_count(wire::LinkId link) const {
+  const auto record = links_.find(link);
+  return record == links_.end() ? 0 : record->second.link->get_received_byte_count();
+}
+
 void TlsHost::on_frame(wire::LinkId link, ByteView frame) {
   const LinkRecord* record = find_open_link(link);
   if (record == nullptr) {

@@ -68,6 +68,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
   [[nodiscard]] wire::SendProgress get_send_progress(wire::LinkId link) const override;
   void set_reading(wire::LinkId link, bool is_enabled) override;
+  [[nodiscard]] uint64_t get_received_byte_count(wire::LinkId link) const override;
 
  private:
   struct LinkRecord {

@@ -202,6 +202,7 @@ size_t TlsStream::read_socket() {
   } else if (size < 0) {
     record_socket_error();
   } else {
+    received_byte_count_.fetch_add(size, std::memory_order_relaxed);
     std::ranges::copy(partial_record_, buffer.begin());
     incoming_records_ = ByteView(buffer).first(partial_record_.size() + size);
     partial_record_.clear();

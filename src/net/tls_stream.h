@@ -7,6 +7,7 @@
 
 #include <openssl/bio.h>
 
+#include <atomic>
 #include <list>
 #include <optional>
 
@@ -45,6 +46,10 @@ class TlsStream : Immovable {
   void trim_input(size_t max_bytes);
 
   [[nodiscard]] size_t get_backlog_bytes() const { return backlog_bytes_; }
+  // Any thread may call it.
+  [[nodiscard]] uint64_t get_received_byte_count() const {
+    return received_byte_count_.load(std::memory_order_relaxed);
+  }
   // Once set, the stream is unusable.
   [[nodiscard]] std::optional<CloseCause> get_failure() const { return failure_; }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
@@ -79,6 +84,7 @@ class TlsStream : Immovable {
   // Ciphertext in chunks, so that a growing backlog is never copied. The owner limits it.
   std::list<Bytes> backlog_;
   size_t backlog_bytes_ = 0;
+  std::atomic<uint64_t> received_byte_count_ = 0;
 };
 
 }  // namespace fenceline::net

@@ -96,6 +96,8 @@ class Host {
   // Stops or resumes reading from `link`, which pushes back on the peer. A bounded number of
   // frames that were already read can still arrive.
   virtual void set_reading(LinkId link, bool is_enabled) = 0;
+  // The bytes that have arrived on the stream of `link`, those of an incomplete frame included.
+  [[nodiscard]] virtual uint64_t get_received_byte_count(LinkId /*link*/) const { return 0; }
 
   template <typename Message>
   void send(LinkId link, const Message& message) {

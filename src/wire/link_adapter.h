@@ -36,6 +36,9 @@ class LinkAdapter : public Host, public Endpoint {
     return host_.get_backlog_bytes(link);
   }
   void set_reading(LinkId link, bool is_enabled) override { host_.set_reading(link, is_enabled); }
+  [[nodiscard]] uint64_t get_received_byte_count(LinkId link) const override {
+    return host_.get_received_byte_count(link);
+  }
 
   [[nodiscard]] std::optional<Principal> identify_peer(
       const crypto::PublicKey& key) const override {

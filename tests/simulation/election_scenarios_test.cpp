@@ -40,6 +40,21 @@ TEST(ElectionScenario, ShutdownOfDuplicateProcessesResignsNoOtherProcess) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+TEST(ElectionScenario, TermRequestsOfStoppedReplicasDoNotCount) {
+  Simulation simulation;
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.get_replica(3).set_behavior(faulty::Behavior::kDepose);
+  simulation.get_replica(4).set_behavior(faulty::Behavior::kDepose);
+  simulation.run_for(500ms);
+  std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);
+  simulation.run_for(100ms);
+  simulation.get_network().reset_links(simulation.get_replicas({0}), simulation.get_replicas({1}));
+  simulation.run_for(500ms);
+  EXPECT_EQ(simulation.get_replica(1).get_metric("withdrawn_term_requests_total"), 1U);
+  EXPECT_EQ(simulation.get_epoch().term, 0U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 TEST(ElectionScenario, SilentLeadersInARowFitTheRecoveryTimeoutInEveryClusterSize) {
   for (const uint32_t liar_count : {2, 3, 4}) {
     SCOPED_TRACE(liar_count);

@@ -12,9 +12,7 @@ import time
 
 from cluster_harness import is_clean
 from namespace_cluster import NamespaceCluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 DURATION_S, MIN_SLOT_COUNT = 40, 1000
 subscriber_count, megabits_per_second = (

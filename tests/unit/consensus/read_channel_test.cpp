@@ -25,6 +25,26 @@ struct ReadChannelTest : ReaderFixture, testing::Test {
     return request_count;
   }
 
+  // Returns the request's identifier.
+  uint64_t send_request(uint32_t node) {
+    channel.send_request(NodeSet().set(node), memory::HistoryRequest{});
+    return host.take_sent<memory::HistoryRequest>(get_memory_link(node)).back().request_id;
+  }
+
+  // Receives `byte_count` bytes every 10 ms. Returns whether the read times out within `duration`.
+  bool wait_for_timeout(Duration duration, uint64_t byte_count = 0) {
+    for (; duration > 0ms && !channel.poll_idle(); duration -= 10ms) {
+      host.advance_time(10ms);
+      host.received_byte_count += byte_count;
+    }
+    return channel.poll_idle();
+  }
+
+  bool deliver_reply(uint32_t node, uint64_t request_id) {
+    send_from({node}, memory::HistoryReply{.request_id = request_id});
+    return channel.take_reply<memory::HistoryReply>() && channel.get_node().value == node;
+  }
+
   ReadChannel channel{client.get_remote()};
 };
 
@@ -33,6 +53,44 @@ TEST_F(ReadChannelTest, TimeoutFollowsTheLatencyOfTheLastRead) {
   EXPECT_EQ(complete_read(150ms), 1);
   EXPECT_EQ(complete_read(1ms), 1);
   EXPECT_EQ(complete_read(60ms), 2);
+}
+
+TEST_F(ReadChannelTest, DoesNotTimeOutWhileTheLinkDelivers) {
+  send_request(0);
+  EXPECT_FALSE(wait_for_timeout(20s, kKiB));
+  EXPECT_TRUE(wait_for_timeout(2s));
+}
+
+TEST_F(ReadChannelTest, FewBytesDoNotPostponeTheTimeout) {
+  send_request(0);
+  EXPECT_TRUE(wait_for_timeout(50ms, 30));
+}
+
+TEST_F(ReadChannelTest, OtherFramesPostponeTheTimeoutOnlyUntilAPingReturns) {
+  send_request(0);
+  ASSERT_FALSE(wait_for_timeout(50ms, kKiB));
+  const auto pings = host.take_sent<memory::PingRequest>(get_memory_link(0));
+  ASSERT_EQ(pings.size(), 1U);
+  send_from({0}, memory::PingReply{pings[0].request_id});
+  EXPECT_TRUE(wait_for_timeout(50ms, kKiB));
+}
+
+TEST_F(ReadChannelTest, UsesALateReplyAndIgnoresThatOfTheRepeatedRequest) {
+  const uint64_t first_id = send_request(0);
+  ASSERT_TRUE(wait_for_timeout(1s));
+  const uint64_t second_id = send_request(1);
+  EXPECT_TRUE(deliver_reply(0, first_id));
+  EXPECT_FALSE(deliver_reply(1, second_id));
+  EXPECT_TRUE(deliver_reply(0, first_id));
+}
+
+TEST_F(ReadChannelTest, LateRefusalDoesNotCancelTheRepeatedRequest) {
+  const uint64_t first_id = send_request(0);
+  ASSERT_TRUE(wait_for_timeout(1s));
+  const uint64_t second_id = send_request(1);
+  ASSERT_TRUE(deliver_reply(0, first_id));
+  channel.fail_read();
+  EXPECT_TRUE(deliver_reply(1, second_id));
 }
 
 }  // namespace

@@ -77,6 +77,11 @@ class RecordingHost final : public wire::Host {
   }
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId /*link*/) const override { return 0; }
   void set_reading(wire::LinkId /*link*/, bool /*is_enabled*/) override {}
+  [[nodiscard]] uint64_t get_received_byte_count(wire::LinkId /*link*/) const override {
+    return received_byte_count;
+  }
+
+  uint64_t received_byte_count = 0;
 
  private:
   TimePoint now_;
