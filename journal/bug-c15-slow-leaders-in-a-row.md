@@ -10,7 +10,12 @@
 (`OpeningBudget`). One of f + 1 leaders is correct, so the next f terms get twice the budget if the work outlasted it. A witness's reading
 of the tail counts too, or the lower maximum could make a long tail impossible to certify. The two scripts waited 2.0 s and 3.3 s.
 
-**Cost.** If every leader needs over 1.6 s for a tail, f terms fail before the budget doubles, where one did.
+**Failed attempt.** The budget first ignored the copy's rate. An independent tester (a model) showed that correct leaders on links of 60 Mbit/s
+then failed in turn for 12 s, where 0.2.0 needed 4 s. A copy may now take 4.6 s while its bytes so far show that it will end by then
+(`TailCopyScenario.LeaderWhoseCopyFits*`).
+
+**Cost.** If every leader needs over 4.6 s for a tail, f terms fail before the budget doubles. A liar that stays on course and stops
+just before the end holds its term for those 4.6 s, so two liars after raised timeouts can still exceed 5 s.
 
 **What remains.** With f = 2, two silent leaders directly after faults that raised the timeout to its maximum still take two such
 timeouts. That is within 5 s of the repair, and above the 3 s that two lying leaders cost otherwise.

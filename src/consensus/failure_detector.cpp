@@ -50,8 +50,11 @@ bool FailureDetector::poll_progress() {
   }
   if (decided.epoch < context_.remote.get_epoch()) {
     if (const memory::LogPrefix copied = find_copied_tail(); copied_.is_before(copied)) {
+      if (copied_.length == 0 || copied_.epoch != copied.epoch) {
+        copy_start_ = context_.host.get_time();
+      }
       copied_ = copied;
-      record_opening_work();
+      budget_.record_work(timeout_start_, estimate_copy_end());
     }
   }
   return false;
@@ -72,6 +75,20 @@ memory::LogPrefix FailureDetector::find_copied_tail() const {
   return is_certified && prefix.length <= log.certificate.opening.get_open_length()
              ? prefix
              : memory::LogPrefix{};
+}
+
+TimePoint FailureDetector::estimate_copy_end() const {
+  const std::vector<uint64_t>& offsets = context_.signed_tail_offsets;
+  const Opening& opening = find_log(context_.remote.get_views(), copied_)->certificate.opening;
+  if (offsets.size() != opening.get_open_length() || offsets[copied_.length - 1] == 0) {
+    return kNoDeadline;
+  }
+  const double ratio =
+      static_cast<double>(offsets.back()) / static_cast<double>(offsets[copied_.length - 1]);
+  const auto duration = (context_.host.get_time() - copy_start_) * ratio;
+  return duration < std::chrono::hours(1)
+             ? copy_start_ + std::chrono::duration_cast<Duration>(duration)
+             : kNoDeadline;
 }
 
 void FailureDetector::poll_probe(Duration stage_duration) {

@@ -40,12 +40,15 @@ class FailureDetector {
   // Whether a decision arrived.
   [[nodiscard]] bool poll_progress();
   [[nodiscard]] memory::LogPrefix find_copied_tail() const;
+  // Returns kNoDeadline if this replica has not read the tail.
+  [[nodiscard]] TimePoint estimate_copy_end() const;
   void poll_probe(Duration stage_duration);
 
   ReplicaContext& context_;
   OpeningBudget budget_;
   // The highest copied prefix.
   memory::LogPrefix copied_;
+  TimePoint copy_start_;
   memory::LogPrefix decided_;
   std::optional<TimePoint> last_decision_time_;
   TimePoint term_start_;

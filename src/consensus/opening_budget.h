@@ -1,7 +1,9 @@
 // The time for which work on an opening's tail postpones a follower's leader timeout.
 //
 // Invariant: f consecutive terms share one budget, so slow or lying leaders gain it only once
-// between two decisions. The next f terms get twice the budget if the work outlasted it.
+// between two decisions. The next f terms get twice the budget if the work used over half.
+// A copy may exceed the budget while it is on course to end within about three times as long,
+// because a successor would have to start it again.
 // Thread: the core thread.
 #pragma once
 
@@ -14,19 +16,25 @@ class OpeningBudget {
   explicit OpeningBudget(const ReplicaContext& context) : context_(context) {}
 
   // More of a tail was read or copied. The leader timeout has run since `timeout_start`.
-  void record_work(TimePoint timeout_start) {
+  // At its rate so far, the copy ends at `completion_time`.
+  void record_work(TimePoint timeout_start, TimePoint completion_time = kNoDeadline) {
     const TimePoint now = context_.host.get_time();
     if (!period_) {
-      period_ = Period{timeout_start + context_.timeouts.get_opening_budget() * factor_};
+      period_ = Period{timeout_start};
     }
-    period_->is_exceeded = now > period_->end_time;
-    deadline_ = std::min(now + context_.timeouts.get_leader_timeout(), period_->end_time);
+    const Duration budget = context_.timeouts.get_opening_budget() * factor_;
+    // By default 4.6 s, which leaves time for another term within 5 s.
+    const TimePoint max_end_time = period_->start_time + budget * 23 / 8;
+    const TimePoint end_time =
+        completion_time <= max_end_time ? max_end_time : period_->start_time + budget;
+    period_->should_grow = now > period_->start_time + budget / 2;
+    deadline_ = std::min(now + context_.timeouts.get_leader_timeout(), end_time);
   }
 
   void on_term_change() {
     deadline_ = {};
     if (period_ && ++period_->term_count >= context_.config.max_byzantine_replicas) {
-      factor_ = std::min(period_->is_exceeded ? 2 * factor_ : factor_, kMaxFactor);
+      factor_ = std::min(period_->should_grow ? 2 * factor_ : factor_, kMaxFactor);
       period_.reset();
     }
   }
@@ -43,9 +51,9 @@ class OpeningBudget {
   static constexpr int kMaxFactor = 16;
 
   struct Period {
-    TimePoint end_time;
+    TimePoint start_time;
     uint32_t term_count = 0;
-    bool is_exceeded = false;
+    bool should_grow = false;
   };
 
   const ReplicaContext& context_;

@@ -12,6 +12,7 @@ const std::optional<CertifyReply>& OpeningSigner::poll_signature() {
                           .anchor_batch_count = plan_.anchor.batch_count,
                           .tail_length = plan_.get_tail_length(),
                           .tail_digest = *tail_digest};
+    context_.signed_tail_offsets = reader_.get_offsets();
     signed_opening_ =
         CertifyReply{opening, sign_opening(opening, context_.config.id, context_.key)};
   }

@@ -34,6 +34,8 @@ struct ReplicaContext {
   ReplicaLinks links;
   AdaptiveTimeouts timeouts;
   HoldDown hold_down;
+  // TailReader::get_offsets of the last opening that this replica signed.
+  std::vector<uint64_t> signed_tail_offsets;
   StarvationDetector starvation{memory, timeouts};
 };
 

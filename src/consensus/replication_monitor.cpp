@@ -69,8 +69,7 @@ uint64_t ReplicationMonitor::get_learnable_length(const NodeView& node, Epoch ep
 void ReplicationMonitor::probe_node(MemoryNodeId node, NodeProgress& progress) {
   const TimePoint now = context_.host.get_time();
   if (!progress.sync) {
-    progress.sync = {context_.remote.start_sync(node),
-                     now + context_.timeouts.get_echo_timeout() / 4};
+    progress.sync = {context_.remote.start_sync(node), now + context_.timeouts.get_echo_timeout()};
   } else if (now > progress.sync->deadline) {
     progress.meter.reset_lag();
   } else {

@@ -79,6 +79,7 @@ std::optional<crypto::Digest> TailReader::poll_digest() {
       return std::nullopt;
     }
     digest_ = crypto::extend_digest(digest_, *value);
+    offsets_.push_back(offsets_.back() + value->size());
     if (output_ != nullptr) {
       output_->append_register(*value);
     }

@@ -46,6 +46,8 @@ class TailReader {
   // Continues reading, and returns the digest once the tail is complete.
   [[nodiscard]] std::optional<crypto::Digest> poll_digest();
   [[nodiscard]] uint64_t get_unread_count() const { return prefix_.length - next_index_; }
+  // Element i is the size of the first i registers that were read.
+  [[nodiscard]] const std::vector<uint64_t>& get_offsets() const { return offsets_; }
 
  private:
   LogReader reader_;
@@ -53,6 +55,7 @@ class TailReader {
   uint64_t next_index_;
   RegisterQueue* output_;
   crypto::Digest digest_{};
+  std::vector<uint64_t> offsets_ = {0};
 };
 
 }  // namespace fenceline::consensus

@@ -112,6 +112,14 @@ TEST_F(TailCopyScenario, TwoSlowLeadersFitTheRecoveryTimeoutDespiteRaisedTimeout
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+TEST_F(TailCopyScenario, LeaderWhoseCopyFitsTheRecoveryTimeoutKeepsItsTerm) {
+  raise_timeouts(simulation, simulation.get_memory_nodes({3, 4}));
+  start_opening(simulation.get_replicas(), 150ns);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_GT(simulation.get_history().get_max_latency(), 2s);
+  EXPECT_EQ(simulation.get_epoch().term, 1U);
+}
+
 TEST_F(TailCopyScenario, CopyThatIsTooSlowForEveryLeaderCompletesInALaterTerm) {
   start_opening(simulation.get_replicas(), 150ns);
   // Four slow replicas are no tolerated fault, so waits count from the end of the copy.
