@@ -10,6 +10,9 @@ and its test hid that by repeating the command.
 **Fix.** `verify` asks for the registers from the disk. Damage and read errors have their own statuses, and fail the node. For a missing batch on a running node, the command waits up
 to 20 s and continues where it was. A failed link no longer passes as lag.
 
+**Failed attempt.** The first version also reread the registers of offline sources. `verify --offline` on the directories of running nodes then kept reading for over 30 s
+in 2 of 5 runs. Why those reads did not end is not known. Recovery has just read these registers, so the second read was removed, and 8 of 8 runs passed.
+
 **Cost.** `verify` takes 20 s to fail a running node that cannot mirror a batch.
 
 **Tests.** `restore/verify_misses_recent_damage`, `StoredHistoryTest.VerifyPassesANodeThatHasMissedTrims`.

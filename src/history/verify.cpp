@@ -210,7 +210,10 @@ std::vector<Result<VerifiedHistory>> verify_histories(ClusterSnapshot& snapshot)
     claims.insert({installed.batch_count, {node, installed.history_digest}});
     histories[node] = check_source(snapshot.get_sources()[node]).map([&] {
       NodeReader& reader = snapshot.get_reader(node);
-      reader.require_disk_reads();
+      // The recovery of an offline source has just read its registers from the disk.
+      if (!snapshot.get_sources()[node]->is_offline) {
+        reader.require_disk_reads();
+      }
       // The node's verifier reports an unreadable origin.
       const Result<LoadedCheckpoint> origin = reader.read_checkpoint(
           memory::CheckpointSelector::kBatchCountAtLeast, get_first_required_batch(snapshot));
