@@ -57,3 +57,8 @@ On 693 random seeds with such a network and at least 24 clients, these fixes mak
 The rise in the second row is not explained. Nine of its ten seeds use leases, against three quarters of all seeds.
 
 `SlowRecoveryAtScale.SessionsOpenOnALossyNetworkWithShortTimeouts` is expected to fail.
+
+## Other failures seen
+
+At `5a6e8c7`, with or without these fixes, seeds 438 and 2191 miss P5 under lasting link cuts, after repeated leader changes. With the
+fixes, they are the only failures among seeds 1 to 3,000. Neither is analysed.

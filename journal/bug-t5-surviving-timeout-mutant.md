@@ -6,5 +6,6 @@ assertion of its setup, and the runner counts only a violated promise. The delay
 its timeout is, so that scenario can hardly show one.
 
 A survey allows only 2f early moves, and so none with f = 0.
-`CrashOnlyIngressScenario.OutageDoesNotProlongTheStayAtAPausedIngress` ends an outage of 20 s in such a cluster and pauses the client's
-ingress. With the mutant, it reports a violation of P5. The earlier test stays, and the product is unchanged.
+`CrashOnlyIngressScenario.OutageDoesNotProlongTheStayAtAnIsolatedIngress` ends an outage of 20 s in such a cluster and cuts the client's
+ingress off from all other nodes. With the mutant, it reports a violation of P5. Pausing the ingress did not suffice, because
+the client closes a silent link. The earlier test stays, and the product is unchanged.

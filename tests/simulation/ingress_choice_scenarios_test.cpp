@@ -177,7 +177,7 @@ TEST_F(IngressChoiceScenario, ClientRedialsWhenAProxyStopsForwardingOnAllItsLink
 }
 
 // With f = 0, no delay survey shortens a raised timeout.
-TEST(CrashOnlyIngressScenario, OutageDoesNotProlongTheStayAtAPausedIngress) {
+TEST(CrashOnlyIngressScenario, OutageDoesNotProlongTheStayAtAnIsolatedIngress) {
   SimulationOptions options{.scripted_client_count = 3};
   options.cluster.max_byzantine_replicas = 0;
   Simulation simulation(options);
@@ -193,7 +193,11 @@ TEST(CrashOnlyIngressScenario, OutageDoesNotProlongTheStayAtAPausedIngress) {
   // The client moves once more if a new link comes up.
   simulation.run_for(100ms);
   simulation.heal();
-  simulation.get_replica(client.get_core().get_ingress().value().value).pause();
+  // The ingress keeps its link to the client alive, so only the timeout ends the stay.
+  const ProcessGroup ingress =
+      simulation.get_replicas({client.get_core().get_ingress().value().value});
+  simulation.get_network().disconnect_groups(ingress, simulation.get_replicas());
+  simulation.get_network().disconnect_groups(ingress, simulation.get_memory_nodes());
   simulation.end_outage();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
