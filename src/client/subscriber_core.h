@@ -29,6 +29,8 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   }
   [[nodiscard]] uint64_t get_next_slot() const { return stream_->decoder.get_next_slot(); }
   [[nodiscard]] uint64_t get_applied_batch_count() const { return applied_batch_count_; }
+  // During on_session_event: the number of the batch that holds the event.
+  [[nodiscard]] uint64_t get_event_batch() const { return stream_->decoder.get_last_event_batch(); }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
   [[nodiscard]] uint64_t get_first_retained_slot() const;
   [[nodiscard]] std::optional<Error> get_connection_error() const {

@@ -19,6 +19,7 @@ class FaultInjector {
   // Repairs all faults, then sometimes leaves tolerated ones: liars, stopped nodes and cut links.
   void end_faults();
   [[nodiscard]] bool is_replacing_client_key() const { return operator_.is_replacing_client_key(); }
+  [[nodiscard]] bool has_pending_change() const { return operator_.has_pending_change(); }
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
     return operator_.get_completed_changes();
   }

@@ -480,24 +480,27 @@ TEST_P(InterruptionScenario, RepeatedAcceptLossKeepsAndReportsTheSameHistory) {
 INSTANTIATE_TEST_SUITE_P(Effects, InterruptionScenario, testing::Range(1, 23));
 
 // The parameter is the number of frames that `accept-loss` sends before the stall, which starts
-// before the last node enters the generation at the latest.
+// when `accept-loss` returns at the latest.
 class StallScenario : public GenerationScenario, public testing::WithParamInterface<int> {};
 
 TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
   const uint64_t last_slot = get_known_slot();
   restore_nodes(3);
-  operator_.set_frame_hook([this, remaining_count = GetParam()]() mutable {
-    if (remaining_count > 0 &&
-        simulation_.get_memory_node(3).get_metric("history_generation") > 0) {
-      remaining_count = 0;
-    }
+  const auto pause_intact_nodes = [this] {
+    simulation_.get_memory_node(3).pause();
+    simulation_.get_memory_node(4).pause();
+  };
+  operator_.set_frame_hook([pause_intact_nodes, remaining_count = GetParam()]() mutable {
     if (remaining_count-- == 0) {
-      simulation_.get_memory_node(3).pause();
-      simulation_.get_memory_node(4).pause();
+      pause_intact_nodes();
     }
   });
   auto report = operator_.accept_loss();
-  ASSERT_TRUE(simulation_.get_memory_node(3).is_paused());
+  operator_.set_frame_hook([] {});
+  if (!simulation_.get_memory_node(3).is_paused()) {
+    ASSERT_TRUE(report.has_value());
+    pause_intact_nodes();
+  }
   if (!report) {
     simulation_.get_memory_node(3).resume();
     simulation_.get_memory_node(4).resume();

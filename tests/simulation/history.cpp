@@ -301,8 +301,18 @@ void History::check_skipped_orders() {
 }
 
 void History::check_slot_reads() {
+  // By expired slot: an earlier read, with the payload if any earlier read had it.
+  std::map<uint64_t, SlotContent> expired_slot_reads;
   for (const SlotContent& content : slot_reads_) {
     if (expired_slots_.contains(content.slot)) {
+      SlotContent& earlier = expired_slot_reads.try_emplace(content.slot, content).first->second;
+      if (earlier.client_id != content.client_id || earlier.timestamp_ns != content.timestamp_ns ||
+          (earlier.own_order && content.own_order &&
+           earlier.own_order->payload != content.own_order->payload)) {
+        report_violation("P4: two reads of expired slot {} differ", content.slot);
+      } else if (content.own_order) {
+        earlier = content;
+      }
       continue;
     }
     const auto slot = slots_.find(content.slot);

@@ -247,6 +247,22 @@ TEST_F(PlantedViolationAfterLoss, NoneIfTheMissingSlotHasExpired) {
   EXPECT_THAT(check_history(), IsEmpty());
 }
 
+TEST_F(PlantedViolationAfterLoss, DifferentReadsOfAnExpiredSlotBreakP4) {
+  start_generation();
+  history.record_expired_slot(2);
+  deliver_first_order(2, 3);
+  history.record_slot_read(2, 2, SlotContent{});
+  history.record_slot_read(2, 2, SlotContent{.own_order = OwnOrder{.payload = "a"}});
+  history.record_slot_read(2, 2, SlotContent{.own_order = OwnOrder{.payload = "a"}});
+  history.record_slot_read(2, 2, SlotContent{});
+  ASSERT_THAT(check_history(), IsEmpty());
+  history.record_slot_read(2, 2, SlotContent{.timestamp_ns = 1});
+  history.record_slot_read(2, 2, SlotContent{.client_id = 3});
+  history.record_slot_read(2, 2, SlotContent{.own_order = OwnOrder{.payload = "b"}});
+  const auto violation = StartsWith("P4: two reads of expired slot 2");
+  EXPECT_THAT(check_history(), ElementsAre(violation, violation, violation));
+}
+
 TEST_F(PlantedViolationAfterLoss, MissingSlotBreaksP4) {
   start_generation();
   deliver_first_order(2, 3);

@@ -81,6 +81,7 @@ void RandomOperator::start_change(const decltype(config::RegistryChange::action)
 void RandomOperator::sign_change(const config::RegistryChange& change) {
   change_count_ = change.number;
   pending_change_ = config::sign_statement(change, simulation_.get_config().id, peer_.get_key());
+  signing_generation_ = simulation_.get_history().get_generation();
   is_change_decided_ = false;
   peer_.restart();
   peer_.clear_received();
@@ -115,15 +116,21 @@ bool RandomOperator::poll_replicas() {
   std::set<Principal> refusing_replicas;
   uint64_t applied_number = 0;
   for (const Process* replica : replicas) {
+    // During an outage the retries fill a replica's request queue, which refuses no change.
     if (const auto replies = peer_.get_received<sequencer::OperatorReply>(replica);
-        !replies.empty()) {
+        !replies.empty() && !replies.back().error.ends_with("retry after they are applied")) {
       (replies.back().error.empty() ? confirming_replicas : refusing_replicas)
           .insert(replica->get_principal());
       applied_number = std::max(applied_number, replica->get_metric("registry_number"));
     }
   }
-  // A new generation has consumed the number.
   if (refusing_replicas.size() >= quorum) {
+    // Only a new generation may consume the number of a valid change.
+    if (simulation_.get_history().get_generation() <= signing_generation_) {
+      simulation_.get_history().report_violation(
+          "P5: registry change {} was refused in generation {}, in which it was signed",
+          pending_change_->statement.number, signing_generation_);
+    }
     sign_change({applied_number + 1, pending_change_->statement.action});
   }
   peer_.send_to(replicas, sequencer::RegistryChangeRequest{*pending_change_});

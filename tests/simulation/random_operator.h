@@ -26,6 +26,7 @@ class RandomOperator {
 
   // Meanwhile the process with the old key may be closed.
   [[nodiscard]] bool is_replacing_client_key() const { return rekeyed_client_ != nullptr; }
+  [[nodiscard]] bool has_pending_change() const { return pending_change_.has_value(); }
   // As the operator's log records them.
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
     return completed_changes_;
@@ -46,6 +47,8 @@ class RandomOperator {
   ScriptedPeer& peer_;
   uint64_t change_count_ = 0;
   std::optional<config::SignedRegistryChange> pending_change_;
+  // The history generation in which `pending_change_` was signed.
+  uint64_t signing_generation_ = 0;
   std::vector<config::SignedRegistryChange> completed_changes_;
   ClientProcess* rekeyed_client_ = nullptr;
   bool is_change_decided_ = false;

@@ -168,6 +168,9 @@ RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshol
     promises.first_retained_slot =
         run_random_loss(simulation, promises.first_retained_slot, injector.get_completed_changes());
     check_run();
+    if (!simulation.wait_until([&] { return !injector.has_pending_change(); })) {
+      simulation.get_history().report_violation("P5: a registry change did not complete");
+    }
   }
   return {.violations = simulation.get_history().get_violations(),
           .long_waits = long_waits,

@@ -34,7 +34,7 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
   if (has_session_events_) {
     options.on_session_event = [this](const SessionEvent& event) {
       session_events_[event.client_id] = event;
-      max_event_batch_ = core_->get_decided_position().batch_count;
+      max_event_batch_ = std::max(max_event_batch_, core_->get_event_batch());
       environment_.history.get_sessions().record_event(select_session_stream(), event);
     };
   }

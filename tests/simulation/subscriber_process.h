@@ -29,7 +29,7 @@ class SubscriberProcess final : public Process {
   [[nodiscard]] const std::map<uint32_t, SessionEvent>& get_session_events() const {
     return session_events_;
   }
-  // No session event that the running process has delivered lies beyond this many batches.
+  // The highest batch number of a session event that the running process has delivered, or 0.
   [[nodiscard]] uint64_t get_max_event_batch() const { return max_event_batch_; }
   // Requires is_running().
   [[nodiscard]] client::SubscriberCore& get_core() { return *core_; }
