@@ -27,3 +27,8 @@ foreach(name ${scripts})
   set_tests_properties(${name} PROPERTIES LABELS regression PROCESSORS 4 TIMEOUT 600
                                           SKIP_RETURN_CODE 77)
 endforeach()
+
+# These offer a large part of the peak load.
+set_tests_properties(core/mixed_timeouts_collapse_throughput PROPERTIES PROCESSORS 16)
+set_tests_properties(core/outage_backlog_expires_leases gateway/gateway_failover_rejects_logins
+                     PROPERTIES PROCESSORS 8)

@@ -22,6 +22,7 @@ QUIET_CLIENTS = range(BUSY_CLIENT_COUNT, BUSY_CLIENT_COUNT + QUIET_CLIENT_COUNT)
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--control", action="store_true")
+parser.add_argument("--restart-replicas", action="store_true")
 parser.add_argument("--worker")
 arguments = parser.parse_args()
 
@@ -84,6 +85,12 @@ with Cluster(clients=BUSY_CLIENT_COUNT + QUIET_CLIENT_COUNT) as cluster:
     print(file=worker.stdin, flush=True)
     if read_line(worker) != "committed":
         fail_setup("the quiet clients did not commit")
+    if arguments.restart_replicas:
+        for replica_id in range(5):
+            cluster.nodes["replica", replica_id].terminate()
+            cluster.nodes["replica", replica_id].wait()
+            cluster.start_all()
+        time.sleep(2)
     worker.kill()
     worker.wait()
     waits = asyncio.run(resume_clients(cluster.dir))

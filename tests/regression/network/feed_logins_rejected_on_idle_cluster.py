@@ -16,7 +16,7 @@ from cluster_harness import NULL, PIPE, JsonObject, is_clean, read_line, wait_un
 from namespace_cluster import NamespaceCluster
 from verdict import IS_CONTROL, expect_failure, fail_setup, finish
 
-expect_failure()
+expect_failure(is_timing_dependent=True)
 
 MEMBER_COUNT, DURATION_S, GATEWAY_ADDRESS = 60, 45, "10.9.0.50"
 accepted_connections, rejections = [], []
