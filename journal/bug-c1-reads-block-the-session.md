@@ -36,3 +36,27 @@ A replica can hold a second replay cache. A hung ingress that only reads have no
 and the regression tests `library/pending_reads_expire_leases`, `library/revocation_hidden_by_reads` and `core/old_reads_expire_leases`.
 All three scenarios, at a sixteenth of the peak with 15% reads, fail on 0.2.0; after the leader pause, a read waits 12.9 s there.
 A unit test that required slow reads to move the session now requires that only the reads move.
+
+## Runs at peak
+
+All runs at `0ae4782`, on 32 idle cores with at most 0.15% steal. None had a violation, and each acknowledged every order.
+The figures are the longest waits after the repair, in ms.
+
+| Workload | Orders | Reads |
+|---|---|---|
+| `outage_at_peak` | 483, 707, 342, 368, 388 | 506, 505, 347, 338, 478 |
+| `leader_pause_with_hot_client` | 130, 131, 132, 132, 132 | 112, 112, 114, 113, 112 |
+| The outage, with 15% reads | 378 | 532 |
+| The pause, with 15% reads | 133 | 131 |
+| The outage, with a leader that equivocates before it and one that forges after it | 526 | 1,359 |
+| Three outages of 4 to 5 s | 581 | 521 |
+
+## Cost to the main job
+
+`peak` ran alternately on `b1a8ac1` and on `7900395`, which has the fixes of leases, reads, clocks, links and disks, on another idle
+32-core machine. The medians differ by less than the range of either commit.
+
+| Commit | p50, ms | p99, ms | Steal, % |
+|---|---|---|---|
+| `b1a8ac1` | 0.92, 0.95, 0.82 | 2.4, 2.2, 1.5 | 0.11, 0.06, 0.01 |
+| `7900395` | 1.08, 0.88, 0.88 | 5.9, 1.8, 1.7 | 0.56, 0.02, 0.01 |
