@@ -21,8 +21,8 @@ session while a backlog is still arriving.
 ## Options and remainders
 
 Rejecting every login whose input fills 256 KiB would break members that pipeline a backlog, and would not cover a lost
-FIN. A proxy between the member and the gateway acknowledges for the member, so it must pass on the close. If the FIN is
-lost, the old login still [ends the newer connection](bug-isolated-gateway-revives-old-login.md).
+FIN. A proxy between the member and the gateway acknowledges for the member, so it must pass on the close. With a lost FIN,
+it took a later fix to [spare the newer connection](bug-isolated-gateway-revives-old-login.md).
 
 ## Cost
 

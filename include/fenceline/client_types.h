@@ -119,6 +119,10 @@ struct ClientOptions {
   // their messages of one poll share packets. Each still proves its own key. Set it for many
   // clients on one thread. It is off because a lost packet delays all; see journal/shared-links.md.
   bool should_share_links = false;
+  // Runs before the client signs an opening that ends the open session `session_number` of another
+  // process; that opening can end no later session. If it returns false, the session stays open,
+  // and on_closed gets kUnavailable. If it is empty, the client supersedes the session.
+  std::function<bool(uint64_t session_number)> can_supersede_session;
 };
 
 }  // namespace fenceline

@@ -68,6 +68,9 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     kClosed
   };
 
+  bool can_supersede_session(uint64_t session_number) override {
+    return !options_.can_supersede_session || options_.can_supersede_session(session_number);
+  }
   void on_session_opened() override;
   void on_session_ended(const Error& cause) override { enter_closed_state(cause); }
 

@@ -22,6 +22,7 @@ class SessionObserver {
  public:
   virtual ~SessionObserver() = default;
 
+  [[nodiscard]] virtual bool can_supersede_session(uint64_t session_number) = 0;
   virtual void on_session_opened() = 0;
   // Every sealed order that remains is unknown for good.
   virtual void on_session_ended(const Error& cause) = 0;

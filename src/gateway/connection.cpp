@@ -40,6 +40,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                worker.service.cluster,
                worker.service.index,
                socket_,
+               socket_.get_connect_time(),
                std::move(socket.login),
                request_.sequence_number,
                session_names_.parse_name(request_.session_name),
@@ -70,7 +71,7 @@ bool Connection::process_events(TimePoint now) {
       socket_.queue_packet(PacketType::kServerHeartbeat);
     }
   }
-  if (state_ == State::kOpen && !socket_.has_failed() && socket_.is_acceptance_acknowledged()) {
+  if (state_ == State::kOpen && !socket_.has_failed() && socket_.is_peer_confirmed()) {
     receive_messages();
   }
   if (state_ == State::kDraining) {

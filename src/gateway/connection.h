@@ -1,8 +1,8 @@
 // The SoupBinTCP life cycle of an authenticated connection: the login's answer, heartbeats,
 // timeouts and closing.
 //
-// Nothing precedes Login Accepted or Login Rejected, and End of Session is never sent: the log has
-// no end. Thread: that of its Worker.
+// Only a repeated PacketSocket::send_probe puts a packet before Login Accepted or Login Rejected.
+// End of Session is never sent: the log has no end. Thread: that of its Worker.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,7 @@
 #include "gateway/order_session.h"
 
+#include "gateway/stream_index.h"
+
 namespace fenceline::gateway {
 namespace {
 
@@ -9,18 +11,46 @@ constexpr std::chrono::hours kOrderTimeout(24 * 365);
 }  // namespace
 
 void OrderSession::open_session() {
-  connect_client({.on_ready = [this](uint64_t last_order_number) { on_ready(last_order_number); },
-                  .on_outcome = [this](const OrderOutcome& outcome) { handle_outcome(outcome); },
-                  // A replay never answers a skipped number as accepted.
-                  .can_skip_order_numbers = true,
-                  .has_permanent_order_numbers = true,
-                  .has_lease = true});
+  connect_client(
+      {.on_ready = [this](uint64_t last_order_number) { on_ready(last_order_number); },
+       .on_outcome = [this](const OrderOutcome& outcome) { handle_outcome(outcome); },
+       // A replay never answers a skipped number as accepted.
+       .can_skip_order_numbers = true,
+       .has_permanent_order_numbers = true,
+       .has_lease = true,
+       .can_supersede_session = std::bind_front(&OrderSession::can_supersede_session, this)});
+}
+
+bool OrderSession::can_supersede_session(uint64_t session_number) {
+  if (session_number == probed_session_number_ ||
+      (context_.index != nullptr &&
+       context_.index->get_sessions().was_opened_before(context_.login.client_id, session_number,
+                                                        context_.connect_time))) {
+    return true;
+  }
+  probed_session_number_ = session_number;
+  is_probing_ = true;
+  context_.socket.send_probe();
+  context_.schedule_update();
+  return false;
+}
+
+void OrderSession::update_state() {
+  if (is_probing_ && context_.socket.is_peer_confirmed()) {
+    is_probing_ = false;
+    open_session();
+  }
+  IndexedSession::update_state();
 }
 
 void OrderSession::connect_client(ClientOptions options) {
   options.timeout = kOrderTimeout;
   options.should_share_links = true;
-  options.on_closed = [this](const Error& error) { set_error(error); };
+  options.on_closed = [this](const Error& error) {
+    if (!is_probing_) {
+      set_error(error);
+    }
+  };
   Result<Client> client = Client::connect(context_.poller, context_.cluster,
                                           context_.login.client_id, std::move(options));
   if (!client) {

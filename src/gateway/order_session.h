@@ -1,6 +1,8 @@
 // Order entry for one account, through a Client with a lease. Subscribers see the session close
 // when the connection or the gateway ends, so an engine can cancel the member's orders.
 //
+// Invariant: a login supersedes a session only if its member was connected after that session had
+// opened. An abandoned login therefore cannot end its successor, even if its FIN is lost.
 // Thread: that of its Worker.
 #pragma once
 
@@ -13,6 +15,7 @@ class OrderSession : public IndexedSession {
  public:
   using IndexedSession::IndexedSession;
 
+  void update_state() override;
   bool receive_message(std::string_view payload) override;
   bool has_pending_orders() const override { return client_ && client_->get_pending_count() > 0; }
   void begin_close() override;
@@ -31,7 +34,14 @@ class OrderSession : public IndexedSession {
   std::optional<Client> client_;
 
  private:
+  // Probes the member if it returns false.
+  [[nodiscard]] bool can_supersede_session(uint64_t session_number);
   void handle_outcome(const OrderOutcome& outcome);
+
+  // The session that was open before the latest probe.
+  uint64_t probed_session_number_ = 0;
+  // `client_` has given up, and the next one connects once the member acknowledges the probe.
+  bool is_probing_ = false;
 };
 
 }  // namespace fenceline::gateway

@@ -1,6 +1,8 @@
 #include "gateway/packet_socket.h"
 
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -9,6 +11,7 @@
 #include <cerrno>
 
 #include "base/bytes.h"
+#include "base/check.h"
 
 namespace fenceline::gateway {
 namespace {
@@ -45,26 +48,56 @@ void PacketSocket::discard_input() {
   }
 }
 
+void PacketSocket::queue_login_packet(PacketType type, std::string_view payload) {
+  const size_t offset = output_.size();
+  queue_packet(type, payload);
+  if (std::exchange(has_sent_probe_, false)) {
+    FENCELINE_CHECK(output_[offset] == 0);
+    output_.erase(offset, 1);
+  }
+}
+
 void PacketSocket::queue_rejection(std::string_view reason_code, std::string_view cause) {
-  queue_packet(PacketType::kLoginRejected, reason_code);
+  queue_login_packet(PacketType::kLoginRejected, reason_code);
   queue_packet(PacketType::kDebug, cause);
 }
 
 void PacketSocket::send_acceptance(std::string_view payload) {
-  queue_packet(PacketType::kLoginAccepted, payload);
+  unconfirmed_offset_ = sent_bytes_ + output_.size();
+  queue_login_packet(PacketType::kLoginAccepted, payload);
   is_accepted_ = true;
   // A client sends no heartbeat before Login Accepted.
   last_receive_time_ = std::chrono::steady_clock::now();
   flush_output(last_receive_time_);
 }
 
-bool PacketSocket::is_acceptance_acknowledged() {
-  int unacknowledged_bytes = 0;
-  if (!is_acceptance_acknowledged_ &&
-      ::ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0) {
-    is_acceptance_acknowledged_ = static_cast<uint64_t>(unacknowledged_bytes) < sent_bytes_;
+void PacketSocket::send_probe() {
+  if (has_sent_probe_) {
+    queue_login_packet(PacketType::kDebug, {});
   }
-  return is_acceptance_acknowledged_;
+  unconfirmed_offset_ = sent_bytes_ + output_.size();
+  output_.push_back(0);
+  has_sent_probe_ = true;
+  flush_output(std::chrono::steady_clock::now());
+}
+
+bool PacketSocket::is_peer_confirmed() {
+  int unacknowledged_bytes = 0;
+  if (unconfirmed_offset_ && ::ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0 &&
+      *unconfirmed_offset_ + unacknowledged_bytes < sent_bytes_) {
+    unconfirmed_offset_.reset();
+  }
+  return !unconfirmed_offset_;
+}
+
+TimePoint PacketSocket::get_connect_time() const {
+  const TimePoint now = std::chrono::steady_clock::now();
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return TimePoint::min();
+  }
+  return now - std::chrono::milliseconds(info.tcpi_last_data_sent);
 }
 
 bool PacketSocket::is_silent_since(TimePoint time) {

@@ -21,6 +21,8 @@ struct SessionContext {
   // Null in a gateway without the stream key.
   StreamIndex* index;
   PacketSocket& socket;
+  // Of `socket`. It precedes any pause of the gateway that delayed the login.
+  TimePoint connect_time;
   Login login;
   // From the Login Request.
   uint64_t requested_sequence_number;

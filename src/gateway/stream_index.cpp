@@ -117,8 +117,10 @@ void StreamIndex::follow_log(const IndexUpdate& summary) {
       log_thread_.get_poller(), cluster_,
       {.from_slot = summary.state.next_slot,
        .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
+       .on_session_event = [this](const SessionEvent& event) { sessions_.record_event(event); },
        .on_error = [this](const Error& error) { handle_stream_error(error); },
-       .generation = summary.is_restarted ? kCurrentGeneration : summary.state.generation});
+       .generation = summary.is_restarted ? kCurrentGeneration : summary.state.generation,
+       .can_omit_leading_session_events = true});
   if (!subscriber) {
     return enter_failed_state(subscriber.error());
   }
@@ -155,8 +157,11 @@ void StreamIndex::handle_stream_error(const Error& error) {
     table_.fail_readers(error);
     return follow_log({.state = {first_slot, first_slot, state.generation}, .is_restarted = true});
   }
+  // A running Subscriber is ahead of the file, whose position the restart tests by itself.
+  const bool is_file_abandoned =
+      error.code == ErrorCode::kHistoryChanged && !subscriber_->get_generation();
   enter_failed_state(error);
-  if (error.code == ErrorCode::kHistoryChanged) {
+  if (is_file_abandoned) {
     file_thread_.post_task([this, error] { close_failed_file(error); });
   }
 }

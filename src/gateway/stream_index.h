@@ -14,6 +14,7 @@
 #include "base/time.h"
 #include "fenceline/subscriber.h"
 #include "gateway/log.h"
+#include "gateway/observed_sessions.h"
 #include "gateway/poller_thread.h"
 #include "gateway/stream_table.h"
 
@@ -48,6 +49,7 @@ class StreamIndex {
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
   // When the memory nodes last supplied a slot or confirmed the end of the log.
   [[nodiscard]] TimePoint get_last_progress_time() const { return last_progress_time_; }
+  [[nodiscard]] const ObservedSessions& get_sessions() const { return sessions_; }
 
  private:
   struct Opening {
@@ -88,6 +90,7 @@ class StreamIndex {
   std::atomic<bool> can_number_messages_ = true;
   std::atomic<uint64_t> last_slot_ = 0;
   std::atomic<TimePoint> last_progress_time_ = TimePoint::min();
+  ObservedSessions sessions_;
 
   // Of the log thread.
   StreamTable table_;

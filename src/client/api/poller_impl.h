@@ -79,14 +79,12 @@ class Attachment {
   void add_fork_handler(Poller::Impl::ForkHandler handler) const;
 
   // Returns a callback that calls `callback` unless it is empty or the attachment is retired or
-  // inherited.
-  template <typename Argument>
-  [[nodiscard]] std::function<void(Argument)> guard_callback(
-      std::function<void(Argument)> callback) const {
+  // inherited. It then returns a value-initialized result.
+  template <typename Value, typename Argument>
+  [[nodiscard]] std::function<Value(Argument)> guard_callback(
+      std::function<Value(Argument)> callback) const {
     return [this, callback = std::move(callback)](Argument argument) {
-      if (callback && !is_retired_ && !is_inherited()) {
-        callback(argument);
-      }
+      return callback && !is_retired_ && !is_inherited() ? callback(argument) : Value();
     };
   }
 

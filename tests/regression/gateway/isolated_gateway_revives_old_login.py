@@ -12,9 +12,7 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, read_log_records, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, fail_test, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 GATEWAY_GROUP_ID = 4321
 ORDERS = ["BUY 1 100", "BUY 2 100", "BUY 3 100"]
