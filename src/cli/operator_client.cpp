@@ -31,6 +31,12 @@ std::optional<std::string> get_refusal(const consensus::TransferLeadershipReply&
                            : std::optional(fmt::format("it is in term {}", reply.current_term));
 }
 
+template <typename Reply>
+std::optional<std::string> decode_refusal(ByteView frame) {
+  const auto reply = wire::decode_message<std::variant<Reply>>(frame);
+  return reply ? get_refusal(std::get<Reply>(*reply)) : "its reply is malformed";
+}
+
 std::string describe_unreachable_nodes(const ClusterStatus& status, Role role) {
   std::string text;
   for (const NodeStatus& node : status.nodes) {
@@ -71,26 +77,23 @@ Result<> OperatorClient::require_quorums() const {
 template <typename Reply, typename Request>
 Result<> OperatorClient::send_command(Role role, const Request& request,
                                       size_t required_count) const {
+  size_t accepted_count = 0;
+  const auto count_reply = [&](ByteView frame) {
+    return !decode_refusal<Reply>(frame) && ++accepted_count == required_count;
+  };
   const net::NodeQuery query{.nodes = status_.list_reachable_nodes(role),
                              .request = wire::encode_message(request),
                              .reply_type = Reply::kType,
-                             .timeout = kCommandTimeout};
+                             .timeout = kCommandTimeout,
+                             .completes_quorum = count_reply};
   FENCELINE_RETURN_IF_ERROR(require_reachable_nodes(role, required_count));
   std::string failures = describe_unreachable_nodes(status_, role);
   const std::vector<Result<Bytes>> frames =
       net::query_nodes(get_config(), reader_.get_key(), query);
-  size_t accepted_count = 0;
   for (size_t index = 0; index < frames.size(); ++index) {
-    std::optional<std::string> refusal = "its reply is malformed";
-    if (!frames[index]) {
-      refusal = frames[index].error().message;
-    } else if (const auto reply = wire::decode_message<std::variant<Reply>>(*frames[index])) {
-      refusal = get_refusal(std::get<Reply>(*reply));
-    }
-    if (refusal) {
+    if (const std::optional<std::string> refusal =
+            frames[index] ? decode_refusal<Reply>(*frames[index]) : frames[index].error().message) {
       failures += fmt::format("\n  {}: {}", to_string(query.nodes[index]), *refusal);
-    } else {
-      ++accepted_count;
     }
   }
   if (accepted_count < required_count) {

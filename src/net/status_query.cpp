@@ -8,6 +8,8 @@
 namespace fenceline::net {
 namespace {
 
+constexpr Duration kTimeoutAfterQuorum = std::chrono::seconds(1);
+
 class QueryEndpoint final : public wire::Endpoint {
  public:
   QueryEndpoint(wire::Host& host, const config::ClusterConfig& config, const NodeQuery& query)
@@ -33,13 +35,17 @@ class QueryEndpoint final : public wire::Endpoint {
   }
 
   void on_frame(wire::LinkId link, ByteView frame) override {
-    if (!frame.empty() && frame[0] == query_.reply_type) {
+    if (!frame.empty() && frame[0] == query_.reply_type && !results_.contains(peers_.at(link))) {
       record_result(peers_.at(link), copy_bytes(frame));
+      if (query_.completes_quorum && query_.completes_quorum(frame)) {
+        quorum_deadline_ = host_.get_time() + kTimeoutAfterQuorum;
+      }
     }
   }
 
   TimePoint poll() override { return kNoDeadline; }
 
+  [[nodiscard]] TimePoint get_quorum_deadline() const { return quorum_deadline_; }
   [[nodiscard]] bool is_complete() const {
     return std::all_of(query_.nodes.begin(), query_.nodes.end(),
                        [this](Principal node) { return results_.contains(node); });
@@ -65,6 +71,7 @@ class QueryEndpoint final : public wire::Endpoint {
   const NodeQuery& query_;
   std::map<wire::LinkId, Principal> peers_;
   std::map<Principal, Result<Bytes>> results_;
+  TimePoint quorum_deadline_ = kNoDeadline;
 };
 
 Result<Metrics> decode_status(const Bytes& frame) {
@@ -87,7 +94,8 @@ Result<std::vector<Result<Bytes>>> run_query(const config::ClusterConfig& config
   host.start(endpoint);
   const auto get_deadline = [&, start_time = host.get_time()] {
     const TimePoint lookup_end_time = std::max(start_time, (*dialer)->get_lookup_end_time());
-    return lookup_end_time == kNoDeadline ? kNoDeadline : lookup_end_time + query.timeout;
+    return std::min(endpoint.get_quorum_deadline(),
+                    lookup_end_time == kNoDeadline ? kNoDeadline : lookup_end_time + query.timeout);
   };
   while (!endpoint.is_complete() && host.get_time() < get_deadline()) {
     (*loop)->run_once(get_deadline());

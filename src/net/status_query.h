@@ -3,6 +3,7 @@
 // Thread: any. Each call blocks and uses its own connections.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "config/cluster_config.h"
@@ -18,6 +19,8 @@ struct NodeQuery {
   wire::MessageType reply_type = 0;
   // It starts when the nodes' names are resolved.
   Duration timeout = std::chrono::seconds(1);
+  // If set, it gets each reply. Once it returns true, the other nodes have only 1 s more.
+  std::function<bool(ByteView)> completes_quorum;
 };
 
 // Returns, in the order of query.nodes, each node's reply frame or the reason that it gave none.
