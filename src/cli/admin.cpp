@@ -36,11 +36,16 @@ Result<> transfer_leadership(const OperatorClient& client, const AdminOptions& o
           [](ReplicaId leader) { write_output(fmt::format("replica-{} leads.\n", leader.value)); });
 }
 
+std::filesystem::path get_bundle_directory(const std::filesystem::path& directory,
+                                           const config::ClusterConfig& config, Principal node) {
+  return directory / "bundles" / config.get_node(node).host;
+}
+
 // Saves `config` in `directory` and in the bundle of the host of `node`, whose path it returns.
 Result<std::filesystem::path> save_bundle(const std::filesystem::path& directory,
                                           const config::ClusterConfig& config, Principal node,
                                           const crypto::PrivateKey& key) {
-  std::filesystem::path bundle_directory = directory / "bundles" / config.get_node(node).host;
+  std::filesystem::path bundle_directory = get_bundle_directory(directory, config, node);
   FENCELINE_RETURN_IF_ERROR(config::save_config(directory, config));
   FENCELINE_RETURN_IF_ERROR(config::save_key(bundle_directory, node, key));
   FENCELINE_RETURN_IF_ERROR(config::save_config(bundle_directory, config));
@@ -107,6 +112,8 @@ Result<> replace_node(const OperatorClient& client, const AdminOptions& options)
   const Principal node{NodeRole, options.node_id};
   FENCELINE_RETURN_IF_ERROR(client.get_config().validate_node(node));
   const PendingKey pending_key(options.directory, node);
+  FENCELINE_RETURN_IF_ERROR(pending_key.discard_if_saved_in(
+      get_bundle_directory(options.directory, client.get_config(), node)));
   const Result<crypto::PrivateKey> key = pending_key.load_or_generate();
   FENCELINE_RETURN_IF_ERROR(key);
   config::ClusterConfig config = client.get_config();

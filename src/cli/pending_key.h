@@ -16,18 +16,29 @@ class PendingKey {
     return config::load_or_generate_key(pending_directory_, principal_);
   }
 
+  [[nodiscard]] std::filesystem::path get_key_path() const {
+    return config::get_key_path(pending_directory_, principal_);
+  }
   // The file for a key of which the operator has only the public half.
   [[nodiscard]] std::filesystem::path get_public_key_path() const {
-    return config::get_key_path(pending_directory_, principal_).replace_extension(".pub");
+    return get_key_path().replace_extension(".pub");
   }
 
   [[nodiscard]] Result<> install_key(const crypto::PrivateKey& key) const {
     return config::save_key(directory_, principal_, key).and_then([this] { return discard_key(); });
   }
 
+  // A command that was interrupted after it wrote the key to `directory` may have put the key in
+  // use, so it cannot be the new key of a replacement.
+  [[nodiscard]] Result<> discard_if_saved_in(const std::filesystem::path& directory) const {
+    const Result<crypto::PrivateKey> key = config::load_key(pending_directory_, principal_);
+    const Result<crypto::PrivateKey> saved_key = config::load_key(directory, principal_);
+    return key && saved_key && key->get_public_key() == saved_key->get_public_key() ? discard_key()
+                                                                                    : Result<>();
+  }
+
   [[nodiscard]] Result<> discard_key() const {
-    for (const std::filesystem::path& path :
-         {get_public_key_path(), config::get_key_path(pending_directory_, principal_)}) {
+    for (const std::filesystem::path& path : {get_public_key_path(), get_key_path()}) {
       if (std::error_code error;
           std::filesystem::exists(path, error) && !std::filesystem::remove(path, error)) {
         return make_error(ErrorCode::kSystem, "cannot remove {}: {}", path.string(),

@@ -1,5 +1,5 @@
 """Each `admin` command, and `init`, is killed at seeded points and repeated. The result must be
-that of one uninterrupted run.
+that of one uninterrupted run, except that a key which has reached a bundle is replaced too.
 """
 import shutil
 import tomllib
@@ -20,6 +20,11 @@ def run_twice(cluster: Cluster, call_number: int, *arguments: object) -> bool:
 
 def load_config(cluster: Cluster) -> dict[str, Any]:
     return tomllib.loads((cluster.dir / "cluster.toml").read_text())
+
+
+def read_bundle_key(cluster: Cluster, kind: str) -> str:
+    path = cluster.dir / f"bundles/127.0.0.1/keys/{kind}-4.key"
+    return path.read_text() if path.exists() else ""
 
 
 def check_client_commands(cluster: Cluster, call_number: int) -> bool:
@@ -50,7 +55,14 @@ def check_node_commands(cluster: Cluster, call_number: int) -> bool:
         ("memory", "replace-memory-node", "memory_nodes"),
     ):
         expected_version = load_config(cluster)[table][4]["key_version"] + 1
-        was_killed |= run_twice(cluster, call_number, command, "--id", 4)
+        old_key = read_bundle_key(cluster, kind)
+        if interrupt_command(cluster, call_number, "admin", command, "--id", 4):
+            was_killed = True
+            exposed_key = read_bundle_key(cluster, kind)
+            expected_version += exposed_key != old_key
+            repeat_command(cluster, call_number, "admin", command, "--id", 4)
+            if read_bundle_key(cluster, kind) == exposed_key:
+                fail_test(f"after a kill at call {call_number}, {command} kept the bundle's key")
         cluster.kill(kind, 4)
         cluster.start(kind, 4)
         version = load_config(cluster)[table][4]["key_version"]
