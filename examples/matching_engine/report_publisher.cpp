@@ -43,6 +43,11 @@ void ReportPublisher::handle_session_event(const fenceline::SessionEvent& event)
 fenceline::Result<> ReportPublisher::publish_reports(fenceline::Poller& poller,
                                                      const fenceline::Cluster& cluster,
                                                      fenceline::Subscriber& subscriber) {
+  // A client that has had no session keeps dialing with a revoked key, and gets no on_closed.
+  if (const auto error = client_ ? client_->get_connection_error() : std::nullopt;
+      error && error->code == ErrorCode::kUnauthorized) {
+    return tl::make_unexpected(*error);
+  }
   const Clock::duration idle_time = Clock::now() - progress_time_;
   if (client_ && idle_time > kStreamTimeout) {
     client_->close_session();

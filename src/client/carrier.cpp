@@ -18,14 +18,13 @@ constexpr int kMaxSilentChecks = 4;
 
 Carrier::Carrier(const CarrierHostFactory& create_host, CarrierTarget target,
                  const crypto::PrivateKey& dial_key)
-    : target_(std::move(target)),
-      dial_key_(dial_key.get_public_key()),
-      host_(create_host(dial_key, *this)) {
+    : target_(std::move(target)), host_(create_host(dial_key, *this)) {
   host_.host->connect(to_principal(target_.replica), target_.address, target_.key);
 }
 
 void Carrier::add_channel(ChannelId channel, ChannelOwner& owner) {
   FENCELINE_CHECK(!has_ended_);
+  dial_channel_ = dial_channel_.value_or(channel);
   channels_.emplace(channel.value, Channel{&owner});
   if (challenge_) {
     request_channel(*challenge_, channel, owner);
@@ -168,8 +167,9 @@ void Carrier::end_channels(const ChannelFailure& failure) {
   const bool can_other_keys_succeed =
       failure.error.code == ErrorCode::kUnauthorized && !failure.unexpected_key;
   while (!channels_.empty()) {
-    ChannelOwner& owner = *channels_.extract(channels_.begin()).mapped().owner;
-    const bool should_retry = can_other_keys_succeed && owner.get_public_key() != dial_key_;
+    const auto removed = channels_.extract(channels_.begin());
+    ChannelOwner& owner = *removed.mapped().owner;
+    const bool should_retry = can_other_keys_succeed && ChannelId{removed.key()} != dial_channel_;
     owner.on_channel_end(target_.replica, should_retry ? std::nullopt : std::optional(failure));
   }
 }

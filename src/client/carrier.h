@@ -46,7 +46,7 @@ class ChannelOwner {
   virtual void on_channel_open(ReplicaId replica) = 0;
   virtual void on_channel_frame(sequencer::ChannelId channel, ByteView frame) = 0;
   // The carrier has removed the channel. Without `failure`, the channel never opened, and the cause
-  // was another client's key.
+  // concerns the dial for another channel.
   virtual void on_channel_end(ReplicaId replica, const std::optional<ChannelFailure>& failure) = 0;
 };
 
@@ -88,6 +88,7 @@ class Carrier final : public wire::Endpoint {
   void handle_message(const sequencer::CarrierChallenge& message);
   void handle_message(const sequencer::ChannelAccept& message);
   void handle_message(const sequencer::ChannelClose& message);
+  void handle_message(const sequencer::ChannelPending& /*message*/) {}
   void request_channel(const sequencer::Challenge& challenge, sequencer::ChannelId channel,
                        const ChannelOwner& owner);
   void start_silence_timer();
@@ -97,7 +98,8 @@ class Carrier final : public wire::Endpoint {
   void end_carrier();
 
   CarrierTarget target_;
-  crypto::PublicKey dial_key_;
+  // The first channel. A refusal of the dial concerns another key than a later one, or predates it.
+  std::optional<sequencer::ChannelId> dial_channel_;
   CarrierHost host_;
   // Null until the link is up.
   std::unique_ptr<sequencer::ChannelSender> sender_;

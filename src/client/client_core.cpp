@@ -188,10 +188,18 @@ TimePoint ClientCore::poll() {
   if (!close_error_) {
     close_error_ = context_.log.generation_error;
   }
-  // No replica will report the end of the session, or the outcome of an order.
-  if (!close_error_ && links_.is_key_revoked() && !selector_.get_ingress() && session_ &&
-      session_->was_opened()) {
-    close_error_ = links_.get_connection_error();
+  KeyRefusals& refusals = links_.get_key_refusals();
+  if (context_.log.generation) {
+    refusals.confirm_registration(now);
+  }
+  if (const std::optional<KeyRefusals::Proof>& proof = refusals.get_proof();
+      proof && !close_error_) {
+    if (refusals.is_key_revoked()) {
+      // No correct replica will report the end of the session, or the outcome of an order.
+      close_error_ = proof->error;
+    } else {
+      reads_.fail_reads_through(proof->time, proof->error);
+    }
   }
   if (close_error_) {
     enter_closed_state(*close_error_);

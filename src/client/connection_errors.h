@@ -7,7 +7,6 @@
 
 #include "base/ids.h"
 #include "fenceline/result.h"
-#include "wire/key_refusal.h"
 
 namespace fenceline::client {
 
@@ -22,16 +21,6 @@ class ConnectionErrors {
   }
   [[nodiscard]] std::optional<Error> get_latest_error() const {
     return errors_.empty() ? std::nullopt : std::optional(errors_.back().second);
-  }
-  // Oldest first.
-  [[nodiscard]] std::vector<Error> select_key_refusals() const {
-    std::vector<Error> errors;
-    for (const auto& [peer, error] : errors_) {
-      if (wire::is_key_refusal(error)) {
-        errors.push_back(error);
-      }
-    }
-    return errors;
   }
 
  private:

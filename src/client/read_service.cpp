@@ -77,12 +77,14 @@ void ReadService::read_slot(uint64_t slot, SlotCallback callback) {
       slots_.read_slot(slot, deadline, callback);
     }
   };
-  latest_slot_reads_.push_back({deadline, std::move(continue_read), query_count_});
+  latest_slot_reads_.push_back(
+      {deadline, std::move(continue_read), query_count_, context_.host.get_time()});
 }
 
 void ReadService::read_latest_slot(LatestSlotCallback callback) {
   if (admit_read(callback)) {
-    latest_slot_reads_.push_back({get_deadline(), std::move(callback), query_count_});
+    latest_slot_reads_.push_back(
+        {get_deadline(), std::move(callback), query_count_, context_.host.get_time()});
   }
 }
 
@@ -164,6 +166,14 @@ void ReadService::continue_walk(QueryChannel& queries, const std::shared_ptr<Ser
 void ReadService::fail_reads(const Error& error) {
   close_error_ = error;
   expire_reads(kNoDeadline, error);
+}
+
+void ReadService::fail_reads_through(TimePoint time, const Error& error) {
+  // A read that a callback adds waits for the next call.
+  for (size_t count = latest_slot_reads_.size();
+       count > 0 && latest_slot_reads_.front().start_time <= time; --count) {
+    take_oldest_read(latest_slot_reads_).callback(tl::make_unexpected(error));
+  }
 }
 
 TimePoint ReadService::get_expiry_time() const {

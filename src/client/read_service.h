@@ -32,6 +32,8 @@ class ReadService {
                    uint64_t first_order_number, Duration step_timeout, WalkCallback callback);
   // Fails all future reads, and the present ones that wait for no query.
   void fail_reads(const Error& error);
+  // Fails the reads that began no later than `time` and still wait for the latest slot.
+  void fail_reads_through(TimePoint time, const Error& error);
 
   [[nodiscard]] bool is_idle() const { return pending_count_ == 0 && deferred_callbacks_.empty(); }
   // `last_entry` is the session's latest confirmed entry, once the client is ready.
@@ -43,6 +45,7 @@ class ReadService {
     LatestSlotCallback callback;
     // The number of status queries that began before the read.
     uint64_t query_index = 0;
+    TimePoint start_time;
   };
 
   struct HistoryRead {

@@ -13,13 +13,11 @@ using sequencer::to_mask;
 constexpr Duration kDialInterval = std::chrono::milliseconds(500);
 // A link that cannot carry one round trip in twice the time for a handshake is replaced.
 constexpr Duration kSilenceTimeout = 2 * kDialInterval;
-// A replica that has just learned an old decision takes its registry for current, but not for long.
-constexpr Duration kMinRefusalDuration = std::chrono::seconds(3);
 
 }  // namespace
 
 ReplicaLinks::ReplicaLinks(ClientContext& context, const ReplicaSet& replicas)
-    : context_(context), replicas_(replicas) {
+    : context_(context), replicas_(replicas), key_refusals_(replicas.get_quorum_size()) {
   const uint32_t replica_count = context.config.get_replica_count();
   for (uint32_t offset = 0; offset < replica_count; ++offset) {
     order_.push_back({(context.id.value + offset) % replica_count});
@@ -32,8 +30,7 @@ ReplicaLinks::ReplicaLinks(ClientContext& context, const ReplicaSet& replicas)
 void ReplicaLinks::on_link_up(wire::LinkId link, ReplicaId replica) {
   peers_[replica.value].link = link;
   connection_errors_.clear_error(to_principal(replica));
-  first_refusal_times_ = {};
-  refusing_replicas_ = 0;
+  key_refusals_.clear_refusal(replica);
   dial_time_ = kNoDeadline;
   for (uint32_t index = 0; index < order_.size(); ++index) {
     if (!peers_[index].link && !pinned_replicas_[index]) {
@@ -52,14 +49,10 @@ bool ReplicaLinks::on_link_down(wire::LinkId link) {
 
 void ReplicaLinks::on_connect_failed(ReplicaId replica, const Error& error) {
   connection_errors_.record_error(to_principal(replica), error);
-  std::optional<TimePoint>& first_refusal_time = first_refusal_times_[replica.value];
-  if (!wire::is_key_refusal(error)) {
-    first_refusal_time.reset();
-    refusing_replicas_ &= ~to_mask(replica);
-  } else if (!first_refusal_time) {
-    first_refusal_time = context_.host.get_time();
-  } else if (context_.host.get_time() - *first_refusal_time >= kMinRefusalDuration) {
-    refusing_replicas_ |= to_mask(replica);
+  if (wire::is_key_refusal(error)) {
+    key_refusals_.record_refusal(replica, peers_[replica.value].dial_start_time, error);
+  } else {
+    key_refusals_.clear_refusal(replica);
   }
   record_failure(replica);
   // A process that is out of descriptors fails every dial at once, for thousands of clients.
@@ -111,7 +104,9 @@ void ReplicaLinks::close_silent_links(TimePoint now) {
 }
 
 void ReplicaLinks::dial_replica(ReplicaId replica) {
-  peers_[replica.value].is_dialed = true;
+  if (Peer& peer = peers_[replica.value]; !std::exchange(peer.is_dialed, true)) {
+    peer.dial_start_time = context_.host.get_time();
+  }
   const config::NodeConfig& node = replicas_.get_node(replica);
   context_.host.connect(to_principal(replica), node.get_client_address(), node.key);
 }
@@ -168,9 +163,8 @@ size_t ReplicaLinks::count_links() const {
 }
 
 std::optional<Error> ReplicaLinks::get_connection_error() const {
-  const std::vector<Error> refusals = connection_errors_.select_key_refusals();
-  if (refusals.size() >= replicas_.get_quorum_size()) {
-    return refusals.back();
+  if (const std::optional<KeyRefusals::Proof>& proof = key_refusals_.get_proof()) {
+    return proof->error;
   }
   std::optional<Error> error = connection_errors_.get_latest_error();
   if (error && error->code == ErrorCode::kUnauthorized) {

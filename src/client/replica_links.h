@@ -7,6 +7,7 @@
 #include <bitset>
 
 #include "client/connection_errors.h"
+#include "client/key_refusals.h"
 #include "client/replica_set.h"
 
 namespace fenceline::client {
@@ -55,8 +56,7 @@ class ReplicaLinks {
     return found == order_.end() ? std::nullopt : std::optional(*found);
   }
   [[nodiscard]] size_t count_links() const;
-  // Whether a witness quorum has kept refusing the client's key since the last link came up.
-  [[nodiscard]] bool is_key_revoked() const { return replicas_.is_quorum(refusing_replicas_); }
+  [[nodiscard]] KeyRefusals& get_key_refusals() { return key_refusals_; }
   [[nodiscard]] std::optional<Error> get_connection_error() const;
 
  private:
@@ -66,6 +66,8 @@ class ReplicaLinks {
     // request_link does not dial the replica before this time.
     TimePoint retry_time;
     bool is_dialed = false;
+    // When `is_dialed` was set.
+    TimePoint dial_start_time;
   };
 
   void dial_next_replica(TimePoint now);
@@ -85,9 +87,7 @@ class ReplicaLinks {
   sequencer::ReplicaMask read_replicas_ = 0;
   std::vector<ReplicaId> order_;
   ConnectionErrors connection_errors_;
-  // Since when each replica has refused the key at every dial, and those for which that has lasted.
-  std::array<std::optional<TimePoint>, kMaxNodeCount> first_refusal_times_;
-  sequencer::ReplicaMask refusing_replicas_ = 0;
+  KeyRefusals key_refusals_;
 };
 
 }  // namespace fenceline::client

@@ -248,21 +248,33 @@ void TlsHost::handle_accept_result(Listener& listener, Result<AuthenticatedStrea
     record_refusal(result.error().message);
     return;
   }
-  const std::optional<Principal> peer = endpoint_->identify_peer(result->peer_key);
-  if (!peer && listener.get_link_class() == LinkClass::kClient &&
-      !endpoint_->has_current_registry()) {
+  IncomingStream incoming{&listener, std::move(*result)};
+  const bool is_client_port = listener.get_link_class() == LinkClass::kClient;
+  if (is_client_port && !admissions_.is_full() &&
+      !endpoint_->identify_peer(incoming.handshake.peer_key)) {
+    admissions_.add_attempt(*endpoint_, get_time(), std::move(incoming));
+    request_poll();
+  } else {
+    finish_admission(std::move(incoming), /*can_refuse_key=*/!is_client_port);
+  }
+}
+
+void TlsHost::finish_admission(IncomingStream incoming, bool can_refuse_key) {
+  Listener& listener = *incoming.listener;
+  const std::optional<Principal> peer = endpoint_->identify_peer(incoming.handshake.peer_key);
+  if (!peer && !can_refuse_key) {
     record_refusal("the peer's key is unknown, and this replica has not read the current registry");
     return;
   }
   // A client at the node port would get a node's frame and backlog limits.
   if (!peer || (peer->role == Role::kClient && listener.get_link_class() != LinkClass::kClient)) {
-    listener.refuse_stream(std::move(result->stream));
+    listener.refuse_stream(std::move(incoming.handshake.stream));
     record_refusal(peer ? "a client dialled the node port"
                         : "the peer's key is unknown or revoked");
     return;
   }
   const wire::LinkId id{++last_link_id_};
-  add_link(listener.accept_stream(id, std::move(result->stream)),
+  add_link(listener.accept_stream(id, std::move(incoming.handshake.stream)),
            listener.choose_io_thread(latency_role_ == wire::LatencyRole::kOrderDestination), *peer,
            /*is_outgoing=*/false);
 }
@@ -304,7 +316,10 @@ void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal pee
 
 void TlsHost::poll_endpoint() {
   remove_closing_links();
-  poll_timer_.set_deadline(endpoint_->poll());
+  const TimePoint endpoint_time = endpoint_->poll();
+  const TimePoint admission_time =
+      admissions_.poll(*endpoint_, get_time(), std::bind_front(&TlsHost::finish_admission, this));
+  poll_timer_.set_deadline(std::min(endpoint_time, admission_time));
   latency_role_ = endpoint_->get_latency_role();
   flush_links();
 }

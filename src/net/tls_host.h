@@ -16,7 +16,7 @@
 #include "net/link_offloader.h"
 #include "net/listener.h"
 #include "net/redialer.h"
-#include "wire/endpoint.h"
+#include "wire/admission_queue.h"
 
 namespace fenceline::net {
 
@@ -87,6 +87,11 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
     wire::LinkId link;
   };
 
+  struct IncomingStream {
+    Listener* listener = nullptr;
+    AuthenticatedStream handshake;
+  };
+
   void on_frame(wire::LinkId link, ByteView frame) override;
   void on_backlog_changed(wire::LinkId link, size_t backlog_bytes) override;
   void on_link_failed(wire::LinkId link, CloseCause cause) override;
@@ -98,6 +103,8 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void handle_dial_result(Principal peer, Result<AuthenticatedStream> result);
   void report_dial_failure(Principal peer, const Error& cause);
   void handle_accept_result(Listener& listener, Result<AuthenticatedStream> result);
+  // Without `can_refuse_key`, the stream of an unknown key is closed with no cause.
+  void finish_admission(IncomingStream incoming, bool can_refuse_key);
   void record_refusal(std::string_view reason);
   // With a null `io_thread`, the offloader or this thread serves the link.
   void add_link(ConnectionSetup setup, IoThread* io_thread, Principal peer, bool is_outgoing);
@@ -113,6 +120,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   // Null without a listener that has several I/O threads.
   std::unique_ptr<LinkOffloader> offloader_;
   absl::flat_hash_map<wire::LinkId, LinkRecord> links_;
+  wire::AdmissionQueue<IncomingStream> admissions_;
   // These three lists hold each link at most once.
   std::vector<wire::LinkId> unflushed_links_;
   std::vector<wire::LinkId> closing_links_;

@@ -111,6 +111,7 @@ TimePoint LinkDemultiplexer::poll() {
   report_closed_links();
   answer_requests();
   TimePoint deadline = get_endpoint().poll();
+  deadline = std::min(deadline, poll_admissions());
   for (auto link = backlogged_carriers_.begin(); link != backlogged_carriers_.end();) {
     ChannelSender& sender = carriers_.at(*link)->sender;
     deadline = std::min(deadline, sender.send_queued_frames());
@@ -147,7 +148,8 @@ bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelFrame& mes
 
 bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelRequest& request) {
   if (carrier.channel_links.contains(request.channel) ||
-      carrier.requests.contains(request.channel)) {
+      carrier.requests.contains(request.channel) ||
+      carrier.pending_channels.contains(request.channel)) {
     return false;
   }
   if (carrier.requests.size() == kMaxPendingRequests) {
@@ -164,6 +166,7 @@ bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelRequest& r
 
 bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelClose& message) {
   carrier.requests.erase(message.channel);
+  carrier.pending_channels.erase(message.channel);
   remove_channel(carrier, message.channel);
   return true;
 }
@@ -181,19 +184,43 @@ void LinkDemultiplexer::answer_requests() {
     carrier->is_scheduled = !carrier->requests.empty();
     if (carrier->is_scheduled) {
       requesting_carriers_.push_back(carrier->link);
-      answer_request(*carrier, carrier->requests.extract(carrier->requests.begin()).mapped());
+      start_admission(*carrier, carrier->requests.extract(carrier->requests.begin()).mapped());
     }
   }
 }
 
-void LinkDemultiplexer::answer_request(Carrier& carrier, const ChannelRequest& request) {
+void LinkDemultiplexer::start_admission(Carrier& carrier, const ChannelRequest& request) {
+  if (admissions_.is_full() || identify_peer(request.client_key)) {
+    answer_request(carrier, request, /*can_refuse_key=*/false);
+    return;
+  }
+  carrier.pending_channels.insert(request.channel);
+  admissions_.add_attempt(get_endpoint(), get_time(), {carrier.link, request});
+  carrier.sender.send_control_message(ChannelPending{});
+}
+
+TimePoint LinkDemultiplexer::poll_admissions() {
+  bool needs_poll = false;
+  const TimePoint deadline = admissions_.poll(
+      get_endpoint(), get_time(), [&](const ChannelAttempt& attempt, bool has_passed_barrier) {
+        Carrier* carrier = find_carrier(attempt.carrier_link);
+        if (carrier != nullptr && carrier->pending_channels.erase(attempt.request.channel) > 0) {
+          answer_request(*carrier, attempt.request, /*can_refuse_key=*/has_passed_barrier);
+          needs_poll = true;
+        }
+      });
+  return needs_poll ? get_time() : deadline;
+}
+
+void LinkDemultiplexer::answer_request(Carrier& carrier, const ChannelRequest& request,
+                                       bool can_refuse_key) {
   const std::optional<Principal> peer = identify_peer(request.client_key);
   if (!peer || peer->role != Role::kClient ||
       !mac_keys_->verify_mac({peer->index}, make_proof_input(carrier.challenge, request.channel),
                              request.proof)) {
     ++refused_channel_count_;
     carrier.sender.send_control_message(
-        ChannelClose{request.channel, /*is_key_refused=*/!peer && has_current_registry()});
+        ChannelClose{request.channel, /*is_key_refused=*/!peer && can_refuse_key});
     close_if_unused(carrier);
     return;
   }
@@ -217,7 +244,8 @@ void LinkDemultiplexer::remove_channel(Carrier& carrier, ChannelId channel) {
 }
 
 void LinkDemultiplexer::close_if_unused(const Carrier& carrier) {
-  if (!carrier.is_client_link && carrier.channel_links.empty() && carrier.requests.empty()) {
+  if (!carrier.is_client_link && carrier.channel_links.empty() && carrier.requests.empty() &&
+      carrier.pending_channels.empty()) {
     get_host().close_link(carrier.link);
   }
 }

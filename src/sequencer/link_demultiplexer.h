@@ -13,6 +13,7 @@
 
 #include "sequencer/mac_keys.h"
 #include "session/channel_sender.h"
+#include "wire/admission_queue.h"
 #include "wire/link_adapter.h"
 
 namespace fenceline::sequencer {
@@ -51,12 +52,19 @@ class LinkDemultiplexer : public wire::LinkAdapter {
     // Whether `link` is in `requesting_carriers_`.
     bool is_scheduled = false;
     std::map<ChannelId, ChannelRequest> requests;
+    // The channels whose requests wait in `admissions_`.
+    std::set<ChannelId> pending_channels;
     absl::flat_hash_map<ChannelId, wire::LinkId> channel_links;
   };
 
   struct Channel {
     Carrier* carrier = nullptr;
     ChannelId id;
+  };
+
+  struct ChannelAttempt {
+    wire::LinkId carrier_link;
+    ChannelRequest request;
   };
 
   [[nodiscard]] static bool is_channel(wire::LinkId link) { return link >= kFirstChannelLink; }
@@ -67,7 +75,10 @@ class LinkDemultiplexer : public wire::LinkAdapter {
   bool handle_message(Carrier& carrier, const ChannelRequest& request);
   bool handle_message(Carrier& carrier, const ChannelClose& message);
   void answer_requests();
-  void answer_request(Carrier& carrier, const ChannelRequest& request);
+  void start_admission(Carrier& carrier, const ChannelRequest& request);
+  TimePoint poll_admissions();
+  // Without `can_refuse_key`, the channel of an unknown key is closed with no cause.
+  void answer_request(Carrier& carrier, const ChannelRequest& request, bool can_refuse_key);
   void remove_channel(Carrier& carrier, ChannelId channel);
   void close_if_unused(const Carrier& carrier);
   void report_closed_links();
@@ -79,6 +90,7 @@ class LinkDemultiplexer : public wire::LinkAdapter {
   absl::flat_hash_map<wire::LinkId, Channel> channels_;
   wire::LinkId next_channel_link_ = kFirstChannelLink;
   std::deque<wire::LinkId> requesting_carriers_;
+  wire::AdmissionQueue<ChannelAttempt> admissions_;
   // The carriers with queued frames.
   std::set<wire::LinkId> backlogged_carriers_;
   // Removed channels whose on_link_down is due.

@@ -23,8 +23,9 @@ class ReplicaCore final : public wire::Endpoint,
               const crypto::PrivateKey& key);
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
-  [[nodiscard]] bool has_current_registry() const override {
-    return !log_.is_catching_up() && log_.is_term_deciding();
+  [[nodiscard]] uint64_t start_registry_barrier() override { return log_.start_barrier(); }
+  [[nodiscard]] bool has_passed_registry_barrier(uint64_t barrier) const override {
+    return log_.has_passed_barrier(barrier);
   }
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;

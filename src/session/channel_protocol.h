@@ -28,7 +28,7 @@ struct CarrierChallenge {
   FENCELINE_FIELDS(challenge)
 };
 
-// Client to replica. The reply is ChannelAccept or ChannelClose.
+// Client to replica. The reply is ChannelAccept or ChannelClose, which ChannelPending can precede.
 struct ChannelRequest {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 98;
   ChannelId channel;
@@ -48,7 +48,7 @@ struct ChannelAccept {
 struct ChannelClose {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 100;
   ChannelId channel;
-  // From a replica: its current registry lacks the key of the ChannelRequest.
+  // From a replica: after a registry barrier, it does not know the key of the ChannelRequest.
   bool is_key_refused = false;
   FENCELINE_FIELDS(channel, is_key_refused)
 };
@@ -61,9 +61,14 @@ struct ChannelFrame {
   FENCELINE_FIELDS(channel, frame)
 };
 
+// The request waits for a registry barrier. This tells that wait from a silent link.
+struct ChannelPending {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 102;
+};
+
 using CarrierClientMessage = std::variant<ChannelFrame, ChannelRequest, ChannelClose>;
 using CarrierReplicaMessage =
-    std::variant<ChannelFrame, CarrierChallenge, ChannelAccept, ChannelClose>;
+    std::variant<ChannelFrame, CarrierChallenge, ChannelAccept, ChannelClose, ChannelPending>;
 
 using ProofInput = std::array<uint8_t, sizeof(Challenge) + sizeof(ChannelId)>;
 // An ingress sees the other replicas' MACs on messages of these sizes, under the same keys.

@@ -141,8 +141,12 @@ class Endpoint {
       const crypto::PublicKey& /*key*/) const {
     return std::nullopt;
   }
-  // False while identify_peer may refuse a valid key. A refused peer is then told no cause.
-  [[nodiscard]] virtual bool has_current_registry() const { return true; }
+  // An endpoint whose registry of clients can lag overrides these two. A barrier has passed once
+  // identify_peer reflects every change that was decided before its start. A poll must follow that.
+  [[nodiscard]] virtual uint64_t start_registry_barrier() { return 0; }
+  [[nodiscard]] virtual bool has_passed_registry_barrier(uint64_t /*barrier*/) const {
+    return true;
+  }
 
   // One principal can have several links at once. `is_outgoing` marks those from Host::connect.
   virtual void on_link_up(LinkId link, Principal peer, bool is_outgoing) = 0;

@@ -44,8 +44,11 @@ class LinkAdapter : public Host, public Endpoint {
       const crypto::PublicKey& key) const override {
     return endpoint_->identify_peer(key);
   }
-  [[nodiscard]] bool has_current_registry() const override {
-    return endpoint_->has_current_registry();
+  [[nodiscard]] uint64_t start_registry_barrier() override {
+    return endpoint_->start_registry_barrier();
+  }
+  [[nodiscard]] bool has_passed_registry_barrier(uint64_t barrier) const override {
+    return endpoint_->has_passed_registry_barrier(barrier);
   }
   void on_link_up(LinkId link, Principal peer, bool is_outgoing) override {
     endpoint_->on_link_up(link, peer, is_outgoing);

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "simulation/process.h"
+#include "wire/admission_queue.h"
 #include "wire/key_refusal.h"
 
 namespace fenceline::simulation {
@@ -166,7 +167,9 @@ void Network::add_process(Process& process, bool is_listener) {
 
 std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
                                               const wire::Address& address,
-                                              const crypto::PublicKey& key) {
+                                              const crypto::PublicKey& key,
+                                              std::optional<PendingAdmission>& admission) {
+  const std::optional<PendingAdmission> pending = std::exchange(admission, std::nullopt);
   Process* listener = find_listener(address);
   if (listener == nullptr) {
     return DialFailure{{ErrorCode::kUnavailable, "connection refused"}};
@@ -179,12 +182,22 @@ std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
     return DialFailure{{ErrorCode::kUnauthorized, "the peer's key differs"},
                        listener->get_certified_key()};
   }
+  wire::Endpoint& endpoint = listener->get_endpoint();
   const std::optional<Principal> identity =
-      listener->get_endpoint().identify_peer(dialer.get_key().get_public_key());
+      endpoint.identify_peer(dialer.get_key().get_public_key());
   if (!identity) {
-    return DialFailure{listener->get_endpoint().has_current_registry()
-                           ? Error{ErrorCode::kUnauthorized, wire::kKeyRefusalMessage}
-                           : Error{ErrorCode::kUnavailable, "the peer closed the connection"}};
+    if (dialer.get_principal().role != Role::kClient ||
+        (pending && endpoint.has_passed_registry_barrier(pending->barrier))) {
+      return DialFailure{{ErrorCode::kUnauthorized, wire::kKeyRefusalMessage}};
+    }
+    if (pending && scheduler_.get_time() >= pending->deadline) {
+      return DialFailure{{ErrorCode::kUnavailable, "the peer closed the connection"}};
+    }
+    admission = pending ? *pending
+                        : PendingAdmission{endpoint.start_registry_barrier(),
+                                           scheduler_.get_time() + wire::kAdmissionTimeout};
+    listener->request_round();
+    return std::nullopt;
   }
   const auto outgoing = std::make_shared<Socket>(
       Socket{.owner = &dialer, .remote_process = listener, .peer = peer, .is_outgoing = true});

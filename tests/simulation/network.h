@@ -106,6 +106,12 @@ struct DialFailure {
   std::optional<wire::CertifiedKey> unexpected_key;
 };
 
+// The wait of one dial for a registry barrier of its listener, as in wire::AdmissionQueue.
+struct PendingAdmission {
+  uint64_t barrier = 0;
+  TimePoint deadline;
+};
+
 class Network {
  public:
   Network(Scheduler& scheduler, Random& random, const NetworkOptions& options)
@@ -143,10 +149,12 @@ class Network {
   // The interface of Process.
 
   void add_process(Process& process, bool is_listener);
-  // Links `dialer` to the process at `address`, or returns why that failed.
+  // Links `dialer` to the process at `address`, or returns why that failed. While the dial must
+  // wait, it does neither, leaves `admission` set and must be called again.
   [[nodiscard]] std::optional<DialFailure> open_link(Process& dialer, Principal peer,
                                                      const wire::Address& address,
-                                                     const crypto::PublicKey& key);
+                                                     const crypto::PublicKey& key,
+                                                     std::optional<PendingAdmission>& admission);
   void send_frame(Socket& source, Bytes frame, TimePoint departure_time);
   void send_datagram(Socket& source, const Bytes& frame, TimePoint departure_time);
   // Ends the stream from `source`. If `is_lossy`, a random suffix of the frames in flight is lost.

@@ -268,11 +268,14 @@ void Process::dial_peers() {
     const Principal peer = due->first;
     DialTarget& target = due->second;
     target.next_attempt_time = draw_dial_time(network_.get_options().redial_interval);
-    if (const auto failure = network_.open_link(*this, peer, target.address, target.key)) {
+    if (const auto failure =
+            network_.open_link(*this, peer, target.address, target.key, target.admission)) {
       endpoint_->on_connect_failed(peer, failure->error);
       if (failure->unexpected_key) {
         endpoint_->on_unexpected_key(peer, *failure->unexpected_key);
       }
+    } else if (target.admission) {
+      target.next_attempt_time = get_time() + kMaxHandshakeTime;
     }
   }
 }

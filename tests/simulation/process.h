@@ -116,6 +116,7 @@ class Process : public wire::Host {
     // kNoDeadline while the link exists.
     TimePoint next_attempt_time;
     wire::LinkId link;
+    std::optional<PendingAdmission> admission;
   };
 
   void stop(Duration detection_delay);

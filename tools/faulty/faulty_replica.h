@@ -28,7 +28,12 @@ class FaultyReplica : public wire::Endpoint {
   [[nodiscard]] sequencer::MacKeys& get_mac_keys() { return core_.get_mac_keys(); }
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
-  [[nodiscard]] bool has_current_registry() const override { return core_.has_current_registry(); }
+  [[nodiscard]] uint64_t start_registry_barrier() override {
+    return core_.start_registry_barrier();
+  }
+  [[nodiscard]] bool has_passed_registry_barrier(uint64_t barrier) const override {
+    return core_.has_passed_registry_barrier(barrier);
+  }
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;
   void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;

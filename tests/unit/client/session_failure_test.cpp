@@ -3,6 +3,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "client_fixture.h"
+#include "wire/key_refusal.h"
 
 namespace fenceline::client {
 namespace {
@@ -23,6 +24,26 @@ class SessionFailureTest : public ClientTest {
     ASSERT_THAT(
         cluster.decide_entries({{.kind = sequencer::EntryKind::kMove, .payload = payload}}, 0),
         SizeIs(1));
+  }
+
+  // Dials of the other replicas stay pending.
+  void fail_dials_for(Duration duration, const std::set<uint32_t>& refusing_replicas,
+                      const std::set<uint32_t>& stopped_replicas = {}) {
+    const auto is_failing = [&](const auto& dial) {
+      return refusing_replicas.contains(dial.first) || stopped_replicas.contains(dial.first);
+    };
+    for (Duration time{}; time < duration; time += 100ms) {
+      cluster.advance_time(100ms);
+      while (std::ranges::any_of(cluster.dialed_keys, is_failing)) {
+        const uint32_t replica = std::ranges::find_if(cluster.dialed_keys, is_failing)->first;
+        cluster.get_client().on_connect_failed(
+            to_principal(ReplicaId{replica}),
+            refusing_replicas.contains(replica)
+                ? Error{ErrorCode::kUnauthorized, wire::kKeyRefusalMessage}
+                : Error{ErrorCode::kUnavailable, "connection refused"});
+        cluster.get_client().poll();
+      }
+    }
   }
 
   void serve_next_ingress() {
@@ -145,22 +166,73 @@ TEST_F(SessionFailureTest, RevocationRefusesPendingOrders) {
 }
 
 TEST_F(SessionFailureTest, ClientThatMissedItsRevocationClosesOnceAQuorumRefusesItsKey) {
-  ClientCore& client = cluster.start_ready_client();
+  ClientCore& client = cluster.start_ready_client({.timeout = 2h});
   submit_orders({"a"});
   cluster.close_replica_link(0);
   cluster.close_replica_link(1);
-  // Replicas that lag can refuse a valid key for a moment.
-  for (int second = 0; second <= 3; ++second) {
-    cluster.advance_time(1s);
-    for (const uint32_t replica : {2, 3, 4}) {
-      EXPECT_FALSE(cluster.close_error_code);
-      client.on_connect_failed(to_principal(ReplicaId{replica}),
-                               {ErrorCode::kUnauthorized, wire::kKeyRefusalMessage});
-      client.poll();
-    }
-  }
+  fail_dials_for(1h, /*refusing_replicas=*/{2, 3}, /*stopped_replicas=*/{0, 1, 4});
+  EXPECT_FALSE(cluster.close_error_code);
+  EXPECT_EQ(client.get_connection_error().value().code, ErrorCode::kUnavailable);
+
+  fail_dials_for(1s, /*refusing_replicas=*/{2, 3, 4}, /*stopped_replicas=*/{0, 1});
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnauthorized);
   EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kUnknown)));
+}
+
+TEST_F(SessionFailureTest, LiarsThatAcceptARevokedKeyCannotDelayTheClose) {
+  cluster.start_ready_client();
+  submit_orders({"a"});
+  for (Duration time{}; time < 5s; time += 100ms) {
+    fail_dials_for(100ms, /*refusing_replicas=*/{2, 3, 4});
+    cluster.connect_dialed_replicas();
+    cluster.deliver_message({0, 1}, sequencer::IngressStatus{});
+  }
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnauthorized);
+}
+
+TEST_F(SessionFailureTest, RefusalFromBeforeTheRegistrationDoesNotJoinThoseOfTwoLiars) {
+  ClientCore& client = cluster.start_client();
+  cluster.close_replica_link(0);
+  fail_dials_for(1s, /*refusing_replicas=*/{0, 1, 2, 3, 4});
+  ASSERT_EQ(client.get_connection_error().value().code, ErrorCode::kUnauthorized);
+
+  cluster.advance_time(500ms);
+  cluster.connect_dialed_replicas();
+  ASSERT_TRUE(cluster.answer_queries());
+  const uint32_t ingress = cluster.get_ingress();
+  cluster.close_replica_link(ingress);
+  fail_dials_for(10s, {ingress, (ingress + 1) % ScriptedCluster::kReplicaCount});
+  EXPECT_FALSE(cluster.close_error_code);
+  EXPECT_EQ(client.get_connection_error().value().code, ErrorCode::kUnavailable);
+}
+
+TEST(KeyRefusalsTest, DialThatBeganBeforeTheConfirmationDoesNotCount) {
+  const Error refusal{ErrorCode::kUnauthorized, wire::kKeyRefusalMessage};
+  KeyRefusals refusals(/*quorum_size=*/3);
+  refusals.confirm_registration(TimePoint(2s));
+  refusals.record_refusal({0}, TimePoint(1s), refusal);
+  refusals.record_refusal({1}, TimePoint(3s), refusal);
+  refusals.record_refusal({2}, TimePoint(3s), refusal);
+  EXPECT_FALSE(refusals.is_key_revoked());
+  refusals.record_refusal({0}, TimePoint(3s), refusal);
+  EXPECT_TRUE(refusals.is_key_revoked());
+}
+
+TEST_F(SessionFailureTest, ReadUnderAnUnknownKeyFailsOnlyByRefusalsThatFollowIt) {
+  ClientCore& client = cluster.start_client({.is_read_only = true});
+  cluster.close_replica_link(0);
+  std::vector<Result<uint64_t>> results;
+  client.read_latest_slot(append_to(results));
+  fail_dials_for(1s, /*refusing_replicas=*/{0, 1, 2, 3, 4});
+  ASSERT_THAT(results, SizeIs(1));
+  EXPECT_EQ(results[0].error().code, ErrorCode::kUnauthorized);
+
+  client.read_latest_slot(append_to(results));
+  cluster.advance_time(500ms);
+  cluster.connect_dialed_replicas();
+  cluster.serve_requests();
+  ASSERT_THAT(results, SizeIs(2));
+  EXPECT_TRUE(results[1]);
 }
 
 TEST_F(SessionFailureTest, TakenSessionNumberCostsOneRetryAndLiarsCannotRaiseIt) {

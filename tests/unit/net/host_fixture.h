@@ -36,6 +36,10 @@ struct RecordingNode final : wire::Endpoint {
     identified_key = peer_key;
     return peer_identity;
   }
+  [[nodiscard]] uint64_t start_registry_barrier() override { return ++started_barrier_count; }
+  [[nodiscard]] bool has_passed_registry_barrier(uint64_t barrier) const override {
+    return barrier <= passed_barrier_count;
+  }
   void on_link_up(wire::LinkId link, Principal /*peer*/, bool is_outgoing) override {
     outgoing_link = is_outgoing ? link : outgoing_link;
     opened_links.push_back(link);
@@ -87,6 +91,8 @@ struct RecordingNode final : wire::Endpoint {
   std::vector<Error> errors;
   std::vector<Bytes> frames;
   size_t poll_count = 0;
+  uint64_t started_barrier_count = 0;
+  uint64_t passed_barrier_count = UINT64_MAX;
 };
 
 class HostTest : public testing::Test {

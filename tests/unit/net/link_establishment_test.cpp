@@ -4,6 +4,7 @@
 
 #include "host_fixture.h"
 #include "net/system_limits.h"
+#include "wire/key_refusal.h"
 
 namespace fenceline::net {
 namespace {
@@ -43,6 +44,21 @@ TEST_F(LinkEstablishmentTest, UnknownKeyGetsNoLink) {
   expect_connect_error(ErrorCode::kUnauthorized, "unknown or revoked");
   EXPECT_THAT(server->opened_links, IsEmpty());
   EXPECT_TRUE(has_server_refused());
+}
+
+TEST_F(LinkEstablishmentTest, UnknownClientKeyWaitsForARegistryBarrier) {
+  server->listen({.link_class = LinkClass::kClient});
+  server->peer_identity.reset();
+  server->passed_barrier_count = 0;
+  client = create_node({.outgoing_link_class = LinkClass::kClient});
+  client->connect_to(*server);
+  ASSERT_TRUE(run_until([&] { return server->started_barrier_count == 2; }));
+
+  server->peer_identity = to_principal(ClientId{7});
+  server->passed_barrier_count = 2;
+  server->host.request_poll();
+  ASSERT_TRUE(run_until([&] { return !client->opened_links.empty(); }));
+  EXPECT_EQ(std::ranges::count_if(client->errors, wire::is_key_refusal), 0);
 }
 
 TEST_F(LinkEstablishmentTest, ClientIsRefusedAtTheNodePort) {
