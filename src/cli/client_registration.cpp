@@ -6,29 +6,10 @@
 #include "cli/output.h"
 #include "cli/pending_key.h"
 #include "crypto/text_encoding.h"
-#include "history/operator_log.h"
+#include "history/registry_recovery.h"
 
 namespace fenceline::cli {
 namespace {
-
-using KeyHolders = std::map<crypto::PublicKey, ClientId>;
-
-// The keys that `directory` shows to have been registered at any time.
-Result<KeyHolders> load_key_holders(const std::filesystem::path& directory,
-                                    const config::ClusterConfig& config) {
-  const Result<history::OperatorLog> log = history::load_operator_log(directory, config);
-  FENCELINE_RETURN_IF_ERROR(log);
-  KeyHolders holders;
-  for (ClientId id; id.value < config.initial_client_keys.size(); ++id.value) {
-    holders[config.initial_client_keys[id.value]] = id;
-  }
-  for (const auto& [number, change] : log->changes) {
-    if (const auto* addition = std::get_if<config::AddClient>(&change.statement.action)) {
-      holders[addition->key] = addition->client;
-    }
-  }
-  return holders;
-}
 
 Result<crypto::PublicKey> parse_public_key(const OperatorClient& client, std::string text) {
   absl::StripAsciiWhitespace(&text);
@@ -55,7 +36,7 @@ struct Registration {
   std::filesystem::path key_path;
   PendingKey pending_key;
   sequencer::ClientRegistration current;
-  KeyHolders holders;
+  history::KeyHolders holders;
 
   [[nodiscard]] bool is_in_effect(const crypto::PublicKey& key) const {
     return current.is_registered && current.key == key;
@@ -71,8 +52,12 @@ struct Registration {
                         "--replace-key to lock the old key out",
                         id.value);
     }
-    FENCELINE_RETURN_IF_ERROR(
-        client.change_registry(config::AddClient{id, key}, current.registry_number));
+    const config::AddClient addition{id, key};
+    OperatorClient::RegistryAction action = addition;
+    if (current.has_key() && current.key != key) {
+      action = config::RetireClientKey{current.key, addition};
+    }
+    FENCELINE_RETURN_IF_ERROR(client.change_registry(action, current.registry_number));
     return {};
   }
 
@@ -107,7 +92,10 @@ struct Registration {
       key = pending_key.load_or_generate();
     }
     FENCELINE_RETURN_IF_ERROR(key);
-    FENCELINE_RETURN_IF_ERROR(register_key(key->get_public_key()));
+    if (const Result<> result = register_key(key->get_public_key()); !result) {
+      return make_error(result.error().code, "{}\nA repetition uses the key file {}.",
+                        result.error().message, pending_key.get_key_path().string());
+    }
     FENCELINE_RETURN_IF_ERROR(pending_key.install_key(*key));
     write_output(
         fmt::format("Client {} is registered. Its key is {}.\n", id.value, key_path.string()));
@@ -122,18 +110,25 @@ Result<> add_client(const OperatorClient& client, const std::filesystem::path& d
   const ClientId id{options.client_id};
   const Result<sequencer::ClientRegistration> current = client.read_registration(id);
   FENCELINE_RETURN_IF_ERROR(current);
-  Result<KeyHolders> holders = load_key_holders(directory, client.get_config());
-  FENCELINE_RETURN_IF_ERROR(holders);
-  (*holders)[current->key] = id;
+  const Result<history::OperatorLog> log =
+      history::load_operator_log(directory, client.get_config());
+  FENCELINE_RETURN_IF_ERROR(log);
+  history::KeyHolders holders = history::list_key_holders(client.get_config(), *log);
+  holders[current->key] = id;
   const Registration registration{.client = client,
                                   .id = id,
                                   .should_replace_key = options.should_replace_key,
                                   .key_path = config::get_key_path(directory, to_principal(id)),
                                   .pending_key = {directory, to_principal(id)},
                                   .current = *current,
-                                  .holders = std::move(*holders)};
-  return options.public_key ? registration.register_public_key(*options.public_key)
-                            : registration.register_generated_key();
+                                  .holders = std::move(holders)};
+  if (options.public_key) {
+    return registration.register_public_key(*options.public_key);
+  }
+  if (options.should_replace_key) {
+    FENCELINE_RETURN_IF_ERROR(registration.pending_key.discard_if_saved_in(directory));
+  }
+  return registration.register_generated_key();
 }
 
 Result<> revoke_client(const OperatorClient& client, ClientId id) {

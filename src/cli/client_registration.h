@@ -13,7 +13,7 @@ struct RegistrationOptions {
   bool should_replace_key = false;
 };
 
-// Refuses a key that the registry, cluster.toml or the operator's log shows to be locked out.
+// Refuses a key that the replicas, cluster.toml or the operator's log show to be locked out.
 [[nodiscard]] Result<> add_client(const OperatorClient& client,
                                   const std::filesystem::path& directory,
                                   const RegistrationOptions& options);

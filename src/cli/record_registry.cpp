@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "cli/output.h"
 #include "history/cluster_snapshot.h"
-#include "history/operator_log.h"
+#include "history/registry_recovery.h"
 #include "history/state_replay.h"
 
 namespace fenceline::cli {
@@ -69,6 +69,11 @@ Result<> record_registry(const OperatorClient& client, const std::filesystem::pa
       FENCELINE_RETURN_IF_ERROR(history::save_operator_record(directory, change));
       ++added_count;
     }
+  }
+  for (const config::RegistryChange& change :
+       history::list_missing_retirements(config, *log, replay.get_state())) {
+    FENCELINE_RETURN_IF_ERROR(client.change_registry(change.action, last_number++));
+    ++added_count;
   }
   write_output(fmt::format("Registry changes added to the operator's log: {}.\n", added_count));
   return {};

@@ -6,11 +6,21 @@
 #include "crypto/text_encoding.h"
 
 namespace fenceline::config {
+namespace {
+
+std::string describe_addition(const AddClient& action) {
+  return fmt::format("add-client client-{} with key {}", action.client.value,
+                     crypto::encode_hex(action.key));
+}
+
+}  // namespace
 
 std::string describe_change(const RegistryChange& change) {
   const Overloaded describe_action{
-      [](const AddClient& action) {
-        return fmt::format("add-client client-{} with key {}", action.client.value,
+      [](const AddClient& action) { return describe_addition(action); },
+      [](const RetireClientKey& action) {
+        return fmt::format("{}retire client key {}",
+                           action.replacement ? describe_addition(*action.replacement) + ", " : "",
                            crypto::encode_hex(action.key));
       },
       [](const RevokeClient& action) {

@@ -69,13 +69,28 @@ struct StartGeneration {
   FENCELINE_FIELDS(number)
 };
 
+// Applies `replacement`, and then excludes `key` from all later registrations, unless it is still
+// the latest key of a client. An AddClient alone, as in earlier histories, excludes nothing.
+struct RetireClientKey {
+  crypto::PublicKey key{};
+  std::optional<AddClient> replacement;
+  FENCELINE_FIELDS(key, replacement)
+};
+
 // A log entry. It applies only if `number` is one more than that of the last applied change,
 // apart from those of make_start_change in generation.h.
 struct RegistryChange {
   static constexpr std::string_view kDomain = "fenceline registry change v1";
   uint64_t number = 0;
-  std::variant<AddClient, RevokeClient, ReplaceNode, StartGeneration> action;
+  std::variant<AddClient, RevokeClient, ReplaceNode, StartGeneration, RetireClientKey> action;
   FENCELINE_FIELDS(number, action)
+
+  // Returns nullptr unless the change registers a client key.
+  [[nodiscard]] const AddClient* find_addition() const {
+    const auto* retirement = std::get_if<RetireClientKey>(&action);
+    return retirement != nullptr && retirement->replacement ? &*retirement->replacement
+                                                            : std::get_if<AddClient>(&action);
+  }
 };
 
 using SignedRegistryChange = OperatorSigned<RegistryChange>;

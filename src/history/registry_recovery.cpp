@@ -6,20 +6,27 @@ namespace fenceline::history {
 namespace {
 
 std::optional<Principal> get_subject(const config::RegistryChange& change) {
-  return std::visit<std::optional<Principal>>(
-      Overloaded{[](const config::ReplaceNode& action) { return action.node; },
-                 [](const config::StartGeneration& /*action*/) { return std::nullopt; },
-                 [](const auto& action) { return to_principal(action.client); }},
-      change.action);
+  const Overloaded get_principal{
+      [](const config::ReplaceNode& action) { return action.node; },
+      [](const config::StartGeneration& /*action*/) { return std::nullopt; },
+      [](const config::RetireClientKey& action) {
+        return action.replacement ? std::optional(to_principal(action.replacement->client))
+                                  : std::nullopt;
+      },
+      [](const auto& action) { return to_principal(action.client); }};
+  return std::visit<std::optional<Principal>>(get_principal, change.action);
 }
 
 // Also true if a later change has replaced the key of the same client or node.
 bool is_in_effect(const config::RegistryChange& change, const sequencer::StateMachine& machine) {
+  const auto is_added = [&](const config::AddClient& action) {
+    const sequencer::ClientState* client = machine.find_client(action.client);
+    return client != nullptr && (client->key == action.key || client->key_number > change.number);
+  };
   const Overloaded is_applied{
-      [&](const config::AddClient& action) {
-        const sequencer::ClientState* client = machine.find_client(action.client);
-        return client != nullptr &&
-               (client->key == action.key || client->key_number > change.number);
+      is_added,
+      [&](const config::RetireClientKey& action) {
+        return !action.replacement || is_added(*action.replacement);
       },
       [&](const config::RevokeClient& action) {
         const sequencer::ClientState* client = machine.find_client(action.client);
@@ -75,6 +82,36 @@ std::vector<config::RegistryChange> list_displaced_changes(const OperatorLog& lo
     }
   }
   report.repeated_change_count += changes.size();
+  return changes;
+}
+
+KeyHolders list_key_holders(const config::ClusterConfig& config, const OperatorLog& log) {
+  KeyHolders holders;
+  for (ClientId id; id.value < config.initial_client_keys.size(); ++id.value) {
+    holders[config.initial_client_keys[id.value]] = id;
+  }
+  for (const auto& [number, change] : log.changes) {
+    if (const config::AddClient* addition = change.statement.find_addition()) {
+      holders[addition->key] = addition->client;
+    }
+  }
+  return holders;
+}
+
+std::vector<config::RegistryChange> list_missing_retirements(
+    const config::ClusterConfig& config, const OperatorLog& log,
+    const sequencer::StateMachine& machine) {
+  KeyHolders holders = list_key_holders(config, log);
+  for (const sequencer::ClientState& client : machine.get_clients()) {
+    holders.erase(client.key);
+  }
+  std::vector<config::RegistryChange> changes;
+  for (const auto& [key, client] : holders) {
+    if (!machine.get_retired_keys().contains_key(key)) {
+      changes.push_back(
+          {machine.get_registry_number() + changes.size() + 1, config::RetireClientKey{key}});
+    }
+  }
   return changes;
 }
 

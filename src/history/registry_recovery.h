@@ -20,4 +20,16 @@ namespace fenceline::history {
 [[nodiscard]] std::vector<config::RegistryChange> list_displaced_changes(
     const OperatorLog& log, const sequencer::StateMachine& machine, LossReport& report);
 
+using KeyHolders = std::map<crypto::PublicKey, ClientId>;
+
+// The client keys that `config` and `log` show to have been registered at any time.
+[[nodiscard]] KeyHolders list_key_holders(const config::ClusterConfig& config,
+                                          const OperatorLog& log);
+
+// One change, with the next numbers, for each of those keys that `machine` has neither as a
+// client's latest key nor as a retired one.
+[[nodiscard]] std::vector<config::RegistryChange> list_missing_retirements(
+    const config::ClusterConfig& config, const OperatorLog& log,
+    const sequencer::StateMachine& machine);
+
 }  // namespace fenceline::history

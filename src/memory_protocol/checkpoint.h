@@ -14,7 +14,7 @@
 
 namespace fenceline::memory {
 
-inline constexpr size_t kMaxCheckpointStateBytes = 12 * kMiB;
+inline constexpr size_t kMaxCheckpointStateBytes = 14 * kMiB;
 
 // Every field is a function of `prefix`, so correct replicas sign identical values.
 struct Checkpoint {

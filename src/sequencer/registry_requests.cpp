@@ -3,6 +3,28 @@
 #include <fmt/core.h>
 
 namespace fenceline::sequencer {
+namespace {
+
+// Why `retired_keys` keeps `change` from taking effect; empty if it does not.
+std::string describe_conflict(const config::RegistryChange& change,
+                              const RetiredKeys& retired_keys) {
+  if (const config::AddClient* addition = change.find_addition();
+      addition != nullptr && retired_keys.contains_key(addition->key)) {
+    return "this key was replaced earlier and stays locked out; the member must move its key file "
+           "away and run `fenceline keygen` again";
+  }
+  if (const auto* retirement = std::get_if<config::RetireClientKey>(&change.action);
+      retirement != nullptr && retired_keys.is_full() &&
+      !retired_keys.contains_key(retirement->key)) {
+    return fmt::format(
+        "the limit of {} replaced client keys is reached; revoke the client, and "
+        "register the new key with another --client",
+        kMaxRetiredKeys);
+  }
+  return {};
+}
+
+}  // namespace
 
 void RegistryRequests::on_request(wire::LinkId link, const config::SignedRegistryChange& change) {
   if (std::string error = validate_change(change); !error.empty()) {
@@ -26,7 +48,7 @@ std::string RegistryRequests::validate_change(const config::SignedRegistryChange
   if (!change.is_authentic(context_.config)) {
     return "the registry change has an invalid signature; sign it with this cluster's operator key";
   }
-  const auto* addition = std::get_if<config::AddClient>(&change.statement.action);
+  const config::AddClient* addition = change.statement.find_addition();
   if (addition != nullptr && addition->client.value >= config::kMaxClientCount) {
     return fmt::format("client identifier {} is out of range; use one below {}",
                        addition->client.value, config::kMaxClientCount);
@@ -39,7 +61,7 @@ std::string RegistryRequests::validate_change(const config::SignedRegistryChange
     return fmt::format("{} registry changes are pending; retry after they are applied",
                        requests_.size());
   }
-  return {};
+  return describe_conflict(change.statement, context_.state.get_retired_keys());
 }
 
 void RegistryRequests::on_link_down(wire::LinkId link) {
@@ -62,7 +84,11 @@ std::string RegistryRequests::describe_failure(const config::SignedRegistryChang
     return fmt::format("registry change number {} is already used; retry with number {}",
                        change.statement.number, context_.state.get_registry_number() + 1);
   }
-  if (const auto* addition = std::get_if<config::AddClient>(&change.statement.action)) {
+  if (std::string conflict = describe_conflict(change.statement, context_.state.get_retired_keys());
+      !conflict.empty()) {
+    return conflict;
+  }
+  if (const config::AddClient* addition = change.statement.find_addition()) {
     const std::vector<ClientState>& clients = context_.state.get_clients();
     const size_t holder =
         std::ranges::find(clients, addition->key, &ClientState::key) - clients.begin();

@@ -19,6 +19,7 @@ CheckpointEncoder::CheckpointEncoder(const LogState& state) : clients_(state.cli
                                 },
                                 [&](const auto& field) { wire::append_encoded(*output, field); }};
   std::apply([&](const auto&... fields) { (encode_field(fields), ...); }, state.tie_fields());
+  state.append_extension(tail_);
 }
 
 bool CheckpointEncoder::append_part(Bytes& output) {

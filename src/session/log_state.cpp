@@ -24,6 +24,7 @@ void add_client(LogState& state, const config::AddClient& action, StateObserver&
   // A key identifies its client in a handshake, and a member can hand in another's public key.
   const auto holder = std::ranges::find(state.clients, action.key, &ClientState::key);
   if (action.client.value >= config::kMaxClientCount ||
+      state.retired_keys.contains_key(action.key) ||
       (holder != state.clients.end() && holder - state.clients.begin() != action.client.value)) {
     return;
   }
@@ -35,6 +36,18 @@ void add_client(LogState& state, const config::AddClient& action, StateObserver&
     client.key_number = state.registry_number;
   }
   client.is_registered = true;
+}
+
+void retire_key(LogState& state, const config::RetireClientKey& action, StateObserver& observer) {
+  if (state.retired_keys.is_full()) {
+    return;
+  }
+  if (action.replacement) {
+    add_client(state, *action.replacement, observer);
+  }
+  if (std::ranges::count(state.clients, action.key, &ClientState::key) == 0) {
+    state.retired_keys.add_key(action.key);
+  }
 }
 
 void start_generation(LogState& state, uint64_t number, StateObserver& observer) {
@@ -58,6 +71,18 @@ void record_replacement(LogState& state, const config::SignedRegistryChange& cha
 }
 
 }  // namespace
+
+void LogState::append_extension(Bytes& checkpoint) const {
+  if (!retired_keys.prefixes.empty()) {
+    wire::append_encoded(checkpoint, retired_keys);
+  }
+}
+
+bool LogState::decode_extension(ByteView extension) {
+  retired_keys = wire::decode<RetiredKeys>(extension).value_or(RetiredKeys{});
+  return extension.empty() == retired_keys.prefixes.empty() &&
+         std::ranges::is_sorted(retired_keys.prefixes);
+}
 
 void LogState::open_session(ClientId client, StateObserver& observer) {
   close_session(client, CloseCause::kSuperseded, observer);
@@ -122,14 +147,16 @@ void LogState::apply_registry_change(const config::SignedRegistryChange& change,
   registry_number = change.statement.number;
   last_change_signature = change.signature;
   std::visit(
-      Overloaded{[&](const config::AddClient& action) { add_client(*this, action, observer); },
-                 [&](const config::RevokeClient& action) {
-                   revoke_client(*this, action.client, observer);
-                 },
-                 [&](const config::StartGeneration& action) {
-                   start_generation(*this, action.number, observer);
-                 },
-                 [&](const config::ReplaceNode& /*action*/) { record_replacement(*this, change); }},
+      Overloaded{
+          [&](const config::AddClient& action) { add_client(*this, action, observer); },
+          [&](const config::RevokeClient& action) {
+            revoke_client(*this, action.client, observer);
+          },
+          [&](const config::RetireClientKey& action) { retire_key(*this, action, observer); },
+          [&](const config::StartGeneration& action) {
+            start_generation(*this, action.number, observer);
+          },
+          [&](const config::ReplaceNode& /*action*/) { record_replacement(*this, change); }},
       change.statement.action);
   observer.on_registry_change(change);
 }

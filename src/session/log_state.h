@@ -6,6 +6,7 @@
 
 #include "session/lease_table.h"
 #include "session/replica_signatures.h"
+#include "session/retired_keys.h"
 #include "session/state_observer.h"
 #include "session/version2.h"
 
@@ -31,6 +32,14 @@ struct LogState {
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
                    last_change_signature, node_replacements, clients, leases, generation,
                    invalid_signature_term)
+
+  // The checkpoint's extension. It follows the fields above and is omitted while it is empty, so a
+  // history without a config::RetireClientKey keeps the encoding of its certified checkpoints.
+  RetiredKeys retired_keys;
+
+  void append_extension(Bytes& checkpoint) const;
+  // Returns false unless `extension` is a result of append_extension.
+  [[nodiscard]] bool decode_extension(ByteView extension);
 
   // Closes the previous session of `client`. The opening's own entry must follow.
   void open_session(ClientId client, StateObserver& observer);

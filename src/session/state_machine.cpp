@@ -32,12 +32,25 @@ bool has_valid_replicas(const LogClock& clock, const config::ClusterConfig& conf
   });
 }
 
+Bytes encode_state(const LogState& state) {
+  Bytes checkpoint = wire::encode(state);
+  state.append_extension(checkpoint);
+  return checkpoint;
+}
+
 std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config, ByteView bytes) {
   if (bytes.empty()) {
     return make_initial_state(config);
   }
-  return version1::has_version(bytes) ? version1::decode_checkpoint(config, bytes)
-                                      : wire::decode<LogState>(bytes);
+  if (version1::has_version(bytes)) {
+    return version1::decode_checkpoint(config, bytes);
+  }
+  wire::Reader reader(bytes);
+  LogState state;
+  if (!reader.read(state) || !state.decode_extension(reader.get_remaining())) {
+    return std::nullopt;
+  }
+  return state;
 }
 
 }  // namespace
@@ -45,7 +58,7 @@ std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config, B
 StateMachine::StateMachine(const config::ClusterConfig& config)
     : config_(config), state_(make_initial_state(config)) {}
 
-Bytes StateMachine::encode_checkpoint() const { return wire::encode(state_); }
+Bytes StateMachine::encode_checkpoint() const { return encode_state(state_); }
 
 bool StateMachine::restore_checkpoint(ByteView checkpoint) {
   std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
@@ -62,7 +75,7 @@ bool StateMachine::restore_checkpoint(ByteView checkpoint) {
 
 bool StateMachine::matches_checkpoint(ByteView checkpoint) const {
   const std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
-  return state && wire::encode(*state) == encode_checkpoint();
+  return state && encode_state(*state) == encode_checkpoint();
 }
 
 bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& observer) {

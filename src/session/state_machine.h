@@ -35,6 +35,7 @@ class StateMachine {
   }
   // Indexed by client identifier.
   [[nodiscard]] const std::vector<ClientState>& get_clients() const { return state_.clients; }
+  [[nodiscard]] const RetiredKeys& get_retired_keys() const { return state_.retired_keys; }
   [[nodiscard]] uint64_t get_last_slot() const { return state_.last_entry.last_slot; }
   [[nodiscard]] uint64_t get_entry_count() const { return state_.last_entry.number; }
   [[nodiscard]] WallTime get_timestamp() const { return state_.clock.time; }

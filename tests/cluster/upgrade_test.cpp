@@ -1,4 +1,4 @@
-// Data that releases 0.1.0 and 0.2.0 wrote. tests/fixtures/write-version-* describe it.
+// Data that releases 0.1.0 to 0.3.0 wrote. tests/fixtures/write-version-* describe it.
 #include <fstream>
 
 #include <gmock/gmock.h>
@@ -184,8 +184,9 @@ TEST_P(UpgradeTest, RecordedKeysAndRevocationsSurviveTheLossOfTheirHistory) {
       harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
   require_value(get_cluster().start_all_nodes());
   submit_lines(0, "upgraded\n");
+  // One change retires the first key of client 1.
   EXPECT_THAT(run_successfully({"admin", "record-registry"}),
-              HasSubstr(has_operator_log() ? ": 0." : ": 4."));
+              HasSubstr(has_operator_log() ? ": 1." : ": 5."));
   EXPECT_THAT(run_successfully({"admin", "record-registry"}), HasSubstr(": 0."));
 
   get_cluster().kill_nodes(get_cluster().get_config().list_nodes());
@@ -226,6 +227,9 @@ INSTANTIATE_TEST_SUITE_P(Version2, MemoryUpgradeTest,
                          testing::Values(make_version_2_fixture("memory")),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Version2, DiskUpgradeTest, testing::Values(make_version_2_fixture("disk")),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Version3, UpgradeTest,
+                         testing::Values(Fixture{"version-3.tar.xz", "disk/cluster", "disk"}),
                          testing::PrintToStringParamName());
 
 }  // namespace

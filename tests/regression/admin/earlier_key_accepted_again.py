@@ -5,9 +5,7 @@ The second directory predates both keys of the client. --control uses one direct
 import shutil
 
 from cluster_harness import Cluster, run_checked
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 with Cluster() as cluster:
     cluster.start_all()

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include <gmock/gmock.h>
 
 #include "config/config_signatures.h"
@@ -216,6 +218,41 @@ TEST_F(StateMachineTest, RegistryChangesApplyOnceAndInOrder) {
   apply_entries({addition, revocation, alice.make_move(), successor.make_move()});
   EXPECT_EQ(state.get_registry_number(), 2U);
   EXPECT_EQ(state.get_entry_count(), 2U);
+}
+
+TEST_F(StateMachineTest, RetiredKeyStaysExcludedForEveryClientAfterACheckpoint) {
+  const crypto::PublicKey old_key = get_key(kAlice).get_public_key();
+  const crypto::PublicKey new_key{1};
+  apply_entries({make_registry_entry({1, config::RetireClientKey{old_key, {{kAlice, new_key}}}})});
+  Bytes checkpoint;
+  for (CheckpointEncoder encoder = state.create_encoder(); encoder.append_part(checkpoint);) {
+  }
+  EXPECT_TRUE(state.matches_checkpoint(checkpoint));
+  EXPECT_FALSE(state.restore_checkpoint(ByteView(checkpoint).first(checkpoint.size() - 1)));
+  ASSERT_TRUE(state.restore_checkpoint(checkpoint));
+
+  apply_entries({make_registry_entry({2, config::RetireClientKey{new_key, {{kAlice, old_key}}}}),
+                 make_registry_entry({3, config::AddClient{kBob, old_key}})});
+  EXPECT_EQ(state.get_registry_number(), 3U);
+  EXPECT_EQ(state.find_client(kAlice)->key, new_key);
+  EXPECT_FALSE(state.get_retired_keys().contains_key(new_key));
+  EXPECT_EQ(state.find_client(kBob)->key, get_key(kBob).get_public_key());
+}
+
+TEST_F(StateMachineTest, ReplacementBeyondTheLimitOfRetiredKeysHasNoEffect) {
+  RetiredKeys retired_keys{std::vector<uint64_t>(kMaxRetiredKeys - 1)};
+  std::iota(retired_keys.prefixes.begin(), retired_keys.prefixes.end(), 1000);
+  Bytes checkpoint = state.encode_checkpoint();
+  wire::append_encoded(checkpoint, retired_keys);
+  ASSERT_TRUE(state.restore_checkpoint(checkpoint));
+
+  const crypto::PublicKey bob_key = get_key(kBob).get_public_key();
+  const config::RetireClientKey last_action{get_key(kAlice).get_public_key(), {{kAlice, {1}}}};
+  apply_entries({make_registry_entry({1, last_action}),
+                 make_registry_entry({2, config::RetireClientKey{bob_key, {{kBob, {2}}}}})});
+  EXPECT_EQ(state.find_client(kAlice)->key, crypto::PublicKey{1});
+  EXPECT_EQ(state.find_client(kBob)->key, bob_key);
+  EXPECT_EQ(state.get_retired_keys().prefixes.size(), kMaxRetiredKeys);
 }
 
 TEST_F(StateMachineTest, RegistryChangeNeedsTheOperatorKey) {
