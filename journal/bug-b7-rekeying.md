@@ -11,7 +11,7 @@ directory, `add-client` without `--replace-key` locked a trading member out.
 the state that was checked. It refuses the client's latest key, and every key in `cluster.toml` or the operator's log. A file in `DIR/pending` tells the repetition
 of an interrupted command from a mistake. `keygen` says when its key is not new. The log's rules are unchanged, so stored history replays as before.
 
-**Remainder.** The replicated state holds only a client's latest key. An earlier one is unknown to a site directory whose operator's log lacks it.
+**Remainder.** Another site directory could still register an earlier key. That was [fixed later](bug-earlier-key-accepted-again.md).
 
 **Not chosen.** Replaying the state from the memory nodes, as `record-registry` does, verifies every signature since the last checkpoint, and a revocation is urgent.
 

@@ -36,11 +36,11 @@ requires the whole history on all three nodes.
 
 ## Second review
 
-Another independent reviewer (a model) read the later changes, and questioned three. They remain:
+Another independent reviewer (a model) read the later changes, and questioned three. The first two remain:
 
 - `core/mixed_timeouts_collapse_throughput` counts as 16 processors instead of 4. It offers 150,000 orders/s, and failed once while
   builds and other clusters saturated the machine. Its CPU demand was not measured, so that failure may be the product's, as in E11.
   Two other heavy tests count as 8 as a precaution.
 - `network/feed_logins_rejected_on_idle_cluster` may pass, because the bug is a race against a 5 s timeout. No pass has been seen.
 - Since a refusal must last 3 s, the test of key refusals in `session_failure_test.cpp` no longer shows that two refusers do not
-  suffice. It needs a case with two refusers for over 3 s.
+  suffice. The timer has [since been removed](bug-lagging-replicas-close-valid-key.md), and the test has two refusers for an hour.
