@@ -80,6 +80,11 @@ class ClientBase(ABC):
         """The number of orders without a final outcome."""
         return self._get_native().get_pending_count()
 
+    @property
+    def last_order_number(self) -> int:
+        """The number of the last order or message that this object submitted, or 0."""
+        return self._get_native().last_order_number
+
     @abstractmethod
     def _get_shared_poller(self) -> _native.Poller:
         """Returns the poller for a client with `should_share_links`."""
@@ -140,6 +145,10 @@ class ClientBase(ABC):
                 self._submissions[order_number] = submission
         except (FencelineError, TypeError) as error:
             submission.error = error
+        finally:
+            # A signal handler can raise directly after try_submit.
+            if submission.order_numbers[first_index:]:
+                self._submissions[submission.order_numbers[-1]] = submission
         return True
 
     def _create_back_pressure_error(self) -> FencelineError:

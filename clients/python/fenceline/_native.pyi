@@ -15,6 +15,7 @@ class Poller:
 class Client:
     outcomes: deque[tuple[int, int, int, bool, str]]
     replies: deque[tuple[int, Any, _Error | None]]
+    last_order_number: int
     resumed_order_number: int | None
     close_error: _Error | None
     def __init__(

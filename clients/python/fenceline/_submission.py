@@ -28,7 +28,7 @@ class Submission:
         # The numbers of the leading payloads that the native client has accepted.
         self.order_numbers: list[int] = []
         # Why it never accepts the others.
-        self.error: Exception | None = None
+        self.error: BaseException | None = None
         self.first_outcomes: dict[int, OrderOutcome] = {}
         self.on_change: Callable[[], None] = lambda: None
 

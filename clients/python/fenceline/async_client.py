@@ -3,18 +3,19 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable, Iterable
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 from weakref import WeakValueDictionary
 
 from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import AsyncDriver
 from fenceline._submission import Submission
-from fenceline.errors import FencelineError
 from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
 # The driver of each event loop's clients with `should_share_links`.
 _shared_drivers = WeakValueDictionary[asyncio.AbstractEventLoop, AsyncDriver]()
+
+_Result = TypeVar("_Result")
 
 
 class AsyncClient(ClientBase):
@@ -62,8 +63,9 @@ class AsyncClient(ClientBase):
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
         submission = Submission(payloads, timeout)
-        await self._run_submission(submission, submission.has_all_outcomes)
-        return submission.get_outcomes()
+        return await self._run_submission(
+            submission, submission.has_all_outcomes, submission.get_outcomes
+        )
 
     async def flush(self, timeout: float | None = None) -> bool:
         """Waits until every order has a final outcome. Returns False if `timeout` passes first."""
@@ -133,27 +135,32 @@ class AsyncClient(ClientBase):
         return super()._is_flushed() and not self._backlog
 
     async def _send_order(self, submission: Submission) -> int:
-        await self._run_submission(submission, submission.is_submitted)
-        return submission.get_order_numbers()[0]
+        order_numbers = await self._run_submission(
+            submission, submission.is_submitted, submission.get_order_numbers
+        )
+        return order_numbers[0]
 
-    async def _run_submission(self, submission: Submission, is_done: Callable[[], bool]) -> None:
+    async def _run_submission(
+        self, submission: Submission, is_done: Callable[[], bool], get_result: Callable[[], _Result]
+    ) -> _Result:
         self._get_native()  # A forked child must not process its parent's backlog.
-        self._enqueue_call(submission)
-        if is_done():
-            return
-        change = asyncio.Event()
-        submission.on_change = change.set
+        # A signal handler can raise in any call, so none may follow the `try` block.
         try:
+            self._enqueue_call(submission)
             while not is_done():
                 self._get_native()  # Raises once the client is closed.
-                change.clear()
+                change = asyncio.Event()
+                submission.on_change = change.set
                 await change.wait()
+            return get_result()
         except asyncio.CancelledError:
             submission.on_change = lambda: self._report_unsubmitted_orders(submission)
             submission.on_change()
             raise
-        except FencelineError as error:
+        except BaseException as error:
+            submission.error = error  # The backlog must not submit more than the note states.
             submission.annotate_exception(error)
+            self._driver.request_poll()
             raise
 
     def _report_unsubmitted_orders(self, submission: Submission) -> None:
@@ -177,7 +184,7 @@ class AsyncClient(ClientBase):
         while self._backlog:
             submission, call_time = self._backlog[0]
             if submission is not None:
-                if self._submit_payloads(submission):
+                if not submission.is_submitted() and self._submit_payloads(submission):
                     self._backlog_progress_time = self._loop.time()
                     self._driver.request_poll()
                 if not submission.is_submitted():

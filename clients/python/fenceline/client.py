@@ -63,10 +63,10 @@ class Client(ClientBase):
             self._driver.wait_until(submission.has_all_outcomes)
             if self._native_client is not None:
                 self._dispatch_events()  # For the outcomes that arrived during a callback.
+            return submission.get_outcomes()
         except BaseException as error:
             submission.annotate_exception(error)
             raise
-        return submission.get_outcomes()
 
     def poll(self, timeout: float = 0.0) -> None:
         """Waits at most `timeout` for replies and handles them."""
@@ -133,20 +133,26 @@ class Client(ClientBase):
         super()._dispatch_events()
 
     def _send_order(self, submission: Submission) -> int:
+        # A signal handler can raise in any call, so none may follow the `try` block.
         try:
             self._enqueue_orders(submission)
             self._driver.poll()
-        except BaseException as error:
-            if not submission.order_numbers or not isinstance(error, Exception):
-                submission.annotate_exception(error)
+            return submission.get_order_numbers()[0]
+        except Exception as error:
+            if not submission.order_numbers:
                 raise
             self._deferred_error = error
-        return submission.get_order_numbers()[0]
+            return submission.order_numbers[0]
+        except BaseException as error:
+            submission.annotate_exception(error)
+            raise
 
     def _enqueue_orders(self, submission: Submission) -> None:
         def submit_oldest_payloads() -> bool:
-            oldest = next((other for other in self._backlog if not other.is_submitted()), None)
-            return oldest is None or self._submit_payloads(oldest)
+            for other in self._backlog:
+                if not other.is_submitted():
+                    return self._submit_payloads(other)
+            return True
 
         self._raise_deferred_error()
         try:

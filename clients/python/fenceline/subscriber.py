@@ -128,7 +128,6 @@ class Subscriber(_SubscriberBase):
 
     def iterate_orders(self) -> Iterator[DeliveredOrder]:
         """Yields every slot, in order."""
-        self._omit_leading_session_events()
         return self._iterate_stream(_convert_order)
 
     def close(self) -> None:
@@ -139,6 +138,8 @@ class Subscriber(_SubscriberBase):
         self._driver = BlockingDriver(poller, lambda: None, lambda: False)
 
     def _iterate_stream(self, convert: Callable[..., _Event | None]) -> Iterator[_Event]:
+        if convert is _convert_order:
+            self._omit_leading_session_events()
         while True:
             while self._events:
                 event = convert(*self._peek_event())
@@ -166,7 +167,6 @@ class AsyncSubscriber(_SubscriberBase):
 
     def iterate_orders(self) -> AsyncIterator[DeliveredOrder]:
         """Yields every slot, in order."""
-        self._omit_leading_session_events()
         return self._iterate_stream(_convert_order)
 
     def close(self) -> None:
@@ -178,6 +178,8 @@ class AsyncSubscriber(_SubscriberBase):
         self._driver = AsyncDriver(poller)
 
     async def _iterate_stream(self, convert: Callable[..., _Event | None]) -> AsyncIterator[_Event]:
+        if convert is _convert_order:
+            self._omit_leading_session_events()
         while True:
             while self._events:
                 event = convert(*self._peek_event())

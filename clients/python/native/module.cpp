@@ -116,8 +116,9 @@ struct BoundClient {
     if (!order_number && order_number.error().code == ErrorCode::kBackPressure) {
       return std::nullopt;
     }
-    order_numbers.append(get_value_or_raise(order_number));
-    return *order_number;
+    last_order_number = get_value_or_raise(std::move(order_number));
+    order_numbers.append(last_order_number);
+    return last_order_number;
   }
 
   void read_slot(uint64_t request_id, uint64_t slot) {
@@ -141,6 +142,7 @@ struct BoundClient {
   py::object append_to_outcomes = outcomes.attr("append");
   py::object replies = create_deque();
   std::optional<uint64_t> resumed_order_number;
+  uint64_t last_order_number = 0;
   py::object close_error = py::none();
   // Absent after close.
   std::optional<Client> client;
@@ -157,7 +159,7 @@ struct BoundSubscriber {
             .from_slot = from_slot,
             .on_order = [this](const DeliveredOrder& order) { append_order(order); },
             .on_session_event = [this](const SessionEvent& event) { append_session_event(event); },
-            .on_error = [this](const Error& cause) { error = to_python(cause); },
+            .on_error = [this](const Error& cause) { record_error(cause); },
             .generation = generation},
         should_follow(should_follow) {
     connect_subscriber(poller);
@@ -179,6 +181,15 @@ struct BoundSubscriber {
     if (!has_started && !is_finished && !options.can_omit_leading_session_events) {
       options.can_omit_leading_session_events = true;
       connect_subscriber(poller);
+    }
+  }
+
+  void record_error(const Error& cause) {
+    error = to_python(cause);
+    // The buffered events can belong to the abandoned history.
+    if (cause.code == ErrorCode::kHistoryChanged) {
+      events.attr("clear")();
+      is_finished = false;
     }
   }
 
@@ -261,6 +272,7 @@ void define_module(py::module_& module) {
       .def_readonly("outcomes", &BoundClient::outcomes)
       .def_readonly("replies", &BoundClient::replies)
       .def_readonly("resumed_order_number", &BoundClient::resumed_order_number)
+      .def_readonly("last_order_number", &BoundClient::last_order_number)
       .def_readonly("close_error", &BoundClient::close_error);
 
   py::class_<BoundSubscriber>(module, "Subscriber")

@@ -1,6 +1,7 @@
 """An exception or a cancellation has no hidden effect on orders, outcomes and the stream."""
 
 import asyncio
+import itertools
 import signal
 import sys
 from pathlib import Path
@@ -144,5 +145,43 @@ def test_back_pressure_timeout_of_a_cancelled_call_is_reported(stopped_cluster: 
         task.cancel()
         assert (await asyncio.wait_for(error, 20)).code is ErrorCode.TIMEOUT
         client.close()
+
+    asyncio.run(run_test())
+
+
+def schedule_interrupt(point_index: int) -> None:
+    """Raises at the package's `point_index`-th point where CPython can run a signal handler."""
+    package_directory, indices = str(Path(fenceline.__file__).parent), itertools.count()
+
+    def count_point(frame: FrameType, event: str, argument: object) -> None:
+        is_in_package = frame.f_code.co_filename.startswith(package_directory)
+        if is_in_package and event in ("call", "c_return") and next(indices) == point_index:
+            raise KeyboardInterrupt
+
+    sys.setprofile(count_point)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_interrupted_submit_names_its_order(stopped_cluster: Path, is_async: bool) -> None:
+    async def run_test() -> None:
+        note_count = 0
+        for point_index in itertools.count():
+            client: Client | AsyncClient
+            client = AsyncClient(stopped_cluster, 0) if is_async else Client(stopped_cluster, 0)
+            try:
+                schedule_interrupt(point_index)
+                result = client.submit(b"a")
+                assert (result if isinstance(result, int) else await result) == 1
+                break
+            except KeyboardInterrupt as error:
+                has_note = "from order number 1 on" in "".join(getattr(error, "__notes__", []))
+                await asyncio.sleep(0)
+                assert client.pending_count == has_note
+                assert client.last_order_number == has_note
+                note_count += has_note
+            finally:
+                sys.setprofile(None)
+                client.close()
+        assert note_count > 0
 
     asyncio.run(run_test())
