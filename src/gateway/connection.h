@@ -23,6 +23,7 @@ struct Service {
   LogWriter write_log;
   // Null in a gateway without the stream key.
   StreamIndex* index = nullptr;
+  SharedFeed* feed = nullptr;
 };
 
 // What the connections of one thread share.

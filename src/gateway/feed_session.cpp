@@ -1,57 +1,64 @@
 #include "gateway/feed_session.h"
 
 #include "gateway/messages.h"
+#include "gateway/shared_feed.h"
 
 namespace fenceline::gateway {
 
-FeedSession::FeedSession(const SessionContext& context) : Session(context) {
-  // This subscriber delivers nothing. It only finds the end of the log.
-  if (connect_subscriber(UINT64_MAX, kCurrentGeneration)) {
-    subscriber_->catch_up([this](uint64_t last_slot) { start_stream(last_slot + 1); });
-  }
+FeedSession::FeedSession(const SessionContext& context)
+    : Session(context), reader_(std::make_shared<StreamReader>(context.post_update)) {
+  context.feed.open_reader(reader_, context.requested_sequence_number);
 }
 
-bool FeedSession::connect_subscriber(uint64_t from_slot, uint64_t generation) {
+void FeedSession::connect_subscriber(uint64_t generation) {
+  reader_.reset();
+  output_.reset();
   Result<Subscriber> subscriber =
       Subscriber::connect(context_.poller, context_.cluster,
-                          {.from_slot = from_slot,
+                          {.from_slot = from_slot_,
                            .on_order = [this](const DeliveredOrder& order) { queue_order(order); },
                            .on_error = [this](const Error& error) { set_error(error); },
                            .generation = generation});
   if (!subscriber) {
-    set_error(subscriber.error());
-    return false;
+    return set_error(subscriber.error());
   }
   subscriber_ = std::make_unique<Subscriber>(std::move(*subscriber));
-  return true;
+  subscriber_->pause_delivery();
 }
 
-void FeedSession::start_stream(uint64_t end_slot) {
-  const uint64_t requested_slot = context_.requested_sequence_number;
-  const uint64_t current_generation = subscriber_->get_generation().value_or(0);
-  if (context_.requested_generation > current_generation) {
+void FeedSession::start_stream(const StreamStart& shared_start) {
+  if (context_.requested_generation > shared_start.generation) {
     return set_public_error({ErrorCode::kNotFound, "the requested session is not of this feed"});
   }
-  const uint64_t generation =
-      requested_slot == 0 ? current_generation : context_.requested_generation.value_or(0);
-  // In another generation, a slot beyond the end is abandoned, which the subscriber reports.
-  const uint64_t from_slot = generation == current_generation
-                                 ? select_first_number(requested_slot, end_slot)
-                                 : requested_slot;
-  if (connect_subscriber(from_slot, generation)) {
-    subscriber_->pause_delivery();
-    first_slot_ = from_slot;
+  const uint64_t generation = context_.requested_generation.value_or(0);
+  if (context_.requested_sequence_number == 0 || generation == shared_start.generation) {
+    from_slot_ = shared_start.sequence_number;
+    set_start(shared_start);
+  } else {
+    // In another generation, a slot beyond the end is abandoned, which the subscriber reports.
+    from_slot_ = context_.requested_sequence_number;
+    connect_subscriber(generation);
   }
 }
 
 void FeedSession::update_state() {
+  if (reader_ && !output_ && !context_.socket.is_output_full()) {
+    const StreamReader::Output& output = output_.emplace(reader_->take_output());
+    if (const std::optional<StreamStart> shared_start = output.start) {
+      start_stream(*shared_start);
+    } else if (output.error && !get_start()) {
+      set_error(*output.error);
+    } else if (!get_start()) {
+      output_.reset();
+    }
+  }
   const std::optional<uint64_t> generation =
       subscriber_ ? subscriber_->get_generation() : std::nullopt;
-  if (!first_slot_ || !generation) {
+  if (!generation) {
     return;
   }
   if (const std::optional<StreamStart>& start = get_start(); !start) {
-    set_start({*first_slot_, *generation});
+    set_start({from_slot_, *generation});
   } else if (generation != start->generation && !get_error()) {
     set_error(make_new_generation_error());
   }
@@ -71,8 +78,23 @@ void FeedSession::queue_order(const DeliveredOrder& order) {
   }
 }
 
+void FeedSession::queue_shared_output() {
+  const std::optional<StreamReader::Output> output = std::exchange(output_, std::nullopt);
+  if (!output) {
+    return;
+  }
+  context_.socket.queue_packets(output->packets);
+  from_slot_ = std::max(from_slot_, output->end_number);
+  if (output->error) {
+    connect_subscriber(get_start()->generation);
+  } else if (output->is_suspended) {
+    context_.feed.resume_reader(reader_);
+  }
+}
+
 void FeedSession::produce_messages() {
-  if (is_paused_ && !context_.socket.is_output_full()) {
+  queue_shared_output();
+  if (subscriber_ && is_paused_ && !context_.socket.is_output_full()) {
     is_paused_ = false;
     subscriber_->resume_delivery();
   }

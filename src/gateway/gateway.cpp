@@ -38,6 +38,7 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   FENCELINE_RETURN_IF_ERROR(
       gateway->authenticator_.open_port(PortKind::kFeed, {options.listen_host, options.feed_port}));
   FENCELINE_RETURN_IF_ERROR(gateway->start_index(options));
+  FENCELINE_RETURN_IF_ERROR(gateway->start_feed());
   FENCELINE_RETURN_IF_ERROR(gateway->start_workers(
       options.thread_count > 0
           ? options.thread_count
@@ -61,7 +62,7 @@ Gateway::Gateway(std::filesystem::path directory, Service service, Logins logins
       authenticator_(poller_, logins_, service_.write_log,
                      std::bind_front(&Gateway::assign_worker, this)) {}
 
-// The workers and the index post tasks to each other, so no worker may run once the index is gone.
+// The workers exchange tasks with the index and the feed, so none may run once those are gone.
 Gateway::~Gateway() {
   for (const std::unique_ptr<Worker>& worker : workers_) {
     worker->stop();
@@ -91,6 +92,14 @@ Result<> Gateway::start_index(const GatewayOptions& options) {
   FENCELINE_RETURN_IF_ERROR(index);
   index_ = std::move(*index);
   service_.index = index_.get();
+  return {};
+}
+
+Result<> Gateway::start_feed() {
+  Result<Poller> poller = Poller::create();
+  FENCELINE_RETURN_IF_ERROR(poller);
+  feed_ = std::make_unique<SharedFeed>(service_.cluster, std::move(*poller));
+  service_.feed = feed_.get();
   return {};
 }
 

@@ -9,6 +9,7 @@
 
 #include "gateway/authenticator.h"
 #include "gateway/cluster_probe.h"
+#include "gateway/shared_feed.h"
 #include "gateway/stream_index.h"
 #include "gateway/worker.h"
 #include "monitoring/metrics_server.h"
@@ -49,6 +50,7 @@ class Gateway {
   Gateway(std::filesystem::path directory, Service service, Logins logins, Poller poller);
 
   [[nodiscard]] Result<> start_index(const GatewayOptions& options);
+  [[nodiscard]] Result<> start_feed();
   [[nodiscard]] Result<> start_workers(size_t count_per_port, Duration busy_poll);
   void assign_worker(AuthenticatedSocket socket);
   [[nodiscard]] uint64_t sum_counter(std::atomic<uint64_t> Counters::*counter) const;
@@ -66,6 +68,7 @@ class Gateway {
   std::vector<std::unique_ptr<Worker>> workers_;
   size_t feed_login_count_ = 0;
   std::unique_ptr<StreamIndex> index_;
+  std::unique_ptr<SharedFeed> feed_;
   Authenticator authenticator_;
   std::unique_ptr<ClusterProbe> probe_;
   std::unique_ptr<monitoring::MetricsServer> metrics_server_;

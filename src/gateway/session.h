@@ -12,6 +12,7 @@
 
 namespace fenceline::gateway {
 
+class SharedFeed;
 class StreamIndex;
 
 // It outlives the session.
@@ -20,6 +21,7 @@ struct SessionContext {
   const Cluster& cluster;
   // Null in a gateway without the stream key.
   StreamIndex* index;
+  SharedFeed& feed;
   PacketSocket& socket;
   // Of `socket`. It precedes any pause of the gateway that delayed the login.
   TimePoint connect_time;

@@ -6,6 +6,8 @@
 #include <set>
 #include <string>
 
+#include "base/bytes.h"
+
 namespace fenceline::gateway {
 
 enum class StreamKind : uint8_t {
@@ -30,6 +32,9 @@ struct MessageRule {
 
   friend bool operator==(const MessageRule&, const MessageRule&) = default;
 };
+
+// A Chunk takes no further message once its packets have this size.
+inline constexpr size_t kChunkBytes = 16 * kKiB;
 
 // The messages of one stream with numbers from `first_number` to below `end_number`.
 struct Chunk {

@@ -1,4 +1,4 @@
-// The buffer through which one connection receives a stream from the StreamIndex.
+// The buffer through which one connection receives a stream from the StreamIndex or SharedFeed.
 //
 // Limit: kMaxBufferedBytes and one chunk; the producer then suspends the reader until it is empty.
 // Thread: any. One thread at a time produces.
@@ -35,13 +35,16 @@ class StreamReader {
     // The number after the last of `packets`, or 0 if there is none.
     uint64_t end_number = 0;
     std::optional<Error> error;
-    // The consumer must call StreamIndex::resume_reader.
+    // The consumer must call the producer's resume_reader.
     bool is_suspended = false;
   };
 
   // The producer calls `notify_consumer` at its first addition after each take_output.
   StreamReader(uint32_t client_id, StreamKind kind, std::function<void()> notify_consumer)
       : client_id_(client_id), kind_(kind), notify_consumer_(std::move(notify_consumer)) {}
+  // For the SharedFeed, which has only one stream.
+  explicit StreamReader(std::function<void()> notify_consumer)
+      : StreamReader({}, {}, std::move(notify_consumer)) {}
 
   [[nodiscard]] Output take_output();
 

@@ -6,11 +6,6 @@
 #include "gateway/soupbintcp.h"
 
 namespace fenceline::gateway {
-namespace {
-
-constexpr size_t kChunkBytes = 16 * kKiB;
-
-}  // namespace
 
 StreamTable::StreamTable(MessageRule rule, const IndexUpdate& summary)
     : rule_(std::move(rule)), state_(summary.state), is_restarted_(summary.is_restarted) {

@@ -14,9 +14,7 @@ import time
 import tomllib
 from cluster_harness import NULL, PIPE, JsonObject, is_clean, read_line, wait_until
 from namespace_cluster import NamespaceCluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 MEMBER_COUNT, DURATION_S, GATEWAY_ADDRESS = 60, 45, "10.9.0.50"
 accepted_connections, rejections = [], []
