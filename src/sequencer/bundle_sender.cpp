@@ -9,6 +9,7 @@ BundleSender::BundleSender(const ReplicaContext& context, const PeerTable& peers
     : context_(context),
       peer_table_(peers),
       local_queue_(local_queue),
+      required_rate_(static_cast<double>(context.config.tuning.min_leader_bytes_per_second)),
       next_number_(context.host.generate_random<uint64_t>()),
       peers_(context.config.get_replica_count()),
       timings_(peers_.size()) {}
@@ -17,6 +18,7 @@ void BundleSender::poll(const BundleRoute& route, uint64_t applied_batch_count) 
   applied_batch_count_ = applied_batch_count;
   local_queue_.set_own_window_demand(get_window_demand());
   const uint64_t term = route.epoch.term;
+  local_queue_.set_term(term);
   const bool is_signing_in_log = context_.state.requires_signed_bundles(context_.self, term);
   const std::optional<uint64_t> signing_term =
       is_signing_in_log || forgery_term_ == term ? std::optional(term) : std::nullopt;
@@ -36,10 +38,16 @@ void BundleSender::poll(const BundleRoute& route, uint64_t applied_batch_count) 
   }
 }
 
-// While the window limits the rate, it grows until bundles take the allowed turnaround.
+// While the window limits the rate, it grows until bundles take the allowed turnaround. On a
+// network below the minimum rate it shrinks, or its queue would outlast the clients' timeout.
 size_t BundleSender::get_window_demand() const {
-  const size_t min_cost = get_window_cost(context_.config.tuning);
-  return std::clamp(static_cast<size_t>(recent_cost_), min_cost, kMaxWindowGrowth * min_cost);
+  const config::Tuning& tuning = context_.config.tuning;
+  const size_t cost = get_window_cost(tuning);
+  const double rate_ratio =
+      std::min(required_rate_ / static_cast<double>(tuning.min_leader_bytes_per_second), 1.0);
+  return std::clamp(static_cast<size_t>(recent_cost_),
+                    static_cast<size_t>(rate_ratio * static_cast<double>(cost)),
+                    kMaxWindowGrowth * cost);
 }
 
 bool BundleSender::has_room(bool is_bundle_full) const {

@@ -82,17 +82,20 @@ TimePoint LeaderMonitor::poll() {
   advance_meter(clock_meter_,
                 clock_lag > max_turnaround_ ? Timeliness::kLate : Timeliness::kTimely);
   bool needs_probe = clock_lag > floor;
+  // On a network below the minimum rate, a correct leader's queue is in its link, where each
+  // bundle waits for about a batch.
+  const Duration link_delay = get_link_delay();
   required_rate_ = compute_required_rate();
   Timeliness overload = Timeliness::kIdle;
   for (ReplicaId ingress; ingress.value < bundle_meters_.size(); ++ingress.value) {
     const BundleTiming& timing = bundles_.get_timing(ingress);
     advance_meter(bundle_meters_[ingress.value],
-                  classify_timing(timing, now, max_turnaround_, required_rate_));
+                  classify_timing(timing, now, link_delay + max_turnaround_, required_rate_));
     overload = std::max(overload, classify_timing(timing, now, max_turnaround_));
     needs_probe = needs_probe || classify_timing(timing, now, floor) == Timeliness::kLate;
   }
   advance_meter(overload_meter_, overload, kLastingOverloadLevel + kMaxLevel);
-  link_rate_probe_.poll(2 * overload_meter_.get_level() >= scale_duration(kLastingOverloadLevel));
+  link_rate_probe_.poll(overload_meter_.get_level() >= kRelayLevel);
   if (std::exchange(entry_count_, context_.state.get_entry_count()) !=
       context_.state.get_entry_count()) {
     last_entry_time_ = now;
@@ -113,11 +116,20 @@ Duration LeaderMonitor::get_recent_round_trip() const {
 }
 
 // A correct leader on equal hardware has other traffic too, so half of the measured rate suffices.
+Duration LeaderMonitor::get_link_delay() const {
+  return 2 * std::max(link_rate_probe_.get_excess_duration() -
+                          log_.get_round_trip_probe().get_round_trip(),
+                      Duration::zero());
+}
+
 double LeaderMonitor::compute_required_rate() const {
   const config::Tuning& tuning = context_.config.tuning;
   // Under loss, TCP can carry a hundredth of the link's rate, for any leader.
-  const auto min_rate =
-      static_cast<double>(tuning.min_leader_bytes_per_second >> (2 * count_doublings()));
+  const std::chrono::duration<double> max_batch_time =
+      link_rate_probe_.get_nominal_duration() + get_link_delay();
+  const double min_rate =
+      std::min(static_cast<double>(tuning.min_leader_bytes_per_second >> (2 * count_doublings())),
+               static_cast<double>(tuning.max_batch_bytes) / max_batch_time.count());
   const std::optional<Duration> link_time = link_rate_probe_.get_batch_duration();
   if (!link_time || overload_meter_.get_level() < scale_duration(kLastingOverloadLevel)) {
     return min_rate;

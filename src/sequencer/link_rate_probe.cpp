@@ -5,26 +5,51 @@ namespace {
 
 // The padding then takes 4% of a link of 1 Gbit/s.
 constexpr Duration kSampleInterval = std::chrono::milliseconds(250);
+// On a slower link it takes at most this fraction of the time.
+constexpr int kIntervalsPerSample = 8;
 
 }  // namespace
 
 void LinkRateProbe::poll(bool is_enabled) {
+  const TimePoint now = memory_.get_time();
+  if (ping_) {
+    const config::Quorums quorums = memory_.get_config().get_quorums();
+    const bool is_fast =
+        memory_.get_epoch().is_fast() &&
+        memory_.select_nodes(&consensus::NodeView::is_active).count() >= quorums.fast;
+    const Duration age = ping_->get_age();
+    // The timeout covers a ping that is lost with its link, and bounds what a liar can gain.
+    if (age >= kSampleInterval ||
+        ping_->count_replies() >= (is_fast ? quorums.fast : quorums.memory_majority)) {
+      last_sample_ = std::min(age, kSampleInterval);
+      samples_[sample_count_++ % samples_.size()] = last_sample_;
+      next_ping_time_ = now - age + std::max(kSampleInterval, kIntervalsPerSample * last_sample_);
+      ping_.reset();
+    }
+  }
   if (!is_enabled) {
-    ping_.reset();
     sample_count_ = 0;
-    return;
-  }
-  const config::Quorums quorums = memory_.get_config().get_quorums();
-  const uint32_t quorum = memory_.get_epoch().is_fast() ? quorums.fast : quorums.memory_majority;
-  const bool is_due = memory_.get_time() >= next_ping_time_;
-  if (ping_ && (is_due || ping_->count_replies() >= quorum)) {
-    samples_[sample_count_++ % samples_.size()] = ping_->get_age();
-    ping_.reset();
-  }
-  if (is_due) {
+  } else if (!ping_ && now >= next_ping_time_) {
+    last_sample_ = get_recent_sample();
     ping_.emplace(memory_, Bytes(memory_.get_config().tuning.max_batch_bytes));
-    next_ping_time_ = memory_.get_time() + kSampleInterval;
+    next_ping_time_ = now + kSampleInterval;
   }
+}
+
+Duration LinkRateProbe::get_recent_sample() const {
+  return memory_.get_time() < next_ping_time_ + kSampleInterval ? last_sample_ : Duration::zero();
+}
+
+Duration LinkRateProbe::get_excess_duration() const {
+  const Duration age = ping_ ? std::min(ping_->get_age(), kSampleInterval) : Duration::zero();
+  return std::max(std::max(get_recent_sample(), age) - get_nominal_duration(), Duration::zero());
+}
+
+Duration LinkRateProbe::get_nominal_duration() const {
+  const config::Tuning& tuning = memory_.get_config().tuning;
+  return std::chrono::ceil<Duration>(
+      std::chrono::duration<double>(static_cast<double>(tuning.max_batch_bytes) /
+                                    static_cast<double>(tuning.min_leader_bytes_per_second)));
 }
 
 std::optional<Duration> LinkRateProbe::get_batch_duration() const {

@@ -8,6 +8,10 @@ namespace {
 // Each statement costs every learner a signature check, so a liar must not get one into each batch.
 constexpr int kMaxClocksPerStatusInterval = 5;
 
+size_t get_max_queue_cost(const config::Tuning& tuning) {
+  return kMaxWindowGrowth * (get_window_cost(tuning) + kMaxBundleCost);
+}
+
 }  // namespace
 
 ProposalQueue::ProposalQueue(const ReplicaContext& context)
@@ -32,15 +36,16 @@ bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submiss
   if (submission.is_oldest) {
     queue.bundles.clear();
     queue.queued_cost = 0;
+    queue.previous_position = 0;
   }
-  if (queue.queued_cost >=
-      kMaxWindowGrowth * (get_window_cost(context_.config.tuning) + kMaxBundleCost)) {
+  if (queue.queued_cost >= get_max_queue_cost(context_.config.tuning)) {
     ++context_.counters.refused_queue_full;
     return true;
   }
   const size_t cost = compute_bundle_cost(bundle.entries.size(), counts->signature_count);
-  queue.bundles.push_back({wire::encode(bundle), bundle.ingress, bundle.signature.has_value(),
-                           *counts, cost, submission.applied_batch_count});
+  queue.bundles.push_back({wire::encode(bundle), bundle.ingress, bundle.number,
+                           bundle.signature && bundle.signature->signing_term, *counts, cost,
+                           submission.applied_batch_count});
   queue.queued_cost += cost;
   path_ = path_.join(submission.path);
   return true;
@@ -61,12 +66,14 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
   batch_counts_ = {.signature_count = header.clocks.size()};
 
   const size_t previous_bundle_count = undecided_bundles_.size();
-  const bool is_full = !append_bundles(
-      decided_batch_count, std::min<size_t>(budget_bytes, context_.config.tuning.max_batch_bytes));
+  preceding_batch_count_ = std::max(preceding_batch_count_, decided_batch_count);
+  const bool is_full =
+      !append_bundles(std::min<size_t>(budget_bytes, context_.config.tuning.max_batch_bytes));
   const size_t bundle_count = undecided_bundles_.size() - previous_bundle_count;
   if (bundle_count == 0 && header.clocks.empty()) {
     return std::nullopt;
   }
+  ++preceding_batch_count_;
   undecided_batches_.push_back({bundle_count, context_.host.get_time()});
   if (batch_counts_.signature_count > header.clocks.size()) {
     last_signed_entry_time_ = context_.host.get_time();
@@ -140,12 +147,14 @@ ProposalQueue::BundleQueue* ProposalQueue::select_queue(size_t window_cost) {
   return selected;
 }
 
-bool ProposalQueue::append_bundles(uint64_t decided_batch_count, size_t max_bytes) {
+bool ProposalQueue::append_bundles(size_t max_bytes) {
   const size_t window_cost = compute_window_cost();
   while (BundleQueue* selected = select_queue(window_cost)) {
     BundleQueue& queue = *selected;
     QueuedBundle& bundle = queue.bundles.front();
-    if (!queue.is_forwarded || !is_redundant_copy(bundle)) {
+    if (const ProposedBundle* copy = find_proposed_copy(queue)) {
+      queue.previous_position = copy->position;
+    } else {
       if (!has_room(bundle, max_bytes)) {
         return false;
       }
@@ -156,10 +165,13 @@ bool ProposalQueue::append_bundles(uint64_t decided_batch_count, size_t max_byte
       batch_counts_.signature_count += bundle.counts.signature_count;
       queue.undecided_cost += bundle.cost;
       undecided_bundles_.push_back({&queue, bundle.cost});
-      if (bundle.is_signed) {
-        replicas_[bundle.ingress.value].signed_bundle = std::move(bundle.encoded);
-        replicas_[bundle.ingress.value].preceding_batch_count = decided_batch_count;
-      }
+      queue.previous_position = ++proposed_bundle_count_;
+      ReplicaInput& ingress = replicas_[bundle.ingress.value];
+      ingress.has_signing_term |= bundle.has_signing_term;
+      // The second window covers the bundles that a sender has not yet seen decided.
+      ingress.proposed.add_bundle({bundle.number, std::move(bundle.encoded), bundle.cost,
+                                   proposed_bundle_count_, preceding_batch_count_},
+                                  2 * (window_cost + kMaxBundleCost));
     }
     queue.queued_cost -= bundle.cost;
     queue.bundles.pop_front();
@@ -168,10 +180,17 @@ bool ProposalQueue::append_bundles(uint64_t decided_batch_count, size_t max_byte
 }
 
 // A sender that may have applied the proposed copy before it began to time this one needs another.
-bool ProposalQueue::is_redundant_copy(const QueuedBundle& bundle) const {
+// So does an ingress that sees the copy before its previous bundle.
+const ProposedBundle* ProposalQueue::find_proposed_copy(const BundleQueue& queue) const {
+  const QueuedBundle& bundle = queue.bundles.front();
   const ReplicaInput& ingress = replicas_[bundle.ingress.value];
-  return bundle.applied_batch_count <= ingress.preceding_batch_count &&
-         bundle.encoded == ingress.signed_bundle;
+  const ProposedBundle* copy = ingress.proposed.find_copy(
+      bundle.number, bundle.encoded,
+      !ingress.has_signing_term && !context_.state.requires_signed_bundles(bundle.ingress, term_));
+  const bool is_awaited = copy != nullptr &&
+                          bundle.applied_batch_count <= copy->preceding_batch_count &&
+                          copy->position > queue.previous_position;
+  return is_awaited ? copy : nullptr;
 }
 
 bool ProposalQueue::has_room(const QueuedBundle& bundle, size_t max_bytes) const {
@@ -199,6 +218,9 @@ std::optional<Duration> ProposalQueue::on_batch_decided() {
 }
 
 void ProposalQueue::on_term_change() {
+  for (ReplicaInput& replica : replicas_) {
+    replica.has_signing_term = false;
+  }
   for (BundleQueue& queue : queues_) {
     queue.bundles.clear();
     queue.queued_cost = 0;
@@ -206,11 +228,12 @@ void ProposalQueue::on_term_change() {
 }
 
 void ProposalQueue::on_leadership_lost() {
+  preceding_batch_count_ = 0;
   while (!undecided_batches_.empty()) {
     on_batch_decided();
   }
   for (ReplicaInput& replica : replicas_) {
-    replica.signed_bundle.clear();
+    replica.proposed = {};
   }
 }
 

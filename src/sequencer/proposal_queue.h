@@ -13,6 +13,7 @@
 
 #include "sequencer/bundle_limits.h"
 #include "sequencer/peer_protocol.h"
+#include "sequencer/proposed_bundles.h"
 #include "sequencer/replica_context.h"
 
 namespace fenceline::sequencer {
@@ -32,6 +33,7 @@ class ProposalQueue {
   // `statement.replica` is the sender. The signature is checked when a batch takes the statement.
   void add_clock(const ClockStatement& statement);
 
+  void set_term(uint64_t term) { term_ = term; }
   void set_own_window_demand(size_t cost) { own_window_demand_ = cost; }
   // What each sender may have undecided of its own bundles.
   [[nodiscard]] size_t compute_window_cost() const;
@@ -56,7 +58,8 @@ class ProposalQueue {
   struct QueuedBundle {
     Bytes encoded;
     ReplicaId ingress;
-    bool is_signed = false;
+    uint64_t number = 0;
+    bool has_signing_term = false;
     BundleCounts counts;
     size_t cost = 0;
     uint64_t applied_batch_count = 0;
@@ -73,6 +76,8 @@ class ProposalQueue {
     size_t undecided_cost = 0;
     // The virtual time from which the first bundle is due.
     uint64_t start_tag = 0;
+    // The ProposedBundle::position at which the sender sees its previous bundle decided.
+    uint64_t previous_position = 0;
     // Whether the sender is not the ingress.
     bool is_forwarded = false;
   };
@@ -92,17 +97,18 @@ class ProposalQueue {
     // A follower holds `clock` until it leads, when the sender may long have stopped.
     TimePoint clock_expiry;
     TimePoint next_clock_time = TimePoint::min();
-    // The last signed bundle of this ingress that was proposed, and the batches decided before.
-    Bytes signed_bundle;
-    uint64_t preceding_batch_count = 0;
+    ProposedBundles proposed;
+    // Whether a bundle of this term may have made learners skip the unsigned ones.
+    bool has_signing_term = false;
   };
 
   void collect_clocks(std::vector<ClockStatement>& clocks);
   // Returns false if the batch is full.
-  bool append_bundles(uint64_t decided_batch_count, size_t max_bytes);
+  bool append_bundles(size_t max_bytes);
   // Returns the queue whose first bundle would finish first if all were served at equal rates.
   [[nodiscard]] BundleQueue* select_queue(size_t window_cost);
-  [[nodiscard]] bool is_redundant_copy(const QueuedBundle& bundle) const;
+  // Returns a copy of the first bundle of `queue` that its sender will see decided, or nullptr.
+  [[nodiscard]] const ProposedBundle* find_proposed_copy(const BundleQueue& queue) const;
   [[nodiscard]] bool has_room(const QueuedBundle& bundle, size_t max_bytes) const;
 
   const ReplicaContext& context_;
@@ -111,6 +117,10 @@ class ProposalQueue {
   // The highest start tag of a proposed bundle. It counts cost.
   uint64_t virtual_time_ = kMaxBundleCost;
   size_t own_window_demand_ = 0;
+  uint64_t term_ = 0;
+  uint64_t proposed_bundle_count_ = 0;
+  // At least this many batches precede the next proposal.
+  uint64_t preceding_batch_count_ = 0;
   std::vector<ReplicaInput> replicas_;
   // Authentic and not yet proposed, until StateMachine::has_clock_quorum.
   std::map<ReplicaId, ClockStatement> first_clocks_;

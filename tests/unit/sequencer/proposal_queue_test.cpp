@@ -27,12 +27,14 @@ class ProposalQueueTest : public SequencerTest {
   }
   void add_bundles(ReplicaId sender, int bundle_count, ByteView entries = {}) {
     for (int index = 0; index < bundle_count; ++index) {
-      ASSERT_TRUE(queue.add_bundle(sender, {.bundle = {.ingress = sender, .entries = entries}}));
+      ASSERT_TRUE(queue.add_bundle(
+          sender, {.bundle = {.ingress = sender, .number = ++bundle_number, .entries = entries}}));
     }
   }
 
   ProposalQueue queue{context};
   BatchDecoder decoder;
+  uint64_t bundle_number = 0;
 };
 
 TEST_F(ProposalQueueTest, TakesBundlesRoundRobin) {
@@ -110,6 +112,45 @@ TEST_F(ProposalQueueTest, DropsAForwardedCopyOnlyIfItsSenderWillSeeTheProposedOn
   EXPECT_THAT(build_batch(10), ElementsAre(1));
   ASSERT_TRUE(queue.add_bundle({4}, {.applied_batch_count = 11, .bundle = bundle}));
   EXPECT_THAT(build_batch(10), ElementsAre(1));
+}
+
+TEST_F(ProposalQueueTest, DropsResentBundlesOnlyIfTheirIngressWillSeeThemInOrder) {
+  const auto resend_bundles = [&](uint64_t applied_batch_count, uint64_t first, uint64_t last) {
+    for (uint64_t number = first; number <= last; ++number) {
+      EXPECT_TRUE(queue.add_bundle({1}, {.is_oldest = number == first,
+                                         .applied_batch_count = applied_batch_count,
+                                         .bundle = {.ingress = {1}, .number = number}}));
+    }
+    return build_batch().size();
+  };
+  EXPECT_EQ(resend_bundles(0, 2, 3), 2U);
+  // Bundle 1 was lost, so the ingress ignores the first decision of its successors.
+  EXPECT_EQ(resend_bundles(0, 1, 3), 3U);
+  EXPECT_EQ(resend_bundles(1, 1, 4), 1U);
+  // The ingress has skipped batch 2 for a checkpoint.
+  EXPECT_EQ(resend_bundles(2, 3, 4), 2U);
+  EXPECT_EQ(resend_bundles(3, 3, 4), 0U);
+  queue.on_leadership_lost();
+  EXPECT_EQ(resend_bundles(0, 3, 4), 2U);
+}
+
+TEST_F(ProposalQueueTest, DropsARelayedCopyOnlyIfLearnersApplyTheSameEntries) {
+  const auto propose_copy = [&](const Bundle& original, Bundle copy,
+                                std::optional<uint64_t> signing_term = std::nullopt) {
+    EXPECT_TRUE(queue.add_bundle({1}, {.bundle = original}));
+    EXPECT_THAT(build_batch(), ElementsAre(1));
+    copy.signature = make_signer({1}).sign_bundle(copy, signing_term);
+    EXPECT_TRUE(queue.add_bundle({2}, {.is_oldest = true, .bundle = copy}));
+    const size_t bundle_count = build_batch().size();
+    queue.on_batch_decided();
+    queue.on_batch_decided();
+    return bundle_count;
+  };
+  EXPECT_EQ(propose_copy({{1}, 1}, {{1}, 1}), 0U);
+  EXPECT_EQ(propose_copy({{1}, 2}, {{1}, 2, {}, alice.make_orders(1, 10)}), 1U);
+  EXPECT_EQ(propose_copy({{1}, 3, BundleSignature{}}, {{1}, 3}), 1U);
+  EXPECT_EQ(propose_copy({{1}, 4}, {{1}, 4}, /*signing_term=*/0), 1U);
+  EXPECT_EQ(propose_copy({{1}, 5}, {{1}, 5}), 1U);
 }
 
 TEST_F(ProposalQueueTest, ProposesTheFirstClocksInOneBatch) {
