@@ -2,14 +2,13 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <climits>
 #include <deque>
 
 #include <fmt/compile.h>
 
+#include "cli/async_output.h"
 #include "cli/command.h"
 #include "cli/line_reader.h"
-#include "cli/output.h"
 #include "cli/timeout_error.h"
 #include "config/cluster_config.h"
 #include "fenceline/client.h"
@@ -56,7 +55,7 @@ class Submitter {
     while (client_result_) {
       const bool is_output_full = output_.size() >= kMaxOutputBytes;
       const bool needs_input = input_result_ && !is_output_full && submit_buffered_lines();
-      FENCELINE_RETURN_IF_ERROR(write_available_output());
+      FENCELINE_RETURN_IF_ERROR(writer_.start_write(output_));
       if (!needs_input && !is_output_full && pending_line_numbers_.empty()) {
         close_session();
         return input_result_;
@@ -69,23 +68,11 @@ class Submitter {
   }
 
   // Blocks until the reader of standard output has taken it.
-  void write_remaining_output() { write_output(std::exchange(output_, {})); }
+  Result<> write_remaining_output() { return writer_.finish_output(output_); }
 
  private:
   // Beyond this, no further line is submitted.
   static constexpr size_t kMaxOutputBytes = kMiB;
-
-  // A blocking write would let the timeouts of the pending orders pass without a poll.
-  Result<> write_available_output() {
-    size_t offset = 0;
-    for (pollfd descriptor{STDOUT_FILENO, POLLOUT, 0};
-         offset < output_.size() && ::poll(&descriptor, 1, 0) > 0; offset += PIPE_BUF) {
-      write_output(std::string_view(output_).substr(offset, PIPE_BUF));
-      FENCELINE_RETURN_IF_ERROR(flush_output());
-    }
-    output_.erase(0, offset);
-    return {};
-  }
 
   // Every order is already acknowledged, so a failure to close changes no result.
   void close_session() {
@@ -163,6 +150,8 @@ class Submitter {
   // A line that back-pressure held up.
   std::optional<Line> next_line_;
   std::deque<uint64_t> pending_line_numbers_;
+  // A blocking write would let the timeouts of the pending orders pass without a poll.
+  AsyncOutput writer_{poller_};
   std::string output_;
   Result<> input_result_;
   Result<> client_result_;
@@ -176,9 +165,9 @@ Result<> submit_orders(const SubmitOptions& options) {
   FENCELINE_RETURN_IF_ERROR(poller);
   Submitter submitter(*poller, options);
   FENCELINE_RETURN_IF_ERROR(submitter.open_session(*cluster));
-  Result<> result = submitter.submit_input();
-  submitter.write_remaining_output();
-  return result;
+  const Result<> result = submitter.submit_input();
+  const Result<> output_result = submitter.write_remaining_output();
+  return result ? output_result : result;
 }
 
 }  // namespace
