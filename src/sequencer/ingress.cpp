@@ -53,7 +53,10 @@ void Ingress::on_link_up(wire::LinkId link, ClientId client) {
 }
 
 void Ingress::on_link_down(wire::LinkId link) {
-  early_runs_.discard_runs(clients_.find_link(link)->client);
+  const ClientLink& client_link = *clients_.find_link(link);
+  // A client that still runs sends another move on its next link.
+  scheduler_.remove_move(client_link.client, client_link.move);
+  early_runs_.discard_runs(client_link.client);
   queries_.on_link_down(link);
   clients_.remove_link(link);
 }
@@ -108,11 +111,12 @@ void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
     ++context_.counters.resent_submissions;
     assembler_.set_destination(client, link, submission.excluded_replicas);
     assembler_.repeat_acknowledgments(client, submission, 1);
-  } else if (!std::ranges::equal(payload, client_link.move) &&
-             scheduler_.enqueue_move(client, submission.entries,
-                                     get_superseded_move(client_link, move), submission.path)) {
-    client_link.move = copy_bytes(payload);
-    client_link.session = move.session;
+  } else if (!std::ranges::equal(payload, client_link.move)) {
+    scheduler_.remove_move(client, get_superseded_move(client_link, move));
+    if (scheduler_.enqueue_move(client, submission.entries, submission.path)) {
+      client_link.move = copy_bytes(payload);
+      client_link.session = move.session;
+    }
   }
 }
 

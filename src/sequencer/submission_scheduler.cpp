@@ -12,7 +12,7 @@ constexpr size_t kMaxFreeBytes = 4 * kMiB;
 
 bool SubmissionScheduler::enqueue_entries(ClientId client, ByteView run, wire::CausalPath path) {
   ClientQueue& queue = get_or_create(queues_, client);
-  if (queue.entries.is_empty()) {
+  if (!std::exchange(queue.is_in_rotation, true)) {
     if (!free_buffers_.empty()) {
       queue.entries = std::move(free_buffers_.back());
       free_buffers_.pop_back();
@@ -21,7 +21,7 @@ bool SubmissionScheduler::enqueue_entries(ClientId client, ByteView run, wire::C
     queue.used_cost = std::max(queue.used_cost, granted_cost_);
     rotation_.push_back(client);
   } else if (queue.entries.get_size_bytes() + run.size() > kClientQueueLimitBytes ||
-             queued_bytes_ > kTotalQueueLimitBytes) {
+             (queued_bytes_ > kTotalQueueLimitBytes && !queue.entries.is_empty())) {
     ++context_.counters.refused_queue_full;
     return false;
   }
@@ -32,18 +32,20 @@ bool SubmissionScheduler::enqueue_entries(ClientId client, ByteView run, wire::C
   return true;
 }
 
-bool SubmissionScheduler::enqueue_move(ClientId client, ByteView move, ByteView superseded_payload,
-                                       wire::CausalPath path) {
-  ClientQueue& queue = get_or_create(queues_, client);
-  if (!queue.entries.is_empty() && queue.last_move_bytes > 0 &&
-      queue.entries.remove_last_entry(queue.last_move_bytes, superseded_payload)) {
-    queue.entries.push_run(move);
-    queued_bytes_ = queued_bytes_ + move.size() - queue.last_move_bytes;
-  } else if (!enqueue_entries(client, move, path)) {
+bool SubmissionScheduler::enqueue_move(ClientId client, ByteView move, wire::CausalPath path) {
+  if (!enqueue_entries(client, move, path)) {
     return false;
   }
-  queue.last_move_bytes = move.size();
+  queues_[client.value].last_move_bytes = move.size();
   return true;
+}
+
+void SubmissionScheduler::remove_move(ClientId client, ByteView payload) {
+  ClientQueue& queue = get_or_create(queues_, client);
+  if (!queue.entries.is_empty() && queue.last_move_bytes > 0 &&
+      queue.entries.remove_last_entry(queue.last_move_bytes, payload)) {
+    queued_bytes_ -= std::exchange(queue.last_move_bytes, 0);
+  }
 }
 
 void SubmissionScheduler::fill_bundle(BundleBuilder& builder) {
@@ -57,8 +59,9 @@ void SubmissionScheduler::fill_bundle(BundleBuilder& builder) {
     }
     rotation_.pop_front();
     --round_client_count_;
-    if (EntryQueue& entries = queues_[client.value].entries; entries.is_empty()) {
-      recycle_buffer(entries);
+    if (ClientQueue& queue = queues_[client.value]; queue.entries.is_empty()) {
+      queue.is_in_rotation = false;
+      recycle_buffer(queue.entries);
     } else {
       rotation_.push_back(client);
     }

@@ -4,7 +4,7 @@
 //
 // Limits: enqueue_entries fails above kClientQueueLimitBytes, and for a client with any backlog
 // while all queues together exceed kTotalQueueLimitBytes.
-// Invariant: a client is in the rotation exactly while its queue is not empty.
+// Invariant: a client is in the rotation while its queue is not empty, and at most once.
 // Thread: the core thread.
 #pragma once
 
@@ -26,10 +26,11 @@ class SubmissionScheduler {
 
   // `run` must have passed decode_entries, and hold at least one entry, all of a known `client`.
   [[nodiscard]] bool enqueue_entries(ClientId client, ByteView run, wire::CausalPath path);
-  // Like enqueue_entries, for one move. It replaces a move with `superseded_payload` at the end of
-  // the queue, so the moves of a long outage do not accumulate.
-  [[nodiscard]] bool enqueue_move(ClientId client, ByteView move, ByteView superseded_payload,
-                                  wire::CausalPath path);
+  // Like enqueue_entries, for one move.
+  [[nodiscard]] bool enqueue_move(ClientId client, ByteView move, wire::CausalPath path);
+  // Removes a move with `payload` from the end of the queue, so that the moves of a long outage do
+  // not accumulate.
+  void remove_move(ClientId client, ByteView payload);
   // Drops the entries of sessions that have left this ingress.
   void fill_bundle(BundleBuilder& builder);
 
@@ -51,6 +52,7 @@ class SubmissionScheduler {
     wire::CausalPath path;
     // The size of the entry that was queued last if it is a move, otherwise 0.
     uint32_t last_move_bytes = 0;
+    bool is_in_rotation = false;
   };
 
   void start_round();

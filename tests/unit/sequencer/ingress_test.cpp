@@ -255,5 +255,17 @@ TEST_F(IngressTest, QueuedMoveIsReplacedOnlyByALaterOneOfItsLink) {
   EXPECT_EQ(take_bundled_entries(), join_bytes({latest_move, delayed_move, next_opening}));
 }
 
+TEST_F(IngressTest, QueuedOpeningEndsWithItsLink) {
+  Bytes next_opening;
+  for (const wire::LinkId link : {wire::LinkId{3}, {4}, {5}}) {
+    ingress.on_link_up(link, kAlice);
+    next_opening = SessionWriter(kAlice, link.value).make_move();
+    receive_message(Submission{.entries = next_opening}, link);
+    ingress.on_link_down(link.value == 5 ? kAliceLink : link);
+  }
+  EXPECT_EQ(take_bundled_entries(), next_opening);
+  EXPECT_FALSE(ingress.has_queued_entries());
+}
+
 }  // namespace
 }  // namespace fenceline::sequencer
