@@ -49,6 +49,7 @@ Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now,
   encode_order(order, encoded_orders_.append_elements(size));
   ++pending_count_;
   expiry_time_ = std::min(expiry_time_, deadline);
+  seal_deadline_ = std::min(seal_deadline_, compute_deadline(now, timeout / 2));
   return order_number;
 }
 
@@ -70,7 +71,7 @@ OrderRun OrderQueue::take_run() {
 }
 
 std::optional<uint64_t> OrderQueue::take_gap_bound() {
-  if (first_unsealed_ - 1 <= sealed_bound_) {
+  if (!needs_gap()) {
     return std::nullopt;
   }
   sealed_bound_ = first_unsealed_ - 1;
@@ -163,6 +164,9 @@ void OrderQueue::remove_oldest_order() {
 void OrderQueue::skip_refused_orders() {
   while (has_unsealed_orders() && orders_[first_unsealed_].state == State::kRefused) {
     ++first_unsealed_;
+  }
+  if (!has_unsealed_orders()) {
+    seal_deadline_ = kNoDeadline;
   }
   while (!orders_.is_empty() && orders_[orders_.get_begin_index()].state == State::kRefused) {
     remove_oldest_order();

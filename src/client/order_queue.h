@@ -31,11 +31,15 @@ class OrderQueue {
     return get_next_number() - first_unsealed_ >=
            std::min(sequencer::kMaxOrdersPerEntry, options_.max_pending_orders);
   }
+  // When an unsealed order will first have spent half of its timeout.
+  [[nodiscard]] TimePoint get_seal_deadline() const { return seal_deadline_; }
+  // Whether the next run would exceed the log's OrderNumberBound.
+  [[nodiscard]] bool needs_gap() const { return first_unsealed_ - 1 > sealed_bound_; }
   // Seals the oldest unsealed orders, which must exist: as many as fit in one entry. The run is
   // valid until the next call.
   [[nodiscard]] OrderRun take_run();
-  // The number for a gap entry, if the next run would otherwise exceed the log's OrderNumberBound.
-  // It also allows for the refused orders after that run, because each gap entry costs a signature.
+  // The number for a gap entry, if needs_gap(). It also allows for the refused orders after that
+  // run, because each gap entry costs a signature.
   [[nodiscard]] std::optional<uint64_t> take_gap_bound();
   // The caller has proof that no sealed order is or will be delivered from its current entry.
   void unseal_orders();
@@ -89,6 +93,7 @@ class OrderQueue {
   uint64_t sealed_bound_ = 0;
   size_t pending_count_ = 0;
   TimePoint expiry_time_ = kNoDeadline;
+  TimePoint seal_deadline_ = kNoDeadline;
 };
 
 }  // namespace fenceline::client

@@ -354,16 +354,20 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
     return kNoDeadline;
   }
   // The interval makes orders share entries, so a full entry would wait in vain.
-  if (now < last_submission_time_ + submission_interval_ && !orders_.has_full_run()) {
-    return last_submission_time_ + submission_interval_;
+  // An order that expired in it would cost a signature, which lengthens the interval.
+  const TimePoint send_time =
+      std::min(last_submission_time_ + submission_interval_, orders_.get_seal_deadline());
+  if (now < send_time && !orders_.has_full_run()) {
+    return send_time;
   }
   if (log.get_entry_count() == 0) {
     retransmission_timer_.start_timer(context_, now, latency_);
   }
   uint64_t sequence = log.get_end_sequence();
-  // A run can need two entries.
+  // A run can need two entries. With a window of gaps from each client, learners would check
+  // signatures for seconds.
   while (orders_.has_unsealed_orders() && log.get_entry_count() + 2 <= kMaxPendingEntries &&
-         log.get_byte_count() < window_bytes_) {
+         log.get_byte_count() < window_bytes_ && !(orders_.needs_gap() && log.has_statement())) {
     if (const std::optional<uint64_t> bound = orders_.take_gap_bound()) {
       log.append_statement(EntryKind::kOrderNumberGap, bound);
     }

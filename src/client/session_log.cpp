@@ -13,6 +13,7 @@ void SessionLog::append_orders(const OrderRun& run) {
 }
 
 void SessionLog::append_statement(EntryKind kind, std::optional<uint64_t> order_number) {
+  statement_sequence_ = get_end_sequence();
   append_entry(
       kind, 0,
       wire::encode(sequencer::sign_order_number(context_.key, kind, digest_, order_number)));

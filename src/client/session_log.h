@@ -53,6 +53,7 @@ class SessionLog {
   [[nodiscard]] size_t get_entry_count() const { return entries_.get_size(); }
   [[nodiscard]] size_t get_byte_count() const { return encoded_entries_.get_size(); }
   [[nodiscard]] bool has_close_entry() const { return has_close_entry_; }
+  [[nodiscard]] bool has_statement() const { return entries_.contains_index(statement_sequence_); }
   // Returns nullptr for an entry that was removed or never appended.
   [[nodiscard]] PendingEntry* find_entry(uint64_t sequence) {
     return entries_.contains_index(sequence) ? &entries_[sequence] : nullptr;
@@ -70,6 +71,8 @@ class SessionLog {
   FifoBuffer<uint8_t> encoded_entries_;
   Bytes payload_buffer_;
   crypto::AeadKey key_;
+  // Of the last append_statement.
+  uint64_t statement_sequence_ = 0;
   bool has_close_entry_ = false;
 };
 

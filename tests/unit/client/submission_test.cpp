@@ -129,6 +129,16 @@ TEST_F(SubmissionTest, FullEntryDoesNotWaitForTheInterval) {
       sequencer::kMaxOrdersPerEntry);
 }
 
+TEST_F(SubmissionTest, OrderWaitsForTheIntervalOnlyHalfOfItsTimeout) {
+  ClientCore& client = cluster.start_ready_client();
+  cluster.submission_interval_us = 100'000;
+  cluster.send_acknowledgment(decide_orders({"a"})[0]);
+  ASSERT_TRUE(client.submit("b", 50ms));
+  cluster.advance_time(25ms);
+  EXPECT_THAT(decide_orders({}), SizeIs(1));
+  EXPECT_THAT(decide_orders({"c"}), IsEmpty());
+}
+
 TEST_F(SubmissionTest, IntervalIsCappedBelowTheTimeout) {
   cluster.start_ready_client();
   cluster.submission_interval_us = UINT32_MAX;
@@ -188,6 +198,28 @@ TEST_F(SubmissionTest, OneSignatureBoundsTheNumbersAcrossAllRefusedOrders) {
   const std::vector<sequencer::EntryRecord> records = decide_orders({});
   ASSERT_THAT(records, SizeIs(11));
   EXPECT_EQ(records.back().series.bound.max_value + records.back().order_count, 20);
+}
+
+TEST_F(SubmissionTest, SecondGapEntryWaitsForTheAcknowledgmentOfTheFirst) {
+  ClientCore& client = cluster.start_ready_client();
+  const auto window = decide_orders(std::vector<std::string>(Session::kMaxPendingEntries - 1, "a"));
+  // The full window refuses an order, and then makes room for a gap and the next order.
+  const auto submit_after_refusal = [&](size_t index) {
+    EXPECT_TRUE(client.submit("refused", 1ms));
+    EXPECT_TRUE(client.submit("committed"));
+    cluster.advance_time(2ms);
+    cluster.send_acknowledgment(window.at(index));
+    cluster.send_acknowledgment(window.at(index + 1));
+    return decide_orders({});
+  };
+  const auto first_records = submit_after_refusal(0);
+  ASSERT_THAT(first_records, SizeIs(2));
+  EXPECT_THAT(submit_after_refusal(2), IsEmpty());
+  for (size_t index = 4; index < window.size(); ++index) {
+    cluster.send_acknowledgment(window[index]);
+  }
+  cluster.send_acknowledgment(first_records[0]);
+  EXPECT_THAT(decide_orders({}), SizeIs(2));
 }
 
 }  // namespace
