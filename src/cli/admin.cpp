@@ -90,11 +90,38 @@ Result<> set_durability(const OperatorClient& client, const AdminOptions& option
   return {};
 }
 
+// With a new key, a memory node's disk counts as old, so it rejoins from a majority of its peers.
+Result<> require_voting_peers(const OperatorClient& client, Principal node) {
+  uint32_t voting_count = 0;
+  std::string other_peers;
+  for (const NodeStatus& peer : client.get_status().nodes) {
+    if (peer.node.role != Role::kMemoryNode || peer.node == node) {
+      continue;
+    }
+    if (peer.get_state() == "healthy" || peer.get_state() == "mirroring") {
+      ++voting_count;
+    } else {
+      other_peers += fmt::format("\n  {}: {}", to_string(peer.node), peer.get_state());
+    }
+  }
+  const uint32_t majority = client.get_config().get_quorums().memory_majority;
+  if (voting_count < majority) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the command was not sent, because {} needs {} voting peers to rejoin with a "
+                      "new key; start these with their current keys, and wait until they vote:{}",
+                      to_string(node), majority, other_peers);
+  }
+  return {};
+}
+
 // Applies the replacement to the log, to a memory majority and to `config`. An empty `host` keeps
 // the node's host.
 Result<> apply_replacement(const OperatorClient& client, Principal node,
                            const crypto::PublicKey& key, const std::string& host,
                            config::ClusterConfig& config) {
+  if (node.role == Role::kMemoryNode) {
+    FENCELINE_RETURN_IF_ERROR(require_voting_peers(client, node));
+  }
   config::ReplaceNode action = config::make_replacement(config, node, key, client.get_key());
   if (!host.empty()) {
     action.replacement.host = host;

@@ -1,4 +1,4 @@
-"""DS3, P1, CO2: a memory node that `replace-memory-node` moves back to its former host votes at
+"""DS3, P1, CO2: a memory node that returns to its former host after `replace-memory-node` votes at
 once with the old store.
 
 Each host has its own directory and runtime directory. --control removes the old store first; the
@@ -53,7 +53,11 @@ with Cluster("--memory-hosts", ",".join(MEMORY_HOSTS)) as cluster:
     acknowledged = {order["slot"]: order["payload"] for order in read_stream(cluster)[1]}
     if len(acknowledged) != last_slot:
         fail_setup(f"tail printed {len(acknowledged)} of {last_slot} slots")
-    replace_first_node(cluster, MEMORY_HOSTS[0])
+    # With two peers down, `replace-memory-node` is refused, so the node returns with its new key.
+    stop_node(cluster, "memory", 0)
+    shutil.copy(cluster.dir / "keys/memory-0.key", cluster.root / MEMORY_HOSTS[0] / "keys")
+    config_path = cluster.dir / "cluster.toml"
+    config_path.write_text(config_path.read_text().replace(SPARE_HOST, MEMORY_HOSTS[0]))
     if IS_CONTROL:
         shutil.rmtree(cluster.root / MEMORY_HOSTS[0] / "data")
 
