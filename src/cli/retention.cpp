@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "cli/output.h"
+#include "monitoring/node_health.h"
 #include "net/status_query.h"
 
 namespace fenceline::cli {
@@ -92,9 +93,15 @@ Result<> set_retention(const OperatorClient& client, const RetentionOptions& opt
                       effect, kMinPlausibleBytes, kMinPlausibleAge.count());
   }
   FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({rule}));
+  // A node confirms only what it has stored. One with a disk fault adopts the rule from its peers.
+  const size_t writable_count =
+      std::ranges::count_if(client.get_status().nodes, [](const NodeStatus& node) {
+        return node.node.role == Role::kMemoryNode && node.metrics &&
+               !monitoring::assess_node_health(Role::kMemoryNode, *node.metrics).has_disk_fault;
+      });
   FENCELINE_RETURN_IF_ERROR(client.command_memory_nodes(
       {memory::ConfirmRetention{rule, make_confirmation_number(estimate->confirmation_number)}},
-      client.get_status().list_reachable_nodes(Role::kMemoryNode).size()));
+      std::max<size_t>(writable_count, client.get_config().get_quorums().memory_majority)));
   write_output(fmt::format("The rule {}.\n", effect));
   return {};
 }
