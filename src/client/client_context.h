@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "config/latest_config.h"
 #include "config/replaced_keys.h"
 #include "wire/endpoint.h"
 
@@ -56,8 +57,9 @@ struct ClientContext {
   crypto::PrivateKey key;
   // Can be empty.
   StreamSecretLoader load_stream_secret;
-  // Can be null.
+  // These two can be null.
   config::ReplacedKeys* replaced_keys = nullptr;
+  config::LatestConfig* latest_config = nullptr;
   // Shared by `key` and the stream key. Order keys derive from it.
   crypto::Secret stream_secret;
   VerifiedLogState log;

@@ -26,16 +26,17 @@ ReplicaMask ReplicaSet::apply_replacements(const sequencer::NodeReplacements& re
   ReplicaMask changed_replicas = 0;
   for (const config::SignedRegistryChange& change : replacements.changes) {
     const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action);
-    if (action == nullptr || action->node.role != Role::kReplica ||
-        action->node.index >= nodes_.size() ||
-        action->replacement.key_version <= nodes_[action->node.index].key_version) {
+    const config::NodeConfig* known = action != nullptr ? find_known_node(action->node) : nullptr;
+    if (known == nullptr || action->replacement.key_version <= known->key_version) {
       continue;
     }
-    if (change.is_authentic(context_.config)) {
+    if (!change.is_authentic(context_.config)) {
+      ++context_.counters.rejected_frames;
+    } else if (action->node.role == Role::kReplica) {
       set_node({action->node.index}, action->replacement);
       changed_replicas |= to_mask({action->node.index});
     } else {
-      ++context_.counters.rejected_frames;
+      publish_node(action->node, action->replacement);
     }
   }
   return changed_replicas;
@@ -64,7 +65,25 @@ ReplicaMask ReplicaSet::apply_presented_key(Principal peer, const wire::Certifie
   return to_mask({peer.index});
 }
 
+const config::NodeConfig* ReplicaSet::find_known_node(Principal node) const {
+  if (!context_.config.has_node(node)) {
+    return nullptr;
+  }
+  if (node.role == Role::kReplica) {
+    return &nodes_[node.index];
+  }
+  return context_.latest_config != nullptr ? &context_.latest_config->get_config().get_node(node)
+                                           : nullptr;
+}
+
+void ReplicaSet::publish_node(Principal node, const config::NodeConfig& entry) const {
+  if (context_.latest_config != nullptr) {
+    context_.latest_config->record_node(node, entry);
+  }
+}
+
 void ReplicaSet::set_node(ReplicaId id, const config::NodeConfig& node) {
+  publish_node(to_principal(id), node);
   nodes_[id.value] = node;
   mac_keys_[id.value] = sequencer::derive_mac_key(context_.key, node.key, context_.config.id);
   replaced_replicas_ &= ~to_mask(id);

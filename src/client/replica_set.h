@@ -37,6 +37,10 @@ class ReplicaSet {
                                                    ByteView macs) const;
 
  private:
+  // Returns nullptr for a node whose replacements are of no use to the process.
+  [[nodiscard]] const config::NodeConfig* find_known_node(Principal node) const;
+  // Passes `entry` on to later clients and subscribers.
+  void publish_node(Principal node, const config::NodeConfig& entry) const;
   void set_node(ReplicaId id, const config::NodeConfig& node);
 
   ClientContext& context_;

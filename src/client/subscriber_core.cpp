@@ -19,16 +19,20 @@ consensus::LearnerOptions make_learner_options(const SubscriberOptions& options)
 }  // namespace
 
 SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
-                               const crypto::PrivateKey& stream_key, SubscriberOptions options)
+                               const crypto::PrivateKey& stream_key, SubscriberOptions options,
+                               config::LatestConfig* latest_config)
     : host_(host),
       config_(config),
+      latest_config_(latest_config),
       stream_key_(stream_key),
       options_(std::move(options)),
       stream_(std::make_unique<Stream>(*this)) {}
 
 SubscriberCore::Stream::Stream(SubscriberCore& core)
     : decoder(core.config_, core.stream_key_, core.options_),
-      memory(core.host_, core.config_, /*reader_index=*/core.host_.generate_random<uint16_t>()),
+      memory(core.host_,
+             core.latest_config_ != nullptr ? core.latest_config_->get_config() : core.config_,
+             /*reader_index=*/core.host_.generate_random<uint16_t>()),
       learner(memory, core, make_learner_options(core.options_)) {}
 
 void SubscriberCore::resume_delivery() {
@@ -60,6 +64,7 @@ void SubscriberCore::on_connect_failed(Principal peer, const Error& error) {
 
 void SubscriberCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
   stream_->memory.get_remote().on_unexpected_key(peer, key);
+  publish_nodes();
 }
 
 void SubscriberCore::on_frame(wire::LinkId link, ByteView frame) {
@@ -68,6 +73,10 @@ void SubscriberCore::on_frame(wire::LinkId link, ByteView frame) {
 
 TimePoint SubscriberCore::poll() {
   needs_poll_ = false;
+  if (stream_->memory.get_remote().get_membership().get_version() !=
+      stream_->published_membership_version) {
+    publish_nodes();
+  }
   follow_generation();
   stream_->decoder.deliver_buffered_events();
   // A consumer that applies back-pressure pauses again during every poll of the learner.
@@ -122,6 +131,16 @@ void SubscriberCore::restart_stream() {
   stream_->decoder.set_paused(is_paused);
   for (CatchUp& catch_up : catch_ups_) {
     catch_up.barrier = stream_->learner.start_barrier();
+  }
+}
+
+void SubscriberCore::publish_nodes() {
+  const consensus::Membership& membership = stream_->memory.get_remote().get_membership();
+  stream_->published_membership_version = membership.get_version();
+  if (latest_config_ != nullptr) {
+    for (const Principal node : config_.list_nodes()) {
+      latest_config_->record_node(node, membership.get_node(node));
+    }
   }
 }
 

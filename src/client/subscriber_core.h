@@ -9,15 +9,17 @@
 
 #include "client/connection_errors.h"
 #include "client/stream_decoder.h"
+#include "config/latest_config.h"
 #include "learner/learner.h"
 
 namespace fenceline::client {
 
 class SubscriberCore final : public wire::Endpoint, private consensus::LearnerListener {
  public:
-  // `host` and `config` must outlive the core.
+  // `host`, `config` and `latest_config`, which can be null, must outlive the core.
   SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
-                 const crypto::PrivateKey& stream_key, SubscriberOptions options);
+                 const crypto::PrivateKey& stream_key, SubscriberOptions options,
+                 config::LatestConfig* latest_config = nullptr);
 
   void pause_delivery() { stream_->decoder.set_paused(true); }
   void resume_delivery();
@@ -58,11 +60,14 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
     StreamDecoder decoder;
     consensus::MemoryClient memory;
     consensus::Learner learner;
+    size_t published_membership_version = 0;
   };
 
   // Resumes at the next slot if the generation has changed, and fails if that position is lost.
   void follow_generation();
   void restart_stream();
+  // Passes the nodes' entries on to later streams, clients and subscribers.
+  void publish_nodes();
   void on_restore(uint64_t batch_count, ByteView state) override;
   void on_batch(const consensus::DecidedBatch& batch) override;
   void on_learner_error(const Error& error) override;
@@ -71,6 +76,7 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
 
   wire::Host& host_;
   const config::ClusterConfig& config_;
+  config::LatestConfig* latest_config_;
   crypto::PrivateKey stream_key_;
   SubscriberOptions options_;
   std::unique_ptr<Stream> stream_;

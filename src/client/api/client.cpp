@@ -32,16 +32,16 @@ class Client::Impl final : public client::Attachment {
   Impl(const Poller& poller, const Cluster& cluster, ClientId id, const crypto::PrivateKey& key,
        ClientOptions options, std::shared_ptr<client::Lease> lease)
       : Attachment(poller.impl_, key,
-                   {.cluster_id = cluster.impl_->config.id,
+                   {.cluster_id = cluster.impl_->get_config().id,
                     .outgoing_link_class = net::LinkClass::kClient}),
         cluster_(cluster),
         shared_links_(options.should_share_links ? create_shared_links(poller, key) : nullptr),
         core_(shared_links_ ? static_cast<wire::Host&>(*shared_links_) : get_host(),
-              cluster_.impl_->config, id, key, guard_callbacks(std::move(options)),
+              cluster_.impl_->get_config(), id, key, guard_callbacks(std::move(options)),
               std::bind_front(load_stream_secret, cluster.impl_->directory,
-                              cluster.impl_->config.stream_key, id),
+                              cluster.impl_->get_config().stream_key, id),
               {std::move(lease), [this] { get_host().request_poll(); }},
-              cluster_.impl_->replaced_keys.get()) {
+              &cluster_.impl_->replaced_keys, &cluster_.impl_->latest_config) {
     if (shared_links_) {
       shared_links_->attach_core(core_);
       get_host().start(*shared_links_);
@@ -74,7 +74,7 @@ class Client::Impl final : public client::Attachment {
       const Poller& poller, const crypto::PrivateKey& key) {
     return std::make_unique<client::SharedLinkHost>(
         get_host(), [this] { get_host().request_poll(); },
-        poller.impl_->get_carrier_pool(cluster_.impl_->config.id), key);
+        poller.impl_->get_carrier_pool(cluster_.impl_->get_config().id), key);
   }
 
   [[nodiscard]] ClientOptions guard_callbacks(ClientOptions options) const {
@@ -100,7 +100,8 @@ Result<Client> Client::connect(Poller& poller, const Cluster& cluster, uint32_t 
   const ClientId id{client_id};
   const auto key = config::load_key(cluster.impl_->directory, to_principal(id));
   FENCELINE_RETURN_IF_ERROR(key);
-  auto lease = options.has_lease ? poller.impl_->get_lease(cluster.impl_->config.id) : nullptr;
+  auto lease =
+      options.has_lease ? poller.impl_->get_lease(cluster.impl_->get_config().id) : nullptr;
   return Client(
       std::make_unique<Impl>(poller, cluster, id, *key, std::move(options), std::move(lease)));
 }

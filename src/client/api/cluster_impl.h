@@ -1,16 +1,26 @@
 // The state behind fenceline::Cluster.
 #pragma once
 
+#include "config/latest_config.h"
 #include "config/replaced_keys.h"
 #include "fenceline/cluster.h"
 
 namespace fenceline {
 
 struct Cluster::Impl {
+  Impl(std::filesystem::path cluster_directory, config::ClusterConfig config)
+      : directory(std::move(cluster_directory)),
+        replaced_keys(directory, config.id),
+        latest_config(std::move(config)) {}
+
+  [[nodiscard]] const config::ClusterConfig& get_config() const {
+    return latest_config.get_config();
+  }
+
   std::filesystem::path directory;
-  config::ClusterConfig config;
-  std::unique_ptr<config::ReplacedKeys> replaced_keys =
-      std::make_unique<config::ReplacedKeys>(directory, config.id);
+  // What the clients and subscribers of all threads have learned.
+  mutable config::ReplacedKeys replaced_keys;
+  mutable config::LatestConfig latest_config;
 };
 
 }  // namespace fenceline

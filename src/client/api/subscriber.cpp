@@ -12,9 +12,10 @@ class Subscriber::Impl final : public client::Attachment {
  public:
   Impl(const Poller& poller, const Cluster& cluster, const crypto::PrivateKey& stream_key,
        SubscriberOptions options)
-      : Attachment(poller.impl_, stream_key, {.cluster_id = cluster.impl_->config.id}),
+      : Attachment(poller.impl_, stream_key, {.cluster_id = cluster.impl_->get_config().id}),
         cluster_(cluster),
-        core_(get_host(), cluster_.impl_->config, stream_key, guard_callbacks(std::move(options))) {
+        core_(get_host(), cluster_.impl_->get_config(), stream_key,
+              guard_callbacks(std::move(options)), &cluster_.impl_->latest_config) {
     get_host().start(core_);
   }
 

@@ -13,9 +13,7 @@ import time
 import tomllib
 from cluster_harness import HTTP, Cluster, run_checked
 from operator_support import SoupConnection, load_account, start_gateway
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 is_move, is_memory = "--move" in sys.argv, "--memory" in sys.argv
 kind = "memory" if is_memory else "replica"

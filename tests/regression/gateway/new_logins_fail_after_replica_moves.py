@@ -7,9 +7,7 @@ import signal
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, run_admin, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()
