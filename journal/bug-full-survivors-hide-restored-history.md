@@ -1,6 +1,6 @@
 # Survivors with full disks hid the restored history
 
-Found by an independent tester (a model) of the operator's tools. Fixed in part.
+Found by an independent tester (a model) of the operator's tools.
 
 **Symptom.** A backup held all 5,000 orders, and two full survivors a later checkpoint without its batches. After `accept-loss`, no node
 mirrored or backed up any order. Without the survivors, all were kept.
@@ -14,9 +14,4 @@ registry changes, and a majority can enter it.
 
 **Test.** `restore/full_survivors_hide_restored_history`.
 
-## Still open
-
-If a slot lies in the gap or after it, ending there would assign that slot again, which was bug A1. The command then continues from the checkpoint and reports
-the gap. The earlier batches stay on their disks, but nothing mirrors, verifies or backs them up, and those of an untrimmed log become unreadable.
-A fix needs a generation with several retained ranges, in the mirror, the readers and the history tools. It was not attempted.
-`restore/lost_slot_hides_earlier_history` shows this, as an expected failure.
+A slot in the gap or after it is [a bug of its own](bug-lost-slot-hides-earlier-history.md).

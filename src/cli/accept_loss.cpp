@@ -2,13 +2,14 @@
 
 #include <fmt/chrono.h>
 
+#include "cli/lost_ranges.h"
 #include "cli/output.h"
 #include "history/accept_loss.h"
 
 namespace fenceline::cli {
 namespace {
 
-void print_loss_report(const history::LossReport& report) {
+void print_loss_report(const history::LossReport& report, const config::Generation& generation) {
   write_output(fmt::format(
       "History generation {} keeps the first {} slots, up to {:%F %T} UTC. Any later order is "
       "lost, and its slot will be assigned again.\nAll sessions are closed. Consumers that have "
@@ -28,9 +29,10 @@ void print_loss_report(const history::LossReport& report) {
   }
   if (report.incomplete_history_slot != 0) {
     write_output(
-        fmt::format("No node holds a part of the history before slot {}. Consumers must start "
-                    "after that slot; one that reaches the missing part gets an error.\n",
-                    report.incomplete_history_slot));
+        fmt::format("No node holds a part of the history before slot {}. A consumer that reaches a "
+                    "missing part gets an error, and must continue after it.\n{}",
+                    report.incomplete_history_slot,
+                    describe_lost_ranges(config::LostHistory(generation).get_ranges())));
   }
   for (const uint64_t number : report.lost_change_numbers) {
     write_output(fmt::format(
@@ -53,6 +55,11 @@ Result<> accept_loss(const OperatorClient& client, const std::filesystem::path& 
   const config::ClusterConfig& config = client.get_config();
   Result<history::OperatorLog> log = history::load_operator_log(directory, config);
   FENCELINE_RETURN_IF_ERROR(log);
+  history::OperatorLog updated_log = *log;
+  const auto save_record = [&](const history::OperatorRecord& record) {
+    updated_log.add_record(record);
+    return history::save_operator_record(directory, record);
+  };
   const Result<std::optional<history::LossReport>> result = history::accept_loss(
       {.config = config,
        .operator_key = client.get_key(),
@@ -62,7 +69,7 @@ Result<> accept_loss(const OperatorClient& client, const std::filesystem::path& 
        .can_skip_unreadable_data = options.should_skip_unreadable_data,
        .open_link =
            [&](MemoryNodeId id) { return history::open_remote_link(config, id, client.get_key()); },
-       .save_record = std::bind_front(history::save_operator_record, directory)});
+       .save_record = save_record});
   FENCELINE_RETURN_IF_ERROR(result);
   const std::optional<history::LossReport>& report = *result;
   if (!report || log->reports.contains(report->generation)) {
@@ -71,7 +78,7 @@ Result<> accept_loss(const OperatorClient& client, const std::filesystem::path& 
                     report ? " The current generation started with this report:" : ""));
   }
   if (report) {
-    print_loss_report(*report);
+    print_loss_report(*report, updated_log.generations[report->generation]);
   }
   return {};
 }

@@ -1,6 +1,7 @@
 // `fenceline inspect`: prints the orders that stopped or surviving memory nodes hold.
 #include "history/inspect.h"
 
+#include "cli/lost_ranges.h"
 #include "cli/output.h"
 #include "cli/source_options.h"
 #include "config/cluster_directory.h"
@@ -51,6 +52,7 @@ Result<> print_preserved_orders(const InspectOptions& options) {
       history::inspect_orders(*snapshot, *stream_key, options.from_slot, print_order);
   FENCELINE_RETURN_IF_ERROR(flush_output());
   FENCELINE_RETURN_IF_ERROR(summary);
+  fmt::print(stderr, "{}", describe_lost_ranges(summary->lost_ranges));
   fmt::print(stderr, "decided through slot {}, preserved through slot {}\n",
              summary->last_decided_slot, summary->last_preserved_slot);
   if (!snapshot->is_complete()) {

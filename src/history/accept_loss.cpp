@@ -28,35 +28,43 @@ const memory::GenerationState& get_generation(const NodeSource& node) {
   return node.reader.get_generation_report().generation;
 }
 
-Result<> copy_history(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan) {
-  const config::Generation& generation = plan.generation.statement;
-  if (!can_enter_generation(node, generation)) {
-    return make_error(
-        ErrorCode::kHistoryChanged,
-        "its checkpoint is not in the surviving history; move its data directory away");
-  }
-  FENCELINE_RETURN_IF_ERROR(
-      send_command(node, {memory::CopyCheckpoint{generation.number, plan.parent,
-                                                 plan.base.certified, plan.base.state}}));
-  const uint64_t end_batch = plan.start.certified.checkpoint.batch_count;
-  const uint64_t first_tail_batch = end_batch - plan.tail.size();
+Result<> copy_range(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan,
+                    const SurvivingHistory::CopyRange& range) {
+  const uint64_t generation = plan.generation.statement.number;
+  FENCELINE_RETURN_IF_ERROR(send_command(
+      node,
+      {memory::CopyCheckpoint{generation, plan.parent, range.base.certified, range.base.state}}));
+  const uint64_t first_tail_batch = plan.start.get_batch_count() - plan.tail.size();
   uint64_t next_batch =
-      std::max(node.view.get_checkpoint().batch_count, plan.base.certified.checkpoint.batch_count);
+      std::max(node.view.get_checkpoint().batch_count, range.base.get_batch_count());
   uint64_t first_batch = next_batch;
   Bytes run;
   const auto copy_batch = [&](ByteView value) -> Result<> {
     memory::append_register(run, value);
-    if (++next_batch == end_batch || run.size() >= memory::kMaxRunBytes) {
+    if (++next_batch == range.end_batch || run.size() >= memory::kMaxRunBytes) {
       FENCELINE_RETURN_IF_ERROR(
-          send_command(node, {memory::CopyBatches{generation.number, first_batch, run}}));
+          send_command(node, {memory::CopyBatches{generation, first_batch, run}}));
       first_batch = next_batch;
       run.clear();
     }
     return {};
   };
-  FENCELINE_RETURN_IF_ERROR(history.visit_batches(next_batch, first_tail_batch, copy_batch));
-  while (next_batch < end_batch) {
+  FENCELINE_RETURN_IF_ERROR(
+      history.visit_batches(next_batch, std::min(first_tail_batch, range.end_batch), copy_batch));
+  while (next_batch < range.end_batch) {
     FENCELINE_RETURN_IF_ERROR(copy_batch(plan.tail[next_batch - first_tail_batch]));
+  }
+  return {};
+}
+
+Result<> copy_history(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan) {
+  if (!can_enter_generation(node, plan.generation.statement)) {
+    return make_error(
+        ErrorCode::kHistoryChanged,
+        "its checkpoint is not in the surviving history; move its data directory away");
+  }
+  for (const SurvivingHistory::CopyRange& range : plan.copies) {
+    FENCELINE_RETURN_IF_ERROR(copy_range(node, history, plan, range));
   }
   return {};
 }
@@ -135,17 +143,21 @@ class GenerationChange {
     FENCELINE_RETURN_IF_ERROR(command_nodes({memory::SealGeneration{number}}, answering_count_));
     FENCELINE_RETURN_IF_ERROR(repeat_node_replacements());
     nodes_ = reopen_nodes();
-    SurvivingHistory history(reopen_nodes());
+    SurvivingHistory history(options_.config, reopen_nodes());
     const Result<GenerationPlan> plan = read_plan(history, number);
     FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
     FENCELINE_RETURN_IF_ERROR(plan);
     FENCELINE_RETURN_IF_ERROR(run_step(
         [&](NodeSource& node) { return copy_history(node, history, *plan); }, get_majority()));
+    FENCELINE_RETURN_IF_ERROR(check_copies_stored(*plan));
     FENCELINE_RETURN_IF_ERROR(options_.save_record(plan->start_change));
     FENCELINE_RETURN_IF_ERROR(options_.save_record(plan->generation));
     FENCELINE_RETURN_IF_ERROR(options_.save_record(
         config::sign_statement(plan->report, options_.config.id, options_.operator_key)));
-    FENCELINE_RETURN_IF_ERROR(enter_generation(*plan));
+    FENCELINE_RETURN_IF_ERROR(
+        command_nodes({memory::EnterGeneration{plan->generation, plan->start.certified.checkpoint,
+                                               plan->start.state}},
+                      get_majority()));
     return plan->report;
   }
 
@@ -200,7 +212,7 @@ class GenerationChange {
     if (get_current_generation() == 0 || std::ranges::any_of(nodes_, is_complete)) {
       return false;
     }
-    SurvivingHistory history(reopen_nodes());
+    SurvivingHistory history(options_.config, reopen_nodes());
     const bool is_lost = history.has_lost_batch(get_majority(), options_.can_skip_unreadable_data);
     exclude_failed_nodes(history.get_sources());
     return is_lost;
@@ -296,23 +308,18 @@ class GenerationChange {
     return plan;
   }
 
-  // A node with all batches after the base enters first. One that joins the generation by itself
-  // discards its copy, which can be the only one.
-  Result<> enter_generation(const GenerationPlan& plan) {
-    const memory::OperatorRequest request{memory::EnterGeneration{
-        plan.generation, plan.start.certified.checkpoint, plan.start.state}};
-    const auto enter_from_base = [&](Result<NodeSource>& node) {
-      return node &&
-             node->view.get_checkpoint().batch_count <=
-                 plan.base.certified.checkpoint.batch_count &&
-             send_command(*node, request);
+  // A node takes only the batches after its checkpoint, and some node must have taken all.
+  [[nodiscard]] Result<> check_copies_stored(const GenerationPlan& plan) const {
+    const uint64_t first_batch = plan.copies.front().base.get_batch_count();
+    const auto has_all_copies = [&](const Result<NodeSource>& node) {
+      return node && node->view.get_checkpoint().batch_count <= first_batch;
     };
-    if (plan.is_copy_required && std::ranges::none_of(nodes_, enter_from_base)) {
+    if (plan.copies.size() > 1 && std::ranges::none_of(nodes_, has_all_copies)) {
       return make_error(ErrorCode::kUnavailable,
-                        "no memory node stored the batches from {} on; repeat the command",
-                        plan.base.certified.checkpoint.batch_count);
+                        "no memory node stored the batches from {} on; repeat the command:{}",
+                        first_batch, describe_failures());
     }
-    return command_nodes(request, get_majority());
+    return {};
   }
 
   // A node that a snapshot omits for its history can still enter the next generation.

@@ -37,6 +37,7 @@ Result<LoadedCheckpoint> read_next_checkpoint(ClusterSnapshot& snapshot, uint64_
 
 Result<> copy_trimmed_history(ClusterSnapshot& snapshot, uint64_t required_batch_count,
                               BackupWriter& writer) {
+  const config::LostHistory lost_history(snapshot.get_generation().statement);
   while (writer.get_checkpoint().batch_count <= required_batch_count &&
          writer.get_checkpoint().prefix.is_before(snapshot.get_newest_checkpoint().prefix)) {
     const Result<LoadedCheckpoint> next = read_next_checkpoint(snapshot, writer.get_batch_count());
@@ -47,6 +48,14 @@ Result<> copy_trimmed_history(ClusterSnapshot& snapshot, uint64_t required_batch
     Result<> copied =
         snapshot.visit_batches(writer.get_batch_count(), next->get_batch_count(),
                                [&](ByteView batch) { return writer.write_batch(batch); });
+    if (const config::LostRange* lost = lost_history.find_range(writer.get_batch_count());
+        !copied && !writer.has_failed() && lost != nullptr) {
+      FENCELINE_RETURN_IF_ERROR(
+          read_range_end(snapshot, *lost).and_then([&](const LoadedCheckpoint& end) {
+            return writer.skip_to_checkpoint(end);
+          }));
+      continue;
+    }
     if (!copied && !writer.has_failed() && copied.error().code != ErrorCode::kOutOfRetention) {
       copied.error().message += fmt::format(
           "; repair the nodes, or pass --from {} to omit the earlier slots", next->get_next_slot());
@@ -137,6 +146,11 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
                       required_batch_count);
   }
   FENCELINE_RETURN_IF_ERROR(writer.write_origin(*origin));
+  std::vector<config::LostRange> lost_ranges =
+      config::LostHistory(snapshot->get_generation().statement).get_ranges();
+  std::erase_if(lost_ranges, [&](const config::LostRange& range) {
+    return range.end.batch_count <= origin->get_batch_count();
+  });
 
   // A new snapshot shows what the nodes have trimmed since, and reaches those that have restarted.
   // The links of the previous one hold retention off until the new ones have read.
@@ -147,7 +161,7 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
     stalled_pass_count = writer.get_batch_count() > first_batch ? 0 : stalled_pass_count + 1;
     if (batch_count) {
       return BackupSummary{origin->get_next_slot(), *batch_count,
-                           is_complete && snapshot->is_complete()};
+                           is_complete && snapshot->is_complete(), lost_ranges};
     }
     if (writer.has_failed() || batch_count.error().code == ErrorCode::kOutOfRetention ||
         stalled_pass_count == kMaxStalledPassCount) {

@@ -4,6 +4,7 @@
 // Thread: any. The functions block.
 #pragma once
 
+#include "config/lost_history.h"
 #include "history/node_source.h"
 
 namespace fenceline::history {
@@ -13,6 +14,8 @@ struct BackupSummary {
   uint64_t batch_count = 0;
   // As ClusterSnapshot::is_complete: it holds every order acknowledged before the backup started.
   bool is_complete = false;
+  // Those after the backup's first checkpoint.
+  std::vector<config::LostRange> lost_ranges;
 };
 
 // Copies the history from the checkpoint before `from_slot` on, or with 0 all that is retained when

@@ -60,6 +60,10 @@ Result<> BackupWriter::write_checkpoint(const LoadedCheckpoint& loaded) {
                       "batches {} to {} do not match their checkpoint; run `fenceline verify`",
                       extent_.batches.first, extent_.batches.end);
   }
+  return skip_to_checkpoint(loaded);
+}
+
+Result<> BackupWriter::skip_to_checkpoint(const LoadedCheckpoint& loaded) {
   const memory::Extent extent = extent_;
   FENCELINE_RETURN_IF_ERROR(install_checkpoint(loaded));
   state_->add_mirrored_extent(extent);

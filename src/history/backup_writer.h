@@ -27,6 +27,8 @@ class BackupWriter {
   [[nodiscard]] Result<> write_batch(ByteView batch);
   // Fails unless the batches since the last checkpoint lead to this one.
   [[nodiscard]] Result<> write_checkpoint(const LoadedCheckpoint& loaded);
+  // The same without that check, for the checkpoint after a lost range.
+  [[nodiscard]] Result<> skip_to_checkpoint(const LoadedCheckpoint& loaded);
   // Writes the registers of `prefix` from `first_index` on, and the proof that its part `decided`
   // is decided.
   [[nodiscard]] Result<> write_log(const memory::LogPrefix& prefix, uint64_t first_index,

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "broadcast/broadcast.h"
 #include "config/cluster_directory.h"
 #include "history/longest_history.h"
 #include "learner/membership.h"
@@ -56,6 +57,27 @@ bool is_closer(memory::CheckpointSelector selector, uint64_t value,
   return is_later == ((is_by_key ? later.seek_key : later.batch_count) <= value);
 }
 
+// A backup marks its decided prefix with the echoes of all replicas. In a backup epoch no replica
+// can forge that mark, because the nodes refuse the leader's echo.
+consensus::Decision find_backup_decision(const config::ClusterConfig& config,
+                                         std::span<const NodeView> views,
+                                         consensus::NodeSet lossy_nodes) {
+  consensus::Position decided;
+  for (size_t node = 0; node < views.size(); ++node) {
+    for (const auto& [epoch, log] : views[node].get_logs()) {
+      const consensus::Opening& opening = log.certificate.opening;
+      const uint64_t length =
+          broadcast::find_echoed_extent(log.copy, config.get_replica_count()).length;
+      if (lossy_nodes[node] && log.status == OpeningStatus::kOpen &&
+          length >= opening.get_open_length() && log.copy.has_digest(length) &&
+          decided.prefix.is_before(log.copy.get_prefix(length))) {
+        decided = {log.copy.get_prefix(length), opening.get_batch_count(length)};
+      }
+    }
+  }
+  return {decided, {}};
+}
+
 // Nodes that may lack writes can be copies of one backup, whose undecided tail a later epoch has
 // replaced. So at most one of them counts towards a quorum.
 uint64_t count_decided_batches(const config::ClusterConfig& config, std::span<const NodeView> views,
@@ -66,7 +88,8 @@ uint64_t count_decided_batches(const config::ClusterConfig& config, std::span<co
       voters[node] = views[node];
     }
   }
-  consensus::Decision decision = consensus::find_decision(config, voters, {});
+  consensus::Decision decision =
+      consensus::find_decision(config, voters, find_backup_decision(config, views, lossy_nodes));
   for (size_t node = 0; node < views.size(); ++node) {
     if (lossy_nodes[node]) {
       voters[node] = views[node];
@@ -228,8 +251,6 @@ Result<> ClusterSnapshot::check_tail(LogView& log) {
 }
 
 void ClusterSnapshot::choose_history() {
-  const consensus::Position decided = consensus::find_decision(config_, views_, {}).position;
-  consensus::Position end = decided;
   std::optional<consensus::Position> lowest_base;
   consensus::NodeSet readable_nodes;
   consensus::NodeSet lossy_nodes;
@@ -241,6 +262,10 @@ void ClusterSnapshot::choose_history() {
     outdated_nodes[node] = sources_[node] && sources_[node]->may_be_outdated;
     unmarked_nodes[node] = sources_[node] && sources_[node]->lacks_mark;
   }
+  const consensus::Position decided =
+      consensus::find_decision(config_, views_, find_backup_decision(config_, views_, lossy_nodes))
+          .position;
+  consensus::Position end = decided;
   decided_batch_count_ = count_decided_batches(config_, views_, lossy_nodes);
   bool has_intact_majority = false;
   for (const consensus::RecoveryPlan& plan :

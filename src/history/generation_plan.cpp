@@ -81,18 +81,6 @@ Result<> check_read(const Result<>& read_status, const PlanOptions& options) {
                     read_status.error().message);
 }
 
-// The nodes whose untrimmed logs can continue the first `batch_count` batches of `history`.
-consensus::NodeSet select_tail_nodes(const SurvivingHistory& history, uint64_t batch_count) {
-  consensus::NodeSet nodes;
-  for (size_t node = 0; node < history.get_sources().size(); ++node) {
-    const Result<NodeSource>& source = history.get_sources()[node];
-    nodes[node] = source && source->view.get_checkpoint().batch_count <= batch_count &&
-                  source->reader.get_generation_report().generation.get_number() ==
-                      history.get_generation().statement.number;
-  }
-  return nodes;
-}
-
 // A sealed node may lack writes, but those that replicas made to it are votes.
 uint64_t count_decided_batches(const ClusterSnapshot& snapshot) {
   std::vector<consensus::NodeView> voters(snapshot.get_views().size());
@@ -104,6 +92,23 @@ uint64_t count_decided_batches(const ClusterSnapshot& snapshot) {
   }
   return std::max(snapshot.get_decided_batch_count(),
                   consensus::find_decision(snapshot.get_config(), voters, {}).position.batch_count);
+}
+
+// A SurvivingHistory::TailReader. A damaged register ends the result.
+Result<std::vector<Bytes>> read_decided_tail(const PlanOptions& options, consensus::NodeSet nodes,
+                                             uint64_t first_batch) {
+  Result<ClusterSnapshot>& snapshot = options.take_snapshot(nodes);
+  FENCELINE_RETURN_IF_ERROR(snapshot);
+  std::vector<Bytes> tail;
+  const Result<> result =
+      snapshot->visit_batches(first_batch, count_decided_batches(*snapshot), [&](ByteView value) {
+        tail.push_back(copy_bytes(value));
+        return Result<>();
+      });
+  if (!result && result.error().code == ErrorCode::kSystem && !options.can_skip_unreadable_data) {
+    return tl::make_unexpected(result.error());
+  }
+  return tail;
 }
 
 // Advances `builder` to the end of the longest history, and adds the untrimmed batches to `tail`.
@@ -123,7 +128,8 @@ Result<config::SharedPrefix> replay_history(SurvivingHistory& history, const Pla
                                 builder.get_batch_count(), builder.get_machine().get_last_slot()};
   };
   config::SharedPrefix decided = get_prefix();
-  const consensus::NodeSet nodes = select_tail_nodes(history, builder.get_batch_count());
+  const consensus::NodeSet nodes = history.select_tail_nodes(
+      history.get_generation().statement.number, builder.get_batch_count());
   if (nodes.none()) {
     return decided;
   }
@@ -176,11 +182,11 @@ std::vector<config::SharedPrefix> list_shared_prefixes(const config::Generation&
       shared[generation] = shorter;
     }
   };
-  for (const config::SharedPrefix& prefix : parent.shared_prefixes) {
+  for (const config::SharedPrefix& prefix : list_generation_prefixes(parent)) {
     add_prefix(prefix.generation, prefix, kept);
   }
   for (const auto& [number, generation] : log.generations) {
-    for (const config::SharedPrefix& prefix : generation.shared_prefixes) {
+    for (const config::SharedPrefix& prefix : list_generation_prefixes(generation)) {
       add_prefix(number, prefix, shared[prefix.generation]);
     }
   }
@@ -206,22 +212,23 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
 
   config::Generation generation{number, number * config::kMaxTermsPerSecond,
                                 list_shared_prefixes(plan.parent.statement, *decided, log)};
-  SurvivingHistory::Range range = history.find_range(std::move(newest), generation);
-  FENCELINE_RETURN_IF_ERROR(check_read(range.read_status, options));
-  plan.base = std::move(range.base);
-  plan.is_copy_required = range.is_copy_required;
-  generation.surviving_origin = {range.origin.batch_count, range.origin.seek_key};
+  Result<SurvivingHistory::Ranges> ranges =
+      history.find_ranges(newest.certified.checkpoint, generation,
+                          std::bind_front(read_decided_tail, std::cref(options)));
+  FENCELINE_RETURN_IF_ERROR(ranges);
+  FENCELINE_RETURN_IF_ERROR(check_read(ranges->read_status, options));
+  store_lost_ranges(ranges->lost, generation);
   plan.generation = config::sign_statement(generation, config.id, operator_key);
 
   const sequencer::StateMachine& machine = builder.get_machine();
   plan.kept_registry_number = machine.get_registry_number();
-  plan.report = {
-      .generation = number,
-      .last_kept_slot = machine.get_last_slot(),
-      .last_decided_slot = decided->last_slot,
-      .last_checkpoint_slot = history.get_newest_checkpoint().seek_key,
-      .incomplete_history_slot = range.origin.batch_count == 0 ? 0 : range.origin.seek_key + 1,
-      .last_kept_time = machine.get_timestamp()};
+  plan.report = {.generation = number,
+                 .last_kept_slot = machine.get_last_slot(),
+                 .last_decided_slot = decided->last_slot,
+                 .last_checkpoint_slot = history.get_newest_checkpoint().seek_key,
+                 .incomplete_history_slot =
+                     ranges->lost.empty() ? 0 : generation.surviving_origin.last_slot + 1,
+                 .last_kept_time = machine.get_timestamp()};
   if (const auto parent = log.reports.find(plan.parent.statement.number);
       parent != log.reports.end()) {
     include_parent_report(parent->second, builder.get_batch_count(), plan.report);
@@ -243,6 +250,8 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));
   plan.start = builder.make_checkpoint({generation.first_term, 1});
   plan.report.batch_count = builder.get_batch_count();
+  plan.copies = std::move(ranges->copies);
+  plan.copies.push_back({std::move(newest), builder.get_batch_count()});
   return plan;
 }
 
@@ -268,7 +277,7 @@ Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOpti
     return plan;
   }
   // No slot follows the lost batches. If they held none either, a history that ends before them
-  // keeps the same slots, and can serve them.
+  // keeps the same slots, and its consumers meet no gap.
   PlanOptions earlier_options = options;
   earlier_options.can_skip_unreadable_data = true;
   Result<GenerationPlan> earlier = plan_from_checkpoint(

@@ -16,10 +16,9 @@ struct GenerationPlan {
   config::SignedGeneration parent;
   config::SignedGeneration generation;
   config::SignedRegistryChange start_change;
-  // As in SurvivingHistory::Range.
-  LoadedCheckpoint base;
-  bool is_copy_required = false;
-  // The last batches before `start`. The SurvivingHistory serves the earlier ones after `base`.
+  // Those of SurvivingHistory::Ranges, and then the range from the newest checkpoint to `start`.
+  std::vector<SurvivingHistory::CopyRange> copies;
+  // The last batches before `start`. The SurvivingHistory serves the earlier ones of `copies`.
   std::vector<Bytes> tail;
   LoadedCheckpoint start;
   // That of the kept history, before the operator's batches.

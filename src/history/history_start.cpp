@@ -53,14 +53,18 @@ Result<LoadedCheckpoint> find_history_start(ClusterSnapshot& snapshot, uint64_t 
                       "slot {} is no longer stored; pass --from {} or a later slot", from_slot,
                       start->get_next_slot());
   }
-  const uint64_t lost_batch_count =
-      snapshot.get_generation().statement.surviving_origin.batch_count;
+  const config::LostHistory lost_history(snapshot.get_generation().statement);
   while (start->get_batch_count() > 0 && start->get_next_slot() >= from_slot) {
     Result<LoadedCheckpoint> previous = read_previous_interval(snapshot, start->get_batch_count());
+    const uint64_t surviving_end = lost_history.find_surviving_end(start->get_batch_count());
+    if (!previous && from_slot == 0 && surviving_end > 0 &&
+        surviving_end < start->get_batch_count()) {
+      previous = read_previous_interval(snapshot, surviving_end);
+    }
     if (previous) {
       start = std::move(previous);
     } else if (previous.error().code == ErrorCode::kOutOfRetention || from_slot > 0 ||
-               start->get_batch_count() <= lost_batch_count) {
+               surviving_end == 0) {
       break;
     } else {
       return make_error(previous.error().code,
@@ -69,6 +73,17 @@ Result<LoadedCheckpoint> find_history_start(ClusterSnapshot& snapshot, uint64_t 
     }
   }
   return start;
+}
+
+Result<LoadedCheckpoint> read_range_end(ClusterSnapshot& snapshot, const config::LostRange& range) {
+  Result<LoadedCheckpoint> end =
+      snapshot.read_checkpoint(CheckpointSelector::kBatchCountAtLeast, range.end.batch_count);
+  if (end && end->get_batch_count() != range.end.batch_count) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no node can read the checkpoint after {} batches; start all memory nodes",
+                      range.end.batch_count);
+  }
+  return end;
 }
 
 }  // namespace fenceline::history

@@ -11,17 +11,18 @@ namespace {
 
 using OrderVisitor = std::function<void(const DeliveredOrder&, bool is_decided)>;
 
-Result<InspectionSummary> decode_orders(ClusterSnapshot& snapshot,
-                                        const crypto::PrivateKey& stream_key,
-                                        const LoadedCheckpoint& start, uint64_t from_slot,
-                                        const OrderVisitor& on_order) {
+// Ends at the first lost batch that no node can read. The summary then has that one range.
+Result<InspectionSummary> decode_range(ClusterSnapshot& snapshot,
+                                       const crypto::PrivateKey& stream_key,
+                                       const LoadedCheckpoint& start, uint64_t from_slot,
+                                       const OrderVisitor& on_order) {
   const memory::Checkpoint& checkpoint = start.certified.checkpoint;
   const Result<consensus::CheckpointState> state = decode_state(start);
   FENCELINE_RETURN_IF_ERROR(state);
 
   bool is_decided = true;
   const SubscriberOptions options{
-      .from_slot = from_slot == 0 ? checkpoint.seek_key + 1 : from_slot,
+      .from_slot = std::max(from_slot, start.get_next_slot()),
       .on_order = [&](const DeliveredOrder& order) { on_order(order, is_decided); }};
   client::StreamDecoder decoder(snapshot.get_config(), stream_key, options);
   FENCELINE_RETURN_IF_ERROR(decoder.restore_checkpoint(state->listener_state));
@@ -39,9 +40,35 @@ Result<InspectionSummary> decode_orders(ClusterSnapshot& snapshot,
     }
     return Result<>();
   };
-  FENCELINE_RETURN_IF_ERROR(snapshot.visit_batches(
-      checkpoint.batch_count, snapshot.get_preserved_batch_count(), apply_batch));
+  const Result<> result = snapshot.visit_batches(checkpoint.batch_count,
+                                                 snapshot.get_preserved_batch_count(), apply_batch);
   summary.last_preserved_slot = decoder.get_last_applied_slot();
+  if (!result) {
+    const config::LostHistory lost_history(snapshot.get_generation().statement);
+    const config::LostRange* lost = lost_history.find_range(batch_count);
+    if (lost == nullptr) {
+      return tl::make_unexpected(result.error());
+    }
+    summary.lost_ranges.push_back({{batch_count, summary.last_preserved_slot}, lost->end});
+  }
+  return summary;
+}
+
+Result<InspectionSummary> decode_orders(ClusterSnapshot& snapshot,
+                                        const crypto::PrivateKey& stream_key,
+                                        const LoadedCheckpoint& start, uint64_t from_slot,
+                                        const OrderVisitor& on_order) {
+  const auto decode_from = [&](const LoadedCheckpoint& checkpoint) {
+    return decode_range(snapshot, stream_key, checkpoint, from_slot, on_order);
+  };
+  std::vector<config::LostRange> lost_ranges;
+  Result<InspectionSummary> summary = decode_from(start);
+  while (summary && !summary->lost_ranges.empty()) {
+    lost_ranges.push_back(summary->lost_ranges.front());
+    summary = read_range_end(snapshot, lost_ranges.back()).and_then(decode_from);
+  }
+  FENCELINE_RETURN_IF_ERROR(summary);
+  summary->lost_ranges = std::move(lost_ranges);
   return summary;
 }
 

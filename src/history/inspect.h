@@ -3,6 +3,7 @@
 // Thread: that of the snapshot.
 #pragma once
 
+#include "config/lost_history.h"
 #include "fenceline/subscriber_types.h"
 #include "history/cluster_snapshot.h"
 
@@ -11,6 +12,8 @@ namespace fenceline::history {
 struct InspectionSummary {
   uint64_t last_decided_slot = 0;
   uint64_t last_preserved_slot = 0;
+  // What the inspection skipped.
+  std::vector<config::LostRange> lost_ranges;
 };
 
 // Calls `on_order` for each slot from `from_slot` on, or for each retained one if `from_slot` is 0.

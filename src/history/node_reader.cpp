@@ -33,6 +33,12 @@ Result<> check_status(ReadStatus status) {
   }
 }
 
+Result<LoadedCheckpoint> load_checkpoint(const memory::CheckpointReply& reply) {
+  FENCELINE_RETURN_IF_ERROR(check_status(reply.status));
+  return LoadedCheckpoint{reply.certified.value_or(memory::CertifiedCheckpoint{}),
+                          copy_bytes(reply.state)};
+}
+
 // Returns false if `message` contradicts the protocol.
 bool apply_to_view(const memory::NodeMessage& message, consensus::NodeView& view) {
   bool is_valid = true;
@@ -126,9 +132,17 @@ Result<LoadedCheckpoint> NodeReader::read_checkpoint(memory::CheckpointSelector 
   if (reply->status == ReadStatus::kOutOfRetention) {
     return read_checkpoint(memory::CheckpointSelector::kSeekKeyAtMost, reply->retained_seek_key);
   }
-  FENCELINE_RETURN_IF_ERROR(check_status(reply->status));
-  return LoadedCheckpoint{reply->certified.value_or(memory::CertifiedCheckpoint{}),
-                          copy_bytes(reply->state)};
+  return load_checkpoint(*reply);
+}
+
+Result<IndexedCheckpoint> NodeReader::read_next_checkpoint(uint64_t min_batch_count) {
+  const auto reply = request_reply<memory::CheckpointReply>(memory::CheckpointRequest{
+      0, memory::CheckpointSelector::kBatchCountAtLeast, min_batch_count});
+  FENCELINE_RETURN_IF_ERROR(reply);
+  if (!reply->certified) {
+    return check_status(reply->status).map([] { return IndexedCheckpoint{}; });
+  }
+  return IndexedCheckpoint{reply->certified->checkpoint.batch_count, load_checkpoint(*reply)};
 }
 
 Result<memory::PackedRegisters> NodeReader::read_history(uint64_t first_batch, uint64_t end_batch) {

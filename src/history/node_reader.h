@@ -19,6 +19,12 @@ struct LoadedCheckpoint {
   [[nodiscard]] uint64_t get_next_slot() const { return certified.checkpoint.seek_key + 1; }
 };
 
+// A checkpoint that a node's index names, whether or not the node can read it.
+struct IndexedCheckpoint {
+  uint64_t batch_count = 0;
+  Result<LoadedCheckpoint> loaded;
+};
+
 class NodeReader {
  public:
   explicit NodeReader(std::unique_ptr<NodeLink> link) : link_(std::move(link)) {}
@@ -29,6 +35,8 @@ class NodeReader {
   // The checkpoint that `selector` and `value` select, or else the oldest retained one.
   [[nodiscard]] Result<LoadedCheckpoint> read_checkpoint(memory::CheckpointSelector selector,
                                                          uint64_t value);
+  // The node's first checkpoint with at least `min_batch_count` batches.
+  [[nodiscard]] Result<IndexedCheckpoint> read_next_checkpoint(uint64_t min_batch_count);
   // These return at least one value. The result is valid until the next call.
   [[nodiscard]] Result<memory::PackedRegisters> read_history(uint64_t first_batch,
                                                              uint64_t end_batch);

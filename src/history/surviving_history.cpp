@@ -1,6 +1,9 @@
 #include "history/surviving_history.h"
 
+#include <set>
+
 #include "base/error.h"
+#include "history/state_replay.h"
 
 namespace fenceline::history {
 namespace {
@@ -25,6 +28,14 @@ uint64_t find_partition_point(uint64_t first, uint64_t end,
   return first;
 }
 
+// Fails if `error` is an I/O error, behind which the data can be intact.
+Result<> check_disk_error(size_t node, const Error& error) {
+  if (error.code == ErrorCode::kSystem) {
+    return make_error(error.code, "memory-{}: {}", node, error.message);
+  }
+  return {};
+}
+
 }  // namespace
 
 bool can_enter_generation(const NodeSource& node, const config::Generation& generation) {
@@ -32,8 +43,9 @@ bool can_enter_generation(const NodeSource& node, const config::Generation& gene
          generation.get_shared_prefix(get_node_generation(node).statement.number).batch_count;
 }
 
-SurvivingHistory::SurvivingHistory(std::vector<Result<NodeSource>> sources)
-    : sources_(std::move(sources)) {
+SurvivingHistory::SurvivingHistory(const config::ClusterConfig& config,
+                                   std::vector<Result<NodeSource>> sources)
+    : config_(config), sources_(std::move(sources)) {
   for (const Result<NodeSource>& source : sources_) {
     if (source && get_node_generation(*source).statement.number > generation_.statement.number) {
       generation_ = get_node_generation(*source);
@@ -63,7 +75,22 @@ SurvivingHistory::SurvivingHistory(std::vector<Result<NodeSource>> sources)
 }
 
 LoadedCheckpoint SurvivingHistory::read_checkpoint(uint64_t max_batch_count) {
-  return find_checkpoint(max_batch_count, readable_nodes_);
+  list_checkpoints();
+  for (auto entry = std::prev(checkpoints_.upper_bound(max_batch_count));; --entry) {
+    if (Result<LoadedCheckpoint> loaded = reload_checkpoint(entry->first)) {
+      return std::move(*loaded);
+    }
+  }
+}
+
+NodeSet SurvivingHistory::select_tail_nodes(uint64_t generation, uint64_t batch_count) const {
+  NodeSet nodes;
+  for (size_t node = 0; node < sources_.size(); ++node) {
+    const Result<NodeSource>& source = sources_[node];
+    nodes[node] = source && source->view.get_checkpoint().batch_count <= batch_count &&
+                  get_node_generation(*source).statement.number == generation;
+  }
+  return nodes;
 }
 
 Result<> SurvivingHistory::visit_batches(uint64_t first_batch, uint64_t end_batch,
@@ -85,8 +112,9 @@ Result<> SurvivingHistory::visit_batches(uint64_t first_batch, uint64_t end_batc
   return {};
 }
 
-SurvivingHistory::Range SurvivingHistory::find_range(LoadedCheckpoint end,
-                                                     const config::Generation& next) {
+Result<SurvivingHistory::Ranges> SurvivingHistory::find_ranges(const memory::Checkpoint& end,
+                                                               const config::Generation& next,
+                                                               const TailReader& read_tail) {
   NodeSet members;
   // A node takes only the batches after its checkpoint from the operator.
   uint64_t first_copyable_batch = UINT64_MAX;
@@ -96,23 +124,46 @@ SurvivingHistory::Range SurvivingHistory::find_range(LoadedCheckpoint end,
       first_copyable_batch = std::min(first_copyable_batch, get_shared_batch_count(node));
     }
   }
-  Range range{.base = std::move(end)};
-  range.origin = range.base.certified.checkpoint;
-  while (range.origin.batch_count > 0) {
+  list_checkpoints();
+  Ranges ranges;
+  for (auto entry = checkpoints_.begin(); entry->first < end.batch_count; ++entry) {
+    const memory::Checkpoint& start = entry->second.checkpoint;
+    const memory::Checkpoint& interval_end = std::next(entry)->second.checkpoint;
+    const bool follows_loss =
+        !ranges.lost.empty() && ranges.lost.back().end.batch_count == start.batch_count;
+    const bool must_copy_start = follows_loss && (entry->second.holders & members).none();
+    const bool can_copy = start.batch_count >= first_copyable_batch;
     read_status_ = {};
-    std::optional<LoadedCheckpoint> previous = find_previous_checkpoint(range.origin, members, {});
-    if (!previous) {
-      previous = find_previous_checkpoint(range.origin, readable_nodes_, logs_);
-      if (!previous || previous->certified.checkpoint.batch_count < first_copyable_batch) {
-        range.read_status = read_status_;
-        break;
+    const IntervalPrefix prefix =
+        must_copy_start && !can_copy
+            ? IntervalPrefix{start.batch_count}
+            : read_interval(start, interval_end, members, can_copy, read_tail);
+    if (prefix.end_batch > start.batch_count && (prefix.is_copy_required || must_copy_start)) {
+      if (ranges.copies.empty() || ranges.copies.back().end_batch != start.batch_count) {
+        Result<LoadedCheckpoint> base = reload_checkpoint(start.batch_count);
+        FENCELINE_RETURN_IF_ERROR(base);
+        ranges.copies.push_back({std::move(*base)});
       }
-      range.base = *previous;
-      range.is_copy_required = true;
+      ranges.copies.back().end_batch = prefix.end_batch;
     }
-    range.origin = previous->certified.checkpoint;
+    if (prefix.end_batch == interval_end.batch_count) {
+      continue;
+    }
+    if (const auto hidden = checkpoint_errors_.upper_bound(prefix.end_batch);
+        hidden != checkpoint_errors_.end() && hidden->first < interval_end.batch_count) {
+      read_status_ = hidden->second;
+    }
+    if (!read_status_) {
+      ranges.read_status = read_status_;
+    }
+    if (!follows_loss || prefix.end_batch > start.batch_count) {
+      const Result<uint64_t> last_slot = compute_last_slot(start, prefix.end_batch);
+      FENCELINE_RETURN_IF_ERROR(last_slot);
+      ranges.lost.push_back({.begin = {prefix.end_batch, *last_slot}});
+    }
+    ranges.lost.back().end = {interval_end.batch_count, interval_end.seek_key};
   }
-  return range;
+  return ranges;
 }
 
 bool SurvivingHistory::has_lost_batch(size_t majority, bool can_skip_unreadable_data) {
@@ -125,15 +176,20 @@ bool SurvivingHistory::has_lost_batch(size_t majority, bool can_skip_unreadable_
     }
     return count >= majority;
   };
-  const uint64_t end_batch = newest_checkpoint_.batch_count;
-  uint64_t batch = find_partition_point(generation_.statement.surviving_origin.batch_count,
-                                        end_batch, is_given_up);
-  const Result<> result = visit_batches(batch, end_batch, [&](ByteView /*value*/) {
-    ++batch;
-    return Result<>();
-  });
-  // Retention can overtake the read.
-  return !result && !is_given_up(batch) && (read_status_ || can_skip_unreadable_data);
+  const config::LostHistory lost_history(generation_.statement);
+  for (uint64_t batch = lost_history.find_surviving_batch(0);
+       batch < newest_checkpoint_.batch_count;) {
+    const uint64_t end_batch =
+        std::min(lost_history.find_lost_batch(batch), newest_checkpoint_.batch_count);
+    batch = read_trimmed_prefix(find_partition_point(batch, end_batch, is_given_up), end_batch,
+                                readable_nodes_);
+    // Retention can overtake the read.
+    if (batch < end_batch && !is_given_up(batch)) {
+      return read_status_ || can_skip_unreadable_data;
+    }
+    batch = lost_history.find_surviving_batch(end_batch);
+  }
+  return false;
 }
 
 // The end of the batches below the checkpoint of `node` that belong to this history.
@@ -144,57 +200,119 @@ uint64_t SurvivingHistory::get_shared_batch_count(size_t node) const {
                   generation_.statement.get_shared_prefix(number).batch_count);
 }
 
-// The last checkpoint up to `max_batch_count` that `nodes` serve, or else the empty history.
-LoadedCheckpoint SurvivingHistory::find_checkpoint(uint64_t max_batch_count, NodeSet nodes) {
-  LoadedCheckpoint best;
-  const memory::Checkpoint& checkpoint = best.certified.checkpoint;
-  // Also true below the node's retention, where it returns a later checkpoint.
-  const auto is_served = [&](size_t node, uint64_t batch_count) {
-    Result<LoadedCheckpoint> loaded = sources_[node]->reader.read_checkpoint(
-        memory::CheckpointSelector::kBatchCountAtMost, batch_count);
-    if (!loaded) {
-      record_error(node, loaded.error());
-      return false;
-    }
-    const memory::Checkpoint& candidate = loaded->certified.checkpoint;
-    if (candidate.batch_count <= std::min(max_batch_count, get_shared_batch_count(node)) &&
-        std::pair(candidate.batch_count, candidate.prefix.epoch) >
-            std::pair(checkpoint.batch_count, checkpoint.prefix.epoch)) {
-      best = std::move(*loaded);
-    }
-    return true;
-  };
-  std::map<size_t, uint64_t> failed_batch_counts;
-  for (size_t node = 0; node < sources_.size(); ++node) {
-    const uint64_t limit =
-        nodes[node] ? std::min(max_batch_count, get_shared_batch_count(node)) : 0;
-    if (limit > checkpoint.batch_count && !is_served(node, limit)) {
-      failed_batch_counts[node] = limit;
-    }
+void SurvivingHistory::list_checkpoints() {
+  if (!checkpoints_.try_emplace(0).second) {
+    return;
   }
-  // A failed read does not name the previous checkpoint, so the distance doubles until a read
-  // succeeds, and a bisection then finds the last that does.
-  for (auto [node, end] : failed_batch_counts) {
-    for (uint64_t distance = 1; end > checkpoint.batch_count + 1; distance *= 2) {
-      const uint64_t batch_count = end - std::min(distance, end - checkpoint.batch_count - 1);
-      if (is_served(node, batch_count)) {
-        find_partition_point(batch_count + 1, end, std::bind_front(is_served, node));
+  const config::LostHistory lost_history(generation_.statement);
+  for (size_t node = 0; node < sources_.size(); ++node) {
+    const uint64_t max_batch_count = sources_[node] ? get_shared_batch_count(node) : 0;
+    for (uint64_t batch_count = 0; batch_count < max_batch_count;) {
+      const Result<IndexedCheckpoint> next =
+          sources_[node]->reader.read_next_checkpoint(batch_count + 1);
+      if (!next || next->batch_count > max_batch_count) {
         break;
       }
-      end = batch_count;
+      batch_count = next->batch_count;
+      if (next->loaded) {
+        const memory::Checkpoint& checkpoint = next->loaded->certified.checkpoint;
+        checkpoints_.insert({batch_count, {checkpoint}}).first->second.holders.set(node);
+      } else if (const Result<> status = check_disk_error(node, next->loaded.error());
+                 !status && lost_history.find_range(batch_count) == nullptr) {
+        checkpoint_errors_[batch_count] = status;
+      }
     }
+  }
+}
+
+Result<LoadedCheckpoint> SurvivingHistory::reload_checkpoint(uint64_t batch_count) {
+  LoadedCheckpoint best;
+  for (size_t node = 0; node < sources_.size(); ++node) {
+    if (!checkpoints_.at(batch_count).holders[node]) {
+      continue;
+    }
+    Result<LoadedCheckpoint> loaded = sources_[node]->reader.read_checkpoint(
+        memory::CheckpointSelector::kBatchCountAtLeast, batch_count);
+    // Several epochs can have a checkpoint at one batch count.
+    if (loaded && loaded->get_batch_count() == batch_count &&
+        best.certified.checkpoint.prefix.is_before(loaded->certified.checkpoint.prefix)) {
+      best = std::move(*loaded);
+    }
+  }
+  if (best.get_batch_count() != batch_count) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the checkpoint after {} batches has become unreadable; repeat the command",
+                      batch_count);
   }
   return best;
 }
 
-// The last checkpoint before `end`, if the batches of `nodes` and `logs` lead from it to `end`.
-std::optional<LoadedCheckpoint> SurvivingHistory::find_previous_checkpoint(
-    const memory::Checkpoint& end, NodeSet nodes, std::span<const UntrimmedLog> logs) {
-  LoadedCheckpoint previous = find_checkpoint(end.batch_count - 1, nodes);
-  if (!verify_interval(previous.certified.checkpoint, end, nodes, logs)) {
-    return std::nullopt;
+SurvivingHistory::IntervalPrefix SurvivingHistory::read_interval(const memory::Checkpoint& start,
+                                                                 const memory::Checkpoint& end,
+                                                                 NodeSet members, bool can_copy,
+                                                                 const TailReader& read_tail) {
+  if (verify_interval(start, end, members, {})) {
+    return {end.batch_count};
   }
-  return previous;
+  if (can_copy && verify_interval(start, end, readable_nodes_, logs_)) {
+    return {end.batch_count, /*is_copy_required=*/true};
+  }
+  const uint64_t served_end = read_trimmed_prefix(start.batch_count, end.batch_count, members);
+  const uint64_t end_batch =
+      can_copy ? read_decided_prefix(served_end, end.batch_count, read_tail) : served_end;
+  // If all batches are readable and their digest differs, any of them can be the wrong one.
+  return end_batch == end.batch_count ? IntervalPrefix{start.batch_count}
+                                      : IntervalPrefix{end_batch, end_batch > served_end};
+}
+
+uint64_t SurvivingHistory::read_trimmed_prefix(uint64_t first_batch, uint64_t end_batch,
+                                               NodeSet nodes) {
+  while (first_batch < end_batch) {
+    const Result<memory::PackedRegisters> run = read_trimmed_run(first_batch, end_batch, nodes);
+    if (!run) {
+      break;
+    }
+    first_batch += run->count_registers().value_or(1);
+  }
+  return first_batch;
+}
+
+uint64_t SurvivingHistory::read_decided_prefix(uint64_t first_batch, uint64_t end_batch,
+                                               const TailReader& read_tail) {
+  uint64_t batch = read_trimmed_prefix(first_batch, end_batch, readable_nodes_);
+  std::set<uint64_t> generations;
+  for (const UntrimmedLog& log : logs_) {
+    if (log.first_batch <= batch && batch < log.end_batch) {
+      generations.insert(get_node_generation(*sources_[log.node]).statement.number);
+    }
+  }
+  for (const uint64_t generation : generations) {
+    Result<std::vector<Bytes>> tail = read_tail(select_tail_nodes(generation, batch), batch);
+    if (!tail) {
+      read_status_ = tl::make_unexpected(tail.error());
+      continue;
+    }
+    const uint64_t shared_end = generation_.statement.get_shared_prefix(generation).batch_count;
+    for (Bytes& value : *tail) {
+      if (batch < std::min(end_batch, shared_end)) {
+        untrimmed_batches_[batch++] = std::move(value);
+      }
+    }
+  }
+  return batch;
+}
+
+Result<uint64_t> SurvivingHistory::compute_last_slot(const memory::Checkpoint& start,
+                                                     uint64_t end_batch) {
+  const Result<LoadedCheckpoint> loaded = reload_checkpoint(start.batch_count);
+  FENCELINE_RETURN_IF_ERROR(loaded);
+  StateReplay replay(config_);
+  FENCELINE_RETURN_IF_ERROR(replay.restore_checkpoint(*loaded));
+  FENCELINE_RETURN_IF_ERROR(visit_batches(start.batch_count, end_batch, [&](ByteView value) {
+    replay.apply_batch(value);
+    return Result<>();
+  }));
+  return replay.get_state().get_last_slot();
 }
 
 // `logs` fill the gaps. They can disagree, so each attempt prefers another one.
@@ -263,8 +381,8 @@ std::optional<ByteView> SurvivingHistory::read_untrimmed_batch(uint64_t batch,
 }
 
 void SurvivingHistory::record_error(size_t node, const Error& error) {
-  if (error.code == ErrorCode::kSystem) {
-    read_status_ = make_error(error.code, "memory-{}: {}", node, error.message);
+  if (const Result<> status = check_disk_error(node, error); !status) {
+    read_status_ = status;
   }
 }
 

@@ -1,12 +1,14 @@
 // The decided history that the memory nodes of all generations hold together, for accept-loss. It
 // is the history of the highest generation; a node of an earlier one supplies the shared prefix.
 //
-// Invariant: a batch counts as surviving only if it was read, and hashed to a later checkpoint.
+// Invariant: a batch counts as surviving only if it was read, after all batches since a checkpoint,
+// and either hashes to the next checkpoint or is proven decided.
 // Thread: one. The functions block.
 #pragma once
 
 #include <functional>
 
+#include "config/lost_history.h"
 #include "history/node_source.h"
 
 namespace fenceline::history {
@@ -19,20 +21,27 @@ class SurvivingHistory {
  public:
   using BatchVisitor = std::function<Result<>(ByteView)>;
 
-  struct Range {
-    // The oldest checkpoint after which every batch survives.
-    memory::Checkpoint origin;
-    // The nodes can mirror the batches before this checkpoint from each other. The operator must
-    // copy the later ones.
+  // Returns the untrimmed batches from `first_batch` on that `nodes`, which are in one generation,
+  // prove decided.
+  using TailReader =
+      std::function<Result<std::vector<Bytes>>(consensus::NodeSet nodes, uint64_t first_batch)>;
+
+  // The batches from a checkpoint up to `end_batch`.
+  struct CopyRange {
     LoadedCheckpoint base;
-    // Whether only that copy gives some batch to a node that can serve it.
-    bool is_copy_required = false;
-    // Fails if a disk's I/O error may have hidden batches before `origin`.
+    uint64_t end_batch = 0;
+  };
+
+  struct Ranges {
+    std::vector<config::LostRange> lost;
+    // What no node could serve to its peers, so that the operator must copy it. Ascending.
+    std::vector<CopyRange> copies;
+    // Fails if a disk's I/O error may have hidden batches of a lost range.
     Result<> read_status;
   };
 
-  // `sources` is indexed by node identifier.
-  explicit SurvivingHistory(std::vector<Result<NodeSource>> sources);
+  // `sources` is indexed by node identifier. `config` must outlive this object.
+  SurvivingHistory(const config::ClusterConfig& config, std::vector<Result<NodeSource>> sources);
 
   [[nodiscard]] const std::vector<Result<NodeSource>>& get_sources() const { return sources_; }
   [[nodiscard]] const config::SignedGeneration& get_generation() const { return generation_; }
@@ -43,12 +52,16 @@ class SurvivingHistory {
 
   // The newest readable checkpoint up to `max_batch_count`, or else the empty history.
   [[nodiscard]] LoadedCheckpoint read_checkpoint(uint64_t max_batch_count);
-  // Visits the batches below the nodes' checkpoints, and those that find_range has verified.
+  // Visits the batches below the nodes' checkpoints, and those that find_ranges has kept.
   [[nodiscard]] Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
                                        const BatchVisitor& visit);
-  // Reads every batch before `end`, back to the first that is lost. `next` decides which nodes can
-  // serve their batches afterwards.
-  [[nodiscard]] Range find_range(LoadedCheckpoint end, const config::Generation& next);
+  // The nodes of `generation` whose untrimmed logs can continue the first `batch_count` batches.
+  [[nodiscard]] consensus::NodeSet select_tail_nodes(uint64_t generation,
+                                                     uint64_t batch_count) const;
+  // Reads every batch before `end`. `next` decides which nodes can serve their batches afterwards.
+  [[nodiscard]] Result<Ranges> find_ranges(const memory::Checkpoint& end,
+                                           const config::Generation& next,
+                                           const TailReader& read_tail);
   // Whether no node holds some batch that fewer than `majority` nodes have given up. A batch
   // behind an I/O error counts only if `can_skip_unreadable_data`.
   [[nodiscard]] bool has_lost_batch(size_t majority, bool can_skip_unreadable_data);
@@ -62,11 +75,36 @@ class SurvivingHistory {
     uint64_t end_batch = 0;
   };
 
+  struct KnownCheckpoint {
+    memory::Checkpoint checkpoint;
+    // The nodes that can read it.
+    consensus::NodeSet holders;
+  };
+
+  // How much of one checkpoint interval survives.
+  struct IntervalPrefix {
+    uint64_t end_batch = 0;
+    bool is_copy_required = false;
+  };
+
   [[nodiscard]] uint64_t get_shared_batch_count(size_t node) const;
-  [[nodiscard]] LoadedCheckpoint find_checkpoint(uint64_t max_batch_count,
-                                                 consensus::NodeSet nodes);
-  [[nodiscard]] std::optional<LoadedCheckpoint> find_previous_checkpoint(
-      const memory::Checkpoint& end, consensus::NodeSet nodes, std::span<const UntrimmedLog> logs);
+  // Fills `checkpoints_` and `checkpoint_errors_` at the first call.
+  void list_checkpoints();
+  // Unless `can_copy`, only the trimmed batches of `members` count.
+  [[nodiscard]] IntervalPrefix read_interval(const memory::Checkpoint& start,
+                                             const memory::Checkpoint& end,
+                                             consensus::NodeSet members, bool can_copy,
+                                             const TailReader& read_tail);
+  // These return the end of the consecutive batches that they can read, at most `end_batch`.
+  [[nodiscard]] uint64_t read_trimmed_prefix(uint64_t first_batch, uint64_t end_batch,
+                                             consensus::NodeSet nodes);
+  [[nodiscard]] uint64_t read_decided_prefix(uint64_t first_batch, uint64_t end_batch,
+                                             const TailReader& read_tail);
+  // Fails if the checkpoint at `batch_count` has become unreadable.
+  [[nodiscard]] Result<LoadedCheckpoint> reload_checkpoint(uint64_t batch_count);
+  // Replays the batches from `start` up to `end_batch`.
+  [[nodiscard]] Result<uint64_t> compute_last_slot(const memory::Checkpoint& start,
+                                                   uint64_t end_batch);
   [[nodiscard]] bool verify_interval(const memory::Checkpoint& start, const memory::Checkpoint& end,
                                      consensus::NodeSet nodes, std::span<const UntrimmedLog> logs);
   // These return at least one batch. The result is valid until the next read.
@@ -78,13 +116,18 @@ class SurvivingHistory {
                                                              size_t preferred_index);
   void record_error(size_t node, const Error& error);
 
+  const config::ClusterConfig& config_;
   std::vector<Result<NodeSource>> sources_;
   consensus::NodeSet readable_nodes_;
   config::SignedGeneration generation_;
   memory::Checkpoint newest_checkpoint_;
+  // These are by batch count: the readable checkpoints with the empty history, and the I/O errors
+  // that hide other ones.
+  std::map<uint64_t, KnownCheckpoint> checkpoints_;
+  std::map<uint64_t, Result<>> checkpoint_errors_;
   // By descending epoch.
   std::vector<UntrimmedLog> logs_;
-  // By number: the verified batches that only `logs_` hold. The nodes' windows bound their size.
+  // By number: the surviving batches that only `logs_` hold. The nodes' windows bound their size.
   std::map<uint64_t, Bytes> untrimmed_batches_;
   // Reads stay with this node, whose seek hints make the next one cheap, until it fails.
   size_t current_node_ = 0;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "config/lost_history.h"
 #include "history/state_replay.h"
 
 namespace fenceline::history {
@@ -22,16 +23,24 @@ struct DigestClaim {
 };
 using DigestClaims = std::multimap<uint64_t, DigestClaim>;
 
-Result<> check_claims(const VerifiedHistory& history, const DigestClaims& claims) {
-  const auto [begin, end] = claims.equal_range(history.batch_count);
+Result<> check_claims(uint64_t batch_count, const crypto::Digest& digest,
+                      const DigestClaims& claims) {
+  const auto [begin, end] = claims.equal_range(batch_count);
   for (auto claim = begin; claim != end; ++claim) {
-    if (claim->second.digest != history.history_digest) {
+    if (claim->second.digest != digest) {
       return make_error(ErrorCode::kCorrupt,
                         "the history digest after {} batches differs from the one on memory-{}",
-                        history.batch_count, claim->second.node);
+                        batch_count, claim->second.node);
     }
   }
   return {};
+}
+
+Result<> check_history(const VerifiedHistory& history, const DigestClaims& claims) {
+  for (const auto& [batch_count, digest] : history.range_digests) {
+    FENCELINE_RETURN_IF_ERROR(check_claims(batch_count, digest, claims));
+  }
+  return check_claims(history.batch_count, history.history_digest, claims);
 }
 
 VerifiedHistory make_history(const memory::Checkpoint& origin) {
@@ -39,7 +48,7 @@ VerifiedHistory make_history(const memory::Checkpoint& origin) {
 }
 
 uint64_t get_first_required_batch(const ClusterSnapshot& snapshot) {
-  return snapshot.get_generation().statement.surviving_origin.batch_count;
+  return config::LostHistory(snapshot.get_generation().statement).find_surviving_batch(0);
 }
 
 // A stopped node shows all of its logs, so only a running one counts as waiting.
@@ -67,7 +76,10 @@ Result<> check_source(const Result<NodeSource>& source) {
 class NodeVerifier {
  public:
   NodeVerifier(ClusterSnapshot& snapshot, size_t node, const DigestClaims& claims)
-      : snapshot_(snapshot), node_(node), claims_(claims) {}
+      : snapshot_(snapshot),
+        node_(node),
+        claims_(claims),
+        lost_history_(snapshot.get_generation().statement) {}
 
   Result<VerifiedHistory> verify_node() {
     Result<> result = continue_replay();
@@ -97,17 +109,32 @@ class NodeVerifier {
   }
 
  private:
-  Result<LoadedCheckpoint> read_checkpoint_from(uint64_t batch_count) {
-    return snapshot_.get_reader(node_).read_checkpoint(
-        memory::CheckpointSelector::kBatchCountAtLeast, batch_count);
+  // Continues at the first checkpoint from `batch_count` on that is not in a lost range.
+  Result<> restart_replay(uint64_t batch_count) {
+    Result<IndexedCheckpoint> start = IndexedCheckpoint{batch_count};
+    do {
+      start = snapshot_.get_reader(node_).read_next_checkpoint(
+          lost_history_.find_surviving_batch(start->batch_count));
+      FENCELINE_RETURN_IF_ERROR(start);
+    } while (lost_history_.find_range(start->batch_count) != nullptr);
+    FENCELINE_RETURN_IF_ERROR(start->loaded);
+    const memory::Checkpoint& checkpoint = start->loaded->certified.checkpoint;
+    if (!replay_) {
+      history_ = make_history(checkpoint);
+    }
+    history_.batch_count = checkpoint.batch_count;
+    history_.history_digest = checkpoint.history_digest;
+    replay_ = std::make_unique<StateReplay>(snapshot_.get_config());
+    return replay_->restore_checkpoint(*start->loaded);
   }
 
   Result<> replay_batches(uint64_t end_batch) {
     const auto apply_batch = [&](ByteView batch) {
       replay_->apply_batch(batch);
-      history_ = {history_.first_slot, replay_->get_batch_count(), replay_->get_history_digest()};
+      history_.batch_count = replay_->get_batch_count();
+      history_.history_digest = replay_->get_history_digest();
       deadline_ = std::chrono::steady_clock::now() + kMirrorTimeout;
-      return check_claims(history_, claims_);
+      return check_claims(history_.batch_count, history_.history_digest, claims_);
     };
     return snapshot_.visit_batches(history_.batch_count, end_batch, apply_batch,
                                    consensus::NodeSet().set(node_));
@@ -115,28 +142,34 @@ class NodeVerifier {
 
   Result<> continue_replay() {
     if (!replay_) {
-      const Result<LoadedCheckpoint> origin =
-          read_checkpoint_from(get_first_required_batch(snapshot_));
-      FENCELINE_RETURN_IF_ERROR(origin);
-      replay_ = std::make_unique<StateReplay>(snapshot_.get_config());
-      history_ = make_history(origin->certified.checkpoint);
-      FENCELINE_RETURN_IF_ERROR(replay_->restore_checkpoint(*origin));
+      FENCELINE_RETURN_IF_ERROR(restart_replay(0));
     }
     const uint64_t trimmed_count = snapshot_.get_views()[node_].get_checkpoint().batch_count;
     while (history_.batch_count < trimmed_count) {
-      const Result<LoadedCheckpoint> next = read_checkpoint_from(history_.batch_count + 1);
+      const uint64_t lost_batch = lost_history_.find_lost_batch(history_.batch_count);
+      if (lost_batch == history_.batch_count) {
+        history_.range_digests[lost_batch] = history_.history_digest;
+        FENCELINE_RETURN_IF_ERROR(restart_replay(lost_batch));
+        continue;
+      }
+      const Result<IndexedCheckpoint> next =
+          snapshot_.get_reader(node_).read_next_checkpoint(history_.batch_count + 1);
       FENCELINE_RETURN_IF_ERROR(next);
-      FENCELINE_RETURN_IF_ERROR(replay_batches(std::min(next->get_batch_count(), trimmed_count)));
-      if (next->get_batch_count() == history_.batch_count) {
-        FENCELINE_RETURN_IF_ERROR(replay_->check_checkpoint(*next));
+      FENCELINE_RETURN_IF_ERROR(
+          replay_batches(std::min({next->batch_count, trimmed_count, lost_batch})));
+      if (next->batch_count == history_.batch_count && next->batch_count < lost_batch) {
+        FENCELINE_RETURN_IF_ERROR(next->loaded);
+        FENCELINE_RETURN_IF_ERROR(replay_->check_checkpoint(*next->loaded));
       }
     }
-    return replay_batches(snapshot_.get_decided_batch_count());
+    return replay_batches(std::min(snapshot_.get_decided_batch_count(),
+                                   lost_history_.find_lost_batch(history_.batch_count)));
   }
 
   ClusterSnapshot& snapshot_;
   size_t node_;
   const DigestClaims& claims_;
+  config::LostHistory lost_history_;
   // Null until the origin is read, and again once retention has overtaken the replay.
   std::unique_ptr<StateReplay> replay_;
   VerifiedHistory history_;
@@ -147,6 +180,9 @@ void add_claims(const std::vector<Result<VerifiedHistory>>& histories, DigestCla
   for (size_t node = 0; node < histories.size(); ++node) {
     if (const Result<VerifiedHistory>& history = histories[node]) {
       claims.insert({history->batch_count, {node, history->history_digest}});
+      for (const auto& [batch_count, digest] : history->range_digests) {
+        claims.insert({batch_count, {node, digest}});
+      }
     }
   }
 }
@@ -238,7 +274,7 @@ std::vector<Result<VerifiedHistory>> verify_histories(ClusterSnapshot& snapshot)
   add_claims(histories, claims);
   for (Result<VerifiedHistory>& history : histories) {
     if (history) {
-      history = check_claims(*history, claims).map([&] { return *history; });
+      history = check_history(*history, claims).map([&] { return *history; });
     }
   }
   return histories;

@@ -13,6 +13,8 @@ struct VerifiedHistory {
   // Below the snapshot's decided batch count on a node that lags.
   uint64_t batch_count = 0;
   crypto::Digest history_digest{};
+  // The history digest before each lost range, by batch count. No checkpoint certifies these.
+  std::map<uint64_t, crypto::Digest> range_digests;
 };
 
 // Indexed by node identifier. Damage, or a digest that differs, is kCorrupt. It waits for a running

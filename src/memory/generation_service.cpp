@@ -45,15 +45,24 @@ Result<> GenerationService::seal_generation(const SealGeneration& command) {
 
 Result<> GenerationService::copy_checkpoint(const CopyCheckpoint& command) {
   FENCELINE_RETURN_IF_ERROR(validate_copy(command.generation));
-  // After an interrupted command, the copy must not pass for history of the node's older
-  // generation.
-  if (context_.state.get_trim_point().is_before(command.certified.checkpoint.prefix) &&
-      (!context_.state.write_generation({command.parent, command.generation},
-                                        context_.state.get_control()) ||
-       !context_.state.install_checkpoint(
-           command.certified.checkpoint,
-           wire::encode(StoredCheckpoint{command.certified, command.state})))) {
-    return make_disk_full_error();
+  NodeState& state = context_.state;
+  const Checkpoint& checkpoint = command.certified.checkpoint;
+  if (state.get_trim_point().is_before(checkpoint.prefix)) {
+    // After an interrupted command, the copy must not pass for history of the node's older
+    // generation.
+    const GenerationState generation{command.parent, command.generation};
+    const StoredCheckpoint stored{command.certified, command.state};
+    ControlState control = state.get_control();
+    control.enter_epoch(checkpoint.prefix.epoch);
+    // The trim removes the logs from which the batches may have been read, so one record does both.
+    const bool is_stored =
+        copy_->extent.batches.is_empty()
+            ? state.write_generation(generation, control) &&
+                  state.install_checkpoint(checkpoint, wire::encode(stored))
+            : state.install_generation(generation, control, stored, copy_->extent);
+    if (!is_stored) {
+      return make_disk_full_error();
+    }
   }
   restart_copy();
   return {};

@@ -100,7 +100,7 @@ void HistoryIndex::add_checkpoint(const Checkpoint& checkpoint, RecordSpan parts
                       disk_bytes};
     if (index < intervals_.size()) {
       interval.extents = split_extents(intervals_[index].extents, checkpoint.batch_count);
-      const BatchRange batches{previous.batch_count, intervals_[index].batch_count};
+      const BatchRange batches = get_required_batches(index);
       // The index records only one failed read per interval, so both parts stay suspect.
       if (std::ranges::count(suspect_ranges_, batches) > 0) {
         insert_sorted(annotations_.suspect_batches, batches.first);
@@ -154,7 +154,8 @@ void HistoryIndex::replace_extent(const Extent& extent, uint64_t disk_bytes) {
 
 bool HistoryIndex::mark_batch_suspect(uint64_t batch) {
   const size_t index = find_interval(batch);
-  if (std::ranges::any_of(annotations_.suspect_batches,
+  if (!get_required_batches(index).contains(batch) ||
+      std::ranges::any_of(annotations_.suspect_batches,
                           [&](uint64_t other) { return find_interval(other) == index; })) {
     return false;
   }
@@ -258,10 +259,24 @@ void HistoryIndex::skip_missing_prefix(const Interval& origin) {
   }
 }
 
-void HistoryIndex::set_surviving_origin(const config::SurvivingOrigin& origin) {
-  if (std::exchange(surviving_origin_, origin).batch_count != origin.batch_count) {
+void HistoryIndex::set_generation(const config::Generation& generation) {
+  if (generation.surviving_origin.batch_count > 0 || !lost_history_.get_ranges().empty()) {
+    lost_history_ = config::LostHistory(generation);
     update_totals();
   }
+}
+
+uint64_t HistoryIndex::get_retained_seek_key() const {
+  const std::vector<config::LostRange>& ranges = lost_history_.get_ranges();
+  return std::max(get_origin().seek_key, ranges.empty() ? 0 : ranges.back().end.last_slot);
+}
+
+BatchRange HistoryIndex::get_required_batches(size_t index) const {
+  if (index == 0 || index >= intervals_.size()) {
+    return {};
+  }
+  const uint64_t first = intervals_[index - 1].batch_count;
+  return {first, std::max(first, lost_history_.find_surviving_end(intervals_[index].batch_count))};
 }
 
 bool HistoryIndex::can_retain_more(const RetentionRule& rule, WallTime log_time) const {
@@ -372,8 +387,7 @@ void HistoryIndex::merge_into_next(size_t index) {
 
 void HistoryIndex::merge_smallest_intervals() {
   const auto get_merged_bytes = [&](size_t index) {
-    // No earlier checkpoint leads to the batches after the surviving origin.
-    return intervals_[index].batch_count == surviving_origin_.batch_count
+    return lost_history_.is_range_end(intervals_[index].batch_count)
                ? UINT64_MAX
                : intervals_[index].disk_bytes + intervals_[index + 1].disk_bytes;
   };
@@ -411,14 +425,11 @@ void HistoryIndex::update_annotations() {
     return index == 0 || intervals_[index - 1].batch_count != batch_count;
   });
   std::erase_if(annotations_.suspect_batches, [&](uint64_t batch) {
-    return !BatchRange{get_origin().batch_count, intervals_.back().batch_count}.contains(batch);
+    return !get_required_batches(find_interval(batch)).contains(batch);
   });
   suspect_ranges_.clear();
   for (const uint64_t batch : annotations_.suspect_batches) {
-    const size_t index = find_interval(batch);
-    if (intervals_[index].batch_count > surviving_origin_.batch_count) {
-      suspect_ranges_.push_back({intervals_[index - 1].batch_count, intervals_[index].batch_count});
-    }
+    suspect_ranges_.push_back(get_required_batches(find_interval(batch)));
   }
 }
 
@@ -429,20 +440,20 @@ void HistoryIndex::update_totals() {
   lost_checkpoints_.clear();
   disk_bytes_ = 0;
   intervals_.front().disk_bytes = 0;
-  uint64_t next_batch = get_origin().batch_count;
-  const auto skip_to = [&](uint64_t batch) {
-    if (std::max(next_batch, surviving_origin_.batch_count) < batch) {
-      gaps_.push_back({next_batch, batch});
-    }
-    next_batch = batch;
-  };
-  for (const Interval& interval : intervals_) {
+  for (size_t index = 0; index < intervals_.size(); ++index) {
+    const Interval& interval = intervals_[index];
+    BatchRange rest = get_required_batches(index);
+    const auto add_gap_before = [&](uint64_t batch) {
+      if (const BatchRange gap = rest.intersect({0, batch}); !gap.is_empty()) {
+        gaps_.push_back(gap);
+      }
+    };
     for (const Extent& extent : interval.extents) {
-      skip_to(extent.batches.first);
-      next_batch = extent.batches.end;
+      add_gap_before(extent.batches.first);
+      rest.first = extent.batches.end;
     }
-    skip_to(interval.batch_count);
-    if (interval.batch_count > 0 && interval.batch_count >= surviving_origin_.batch_count &&
+    add_gap_before(interval.batch_count);
+    if (interval.batch_count > 0 && lost_history_.find_range(interval.batch_count) == nullptr &&
         (interval.checkpoint_parts.is_empty() ||
          std::ranges::binary_search(annotations_.suspect_checkpoints, interval.batch_count))) {
       lost_checkpoints_.push_back(interval.batch_count);

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "config/lost_history.h"
 #include "memory/records.h"
 
 namespace fenceline::memory {
@@ -59,8 +60,8 @@ class HistoryIndex {
   // Starts the history at a peer's later `origin`, if that is within a first interval of which
   // nothing is stored.
   void skip_missing_prefix(const Interval& origin);
-  // Nothing below `origin` counts as missing any more. What is stored there stays.
-  void set_surviving_origin(const config::SurvivingOrigin& origin);
+  // The lost ranges of `generation` no longer count as missing. What is stored of them stays.
+  void set_generation(const config::Generation& generation);
   // Whether `rule` can keep batches before the origin. It is false once the size limit has removed
   // them, unless less than half of the limit is left, so nodes do not copy them back and forth.
   [[nodiscard]] bool can_retain_more(const RetentionRule& rule, WallTime log_time) const;
@@ -68,13 +69,12 @@ class HistoryIndex {
   [[nodiscard]] const std::vector<Interval>& get_intervals() const { return intervals_; }
   [[nodiscard]] const IndexAnnotations& get_annotations() const { return annotations_; }
   [[nodiscard]] const Interval& get_origin() const { return intervals_.front(); }
-  [[nodiscard]] const config::SurvivingOrigin& get_surviving_origin() const {
-    return surviving_origin_;
-  }
+  [[nodiscard]] const config::LostHistory& get_lost_history() const { return lost_history_; }
   // The seek key after which the node stores or mirrors every batch.
-  [[nodiscard]] uint64_t get_retained_seek_key() const {
-    return std::max(get_origin().seek_key, surviving_origin_.last_slot);
-  }
+  [[nodiscard]] uint64_t get_retained_seek_key() const;
+  // The batches of interval `index`, without a lost range in which it ends. They include any other
+  // lost range until the checkpoint after that range splits the interval.
+  [[nodiscard]] BatchRange get_required_batches(size_t index) const;
   // The index of the first interval whose batch_count exceeds `batch`, which is the one that
   // contains it; 0 below the origin and the number of intervals beyond the last.
   [[nodiscard]] size_t find_interval(uint64_t batch) const;
@@ -93,11 +93,11 @@ class HistoryIndex {
   [[nodiscard]] const std::vector<uint64_t>& get_lost_checkpoints() const {
     return lost_checkpoints_;
   }
-  // The intervals with a suspect batch, ascending.
+  // The required batches of each interval with a suspect one, ascending.
   [[nodiscard]] const std::vector<BatchRange>& get_suspect_ranges() const {
     return suspect_ranges_;
   }
-  // Whether the interval of `batches` has a gap or is suspect.
+  // Whether the required `batches` of an interval have a gap or are suspect.
   [[nodiscard]] bool needs_repair(BatchRange batches) const;
   [[nodiscard]] bool has_all_batches() const { return gaps_.empty() && suspect_ranges_.empty(); }
   [[nodiscard]] bool is_complete() const { return has_all_batches() && lost_checkpoints_.empty(); }
@@ -128,7 +128,7 @@ class HistoryIndex {
 
   std::vector<Interval> intervals_;
   IndexAnnotations annotations_;
-  config::SurvivingOrigin surviving_origin_;
+  config::LostHistory lost_history_;
   // The oldest is dropped at kMaxSeekHints.
   std::deque<SeekHint> seek_hints_;
   std::vector<BatchRange> gaps_;

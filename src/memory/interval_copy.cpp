@@ -39,7 +39,7 @@ void IntervalCopy::add_file(PinnedCopyFile file) {
 }
 
 bool IntervalCopy::commit_extents(HistoryIndex& history) const {
-  if (hashed_.digest != expected_digest_) {
+  if (hashed_.batch_count == expected_.batch_count && hashed_.digest != expected_.digest) {
     return false;
   }
   for (const auto& [extent, disk_bytes] : extents_) {

@@ -1,7 +1,8 @@
 // The progress of verifying one history interval, and of replacing what is missing or unreadable.
 //
 // Invariant: copied batches enter the history index only after all batches of the interval, local
-// and copied, have hashed from one checkpoint's history digest to the next one's.
+// and copied, have hashed from one checkpoint's history digest to the next one's. Before a lost
+// range there is no such digest, and the records' checksums are the only check.
 // Thread: the memory node's.
 #pragma once
 
@@ -13,10 +14,11 @@ namespace fenceline::memory {
 
 class IntervalCopy {
  public:
-  IntervalCopy(const Interval& previous, const Interval& interval)
-      : batches_{previous.batch_count, interval.batch_count},
+  // Covers the batches of `interval` below `end_batch`.
+  IntervalCopy(const Interval& previous, const Interval& interval, uint64_t end_batch)
+      : batches_{previous.batch_count, end_batch},
         hashed_{previous.batch_count, previous.history_digest},
-        expected_digest_(interval.history_digest) {}
+        expected_{interval.batch_count, interval.history_digest} {}
 
   [[nodiscard]] BatchRange get_batches() const { return batches_; }
   [[nodiscard]] BatchRange get_remaining() const { return {hashed_.batch_count, batches_.end}; }
@@ -54,7 +56,7 @@ class IntervalCopy {
 
   BatchRange batches_;
   HashedPrefix hashed_;
-  crypto::Digest expected_digest_;
+  HashedPrefix expected_;
   HashedPrefix local_extent_start_;
   uint64_t local_extent_end_ = 0;
   uint64_t replaced_end_ = 0;

@@ -96,7 +96,7 @@ std::optional<Mirror::Goal> Mirror::select_goal() {
   std::optional<Goal> goal;
   uint64_t batch_count = 0;
   for (const BatchRange gap : history.get_gaps()) {
-    const uint64_t end = history.get_intervals()[history.find_interval(gap.first)].batch_count;
+    const uint64_t end = history.get_required_batches(history.find_interval(gap.first)).end;
     if (end < sweep_batch_) {
       batch_count = end;
       goal = SplitInterval{end};
@@ -151,14 +151,13 @@ void Mirror::start_copy(uint64_t end_batch) {
   const auto suspended = suspended_copies_.extract(end_batch);
   // Retention or a retired log may have closed the gap in the meantime.
   const size_t index = history.find_interval(end_batch - 1);
-  const BatchRange batches{intervals[index - std::min<size_t>(index, 1)].batch_count,
-                           intervals[index].batch_count};
+  const BatchRange batches = history.get_required_batches(index);
   if (!history.needs_repair(batches)) {
     end_task({});
   } else if (suspended && suspended.mapped().get_batches() == batches) {
     start_task(std::move(suspended.mapped()));
   } else {
-    start_task(IntervalCopy(intervals[index - 1], intervals[index]));
+    start_task(IntervalCopy(intervals[index - 1], intervals[index], batches.end));
   }
 }
 
@@ -369,10 +368,13 @@ void Mirror::abandon_task(Task& task) {
   }
   if (const auto* split = std::get_if<SplitInterval>(&task.goal)) {
     const size_t index = std::max<size_t>(history.find_interval(split->end_batch - 1), 1);
-    const bool is_stored =
-        !history.find_gap({history.get_intervals()[index - 1].batch_count, split->end_batch});
+    const uint64_t first_batch = history.get_intervals()[index - 1].batch_count;
+    const bool is_stored = !history.find_gap({first_batch, split->end_batch});
     if (retention_.may_abandon_history(split->end_batch, is_stored)) {
-      history.expire_before(split->end_batch);
+      // The interval can end in a lost range, beyond its required batches.
+      const bool is_last_required = history.get_required_batches(index).end == split->end_batch;
+      history.expire_before(is_last_required ? history.get_intervals()[index].batch_count
+                                             : split->end_batch);
     } else if (is_stored || is_refused_by_majority(task)) {
       // No peer has the whole interval, but together the nodes may hold every batch.
       start_copy(split->end_batch);
@@ -394,8 +396,7 @@ void Mirror::abandon_repair(const Task& task, uint64_t batch_count) {
           ? retention_.may_abandon_history(batch_count + 1, is_stored) ||
                 (task.absence_count >= context_.config.get_quorums().memory_majority &&
                  (!is_stored || !retention_.can_retain_more()))
-          : is_refused_by_majority(task) &&
-                batch_count != history.get_surviving_origin().batch_count;
+          : is_refused_by_majority(task) && !history.get_lost_history().is_range_end(batch_count);
   if (may_remove) {
     history.remove_checkpoint(batch_count);
   }

@@ -70,7 +70,7 @@ Result<> NodeState::load_state() {
       return make_format_error("the snapshot");
     }
   }
-  history_.set_surviving_origin(snapshot->generation.current.statement.surviving_origin);
+  history_.set_generation(snapshot->generation.current.statement);
   saved_history_version_ = history_.get_version();
   accounted_position_ = snapshot->accounted_position;
   control_ = snapshot->control;
@@ -218,7 +218,9 @@ bool NodeState::append_mirrored_batch(ByteView batch, Extent& extent) {
 }
 
 void NodeState::add_mirrored_extent(const Extent& extent) {
-  history_.add_extent(extent, account_bytes(extent.location.span.end));
+  if (!extent.batches.is_empty()) {
+    history_.replace_extent(extent, account_bytes(extent.location.span.end));
+  }
 }
 
 void NodeState::record_peer_trim_point(MemoryNodeId peer, const LogPrefix& trim_point) {
@@ -297,7 +299,7 @@ void NodeState::apply_record(const NodeRecord& record, storage::Position positio
 
 void NodeState::apply_generation(const GenerationRecord& record, storage::Position position) {
   generation_ = record.generation;
-  history_.set_surviving_origin(generation_.current.statement.surviving_origin);
+  history_.set_generation(generation_.current.statement);
   apply_record(record.control, position, {});
   if (record.trim) {
     apply_trim(*record.trim, position);

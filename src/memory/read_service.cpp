@@ -27,34 +27,54 @@ size_t count_candidates(const HistoryIndex& history, const CheckpointRequest& re
   return history.get_intervals().size();
 }
 
-// The status for a checkpoint that the node cannot serve. It mirrors none below `origin`.
-ReadStatus get_missing_status(const config::SurvivingOrigin& origin,
+// Whether `request` asks for the last checkpoint before a target at or after `bound`.
+bool is_target_after(const CheckpointRequest& request, const config::SurvivingOrigin& bound) {
+  return (request.selector == CheckpointSelector::kSeekKeyAtMost &&
+          request.value >= bound.last_slot) ||
+         (request.selector == CheckpointSelector::kBatchCountAtMost &&
+          request.value >= bound.batch_count);
+}
+
+// The status for data that the node cannot serve. It mirrors none of a lost range.
+ReadStatus get_missing_status(const config::LostHistory& lost_history,
                               const CheckpointRequest& request) {
-  const bool is_below_origin = (request.selector == CheckpointSelector::kSeekKeyAtMost &&
-                                request.value < origin.last_slot) ||
-                               (request.selector == CheckpointSelector::kBatchCountAtMost &&
-                                request.value < origin.batch_count);
-  return is_below_origin ? ReadStatus::kOutOfRetention : ReadStatus::kUnavailable;
+  const auto contains_target = [&](const config::LostRange& range) {
+    return is_target_after(request, range.begin) && !is_target_after(request, range.end);
+  };
+  return std::ranges::any_of(lost_history.get_ranges(), contains_target)
+             ? ReadStatus::kOutOfRetention
+             : ReadStatus::kUnavailable;
 }
 
-ReadStatus get_missing_status(const config::SurvivingOrigin& origin,
+ReadStatus get_missing_status(const config::LostHistory& lost_history,
                               const HistoryRequest& request) {
-  return request.first_batch < origin.batch_count ? ReadStatus::kOutOfRetention
-                                                  : ReadStatus::kUnavailable;
+  return lost_history.find_range(request.first_batch) != nullptr ? ReadStatus::kOutOfRetention
+                                                                 : ReadStatus::kUnavailable;
 }
 
-ReadStatus get_missing_status(const config::SurvivingOrigin& /*origin*/,
+ReadStatus get_missing_status(const config::LostHistory& /*lost_history*/,
                               const ReadRequest& /*request*/) {
   return ReadStatus::kUnavailable;
 }
 
-// Whether a replay from the checkpoint before interval `index` can meet a gap that no mirror
-// closes, although a checkpoint that the node lacks lies behind that gap.
-bool lacks_surviving_origin(const HistoryIndex& history, size_t index) {
-  const BatchRange batches{history.get_intervals()[index - 1].batch_count,
-                           history.get_intervals()[index].batch_count};
-  return batches.first < history.get_surviving_origin().batch_count &&
-         history.needs_repair(batches);
+// Whether a replay from the checkpoint before interval `index` to the target of `request` can meet
+// a lost range, although a checkpoint that the node lacks follows that range.
+bool lacks_range_end(const HistoryIndex& history, size_t index, const CheckpointRequest& request) {
+  const std::vector<Interval>& intervals = history.get_intervals();
+  const auto is_end_missing = [&](const config::LostRange& range) {
+    if (range.end.batch_count <= intervals[index - 1].batch_count) {
+      return false;
+    }
+    // A node that joined a generation late can have only checkpoints from before the range.
+    if (index == intervals.size()) {
+      return request.selector == CheckpointSelector::kSeekKeyAtMost &&
+             is_target_after(request, range.end);
+    }
+    return range.end.batch_count < intervals[index].batch_count &&
+           is_target_after(request, range.begin) &&
+           history.needs_repair(history.get_required_batches(index));
+  };
+  return std::ranges::any_of(history.get_lost_history().get_ranges(), is_end_missing);
 }
 
 }  // namespace
@@ -88,7 +108,7 @@ auto ReadService::make_disk_callback(wire::LinkId link, const Message& request,
       queue->second.requests.emplace_front(request);
     } else {
       const ReadStatus status =
-          get_missing_status(context_.state.get_history().get_surviving_origin(), request);
+          get_missing_status(context_.state.get_history().get_lost_history(), request);
       const ReadStatus cause =
           result.error().code == ErrorCode::kSystem ? ReadStatus::kReadError : ReadStatus::kDamaged;
       send_status(link, request, status == ReadStatus::kUnavailable ? cause : status);
@@ -205,18 +225,11 @@ void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& requ
   const ControlState& control = context_.state.get_published_control();
   const bool may_lack_closer_checkpoint =
       candidate_count < history.get_intervals().size()
-          ? !history.locate_batch(interval.batch_count) ||
-                lacks_surviving_origin(history, candidate_count)
+          ? !history.locate_batch(interval.batch_count)
           : !context_.state.get_checkpoint() && control.get_voting_state() != VotingState::kVoting;
-  const ReadStatus missing_status = get_missing_status(history.get_surviving_origin(), request);
-  // A node that joined a generation late can have only checkpoints from before the lost batches.
-  const config::SurvivingOrigin& origin = history.get_surviving_origin();
-  const bool is_before_loss = candidate_count == history.get_intervals().size() &&
-                              request.selector == CheckpointSelector::kSeekKeyAtMost &&
-                              request.value >= origin.last_slot &&
-                              interval.batch_count < origin.batch_count;
+  const ReadStatus missing_status = get_missing_status(history.get_lost_history(), request);
   if (request.selector != CheckpointSelector::kBatchCountAtLeast &&
-      (may_lack_closer_checkpoint || is_before_loss)) {
+      (may_lack_closer_checkpoint || lacks_range_end(history, candidate_count, request))) {
     send_status(link, request, missing_status);
   } else if (interval.checkpoint_parts.is_empty()) {
     send_status(link, request, interval.batch_count == 0 ? ReadStatus::kOk : missing_status);
@@ -237,7 +250,7 @@ void ReadService::serve_request(wire::LinkId link, const HistoryRequest& request
   if (request.first_batch < history.get_origin().batch_count) {
     send_status(link, request, ReadStatus::kOutOfRetention);
   } else if (!extent) {
-    send_status(link, request, get_missing_status(history.get_surviving_origin(), request));
+    send_status(link, request, get_missing_status(history.get_lost_history(), request));
   } else if (request.end_batch <= request.first_batch) {
     send_status(link, request, ReadStatus::kUnavailable);
   } else {
@@ -274,8 +287,15 @@ void ReadService::send_status(wire::LinkId link, const ReadRequest& request, Rea
 
 void ReadService::send_status(wire::LinkId link, const CheckpointRequest& request,
                               ReadStatus status) {
-  const uint64_t retained_seek_key = context_.state.get_history().get_retained_seek_key();
-  context_.host.send(link, CheckpointReply{request.request_id, status, {}, {}, retained_seek_key});
+  const HistoryIndex& history = context_.state.get_history();
+  CheckpointReply reply{request.request_id, status, {}, {}, history.get_retained_seek_key()};
+  const size_t candidate_count = count_candidates(history, request);
+  if (request.selector == CheckpointSelector::kBatchCountAtLeast &&
+      candidate_count <= history.get_intervals().size()) {
+    reply.certified.emplace().checkpoint.batch_count =
+        history.get_intervals()[candidate_count - 1].batch_count;
+  }
+  context_.host.send(link, reply);
 }
 
 void ReadService::send_status(wire::LinkId link, const HistoryRequest& request, ReadStatus status) {

@@ -33,15 +33,17 @@ void RetentionService::update_origin() {
     return;
   }
   // A node that was restored from a partial backup owes the earlier history, as an empty one does.
-  if (history.get_origin().batch_count > std::max(history.get_annotations().expired_batch_count,
-                                                  history.get_surviving_origin().batch_count) &&
+  const config::LostHistory& lost_history = history.get_lost_history();
+  if (history.get_origin().batch_count >
+          lost_history.find_surviving_batch(history.get_annotations().expired_batch_count) &&
       can_retain_more()) {
     history.extend_origin({});
   }
   for (const PeerStatus* status : statuses) {
     const uint64_t origin = history.get_origin().batch_count;
     const uint64_t peer_origin = status->origin.batch_count;
-    if (peer_origin < origin && status->holds_batch(origin - 1) && can_retain_more()) {
+    const uint64_t missing_end = lost_history.find_surviving_end(origin);
+    if (peer_origin < missing_end && status->holds_batch(missing_end - 1) && can_retain_more()) {
       history.extend_origin(status->origin);
     } else if (peer_origin > origin && is_at_same_limit(*status) &&
                !is_batch_held(statuses, peer_origin - 1)) {

@@ -168,6 +168,10 @@ WriteService::Refusal WriteService::write_echo(ReplicaId writer, const EchoReque
   if (const Refusal refusal = check_epoch(prefix.epoch)) {
     return refusal;
   }
+  // No rule counts this echo, and a backup uses it to mark a decided prefix.
+  if (!prefix.epoch.is_fast() && writer == context_.config.get_leader(prefix.epoch.term)) {
+    return RefusalCause::kNoPermission;
+  }
   const EchoRegion* region = context_.state.get_regions().find_echo(prefix.epoch, writer);
   const EchoState written = region == nullptr ? EchoState{} : region->get_state();
   if (prefix.length <= written.length) {

@@ -1,6 +1,7 @@
 // Restores and `accept-loss`: no process mixes the histories of two generations.
 #include <gmock/gmock.h>
 
+#include "config/lost_history.h"
 #include "simulation/loss_operator.h"
 #include "simulation/promises.h"
 #include "storage/layout.h"
@@ -478,6 +479,41 @@ TEST_P(InterruptionScenario, RepeatedAcceptLossKeepsAndReportsTheSameHistory) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Effects, InterruptionScenario, testing::Range(1, 23));
+
+// The backup's untrimmed log is the only copy of the batches before the lost ones.
+class GapInterruptionScenario : public InterruptionScenario {};
+
+TEST_P(GapInterruptionScenario, EveryNodeGetsTheOrdersBeforeALostRange) {
+  trade_for(2s);
+  std::ranges::for_each(simulation_.get_memory_nodes({0, 1, 2, 3}), &Process::crash);
+  SimulatedDisk& disk = simulation_.get_memory_node(4).get_disk();
+  std::fill_n(disk.get_files().at(storage::get_segment_file_name(0)).contents.begin(), 256 * kKiB,
+              1);
+  erase_nodes(4);
+  restore_nodes(1);
+  operator_.set_effect_limit(GetParam());
+  ASSERT_FALSE(operator_.accept_loss());
+  simulation_.get_memory_node(0).restart();
+  simulation_.run_for(2s);
+  operator_.set_effect_limit(UINT64_MAX);
+  const history::LossReport report = operator_.accept_loss().value().value();
+  const config::LostHistory lost_history(operator_.get_log().generations.at(report.generation));
+  ASSERT_EQ(lost_history.get_ranges().size(), 1U);
+  EXPECT_EQ(lost_history.get_ranges().front().begin.last_slot, backup_slot_);
+  simulation_.get_subscriber(2).get_core().resume_delivery();
+  const uint64_t first_slot = operator_.resume_consumers();
+  expect_healthy_nodes();
+
+  std::ranges::for_each(simulation_.get_memory_nodes({0, 1}), &Process::crash);
+  SubscriberProcess& subscriber = simulation_.add_subscriber(1);
+  ASSERT_TRUE(simulation_.wait_until([&] { return subscriber.get_error().has_value(); }));
+  EXPECT_EQ(subscriber.get_error().value().code, ErrorCode::kOutOfRetention);
+  EXPECT_EQ(subscriber.get_next_slot(), backup_slot_ + 1);
+  EXPECT_TRUE(history::NodeReader(operator_.open_link({4})).read_history(0, 1));
+  EXPECT_THAT(check_promises(simulation_, {.first_retained_slot = first_slot}), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Effects, GapInterruptionScenario, testing::Range(5, 32));
 
 // The parameter is the number of frames that `accept-loss` sends before the stall, which starts
 // when `accept-loss` returns at the latest.

@@ -1,5 +1,6 @@
 // Seeded mixes of survivors, stale disks, old and partial backups and empty disks, with damage and
-// interruptions: `accept-loss` keeps every batch that some disk holds, back to the last lost one.
+// interruptions: `accept-loss` keeps all but the rest of the interval of a batch that no disk
+// holds.
 #include <gmock/gmock.h>
 
 #include "simulation/loss_operator.h"
@@ -115,9 +116,9 @@ class RestoreMixScenario : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  // Damages nothing, an old checkpoint or an old batch. Returns the batch count of the first
-  // checkpoint after the last batch that no disk holds.
-  uint64_t damage_history() {
+  // Damages nothing, an old checkpoint or an old batch. Returns the batches from the one that no
+  // disk holds to the next checkpoint.
+  memory::BatchRange damage_history() {
     const MemoryNodeId survivor{static_cast<uint32_t>(
         std::ranges::find(disks_, DiskKind::kSurvivor, &DiskPlan::kind) - disks_.begin())};
     const std::vector<uint64_t> checkpoints = list_checkpoints(survivor);
@@ -136,7 +137,7 @@ class RestoreMixScenario : public testing::TestWithParam<uint64_t> {
                                             std::max(batch, checkpoints.at(1)))
                            .value()
                            .state);
-      return 0;
+      return {};
     }
     // A batch with orders is unique on the disk.
     constexpr size_t kMinUniqueBytes = 100;
@@ -148,10 +149,10 @@ class RestoreMixScenario : public testing::TestWithParam<uint64_t> {
         const bool has_copy = std::ranges::any_of(disks_, [&](const DiskPlan& plan) {
           return plan.kind != DiskKind::kSurvivor && plan.batches.contains(batch);
         });
-        return has_copy ? 0 : *std::ranges::upper_bound(checkpoints, batch);
+        return {batch, has_copy ? 0 : *std::ranges::upper_bound(checkpoints, batch)};
       }
     }
-    return 0;
+    return {};
   }
 
   void replace_disks() {
@@ -196,7 +197,7 @@ TEST_P(RestoreMixScenario, KeepsEveryBatchThatSomeDiskHolds) {
     ASSERT_NO_FATAL_FAILURE(run_phase(phase));
   }
   const std::map<uint64_t, SlotRecord> expected_slots = simulation_.get_history().get_slots();
-  const uint64_t expected_origin = damage_history();
+  const memory::BatchRange lost_batches = damage_history();
   replace_disks();
   interrupt_accept_loss();
   const auto result = operator_.accept_loss();
@@ -204,12 +205,20 @@ TEST_P(RestoreMixScenario, KeepsEveryBatchThatSomeDiskHolds) {
   const history::LossReport report = result->value();
   EXPECT_EQ(report.last_kept_slot, expected_slots.size());
   EXPECT_LE(operator_.get_log().generations.at(report.generation).surviving_origin.batch_count,
-            expected_origin);
+            lost_batches.end);
 
   const uint64_t first_slot = operator_.resume_consumers();
   for (uint32_t index = 0; index < kNodeCount; ++index) {
     MemoryProcess& node = simulation_.get_memory_node(index);
     ASSERT_TRUE(simulation_.wait_until([&] { return node.is_healthy(); }, 20s)) << node.get_name();
+  }
+  for (MemoryNodeId id; id.value < kNodeCount; ++id.value) {
+    history::NodeReader reader(operator_.open_link(id));
+    for (uint64_t batch = 0; batch < lost_batches.first;) {
+      const Result<memory::PackedRegisters> run = reader.read_history(batch, lost_batches.first);
+      ASSERT_TRUE(run) << "memory-" << id.value << " lacks batch " << batch;
+      batch += run->count_registers().value();
+    }
   }
   // Healthy nodes tolerate the loss of both survivors.
   for (uint32_t index = 0; index < kNodeCount; ++index) {

@@ -5,7 +5,7 @@ from typing import NoReturn
 from cluster_harness import SMALL, Cluster, get_memory_states, run_checked, wait_until
 from restore_helpers import commit_orders, erase_node, read_stream, start_memory_nodes
 from storage_faults import MIB, SizedDisks
-from verdict import IS_CONTROL, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 
 def check_restored_history(later_order_count: int) -> NoReturn:
@@ -28,7 +28,8 @@ def check_restored_history(later_order_count: int) -> NoReturn:
         run_checked(cluster, "restore", "--id", 0, "--input", cluster.root / "backup")
         start_memory_nodes(cluster, lost_ids)
         print(run_checked(cluster, "admin", "accept-loss").strip())
-        wait_until(lambda: get_memory_states(cluster)[:3] == ["healthy"] * 3, 30)
+        if not wait_until(lambda: get_memory_states(cluster)[:3] == ["healthy"] * 3, 60):
+            fail_test(f"nodes 0 to 2 did not become healthy: {cluster.states()}")
         code, orders, errors = read_stream(cluster)
         print(f"tail --from 1: exit code {code} {errors}")
         inspected_count = len(cluster.run("inspect", "--json")[1].splitlines())

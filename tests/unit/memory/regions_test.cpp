@@ -85,6 +85,14 @@ TEST_F(RegionsTest, WriteIsShownOnlyOnceItIsSynced) {
   EXPECT_EQ(read_log_end().length, 3);
 }
 
+TEST_F(RegionsTest, LeaderCannotEchoInABackupEpoch) {
+  enter_epoch({0, 2});
+  for (const uint32_t replica : {0, 1}) {
+    send_message(get_replica(replica), EchoRequest{{{0, 2}, 1, {}}, {}});
+    EXPECT_EQ(get_node(0).get_metric("refused_echoes_total", "no_permission"), 1);
+  }
+}
+
 TEST_F(RegionsTest, EchoMatchesOnlyTheNodesOwnLog) {
   ScriptedLog log = start_log(1);
   ScriptedLog fork = log;
