@@ -21,8 +21,8 @@ gets the two new tables in one transaction when it is first opened.
 ## Options and remainders
 
 A new file name and a rebuild would have been simpler, but retention can make an index impossible to rebuild. Damage
-that precedes the upgrade is not detected. Not examined: whether a transient read error makes SQLite report corruption,
-which would delete an intact index.
+that precedes the upgrade is not detected. A transient read error [passed for damage](bug-index-read-error-deletes-messages.md)
+until a later fix.
 
 ## Cost
 

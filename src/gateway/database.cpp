@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
+#include <system_error>
 #include <utility>
 
 #include "base/error.h"
@@ -66,7 +67,32 @@ bool Database::roll_back_if_disk_full() {
   return true;
 }
 
+std::optional<Error> Database::take_read_error() {
+  if (!std::exchange(is_read_error_, false)) {
+    return std::nullopt;
+  }
+  return std::exchange(status_, {}).error();
+}
+
+int Database::get_last_errno() const {
+  int error_number = 0;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_LAST_ERRNO, &error_number);
+  sqlite3_file* journal = nullptr;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_JOURNAL_POINTER, &journal);
+  if (error_number == 0 && journal != nullptr && journal->pMethods != nullptr) {
+    journal->pMethods->xFileControl(journal, SQLITE_FCNTL_LAST_ERRNO, &error_number);
+  }
+  return error_number;
+}
+
 void Database::record_result(int code) {
+  // SQLite reports EIO from a read as corruption, although the file can be intact.
+  if (status_ && code == SQLITE_CORRUPT && get_last_errno() != 0) {
+    is_read_error_ = true;
+    status_ = make_error(ErrorCode::kSystem,
+                         "cannot read {}: {}; if that persists, replace the disk and the index",
+                         path_.string(), std::generic_category().message(get_last_errno()));
+  }
   if (status_ && code != SQLITE_OK) {
     // The statements are constants, so only a damaged file makes one invalid. A damaged version in
     // the header makes a writable file read-only.

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <variant>
 
 #include "fenceline/result.h"
@@ -40,15 +41,20 @@ class Database {
   [[nodiscard]] const Result<>& get_status() const { return status_; }
   // If the failure was a full disk, undoes the transaction, clears the status and returns true.
   [[nodiscard]] bool roll_back_if_disk_full();
+  // If the failure was the disk's error for a read, clears the status and returns that error. No
+  // transaction may be open.
+  [[nodiscard]] std::optional<Error> take_read_error();
 
  private:
   void record_result(int code);
+  [[nodiscard]] int get_last_errno() const;
 
   std::filesystem::path path_;
   std::shared_ptr<sqlite3> connection_;
   std::map<std::string_view, std::shared_ptr<sqlite3_stmt>> statements_;
   Result<> status_;
   bool is_disk_full_ = false;
+  bool is_read_error_ = false;
 };
 
 }  // namespace fenceline::gateway

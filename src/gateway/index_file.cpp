@@ -267,6 +267,10 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
         has_capacity = is_intact && reader.add_chunk(chunk);
         return has_capacity;
       });
+  if (const std::optional<Error> error = database_.take_read_error()) {
+    reader.set_error(*error);
+    return {};
+  }
   FENCELINE_RETURN_IF_ERROR(database_.get_status());
   if (!is_intact || (has_capacity && reader.get_next_number() < range.end_number)) {
     return make_error(ErrorCode::kCorrupt, "a chunk of stream {} is missing or damaged", id);
