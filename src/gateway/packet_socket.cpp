@@ -22,6 +22,13 @@ constexpr size_t kBufferLimitBytes = 256 * kKiB;
 constexpr size_t kLoginInputLimitBytes = 16 * kMiB;
 constexpr std::chrono::seconds kCloseTimeout(30);
 
+// Errors and hang-ups are reported without being in `events`.
+int poll_socket(int socket, short events) {
+  pollfd request{.fd = socket, .events = events};
+  ::poll(&request, 1, /*timeout=*/0);
+  return request.revents;
+}
+
 }  // namespace
 
 PacketSocket::PacketSocket(Poller& poller, DetachedSocket socket, std::function<void()> on_event)
@@ -117,10 +124,7 @@ bool PacketSocket::is_input_full() const {
   return get_input_size() >= (is_accepted_ ? kBufferLimitBytes : kLoginInputLimitBytes);
 }
 
-bool PacketSocket::has_peer_closed() const {
-  pollfd request{.fd = socket_.get(), .events = POLLRDHUP};
-  return ::poll(&request, 1, /*timeout=*/0) > 0;
-}
+bool PacketSocket::has_peer_closed() const { return poll_socket(socket_.get(), POLLRDHUP) != 0; }
 
 void PacketSocket::receive_input() {
   std::array<char, 64 * kKiB> buffer;
@@ -128,6 +132,8 @@ void PacketSocket::receive_input() {
   if (size > 0) {
     input_.erase(0, std::exchange(input_offset_, 0)).append(buffer.data(), size);
     last_receive_time_ = std::chrono::steady_clock::now();
+    // Linux returns the data that preceded a reset before it returns the error.
+    has_failed_ |= (poll_socket(socket_.get(), 0) & POLLERR) != 0;
   } else if (size == 0) {
     has_input_ended_ = true;
   } else if (errno != EAGAIN) {
