@@ -17,8 +17,7 @@ Every login at the feed port does so.
 
 ## Options and remainders
 
-At the order port a blank name still selects the current session, as its documented steps require. Only the name in
-Login Accepted tells such a member of the restore.
+The order port got the same rule [later](bug-order-port-splices-messages.md).
 
 ## Cost
 

@@ -53,8 +53,11 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                  "request session names from Login Accepted only, or a blank one");
   } else if (port_ == PortKind::kOrder) {
     pending_login_ = worker_.pending_logins.add_login(context_.login.client_id);
-  } else if (request_.session_name.empty() && request_.sequence_number > 1) {
-    // A consumer that saves no session name must not continue in another history.
+  }
+  // A consumer that saves no session name must not continue in another history. Only its own orders
+  // extend StreamKind::kAnswers, so there the number in Login Accepted shows a loss.
+  if (request_.session_name.empty() && request_.sequence_number > 1 &&
+      context_.login.stream != StreamKind::kAnswers) {
     context_.requested_generation = 0;
   }
 }

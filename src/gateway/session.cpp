@@ -42,7 +42,7 @@ bool Session::validate_generation(uint64_t generation) {
   if (context_.requested_generation.value_or(generation) != generation) {
     set_public_error({ErrorCode::kHistoryChanged,
                       "the requested session has ended, and its last orders may be lost; log in "
-                      "with a blank session and replay the messages"});
+                      "with a blank session and replay from sequence number 1"});
     return false;
   }
   return true;
