@@ -121,7 +121,16 @@ class ClientBase(ABC):
         return native.resumed_order_number or 0
 
     def _is_flushed(self) -> bool:
-        return self.pending_count == 0 and not self._has_undispatched_outcomes()
+        """Raises the cause of the session's end if that has left an order unknown."""
+        if self.pending_count > 0 or self._has_undispatched_outcomes():
+            return False
+        native = self._get_native()
+        if native.unknown_order_count > 0 and native.close_error is not None:
+            code, message = native.close_error
+            raise FencelineError(
+                code, f"{native.unknown_order_count} orders stay unknown: {message}"
+            )
+        return True
 
     def _has_undispatched_outcomes(self) -> bool:
         """Whether _dispatch_events has work even without a poll."""

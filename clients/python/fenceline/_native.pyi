@@ -16,6 +16,7 @@ class Client:
     outcomes: deque[tuple[int, int, int, bool, str]]
     replies: deque[tuple[int, Any, _Error | None]]
     last_order_number: int
+    unknown_order_count: int
     resumed_order_number: int | None
     close_error: _Error | None
     def __init__(

@@ -98,6 +98,8 @@ struct BoundClient {
              .should_share_links = should_share_links}))) {}
 
   void append_outcome(const OrderOutcome& outcome) {
+    unknown_order_count += outcome.status == OrderStatus::kUnknown ? 1 : 0;
+    unknown_order_count -= outcome.was_unknown ? 1 : 0;
     append_to_outcomes(py::make_tuple(outcome.order_number, static_cast<int>(outcome.status),
                                       outcome.slot, outcome.was_unknown,
                                       outcome.error != nullptr ? outcome.error->message : ""));
@@ -143,6 +145,7 @@ struct BoundClient {
   py::object replies = create_deque();
   std::optional<uint64_t> resumed_order_number;
   uint64_t last_order_number = 0;
+  size_t unknown_order_count = 0;
   py::object close_error = py::none();
   // Absent after close.
   std::optional<Client> client;
@@ -273,6 +276,7 @@ void define_module(py::module_& module) {
       .def_readonly("replies", &BoundClient::replies)
       .def_readonly("resumed_order_number", &BoundClient::resumed_order_number)
       .def_readonly("last_order_number", &BoundClient::last_order_number)
+      .def_readonly("unknown_order_count", &BoundClient::unknown_order_count)
       .def_readonly("close_error", &BoundClient::close_error);
 
   py::class_<BoundSubscriber>(module, "Subscriber")
