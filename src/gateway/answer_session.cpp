@@ -10,6 +10,8 @@ constexpr size_t kMaxUnansweredRanges = size_t{1} << 20;
 // A replay of up to this many answers, as after a gateway's failure, does not wait for an index
 // that lags or is being rebuilt.
 constexpr uint64_t kMaxShortReplayCount = 4096;
+// A longer one waits until the index has made no progress for this time.
+constexpr std::chrono::seconds kIndexStallTimeout(4);
 
 }  // namespace
 
@@ -51,11 +53,23 @@ void AnswerSession::on_ready(uint64_t last_order_number) {
 
 void AnswerSession::read_index() {
   can_read_index_ = false;
+  index_request_time_ = std::chrono::steady_clock::now();
   open_stream(replay_end_number_);
 }
 
+// A later answer of the index can belong to a newer connection, which reuses the numbers of this
+// one's uncommitted orders.
+size_t AnswerSession::count_sendable_bytes(std::string_view packets) const {
+  std::string_view rest = packets;
+  for (uint64_t number = next_sequence_number_; number < replay_end_number_ && !rest.empty();
+       ++number) {
+    rest = skip_packets(rest, 1);
+  }
+  return packets.size() - rest.size();
+}
+
 void AnswerSession::on_packets_queued(std::string_view /*packets*/, uint64_t end_number) {
-  next_sequence_number_ = end_number;
+  next_sequence_number_ = std::min(end_number, replay_end_number_);
   if (end_number >= replay_end_number_) {
     close_stream();
     replay_state_ = ReplayState::kComplete;
@@ -63,11 +77,17 @@ void AnswerSession::on_packets_queued(std::string_view /*packets*/, uint64_t end
 }
 
 void AnswerSession::leave_lagging_index() {
-  if (is_stream_open() && !has_read_history_ && !context_.index->is_ready() &&
-      next_sequence_number_ == context_.requested_sequence_number &&
-      replay_end_number_ - next_sequence_number_ <= kMaxShortReplayCount) {
+  if (!is_stream_open() || context_.index->is_ready() ||
+      next_sequence_number_ != context_.requested_sequence_number) {
+    return;
+  }
+  const bool is_short = replay_end_number_ - next_sequence_number_ <= kMaxShortReplayCount;
+  const TimePoint progress_time =
+      std::max(index_request_time_, context_.index->get_last_progress_time());
+  if ((is_short && !has_read_history_) ||
+      std::chrono::steady_clock::now() >= progress_time + kIndexStallTimeout) {
     close_stream();
-    can_read_index_ = true;
+    can_read_index_ = !has_read_history_;
     read_history();
   }
 }

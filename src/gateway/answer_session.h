@@ -22,10 +22,12 @@ class AnswerSession final : public OrderSession {
  private:
   void on_ready(uint64_t last_order_number) override;
   void on_committed(const OrderOutcome& outcome) override;
+  size_t count_sendable_bytes(std::string_view packets) const override;
   void on_packets_queued(std::string_view packets, uint64_t end_number) override;
   void on_stream_error(const Error& /*error*/) override { read_history(); }
   void read_index();
-  // Moves a short replay that has got nothing from the index to the replicas.
+  // Moves a replay that has got nothing from the index to the replicas, if it is short or the index
+  // has stalled.
   void leave_lagging_index();
   void read_history();
   void prepend_history(const Result<std::vector<OrderRange>>& ranges);
@@ -39,6 +41,7 @@ class AnswerSession final : public OrderSession {
   // The number of this connection's first order.
   uint64_t replay_end_number_ = 0;
   uint64_t next_sequence_number_ = 0;
+  TimePoint index_request_time_;
   // Committed orders. A replay can have answered some of them already.
   std::deque<OrderRange> unanswered_ranges_;
 };

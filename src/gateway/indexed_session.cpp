@@ -38,12 +38,11 @@ void IndexedSession::produce_messages() {
     return;
   }
   if (const size_t size = count_sendable_bytes(output_->packets); size < output_->packets.size()) {
-    const std::string_view packets = std::string_view(output_->packets).substr(0, size);
+    const std::string packets = output_->packets.substr(0, size);
     context_.socket.queue_packets(packets);
-    on_packets_queued(packets, output_->end_number);
     output_->packets.erase(0, size);
     is_output_delayed_ = true;
-    return;
+    return on_packets_queued(packets, output_->end_number);
   }
   if (std::exchange(is_output_delayed_, false)) {
     // update_state has ignored the reader's notification meanwhile.
