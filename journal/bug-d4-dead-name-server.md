@@ -22,7 +22,7 @@ exceeded it.
 
 ## Cost
 
-If no server answers for some name, `status` takes as long as that lookup: 7 s for each server.
+If no server answers for [the names of a majority](bug-silent-name-delays-status.md), `status` takes as long as that lookup: 7 s for each server.
 
 ## Tests
 

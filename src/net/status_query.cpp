@@ -40,12 +40,17 @@ class QueryEndpoint final : public wire::Endpoint {
       if (query_.completes_quorum && query_.completes_quorum(frame)) {
         quorum_deadline_ = host_.get_time() + kTimeoutAfterQuorum;
       }
+      if (has_majorities()) {
+        majority_time_ = std::min(majority_time_, host_.get_time());
+      }
     }
   }
 
   TimePoint poll() override { return kNoDeadline; }
 
   [[nodiscard]] TimePoint get_quorum_deadline() const { return quorum_deadline_; }
+  // When a majority of the queried nodes of each role had replied.
+  [[nodiscard]] TimePoint get_majority_time() const { return majority_time_; }
   [[nodiscard]] bool is_complete() const {
     return std::all_of(query_.nodes.begin(), query_.nodes.end(),
                        [this](Principal node) { return results_.contains(node); });
@@ -61,6 +66,14 @@ class QueryEndpoint final : public wire::Endpoint {
   }
 
  private:
+  [[nodiscard]] bool has_majorities() const {
+    std::map<Role, int> margins;
+    for (const Principal node : query_.nodes) {
+      margins[node.role] += results_.contains(node) && results_.at(node) ? 1 : -1;
+    }
+    return std::ranges::all_of(margins, [](const auto& entry) { return entry.second > 0; });
+  }
+
   // Only a node's first result counts.
   void record_result(Principal node, Result<Bytes> result) {
     results_.insert({node, std::move(result)});
@@ -72,6 +85,7 @@ class QueryEndpoint final : public wire::Endpoint {
   std::map<wire::LinkId, Principal> peers_;
   std::map<Principal, Result<Bytes>> results_;
   TimePoint quorum_deadline_ = kNoDeadline;
+  TimePoint majority_time_ = kNoDeadline;
 };
 
 Result<Metrics> decode_status(const Bytes& frame) {
@@ -93,7 +107,8 @@ Result<std::vector<Result<Bytes>>> run_query(const config::ClusterConfig& config
   QueryEndpoint endpoint(host, config, query);
   host.start(endpoint);
   const auto get_deadline = [&, start_time = host.get_time()] {
-    const TimePoint lookup_end_time = std::max(start_time, (*dialer)->get_lookup_end_time());
+    const TimePoint lookup_end_time = std::min(
+        std::max(start_time, (*dialer)->get_lookup_end_time()), endpoint.get_majority_time());
     return std::min(endpoint.get_quorum_deadline(),
                     lookup_end_time == kNoDeadline ? kNoDeadline : lookup_end_time + query.timeout);
   };

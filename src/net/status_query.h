@@ -17,7 +17,7 @@ struct NodeQuery {
   Bytes request;
   // The first frame of this type is a node's reply; other frames are ignored.
   wire::MessageType reply_type = 0;
-  // It starts when the nodes' names are resolved.
+  // It starts when the nodes' names are resolved, or a majority of each role has replied.
   Duration timeout = std::chrono::seconds(1);
   // If set, it gets each reply. Once it returns true, the other nodes have only 1 s more.
   std::function<bool(ByteView)> completes_quorum;
