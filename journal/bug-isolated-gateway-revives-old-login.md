@@ -16,7 +16,7 @@ than the gateway redials the replicas, and the library superseded whichever sess
 ## Fix
 
 A login supersedes a session only if its member was connected after that session had opened. An opening names its
-session number, so it can end only the session before it. The library now asks `can_supersede_session` before it
+session number, so it can end only the session before it. The library now asks `can_open_session` before it
 signs one, and the gateway needs one of two proofs:
 
 - Its index saw that session open before the member's TCP handshake. The kernel dates the handshake, so a pause of the
@@ -34,8 +34,7 @@ deletes its file only if the file's own position is abandoned.
 Probing every login needs no index, but splits Login Accepted at each failover, and some members read it with one `recv`. Rejecting instead of
 probing would refuse live members whenever the index lags. A TCP keep-alive draws no reset from a closing socket.
 
-A socket that still acknowledges data counts as a waiting member: one that is left open, or one behind a proxy that has
-not passed on the close.
+A socket that is left open, or a proxy, still acknowledges the probe. That took a [second fix](bug-revived-login-repeats-orders.md).
 
 ## Cost
 

@@ -69,8 +69,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     kClosed
   };
 
-  bool can_supersede_session(uint64_t session_number) override {
-    return !options_.can_supersede_session || options_.can_supersede_session(session_number);
+  bool can_open_session(const LatestSession& latest) override {
+    return !options_.can_open_session || options_.can_open_session(latest);
   }
   void on_session_opened() override;
   void on_session_ended(const Error& cause) override { enter_closed_state(cause); }

@@ -79,9 +79,9 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
   } else if (!issuer_ || (!is_open_ && status.latest_session == number_)) {
     // With a higher number, a later process may have superseded the unacknowledged opening.
     context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
-    if (status.is_session_open && !observer_.can_supersede_session(status.latest_session)) {
+    if (!observer_.can_open_session({status.latest_session, status.is_session_open})) {
       return end_session({ErrorCode::kUnavailable,
-                          fmt::format("can_supersede_session left session {} of client {} open",
+                          fmt::format("can_open_session refused to follow session {} of client {}",
                                       status.latest_session, context_.id.value)});
     }
     open_session(status.latest_session + 1);

@@ -22,7 +22,7 @@ class SessionObserver {
  public:
   virtual ~SessionObserver() = default;
 
-  [[nodiscard]] virtual bool can_supersede_session(uint64_t session_number) = 0;
+  [[nodiscard]] virtual bool can_open_session(const LatestSession& latest) = 0;
   virtual void on_session_opened() = 0;
   // Every sealed order that remains is unknown for good.
   virtual void on_session_ended(const Error& cause) = 0;

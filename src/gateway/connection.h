@@ -9,6 +9,7 @@
 
 #include "gateway/counters.h"
 #include "gateway/log.h"
+#include "gateway/observed_sessions.h"
 #include "gateway/pending_logins.h"
 #include "gateway/session.h"
 #include "gateway/session_name.h"
@@ -31,6 +32,7 @@ struct WorkerContext {
   const Service& service;
   Poller& poller;
   PendingLogins pending_logins;
+  ObservedSessions queried_sessions;
   Counters counters;
 };
 

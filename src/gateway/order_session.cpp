@@ -1,7 +1,5 @@
 #include "gateway/order_session.h"
 
-#include "gateway/stream_index.h"
-
 namespace fenceline::gateway {
 namespace {
 
@@ -11,34 +9,23 @@ constexpr std::chrono::hours kOrderTimeout(24 * 365);
 }  // namespace
 
 void OrderSession::open_session() {
-  connect_client(
-      {.on_ready = [this](uint64_t last_order_number) { on_ready(last_order_number); },
-       .on_outcome = [this](const OrderOutcome& outcome) { handle_outcome(outcome); },
-       // A replay never answers a skipped number as accepted.
-       .can_skip_order_numbers = true,
-       .has_permanent_order_numbers = true,
-       .has_lease = true,
-       .can_supersede_session = std::bind_front(&OrderSession::can_supersede_session, this)});
-}
-
-bool OrderSession::can_supersede_session(uint64_t session_number) {
-  if (session_number == probed_session_number_ ||
-      (context_.index != nullptr &&
-       context_.index->get_sessions().was_opened_before(context_.login.client_id, session_number,
-                                                        context_.connect_time))) {
-    return true;
-  }
-  probed_session_number_ = session_number;
-  is_probing_ = true;
-  context_.socket.send_probe();
-  context_.schedule_update();
-  return false;
+  connect_client({.on_ready = [this](uint64_t last_order_number) { on_ready(last_order_number); },
+                  .on_outcome = [this](const OrderOutcome& outcome) { handle_outcome(outcome); },
+                  // A replay never answers a skipped number as accepted.
+                  .can_skip_order_numbers = true,
+                  .has_permanent_order_numbers = true,
+                  .has_lease = true,
+                  .can_open_session =
+                      std::bind_front(&PrecedenceCheck::can_open_session, &precedence_check_)});
 }
 
 void OrderSession::update_state() {
-  if (is_probing_ && context_.socket.is_peer_confirmed()) {
-    is_probing_ = false;
-    open_session();
+  if (precedence_check_.is_running() && !get_error()) {
+    if (const Result<bool> has_passed = precedence_check_.continue_check(); !has_passed) {
+      set_public_error(has_passed.error());
+    } else if (*has_passed) {
+      open_session();
+    }
   }
   IndexedSession::update_state();
 }
@@ -47,7 +34,7 @@ void OrderSession::connect_client(ClientOptions options) {
   options.timeout = kOrderTimeout;
   options.should_share_links = true;
   options.on_closed = [this](const Error& error) {
-    if (!is_probing_) {
+    if (!precedence_check_.is_running()) {
       set_error(error);
     }
   };

@@ -1,13 +1,12 @@
 // Order entry for one account, through a Client with a lease. Subscribers see the session close
 // when the connection or the gateway ends, so an engine can cancel the member's orders.
 //
-// Invariant: a login supersedes a session only if its member was connected after that session had
-// opened. An abandoned login therefore cannot end its successor, even if its FIN is lost.
 // Thread: that of its Worker.
 #pragma once
 
 #include "fenceline/client.h"
 #include "gateway/indexed_session.h"
+#include "gateway/precedence_check.h"
 
 namespace fenceline::gateway {
 
@@ -34,14 +33,10 @@ class OrderSession : public IndexedSession {
   std::optional<Client> client_;
 
  private:
-  // Probes the member if it returns false.
-  [[nodiscard]] bool can_supersede_session(uint64_t session_number);
   void handle_outcome(const OrderOutcome& outcome);
 
-  // The session that was open before the latest probe.
-  uint64_t probed_session_number_ = 0;
-  // `client_` has given up, and the next one connects once the member acknowledges the probe.
-  bool is_probing_ = false;
+  // While it runs, `client_` has given up. The next one connects once it passes.
+  PrecedenceCheck precedence_check_{context_};
 };
 
 }  // namespace fenceline::gateway

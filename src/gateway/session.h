@@ -12,6 +12,7 @@
 
 namespace fenceline::gateway {
 
+class ObservedSessions;
 class SharedFeed;
 class StreamIndex;
 
@@ -22,6 +23,8 @@ struct SessionContext {
   // Null in a gateway without the stream key.
   StreamIndex* index;
   SharedFeed& feed;
+  // Those that the replicas have named to logins of this Worker.
+  ObservedSessions& queried_sessions;
   PacketSocket& socket;
   // Of `socket`. It precedes any pause of the gateway that delayed the login.
   TimePoint connect_time;

@@ -1,7 +1,7 @@
 """GW5: an abandoned login must not end a newer connection, even if the member's FIN is lost.
 
 The login waits in the socket of a paused gateway, which can then see the newer session before it
-sees the login. --control keeps the socket open, so that login must be accepted.
+sees the login. With --control, the FIN arrives.
 """
 import signal
 import socket
@@ -20,20 +20,17 @@ with Cluster() as cluster:
     other_gateway.wait_until_healthy(60)
     rule = f"tcp dport {gateway.order_port} tcp flags & fin == fin drop"
     chain = f"chain output {{ type filter hook output priority 0; {rule}; }}"
-    run_shell("nft -f -", f"table inet faults {{\n{chain}\n}}\n")
+    if not IS_CONTROL:
+        run_shell("nft -f -", f"table inet faults {{\n{chain}\n}}\n")
     gateway.process.send_signal(signal.SIGSTOP)
     login = f"L{'C1':<6}{PASSWORD:<10}{'':>10}{0:>20}".encode()
     connection = socket.create_connection(("127.0.0.1", gateway.order_port))
     connection.sendall(struct.pack(">H", len(login)) + login)
-    if not IS_CONTROL:
-        connection.close()
+    connection.close()
     member = other_gateway.log_in(1)
     if not member.is_accepted:
         fail_setup(f"the second login is {member.describe_state()}")
     gateway.process.send_signal(signal.SIGCONT)
-    if IS_CONTROL:
-        answer = connection.recv(33, socket.MSG_WAITALL)
-        finish(answer[:3] == b"\0\x1fA", f"expected Login Accepted; got {answer!r}")
     if not wait_until(lambda: "C1 from" in gateway.read_log(), 60):
         fail_setup("the gateway did not process the old login")
     member.send_orders(["BUY 1 100"])
