@@ -1,5 +1,7 @@
 #include "gateway/index_file.h"
 
+#include <fcntl.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -7,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/file_descriptor.h"
 
 namespace fenceline::gateway {
 namespace {
@@ -16,6 +19,8 @@ using Row = Database::Row;
 // An update reaches the disk in parts of this size. One sync of all of it would delay the commits
 // of a memory node on the same disk by tens of milliseconds. Replays run between the parts.
 constexpr size_t kTransactionBytes = 128 * kKiB;
+// Holds the write-ahead log of the largest deletion.
+constexpr size_t kReserveBytes = 48 * kMiB;
 
 // SQLite does not detect damage inside a row.
 uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
@@ -27,7 +32,7 @@ uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
 }  // namespace
 
 IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes)
-    : database_(path), max_bytes_(max_bytes) {
+    : database_(path), reserve_path_(path.parent_path() / "reserve"), max_bytes_(max_bytes) {
   database_.run_statement("PRAGMA journal_mode = WAL");
   database_.run_statement("PRAGMA synchronous = NORMAL");
   database_.run_statement("PRAGMA wal_autocheckpoint = 32");
@@ -113,11 +118,6 @@ Result<> IndexFile::load_verified_summary() {
 
 Result<IndexUpdate> IndexFile::read_summary() {
   FENCELINE_RETURN_IF_ERROR(load_verified_summary());
-  // The chunks of an incomplete update.
-  database_.run_statement(
-      "DELETE FROM chunks WHERE rowid IN (SELECT chunks.rowid FROM streams CROSS JOIN chunks "
-      "ON stream = id AND chunks.end_number > streams.end_number)");
-  FENCELINE_RETURN_IF_ERROR(database_.get_status());
   IndexUpdate summary{state_};
   for (const auto& [id, range] : ranges_) {
     summary.streams.push_back({id, range.end_number});
@@ -143,7 +143,6 @@ bool IndexFile::prepare_update() {
     database_.run_statement("DELETE FROM starts");
     ranges_.clear();
   }
-  delete_oldest_chunks();
   // The deletions of a restart could not be undone.
   bool is_divisible = !update.is_restarted;
   for (const StreamUpdate& stream : update.streams) {
@@ -172,16 +171,24 @@ Result<> IndexFile::continue_update(TimePoint deadline) {
 Result<> IndexFile::write_transaction() {
   const UpdateProgress start_progress = progress_;
   database_.run_statement("BEGIN");
-  const bool is_divisible = std::exchange(progress_.is_prepared, true) || prepare_update();
-  const bool is_complete = write_chunks(is_divisible ? kTransactionBytes : SIZE_MAX);
+  bool is_complete = false;
+  if (progress_.is_prepared || !delete_obsolete_chunks()) {
+    const bool is_divisible = std::exchange(progress_.is_prepared, true) || prepare_update();
+    is_complete = write_chunks(is_divisible ? kTransactionBytes : SIZE_MAX);
+  }
   database_.run_statement("COMMIT");
   is_disk_full_ = database_.roll_back_if_disk_full();
   if (is_disk_full_) {
     progress_ = start_progress;
+    if (get_used_bytes() > max_bytes_) {
+      ::unlink(reserve_path_.c_str());
+    }
     return load_verified_summary();
   }
+  may_have_stale_chunks_ = false;
   if (is_complete) {
     update_.reset();
+    allocate_reserve();
   }
   return database_.get_status();
 }
@@ -215,23 +222,52 @@ bool IndexFile::write_chunks(size_t max_bytes) {
   return true;
 }
 
-void IndexFile::delete_oldest_chunks() {
-  std::map<StreamId, uint64_t> first_numbers;
-  for (bool has_deleted = true; std::exchange(has_deleted, false);) {
-    database_.run_statement(
-        "DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks ORDER BY rowid LIMIT 64) AND "
-        "(SELECT (page_count - freelist_count) * page_size "
-        "FROM pragma_page_count, pragma_freelist_count, pragma_page_size) > ? "
-        "RETURNING stream, end_number",
-        {max_bytes_}, [&](const Row& row) {
-          uint64_t& first_number = first_numbers[row.get_integer(0)];
-          first_number = std::max(first_number, row.get_integer(1));
-          return has_deleted = true;
-        });
+uint64_t IndexFile::get_used_bytes() {
+  uint64_t used_bytes = 0;
+  database_.run_statement(
+      "SELECT (page_count - freelist_count) * page_size "
+      "FROM pragma_page_count, pragma_freelist_count, pragma_page_size",
+      {}, [&](const Row& row) {
+        used_bytes = row.get_integer(0);
+        return true;
+      });
+  return used_bytes;
+}
+
+void IndexFile::allocate_reserve() {
+  if (get_used_bytes() > 10 * kReserveBytes) {
+    const FileDescriptor file(
+        ::open(reserve_path_.c_str(), O_CREAT | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    // After a failure, the next update tries again.
+    std::ignore = ::fallocate(file.get(), 0, 0, kReserveBytes);
   }
+}
+
+bool IndexFile::delete_obsolete_chunks() {
+  bool has_deleted = false;
+  if (may_have_stale_chunks_) {
+    database_.run_statement(
+        "DELETE FROM chunks WHERE rowid IN (SELECT chunks.rowid FROM streams CROSS JOIN chunks "
+        "ON stream = id AND chunks.end_number > streams.end_number) RETURNING stream",
+        {}, [&](const Row& /*row*/) { return has_deleted = true; });
+  }
+  if (has_deleted || get_used_bytes() <= max_bytes_) {
+    return has_deleted;
+  }
+  std::map<StreamId, uint64_t> first_numbers;
+  database_.run_statement(
+      "DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks ORDER BY rowid LIMIT 64) "
+      "RETURNING stream, end_number",
+      {}, [&](const Row& row) {
+        uint64_t& first_number = first_numbers[row.get_integer(0)];
+        first_number = std::max(first_number, row.get_integer(1));
+        return true;
+      });
   for (const auto& [id, first_number] : first_numbers) {
     store_range(id, {first_number, ranges_[id].end_number});
   }
+  store_summary_checksum();
+  return !first_numbers.empty();
 }
 
 Result<> IndexFile::fill_reader(StreamReader& reader) {
@@ -244,7 +280,11 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
     // The file still holds the chunks that a restart replaces.
     if (!progress_.is_prepared &&
         (update_->is_restarted || (stream_update != nullptr && stream_update->is_restarted))) {
-      reader.set_error({ErrorCode::kSystem, kDiskFullMessage});
+      if (is_disk_full_) {
+        reader.set_error({ErrorCode::kSystem, kDiskFullMessage});
+      } else {
+        reader.set_suspended();
+      }
       return {};
     }
   }
@@ -257,8 +297,8 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
   bool has_capacity = true;
   database_.run_statement(
       "SELECT first_number, first_packet_number, end_number, packets, checksum FROM chunks "
-      "WHERE stream = ? AND end_number > ? ORDER BY end_number",
-      {id, first_number}, [&](const Row& row) {
+      "WHERE stream = ? AND end_number > ? AND end_number <= ? ORDER BY end_number",
+      {id, first_number, range.end_number}, [&](const Row& row) {
         const Chunk chunk{row.get_integer(0), row.get_integer(1), row.get_integer(2),
                           row.get_blob(3)};
         is_intact = compute_checksum(id, chunk) == row.get_integer(4) &&

@@ -88,10 +88,17 @@ class IndexFile {
   [[nodiscard]] bool prepare_update();
   // Returns true if the update is complete.
   [[nodiscard]] bool write_chunks(size_t max_bytes);
-  void delete_oldest_chunks();
+  // Deletes the chunks of an update that an earlier process left incomplete, or else some of the
+  // oldest beyond `max_bytes`. Returns false if none was left to delete.
+  [[nodiscard]] bool delete_obsolete_chunks();
+  [[nodiscard]] uint64_t get_used_bytes();
+  // A deletion needs disk space too, so a large file keeps some in reserve.
+  void allocate_reserve();
 
   Database database_;
+  std::filesystem::path reserve_path_;
   uint64_t max_bytes_;
+  bool may_have_stale_chunks_ = true;
   // What the file must hold. The checksum comes from these copies, so it never covers later damage.
   IndexState state_;
   std::map<StreamId, StoredRange> ranges_;
