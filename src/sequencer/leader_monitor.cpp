@@ -27,6 +27,14 @@ constexpr Duration kLastingOverloadLevel = 4 * kVoteLevel;
 constexpr Duration kMaxIdleDuration = 3 * kVoteLevel;
 constexpr uint32_t kMaxFloorDoublings = 6;
 
+// On a network below the minimum rate, a correct leader's queue is in its link. A bundle waits
+// there for the followers' windows, which shrink with the rate, and for the leader's, which does
+// not.
+Duration compute_link_delay(const LinkRateProbe& probe, uint32_t replica_count) {
+  const Duration excess = 3 * probe.get_excess_duration();
+  return replica_count * std::min(excess, probe.get_nominal_duration()) + excess;
+}
+
 }  // namespace
 
 LeaderMonitor::LeaderMonitor(const ReplicaContext& context, consensus::ReplicatedLog& log,
@@ -82,9 +90,8 @@ TimePoint LeaderMonitor::poll() {
   advance_meter(clock_meter_,
                 clock_lag > max_turnaround_ ? Timeliness::kLate : Timeliness::kTimely);
   bool needs_probe = clock_lag > floor;
-  // On a network below the minimum rate, a correct leader's queue is in its link, where each
-  // bundle waits for about a batch.
-  const Duration link_delay = get_link_delay();
+  const Duration link_delay =
+      compute_link_delay(link_rate_probe_, context_.config.get_replica_count());
   required_rate_ = compute_required_rate();
   Timeliness overload = Timeliness::kIdle;
   for (ReplicaId ingress; ingress.value < bundle_meters_.size(); ++ingress.value) {
@@ -116,17 +123,11 @@ Duration LeaderMonitor::get_recent_round_trip() const {
 }
 
 // A correct leader on equal hardware has other traffic too, so half of the measured rate suffices.
-Duration LeaderMonitor::get_link_delay() const {
-  return 2 * std::max(link_rate_probe_.get_excess_duration() -
-                          log_.get_round_trip_probe().get_round_trip(),
-                      Duration::zero());
-}
-
 double LeaderMonitor::compute_required_rate() const {
   const config::Tuning& tuning = context_.config.tuning;
   // Under loss, TCP can carry a hundredth of the link's rate, for any leader.
   const std::chrono::duration<double> max_batch_time =
-      link_rate_probe_.get_nominal_duration() + get_link_delay();
+      link_rate_probe_.get_nominal_duration() + 2 * link_rate_probe_.get_excess_duration();
   const double min_rate =
       std::min(static_cast<double>(tuning.min_leader_bytes_per_second >> (2 * count_doublings())),
                static_cast<double>(tuning.max_batch_bytes) / max_batch_time.count());

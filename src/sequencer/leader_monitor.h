@@ -40,8 +40,6 @@ class LeaderMonitor {
   // The turnaround that needs no explanation.
   [[nodiscard]] Duration get_turnaround_floor() const;
   [[nodiscard]] uint32_t count_doublings() const;
-  // What a batch may take the leader beyond its time at Tuning::min_leader_bytes_per_second.
-  [[nodiscard]] Duration get_link_delay() const;
   [[nodiscard]] double compute_required_rate() const;
   // By how much the log's clocks trail the local ones, beyond what a correct leader causes.
   [[nodiscard]] Duration get_excess_clock_lag() const;
