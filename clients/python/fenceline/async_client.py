@@ -82,6 +82,10 @@ class AsyncClient(ClientBase):
 
     async def read_order_history(self, first_order_number: int = 1) -> list[OrderRange]:
         """Returns the slots of this client's delivered orders from `first_order_number` on."""
+        if self._backlog:
+            # The native read waits only for the orders that it has accepted.
+            submissions = [submission for submission, _ in self._backlog if submission]
+            await self._driver.wait_until(lambda: not submissions or submissions[-1].is_submitted())
         rows = await self._read(
             lambda request: self._get_native().read_order_history(request, first_order_number)
         )

@@ -123,3 +123,15 @@ def test_poll_does_not_wake_unanswered_reads(stopped_cluster: Path) -> None:
 
     asyncio.run(run_test())
     assert step_count == 1
+
+
+def test_order_history_includes_orders_under_back_pressure(running_cluster: Path) -> None:
+    async def run_test() -> None:
+        async with AsyncClient(running_cluster, 0, max_pending_orders=1) as client:
+            tasks = [asyncio.create_task(client.submit(b"a")) for _ in range(20)]
+            await asyncio.sleep(0)
+            history = await client.read_order_history()
+            await asyncio.gather(*tasks)
+            assert sum(order_range.order_count for order_range in history) == 20
+
+    asyncio.run(run_test())
