@@ -6,7 +6,7 @@ An independent tester (a model) of the gateway saw the full disk. A review of th
 
 1. With the index's disk full, a `combined` member was disconnected at the next update, which cancels its orders.
 2. A gateway that was stopped while retention removed unindexed slots rejects every login with messages.
-3. Such logins are also rejected while the index lags. That was not tried.
+3. By the code, such a login is also rejected if the index needs over 5 s to catch up.
 
 ## Cause
 
@@ -19,7 +19,12 @@ An independent tester (a model) of the gateway saw the full disk. A review of th
    every second, so a full disk acts like a slow one. `/health` fails meanwhile. Memory stays bounded by two updates: after another
    32 MiB the index pauses and fails its readers, so that nobody trades without fills. Other write errors
    still restart the index.
-2. Open, and not attempted. The counts would have to be in the checkpoints, or come from another gateway.
+2. Open. The recipient of a message is encrypted, so the replicas cannot count messages in their checkpoints. If no gateway read the
+   removed slots, the counts exist nowhere. Numbering again from the first retained slot would accept the login, but it omits the answers
+   of the removed orders, so the documented steps would repeat them, as in [B2](bug-b2-future-first-slot.md). The options left are a
+   transfer between gateways, which an operator can do by hand, or a retention rule that waits for every gateway.
+3. Open. Login Accepted states the count of messages up to the end of the log, which is unknown until the index has read that far. A login
+   at an earlier number could be accepted, but its member would [trade without fills](bug-stalled-index-withholds-answers.md).
 
 ## Tests
 
