@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "monitoring/failure_tolerance.h"
 #include "monitoring/node_health.h"
 #include "net/status_query.h"
 
@@ -31,14 +32,27 @@ uint64_t get_witnessed_value(const ClusterStatus& status, std::string_view metri
   return values.empty() ? 0 : values[std::min(witness_count, values.size()) - 1];
 }
 
-uint32_t count_committing_nodes(const ClusterStatus& status, std::string_view state) {
-  return std::count_if(status.nodes.begin(), status.nodes.end(), [&](const NodeStatus& node) {
-    return node.is_committing() && node.get_state() == state;
-  });
-}
-
-uint32_t compute_surplus(uint32_t node_count, uint32_t quorum_size) {
-  return std::max(node_count, quorum_size) - quorum_size;
+monitoring::ClusterLinks collect_links(const ClusterStatus& status) {
+  monitoring::ClusterLinks links;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.is_committing()) {
+      continue;
+    }
+    const uint32_t index = node.node.index;
+    const std::string_view state = node.get_state();
+    if (node.node.role == Role::kMemoryNode) {
+      links.healthy_memory_nodes[index] = state == "healthy";
+      continue;
+    }
+    links.committing_replicas[index] = state == "leader" || state == "follower";
+    for (const NodeStatus& peer : status.nodes) {
+      auto& peer_links =
+          peer.node.role == Role::kReplica ? links.replica_links : links.memory_links;
+      peer_links.at(index)[peer.node.index] =
+          node.metrics->get_value("node_link_up", to_string(peer.node)) != 0;
+    }
+  }
+  return links;
 }
 
 void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
@@ -125,11 +139,10 @@ ClusterStatus StatusReader::read_status() const {
   const std::vector<uint64_t> committing = collect_replica_values(status, "committing");
   status.is_committing =
       committing.size() >= quorums.witness && committing[quorums.witness - 1] != 0;
-  status.tolerable_replica_failures = compute_surplus(
-      count_committing_nodes(status, "leader") + count_committing_nodes(status, "follower"),
-      quorums.witness);
-  status.tolerable_memory_node_failures =
-      compute_surplus(count_committing_nodes(status, "healthy"), quorums.memory_majority);
+  const monitoring::FailureTolerance tolerance =
+      monitoring::compute_failure_tolerance(collect_links(status), quorums);
+  status.tolerable_replica_failures = tolerance.replica_count;
+  status.tolerable_memory_node_failures = tolerance.memory_node_count;
   return status;
 }
 

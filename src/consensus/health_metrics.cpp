@@ -33,6 +33,15 @@ void collect_health_metrics(const ReplicaContext& context,
   const NodeSet memory_nodes = context.remote.select_nodes(
       [](const NodeView& node) { return node.get_table().health.is_healthy; });
   add_tolerable_failures(metrics, "memory", memory_nodes, quorums.memory_majority);
+
+  for (const Principal peer : context.config.list_nodes()) {
+    if (peer != to_principal(context.self)) {
+      const bool is_up = peer.role == Role::kReplica
+                             ? context.links.get_link({peer.index}).has_value()
+                             : context.remote.is_connected({peer.index});
+      metrics.add_gauge("node_link_up", is_up, {"peer", to_string(peer)});
+    }
+  }
 }
 
 }  // namespace fenceline::consensus

@@ -66,6 +66,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
      "The rate to which a leader with a saturated link limits its batches; otherwise 0."},
     {"leader_timeout_microseconds", "Current leader timeout."},
     {"lies_detected_total", "Misbehaviour of other replicas, by kind."},
+    {"node_link_up", "1 while the link that the replica has dialed to the peer is up."},
     {"openings_total", "Epochs opened as leader."},
     {"queued_submission_bytes", "Submissions that wait for a bundle."},
     {"readmissions_total", "Rounds raised to readmit a restarted memory node."},
