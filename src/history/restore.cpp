@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "memory/node_state.h"
 #include "storage/manifest.h"
 #include "storage/overlay_disk.h"
 #include "storage/posix_store.h"
@@ -60,18 +61,54 @@ class ResumedDisk final : public storage::Disk {
   MemoryNodeId id_;
 };
 
-// BackupWriter::finish_backup sets the mark identifier last.
-Result<> check_backup_finished(storage::Disk& source) {
+// The restored nodes follow these replacements. From a rehearsal's directory, they and the replicas
+// would dial the original cluster.
+Result<> check_node_addresses(const config::ClusterConfig& config,
+                              const std::vector<memory::NodeChange>& changes) {
+  for (const memory::NodeChange& entry : changes) {
+    const auto* action = std::get_if<config::ReplaceNode>(&entry.change.statement.action);
+    if (action == nullptr || !config.has_node(action->node)) {
+      continue;
+    }
+    const config::NodeConfig& node = config.get_node(action->node);
+    if (node.key_version < action->replacement.key_version &&
+        node.get_address() != action->replacement.get_address()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cluster.toml is older than the source, in which {} has key version {} and "
+                        "another address; start from the current cluster.toml",
+                        to_string(action->node), action->replacement.key_version);
+    }
+  }
+  return {};
+}
+
+// Recovers the source in RAM. copy_store reports a missing or foreign store, and a damaged log.
+Result<> check_source(const std::filesystem::path& directory, const config::ClusterConfig& config) {
+  const auto disk = storage::OverlayDisk::open(directory, directory);
+  FENCELINE_RETURN_IF_ERROR(disk);
+  storage::Disk& source = **disk;
   const auto loaded = source.list_files().and_then(
       [&](const storage::FileSizes& files) { return storage::load_manifest(source, files); });
   FENCELINE_RETURN_IF_ERROR(loaded);
   const std::optional<storage::LoadedManifest>& newest = *loaded;
-  if (newest && newest->manifest.mark_identifier == 0) {
+  if (!newest || newest->manifest.cluster_id != config.id) {
+    return {};
+  }
+  // BackupWriter::finish_backup sets the mark identifier last.
+  if (newest->manifest.mark_identifier == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the source is an unfinished backup; name the output directory of a "
                       "`fenceline backup` that succeeded");
   }
-  return {};
+  const auto store =
+      storage::open_store(source, storage::make_store_options(config, newest->manifest.node));
+  FENCELINE_RETURN_IF_ERROR(store);
+  const auto state = memory::NodeState::recover(config, **store);
+  FENCELINE_RETURN_IF_ERROR(state);
+  for (const storage::RecordSpan span : (*state)->get_history().list_spans()) {
+    FENCELINE_RETURN_IF_ERROR(storage::check_copy_files(source, newest->manifest.layout, span));
+  }
+  return check_node_addresses(config, (*state)->get_control().node_changes);
 }
 
 }  // namespace
@@ -83,7 +120,7 @@ Result<> restore_backup(const std::filesystem::path& backup_directory,
   FENCELINE_RETURN_IF_ERROR(config->validate_node(to_principal(id)));
   const auto source = storage::OverlayDisk::open(backup_directory, backup_directory);
   FENCELINE_RETURN_IF_ERROR(source);
-  FENCELINE_RETURN_IF_ERROR(check_backup_finished(**source));
+  FENCELINE_RETURN_IF_ERROR(check_source(backup_directory, *config));
   const auto disk = storage::open_node_disk(cluster_directory, *config, id);
   FENCELINE_RETURN_IF_ERROR(disk);
   Result<storage::FileSizes> files = (*disk)->list_files();

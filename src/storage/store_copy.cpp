@@ -7,6 +7,19 @@
 namespace fenceline::storage {
 namespace {
 
+tl::unexpected<Error> make_damage_error(std::string_view file_name) {
+  return make_error(ErrorCode::kCorrupt, "{} of the source is damaged; use another backup",
+                    file_name);
+}
+
+bool is_copy_file_intact(ByteView contents, Position begin, uint64_t salt) {
+  std::optional<Record> record = decode_record(contents, begin, salt);
+  while (record && record->kind == RecordKind::kData) {
+    record = decode_record(contents.subspan(record->get_end() - begin), record->get_end(), salt);
+  }
+  return record.has_value();
+}
+
 Result<Manifest> load_checked_manifest(Disk& source, const config::ClusterId& cluster_id) {
   const Result<std::optional<LoadedManifest>> loaded = source.list_files().and_then(
       [&](const FileSizes& files) { return load_manifest(source, files); });
@@ -25,8 +38,7 @@ Result<Manifest> load_checked_manifest(Disk& source, const config::ClusterId& cl
       LogScanner(source, manifest).scan_records(manifest.get_first_position());
   FENCELINE_RETURN_IF_ERROR(end);
   if (*end < manifest.durable_position) {
-    return make_error(ErrorCode::kCorrupt, "{} of the source is damaged; use another backup",
-                      get_segment_file_name(manifest.layout.get_segment(*end)));
+    return make_damage_error(get_segment_file_name(manifest.layout.get_segment(*end)));
   }
   return manifest;
 }
@@ -47,6 +59,21 @@ Result<> transfer_copy_files(Disk& source, Disk& destination) {
 }
 
 }  // namespace
+
+Result<> check_copy_files(Disk& source, const LogLayout& layout, RecordSpan span) {
+  for (Position position = std::max(span.begin, kFirstCopyPosition); position < span.end;
+       position = layout.get_file_end(position)) {
+    const uint64_t number = get_copy_file_number(position);
+    const std::string file_name = get_copy_file_name(number);
+    const Result<Bytes> contents =
+        source.execute({DiskOperation::kRead, file_name, 0, kCopyFileStride});
+    FENCELINE_RETURN_IF_ERROR(contents);
+    if (!is_copy_file_intact(*contents, get_copy_file_span(number).begin, layout.salt)) {
+      return make_damage_error(file_name);
+    }
+  }
+  return {};
+}
 
 Result<> copy_store(Disk& source, Disk& destination, const StoreOptions& options) {
   const Result<FileSizes> existing_files = destination.list_files();
