@@ -242,7 +242,9 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   };
   std::ranges::for_each(list_missing_changes(log, machine.get_registry_number(), plan.report),
                         append_change);
-  std::ranges::for_each(list_displaced_changes(log, machine, plan.report), append_change);
+  const KeptHistory kept{config, history, builder.get_batch_count() - plan.tail.size(), plan.tail};
+  std::ranges::for_each(list_displaced_changes(log, machine, kept, plan.report), append_change);
+  std::ranges::for_each(list_missing_retirements(config, log, machine), append_change);
   config::RegistryChange start_change = config::make_start_change(number);
   start_change.number = std::max(start_change.number, machine.get_registry_number() + 1);
   append_change(start_change);

@@ -1,6 +1,7 @@
 #include "history/registry_recovery.h"
 
 #include "base/overloaded.h"
+#include "history/state_replay.h"
 
 namespace fenceline::history {
 namespace {
@@ -40,6 +41,48 @@ bool is_in_effect(const config::RegistryChange& change, const sequencer::StateMa
   return std::visit(is_applied, change.action);
 }
 
+// A batch count that selects the last readable checkpoint with a registry number below `number`.
+uint64_t find_checkpoint_before_change(const KeptHistory& history, uint64_t number) {
+  uint64_t first = 0;
+  for (uint64_t end = history.first_tail_batch + 1; first + 1 < end;) {
+    const uint64_t middle = first + (end - first) / 2;
+    const LoadedCheckpoint checkpoint = history.trimmed.read_checkpoint(middle);
+    StateReplay replay(history.config);
+    if (replay.restore_checkpoint(checkpoint) &&
+        replay.get_state().get_registry_number() < number) {
+      first = middle;
+    } else {
+      end = checkpoint.get_batch_count();
+    }
+  }
+  return first;
+}
+
+// Whether `change` was in effect once `history` had reached its number. False if that part is lost.
+bool was_in_effect(const config::RegistryChange& change, const KeptHistory& history) {
+  StateReplay replay(history.config);
+  std::optional<bool> result;
+  const auto apply_batch = [&](ByteView batch) -> Result<> {
+    replay.apply_batch(batch);
+    if (replay.get_state().get_registry_number() < change.number) {
+      return {};
+    }
+    result = is_in_effect(change, replay.get_state());
+    return tl::make_unexpected(Error{ErrorCode::kUnavailable, "the replay has reached the change"});
+  };
+  Result<> status = replay
+                        .restore_checkpoint(history.trimmed.read_checkpoint(
+                            find_checkpoint_before_change(history, change.number)))
+                        .and_then([&] {
+                          return history.trimmed.visit_batches(
+                              replay.get_batch_count(), history.first_tail_batch, apply_batch);
+                        });
+  for (auto batch = history.tail.begin(); status && batch != history.tail.end(); ++batch) {
+    status = apply_batch(*batch);
+  }
+  return result.value_or(false);
+}
+
 }  // namespace
 
 std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
@@ -68,6 +111,7 @@ std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
 
 std::vector<config::RegistryChange> list_displaced_changes(const OperatorLog& log,
                                                            const sequencer::StateMachine& machine,
+                                                           const KeptHistory& history,
                                                            LossReport& report) {
   std::map<std::optional<Principal>, uint64_t> last_numbers;
   for (const auto& [number, change] : log.changes) {
@@ -76,7 +120,7 @@ std::vector<config::RegistryChange> list_displaced_changes(const OperatorLog& lo
   std::vector<config::RegistryChange> changes;
   for (const auto& [number, change] : log.changes) {
     if (last_numbers[get_subject(change.statement)] == number &&
-        !is_in_effect(change.statement, machine)) {
+        !is_in_effect(change.statement, machine) && !was_in_effect(change.statement, history)) {
       changes.push_back(
           {machine.get_registry_number() + changes.size() + 1, change.statement.action});
     }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "history/operator_log.h"
+#include "history/surviving_history.h"
 #include "session/state_machine.h"
 
 namespace fenceline::history {
@@ -15,10 +16,21 @@ namespace fenceline::history {
                                                                        uint64_t applied_number,
                                                                        LossReport& report);
 
+// The batches that a new generation keeps: those of `trimmed` up to `first_tail_batch`, then
+// `tail`.
+struct KeptHistory {
+  const config::ClusterConfig& config;
+  SurvivingHistory& trimmed;
+  uint64_t first_tail_batch = 0;
+  const std::vector<Bytes>& tail;
+};
+
 // The last logged change of each client and node, with the next numbers, unless it is in effect in
-// `machine`. The kept history can have given its number to another change.
+// `machine`, or a replay of `history` shows that it once was. That history can have given its
+// number to another change.
 [[nodiscard]] std::vector<config::RegistryChange> list_displaced_changes(
-    const OperatorLog& log, const sequencer::StateMachine& machine, LossReport& report);
+    const OperatorLog& log, const sequencer::StateMachine& machine, const KeptHistory& history,
+    LossReport& report);
 
 using KeyHolders = std::map<crypto::PublicKey, ClientId>;
 

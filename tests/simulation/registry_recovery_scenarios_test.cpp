@@ -88,6 +88,24 @@ TEST_F(RegistryRecoveryScenario, RevocationSurvivesABackupWithAnotherChangeOfIts
   EXPECT_TRUE(can_open_session(2));
 }
 
+// Release 0.2.0 let the operator register a revoked client again with the same key.
+TEST_F(RegistryRecoveryScenario, RevocationThatAnUnloggedRegistrationReplacedIsNotRepeated) {
+  const config::ClusterConfig& config = simulation_.get_config();
+  ASSERT_THAT(submit_change(sign_revocation(1, 0)), Each(""));
+  operator_.get_log().add_record(sign_revocation(1, 0));
+  ASSERT_THAT(submit_change(config::sign_statement(
+                  config::RegistryChange{2, config::AddClient{{0}, config.initial_client_keys[0]}},
+                  config.id, simulation_.get_key(kOperatorPrincipal))),
+              Each(""));
+  // The changes are first in the untrimmed log, and then below a checkpoint.
+  for (int count = 0; count < 2; ++count) {
+    take_backup();
+    restore_nodes();
+    EXPECT_EQ(accept_loss().repeated_change_count, 0U);
+    EXPECT_TRUE(can_open_session(0));
+  }
+}
+
 TEST_F(RegistryRecoveryScenario, UnloggedChangeOfAnAbandonedHistoryCannotBeReplayed) {
   take_backup();
   ASSERT_THAT(submit_change(sign_revocation(1, 0)), Each(""));
