@@ -131,6 +131,10 @@ void HistoryIndex::add_extent(const Extent& extent, uint64_t disk_bytes) {
   interval.extents.insert(next, extent);
   interval.disk_bytes += disk_bytes;
   update_totals();
+  if (extent.location.span.begin < suspect_records_.end &&
+      suspect_records_.begin < extent.location.span.end) {
+    mark_batch_suspect(extent.batches.first);
+  }
 }
 
 void HistoryIndex::replace_extent(const Extent& extent, uint64_t disk_bytes) {
@@ -173,6 +177,13 @@ bool HistoryIndex::mark_checkpoint_suspect(uint64_t batch_count) {
   }
   update_totals();
   return true;
+}
+
+void HistoryIndex::mark_records_suspect(RecordSpan span) {
+  suspect_records_ = suspect_records_.is_empty()
+                         ? span
+                         : RecordSpan{std::min(span.begin, suspect_records_.begin),
+                                      std::max(span.end, suspect_records_.end)};
 }
 
 void HistoryIndex::clear_suspect_batches(BatchRange batches) {

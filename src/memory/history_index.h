@@ -36,6 +36,8 @@ class HistoryIndex {
   // These record a failed read, and return false if the data was already suspect.
   bool mark_batch_suspect(uint64_t batch);
   bool mark_checkpoint_suspect(uint64_t batch_count);
+  // Records a failed read of untrimmed registers. Their extent is suspect once a trim adds it.
+  void mark_records_suspect(RecordSpan span);
   // These record that the data has since been verified.
   void clear_suspect_batches(BatchRange batches);
   void clear_suspect_checkpoint(uint64_t batch_count);
@@ -129,6 +131,8 @@ class HistoryIndex {
   std::vector<Interval> intervals_;
   IndexAnnotations annotations_;
   config::LostHistory lost_history_;
+  // In RAM only, because a restart reads the untrimmed logs.
+  RecordSpan suspect_records_;
   // The oldest is dropped at kMaxSeekHints.
   std::deque<SeekHint> seek_hints_;
   std::vector<BatchRange> gaps_;

@@ -249,6 +249,11 @@ TimePoint NodeState::poll(TimePoint now) {
   if (pending_snapshot_ && durable_version >= pending_snapshot_->version) {
     retained_spans_ = std::move(pending_snapshot_->retained_spans);
     pending_snapshot_.reset();
+    // With the whole history indexed, any other copy file is from an interrupted or replaced copy.
+    if (is_history_saved() && history_.is_complete() && !control_.is_waiting &&
+        !control_.restart_epoch && history_.get_lost_history().get_ranges().empty()) {
+      store_.remove_copy_files(retained_spans_);
+    }
     deadline = now;
   }
   if (!retained_spans_.empty() && may_remove_files()) {
@@ -393,8 +398,8 @@ void NodeState::save_snapshot() {
   saved_history_version_ = history_.get_version();
 }
 
-// Only retention deletes files. Without a rule, even a segment that is damaged stays. With one, the
-// files of a lost index must not keep a rejoined node from mirroring.
+// Only retention deletes segments. Without a rule, even a segment that is damaged stays. With one,
+// the files of a lost index must not keep a rejoined node from mirroring.
 bool NodeState::may_remove_files() const {
   return history_.get_origin().batch_count > 0 ||
          (control_.retention != RetentionRule{} && !control_.is_waiting &&

@@ -204,9 +204,17 @@ void ReadService::read_evicted_registers(wire::LinkId link, const ReadRequest& r
                         values.values};
     context_.host.send(link, ReadReply{request.request_id, ReadStatus::kOk, loaded});
   };
-  context_.reader.read_values(
-      log.locate_registers(run.first_index, run.first_index + run.get_count()), run.get_count(),
-      kMaxRunBytes, make_disk_callback(link, request, std::move(send_reply)));
+  const ValueLocation location =
+      log.locate_registers(run.first_index, run.first_index + run.get_count());
+  auto on_values = [this, span = location.span,
+                    callback = make_disk_callback(link, request, std::move(send_reply))](
+                       const Result<ValueRun>& values) {
+    if (!values || values->has_skipped_records) {
+      context_.state.get_history().mark_records_suspect(span);
+    }
+    callback(values);
+  };
+  context_.reader.read_values(location, run.get_count(), kMaxRunBytes, std::move(on_values));
 }
 
 void ReadService::serve_request(wire::LinkId link, const CheckpointRequest& request) {

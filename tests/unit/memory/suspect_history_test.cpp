@@ -34,6 +34,39 @@ TEST_F(SuspectHistoryTest, TransientReadErrorsNeedNoPeerAndNoCopy) {
   EXPECT_EQ(disk.get_used_bytes(), used_bytes);
 }
 
+TEST_F(SuspectHistoryTest, DamageThatAReadFindsInTheUntrimmedLogIsRepairedAtTheNextTrim) {
+  const uint64_t index = log.get_length();
+  write_batches(log, 3, {}, 8 * kKiB);
+  ASSERT_TRUE(
+      wait_until_metric(0, "scrub_passes_total", get_node(0).get_metric("scrub_passes_total") + 1));
+  corrupt_batch(0, index - 1);
+  const ReadRequest request{
+      1, kFirstEpoch, index, 1, /*include_bytes=*/true, /*must_read_disk=*/true};
+  ASSERT_EQ(query_node<ReadReply>(0, request).status, ReadStatus::kDamaged);
+  trim_log(log);
+  // The scrubber pauses for 2 s.
+  run_for(500ms);
+  EXPECT_EQ(get_node(0).get_metric("repairs_total"), 1);
+  EXPECT_EQ(read_history(0), log.get_history());
+}
+
+TEST_F(SuspectHistoryTest, ReplacedCopyFileIsRemovedWithoutARetentionRule) {
+  const auto count_copy_files = [&] {
+    return std::ranges::count_if(get_node(0).get_disk().get_files(), [](const auto& file) {
+      return storage::parse_copy_file_name(file.first).has_value();
+    });
+  };
+  std::vector<int64_t> file_counts;
+  for (uint64_t repair_count = 1; repair_count <= 2; ++repair_count) {
+    corrupt_batch(0, 15);
+    ASSERT_TRUE(wait_until_metric(0, "repairs_total", repair_count));
+    run_for(1s);
+    file_counts.push_back(count_copy_files());
+  }
+  EXPECT_EQ(file_counts.back(), file_counts.front());
+  EXPECT_EQ(read_history(0), log.get_history());
+}
+
 TEST_F(SuspectHistoryTest, BadSectorIsFoundAndRepairedWithoutCountingItsIntervalTwice) {
   const uint64_t history_bytes = get_node(0).get_metric("history_bytes");
   get_node(0).get_disk().set_unreadable_page(storage::get_segment_file_name(0), 600 * kKiB);
