@@ -94,14 +94,21 @@ TimePoint TrimService::poll() {
   if (!pending_) {
     return selection_time_;
   }
-  if (installer_) {
+  if (installer_ && !may_lose_log(pending_->certified.checkpoint.prefix)) {
     return poll_installer();
+  }
+  // A deferred trim keeps its state until the next request, so it needs no replica later. A peer's
+  // status causes another poll.
+  if (installer_) {
+    if (now >= selection_time_) {
+      end_trim();
+    }
+    return selection_time_;
   }
   if (now < pending_->log_deadline && is_log_arriving(pending_->certified.checkpoint.prefix)) {
     return pending_->log_deadline;
   }
-  if (may_lose_log(pending_->certified.checkpoint.prefix) ||
-      (now >= pending_->next_request_time && !request_state(*pending_))) {
+  if (now >= pending_->next_request_time && !request_state(*pending_)) {
     end_trim();
     return selection_time_;
   }

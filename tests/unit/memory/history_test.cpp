@@ -233,21 +233,12 @@ TEST_F(HistoryTest, SurvivorsAssembleAHistoryWhoseTrimReachedOnlyAMinority) {
   EXPECT_EQ(get_node(0).get_metric("retired_logs"), 0);
   crash_nodes({0});
   start_nodes({0, 1});
-  const bool needs_replica = !wait_until_metric(0, "repairs_total", 1);
-  // Node 2 still holds the trim requests, and now asks their signers for the state.
-  for (uint32_t replica = 0; needs_replica && replica < 3; ++replica) {
-    supply_state(replica, third.make_state());
-  }
   for (uint32_t node = 0; node < 3; ++node) {
     ASSERT_TRUE(wait_until_metric(node, "repairs_total", 1)) << "node " << node;
     EXPECT_EQ(read_history(node), third.get_history()) << "node " << node;
   }
   run_for(1s);
   EXPECT_EQ(sum_metric(get_nodes(), "retired_logs"), 0);
-  if (needs_replica && !HasFailure()) {
-    GTEST_SKIP() << "known issue: after a deferred trim, the survivors assemble the history only "
-                    "once a replica supplies the checkpoint's state";
-  }
 }
 
 TEST_F(HistoryTest, CopyThatNoPeerCanFinishResumesWithoutStoringBatchesTwice) {
