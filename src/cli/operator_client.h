@@ -18,6 +18,7 @@ class OperatorClient {
 
   [[nodiscard]] const config::ClusterConfig& get_config() const { return reader_.get_config(); }
   [[nodiscard]] const crypto::PrivateKey& get_key() const { return reader_.get_key(); }
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] const ClusterStatus& get_status() const { return status_; }
 
   // Returns once `successor` commits as the leader. Without one, it picks the next follower.

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "cli/output.h"
+#include "history/operator_log.h"
 #include "monitoring/node_health.h"
 #include "net/status_query.h"
 
@@ -53,9 +54,10 @@ Result<memory::RetentionEstimate> estimate_removal(const OperatorClient& client,
 }
 
 // The time keeps the number rising even if every node that knew `last_number` is down or empty.
+// The preceding number stays free for accept-loss.
 uint32_t make_confirmation_number(uint32_t last_number) {
   const std::time_t now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
-  return std::max(last_number + 1, static_cast<uint32_t>(now));
+  return std::max(last_number + 2, static_cast<uint32_t>(now));
 }
 
 }  // namespace
@@ -93,6 +95,10 @@ Result<> set_retention(const OperatorClient& client, const RetentionOptions& opt
                       effect, kMinPlausibleBytes, kMinPlausibleAge.count());
   }
   FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({rule}));
+  const uint32_t number = make_confirmation_number(estimate->confirmation_number);
+  FENCELINE_RETURN_IF_ERROR(history::save_operator_record(
+      client.get_directory(), config::sign_statement(history::RetentionChange{number},
+                                                     client.get_config().id, client.get_key())));
   // A node confirms only what it has stored. One with a disk fault adopts the rule from its peers.
   const size_t writable_count =
       std::ranges::count_if(client.get_status().nodes, [](const NodeStatus& node) {
@@ -100,7 +106,7 @@ Result<> set_retention(const OperatorClient& client, const RetentionOptions& opt
                !monitoring::assess_node_health(Role::kMemoryNode, *node.metrics).has_disk_fault;
       });
   FENCELINE_RETURN_IF_ERROR(client.command_memory_nodes(
-      {memory::ConfirmRetention{rule, make_confirmation_number(estimate->confirmation_number)}},
+      {memory::ConfirmRetention{rule, number}},
       std::max<size_t>(writable_count, client.get_config().get_quorums().memory_majority)));
   write_output(fmt::format("The rule {}.\n", effect));
   return {};

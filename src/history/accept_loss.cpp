@@ -109,22 +109,34 @@ class GenerationChange {
     return generation;
   }
 
-  // False if the nodes can open an epoch and complete their history as they are, and no earlier
-  // attempt left one sealed.
+  // False if the nodes can open an epoch and complete their history as they are.
   [[nodiscard]] bool is_needed() {
     const Result<ClusterSnapshot> snapshot =
         ClusterSnapshot::create(options_.config, reopen_nodes());
-    uint64_t min_next_number = 0;
     size_t healthy_count = 0;
     for (const Result<NodeSource>& node : nodes_) {
       if (node) {
-        min_next_number = std::max(min_next_number, get_generation(*node).min_next_number);
         healthy_count += node->view.is_active() && !node->view.is_rejoining() ? 1 : 0;
       }
     }
     // A running cluster can trim a log before the snapshot has checked it.
     const bool is_intact = snapshot ? snapshot->is_complete() : healthy_count >= get_majority();
-    return !is_intact || min_next_number > get_current_generation() || has_lost_batch();
+    return !is_intact || has_lost_batch();
+  }
+
+  // Fails if an interrupted command has sealed a node, which then never votes in this generation.
+  [[nodiscard]] Result<> check_no_node_sealed() const {
+    for (size_t id = 0; id < nodes_.size(); ++id) {
+      if (nodes_[id] && get_generation(*nodes_[id]).min_next_number > get_current_generation()) {
+        return make_error(
+            ErrorCode::kUnavailable,
+            "a majority of the memory nodes is intact, so nothing was changed, but an "
+            "interrupted `accept-loss` has sealed memory-{}; stop that node, move its data "
+            "directory away and start it again",
+            id);
+      }
+    }
+    return {};
   }
 
   Result<LossReport> start_generation() {
@@ -142,6 +154,7 @@ class GenerationChange {
     FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
     FENCELINE_RETURN_IF_ERROR(command_nodes({memory::SealGeneration{number}}, answering_count_));
     FENCELINE_RETURN_IF_ERROR(repeat_node_replacements());
+    lift_replaced_retention_rules();
     nodes_ = reopen_nodes();
     SurvivingHistory history(options_.config, reopen_nodes());
     const Result<GenerationPlan> plan = read_plan(history, number);
@@ -283,6 +296,17 @@ class GenerationChange {
     return {};
   }
 
+  // A survivor can have missed the last `set-retention`, and every node that knew better can be
+  // lost. A node with the last rule refuses the command, and passes that rule on.
+  void lift_replaced_retention_rules() {
+    for (Result<NodeSource>& node : nodes_) {
+      if (node && log_.retention_number > 0) {
+        std::ignore = node->reader.send_operator_request(
+            {memory::ConfirmRetention{.number = log_.retention_number - 1}});
+      }
+    }
+  }
+
   // Excludes every node whose link fails meanwhile.
   Result<GenerationPlan> read_plan(SurvivingHistory& history, uint64_t number) {
     std::deque<Result<ClusterSnapshot>> snapshots;
@@ -347,6 +371,7 @@ Result<std::optional<LossReport>> accept_loss(const AcceptLossOptions& options) 
   if (change.is_needed()) {
     return change.start_generation();
   }
+  FENCELINE_RETURN_IF_ERROR(change.check_no_node_sealed());
   const auto report = options.log.reports.find(change.get_current_generation());
   return report == options.log.reports.end() ? std::nullopt : std::optional(report->second);
 }

@@ -22,6 +22,9 @@ void OperatorLog::add_record(const OperatorRecord& record) {
                         },
                         [&](const SignedLossReport& report) {
                           reports[report.statement.generation] = report.statement;
+                        },
+                        [&](const SignedRetentionChange& change) {
+                          retention_number = std::max(retention_number, change.statement.number);
                         }},
              record);
 }
@@ -64,6 +67,9 @@ Result<> save_operator_record(const std::filesystem::path& cluster_directory,
                             },
                             [](const SignedLossReport& report) {
                               return fmt::format("report-{}", report.statement.generation);
+                            },
+                            [](const SignedRetentionChange& change) {
+                              return fmt::format("retention-{}", change.statement.number);
                             }};
   const std::string name = std::visit(get_stem, record).append(kExtension);
   return write_file(cluster_directory / kDirectoryName / name, to_string_view(wire::encode(record)),

@@ -12,14 +12,26 @@
 
 namespace fenceline::history {
 
-using OperatorRecord =
-    std::variant<config::SignedRegistryChange, config::SignedGeneration, SignedLossReport>;
+// A majority of the memory nodes accepted a retention rule, which replaced all with lower numbers.
+struct RetentionChange {
+  static constexpr std::string_view kDomain = "fenceline retention change v1";
+  // As in memory::ConfirmRetention. No rule has the preceding number.
+  uint32_t number = 0;
+  FENCELINE_FIELDS(number)
+};
+
+using SignedRetentionChange = config::OperatorSigned<RetentionChange>;
+
+using OperatorRecord = std::variant<config::SignedRegistryChange, config::SignedGeneration,
+                                    SignedLossReport, SignedRetentionChange>;
 
 struct OperatorLog {
   // Each by number.
   std::map<uint64_t, config::SignedRegistryChange> changes;
   std::map<uint64_t, config::Generation> generations;
   std::map<uint64_t, LossReport> reports;
+  // The highest RetentionChange::number, or 0.
+  uint32_t retention_number = 0;
 
   void add_record(const OperatorRecord& record);
 };

@@ -434,6 +434,20 @@ TEST_F(GenerationScenario, LastingReadErrorsAreSkippedOnRequest) {
   expect_healthy_nodes();
 }
 
+TEST_F(GenerationScenario, SealedMinorityStartsNoGenerationOnAnIntactCluster) {
+  ASSERT_TRUE(history::NodeReader(operator_.open_link({0}))
+                  .send_operator_request({memory::SealGeneration{config::kMinGenerationNumber}}));
+  trade_for(200ms);
+  const auto refusal = operator_.accept_loss();
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("sealed memory-0"));
+  EXPECT_EQ(sum_metric(simulation_.get_memory_nodes(), "sealed"), 1U);
+  erase_nodes(1);
+  expect_healthy_nodes();
+  EXPECT_FALSE(operator_.accept_loss().value().has_value());
+  EXPECT_EQ(sum_metric(simulation_.get_memory_nodes(), "history_generation"), 0U);
+}
+
 TEST(RebootScenario, OriginalDisksProveTheirDecisionsOnTheBackupPath) {
   SimulationOptions options;
   options.cluster.durability = config::Durability::kMemory;
