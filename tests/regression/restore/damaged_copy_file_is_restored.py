@@ -14,13 +14,16 @@ with Cluster(tuning=SMALL) as cluster:
     erase_node(cluster, 0)
     cluster.start_all()
     cluster.kill("memory", 0)
-    source = shutil.copytree(get_data_directory(cluster, 0), cluster.root / "source")
+    source = cluster.root / "source"
+    shutil.copytree(get_data_directory(cluster, 0), source)
     copy_file = max(source.glob("*.copy"), key=lambda path: path.stat().st_size)
     results = []
-    for damage_file in (lambda: corrupt_segment(copy_file, 1000), copy_file.unlink):
+    for should_remove in (False, True):
         erase_node(cluster, 0)
         if not IS_CONTROL:
-            damage_file()
+            corrupt_segment(copy_file, 1000)
+            if should_remove:
+                copy_file.unlink()
         exit_code, _, errors = cluster.run("restore", "--id", 0, "--input", source)
         results.append((exit_code, copy_file.name in errors))
     expected = [(0, False) if IS_CONTROL else (1, True)] * 2
