@@ -20,9 +20,19 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "One more {{ $labels.role }} failure stops trading." }
       - alert: FencelineLieDetected
-        expr: sum by (instance, kind) (increase(fenceline_lies_detected_total[5m])) > 0
+        expr: >
+          sum by (instance, kind)
+          (increase(fenceline_lies_detected_total{kind!~"censorship|clock_skew"}[5m])) > 0
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} detected a lie: {{ $labels.kind }}." }
+      # These two kinds rest on timing, so a fault or an overload can cause them too.
+      - alert: FencelineLeaderLate
+        expr: >
+          sum by (instance, kind)
+          (increase(fenceline_lies_detected_total{kind=~"censorship|clock_skew"}[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} voted against a slow or lying leader: {{ $labels.kind }}."
       - alert: FencelineDiskFailed
         expr: fenceline_state{job="fenceline-memory", state=~"disk_failed|disk_hung"}
         labels: { severity: critical }

@@ -31,7 +31,8 @@ tests:
           - { labels: '{alertname="FencelineNoFailureTolerance"}', value: 1 }
           - { labels: '{alertname="FencelineOnBackupPath"}', value: 1 }
           - { labels: '{alertname="FencelineLeaderUnstable"}', value: 1 }
-          - { labels: '{alertname="FencelineLieDetected"}', value: 2 }
+          - { labels: '{alertname="FencelineLieDetected"}', value: 1 }
+          - { labels: '{alertname="FencelineLeaderLate"}', value: 1 }
 
   - name: a rolling restart fires no alert
     interval: 1m
