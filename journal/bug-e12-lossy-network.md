@@ -1,4 +1,4 @@
-# E12: orders wait over 5 s under packet loss (open)
+# E12: orders wait over 5 s under packet loss
 
 Found by the black-box check on separate machines ([failures 9 and 10](multi-machine.md#every-run)).
 
@@ -20,15 +20,45 @@ With 2,000 clients, 2% loss and 10 ms, an order waited 41 s and 824 leases expir
 
 ## Cause
 
-Not established. In the one run whose logs were read, the leader alternated between the fast and the backup path, and followers then
-deposed four correct leaders for `censorship`, about one a second. That suggests that the links carry less than the rate which followers require.
+A loop of the kind that L3 describes. Under this loss a TCP link carries 2 to 3 MB/s, and the load needs 2.3 MB/s. Once a second, we
+sampled the metrics, and twice the sockets. The first leader change came after 5 s of normal trading. From then on there was one a second, and
+the log carried a third of the load, with 600 KB unsent in each of the leader's sockets.
+
+1. Followers required `min_leader_bytes_per_second`, 15 MB/s, although they could not have sent that either. The doubling that lowers
+   this rate takes three leaders for each step.
+2. The windows are sized for that rate. Here they took over 500 ms to commit, so clients timed out and moved.
+3. Each relay and each change of the round resent all bundles, and the leader proposed most of these copies.
+4. From 1 s of overload on, each follower sent 1 MB/s of padding to each memory node, whether or not the last had arrived.
 
 ## Fix
 
-None attempted.
+1. The padded ping starts after 100 ms of delay. Its excess over the time at the minimum rate lowers the required rate and lengthens the allowed turnaround.
+2. A follower's window shrinks with the required rate.
+3. `ProposedBundles` keeps the last two windows of each ingress. The leader drops a copy if its sender will see the proposed one decided, in order.
+4. The padding takes at most an eighth of the time.
 
-The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 20.1 s and 12.7 s.
+On 4 idle cores, the longest waits of three runs were 1.6, 1.7 and 1.5 s, without a leader change. With a first version, on cores that builds
+saturated, they were 3.8 and 5.4 s.
+
+## Failed attempts
+
+These ran in the simulator, with all replicas' links limited and two to three times their capacity offered.
+
+| Allowance | Result |
+|---|---|
+| Twice the excess, less the memory round trip | 8 leader changes in 12 s at 2.5 MB/s. The padding itself inflates that round trip |
+| Three times the excess | None at 2.5 MB/s, but 4 at 6.7 MB/s, where the followers' windows dominate the queue |
+| Also up to one batch at the minimum rate for each replica (chosen) | None from 2.5 to 10 MB/s, 2 at 1 MB/s, and 4 at 13 MB/s |
+
+The case of 13 MB/s remains, under [E22](bug-e22-correct-leader-deposed.md). A limit on the leader's undecided bytes by the commit time was not
+built: it cannot tell a queue from slow disks without draining the pipeline.
+
+## Cost
+
+On a network that is slow for the followers too, a lying leader can add up to 800 ms and stay. The leader keeps up to 4.5 MB of
+proposed bundles for each ingress, and normally 1 MB.
 
 ## Tests
 
-`overload/loss_delays_orders`, expected to fail.
+`overload/loss_delays_orders`; `SlowNetworkAtScale.OverloadAtASixth*` and `SlowNetworkAtScale.OverloadAtHalf*`, which have 5 and 6 leader changes without
+the fix; `ProposalQueueTest.DropsResentBundles*` and `ProposalQueueTest.DropsARelayedCopy*`.

@@ -1,4 +1,4 @@
-# E13: packet loss stalls orders where BBR is not permitted (open)
+# E13: packet loss stalls orders where BBR is not permitted
 
 Found by the black-box check on separate machines ([CUBIC under packet loss](multi-machine.md#cubic-under-packet-loss)).
 
@@ -19,11 +19,11 @@ at about a quarter of its load.
 
 ## Fix
 
-None. Two changes to the socket layer were considered and not built. A warning ends no stall. Refusing to start without BBR would stop
-every existing cluster on hosts that lack it, also on networks without loss. The fix of E12 should come first.
+That of E12. CUBIC carries this load; the leader changes did not. On 4 idle cores, the longest waits of three runs were 1.2, 1.7 and 1.6 s,
+without a leader change. CUBIC's capacity under loss is still far below BBR's.
 
-The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 17.8 s.
+Refusing to start without BBR was not chosen, since it would stop existing clusters on networks without loss.
 
 ## Tests
 
-`overload/cubic_stalls_under_loss`, expected to fail.
+`overload/cubic_stalls_under_loss`.

@@ -13,7 +13,11 @@ Found by runs on separate machines ([gateway.md](gateway.md#a-deposition-during-
   **8.1 s**, against 0.2 s on 4 cores without the reconnections; see [E11](bug-e11-small-machines.md).
 - In the simulator with `kSmallMachineCosts`, 1,000 clients reconnect at once, at 10,000 and at 16,700 orders/s.
 
-Logins through a gateway were not tried. [Packet loss](bug-e12-lossy-network.md) does depose correct leaders for `censorship`.
+Logins through a gateway were not tried.
+
+**Links just below the minimum rate.** Slow and lossy networks deposed correct leaders, which is [fixed](bug-e12-lossy-network.md). At 13 MB/s, with the
+default minimum of 15 MB/s, 100 saturating clients still cause 3 leader changes in 4 s. A follower's ping awaits only four of its five
+copies and so meets the minimum, while the leader's rate limit stops at it.
 
 ## Cause
 
@@ -25,4 +29,5 @@ None attempted. That rule is what deposes a liar that feigns overload, so relaxi
 
 ## Tests
 
-`SaturationAtScale.SaturatedLeaderWithASlowerLinkThanItsFollowersKeepsItsTerm`, which skips itself on this violation.
+`SaturationAtScale.SaturatedLeaderWithASlowerLinkThanItsFollowersKeepsItsTerm` and
+`SlowNetworkAtScale.OverloadJustBelowTheMinimumRateChangesNoLeader`, which skip themselves on this violation.

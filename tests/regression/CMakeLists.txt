@@ -29,6 +29,7 @@ foreach(name ${scripts})
 endforeach()
 
 # These offer a large part of the peak load.
-set_tests_properties(core/mixed_timeouts_collapse_throughput PROPERTIES PROCESSORS 16)
+set_tests_properties(core/mixed_timeouts_collapse_throughput
+                     core/short_timeouts_collapse_many_clients PROPERTIES PROCESSORS 16)
 set_tests_properties(core/outage_backlog_expires_leases gateway/gateway_failover_rejects_logins
                      PROPERTIES PROCESSORS 8)

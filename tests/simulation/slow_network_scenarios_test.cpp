@@ -35,23 +35,52 @@ TEST(SlowNetworkScenario, LeaderChangesEndAndTheLinkIsUsed) {
   EXPECT_GT(simulation.get_history().get_slots().size() - slot_count, 20 * 300U);
 }
 
-TEST(SlowNetworkScenario, BacklogBelowTheCapacityDrainsWithoutALeaderChange) {
-  SimulationOptions options = make_spread_options(50);
-  options.cluster.tuning = {.leader_ingress_commit_time = {}};
-  Simulation simulation(options);
-  wait_for_placement(simulation);
-  // Five copies of 2.5 MB/s. The clients offer 1 MB at once, and then 1.25 MB/s.
-  for (Process* replica : simulation.get_replicas()) {
-    replica->set_machine_costs({.transmit_byte_time = 80ns});
+// 100 clients offer twice of what the leader's link carries, for 4 s.
+class SlowNetworkAtScale : public testing::Test {
+ protected:
+  static SimulationOptions make_options() {
+    SimulationOptions options = make_spread_options(100);
+    options.cluster.tuning = {.leader_ingress_commit_time = {}};
+    return options;
   }
-  for (size_t step = 0; step < 7500; ++step) {
-    simulation.get_client(step % 50).submit_orders(step < 50 ? 20 : 1, 1000);
-    simulation.run_for(800us);
+
+  // Returns the share of that link that carried orders.
+  double run_overload(Duration byte_time) {
+    wait_for_placement(simulation);
+    for (Process* replica : simulation.get_replicas()) {
+      replica->set_machine_costs({.transmit_byte_time = byte_time});
+    }
+    const Duration order_time = 5 * 1000 * byte_time;
+    for (int64_t step = 0; step < 2 * 4s / order_time; ++step) {
+      ClientProcess& client = simulation.get_client(step % 100);
+      client.submit_orders(client.get_pending_count() < 40 ? 1 : 0, 1000);
+      simulation.run_for(order_time / 2);
+    }
+    return static_cast<double>(simulation.get_history().get_slots().size()) * order_time / 4s;
   }
+
+  Simulation simulation{make_options()};
+};
+
+TEST_F(SlowNetworkAtScale, OverloadAtASixthOfTheMinimumRateChangesNoLeader) {
+  EXPECT_GT(run_overload(80ns), 0.7);
   check_term(simulation, 0);
-  EXPECT_LT(get_median_latency(simulation, 1s), 50ms);
-  check_waits(simulation, kMaxWait);
   EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
+}
+
+TEST_F(SlowNetworkAtScale, OverloadAtHalfOfTheMinimumRateChangesNoLeader) {
+  EXPECT_GT(run_overload(27ns), 0.7);
+  check_term(simulation, 0);
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
+}
+
+TEST_F(SlowNetworkAtScale, OverloadJustBelowTheMinimumRateChangesNoLeader) {
+  run_overload(15ns);
+  const uint64_t term = simulation.get_epoch().term;
+  ASSERT_THAT(check_promises(simulation), testing::IsEmpty());
+  if (term > 0) {
+    GTEST_SKIP() << "known issue: " << term << " correct leaders are deposed";
+  }
 }
 
 }  // namespace

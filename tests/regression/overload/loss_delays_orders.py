@@ -6,9 +6,7 @@ import time
 
 from emulated_cluster import EmulatedCluster
 from recorded_load import RecordedLoad
-from verdict import IS_CONTROL, expect_failure
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL
 
 with EmulatedCluster(clients=200) as cluster:
     cluster.create_tunnels(
