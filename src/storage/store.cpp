@@ -57,8 +57,14 @@ class SegmentStore final : public Store {
 
   Result<> replay(const std::function<void(const Record&)>& visit) override {
     const Manifest& manifest = manifest_.get_durable();
+    // Under an offline reader, a running node can have extended the log since the recovery.
+    const auto visit_recovered = [&](const Record& record) {
+      if (record.position < get_append_position()) {
+        visit(record);
+      }
+    };
     const Result<Position> end = LogScanner(disk_, manifest, options_.should_skip_unreadable_data)
-                                     .scan_records(manifest.replay_position, visit);
+                                     .scan_records(manifest.replay_position, visit_recovered);
     FENCELINE_RETURN_IF_ERROR(end);
     if (*end < get_durable_position()) {
       return make_error(ErrorCode::kCorrupt,

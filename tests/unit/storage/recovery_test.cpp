@@ -62,6 +62,19 @@ TEST_F(RecoveryTest, DiskOfAnEarlierKeyIsOldAlthoughItReachesItsMark) {
   EXPECT_EQ(open_disk(), DiskCondition::kCurrent);
 }
 
+TEST_F(RecoveryTest, ReplayOmitsRecordsThatAnotherProcessAppendsAfterTheRecovery) {
+  open_and_renew_mark();
+  append_and_sync("recovered");
+  const auto earlier_files = disk.take_snapshot();
+  append_and_sync("later");
+  const auto later_segment = get_segment_file(0);
+  cut_power();
+  disk.restore_snapshot(earlier_files);
+  open_disk();
+  get_segment_file(0) = later_segment;
+  EXPECT_THAT(replay_texts(), testing::ElementsAre("recovered"));
+}
+
 TEST_F(RecoveryTest, DiskThatLacksOnlyMetadataIsOld) {
   open_and_renew_mark();
   const auto snapshot = disk.take_snapshot();
