@@ -8,10 +8,14 @@ expired.
 **Fix.** On a full disk that time advances with the monotonic clock. Expiry still needs the wall clock too, so
 a clock step removes nothing. A restart of the node begins the count again.
 
-**Not changed.** A disk of two segments is below the documented size of the limit plus five. A full
-copy-on-write file system refuses the manifest write that must precede any removal, which the store states as
-an assumption; that case was not reproduced.
+On a disk of two segments, the newest interval could occupy the older one, and that interval always stayed. A node that
+refuses writes now applies the rule to it too.
 
-**Cost.** None.
+**Still open.** A full copy-on-write file system refuses the manifest write that must precede any removal. Removing first
+would make a crash look like damage, so a fix needs a reserve file that the store can delete. It was not attempted.
+`CopyOnWriteTest.FullDiskRemovesAnExpiredSegment` shows the case on a simulated disk, as an expected failure.
 
-**Tests.** `RetentionTest.AgeRuleFreesFullDisksAlthoughNoCheckpointFollows`.
+**Cost.** A reader that lags behind the newest checkpoint cannot use such a node.
+
+**Tests.** `RetentionTest.AgeRuleFreesFullDisksAlthoughNoCheckpointFollows` and
+`RetentionTest.DiskOfTwoSegmentsGivesUpTheNewestIntervalWhenItIsFull`.

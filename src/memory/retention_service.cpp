@@ -14,6 +14,18 @@ bool is_batch_held(const std::vector<const PeerStatus*>& statuses, uint64_t batc
                              [&](const PeerStatus* status) { return status->holds_batch(batch); });
 }
 
+// Whether `rule` would remove the one interval of `history` if that were not the newest.
+bool is_last_interval_expired(const HistoryIndex& history, const RetentionRule& rule,
+                              WallTime time) {
+  if (history.get_intervals().size() != 2) {
+    return false;
+  }
+  const Interval& newest = history.get_intervals().back();
+  return (rule.max_bytes > 0 && newest.disk_bytes > rule.max_bytes) ||
+         (rule.max_age > Duration::zero() && newest.timestamp != WallTime{} &&
+          newest.timestamp < time - rule.max_age);
+}
+
 }  // namespace
 
 void RetentionService::update_origin() {
@@ -27,6 +39,12 @@ void RetentionService::update_origin() {
   history.apply_retention(control.retention, context_.host.get_wall_time(), log_time_);
   Statuses statuses = list_statuses();
   if (context_.state.get_store().get_fault() == storage::DiskFault::kFull) {
+    // On a small disk, the newest interval can occupy the only segment that could be freed.
+    if (context_.state.is_disk_full() &&
+        is_last_interval_expired(history, control.retention,
+                                 std::min(context_.host.get_wall_time(), log_time_))) {
+      history.expire_before(history.get_intervals().back().batch_count);
+    }
     // A full disk takes no new history, so its own count may never reach the size limit.
     std::erase_if(statuses, [&](const PeerStatus* status) { return !is_at_same_limit(*status); });
     history.expire_before(find_majority_origin(std::move(statuses)));

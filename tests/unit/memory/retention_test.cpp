@@ -187,5 +187,22 @@ TEST_F(RetentionTest, AgeRuleFreesFullDisksAlthoughNoCheckpointFollows) {
   EXPECT_EQ(sum_metric(get_nodes(), "disk_full"), 0);
 }
 
+TEST_F(RetentionTest, DiskOfTwoSegmentsGivesUpTheNewestIntervalWhenItIsFull) {
+  set_retention({.max_bytes = 100 * kKiB});
+  simulation::SimulatedDisk& disk = get_node(0).get_disk();
+  disk.set_capacity(4 * kMiB + 256 * kKiB);
+  for (int count = 0; count < 12; ++count) {
+    write_batches(log, 24, {}, 40 * kKiB);
+    if (count % 2 == 0) {
+      log = start_successor(log, {0, log.get_epoch().round + 2}, 0);
+    } else {
+      trim_log(log);
+    }
+    run_for(1s);
+    ASSERT_FALSE(read_table(0).is_disk_full) << count;
+    ASSERT_EQ(get_node(0).get_metric("trim_slot"), get_node(1).get_metric("trim_slot")) << count;
+  }
+}
+
 }  // namespace
 }  // namespace fenceline::memory
