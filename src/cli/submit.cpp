@@ -109,9 +109,8 @@ class Submitter {
 
   // Uses poll(2) because standard input can be a regular file, which epoll refuses.
   void wait_for_events(bool needs_input) {
-    std::array<pollfd, 3> descriptors = {{{needs_input ? STDIN_FILENO : -1, POLLIN, 0},
-                                          {poller_.get_descriptor(), POLLIN, 0},
-                                          {output_.empty() ? -1 : STDOUT_FILENO, POLLOUT, 0}}};
+    std::array<pollfd, 2> descriptors = {
+        {{needs_input ? STDIN_FILENO : -1, POLLIN, 0}, {poller_.get_descriptor(), POLLIN, 0}}};
     const Duration timeout = std::min<Duration>(poller_.get_timeout(), std::chrono::seconds(1));
     ::poll(descriptors.data(), descriptors.size(),
            std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
