@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/session_nonce.h"
 #include "session/lease_table.h"
 #include "session/session_crypto.h"
 
@@ -43,6 +44,7 @@ Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLink
       observer_(observer),
       move_start_time_(context.host.get_time()),
       numbering_(numbering),
+      connect_time_(context.host.get_wall_time()),
       lease_binding_(std::move(lease_binding)) {
   query_status();
 }
@@ -50,7 +52,16 @@ Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLink
 // ---- Opening and ending ----
 
 void Session::on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint) {
-  if (hint.session == number_ && selector_.is_ingress(sender) && !end_cause_) {
+  if (!issuer_ || hint.session < number_ || end_cause_) {
+    return;
+  }
+  // A query that starts after a correct replica's hint confirms it, so only the first hint of each
+  // replica holds back orders.
+  if ((end_hint_senders_ & sequencer::to_mask(sender)) == 0) {
+    end_hint_senders_ |= sequencer::to_mask(sender);
+    ++unchecked_hint_count_;
+    query_status();
+  } else if (selector_.is_ingress(sender)) {
     query_status();
   }
 }
@@ -59,13 +70,19 @@ void Session::query_status() {
   if (std::exchange(is_querying_status_, true)) {
     return;
   }
+  const auto on_status = [this, hint_count = unchecked_hint_count_](const auto& status) {
+    is_querying_status_ = false;
+    if (!status) {
+      return;
+    }
+    unchecked_hint_count_ -= hint_count;
+    handle_status(*status);
+    if (unchecked_hint_count_ > 0 && !end_cause_) {
+      query_status();
+    }
+  };
   queries_.start_query<sequencer::ClientStatus>(queries_.make_status_query(), kNoDeadline,
-                                                [this](const auto& status) {
-                                                  is_querying_status_ = false;
-                                                  if (status) {
-                                                    handle_status(*status);
-                                                  }
-                                                });
+                                                on_status);
 }
 
 void Session::handle_status(const sequencer::ClientStatus& status) {
@@ -76,7 +93,8 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
                              context_.id.value)});
   } else if (status.latest_session < number_ || (is_own_session && status.is_session_open)) {
     return;
-  } else if (!issuer_ || (!is_open_ && status.latest_session == number_)) {
+  } else if ((!issuer_ || (!is_open_ && status.latest_session == number_)) &&
+             !is_successor(status.session_nonce)) {
     // With a higher number, a later process may have superseded the unacknowledged opening.
     context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
     if (!observer_.can_open_session({status.latest_session, status.is_session_open})) {
@@ -99,9 +117,16 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
   }
 }
 
+bool Session::is_successor(const sequencer::Nonce& nonce) const {
+  const WallTime time = get_connect_time(nonce);
+  // A future time must not block the identifier. With `issuer_`, the session is known to be new.
+  return time > connect_time_ && (issuer_ || time <= context_.host.get_wall_time());
+}
+
 void Session::open_session(uint64_t number) {
   number_ = number;
-  nonce_ = context_.host.generate_random<sequencer::Nonce>();
+  nonce_ = make_session_nonce(connect_time_, context_.host.generate_random<sequencer::Nonce>());
+  end_hint_senders_ = 0;
   leave_lease();
   const uint64_t generation = context_.log.generation.value_or(0);
   if (lease_binding_.lease) {
@@ -349,8 +374,10 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
   if (should_close) {
     close_time_ = std::min(close_time_, now);
   }
-  // Orders that stay unsealed while the disks are full end as refused instead of unknown.
-  if ((!orders_.has_unsealed_orders() && !should_close) || selector_.is_storage_full()) {
+  // Orders that stay unsealed while the disks are full, or while the session may have ended, end as
+  // refused instead of unknown.
+  if ((!orders_.has_unsealed_orders() && !should_close) || selector_.is_storage_full() ||
+      unchecked_hint_count_ > 0) {
     return kNoDeadline;
   }
   // The interval makes orders share entries, so a full entry would wait in vain.

@@ -5,7 +5,7 @@
 // digest. An order is encrypted again only after a *fence*, an acknowledged move or the end of the
 // session, and only with proof that it was not delivered before the fence. Session n + 1 is
 // authorized only with proof that number n is used, so no opening that stays in flight can
-// supersede the session of a later process.
+// supersede the session of a later process. It is not authorized if session n is a successor's.
 // Limit: kMaxPendingEntries and kMaxPendingBytes; beyond them, orders wait unsealed.
 // Thread: the core's.
 #pragma once
@@ -60,7 +60,6 @@ class Session {
   [[nodiscard]] TimePoint get_oldest_request_time() const {
     return std::min({orders_.get_acceptance_time(0), move_start_time_, close_time_});
   }
-  [[nodiscard]] bool was_opened() const { return is_open_; }
   [[nodiscard]] bool is_awaiting_acknowledgment() const {
     return !end_cause_ && (move_ ? !move_->attestation : has_pending_entries());
   }
@@ -84,6 +83,8 @@ class Session {
 
   void query_status();
   void handle_status(const sequencer::ClientStatus& status);
+  // Whether the process that opened a session with `nonce` connected after this one.
+  [[nodiscard]] bool is_successor(const sequencer::Nonce& nonce) const;
   void open_session(uint64_t number);
   void end_session(const Error& cause);
   // A quorum has confirmed that the session is not open.
@@ -120,6 +121,10 @@ class Session {
   bool is_open_ = false;
   bool is_querying_status_ = false;
   bool is_resolving_ = false;
+  // The replicas that have reported the end of session `number_`.
+  sequencer::ReplicaMask end_hint_senders_ = 0;
+  // Their first hints that no status query has both followed and answered.
+  uint32_t unchecked_hint_count_ = 0;
   // The move that `log_` follows.
   uint32_t log_move_number_ = 0;
   // Earlier moves were superseded before the last acknowledgment of a move. A liar could release
@@ -145,6 +150,7 @@ class Session {
 
   std::optional<uint64_t> uncertain_order_number_;
   sequencer::Numbering numbering_;
+  WallTime connect_time_;
   uint64_t number_ = 0;
   sequencer::Nonce nonce_{};
   // Empty until the session has its number.

@@ -23,6 +23,15 @@ ByteView get_superseded_move(const ClientLink& client_link, const SessionMove& m
              : ByteView();
 }
 
+// Standby links, which have no session, get the hint too, because the session's ingress may hang.
+void send_end_hints(wire::Host& host, ClientTable& clients, ClientId client, uint64_t session) {
+  for (const wire::LinkId link : clients.get_links(client)) {
+    if (clients.find_link(link)->session <= session) {
+      host.send(link, SessionEndHint{session});
+    }
+  }
+}
+
 }  // namespace
 
 Ingress::Ingress(const ReplicaContext& context, const PeerTable& peers, ClientTable& clients,
@@ -225,10 +234,8 @@ void Ingress::on_move(const EntryRecord& record) {
 }
 
 void Ingress::on_session_closed(ClientId client, uint64_t session, CloseCause cause) {
-  for (const wire::LinkId link : clients_.get_links(client)) {
-    if (cause != CloseCause::kClosedByClient && clients_.find_link(link)->session == session) {
-      context_.host.send(link, SessionEndHint{session});
-    }
+  if (cause != CloseCause::kClosedByClient) {
+    send_end_hints(context_.host, clients_, client, session);
   }
 }
 
@@ -236,11 +243,10 @@ void Ingress::on_restore() {
   synchronize_registry();
   const std::vector<ClientState>& states = context_.state.get_clients();
   for (ClientId client; client.value < states.size(); ++client.value) {
-    for (const wire::LinkId link : clients_.get_links(client)) {
-      const uint64_t session = clients_.find_link(link)->session;
-      if (session != 0 && states[client.value].has_passed(session, UINT64_MAX)) {
-        context_.host.send(link, SessionEndHint{session});
-      }
+    const ClientState& state = states[client.value];
+    if (const uint64_t session = state.last_entry.session - (state.is_session_open ? 1 : 0);
+        session != 0) {
+      send_end_hints(context_.host, clients_, client, session);
     }
   }
 }

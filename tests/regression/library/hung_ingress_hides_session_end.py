@@ -11,9 +11,7 @@ import sys
 
 from cluster_harness import LIGHT, Cluster
 from fenceline import AsyncClient, FencelineError
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 WAIT_SECONDS = 60 if "--long" in sys.argv else 20
 

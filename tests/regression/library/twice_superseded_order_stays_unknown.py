@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import LIGHT, Cluster
 from fenceline import Client, FencelineError, OrderStatus
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 # A short interval lets an idle log reach its checkpoints within seconds.
 TUNING = {**LIGHT, "checkpoint_interval_bytes": 8192, "segment_bytes": 4 << 20}

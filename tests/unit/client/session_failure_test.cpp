@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "client/session_nonce.h"
 #include "client_fixture.h"
 #include "wire/key_refusal.h"
 
@@ -17,9 +18,10 @@ using testing::SizeIs;
 class SessionFailureTest : public ClientTest {
  protected:
   // Acts as another process with the client's key.
-  void open_rival_session(uint64_t number) {
+  void open_rival_session(uint64_t number, WallTime connect_time = {}) {
     sequencer::MoveIssuer issuer(cluster.get_config(), cluster.get_key(to_principal(ClientId{0})),
-                                 {0}, number, {}, sequencer::Numbering::kRestart, {});
+                                 {0}, number, make_session_nonce(connect_time, {}),
+                                 sequencer::Numbering::kRestart, {});
     const Bytes payload = wire::encode(issuer.issue_move({0}));
     ASSERT_THAT(
         cluster.decide_entries({{.kind = sequencer::EntryKind::kMove, .payload = payload}}, 0),
@@ -134,6 +136,78 @@ TEST_F(SessionFailureTest, SupersededOpeningIsNotRepeatedAlthoughItWasNotAcknowl
   cluster.serve_requests();
   EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SessionFailureTest, LostOpeningDoesNotSupersedeTheSuccessorThatTookItsNumber) {
+  cluster.start_client();
+  cluster.answer_queries();
+  submit_orders({"a"});
+  ASSERT_THAT(cluster.take_submitted_entries(), SizeIs(1));
+  open_rival_session(1, cluster.wall_time + 1s);
+  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
+  EXPECT_THAT(cluster.session_events, ElementsAre(SessionEventKind::kOpened));
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SessionFailureTest, LateFirstStatusDoesNotSupersedeTheSuccessor) {
+  cluster.start_client();
+  submit_orders({"a"});
+  open_rival_session(1, cluster.wall_time + 1s);
+  cluster.wall_time += 2s;
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
+  EXPECT_THAT(cluster.session_events, ElementsAre(SessionEventKind::kOpened));
+}
+
+TEST_F(SessionFailureTest, PredecessorWhoseClockIsAheadDoesNotBlockTheIdentifier) {
+  cluster.start_client();
+  submit_orders({"a"});
+  open_rival_session(1, cluster.wall_time + 1h);
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
+}
+
+TEST_F(SessionFailureTest, EndHintDuringAStatusQueryCausesAnotherQuery) {
+  cluster.start_ready_client();
+  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  const auto request = cluster.take_messages<sequencer::QueryRequest>(0).at(0);
+  const sequencer::Answer stale_status = cluster.compute_answer(request.query);
+  open_rival_session(2);
+  cluster.deliver_message({1}, sequencer::SessionEndHint{1});
+  cluster.send_answer(request, stale_status);
+  cluster.serve_requests();
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SessionFailureTest, StandbyReportsTheEndThatASilentIngressOmits) {
+  cluster.start_ready_client();
+  open_rival_session(2);
+  cluster.deliver_message({1}, sequencer::SessionEndHint{1});
+  serve_next_ingress();
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SessionFailureTest, OrderAfterAnEndHintIsRefusedWithoutHistory) {
+  cluster.start_ready_client();
+  open_rival_session(2);
+  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  submit_orders({"a"});
+  EXPECT_THAT(cluster.take_submitted_entries(), IsEmpty());
+  cluster.answer_queries();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
+}
+
+TEST_F(SessionFailureTest, RepeatedFalseEndHintsDelayNoOrder) {
+  cluster.start_ready_client();
+  cluster.deliver_message({0, 1}, sequencer::SessionEndHint{1});
+  cluster.serve_requests();
+  cluster.deliver_message({1}, sequencer::SessionEndHint{1});
+  EXPECT_FALSE(cluster.answer_queries());
+  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  submit_orders({"a"});
+  EXPECT_THAT(cluster.take_submitted_entries(), SizeIs(1));
 }
 
 TEST_F(SessionFailureTest, RecoveryFromTamperingDoesNotSupersedeANewerProcess) {

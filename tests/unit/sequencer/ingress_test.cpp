@@ -242,6 +242,17 @@ TEST_F(IngressTest, RestoreReportsOnlyTheSessionsThatHaveEnded) {
   EXPECT_THAT(host.get_messages<SessionEndHint>(kBobLink), IsEmpty());
 }
 
+TEST_F(IngressTest, StandbyLinkLearnsOfAnEndedSession) {
+  const wire::LinkId standby_link{3};
+  ingress.on_link_up(standby_link, kAlice);
+  apply_entries({SessionWriter(kAlice, 2).make_move()});
+  ingress.on_session_closed(kAlice, 1, CloseCause::kSuperseded);
+  apply_entries({SessionWriter(kAlice, 3).make_move()});
+  ingress.on_restore();
+  EXPECT_THAT(host.get_messages<SessionEndHint>(standby_link),
+              ElementsAre(Field(&SessionEndHint::session, 1), Field(&SessionEndHint::session, 2)));
+}
+
 TEST_F(IngressTest, QueuedMoveIsReplacedOnlyByALaterOneOfItsLink) {
   const Bytes delayed_move = alice.make_move();
   submit_entries(0, alice.make_move());
