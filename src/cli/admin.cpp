@@ -76,9 +76,14 @@ Result<> set_durability(const OperatorClient& client, const AdminOptions& option
       options.durability == "disk" ? config::Durability::kDisk : config::Durability::kMemory;
   // A data directory of release 0.2.0 states how it was written only once this release has run it.
   const uint32_t majority = config.get_quorums().memory_majority;
+  const auto has_majority = [&](const ClusterStatus& status) {
+    return status.list_reachable_nodes(Role::kMemoryNode).size() >= majority;
+  };
+  // Nodes that still run with the new value refuse a connection with the current one.
   if (config.durability == config::Durability::kDisk &&
       client.get_config().durability == config::Durability::kMemory &&
-      client.get_status().list_reachable_nodes(Role::kMemoryNode).size() < majority) {
+      !has_majority(client.get_status()) &&
+      !has_majority(StatusReader(config, client.get_key()).read_status())) {
     return make_error(ErrorCode::kUnavailable,
                       "start at least {} memory nodes with the current cluster.toml first, so that "
                       "their disks record that they may lack unsynced orders",
