@@ -87,6 +87,7 @@ void ClientCore::reconnect() {
 }
 
 void ClientCore::on_link_up(wire::LinkId link, Principal peer, bool /*is_outgoing*/) {
+  verifier_.on_link_up(link, {peer.index});
   links_.on_link_up(link, {peer.index});
   selector_.on_link_up({peer.index});
   read_router_.on_link_up({peer.index});
@@ -123,45 +124,65 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
     ++context_.counters.rejected_frames;
     return;
   }
+  const bool has_macs = std::holds_alternative<sequencer::Acknowledgment>(*message) ||
+                        std::holds_alternative<sequencer::QueryReply>(*message);
+  if (has_macs && verifier_.hold_frame(sender, frame)) {
+    return;
+  }
   std::visit(
-      Overloaded{[&](const sequencer::Acknowledgment& body) {
-                   selector_.get_timer().record_reply(sender);
-                   if (session_) {
-                     session_->on_acknowledgment(sender, body);
-                   }
-                 },
-                 [&](const sequencer::QueryReply& body) {
-                   if (body.request_id == kProbeRequestId) {
-                     selector_.on_probe_reply(sender, body);
-                   } else {
-                     handle_query_reply(sender, link, body);
-                   }
-                 },
-                 [&](const sequencer::SessionEndHint& body) {
-                   if (session_) {
-                     session_->on_end_hint(sender, body);
-                   }
-                 },
-                 [&](const sequencer::IngressStatus& body) {
-                   selector_.on_status(sender, body);
-                   queries_.on_generation_hint(sender, body.generation);
-                 },
-                 [&](const sequencer::DelayReply& body) { selector_.on_delay_reply(sender, body); },
-                 [&](const sequencer::LeaseTimeReply& body) {
-                   if (LeaseMember* lease = get_lease()) {
-                     lease->on_reply(sender, body);
-                   }
-                 },
-                 [&](const sequencer::DepositionHint& body) {
-                   selector_.on_deposition(sender, body.leader);
-                 },
-                 [&](const config::ReplicaMoves& body) {
-                   links_.redial_replicas(replicas_.apply_moves(body));
-                 },
-                 [&](const sequencer::NodeReplacements& body) {
-                   links_.redial_replicas(replicas_.apply_replacements(body));
-                 }},
+      Overloaded{
+          [&](const sequencer::Acknowledgment& body) {
+            selector_.get_timer().record_reply(sender);
+            if (session_) {
+              session_->on_acknowledgment(sender, body);
+            }
+          },
+          [&](const sequencer::QueryReply& body) {
+            if (body.request_id == kProbeRequestId) {
+              selector_.on_probe_reply(sender, body);
+            } else {
+              handle_query_reply(sender, link, body);
+            }
+          },
+          [&](const sequencer::SessionEndHint& body) {
+            if (session_) {
+              session_->on_end_hint(sender, body);
+            }
+          },
+          [&](const sequencer::IngressStatus& body) {
+            selector_.on_status(sender, body);
+            queries_.on_generation_hint(sender, body.generation);
+          },
+          [&](const sequencer::DelayReply& body) { selector_.on_delay_reply(sender, body); },
+          [&](const sequencer::LeaseTimeReply& body) {
+            if (LeaseMember* lease = get_lease()) {
+              lease->on_reply(sender, body);
+            }
+          },
+          [&](const sequencer::DepositionHint& body) {
+            selector_.on_deposition(sender, body.leader);
+          },
+          [&](const config::KeyAttestationReply& body) { handle_attestations(sender, link, body); },
+          [&](const config::ReplicaMoves& body) {
+            links_.redial_replicas(replicas_.apply_moves(body));
+          },
+          [&](const sequencer::NodeReplacements& body) {
+            links_.redial_replicas(replicas_.apply_replacements(body));
+          }},
       *message);
+}
+
+void ClientCore::handle_attestations(ReplicaId sender, wire::LinkId link,
+                                     const config::KeyAttestationReply& reply) {
+  const std::optional<std::vector<Bytes>> held_frames = verifier_.verify_link(sender, reply);
+  if (!held_frames) {
+    ++context_.counters.rejected_frames;
+    on_link_down(link);
+    return;
+  }
+  for (const Bytes& frame : *held_frames) {
+    on_frame(link, frame);
+  }
 }
 
 void ClientCore::handle_query_reply(ReplicaId sender, wire::LinkId link,

@@ -4,6 +4,7 @@
 // Thread: the host's. The host must poll the core after each operation.
 #pragma once
 
+#include "client/link_verifier.h"
 #include "client/read_router.h"
 #include "client/read_service.h"
 #include "client/session.h"
@@ -83,6 +84,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     return session_ ? session_->get_lease() : nullptr;
   }
   void handle_query_reply(ReplicaId sender, wire::LinkId link, const sequencer::QueryReply& reply);
+  void handle_attestations(ReplicaId sender, wire::LinkId link,
+                           const config::KeyAttestationReply& reply);
   TimePoint poll_routed_reads();
   void finish_resumption(const Result<const SeriesWalk*>& walk);
   void enter_ready_state();
@@ -99,6 +102,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   std::optional<uint64_t> uncertain_order_number_;
   ReplicaSet replicas_;
   ReplicaLinks links_;
+  LinkVerifier verifier_{context_, replicas_};
   IngressSelector selector_;
   // Unused in a read-only client.
   ReadRouter read_router_;

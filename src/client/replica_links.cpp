@@ -49,7 +49,8 @@ bool ReplicaLinks::on_link_down(wire::LinkId link) {
 
 void ReplicaLinks::on_connect_failed(ReplicaId replica, const Error& error) {
   connection_errors_.record_error(to_principal(replica), error);
-  if (wire::is_key_refusal(error)) {
+  if (wire::is_key_refusal(error) &&
+      replicas_.is_current_key(replica, replicas_.get_node(replica).get_certified_key())) {
     key_refusals_.record_refusal(replica, peers_[replica.value].dial_start_time, error);
   } else {
     key_refusals_.clear_refusal(replica);

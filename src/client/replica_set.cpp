@@ -87,15 +87,25 @@ void ReplicaSet::set_node(ReplicaId id, const config::NodeConfig& node) {
   nodes_[id.value] = node;
   mac_keys_[id.value] = sequencer::derive_mac_key(context_.key, node.key, context_.config.id);
   replaced_replicas_ &= ~to_mask(id);
-  if (config::ReplacedKeys* replaced_keys = context_.replaced_keys) {
+  exclude_keys_below(id, node.key_version);
+  if (context_.replaced_keys != nullptr &&
+      context_.replaced_keys->contains_key(id, node.key_version)) {
+    replaced_replicas_ |= to_mask(id);
+  }
+}
+
+void ReplicaSet::exclude_keys_below(ReplicaId replica, uint64_t key_version) {
+  uint64_t& min_version = min_key_versions_[replica.value];
+  min_version = std::max(min_version, key_version);
+  replaced_replicas_ |= nodes_[replica.value].key_version < min_version ? to_mask(replica) : 0;
+  if (context_.replaced_keys != nullptr) {
     // A read-only cluster directory must not stop trading.
-    std::ignore = replaced_keys->add_keys_below(id, node.key_version);
-    replaced_replicas_ |= replaced_keys->contains_key(id, node.key_version) ? to_mask(id) : 0;
+    std::ignore = context_.replaced_keys->add_keys_below(replica, key_version);
   }
 }
 
 bool ReplicaSet::is_current_key(ReplicaId replica, const wire::CertifiedKey& key) const {
-  if (replica.value >= nodes_.size()) {
+  if (replica.value >= nodes_.size() || key.version < min_key_versions_[replica.value]) {
     return false;
   }
   const uint64_t known_version = nodes_[replica.value].key_version;

@@ -21,6 +21,8 @@ class ReplicaSet {
   sequencer::ReplicaMask apply_replacements(const sequencer::NodeReplacements& replacements);
   sequencer::ReplicaMask apply_moves(const config::ReplicaMoves& message);
   sequencer::ReplicaMask apply_presented_key(Principal peer, const wire::CertifiedKey& key);
+  // The operator has installed `key_version` of `replica`, whose address may be unknown.
+  void exclude_keys_below(ReplicaId replica, uint64_t key_version);
 
   [[nodiscard]] const config::NodeConfig& get_node(ReplicaId id) const { return nodes_[id.value]; }
   [[nodiscard]] uint32_t get_quorum_size() const { return quorum_size_; }
@@ -45,10 +47,11 @@ class ReplicaSet {
 
   ClientContext& context_;
   uint32_t quorum_size_;
-  // An earlier client has learned that their keys in `nodes_` are replaced.
+  // Their keys in `nodes_` are known to be replaced.
   sequencer::ReplicaMask replaced_replicas_ = 0;
   std::array<std::optional<crypto::MacKey>, kMaxNodeCount> mac_keys_;
   std::vector<config::NodeConfig> nodes_;
+  std::array<uint64_t, kMaxNodeCount> min_key_versions_{};
 };
 
 }  // namespace fenceline::client

@@ -28,14 +28,15 @@ bool is_permitted(const Request& request, Role role) {
 
 Result<std::unique_ptr<MemoryCore>> MemoryCore::create(wire::Host& host,
                                                        const config::ClusterConfig& config,
-                                                       MemoryNodeId id, storage::Store& store) {
+                                                       MemoryNodeId id, storage::Store& store,
+                                                       const crypto::PrivateKey* key) {
   return NodeState::recover(config, store).map([&](std::unique_ptr<NodeState> state) {
-    return std::unique_ptr<MemoryCore>(new MemoryCore(host, config, id, std::move(state)));
+    return std::unique_ptr<MemoryCore>(new MemoryCore(host, config, id, std::move(state), key));
   });
 }
 
 MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, MemoryNodeId id,
-                       std::unique_ptr<NodeState> state)
+                       std::unique_ptr<NodeState> state, const crypto::PrivateKey* key)
     : state_(std::move(state)),
       context_{host, config, id, *state_, RecordReader(*state_)},
       rejoin_(context_, peers_),
@@ -50,6 +51,9 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
       exchange_(context_, peers_, permissions_.get_incarnation(), rejoin_, retention_),
       mirror_(context_, peers_, retention_),
       scrubber_(context_) {
+  if (key != nullptr) {
+    attestations_.emplace(context_, *key, config.memory_nodes[id.value].get_certified_key());
+  }
   apply_node_changes();
   for (MemoryNodeId peer; peer.value < config.get_memory_node_count(); ++peer.value) {
     connect_peer(peer);
@@ -82,6 +86,9 @@ void MemoryCore::on_link_down(wire::LinkId link) {
   reads_.remove_link(link);
   holds_.remove_link(link);
   exchange_.remove_link(link);
+  if (attestations_) {
+    attestations_->remove_link(link);
+  }
 }
 
 void MemoryCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
@@ -115,7 +122,8 @@ TimePoint MemoryCore::poll() {
 
   const uint64_t read_count = context_.reader.get_read_count();
   const TimePoint store_deadline = state_->poll(now);
-  const TimePoint report_deadline = std::min({watches_.send_reports(), exchange_.send_statuses()});
+  const TimePoint report_deadline = std::min({watches_.send_reports(), exchange_.send_statuses(),
+                                              attestations_ ? attestations_->poll() : kNoDeadline});
   operator_.send_replies();
   // Whoever waited for a disk read that has just completed continues in the next round.
   const bool has_completed_read = read_count != context_.reader.get_read_count();
@@ -152,7 +160,11 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
 
 bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView frame) {
   const std::optional<Request> request = wire::decode_message<Request>(frame);
-  if (!request || !is_permitted(*request, sender.role)) {
+  if (!request) {
+    return sender.role == Role::kReplica && attestations_ &&
+           attestations_->handle_frame(link, frame);
+  }
+  if (!is_permitted(*request, sender.role)) {
     return false;
   }
   if (generations_.is_sealed() && sender.role != Role::kOperator) {

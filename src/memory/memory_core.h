@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 
+#include "memory/key_attestation_service.h"
 #include "memory/mirror.h"
 #include "memory/operator_service.h"
 #include "memory/peer_exchange.h"
@@ -26,10 +27,10 @@ class MemoryCore final : public wire::Endpoint {
   static constexpr size_t kMaxReplicaLinks = 4;
 
   // Recovers the node from `store` and dials its peers. `host` and `store` must outlive the core,
-  // which polls the store and includes its metrics.
+  // which polls the store and includes its metrics. An offline reader lacks the node's `key`.
   [[nodiscard]] static Result<std::unique_ptr<MemoryCore>> create(
-      wire::Host& host, const config::ClusterConfig& config, MemoryNodeId id,
-      storage::Store& store);
+      wire::Host& host, const config::ClusterConfig& config, MemoryNodeId id, storage::Store& store,
+      const crypto::PrivateKey* key = nullptr);
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
@@ -46,7 +47,7 @@ class MemoryCore final : public wire::Endpoint {
   };
 
   MemoryCore(wire::Host& host, const config::ClusterConfig& config, MemoryNodeId id,
-             std::unique_ptr<NodeState> state);
+             std::unique_ptr<NodeState> state, const crypto::PrivateKey* key);
 
   // These return false for a frame that is malformed or not permitted to its sender.
   [[nodiscard]] bool handle_request(wire::LinkId link, Principal sender, ByteView frame);
@@ -84,6 +85,7 @@ class MemoryCore final : public wire::Endpoint {
   PeerExchange exchange_;
   Mirror mirror_;
   Scrubber scrubber_;
+  std::optional<KeyAttestationService> attestations_;
 
   std::map<wire::LinkId, Link> links_;
   // The generation, and whether it was sealed, when the links were last dropped.

@@ -97,7 +97,7 @@ Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id
     const auto store = open_node_store(runtime.get_host(), **disk, config, id, key);
     FENCELINE_RETURN_IF_ERROR(store);
     FENCELINE_RETURN_IF_ERROR(validate_segment_size(**store, config));
-    const auto core = memory::MemoryCore::create(runtime.get_host(), config, id, **store);
+    const auto core = memory::MemoryCore::create(runtime.get_host(), config, id, **store, &key);
     FENCELINE_RETURN_IF_ERROR(core);
     runtime.run(**core);
     return storage::stop_store(**store);

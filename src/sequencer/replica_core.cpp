@@ -76,6 +76,7 @@ void ReplicaCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing
 
 void ReplicaCore::on_link_down(wire::LinkId link) {
   if (clients_.find_link(link) != nullptr) {
+    attestations_.remove_client_link(link);
     ingress_.on_link_down(link);
     return;
   }
@@ -97,8 +98,11 @@ void ReplicaCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& ke
 
 void ReplicaCore::on_frame(wire::LinkId link, ByteView frame) {
   if (ClientLink* client_link = clients_.find_link(link)) {
-    ingress_.on_frame(link, *client_link, frame);
-  } else if (!log_.on_frame(link, frame) && !handle_node_frame(link, frame)) {
+    if (!attestations_.handle_client_frame(link, frame)) {
+      ingress_.on_frame(link, *client_link, frame);
+    }
+  } else if (!attestations_.handle_node_frame(link, frame) && !log_.on_frame(link, frame) &&
+             !handle_node_frame(link, frame)) {
     ++counters_.rejected_frames;
   }
 }
@@ -170,8 +174,8 @@ TimePoint ReplicaCore::poll() {
   ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
   // The elements of a braced list are evaluated in order, the most urgent first.
   const TimePoint deadline = std::min(
-      {log_.poll(), publish_status(), submit_bundles(), rate_limiter_.poll(), propose_batches(),
-       leader_monitor_.poll(), query_relay_.poll(), query_service_.poll(),
+      {log_.poll(), publish_status(), attestations_.poll(), submit_bundles(), rate_limiter_.poll(),
+       propose_batches(), leader_monitor_.poll(), query_relay_.poll(), query_service_.poll(),
        query_relay_.send_replies(), clients_.poll(), advance_shutdown()});
   ingress_.update_hints(log_.get_epoch().term, log_.is_storage_full());
   report_stall();

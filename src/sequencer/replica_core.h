@@ -7,6 +7,7 @@
 #include "sequencer/clock_recovery.h"
 #include "sequencer/ingress.h"
 #include "sequencer/ingress_statistics.h"
+#include "sequencer/key_attestation_relay.h"
 #include "sequencer/leader_monitor.h"
 #include "sequencer/link_rate_limiter.h"
 #include "sequencer/registry_requests.h"
@@ -95,6 +96,7 @@ class ReplicaCore final : public wire::Endpoint,
   MacKeys mac_keys_;
   QueryService query_service_;
   RegistryRequests registry_requests_;
+  KeyAttestationRelay attestations_{log_.get_memory_client().get_remote()};
 
   ClientTable clients_;
   AcknowledgmentAssembler assembler_;

@@ -7,6 +7,7 @@
 
 #include <variant>
 
+#include "config/key_attestation.h"
 #include "config/operator_statements.h"
 #include "config/replica_moves.h"
 #include "session/batch.h"
@@ -175,7 +176,8 @@ struct LeaseTimeReply {
 
 using ReplicaMessage =
     std::variant<Acknowledgment, DelayReply, DepositionHint, QueryReply, IngressStatus,
-                 SessionEndHint, NodeReplacements, config::ReplicaMoves, LeaseTimeReply>;
+                 SessionEndHint, NodeReplacements, config::ReplicaMoves,
+                 config::KeyAttestationReply, LeaseTimeReply>;
 
 // ---- Operator and replica, on the node port ----
 

@@ -124,7 +124,9 @@ void run_node(const std::vector<Step>& steps) {
   disk.crash_process();
 
   const std::unique_ptr<storage::Store> store = storage::open_store(disk, options).value();
-  const Result<std::unique_ptr<MemoryCore>> core = MemoryCore::create(host, config, {0}, *store);
+  static const crypto::PrivateKey key({1});
+  const Result<std::unique_ptr<MemoryCore>> core =
+      MemoryCore::create(host, config, {0}, *store, &key);
   if (!core) {
     return;
   }

@@ -498,11 +498,16 @@ INSTANTIATE_TEST_SUITE_P(Effects, InterruptionScenario, testing::Range(1, 23));
 class GapInterruptionScenario : public InterruptionScenario {};
 
 TEST_P(GapInterruptionScenario, EveryNodeGetsTheOrdersBeforeALostRange) {
+  constexpr size_t kDamagedBytes = 256 * kKiB;
   trade_for(2s);
+  // The damage must spare the last checkpoint, or the loss is a suffix and not a range.
+  while (simulation_.get_memory_node(4).get_metric("history_bytes") < kDamagedBytes + 16 * kKiB) {
+    trade_for(100ms);
+  }
   std::ranges::for_each(simulation_.get_memory_nodes({0, 1, 2, 3}), &Process::crash);
   SimulatedDisk& disk = simulation_.get_memory_node(4).get_disk();
-  std::fill_n(disk.get_files().at(storage::get_segment_file_name(0)).contents.begin(), 256 * kKiB,
-              1);
+  std::fill_n(disk.get_files().at(storage::get_segment_file_name(0)).contents.begin(),
+              kDamagedBytes, 1);
   erase_nodes(4);
   restore_nodes(1);
   operator_.set_effect_limit(GetParam());

@@ -1,7 +1,7 @@
 // Usage: create_impostor_cluster SOURCE_DIRECTORY OUTPUT_DIRECTORY
 //
 // Creates a cluster that looks like the source cluster to its clients. It uses only the public
-// cluster.toml and the private keys of the first witness quorum of replicas.
+// cluster.toml and those private keys of nodes that SOURCE_DIRECTORY holds.
 #include <iostream>
 
 #include "base/error.h"
@@ -18,12 +18,10 @@ Result<> create_impostor_cluster(const std::filesystem::path& source_directory,
   FENCELINE_RETURN_IF_ERROR(config);
   Result<GeneratedCluster> impostor = generate_cluster({}, crypto::Secret{1});
   FENCELINE_RETURN_IF_ERROR(impostor);
-  for (ReplicaId replica; replica.value < config->get_quorums().witness; ++replica.value) {
-    const Result<crypto::PrivateKey> key = load_key(source_directory, to_principal(replica));
-    FENCELINE_RETURN_IF_ERROR(key);
-    impostor->keys.insert_or_assign(to_principal(replica), *key);
-  }
   for (const Principal node : config->list_nodes()) {
+    if (const Result<crypto::PrivateKey> key = load_key(source_directory, node)) {
+      impostor->keys.insert_or_assign(node, *key);
+    }
     config->get_node(node).key = impostor->keys.at(node).get_public_key();
   }
   config->operator_key = impostor->config.operator_key;

@@ -111,8 +111,30 @@ void ScriptedCluster::connect_dialed_replicas() {
     if (dialed_keys.contains(replica) && !links_.contains(replica)) {
       links_[replica] = {++link_generation_ * kReplicaCount + replica};
       client_->on_link_up(links_[replica], to_principal(ReplicaId{replica}), /*is_outgoing=*/true);
+      if (should_attest_links) {
+        client_->on_frame(links_[replica],
+                          wire::encode_message(attest_keys(replica, get_config())));
+      }
     }
   }
+}
+
+config::KeyAttestationReply ScriptedCluster::attest_keys(
+    uint32_t replica, const config::ClusterConfig& config) const {
+  crypto::Digest nonce{};
+  for (const Bytes* frame : inboxes_[replica]) {
+    if (const auto request =
+            wire::decode_message<std::variant<config::KeyAttestationRequest>>(*frame)) {
+      nonce = std::get<0>(*request).nonce;
+    }
+  }
+  config::KeyAttestationReply reply;
+  for (MemoryNodeId id; id.value < config.get_quorums().memory_majority; ++id.value) {
+    reply.attestations.push_back(
+        config::sign_key_attestation(config, id, config.memory_nodes[id.value].get_certified_key(),
+                                     get_key(to_principal(id)), {nonce}));
+  }
+  return reply;
 }
 
 void ScriptedCluster::close_replica_link(uint32_t replica) {

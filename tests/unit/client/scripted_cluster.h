@@ -36,6 +36,10 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   void advance_time(Duration duration);
 
   void connect_dialed_replicas();
+  // Answers the client's request to `replica` with the statements of memory nodes that have
+  // `config`.
+  [[nodiscard]] config::KeyAttestationReply attest_keys(uint32_t replica,
+                                                        const config::ClusterConfig& config) const;
   void close_replica_link(uint32_t replica);
   [[nodiscard]] uint32_t get_ingress() const { return client_->get_ingress().value().value; }
 
@@ -117,6 +121,7 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   wire::SendProgress send_progress;
   std::optional<config::ReplacedKeys> replaced_keys;
   uint32_t submission_interval_us = 0;
+  bool should_attest_links = true;
   // The key that the client expects of each replica that it dials.
   std::map<uint32_t, crypto::PublicKey> dialed_keys;
 
