@@ -97,16 +97,23 @@ Result<> set_durability(const OperatorClient& client, const AdminOptions& option
 
 // With a new key, a memory node's disk counts as old, so it rejoins from a majority of its peers.
 Result<> require_voting_peers(const OperatorClient& client, Principal node) {
+  const Result<consensus::Membership> membership = client.read_membership();
+  FENCELINE_RETURN_IF_ERROR(membership);
   uint32_t voting_count = 0;
   std::string other_peers;
   for (const NodeStatus& peer : client.get_status().nodes) {
     if (peer.node.role != Role::kMemoryNode || peer.node == node) {
       continue;
     }
-    if (peer.get_state() == "healthy" || peer.get_state() == "mirroring") {
+    // An outdated cluster.toml reaches processes whose keys are locked out.
+    const bool is_replaced =
+        membership->get_node(peer.node).key != client.get_config().get_node(peer.node).key;
+    const std::string_view state =
+        is_replaced ? "replaced, which this cluster.toml does not show" : peer.get_state();
+    if (state == "healthy" || state == "mirroring") {
       ++voting_count;
     } else {
-      other_peers += fmt::format("\n  {}: {}", to_string(peer.node), peer.get_state());
+      other_peers += fmt::format("\n  {}: {}", to_string(peer.node), state);
     }
   }
   const uint32_t majority = client.get_config().get_quorums().memory_majority;

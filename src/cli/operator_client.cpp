@@ -196,6 +196,33 @@ Result<sequencer::ClientRegistration> OperatorClient::read_registration(ClientId
                     get_config().get_quorums().witness, id.value, kCommandTimeout.count());
 }
 
+Result<consensus::Membership> OperatorClient::read_membership() const {
+  using Reply = sequencer::NodeReplacements;
+  FENCELINE_RETURN_IF_ERROR(require_quorums());
+  // The replacements follow the registration of any client.
+  const net::NodeQuery query{.nodes = status_.list_reachable_nodes(Role::kReplica),
+                             .request = wire::encode_message(sequencer::RegistrationQuery{}),
+                             .reply_type = Reply::kType};
+  consensus::Membership membership(get_config());
+  uint32_t reply_count = 0;
+  for (const Result<Bytes>& frame : net::query_nodes(get_config(), get_key(), query)) {
+    const auto reply = wire::decode_message<std::variant<Reply>>(frame.value_or(Bytes()));
+    if (reply && std::ranges::all_of(std::get<Reply>(*reply).changes, [&](const auto& change) {
+          return membership.add_change(change);
+        })) {
+      ++reply_count;
+    }
+  }
+  if (reply_count < get_config().get_quorums().witness) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the command was not sent, because {} replicas reported the nodes' keys and it "
+        "needs {}; see `fenceline status`",
+        reply_count, get_config().get_quorums().witness);
+  }
+  return membership;
+}
+
 Result<config::SignedRegistryChange> OperatorClient::change_registry(const RegistryAction& action,
                                                                      uint64_t last_number) const {
   FENCELINE_RETURN_IF_ERROR(require_quorums());

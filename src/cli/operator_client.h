@@ -3,6 +3,7 @@
 
 #include "base/file_descriptor.h"
 #include "cli/cluster_status.h"
+#include "learner/membership.h"
 #include "memory_protocol/protocol.h"
 #include "session/client_protocol.h"
 
@@ -25,6 +26,8 @@ class OperatorClient {
   [[nodiscard]] Result<ReplicaId> transfer_leadership(std::optional<ReplicaId> successor) const;
   // The newest registration on which a witness quorum agrees.
   [[nodiscard]] Result<sequencer::ClientRegistration> read_registration(ClientId id) const;
+  // The nodes of get_config(), with every authentic replacement that a replica reports.
+  [[nodiscard]] Result<consensus::Membership> read_membership() const;
   // Returns once a witness quorum has applied the change, and it is in the operator's log. Fails
   // unless `last_number` is that of the last change before it.
   [[nodiscard]] Result<config::SignedRegistryChange> change_registry(const RegistryAction& action,

@@ -42,6 +42,7 @@ void RegistryRequests::on_query(wire::LinkId link, ClientId client, bool is_curr
     reply.is_registered = clients[client.value].is_registered;
   }
   context_.host.send(link, reply);
+  context_.host.send(link, NodeReplacements{context_.state.get_node_replacements()});
 }
 
 std::string RegistryRequests::validate_change(const config::SignedRegistryChange& change) const {
