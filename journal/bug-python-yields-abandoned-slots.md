@@ -17,7 +17,7 @@ of the restore after those slots, like any consumer that took them earlier.
 
 ## Cost
 
-Buffered slots of the shared history are dropped too, and are read again after the resumption.
+Buffered slots of the shared history were dropped too, which took a [second fix](bug-python-subscriber-drops-shared-slots.md).
 
 ## Tests
 

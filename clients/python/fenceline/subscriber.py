@@ -83,7 +83,7 @@ class _SubscriberBase(ABC):
 
     def _omit_leading_session_events(self) -> None:
         if self._native_subscriber is not None:
-            self._native_subscriber.omit_leading_session_events(self._get_poller())
+            self._native_subscriber.omit_leading_session_events()
 
     def _get_poller(self) -> _native.Poller:
         poller = self._poller()

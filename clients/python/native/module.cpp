@@ -6,6 +6,8 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
+#include <deque>
+
 #include "fenceline/client.h"
 #include "fenceline/subscriber.h"
 
@@ -155,9 +157,17 @@ struct BoundSubscriber {
   // Delivery pauses when `events` has this size, until resume_delivery.
   static constexpr size_t kMaxEventCount = 4096;
 
+  // Where the stream was before an event.
+  struct Position {
+    uint64_t next_slot = 0;
+    // Also true at the start.
+    bool follows_order = true;
+  };
+
   BoundSubscriber(Poller& poller, const std::filesystem::path& cluster_directory,
                   uint64_t from_slot, bool should_follow, uint64_t generation)
-      : cluster(get_value_or_raise(Cluster::load(cluster_directory))),
+      : poller(poller),
+        cluster(get_value_or_raise(Cluster::load(cluster_directory))),
         options{
             .from_slot = from_slot,
             .on_order = [this](const DeliveredOrder& order) { append_order(order); },
@@ -165,11 +175,15 @@ struct BoundSubscriber {
             .on_error = [this](const Error& cause) { record_error(cause); },
             .generation = generation},
         should_follow(should_follow) {
-    connect_subscriber(poller);
+    get_value_or_raise(connect_subscriber());
   }
 
-  void connect_subscriber(Poller& poller) {
-    subscriber = get_value_or_raise(Subscriber::connect(poller, cluster, options));
+  Result<> connect_subscriber() {
+    Result<Subscriber> result = Subscriber::connect(poller, cluster, options);
+    if (!result) {
+      return tl::make_unexpected(result.error());
+    }
+    subscriber = std::move(*result);
     error = py::none();
     if (!should_follow) {
       subscriber->catch_up([this](uint64_t /*last_slot*/) {
@@ -177,23 +191,47 @@ struct BoundSubscriber {
         subscriber->pause_delivery();
       });
     }
+    return {};
   }
 
   // Has no effect once the stream has started.
-  void omit_leading_session_events(Poller& poller) {
+  void omit_leading_session_events() {
     if (!has_started && !is_finished && !options.can_omit_leading_session_events) {
       options.can_omit_leading_session_events = true;
-      connect_subscriber(poller);
+      get_value_or_raise(connect_subscriber());
     }
   }
 
   void record_error(const Error& cause) {
-    error = to_python(cause);
-    // The buffered events can belong to the abandoned history.
-    if (cause.code == ErrorCode::kHistoryChanged) {
-      events.attr("clear")();
-      is_finished = false;
+    if (cause.code != ErrorCode::kHistoryChanged || py::len(events) == 0) {
+      error = to_python(cause);
+    } else if (const Result<> result = rewind_to_consumer(); !result) {
+      error = to_python(result.error());
     }
+  }
+
+  // Discards `events`, which can belong to an abandoned history, and resumes before them.
+  Result<> rewind_to_consumer() {
+    const Position position = positions[positions.size() - py::len(events)];
+    events.attr("clear")();
+    is_finished = false;
+    is_paused = false;
+    is_last_event_order = true;
+    if (!position.follows_order) {
+      return tl::make_unexpected(
+          Error{ErrorCode::kHistoryChanged,
+                "a restore may have abandoned the session events before slot " +
+                    std::to_string(position.next_slot) +
+                    "; discard them, and resume there with the saved generation"});
+    }
+    options.from_slot = position.next_slot;
+    options.generation = get_generation().value_or(options.generation);
+    return connect_subscriber();
+  }
+
+  [[nodiscard]] std::optional<uint64_t> get_generation() const {
+    const std::optional<uint64_t> generation = subscriber.value().get_generation();
+    return has_started ? generation.value_or(options.generation) : generation;
   }
 
   void append_order(const DeliveredOrder& order) {
@@ -202,19 +240,23 @@ struct BoundSubscriber {
       message = py::make_tuple(order.message->recipient_id, order.message->order_number,
                                py::bytes(order.message->payload));
     }
-    append_event(true,
+    append_event(true, order.slot,
                  py::make_tuple(order.slot, order.timestamp_ns, order.client_id, order.is_void,
                                 order.order_number, py::bytes(order.payload), message));
   }
 
   void append_session_event(const SessionEvent& event) {
     const py::object cause = event.cause ? py::cast(to_string(*event.cause)) : py::none();
-    append_event(false,
+    append_event(false, event.next_slot,
                  py::make_tuple(event.kind == SessionEventKind::kOpened, event.client_id,
                                 event.session_number, event.next_slot, event.timestamp_ns, cause));
   }
 
-  void append_event(bool is_order, const py::tuple& fields) {
+  void append_event(bool is_order, uint64_t next_slot, const py::tuple& fields) {
+    positions.push_back({next_slot, std::exchange(is_last_event_order, is_order)});
+    if (positions.size() > kMaxEventCount) {
+      positions.pop_front();
+    }
     has_started = true;
     append_to_events(py::make_tuple(is_order, fields));
     if (py::len(events) >= kMaxEventCount) {
@@ -233,12 +275,17 @@ struct BoundSubscriber {
     return subscriber.value().get_connection_error().value_or(Error{}).message;
   }
 
+  // The Python layer keeps it until close.
+  Poller& poller;
   Cluster cluster;
   SubscriberOptions options;
   bool should_follow;
   py::object events = create_deque();
   py::object append_to_events = events.attr("append");
   py::object error = py::none();
+  // The last ones belong to `events`.
+  std::deque<Position> positions;
+  bool is_last_event_order = true;
   bool has_started = false;
   bool is_paused = false;
   bool is_finished = false;
@@ -281,8 +328,7 @@ void define_module(py::module_& module) {
 
   py::class_<BoundSubscriber>(module, "Subscriber")
       .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool, uint64_t>())
-      .def("get_generation",
-           [](const BoundSubscriber& bound) { return bound.subscriber.value().get_generation(); })
+      .def("get_generation", &BoundSubscriber::get_generation)
       .def("omit_leading_session_events", &BoundSubscriber::omit_leading_session_events)
       .def("resume_delivery", &BoundSubscriber::resume_delivery)
       .def("close", [](BoundSubscriber& bound) { bound.subscriber.reset(); })

@@ -1,7 +1,7 @@
 """RD10, PY1: a subscriber that knows of a restore must not yield the slots that it abandoned.
 
-The slots wait in the buffer of an AsyncSubscriber whose consumer is busy. With --control, the
-consumer takes them before the restore.
+Slots 6 to 10 are abandoned, and 7 to 10 wait in the buffer of an AsyncSubscriber whose consumer is
+busy. With --control, the consumer takes them before the restore.
 """
 import asyncio
 
@@ -19,7 +19,7 @@ async def read_after_restore() -> list[object]:
         while sum(is_order for is_order, _ in native.events) < 10:
             await asyncio.sleep(0.05)
         orders = subscriber.iterate_orders()
-        for _ in range(10 if IS_CONTROL else 5):
+        for _ in range(10 if IS_CONTROL else 6):
             await anext(orders)
         await asyncio.to_thread(restore_cluster, cluster, cluster.root / "backup")
         while native.error is None:
