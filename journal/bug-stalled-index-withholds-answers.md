@@ -12,13 +12,15 @@ Orders and the lease use the replicas, and messages come from the memory nodes. 
 
 ## Fix
 
-While the index is not ready, each such session reads the latest slot from the replicas every 2 s. It ends if the index has not reached that
-slot 10 s later, so the engine cancels the resting orders. Time in which the replicas do not answer is an outage, and does not count.
-Comparing only the own committed slots would have missed a member that just waits for fills.
+`ClusterProbe` reads the latest slot from the replicas every second. Once the index lacks a slot 10 s after that, every stream with messages
+ends, so the engine cancels the resting orders. A failed read means an outage, and restarts that time.
+
+The first fix made these reads in each session. It missed [feed logins](bug-stalled-index-withholds-feed-fills.md) and
+[sessions that had ended](bug-stalled-index-keeps-ended-connection.md).
 
 ## Cost
 
-These reads, and a disconnection whenever the index lags by 10 s.
+With `[messages]`, the probe also runs without a metrics port. Members are disconnected whenever the index lags by 10 s.
 
 ## Tests
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::chrono::seconds kReadInterval(1);
 constexpr std::chrono::seconds kReadTimeout(3);
+// With two read intervals, it stays within the 15 s of a lease's expiry.
+constexpr std::chrono::seconds kMaxIndexLag(10);
 
 }  // namespace
 
@@ -31,9 +33,23 @@ void ClusterProbe::update_probe(Poller& poller, const Cluster& cluster, const Lo
   }
   next_read_time_ = kNoDeadline;
   client_->read_latest_slot([this, now](const Result<uint64_t>& slot) {
-    is_reachable_ = slot.has_value();
+    record_result(slot);
     next_read_time_ = now + kReadInterval;
   });
+}
+
+void ClusterProbe::record_result(const Result<uint64_t>& slot) {
+  is_reachable_ = slot.has_value();
+  if (!slot) {
+    recent_slots_.clear();
+    overdue_slot_ = 0;
+    return;
+  }
+  const TimePoint now = std::chrono::steady_clock::now();
+  recent_slots_.emplace_back(now, *slot);
+  for (; recent_slots_.front().first + kMaxIndexLag <= now; recent_slots_.pop_front()) {
+    overdue_slot_ = recent_slots_.front().second;
+  }
 }
 
 }  // namespace fenceline::gateway

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 
 #include "base/time.h"
 #include "fenceline/client.h"
@@ -19,8 +20,15 @@ class ClusterProbe {
   void update_probe(Poller& poller, const Cluster& cluster, const LoginTable& accounts,
                     TimePoint now);
   [[nodiscard]] bool is_cluster_reachable() const { return is_reachable_; }
+  // A slot that has existed for kMaxIndexLag in which the cluster answered every read, or 0.
+  [[nodiscard]] uint64_t get_overdue_slot() const { return overdue_slot_; }
 
  private:
+  void record_result(const Result<uint64_t>& slot);
+
+  // The times and results of the reads within kMaxIndexLag.
+  std::deque<std::pair<TimePoint, uint64_t>> recent_slots_;
+  uint64_t overdue_slot_ = 0;
   std::unique_ptr<Client> client_;
   std::string username_;
   TimePoint next_read_time_;

@@ -44,8 +44,10 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
           ? options.thread_count
           : std::clamp<size_t>(net::get_usable_core_count() / 2, 1, kMaxDefaultThreadCount),
       config->tuning.busy_poll));
-  if (options.metrics_port != 0) {
+  if (options.metrics_port != 0 || !logins->message_rule.engine_ids.empty()) {
     gateway->probe_ = std::make_unique<ClusterProbe>();
+  }
+  if (options.metrics_port != 0) {
     gateway->metrics_server_ = std::make_unique<monitoring::MetricsServer>(
         std::bind_front(&Gateway::make_health_report, gateway.get()));
     FENCELINE_RETURN_IF_ERROR(
@@ -130,6 +132,9 @@ void Gateway::poll() {
   has_feeds_ = !logins_.feeds.empty();
   if (probe_) {
     probe_->update_probe(poller_, service_.cluster, logins_.accounts, now);
+    if (index_) {
+      index_->set_overdue_slot(probe_->get_overdue_slot());
+    }
   }
 }
 

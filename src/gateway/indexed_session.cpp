@@ -29,6 +29,12 @@ void IndexedSession::update_state() {
         !on_stream_start(*std::exchange(reader_start_, std::nullopt))) {
       return;
     }
+  } else if (reader_->get_kind() != StreamKind::kAnswers && context_.index->is_overdue()) {
+    // The member must not trade without its fills.
+    close_stream();
+    return set_public_error(
+        {ErrorCode::kUnavailable,
+         "this gateway's index lags and withholds messages; use another gateway"});
   }
   output_ = std::move(output);
 }

@@ -1,45 +1,8 @@
 #include "gateway/message_session.h"
 
 #include "gateway/messages.h"
-#include "gateway/stream_index.h"
 
 namespace fenceline::gateway {
-namespace {
-
-constexpr std::chrono::seconds kLagCheckInterval(2);
-// With one more interval, the session closes within the 15 s of a lease's expiry.
-constexpr std::chrono::seconds kMaxIndexLag(10);
-
-}  // namespace
-
-void MessageSession::update_state() {
-  OrderSession::update_state();
-  if (get_start() && !context_.index->is_ready() && !is_closed() &&
-      std::chrono::steady_clock::now() >= next_lag_check_time_) {
-    next_lag_check_time_ = kNoDeadline;
-    client_->read_latest_slot(
-        [this, request_time = std::chrono::steady_clock::now()](const Result<uint64_t>& slot) {
-          // An outage of the cluster delays the read too, and does not count as lag.
-          lag_deadline_ += std::chrono::steady_clock::now() - request_time;
-          if (slot) {
-            check_index_lag(*slot);
-          }
-        });
-  }
-}
-
-void MessageSession::check_index_lag(uint64_t latest_slot) {
-  const TimePoint now = std::chrono::steady_clock::now();
-  next_lag_check_time_ = now + kLagCheckInterval;
-  if (context_.index->get_last_slot() >= awaited_slot_) {
-    awaited_slot_ = latest_slot;
-    lag_deadline_ = now + kMaxIndexLag;
-  } else if (now >= lag_deadline_) {
-    close_stream();
-    set_public_error({ErrorCode::kUnavailable,
-                      "this gateway's index lags and withholds messages; use another gateway"});
-  }
-}
 
 bool MessageSession::on_stream_start(const StreamStart& start) {
   if (client_) {

@@ -13,7 +13,6 @@ class MessageSession final : public OrderSession {
   // The first reader only tests whether the index can serve the login.
   explicit MessageSession(const SessionContext& context) : OrderSession(context) { open_stream(); }
 
-  void update_state() override;
   bool is_drained() const override;
 
  private:
@@ -23,14 +22,7 @@ class MessageSession final : public OrderSession {
   bool on_stream_start(const StreamStart& start) override;
   size_t count_sendable_bytes(std::string_view packets) const override;
   void on_packets_queued(std::string_view packets, uint64_t end_number) override;
-  // Ends the session if the index withholds messages although the replicas answer, so that the
-  // member does not trade without its fills.
-  void check_index_lag(uint64_t latest_slot);
 
-  TimePoint next_lag_check_time_;
-  // The index must reach `awaited_slot_` by `lag_deadline_`.
-  uint64_t awaited_slot_ = 0;
-  TimePoint lag_deadline_;
   uint64_t last_committed_slot_ = 0;
   uint64_t last_answered_slot_ = 0;
 };

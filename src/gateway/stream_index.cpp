@@ -15,6 +15,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::seconds kStoreInterval(5);
 constexpr size_t kMaxUnstoredBytes = 32 * kMiB;
 constexpr std::chrono::seconds kRetryInterval(1);
+// After it, a reader gives up on a disk that hangs.
+constexpr std::chrono::seconds kFileReadTimeout(10);
 // The index catches up at least this often, and is not ready if that takes longer.
 constexpr std::chrono::seconds kMaxLag(1);
 
@@ -236,6 +238,7 @@ void StreamIndex::start_catch_up() {
     is_catching_up_ = false;
     last_progress_time_ = Clock::now();
     observed_end_time_ = catch_up_start_time_;
+    last_slot_ = table_.get_state().next_slot - 1;
     can_number_messages_ = table_.get_state().first_slot <= options_.rule.first_slot;
     if (Clock::now() < catch_up_start_time_ + kMaxLag && !is_ready_.exchange(true)) {
       write_log_(LogLevel::kInfo, fmt::format("the index is ready at slot {}", last_slot));
@@ -288,6 +291,7 @@ void StreamIndex::serve_reader(const std::shared_ptr<StreamReader>& reader) {
   } else if (reader->get_next_number() > table_.get_end_number(reader->get_stream_id())) {
     reader->set_error({ErrorCode::kSystem, "the index has restarted from an earlier slot"});
   } else if (!table_.attach_reader(reader)) {
+    reader->set_file_deadline(Clock::now() + kFileReadTimeout);
     file_thread_.post_task([this, reader] {
       if (const Result<> result = file_ ? (*file_)->fill_reader(*reader) : Result<>(); !result) {
         close_failed_file(result.error());

@@ -43,6 +43,9 @@ class StreamIndex {
 
   // False during a rebuild, after a failure, and while the index lags behind the log.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // The index is overdue until it has reached `slot`; see ClusterProbe::get_overdue_slot.
+  void set_overdue_slot(uint64_t slot) { overdue_slot_ = slot; }
+  [[nodiscard]] bool is_overdue() const { return !is_ready_ && last_slot_ < overdue_slot_; }
   [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
   // False if retention removed MessageRule::first_slot before the index read it.
   [[nodiscard]] bool can_number_messages() const { return can_number_messages_; }
@@ -95,6 +98,7 @@ class StreamIndex {
   std::atomic<bool> is_disk_full_ = false;
   std::atomic<bool> can_number_messages_ = true;
   std::atomic<uint64_t> last_slot_ = 0;
+  std::atomic<uint64_t> overdue_slot_ = 0;
   std::atomic<TimePoint> last_progress_time_ = TimePoint::min();
   ObservedSessions sessions_;
   // When the index last skipped removed slots, and when its last completed catch-up started.

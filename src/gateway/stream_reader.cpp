@@ -24,6 +24,7 @@ template <typename Update>
 void StreamReader::update_output(Update update) {
   std::unique_lock lock(mutex_);
   update();
+  file_deadline_.reset();
   if (!std::exchange(is_notified_, true)) {
     lock.unlock();
     notify_consumer_();
@@ -33,7 +34,15 @@ void StreamReader::update_output(Update update) {
 StreamReader::Output StreamReader::take_output() {
   const std::lock_guard lock(mutex_);
   is_notified_ = false;
+  if (file_deadline_ && std::chrono::steady_clock::now() >= *file_deadline_) {
+    output_.error = {ErrorCode::kSystem, "the gateway's index disk does not answer"};
+  }
   return std::exchange(output_, {});
+}
+
+void StreamReader::set_file_deadline(TimePoint deadline) {
+  const std::lock_guard lock(mutex_);
+  file_deadline_ = deadline;
 }
 
 void StreamReader::set_start(StreamStart start) {

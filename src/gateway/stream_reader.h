@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "fenceline/result.h"
 #include "gateway/stream.h"
 
@@ -61,6 +62,8 @@ class StreamReader {
   // Skips the `chunks` that precede the next number.
   [[nodiscard]] bool add_chunks(std::span<const Chunk> chunks);
   [[nodiscard]] bool add_packets(std::string_view packets, uint64_t packet_count);
+  // Unless the producer adds something before `deadline`, take_output reports an error.
+  void set_file_deadline(TimePoint deadline);
   void set_suspended();
   void set_error(Error error);
 
@@ -75,6 +78,7 @@ class StreamReader {
   uint64_t generation_ = 0;
   std::mutex mutex_;
   Output output_;
+  std::optional<TimePoint> file_deadline_;
   bool is_notified_ = false;
 };
 
