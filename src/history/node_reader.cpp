@@ -142,7 +142,8 @@ Result<IndexedCheckpoint> NodeReader::read_next_checkpoint(uint64_t min_batch_co
   if (!reply->certified) {
     return check_status(reply->status).map([] { return IndexedCheckpoint{}; });
   }
-  return IndexedCheckpoint{reply->certified->checkpoint.batch_count, load_checkpoint(*reply)};
+  const memory::Checkpoint& checkpoint = reply->certified->checkpoint;
+  return IndexedCheckpoint{checkpoint.batch_count, checkpoint.seek_key, load_checkpoint(*reply)};
 }
 
 Result<memory::PackedRegisters> NodeReader::read_history(uint64_t first_batch, uint64_t end_batch) {

@@ -22,6 +22,7 @@ struct LoadedCheckpoint {
 // A checkpoint that a node's index names, whether or not the node can read it.
 struct IndexedCheckpoint {
   uint64_t batch_count = 0;
+  uint64_t last_slot = 0;
   Result<LoadedCheckpoint> loaded;
 };
 

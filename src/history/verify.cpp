@@ -187,6 +187,21 @@ void add_claims(const std::vector<Result<VerifiedHistory>>& histories, DigestCla
   }
 }
 
+// The slots before the first one that `node` keeps. Its table counts all up to the last lost range.
+uint64_t count_removed_slots(ClusterSnapshot& snapshot, size_t node,
+                             const memory::PermissionTable& table) {
+  const config::LostHistory lost_history(snapshot.get_generation().statement);
+  if (lost_history.get_ranges().empty()) {
+    return table.retained_seek_key;
+  }
+  const Result<IndexedCheckpoint> origin = snapshot.get_reader(node).read_next_checkpoint(0);
+  if (!origin) {
+    return table.retained_seek_key;
+  }
+  const config::LostRange* lost = lost_history.find_range(origin->batch_count);
+  return lost == nullptr ? origin->last_slot : lost->end.last_slot;
+}
+
 // The nodes that start later than a majority does, although their retention rule keeps more.
 std::map<size_t, Error> find_short_histories(ClusterSnapshot& snapshot,
                                              consensus::NodeSet readable_nodes) {
@@ -196,6 +211,7 @@ std::map<size_t, Error> find_short_histories(ClusterSnapshot& snapshot,
     if (readable_nodes[node]) {
       tables[node] =
           snapshot.get_reader(node).read_table().value_or(snapshot.get_views()[node].get_table());
+      tables[node].retained_seek_key = count_removed_slots(snapshot, node, tables[node]);
       removed_slot_counts[node] = tables[node].retained_seek_key;
     }
   }

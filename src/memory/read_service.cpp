@@ -300,8 +300,10 @@ void ReadService::send_status(wire::LinkId link, const CheckpointRequest& reques
   const size_t candidate_count = count_candidates(history, request);
   if (request.selector == CheckpointSelector::kBatchCountAtLeast &&
       candidate_count <= history.get_intervals().size()) {
-    reply.certified.emplace().checkpoint.batch_count =
-        history.get_intervals()[candidate_count - 1].batch_count;
+    const Interval& interval = history.get_intervals()[candidate_count - 1];
+    Checkpoint& checkpoint = reply.certified.emplace().checkpoint;
+    checkpoint.batch_count = interval.batch_count;
+    checkpoint.seek_key = interval.seek_key;
   }
   context_.host.send(link, reply);
 }

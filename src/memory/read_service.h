@@ -4,7 +4,7 @@
 // per link, of at most kMaxQueuedReads. A link has one disk read in flight, and none while its
 // backlog is high, so a reader gets history no faster than it consumes it.
 // If the checkpoint that kBatchCountAtLeast selects is unreadable, the reply has a checkpoint with
-// only its batch_count, so that the reader can ask for the next one.
+// only its batch_count and seek_key, so that the reader can ask for the next one.
 // Thread: the memory node's.
 #pragma once
 
