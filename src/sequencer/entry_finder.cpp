@@ -61,7 +61,7 @@ const EntryRecord* EntryFinder::find_recent_record(EntryLocation location,
 
 // Caches differ between replicas. If they served removed entries, a client could get no quorum.
 bool EntryFinder::is_removed(const EntryRecord& record) const {
-  return record.entry.position.last_slot - record.order_count < history_.get_last_removed_slot();
+  return history_.is_removed_after(record.entry.position.last_slot - record.order_count);
 }
 
 void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
@@ -72,7 +72,10 @@ void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
     for (size_t record_count = 0; next; ++record_count) {
       lookup.location = *next;
       const EntryRecord* record = find_record(lookup);
-      if (record != nullptr ? is_removed(*record) : next->slot < history_.get_last_removed_slot()) {
+      if (record != nullptr
+              ? is_removed(*record)
+              : next->slot < history_.get_last_removed_slot() &&
+                    history_.is_removed_after(std::max<uint64_t>(next->slot, 1) - 1)) {
         lookup.on_failure(/*is_out_of_retention=*/true);
         break;
       }

@@ -37,8 +37,14 @@ using HistoryReader = std::function<TimePoint()>;
 struct HistorySource {
   // Starts reading the decided log at the newest checkpoint whose last slot is below `slot`.
   std::function<HistoryReader(uint64_t slot, consensus::LearnerListener& listener)> create_reader;
-  // The last slot that the retention rule has removed, or 0.
+  // The last slot that a loss or the retention rule has removed, or 0.
   std::function<uint64_t()> get_last_removed_slot = [] { return 0; };
+  // Whether the entries after `slot` are stored although a loss has removed later ones.
+  std::function<bool(uint64_t slot)> is_before_loss = [](uint64_t /*slot*/) { return false; };
+
+  [[nodiscard]] bool is_removed_after(uint64_t slot) const {
+    return slot < get_last_removed_slot() && !is_before_loss(slot);
+  }
 };
 
 class HistoryReplay final : public consensus::LearnerListener, private StateObserver {

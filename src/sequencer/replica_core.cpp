@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "config/change_description.h"
+#include "config/lost_history.h"
 
 namespace fenceline::sequencer {
 namespace {
@@ -12,6 +13,18 @@ constexpr Duration kDrainTimeout = std::chrono::milliseconds(200);
 constexpr Duration kResignTimeout = std::chrono::milliseconds(500);
 // A history replay shares the core thread with trading. This much takes about 30 microseconds.
 constexpr size_t kReplayBytesPerPoll = 16 * kKiB;
+
+bool is_before_loss(const consensus::RemoteMemory& remote, uint64_t slot) {
+  const config::Generation* generation = remote.find_generation();
+  if (generation == nullptr ||
+      remote.get_retained_seek_key() > generation->surviving_origin.last_slot) {
+    return false;
+  }
+  const config::LostHistory lost_history(*generation);
+  return std::ranges::none_of(lost_history.get_ranges(), [&](const config::LostRange& range) {
+    return range.begin.last_slot <= slot && slot < range.end.last_slot;
+  });
+}
 
 HistorySource make_history_source(consensus::MemoryClient& memory) {
   const auto create_reader = [&memory](uint64_t slot,
@@ -22,7 +35,8 @@ HistorySource make_history_source(consensus::MemoryClient& memory) {
       return learner->poll();
     };
   };
-  return {create_reader, [&memory] { return memory.get_remote().get_retained_seek_key(); }};
+  return {create_reader, [&memory] { return memory.get_remote().get_retained_seek_key(); },
+          [&memory](uint64_t slot) { return is_before_loss(memory.get_remote(), slot); }};
 }
 
 BarrierSource make_barrier_source(consensus::ReplicatedLog& log) {

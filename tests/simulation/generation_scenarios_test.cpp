@@ -79,6 +79,11 @@ class GenerationScenario : public testing::Test {
     erase_nodes(3);
   }
 
+  config::LostRange accept_loss_with_gap() {
+    const uint64_t generation = operator_.accept_loss().value().value().generation;
+    return config::LostHistory(operator_.get_log().generations.at(generation)).get_ranges().at(0);
+  }
+
   void resume_consumers() {
     operator_.resume_consumers();
     simulation_.get_subscriber(2).get_core().resume_delivery();
@@ -267,14 +272,14 @@ TEST_F(GenerationScenario, ClientLearnsOfTheGenerationFromIngressesThatItHasLeft
 
 TEST_F(GenerationScenario, ReadsOfLostHistoryStartNoReplay) {
   lose_early_batches(64 * kKiB);
-  const uint64_t first_slot = operator_.accept_loss().value().value().incomplete_history_slot;
-  ASSERT_GT(first_slot, 21U);
+  const config::LostRange lost = accept_loss_with_gap();
+  ASSERT_GT(lost.end.last_slot, lost.begin.last_slot + 20);
   const uint64_t first_retained_slot = operator_.resume_consumers();
   simulation_.get_subscriber(2).get_core().resume_delivery();
   trade_for(500ms, {.read_percent = 0});
   const uint64_t replay_count = sum_metric(simulation_.get_replicas(), "history_replays_total");
   for (uint64_t slot = 1; slot <= 20; ++slot) {
-    simulation_.get_client(0).read_slot(slot);
+    simulation_.get_client(0).read_slot(lost.begin.last_slot + slot);
   }
   ASSERT_TRUE(simulation_.wait_until_ready());
   EXPECT_EQ(sum_metric(simulation_.get_replicas(), "history_replays_total"), replay_count);

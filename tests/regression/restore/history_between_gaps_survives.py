@@ -47,6 +47,9 @@ def check_orders(cluster: Cluster, payloads: dict[int, str], lost_ranges: list[r
     }
     if delivered != expected:
         fail_test(f"tail printed {len(delivered)} orders, and {len(expected)} survive")
+    for slot in [1, *(slot for lost in lost_ranges for slot in (lost.start - 1, lost.stop))]:
+        if payloads[slot] not in run_checked(cluster, "read", "--client", 0, "--slot", slot):
+            fail_test(f"read did not print the order in slot {slot}")
 
 
 with Cluster(tuning=SMALL) as cluster:
