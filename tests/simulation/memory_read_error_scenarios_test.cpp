@@ -5,6 +5,7 @@
 
 #include "simulation/promises.h"
 #include "storage/layout.h"
+#include "storage/partial_page.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -80,6 +81,27 @@ TEST_P(ReadErrorScenario, LastingErrorsOfDifferentPagesOnEveryNodeAreRepaired) {
   for (const uint32_t index : random.draw_sample(node_indexes, 2)) {
     get_node(index).crash();
   }
+}
+
+TEST_P(ReadErrorScenario, LastingErrorsAtAStartLoseNothing) {
+  const std::vector<uint32_t> failed_nodes = random.draw_sample(node_indexes, 2);
+  for (const uint32_t index : node_indexes) {
+    get_node(index).cut_power();
+    const bool has_failed_log = std::ranges::count(failed_nodes, index) > 0;
+    get_node(index).get_disk().set_unreadable_page(
+        has_failed_log ? storage::kPartialPageFileName
+                       : storage::get_manifest_file_name(random.draw_below(2)),
+        0);
+  }
+  simulation.heal();
+  simulation.end_outage();
+  simulation.run_for(random.draw_duration(100ms, 3s));
+  for (const uint32_t index : failed_nodes) {
+    EXPECT_FALSE(get_node(index).is_running());
+    get_node(index).get_disk().set_read_fault({});
+    get_node(index).restart_empty();
+  }
+  EXPECT_TRUE(wait_until_healthy());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadErrorScenario, testing::Range<uint64_t>(1, 17));
