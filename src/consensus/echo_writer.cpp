@@ -4,12 +4,10 @@ namespace fenceline::consensus {
 
 TimePoint EchoWriter::poll() {
   const Epoch epoch = context_.remote.get_epoch();
-  if (epoch.is_fast()) {
+  if (epoch.is_fast() || context_.config.get_leader(epoch.term) == context_.self) {
     return echo_decided(epoch);
   }
-  if (context_.config.get_leader(epoch.term) != context_.self) {
-    echo_delivered(epoch);
-  }
+  echo_delivered(epoch);
   return kNoDeadline;
 }
 
@@ -40,7 +38,11 @@ TimePoint EchoWriter::echo_decided(Epoch epoch) {
 
 void EchoWriter::write_echo(const memory::LogPrefix& prefix, wire::CausalPath path) {
   echoed_ = prefix;
-  context_.remote.set_standing_request(memory::EchoRequest{prefix, path.add_message()});
+  const memory::LogPrefix& decided = context_.get_decided().prefix;
+  const uint64_t decided_length =
+      decided.epoch == prefix.epoch ? std::min(decided.length, prefix.length) : 0;
+  context_.remote.set_standing_request(
+      memory::EchoRequest{prefix, path.add_message(), decided_length});
 }
 
 }  // namespace fenceline::consensus

@@ -1,7 +1,7 @@
 // Writes this replica's echo regions.
 //
-// Invariant: in a backup epoch it echoes only a prefix that a memory majority stores, at once. In a
-// fast epoch it echoes only a decided prefix, lazily, as a progress report.
+// Invariant: in a backup epoch a follower echoes only a prefix that a memory majority stores, at
+// once. All other echoes name a decided prefix, and are lazy progress reports.
 // Thread: the core thread.
 #pragma once
 

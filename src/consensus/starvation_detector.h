@@ -1,4 +1,4 @@
-// Detects that a replica sees a memory majority store a prefix of a fast epoch, and cannot decide
+// Detects that a replica sees a prefix that others may have decided, and cannot decide
 // it. Missing echoes alone do not show that: their writers may be slow or down, and an abort would
 // then only add load. Thread: the core thread.
 #pragma once
@@ -21,10 +21,13 @@ class StarvationDetector {
     }
     next_check_time_ = remote.get_time() + timeouts_.get_echo_timeout() / 4;
     const Epoch epoch = remote.get_epoch();
-    const bool is_starving = epoch.is_fast() && stored_.epoch == epoch &&
-                             memory_.get_decision().position.prefix.is_before(stored_);
-    const auto vote = collect_stored_votes(remote.get_views(), epoch)
-                          .find_longest_prefix(remote.get_config().get_quorums().memory_majority);
+    const bool is_starving =
+        stored_.epoch == epoch && memory_.get_decision().position.prefix.is_before(stored_);
+    // The nodes that a deciding quorum shares with any majority.
+    const uint32_t node_count =
+        epoch.is_fast() ? remote.get_config().get_quorums().fast_recovery : 1;
+    const auto vote =
+        collect_stored_votes(remote.get_views(), epoch).find_longest_prefix(node_count);
     stored_ = vote ? vote->get_prefix() : memory::LogPrefix{};
     if (is_starving) {
       record_report();
@@ -41,7 +44,7 @@ class StarvationDetector {
  private:
   const MemoryClient& memory_;
   const AdaptiveTimeouts& timeouts_;
-  // What a majority stored at the last check.
+  // What may have been decided at the last check.
   memory::LogPrefix stored_;
   TimePoint next_check_time_;
   TimePoint report_expiry_;

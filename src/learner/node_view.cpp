@@ -62,6 +62,7 @@ bool NodeView::apply_report(const memory::LogReport& report) {
   for (const memory::EchoState& echo : report.echoes) {
     log.copy.set_echo(echo.replica, {echo.matched_length, echo.path});
   }
+  log.decided_length = std::min(report.decided_length, log.copy.get_length());
   return true;
 }
 

@@ -39,6 +39,8 @@ struct LogView {
   [[nodiscard]] bool is_check_pending() const;
 
   broadcast::RegionCopy copy;
+  // The last LogReport::decided_length, as far as `copy` reaches.
+  uint64_t decided_length = 0;
   // Trustworthy if the status is kCertified or kOpen, or `copy` contains a decided prefix.
   Certificate certificate;
   OpeningStatus status = OpeningStatus::kUnchecked;

@@ -8,7 +8,6 @@ namespace fenceline::consensus {
 namespace {
 
 using broadcast::Extent;
-using broadcast::RegionCopy;
 
 // A set of nodes on which rules are evaluated.
 struct Scope {
@@ -62,14 +61,14 @@ bool is_open(const Scope& scope, const LogView& log) {
          (scope.is_read_set && scope.has_member(has_open_copy));
 }
 
-// The longest open prefix of log[epoch] that `quorum` nodes support, each up to get_extent(copy).
+// The longest open prefix of log[epoch] that `quorum` nodes support, each up to get_extent(log).
 template <typename GetExtent>
 Decision find_open_prefix(const Scope& scope, Epoch epoch, uint32_t quorum, GetExtent get_extent) {
   broadcast::VoteSet votes;
   for (size_t index = 0; index < scope.nodes.size(); ++index) {
     const LogView* log = scope.members[index] ? scope.nodes[index].find_log(epoch) : nullptr;
     if (log != nullptr && is_open(scope, *log)) {
-      votes.add_vote(log->copy, get_extent(log->copy));
+      votes.add_vote(log->copy, get_extent(*log));
     }
   }
   const auto vote = votes.find_longest_prefix(quorum);
@@ -85,26 +84,25 @@ Decision find_open_prefix(const Scope& scope, Epoch epoch, uint32_t quorum, GetE
 }
 
 Decision find_stored_prefix(const Scope& scope, Epoch epoch, uint32_t quorum) {
-  return find_open_prefix(scope, epoch, quorum, [](const RegionCopy& copy) {
-    return Extent{copy.get_length(), {}};
+  return find_open_prefix(scope, epoch, quorum, [](const LogView& log) {
+    return Extent{log.copy.get_length(), {}};
   });
 }
 
 Decision find_confirmed_prefix(const Scope& scope, Epoch epoch, uint32_t quorum) {
-  return find_open_prefix(scope, epoch, quorum, [&](const RegionCopy& copy) {
-    return broadcast::find_confirmed_extent(copy, scope.config.get_leader(epoch.term),
+  return find_open_prefix(scope, epoch, quorum, [&](const LogView& log) {
+    return broadcast::find_confirmed_extent(log.copy, scope.config.get_leader(epoch.term),
                                             scope.config.get_quorums());
   });
 }
 
-// The longest prefix that a witness quorum echoed on any one node.
+// The longest prefix that a witness quorum has reported as decided on any one node.
 Decision find_witnessed_prefix(const Scope& scope, Epoch epoch, uint64_t known_length) {
-  return find_open_prefix(scope, epoch, 1, [&](const RegionCopy& copy) {
-    // Lazy echoes normally trail the fast quorum, and are then not worth sorting.
+  return find_open_prefix(scope, epoch, 1, [&](const LogView& log) {
+    // The echoes normally trail the deciding quorum, and are then not worth sorting.
     const bool is_ahead = std::ranges::any_of(
-        copy.get_echoes(), [&](const Extent& echo) { return echo.length > known_length; });
-    return is_ahead ? broadcast::find_echoed_extent(copy, scope.config.get_quorums().witness)
-                    : Extent{};
+        log.copy.get_echoes(), [&](const Extent& echo) { return echo.length > known_length; });
+    return is_ahead ? find_witnessed_extent(log, scope.config.get_quorums().witness) : Extent{};
   });
 }
 
@@ -112,11 +110,7 @@ Decision find_decided_prefix(const Scope& scope, Epoch epoch) {
   const config::Quorums quorums = scope.config.get_quorums();
   Decision decided = epoch.is_fast() ? find_stored_prefix(scope, epoch, quorums.fast)
                                      : find_confirmed_prefix(scope, epoch, quorums.memory_majority);
-  // In a fast epoch a correct replica echoes only what it has decided. In a backup epoch it echoes
-  // what it has delivered, which a recovery can still drop.
-  if (epoch.is_fast()) {
-    raise_decision(decided, find_witnessed_prefix(scope, epoch, decided.position.prefix.length));
-  }
+  raise_decision(decided, find_witnessed_prefix(scope, epoch, decided.position.prefix.length));
   return decided;
 }
 
@@ -179,6 +173,16 @@ Position choose_anchor(const Scope& scope, const Position& checkpoint, const Pos
 }
 
 }  // namespace
+
+// In a fast epoch a correct replica echoes only what it has decided. In a backup epoch it echoes
+// what it has delivered, which a recovery can still drop.
+Extent find_witnessed_extent(const LogView& log, uint32_t witness_quorum) {
+  Extent extent = broadcast::find_echoed_extent(log.copy, witness_quorum);
+  if (!log.copy.get_epoch().is_fast()) {
+    extent.length = log.decided_length;
+  }
+  return extent;
+}
 
 Decision find_decision(const config::ClusterConfig& config, std::span<const NodeView> nodes,
                        const Decision& known) {

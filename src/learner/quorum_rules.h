@@ -31,6 +31,9 @@ struct Decision {
   wire::CausalPath echo_path;
 };
 
+// The part of one node's `log` that a witness quorum has reported as decided.
+[[nodiscard]] broadcast::Extent find_witnessed_extent(const LogView& log, uint32_t witness_quorum);
+
 // The highest decision that `nodes` show, or `known` if they show none above it.
 [[nodiscard]] Decision find_decision(const config::ClusterConfig& config,
                                      std::span<const NodeView> nodes, const Decision& known);

@@ -61,6 +61,11 @@ class NodeState {
   void write_mirrored_batches(uint64_t first_batch, PackedRegisters batches,
                               std::function<void(PinnedCopyFile)> callback);
 
+  // In RAM only, because the replica's next echo repeats it.
+  void record_decided_length(ReplicaId replica, const EchoRequest& echo) {
+    regions_.record_decided_length(replica, echo.prefix, echo.decided_length);
+  }
+
   // Remembers, from the next snapshot on, that the disk of `peer` has reached `trim_point`.
   void record_peer_trim_point(MemoryNodeId peer, const LogPrefix& trim_point);
   [[nodiscard]] const LogPrefix& get_peer_trim_point(MemoryNodeId peer) const {

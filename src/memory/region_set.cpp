@@ -25,6 +25,12 @@ void EpochRegions::collect_echoes(uint64_t version, std::vector<EchoState>& outp
   }
 }
 
+uint64_t EpochRegions::find_decided_length(uint32_t replica_count) const {
+  std::array<uint64_t, kMaxNodeCount> lengths = decided_lengths;
+  std::ranges::sort(lengths, std::greater());
+  return std::min(lengths.at(replica_count - 1), published_length);
+}
+
 EpochSummary EpochRegions::make_summary() const {
   EpochSummary summary;
   summary.log = log.get_prefix(published_length);
@@ -66,6 +72,21 @@ void RegionSet::apply_echo(const EchoRecord& record, wire::CausalPath path,
   echo->region.write_echo(record.prefix, path, regions.log);
   unpublished_.push_back(
       {position, record.prefix.epoch, regions.log.get_length(), echo->region.get_state()});
+}
+
+void RegionSet::record_decided_length(ReplicaId replica, const LogPrefix& prefix, uint64_t length) {
+  const auto regions = epochs_.find(prefix.epoch);
+  if (regions == epochs_.end()) {
+    return;
+  }
+  uint64_t matched_length = prefix.length;
+  if (!regions->second.log.holds_prefix(prefix)) {
+    // A correct replica's echoes extend one another.
+    const EchoRegion* echo = find_echo(prefix.epoch, replica);
+    matched_length = echo == nullptr ? 0 : echo->get_state().matched_length;
+  }
+  uint64_t& decided_length = regions->second.decided_lengths.at(replica.value);
+  decided_length = std::max(decided_length, std::min(length, matched_length));
 }
 
 void RegionSet::publish_writes(storage::Position committed_position) {

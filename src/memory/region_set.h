@@ -25,9 +25,13 @@ struct EpochRegions {
   LogRegion log;
   uint64_t published_length = 0;
   std::vector<Echo> echoes;
+  // Indexed by replica: how much of `log` it has reported as decided.
+  std::array<uint64_t, kMaxNodeCount> decided_lengths{};
 
   // Appends the published echoes that changed after `version`.
   void collect_echoes(uint64_t version, std::vector<EchoState>& output) const;
+  // The length of the published log that `replica_count` replicas have each reported as decided.
+  [[nodiscard]] uint64_t find_decided_length(uint32_t replica_count) const;
   [[nodiscard]] EpochSummary make_summary() const;
 };
 
@@ -39,6 +43,8 @@ class RegionSet {
   void apply_register(const RegisterRecord& record, wire::CausalPath path,
                       storage::Position position);
   void apply_echo(const EchoRecord& record, wire::CausalPath path, storage::Position position);
+  // `replica` has decided the first `length` registers of `prefix`.
+  void record_decided_length(ReplicaId replica, const LogPrefix& prefix, uint64_t length);
   // Publishes the writes whose records lie below `committed_position`.
   void publish_writes(storage::Position committed_position);
 

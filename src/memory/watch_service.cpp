@@ -185,6 +185,9 @@ bool WatchService::report_logs(Watch& watch) {
 bool WatchService::report_epoch(Watch& watch, const EpochRegions& regions, bool is_sealed) {
   report_.echoes.clear();
   regions.collect_echoes(watch.echo_version, report_.echoes);
+  report_.decided_length = watch.epoch.is_fast()
+                               ? 0
+                               : regions.find_decided_length(context_.config.get_quorums().witness);
   const auto is_link_full = [&] {
     return context_.host.get_backlog_bytes(watch.link) >= kBulkBacklogBytes;
   };

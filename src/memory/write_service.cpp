@@ -51,6 +51,15 @@ bool WriteService::handle_write(wire::LinkId link, ReplicaId writer, const Write
 }
 
 void WriteService::handle_echo(ReplicaId writer, const EchoRequest& request) {
+  if (const Epoch epoch = request.prefix.epoch; !epoch.is_fast() && request.decided_length > 0) {
+    if (!check_epoch(epoch)) {
+      context_.state.record_decided_length(writer, request);
+    }
+    // The leader of a backup epoch has no echo region.
+    if (writer == context_.config.get_leader(epoch.term)) {
+      return;
+    }
+  }
   if (const Refusal refusal = write_echo(writer, request)) {
     ++refused_echoes_[static_cast<size_t>(*refusal)];
   }

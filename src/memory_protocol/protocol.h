@@ -45,7 +45,9 @@ struct EchoRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 1;
   LogPrefix prefix;
   wire::CausalPath path;
-  FENCELINE_FIELDS(prefix, path)
+  // In a backup epoch, how much of `prefix` the sender has decided. The node does not store it.
+  uint64_t decided_length = 0;
+  FENCELINE_FIELDS(prefix, path, decided_length)
 };
 
 // For monitoring only. It holds for its link until the next one.
@@ -186,7 +188,9 @@ struct LogReport {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 9;
   LogRun run;
   std::vector<EchoState> echoes;
-  FENCELINE_FIELDS(run, echoes)
+  // In a backup epoch, how much of this node's log a witness quorum has reported as decided.
+  uint64_t decided_length = 0;
+  FENCELINE_FIELDS(run, echoes, decided_length)
 };
 
 // The node installed `checkpoint`: lower epochs are gone, log[prefix.epoch] now starts after the

@@ -11,9 +11,7 @@ import time
 from cluster_harness import wait_until
 from fenceline import Client
 from sized_cluster import Host, SizedCluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 SUBSCRIBER_HOST = ("client", 0)
 has_one_liar, is_control = "--one-liar" in sys.argv, IS_CONTROL
