@@ -8,6 +8,8 @@ namespace {
 
 // After halving, the leader timeout is at least this multiple of the period's longest gap.
 constexpr int kShrinkMargin = 3;
+// An opening takes five round trips.
+constexpr int kRoundTripsPerTimeout = 5 * kShrinkMargin;
 constexpr int kHeartbeatsPerTimeout = 5;
 constexpr Duration kMinHeartbeatInterval = std::chrono::milliseconds(2);
 // Above the longest supported memory round trip.
@@ -24,6 +26,20 @@ void AdaptiveTimeouts::record_failure() {
   period_.reset();
 }
 
+void AdaptiveTimeouts::record_slow_round_trip() {
+  const int64_t previous_factor = factor_;
+  record_failure();
+  slow_round_trip_count_ += factor_ > previous_factor ? 1 : 0;
+}
+
+void AdaptiveTimeouts::revert_slow_round_trips(Duration round_trip) {
+  for (; slow_round_trip_count_ > 0 && factor_ > 2 &&
+         round_trip * kRoundTripsPerTimeout <= get_leader_timeout() / 2;
+       --slow_round_trip_count_) {
+    factor_ /= 2;
+  }
+}
+
 void AdaptiveTimeouts::record_progress(TimePoint now) {
   if (!period_) {
     period_ = Period{now, now};
@@ -38,6 +54,7 @@ void AdaptiveTimeouts::record_progress(TimePoint now) {
   is_stream_dense_ = factor_ == 1 && !has_gap;
   if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= get_leader_timeout() / 2) {
     factor_ /= 2;
+    slow_round_trip_count_ = std::max(slow_round_trip_count_ - 1, 0);
   }
   period_ = Period{now, now};
 }

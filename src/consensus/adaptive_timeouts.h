@@ -2,10 +2,10 @@
 // the leader timeout, and an abort completes before followers suspect the leader.
 //
 // Invariant: the factor doubles on a failure and halves only after sustained progress with a wide
-// margin. Slow progress never raises it, so a leader cannot increase it gradually. While decisions
-// form a dense stream, a shorter silence already shows a failure, and the timeouts are 2/5 of the
-// configured ones.
-// Thread: the core thread.
+// margin, or once the slow round trips that raised it have ended. Slow progress never raises it, so
+// a leader cannot increase it gradually. While decisions form a dense stream, a shorter silence
+// already shows a failure, and the timeouts are 2/5 of the configured ones. Thread: the core
+// thread.
 #pragma once
 
 #include "config/cluster_config.h"
@@ -23,8 +23,13 @@ class AdaptiveTimeouts {
         min_abort_timeout_(tuning.abort_timeout),
         max_leader_timeout_(2 * kMaxLeaderTimeout / std::max(max_byzantine_replicas, 2U)) {}
 
-  // A term timed out, or a memory round trip took longer than the timeouts allow for.
+  // A term timed out.
   void record_failure();
+  // A memory round trip took longer than the timeouts allow for.
+  void record_slow_round_trip();
+  // A leader was silent although a memory round trip took only `round_trip`. Reverts the doublings
+  // of record_slow_round_trip, as far as `round_trip` allows and down to a factor of 2.
+  void revert_slow_round_trips(Duration round_trip);
   // A decision arrived.
   void record_progress(TimePoint now);
 
@@ -52,6 +57,8 @@ class AdaptiveTimeouts {
   Duration min_abort_timeout_;
   Duration max_leader_timeout_;
   int64_t factor_ = 1;
+  // The doublings of `factor_` that slow round trips caused.
+  int slow_round_trip_count_ = 0;
   // Whether a whole period, and the time since, had no gap of half a heartbeat interval.
   bool is_stream_dense_ = false;
   std::optional<Period> period_;

@@ -23,9 +23,12 @@ std::optional<uint64_t> Election::poll_term() {
   if (term_) {
     count_leader_change(term);
     record_deposition(term);
-    replication_monitor_.on_term_change(context_.config.get_leader(*term_));
+    replication_monitor_.on_term_change();
   }
   term_ = term;
+  term_start_time_ = context_.host.get_time();
+  candidacy_ping_id_ = context_.remote.start_ping(ByteView{});
+  pinged_nodes_ = context_.remote.select_nodes(&NodeView::is_active);
   suspicions_.reset();
   transfer_term_.reset();
   first_decided_count_.reset();
@@ -45,6 +48,7 @@ TimePoint Election::poll() {
     return kNoDeadline;
   }
   const TimePoint deadline = detector_.poll();
+  poll_candidacy();
   update_suspicions();
   update_request();
   return std::min(deadline, repeat_time_);
@@ -120,6 +124,21 @@ void Election::record_deposition(uint64_t next_term) {
   }
 }
 
+void Election::poll_candidacy() {
+  if (!candidacy_ping_id_) {
+    return;
+  }
+  const NodeSet active = context_.remote.select_nodes(&NodeView::is_active);
+  if ((active & ~std::exchange(pinged_nodes_, active)).any()) {
+    context_.remote.start_ping(ByteView{});
+  }
+  if (context_.remote.count_ping_replies(*candidacy_ping_id_) >=
+      context_.get_quorums().memory_majority) {
+    candidacy_ping_id_.reset();
+    context_.links.send_candidacy(*term_);
+  }
+}
+
 void Election::update_suspicions() {
   if (disconnect_time_) {
     // Decisions that were in flight when the leader died do not show that it is alive.
@@ -185,21 +204,40 @@ bool Election::poll_exclusion() {
   return detector_.get_last_decision_time() > *exclusion_time_ + kReadmissionTimeout;
 }
 
+NodeSet Election::select_successors() const {
+  if (context_.config.max_byzantine_replicas == 0) {
+    // One request ends a term, so it must come from a replica that could serve in the next.
+    if (!context_.remote.has_active_majority()) {
+      return {};
+    }
+    // Any other successor may be as unreachable for this replica's bundles as the leader is.
+    if (suspicions_[static_cast<size_t>(Suspicion::kCensorship)] &&
+        !context_.links.has_resigned(context_.self)) {
+      return NodeSet().set(context_.self.value);
+    }
+  }
+  NodeSet successors = context_.links.get_available_replicas();
+  // In a young term, the candidacies of correct replicas may still be in transit.
+  if (const NodeSet candidates = context_.links.get_candidates(*term_);
+      candidates.count() >= context_.get_quorums().witness &&
+      context_.host.get_time() >= term_start_time_ + context_.timeouts.get_leader_timeout() / 2) {
+    successors = candidates;
+  }
+  NodeSet preferred = NodeSet(successors).reset(get_leader().value);
+  for (const ReplicaId replica : deposed_replicas_) {
+    preferred.reset(replica.value);
+  }
+  return preferred.any() ? preferred : successors;
+}
+
 uint64_t Election::choose_term() const {
   if (transfer_term_) {
     return *transfer_term_;
   }
   if (suspicions_.any()) {
-    NodeSet available = context_.links.get_available_replicas();
-    NodeSet preferred = NodeSet(available).reset(get_leader().value);
-    for (const ReplicaId replica : deposed_replicas_) {
-      preferred.reset(replica.value);
-    }
-    if (preferred.any()) {
-      available = preferred;
-    }
+    const NodeSet successors = select_successors();
     for (uint32_t step = 1; step <= context_.config.get_replica_count(); ++step) {
-      if (available[context_.config.get_leader(*term_ + step).value]) {
+      if (successors[context_.config.get_leader(*term_ + step).value]) {
         return *term_ + step;
       }
     }

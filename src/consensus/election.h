@@ -1,8 +1,8 @@
 // Chooses the term that this replica requests from the memory nodes: the current one while it has
-// no suspicion, and otherwise the next whose leader is available and not among the last f that
-// were deposed while connected. A node enters a term once a witness quorum requests it, so a lone
-// suspicion changes nothing and can be withdrawn.
-// Thread: the core thread.
+// no suspicion, and otherwise the next whose leader is available, reaches a memory majority and
+// is not among the last f that were deposed while connected. A node enters a term once a witness
+// quorum requests it, so a lone suspicion changes nothing and can be withdrawn. Thread: the core
+// thread.
 #pragma once
 
 #include "consensus/failure_detector.h"
@@ -44,10 +44,12 @@ class Election {
   }
   void count_leader_change(uint64_t term);
   void record_deposition(uint64_t next_term);
+  void poll_candidacy();
   void update_suspicions();
   [[nodiscard]] bool has_equivocation() const;
   [[nodiscard]] bool poll_stale_term();
   [[nodiscard]] bool poll_exclusion();
+  [[nodiscard]] NodeSet select_successors() const;
   [[nodiscard]] uint64_t choose_term() const;
 
   ReplicaContext& context_;
@@ -56,6 +58,10 @@ class Election {
   ReplicationMonitor replication_monitor_;
   // Unset until a memory majority has reported.
   std::optional<uint64_t> term_;
+  TimePoint term_start_time_;
+  // The ping that precedes this term's Candidacy, until a memory majority has answered it.
+  std::optional<uint64_t> candidacy_ping_id_;
+  NodeSet pinged_nodes_;
   std::optional<uint64_t> requested_term_;
   // When to send a request for a later term again.
   TimePoint repeat_time_ = kNoDeadline;

@@ -6,6 +6,8 @@ namespace fenceline::consensus {
 namespace {
 
 constexpr uint32_t kMaxDoublingCount = 4;
+// Above the 126 read sets of 9 memory nodes. Older attempts are discarded.
+constexpr size_t kMaxAttemptCount = 256;
 
 }  // namespace
 
@@ -16,7 +18,8 @@ EpochOpener::EpochOpener(ReplicaContext& context, Epoch epoch)
 
 void EpochOpener::on_reply(ReplicaId sender, const CertifyReply& reply) {
   if (sender != context_.self && !ignored_replicas_[sender.value]) {
-    replies_[sender] = {reply};
+    replies_[sender] = reply;
+    match_replies();
   }
 }
 
@@ -35,17 +38,24 @@ std::optional<CertifiedOpening> EpochOpener::poll_opening() {
     return std::nullopt;
   }
   const std::optional<CertifyReply>& own = signer_->poll_signature();
-  std::optional<Certificate> certificate = own ? assemble_certificate(*own) : std::nullopt;
-  if (!certificate) {
+  if (!own) {
     return std::nullopt;
   }
+  Attempt& attempt = attempts_.back();
+  attempt.opening = own->opening;
+  attempt.expected_witnesses |= select_witnesses(attempt.plan.read_set);
+  match_replies();
+  if (!has_quorum(attempt)) {
+    return std::nullopt;
+  }
+  Certificate certificate = assemble_certificate(*own);
   RegisterQueue registers;
-  registers.append_register(wire::encode(*certificate));
+  registers.append_register(wire::encode(certificate));
   for (uint64_t index = 0; index < tail_.get_end_index(); ++index) {
     tail_.trim_below(index);
     registers.append_register(tail_.get_register(index));
   }
-  return CertifiedOpening{std::move(*certificate), signer_->get_plan().base.prefix.epoch,
+  return CertifiedOpening{std::move(certificate), signer_->get_plan().base.prefix.epoch,
                           std::move(registers)};
 }
 
@@ -62,9 +72,11 @@ bool EpochOpener::is_granted() const {
 void EpochOpener::update_plan(NodeSet synced) {
   const std::span<const NodeView> nodes = context_.remote.get_views();
   const TimePoint now = context_.host.get_time();
+  resume_signed_attempt(synced);
   if (signer_ && now < next_attempt_time_) {
     // A trim that was in flight moves the anchor, for the witnesses too.
-    const auto plan = plan_recovery(context_.config, nodes, read_set_ & synced, epoch_);
+    const auto plan =
+        plan_recovery(context_.config, nodes, attempts_.back().plan.read_set & synced, epoch_);
     if (plan && !signer_->covers(*plan)) {
       request_signatures(*plan);
     }
@@ -80,11 +92,8 @@ void EpochOpener::update_plan(NodeSet synced) {
   if (now < next_attempt_time_) {
     return;
   }
-  record_missing_replies();
   request_signatures(select_plan(plans));
-  attempted_read_sets_.insert(read_set_);
-  next_attempt_time_ = now + context_.timeouts.get_leader_timeout() / 4 *
-                                 (1 << std::min(attempt_count_, kMaxDoublingCount));
+  next_attempt_time_ = now + get_attempt_timeout();
   ++attempt_count_;
 }
 
@@ -102,27 +111,65 @@ std::vector<RecoveryPlan> EpochOpener::rank_plans(NodeSet synced) const {
   return plans;
 }
 
-void EpochOpener::record_missing_replies() {
-  const std::optional<CertifyReply> own = signer_ ? signer_->poll_signature() : std::nullopt;
-  if (!own) {
+bool EpochOpener::has_quorum(const Attempt& attempt) const {
+  return attempt.signatures.size() + 1 >= context_.get_quorums().witness;
+}
+
+// On slow links, the replies to one attempt arrive during a later one.
+void EpochOpener::resume_signed_attempt(NodeSet synced) {
+  if (attempts_.empty() || has_quorum(attempts_.back())) {
     return;
   }
-  unresponsive_replicas_ |= select_witnesses(read_set_);
-  for (const auto& [sender, reply] : replies_) {
-    if (reply.message.opening == own->opening) {
-      unresponsive_replicas_.reset(sender.value);
+  for (const Attempt& attempt : attempts_) {
+    if (!has_quorum(attempt)) {
+      continue;
+    }
+    const std::vector<RecoveryPlan> plans = rank_plans(synced);
+    if (const auto plan = std::ranges::find(plans, attempt.plan); plan != plans.end()) {
+      request_signatures(*plan);
+      next_attempt_time_ = context_.host.get_time() + get_attempt_timeout();
+      return;
     }
   }
+}
+
+// If witnesses reach different nodes, each liar's report can spoil one attempt, and those attempts
+// must fit in the leader timeout.
+Duration EpochOpener::get_attempt_timeout() const {
+  const Duration timeout = context_.timeouts.get_leader_timeout() / 4;
+  const NodeSet read_set = attempts_.back().plan.read_set;
+  const auto lacks_node = [&](NodeSet nodes) { return nodes.any() && (read_set & ~nodes).any(); };
+  const bool depends_on_reports = attempt_count_ > 0 &&
+                                  attempt_count_ <= context_.config.max_byzantine_replicas &&
+                                  std::ranges::any_of(reachable_nodes_, lacks_node);
+  return depends_on_reports ? timeout / 2
+                            : timeout * (1 << std::min(attempt_count_, kMaxDoublingCount));
+}
+
+NodeSet EpochOpener::select_unresponsive_witnesses() const {
+  NodeSet unresponsive;
+  for (const Attempt& attempt : attempts_) {
+    NodeSet missing = attempt.expected_witnesses;
+    for (const auto& [witness, signature] : attempt.signatures) {
+      missing.reset(witness.value);
+    }
+    unresponsive |= missing;
+  }
+  return unresponsive;
 }
 
 // The first attempt does not wait for the witnesses' reports. Those may be false, so they only
 // order the later attempts, and every read set is tried before any is repeated.
 const RecoveryPlan& EpochOpener::select_plan(const std::vector<RecoveryPlan>& plans) const {
   const size_t required_count = attempt_count_ == 0 ? 0 : context_.get_quorums().witness - 1;
+  const NodeSet unresponsive = select_unresponsive_witnesses();
   return *std::ranges::min_element(plans, {}, [&](const RecoveryPlan& plan) {
     const NodeSet witnesses = select_witnesses(plan.read_set);
-    return std::tuple(attempted_read_sets_.count(plan.read_set),
-                      (witnesses & ~unresponsive_replicas_).count() < required_count,
+    const auto has_read_set = [&](const Attempt& attempt) {
+      return attempt.plan.read_set == plan.read_set;
+    };
+    return std::tuple(std::ranges::count_if(attempts_, has_read_set),
+                      (witnesses & ~unresponsive).count() < required_count,
                       witnesses.count() < required_count);
   });
 }
@@ -149,13 +196,22 @@ Duration EpochOpener::get_grace_period(NodeSet synced, const RecoveryPlan& best)
 }
 
 void EpochOpener::request_signatures(const RecoveryPlan& plan) {
-  read_set_ = plan.read_set;
+  Attempt attempt{plan};
+  for (const Attempt& earlier : attempts_) {
+    if (earlier.plan.base == plan.base && earlier.plan.anchor == plan.anchor) {
+      attempt.signatures = earlier.signatures;
+    }
+  }
+  if (attempts_.size() == kMaxAttemptCount) {
+    attempts_.erase(attempts_.begin());
+  }
+  attempts_.push_back(std::move(attempt));
   if (!signer_ || !signer_->covers(plan)) {
     tail_.restart_at(0);
     signer_.emplace(context_, epoch_, plan, &tail_);
   }
   if (context_.get_quorums().witness > 1) {
-    const CertifyRequest request{epoch_, static_cast<uint16_t>(read_set_.to_ulong())};
+    const CertifyRequest request{epoch_, static_cast<uint16_t>(plan.read_set.to_ulong())};
     context_.links.send_to_all(request);
     if (attempt_count_ > 0) {
       context_.links.send_on_incoming_links(request);
@@ -163,28 +219,38 @@ void EpochOpener::request_signatures(const RecoveryPlan& plan) {
   }
 }
 
-std::optional<Certificate> EpochOpener::assemble_certificate(const CertifyReply& own) {
-  const uint32_t quorum = context_.get_quorums().witness;
-  std::vector<OpeningSignature> signatures = {{context_.self, own.signature}};
-  for (auto& [sender, reply] : replies_) {
-    if (signatures.size() == quorum || ignored_replicas_[sender.value] ||
-        reply.message.opening != own.opening) {
-      continue;
+void EpochOpener::match_replies() {
+  std::erase_if(replies_, [&](const auto& entry) {
+    const ReplicaId sender = entry.first;
+    const CertifyReply& reply = entry.second;
+    const auto needs_reply = [&](const Attempt& attempt) {
+      return attempt.opening == reply.opening && !has_quorum(attempt) &&
+             !attempt.signatures.contains(sender);
+    };
+    if (std::ranges::none_of(attempts_, needs_reply)) {
+      return false;
     }
     const auto& key = context_.remote.get_membership().get_node(to_principal(sender)).key;
-    reply.is_verified = reply.is_verified || verify_opening(own.opening, context_.config.id, key,
-                                                            reply.message.signature);
-    if (reply.is_verified) {
-      signatures.push_back({sender, reply.message.signature});
-    } else {
+    if (!verify_opening(reply.opening, context_.config.id, key, reply.signature)) {
       ignored_replicas_.set(sender.value);
+      return true;
     }
-  }
-  if (signatures.size() < quorum) {
-    return std::nullopt;
+    for (Attempt& attempt : attempts_) {
+      if (needs_reply(attempt)) {
+        attempt.signatures[sender] = reply.signature;
+      }
+    }
+    return true;
+  });
+}
+
+Certificate EpochOpener::assemble_certificate(const CertifyReply& own) const {
+  std::vector<OpeningSignature> signatures = {{context_.self, own.signature}};
+  for (const auto& [witness, signature] : attempts_.back().signatures) {
+    signatures.push_back({witness, signature});
   }
   std::ranges::sort(signatures, {}, &OpeningSignature::replica);
-  return Certificate{.opening = own.opening, .signatures = std::move(signatures)};
+  return {.opening = own.opening, .signatures = std::move(signatures)};
 }
 
 }  // namespace fenceline::consensus

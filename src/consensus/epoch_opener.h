@@ -5,8 +5,6 @@
 // Thread: the core thread.
 #pragma once
 
-#include <unordered_set>
-
 #include "consensus/opening_signer.h"
 #include "learner/fresh_read.h"
 
@@ -33,21 +31,32 @@ class EpochOpener {
   [[nodiscard]] TimePoint get_deadline() const;
 
  private:
-  struct Reply {
-    CertifyReply message;
-    bool is_verified = false;
+  // One CertifyRequest. Its replies count even after later attempts.
+  struct Attempt {
+    RecoveryPlan plan;
+    // Set once this replica has read the tail.
+    std::optional<Opening> opening;
+    // The verified signatures of other witnesses.
+    std::map<ReplicaId, crypto::Signature> signatures;
+    // The witnesses that reported all nodes of the read set during the attempt.
+    NodeSet expected_witnesses;
   };
 
   [[nodiscard]] bool is_granted() const;
   void update_plan(NodeSet synced);
   [[nodiscard]] std::vector<RecoveryPlan> rank_plans(NodeSet synced) const;
-  void record_missing_replies();
+  [[nodiscard]] bool has_quorum(const Attempt& attempt) const;
+  void resume_signed_attempt(NodeSet synced);
+  [[nodiscard]] Duration get_attempt_timeout() const;
+  // The witnesses that have reported the nodes of an attempt's read set, and not signed it.
+  [[nodiscard]] NodeSet select_unresponsive_witnesses() const;
   [[nodiscard]] const RecoveryPlan& select_plan(const std::vector<RecoveryPlan>& plans) const;
   // The witnesses that have reported all nodes of `read_set`.
   [[nodiscard]] NodeSet select_witnesses(NodeSet read_set) const;
   [[nodiscard]] Duration get_grace_period(NodeSet synced, const RecoveryPlan& best) const;
   void request_signatures(const RecoveryPlan& plan);
-  [[nodiscard]] std::optional<Certificate> assemble_certificate(const CertifyReply& own);
+  void match_replies();
+  [[nodiscard]] Certificate assemble_certificate(const CertifyReply& own) const;
 
   ReplicaContext& context_;
   Epoch epoch_;
@@ -56,17 +65,16 @@ class EpochOpener {
   std::optional<TimePoint> first_plan_time_;
   // When to choose a read set, or another one.
   TimePoint next_attempt_time_;
+  // The attempts that started with the choice of a read set.
   uint32_t attempt_count_ = 0;
-  NodeSet read_set_;
-  std::unordered_multiset<NodeSet> attempted_read_sets_;
+  // The last is that of `signer_`.
+  std::vector<Attempt> attempts_;
   // Indexed by witness.
   std::array<NodeSet, kMaxNodeCount> reachable_nodes_{};
-  // Witnesses that reported the nodes of an attempt's read set, and did not sign in time.
-  NodeSet unresponsive_replicas_;
   RegisterQueue tail_;
   std::optional<OpeningSigner> signer_;
-  // Each witness's last reply.
-  std::map<ReplicaId, Reply> replies_;
+  // Each witness's last reply, until it matches an attempt.
+  std::map<ReplicaId, CertifyReply> replies_;
   // Witnesses that sent a bad signature.
   NodeSet ignored_replicas_;
 };

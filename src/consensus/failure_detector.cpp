@@ -14,6 +14,9 @@ constexpr int kRoundTripsPerStage = 3;
 void FailureDetector::on_term_change() {
   const bool was_sustained = last_decision_time_ >= term_start_ + kSustainedTermDuration;
   term_start_ = context_.host.get_time();
+  if (const std::optional<Duration> round_trip = std::exchange(probe_duration_, std::nullopt)) {
+    context_.timeouts.revert_slow_round_trips(*round_trip);
+  }
   // A witness quorum timed out slightly earlier if this replica has completed only one stage.
   if (completed_stage_count_ > 0 && !was_sustained) {
     context_.timeouts.record_failure();
@@ -105,14 +108,16 @@ void FailureDetector::poll_probe(Duration stage_duration) {
   }
   if (probe_start_ && now - *probe_start_ <= stage_duration) {
     ++completed_stage_count_;
+    probe_duration_ = now - *probe_start_;
     stage_start_ = now + std::min(kRoundTripsPerStage * (now - *probe_start_),
                                   context_.timeouts.get_leader_timeout());
     probe_.reset();
     return;
   }
   if (probe_start_) {
-    context_.timeouts.record_failure();
+    context_.timeouts.record_slow_round_trip();
   }
+  probe_duration_.reset();
   ++discarded_timeout_count_;
   restart_timeout();
 }

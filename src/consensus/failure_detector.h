@@ -59,6 +59,8 @@ class FailureDetector {
   std::optional<FreshRead> probe_;
   // Unset if the probe has had to wait for a majority to connect.
   std::optional<TimePoint> probe_start_;
+  // Of the last probe in this term, if it completed a stage.
+  std::optional<Duration> probe_duration_;
   uint64_t discarded_timeout_count_ = 0;
 };
 

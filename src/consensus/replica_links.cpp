@@ -18,6 +18,9 @@ void ReplicaLinks::on_link_up(wire::LinkId link, Principal peer, bool is_outgoin
   if (has_resigned_) {
     memory_.get_host().send(link, Resignation{});
   }
+  if (candidacy_term_) {
+    memory_.get_host().send(link, Candidacy{*candidacy_term_});
+  }
   if (is_outgoing) {
     outgoing_links_[peer.index] = link;
     if (const auto message = memory_.get_membership().list_moves(); !message.moves.empty()) {
@@ -94,6 +97,23 @@ NodeSet ReplicaLinks::get_available_replicas() const {
     available[replica.value] = (replica == self_ || get_link(replica)) && !has_resigned(replica);
   }
   return available;
+}
+
+void ReplicaLinks::send_candidacy(uint64_t term) {
+  candidacy_term_ = term;
+  send_to_all(Candidacy{term});
+  send_on_incoming_links(Candidacy{term});
+}
+
+NodeSet ReplicaLinks::get_candidates(uint64_t min_term) const {
+  NodeSet candidates;
+  for (const auto& [link, peer] : peers_) {
+    if (peer.candidacy_term >= min_term) {
+      candidates.set(peer.principal.index);
+    }
+  }
+  candidates[self_.value] = candidacy_term_ >= min_term;
+  return candidates & get_available_replicas();
 }
 
 void ReplicaLinks::dial_replicas() {

@@ -53,12 +53,19 @@ class ReplicaLinks {
   // This replica and the connected ones, except those that resigned.
   [[nodiscard]] NodeSet get_available_replicas() const;
 
+  // Sends a Candidacy on every current and future link to a replica.
+  void send_candidacy(uint64_t term);
+  void on_candidacy(wire::LinkId link, uint64_t term) { peers_.at(link).candidacy_term = term; }
+  // The available replicas that have sent a Candidacy in `min_term` or later.
+  [[nodiscard]] NodeSet get_candidates(uint64_t min_term) const;
+
  private:
   struct Peer {
     Principal principal;
     // A replica's key when the link came up.
     crypto::PublicKey key{};
     bool has_resigned = false;
+    std::optional<uint64_t> candidacy_term;
   };
 
   void close_excess_link(Principal replica);
@@ -69,6 +76,7 @@ class ReplicaLinks {
   std::map<wire::LinkId, Peer> peers_;
   std::array<std::optional<wire::LinkId>, kMaxNodeCount> outgoing_links_;
   bool has_resigned_ = false;
+  std::optional<uint64_t> candidacy_term_;
   size_t membership_version_ = 0;
 };
 

@@ -46,13 +46,22 @@ struct ReachabilityReport {
   friend bool operator==(const ReachabilityReport&, const ReachabilityReport&) = default;
 };
 
-// To every replica, repeatedly: the sender cannot decide on the fast path. See StarvationDetector.
+// To every replica, repeatedly: the sender cannot decide the log. See StarvationDetector.
 struct StarvationReport {
   static constexpr wire::MessageType kType = wire::kFirstConsensusType + 6;
 };
 
+// To every replica: a memory majority has answered the sender since it joined `term`, so it could
+// lead a later term.
+struct Candidacy {
+  static constexpr wire::MessageType kType = wire::kFirstConsensusType + 8;
+  uint64_t term = 0;
+  FENCELINE_FIELDS(term)
+};
+
 // Everything that the consensus layer receives from a replica or the operator.
-using PeerMessage = std::variant<CertifyRequest, CertifyReply, Resignation, ReachabilityReport,
-                                 StarvationReport, TransferLeadership, config::ReplicaMoves>;
+using PeerMessage =
+    std::variant<CertifyRequest, CertifyReply, Resignation, ReachabilityReport, StarvationReport,
+                 Candidacy, TransferLeadership, config::ReplicaMoves>;
 
 }  // namespace fenceline::consensus

@@ -134,6 +134,7 @@ bool ReplicatedLog::apply_message(wire::LinkId link, Principal peer, const PeerM
           [&](const CertifyReply& reply) { leader_.on_certify_reply(sender, reply); },
           [&](const ReachabilityReport& report) { leader_.on_reachability_report(sender, report); },
           [&](const StarvationReport& /*report*/) { context_.starvation.record_report(); },
+          [&](const Candidacy& candidacy) { context_.links.on_candidacy(link, candidacy.term); },
           [&](const Resignation& /*message*/) { context_.links.on_resignation(link); },
           [&](const config::ReplicaMoves& moves) { is_valid = context_.remote.add_moves(moves); },
           [&](const TransferLeadership& command) {

@@ -8,13 +8,8 @@ constexpr int kEchoTimeoutsPerSuspicion = 3;
 
 }  // namespace
 
-void ReplicationMonitor::on_term_change(ReplicaId previous_leader) {
-  for (NodeProgress& progress : nodes_) {
-    if (progress.is_skipped) {
-      progress.skipping_leaders.set(previous_leader.value);
-    }
-    progress = {.skipping_leaders = progress.skipping_leaders};
-  }
+void ReplicationMonitor::on_term_change() {
+  meters_ = {};
   is_suspected_ = false;
 }
 
@@ -25,56 +20,23 @@ bool ReplicationMonitor::poll_suspicion() {
   if (!sample || sample->decided.epoch.term != term || leader == context_.self) {
     return is_suspected_;
   }
-  const Epoch epoch = sample->decided.epoch;
+  const config::Quorums quorums = context_.get_quorums();
   size_t lagging_count = 0;
-  is_suspected_ = false;
   for (const MemoryNodeId node : context_.remote.get_node_ids()) {
     const NodeView& view = context_.remote.get_view(node);
-    NodeProgress& progress = nodes_[node.value];
-    progress.meter.record_length(*sample, get_learnable_length(view, epoch));
-    if (progress.meter.get_lag() == Duration::zero() && epoch.is_fast()) {
-      progress.skipping_leaders.reset();
+    const LogView* log = view.find_log(sample->decided.epoch);
+    const bool is_open = log != nullptr && log->status == OpeningStatus::kOpen;
+    LagMeter& meter = meters_[node.value];
+    meter.record_length(*sample, is_open ? find_witnessed_extent(*log, quorums.witness).length : 0);
+    if (!view.is_active() || view.get_table().is_disk_full || !context_.starvation.has_report()) {
+      meter.reset_lag();
     }
-    if (!view.is_active() || view.get_table().is_disk_full ||
-        (epoch.is_fast() && !context_.starvation.has_report())) {
-      progress.meter.reset_lag();
-    }
-    if (progress.meter.get_lag() <
-        kEchoTimeoutsPerSuspicion * context_.timeouts.get_echo_timeout()) {
-      progress.sync.reset();
-      progress.is_skipped = false;
-    } else if (epoch.is_fast()) {
-      is_suspected_ = ++lagging_count >= context_.get_quorums().memory_majority;
-    } else if (!progress.is_skipped) {
-      probe_node(node, progress);
-    } else if (NodeSet(progress.skipping_leaders).set(leader.value).count() <=
-               context_.config.max_byzantine_replicas) {
-      is_suspected_ = true;
+    if (meter.get_lag() >= kEchoTimeoutsPerSuspicion * context_.timeouts.get_echo_timeout()) {
+      ++lagging_count;
     }
   }
+  is_suspected_ = lagging_count >= quorums.memory_majority;
   return is_suspected_;
-}
-
-uint64_t ReplicationMonitor::get_learnable_length(const NodeView& node, Epoch epoch) const {
-  const LogView* log = node.find_log(epoch);
-  if (log == nullptr || log->status != OpeningStatus::kOpen) {
-    return 0;
-  }
-  return epoch.is_fast()
-             ? broadcast::find_echoed_extent(log->copy, context_.get_quorums().witness).length
-             : log->copy.get_length();
-}
-
-// A sync waits for the node's disk, so a timely reply shows that the node could store the log.
-void ReplicationMonitor::probe_node(MemoryNodeId node, NodeProgress& progress) {
-  const TimePoint now = context_.host.get_time();
-  if (!progress.sync) {
-    progress.sync = {context_.remote.start_sync(node), now + context_.timeouts.get_echo_timeout()};
-  } else if (now > progress.sync->deadline) {
-    progress.meter.reset_lag();
-  } else {
-    progress.is_skipped = context_.remote.has_synced(node, progress.sync->request_id);
-  }
 }
 
 }  // namespace fenceline::consensus

@@ -74,6 +74,37 @@ TEST(ElectionScenario, SilentLeadersInARowFitTheRecoveryTimeoutInEveryClusterSiz
   }
 }
 
+TEST(ElectionScenario, OnlyTheFirstFaultyLeaderGetsATimeoutThatStalledNodesRaised) {
+  Simulation simulation;
+  ASSERT_TRUE(simulation.wait_until_ready());
+  raise_timeouts(simulation, simulation.get_memory_nodes({0, 1, 2}));
+  simulation.get_replica(0).set_behavior(faulty::Behavior::kSilent);
+  simulation.get_replica(1).set_behavior(faulty::Behavior::kSilent);
+  simulation.end_outage();
+  EXPECT_TRUE(simulation.wait_until([&] { return simulation.get_epoch().term == 2; }, 2200ms));
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(ElectionScenario, SignaturesThatArriveDuringALaterAttemptOpenTheEpoch) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Simulation simulation({.seed = seed});
+    ASSERT_TRUE(simulation.wait_until_ready());
+    simulation.start_load({.mean_interval = 1ms});
+    // Logs of different lengths give the read sets different openings.
+    Network& network = simulation.get_network();
+    for (uint32_t node = 0; node < 5; ++node) {
+      network.cut_one_way(simulation.get_replicas({0}), simulation.get_memory_nodes({node}));
+      simulation.run_for(3ms);
+    }
+    const ProcessGroup followers = simulation.get_replicas({1, 2, 3, 4});
+    network.set_extra_delay(followers, followers, 40ms);
+    simulation.get_replica(0).crash();
+    simulation.run_for(300ms);
+    EXPECT_EQ(simulation.get_epoch().term, 1U) << "seed " << seed;
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+  }
+}
+
 class TailCopyScenario : public testing::Test {
  protected:
   // Lets node 2 miss about 8 MB, which the next opening must copy once nodes 3 and 4 are down.

@@ -2,6 +2,7 @@
 // memory majority, the clients and the subscriber reach each other, so service must continue.
 #include <gmock/gmock.h>
 
+#include "consensus/replica_protocol.h"
 #include "simulation/ingress_scenario.h"
 
 namespace fenceline::simulation {
@@ -37,6 +38,38 @@ class FastPathRetention final : public faulty::Lie {
       send_frame(link, frame);
     }
   }
+};
+
+// Sends no echo, and reports starvation instead.
+class FalseStarvation final : public faulty::Lie {
+ public:
+  using Lie::Lie;
+
+  void filter_outgoing(wire::LinkId link, Principal peer, ByteView frame) override {
+    if (frame.front() != memory::EchoRequest::kType) {
+      send_frame(link, frame);
+    } else if (peer.index == 0) {
+      broadcast_lie(Role::kReplica, consensus::StarvationReport{});
+    }
+  }
+};
+
+// Signs no opening and opens no epoch, and reports that it reaches `nodes`.
+class FalseReachability final : public faulty::Lie {
+ public:
+  FalseReachability(faulty::LieContext& context, uint16_t nodes) : Lie(context), nodes_(nodes) {}
+
+  void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
+    if (const auto report = faulty::decode_frame<consensus::ReachabilityReport>(frame)) {
+      send_lie(link, consensus::ReachabilityReport{report->epoch, nodes_});
+    } else if (frame.front() != consensus::CertifyReply::kType &&
+               frame.front() != memory::FenceRequest::kType) {
+      send_frame(link, frame);
+    }
+  }
+
+ private:
+  uint16_t nodes_;
 };
 
 class LinkCutScenario : public testing::Test {
@@ -116,12 +149,86 @@ TEST_F(LinkCutScenario, LiarThatKeepsAFastPathThatAFollowerCannotDecideIsDeposed
   expect_stable_service(kMaxWait);
 }
 
-TEST_F(LinkCutScenario, LeadersWhoseLogASubscriberCannotDecideAreDeposed) {
+TEST_F(LinkCutScenario, SubscriberDecidesALogThatItSeesOnTwoNodes) {
   Simulation& simulation = start_cluster();
   cut_memory_links(0, {3, 4});
   cut_memory_links(1, {3, 4});
   cut_links(simulation.get_subscribers(), simulation.get_memory_nodes({0}));
   expect_stable_service(1s);
+}
+
+TEST_F(LinkCutScenario, SubscriberDecidesALogThatEveryLeaderWritesToOneOfItsNodes) {
+  Simulation& simulation = start_cluster();
+  std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);
+  cut_links(simulation.get_replicas(), simulation.get_memory_nodes({3, 4}));
+  cut_links(simulation.get_subscribers(), simulation.get_memory_nodes({0, 1}));
+  expect_stable_service(1s);
+}
+
+TEST_F(LinkCutScenario, LiarWhoseLogTwoFollowersSeeOnlyOnAMinorityIsDeposed) {
+  Simulation& simulation = start_cluster();
+  simulation.get_replica(0).set_lie(
+      [](faulty::LieContext& context) { return std::make_unique<FastPathRetention>(context); });
+  cut_links(simulation.get_replicas({0}), simulation.get_clients());
+  simulation.get_replica(1).crash();
+  cut_memory_links(0, {4});
+  cut_memory_links(3, {0, 1});
+  cut_memory_links(4, {0, 1});
+  expect_stable_service(kMaxWait);
+}
+
+TEST_F(LinkCutScenario, FalseStarvationReportsEndNoEpoch) {
+  Simulation& simulation = start_cluster();
+  const Epoch epoch = simulation.get_epoch();
+  for (const uint32_t index : {3, 4}) {
+    simulation.get_replica(index).set_lie(
+        [](faulty::LieContext& context) { return std::make_unique<FalseStarvation>(context); });
+  }
+  simulation.run_for(3s);
+  EXPECT_EQ(simulation.get_epoch(), epoch);
+  cut_memory_links(2, {3, 4});
+  expect_stable_service(1s);
+  EXPECT_EQ(simulation.get_epoch().term, 0U);
+}
+
+TEST_F(LinkCutScenario, FalseReachabilityReportsEndNoTerm) {
+  // The correct witnesses share only nodes 2, 3 and 4.
+  for (const uint16_t first_nodes : {0b01110, 0b10110, 0b11010}) {
+    for (const uint16_t second_nodes : {0b01101, 0b10101, 0b11001}) {
+      SCOPED_TRACE(fmt::format("nodes {:b} and {:b}", first_nodes, second_nodes));
+      Simulation& simulation = start_cluster();
+      cut_memory_links(2, {0});
+      cut_memory_links(3, {1});
+      simulation.get_replica(0).restart();
+      for (const auto& lie : {std::pair(0, first_nodes), std::pair(4, second_nodes)}) {
+        simulation.get_replica(lie.first).set_lie([lie](faulty::LieContext& context) {
+          return std::make_unique<FalseReachability>(context, lie.second);
+        });
+      }
+      simulation.run_for(1s);
+      EXPECT_THAT(check_promises(simulation), IsEmpty());
+      EXPECT_EQ(simulation.get_epoch().term, 1U);
+    }
+  }
+}
+
+TEST_F(LinkCutScenario, SuccessionSkipsReplicasThatReachNoMemoryMajority) {
+  Simulation& simulation = start_cluster();
+  cut_links(simulation.get_replicas({1, 2}), simulation.get_memory_nodes({0, 1, 2}));
+  simulation.get_replica(0).restart();
+  ASSERT_TRUE(simulation.run_until([&] { return simulation.get_epoch().term > 1; }));
+  EXPECT_EQ(simulation.get_epoch().term, 3U);
+  expect_stable_service(1s);
+}
+
+TEST_F(LinkCutScenario, WithoutLiarsAnIsolatedLeaderDoesNotRegainItsTermFromAFailedSuccessor) {
+  Simulation& simulation = start_cluster(0);
+  std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);
+  Network& network = simulation.get_network();
+  network.disconnect_groups(simulation.get_replicas({1}), simulation.get_memory_nodes());
+  cut_links(simulation.get_replicas({0}), simulation.get_clients());
+  network.disconnect_groups(simulation.get_replicas({0}), simulation.get_replicas({1, 2}));
+  expect_stable_service(kMaxWait);
 }
 
 TEST_F(LinkCutScenario, NodesThatNoLeaderCanWriteEndAtMostTwoTerms) {
