@@ -76,6 +76,10 @@ struct ControlState {
   [[nodiscard]] bool knows_regions_of(Epoch other) const {
     return is_sealed() || (!is_waiting && abstention_epoch < other);
   }
+  // Whether the last restart still keeps the node from showing regions that its disk holds.
+  [[nodiscard]] bool is_withholding_disk() const {
+    return is_waiting || abstention_epoch != lost_epoch;
+  }
   [[nodiscard]] VotingState get_voting_state() const {
     if (is_waiting) {
       return VotingState::kWaiting;

@@ -27,7 +27,9 @@ void PeerExchange::handle_status(wire::LinkId link, MemoryNodeId sender, const P
   peer.link = link;
   peer.status = status;
   peer.status_time = context_.host.get_time();
-  if (status.has_all_batches) {
+  // A rejoining sender compares the record with its disk as it was at the restart, so it would take
+  // a checkpoint that it has installed since then for evidence of a rollback.
+  if (status.has_all_batches && !status.control.is_withholding_disk()) {
     context_.state.record_peer_trim_point(sender, status.trim_point);
   }
   for (const DecidedRange& range : status.unresolved_ranges) {

@@ -18,11 +18,6 @@ DiskTrust assess_disk(DiskCondition condition, bool may_lack_commits) {
   return condition == DiskCondition::kDamaged ? DiskTrust::kLossy : DiskTrust::kOutdated;
 }
 
-// Whether the last restart still keeps the node from showing regions that its disk holds.
-bool is_withholding_disk(const ControlState& control) {
-  return control.is_waiting || control.abstention_epoch != control.lost_epoch;
-}
-
 template <typename Predicate>
 uint32_t count_peers(const PeerTable& peers, Predicate predicate) {
   return std::count_if(peers.begin(), peers.end(),
@@ -72,7 +67,7 @@ void Rejoin::advance_state() {
     start_abstention();
   } else if (has_recovered()) {
     become_healthy();
-  } else if (is_withholding_disk(control) && is_site_restart()) {
+  } else if (control.is_withholding_disk() && is_site_restart()) {
     if (control.disk_trust == DiskTrust::kSynced) {
       vote_from_disk();
     } else if (control.disk_trust == DiskTrust::kLossy &&
@@ -100,7 +95,7 @@ Result<> Rejoin::force_vote() {
                       "which this one rejoins",
                       context_.config.get_quorums().memory_majority);
   }
-  if (control.disk_trust == DiskTrust::kLossy || !is_withholding_disk(control)) {
+  if (control.disk_trust == DiskTrust::kLossy || !control.is_withholding_disk()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the disk was not synced or is damaged, so it may lack acknowledged orders; "
                       "use accept-loss to vote with it");
@@ -160,7 +155,7 @@ bool Rejoin::is_disk_rolled_back() const {
     const LogPrefix& seen = peer.status.receiver_trim_point;
     return initial_trim_point_.is_before(seen) && control.lost_epoch < seen.epoch;
   };
-  return control.disk_trust == DiskTrust::kSynced && is_withholding_disk(control) &&
+  return control.disk_trust == DiskTrust::kSynced && control.is_withholding_disk() &&
          count_peers(peers_, has_seen_later_trim) > 0;
 }
 

@@ -132,6 +132,18 @@ TEST_F(RejoinTest, ReplacedDiskThatHasNotCaughtUpIsNotTakenForARollback) {
   EXPECT_EQ(read_table(0).voting_state, VotingState::kAbstaining);
 }
 
+TEST_F(RejoinTest, CheckpointMirroredAfterARebootIsNotTakenForARollback) {
+  ScriptedLog log = start_log(1);
+  crash_nodes({0});
+  write_intervals(log, 1, {1, 2, 3, 4});
+  reboot_nodes({0});
+  run_for(2s);
+  ASSERT_TRUE(read_summary(0).checkpoint);
+  reboot_nodes({1});
+  reboot_nodes({2});
+  EXPECT_EQ(sum_metric(get_nodes(), "voting"), 5);
+}
+
 TEST_F(RejoinTest, SiteRestartKeepsTheAbstentionOfAnEarlierWipe) {
   const ScriptedLog log = start_log(2);
   get_node(0).restart_empty();
