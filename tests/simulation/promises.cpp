@@ -82,6 +82,14 @@ bool read_missing_slots(Simulation& simulation, const PromiseOptions& options) {
     if (history.get_slots().contains(slot)) {
       continue;
     }
+    // A subscriber for each removed slot would take so long that further slots expire meanwhile.
+    const auto may_retain_slot = [&](const Process* node) {
+      return !node->is_running() || node->get_metric("retention_slot") < slot;
+    };
+    if (std::ranges::none_of(simulation.get_memory_nodes(), may_retain_slot)) {
+      history.record_expired_slot(slot);
+      continue;
+    }
     SubscriberProcess& subscriber = simulation.add_subscriber(slot);
     // With session events, it would need the previous slot too.
     subscriber.disable_session_events();
