@@ -17,8 +17,9 @@ then failed in turn for 12 s, where 0.2.0 needed 4 s. A copy may now take 4.6 s 
 **Cost.** If every leader needs over 4.6 s for a tail, f terms fail before the budget doubles. A liar that stays on course and stops
 just before the end holds its term for those 4.6 s, so two liars after raised timeouts can still exceed 5 s.
 
-**What remains.** With f = 2, two silent leaders directly after faults that raised the timeout to its maximum still take two such
-timeouts. That is within 5 s of the repair, and above the 3 s that two lying leaders cost otherwise.
+**Later fix.** Two silent leaders directly after stalls of the memory nodes still took two raised timeouts. A term change now reverts the
+doublings that slow syncs caused, if the term's last sync was fast (`ElectionScenario.OnlyTheFirstFaultyLeader*`). Doublings that failed terms
+caused stay, because a replica cannot measure their cause.
 
 **Tests.** `TailCopyScenario.*`, `ElectionScenario.SilentLeaders*`, and the regression tests `replicas/slow_leader_copies_tail` and
 `replicas/timeout_cap_assumes_two_liars`.

@@ -17,4 +17,6 @@ in time. The measure is lag, so a liar gains nothing by writing slowly. A node c
 
 **Cost.** Two nodes that answer syncs and cannot take the log's rate cost up to f leader changes.
 
-**Tests.** `LinkCutScenario.LeadersWhoseLog*`, `LinkCutScenario.NodesThatNoLeaderCanWrite*`, and the regression test `core/subscriber_stalls_on_backup_path`.
+[A later fix](bug-third-leader-starves-subscriber.md) replaced this vote by the first option.
+
+**Tests.** `LinkCutScenario.SubscriberDecides*`, `LinkCutScenario.NodesThatNoLeaderCanWrite*`, and the regression test `core/subscriber_stalls_on_backup_path`.

@@ -171,19 +171,25 @@ TEST_F(ConsensusScenario, LeaderThatDoesNotReadmitARestartedNodeIsDeposed) {
 }
 
 TEST_F(ConsensusScenario, ProposalsThatAnAbortDropsAreCarriedIntoTheNextRound) {
-  Simulation& simulation = start_cluster();
-  Network& network = simulation.get_network();
-  ReplicaProcess& leader = simulation.get_leader();
-  network.hold_frames({&leader}, simulation.get_memory_nodes());
-  simulation.run_for(20ms);
-  network.get_options().redial_interval = 1ms;
-  std::ranges::for_each(simulation.get_memory_nodes({3, 4}), &Process::crash);
-  network.reset_links({&leader}, simulation.get_memory_nodes());
-  simulation.run_for(200ms);
-  EXPECT_GT(leader.get_metric("carried_batches_total"), 0);
-  EXPECT_EQ(simulation.get_epoch().term, 0);
-  EXPECT_LT(simulation.get_history().get_max_latency(), 100ms);
-  EXPECT_THAT(check_promises(simulation), IsEmpty());
+  // With some seeds, the leader resends its proposals on the new links before it aborts.
+  uint64_t carried_count = 0;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Simulation& simulation = start_cluster({.seed = seed});
+    Network& network = simulation.get_network();
+    ReplicaProcess& leader = simulation.get_leader();
+    network.hold_frames({&leader}, simulation.get_memory_nodes());
+    simulation.run_for(20ms);
+    network.get_options().redial_interval = 1ms;
+    std::ranges::for_each(simulation.get_memory_nodes({3, 4}), &Process::crash);
+    network.reset_links({&leader}, simulation.get_memory_nodes());
+    simulation.run_for(200ms);
+    carried_count += leader.get_metric("carried_batches_total");
+    EXPECT_EQ(simulation.get_epoch().term, 0);
+    EXPECT_LT(simulation.get_history().get_max_latency(), 100ms);
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+  }
+  EXPECT_GT(carried_count, 0);
 }
 
 enum class Trigger { kAbort, kLeaderCrash };
