@@ -38,6 +38,7 @@ struct Counters {
   uint64_t relayed_statuses = 0;
   // Indexed by the ReplicaMask of the replicas whose MACs a client has rejected.
   std::bitset<1U << kMaxNodeCount> rejected_mac_sets;
+  uint64_t received_submissions = 0;
   uint64_t resent_submissions = 0;
   uint64_t relayed_bundles = 0;
   uint64_t forwarded_bundles = 0;

@@ -107,6 +107,10 @@ TimePoint LeaderMonitor::poll() {
       context_.state.get_entry_count()) {
     last_entry_time_ = now;
   }
+  if (std::exchange(submission_count_, context_.counters.received_submissions) !=
+      context_.counters.received_submissions) {
+    last_submission_time_ = now;
+  }
   update_suspicions();
   // The leader needs the round trip for its window.
   if ((can_judge || log_.is_leading()) && needs_probe) {
@@ -174,10 +178,14 @@ void LeaderMonitor::update_suspicions() {
 }
 
 // With f = 0, the two sides of a partition would depose each other for ever. So clients move
-// instead, unless this side is a majority or the leader's side serves no client.
+// instead, unless this side is a majority, the leader's side serves no client, or a client that
+// had the time to move still submits here. The sides then alternate, so that both trade.
 bool LeaderMonitor::can_vote_on_delay() const {
+  const std::optional<TimePoint> bundle_time = bundles_.get_timing(context_.self).oldest_start_time;
+  const bool has_waiting_client =
+      bundle_time && last_submission_time_ > *bundle_time + scale_duration(kMaxIdleDuration);
   return context_.config.max_byzantine_replicas > 0 || peers_.is_reachable(log_.get_leader()) ||
-         peers_.has_reachable_majority() ||
+         peers_.has_reachable_majority() || has_waiting_client ||
          context_.host.get_time() > last_entry_time_ + scale_duration(kMaxIdleDuration);
 }
 

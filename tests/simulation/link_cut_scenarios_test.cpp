@@ -94,6 +94,13 @@ class LinkCutScenario : public testing::Test {
               simulation_->get_memory_nodes(node_indexes));
   }
 
+  // Splits replicas 0 to 3 into two pairs that reach only the memory nodes and the clients.
+  void split_replicas() {
+    simulation_->get_replica(4).crash();
+    simulation_->get_network().disconnect_groups(simulation_->get_replicas({0, 1}),
+                                                 simulation_->get_replicas({2, 3}));
+  }
+
   // Expects no order to wait for `max_latency`, and one epoch to last.
   void expect_stable_service(Duration max_latency) {
     simulation_->run_for(5s);
@@ -256,6 +263,29 @@ TEST_F(LinkCutScenario, WithoutLiarsAReplicaThatReachesOnlyMemoryNodesLosesTheLe
       simulation.get_network().disconnect_groups(simulation.get_replicas({4}), peers);
     }
     expect_stable_service(kMaxWait);
+  }
+}
+
+TEST_F(LinkCutScenario, TwoWitnessQuorumsWithTheirOwnClientsBothTrade) {
+  for (const uint32_t max_byzantine_replicas : {0, 1}) {
+    SCOPED_TRACE(max_byzantine_replicas);
+    Simulation& simulation = start_cluster(max_byzantine_replicas);
+    split_replicas();
+    cut_links(simulation.get_replicas({0, 1}), simulation.get_clients({2, 3}));
+    cut_links(simulation.get_replicas({2, 3}), simulation.get_clients({0, 1}));
+    simulation.run_for(30s);
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+  }
+}
+
+TEST_F(LinkCutScenario, TwoWitnessQuorumsWithCommonClientsKeepTrading) {
+  for (const uint32_t max_byzantine_replicas : {0, 1}) {
+    SCOPED_TRACE(max_byzantine_replicas);
+    Simulation& simulation = start_cluster(max_byzantine_replicas);
+    split_replicas();
+    simulation.run_for(30s);
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+    EXPECT_LT(simulation.get_history().get_max_latency(), kMaxWait);
   }
 }
 

@@ -8,9 +8,7 @@ import threading
 import time
 
 from sized_cluster import SizedCluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 LOCAL_HOST, REMOTE_HOST = ("client", 0), ("client", 1)
 acknowledgment_times: list[float] = []
