@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "config/config_signatures.h"
+#include "memory/former_store.h"
 
 namespace fenceline::memory {
 namespace {
@@ -53,6 +54,9 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
       scrubber_(context_) {
   if (key != nullptr) {
     attestations_.emplace(context_, *key, config.memory_nodes[id.value].get_certified_key());
+  }
+  if (predates_own_key(context_)) {
+    mark_store_outdated(context_);
   }
   apply_node_changes();
   for (MemoryNodeId peer; peer.value < config.get_memory_node_count(); ++peer.value) {
@@ -227,6 +231,10 @@ void MemoryCore::run_maintenance() {
   apply_node_changes();
   generations_.follow_peers();
   drop_outdated_links();
+  if (lacks_reported_checkpoint(*state_, peers_)) {
+    mark_store_outdated(context_);
+    drop_learner_links();
+  }
   rejoin_.advance_state();
   permissions_.apply_requests();
   maintain_history();
@@ -269,10 +277,13 @@ void MemoryCore::report_health() {
 void MemoryCore::drop_outdated_links() {
   const std::pair generation(state_->get_generation().get_number(),
                              state_->get_control().is_sealed());
-  if (std::exchange(link_generation_, generation) == generation) {
-    return;
+  if (std::exchange(link_generation_, generation) != generation) {
+    drop_learner_links();
   }
-  // Statuses name their generation, so the links on which they arrive can stay.
+}
+
+// Statuses name their generation and state, so the links on which they arrive can stay.
+void MemoryCore::drop_learner_links() {
   for (const auto& [id, link] : std::map(links_)) {
     if (link.peer.role != Role::kOperator && link.peer.role != Role::kMemoryNode) {
       drop_link(id);

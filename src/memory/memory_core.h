@@ -60,6 +60,7 @@ class MemoryCore final : public wire::Endpoint {
   void report_health();
   // After a change of the generation state, closes all links that carried the previous one.
   void drop_outdated_links();
+  void drop_learner_links();
   void apply_node_changes();
   // Locks the previous key of `node` out.
   void replace_node(Principal node, const config::NodeConfig& replacement);

@@ -1,0 +1,23 @@
+// Recognizes a store that the node left when it moved to another host. Such a store can still reach
+// its high-water mark, so only what the node has done elsewhere shows that it is old.
+//
+// Thread: the memory node's.
+#pragma once
+
+#include "memory/node_context.h"
+#include "memory/peer_table.h"
+
+namespace fenceline::memory {
+
+// Whether a store of format 1 or 2, whose manifest names no key version, lacks the replacement that
+// gave the node its key. Call it before the node saves a snapshot.
+[[nodiscard]] bool predates_own_key(const NodeContext& context);
+
+// Whether the node claims all that it ever reported, although a peer has seen a later checkpoint on
+// it.
+[[nodiscard]] bool lacks_reported_checkpoint(const NodeState& state, const PeerTable& peers);
+
+// Makes the node wait, and rejoin as one with an old disk.
+void mark_store_outdated(NodeContext& context);
+
+}  // namespace fenceline::memory
