@@ -168,6 +168,11 @@ void Session::move_session() {
   if (!issuer_ || !ingress || end_cause_) {
     return;
   }
+  // An opening would wait in a bundle until the disks have space, and could then supersede a live
+  // session long after this client has given up.
+  if (!is_open_ && !move_ && selector_.is_storage_full()) {
+    return;
+  }
   const TimePoint now = context_.host.get_time();
   const sequencer::SessionMove payload = issuer_->issue_move(ingress->replica);
   Move move{.number = payload.number,
@@ -352,6 +357,9 @@ TimePoint Session::poll() {
   const std::optional<Ingress>& ingress = selector_.get_ingress();
   if (!ingress || end_cause_) {
     return kNoDeadline;
+  }
+  if (!is_open_ && !move_) {
+    move_session();
   }
   const TimePoint now = context_.host.get_time();
   if (selector_.take_congestion()) {
