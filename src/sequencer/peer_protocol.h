@@ -43,14 +43,16 @@ enum class ClientCapacity : uint8_t { kNone, kOwnShare, kAllClients, kMaxValue =
 struct PeerStatus {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 51;
   ClockStatement clock;
-  // The sender sends no further MAC for an entry up to this number.
+  // The sender computes no further MAC for an entry up to this number.
   uint64_t entry_count = 0;
   ClientCapacity capacity = ClientCapacity::kNone;
   // On the sender's monotonic clock.
   TimePoint send_time;
   // The `send_time` of the recipient's last status, plus the time since that arrived.
   std::optional<TimePoint> echo_time;
-  FENCELINE_FIELDS(clock, entry_count, capacity, send_time, echo_time)
+  // The sender's wall clock at `send_time`, before its ClockLimiter.
+  WallTime wall_time;
+  FENCELINE_FIELDS(clock, entry_count, capacity, send_time, echo_time, wall_time)
 };
 
 // From an ingress to every replica: a client's query, all of whose entries the ingress has applied.

@@ -1,5 +1,7 @@
 #include "sequencer/peer_table.h"
 
+#include <fmt/core.h>
+
 namespace fenceline::sequencer {
 namespace {
 
@@ -44,7 +46,23 @@ void PeerTable::on_status(wire::LinkId link, ReplicaId replica, const PeerStatus
   if (status.echo_time) {
     // A longer one measures a pause or a partition.
     peer.round_trip = now - std::clamp(*status.echo_time, now - kStatusExpiry, now);
+    if (now - *peer.round_trip == status.echo_time) {
+      clock_limiter_.record_sample(replica, status.wall_time, *status.echo_time);
+    }
   }
+}
+
+void PeerTable::on_clock_statement(const ClockStatement& statement, TimePoint min_signing_time) {
+  if (statement.replica != context_.self && !clock_limiter_.has_sample(statement.replica)) {
+    clock_limiter_.record_sample(statement.replica, statement.time, min_signing_time);
+  }
+}
+
+WallTime PeerTable::get_stated_time() const {
+  const WallTime wall_time = context_.host.get_wall_time();
+  return context_.config.max_byzantine_replicas > 0
+             ? wall_time
+             : clock_limiter_.limit_time(wall_time, context_.host.get_time());
 }
 
 wire::LinkId PeerTable::get_request_link(ReplicaId replica) const {
@@ -102,6 +120,7 @@ void PeerTable::send_status(wire::LinkId link, const Peer& peer) {
   }
   PeerStatus status = *status_;
   status.send_time = context_.host.get_time();
+  status.wall_time = context_.host.get_wall_time();
   if (is_running(peer)) {
     status.echo_time =
         TimePoint(Duration(count_nanoseconds(status.send_time) + peer.clock_offset_ns));
@@ -113,13 +132,21 @@ std::optional<ClockStatement> PeerTable::publish_status(uint64_t decided_batch_c
                                                         Duration lease_time,
                                                         ClientCapacity capacity) {
   const TimePoint now = context_.host.get_time();
-  const WallTime wall_time = context_.host.get_wall_time();
+  const WallTime wall_time = get_stated_time();
   const bool has_new_decision = decided_batch_count > (status_ ? status_->clock.batch_count : 0);
   if (status_ && now < next_status_time_ && !(is_batch_count_repeated_ && has_new_decision) &&
       capacity == status_->capacity &&
       status_->clock.generation == context_.state.get_generation() &&
       std::chrono::abs(wall_time - status_->clock.time) < kStatusInterval) {
     return std::nullopt;
+  }
+  const Duration lead = context_.host.get_wall_time() - wall_time;
+  if (!std::exchange(is_clock_limited_, lead > kMaxClockLead) && is_clock_limited_) {
+    context_.host.write_log(
+        wire::LogLevel::kWarning,
+        fmt::format("the wall clock is {} s ahead of every other replica's, so the log follows "
+                    "theirs; correct it, or restart this replica if theirs were wrong",
+                    lead / std::chrono::seconds(1)));
   }
   next_status_time_ = now + kStatusInterval;
   is_batch_count_repeated_ = !has_new_decision;

@@ -2,6 +2,7 @@
 // Thread: the core thread.
 #pragma once
 
+#include "sequencer/clock_limiter.h"
 #include "sequencer/peer_protocol.h"
 #include "sequencer/replica_context.h"
 
@@ -18,6 +19,8 @@ class PeerTable {
   void on_link_up(wire::LinkId link, ReplicaId replica, bool is_outgoing);
   void on_link_down(wire::LinkId link, ReplicaId replica);
   void on_status(wire::LinkId link, ReplicaId replica, const PeerStatus& status);
+  // The log holds `statement`, which was signed at `min_signing_time` or later.
+  void on_clock_statement(const ClockStatement& statement, TimePoint min_signing_time);
 
   // Requests prefer the link that this replica dialled, and replies the one that the peer did: a
   // restarted process dials before its peers notice the restart. Both return 0 without any link.
@@ -36,6 +39,8 @@ class PeerTable {
   [[nodiscard]] bool has_reachable_majority() const;
   // The longest round trip to a follower that a lying `leader` and its accomplices cannot inflate.
   [[nodiscard]] Duration get_round_trip(ReplicaId leader) const;
+  // The clock that this replica states. With f = 0, a ClockLimiter bounds it.
+  [[nodiscard]] WallTime get_stated_time() const;
 
   // Sends this replica's status if it is due, and then returns its clock statement. A step of the
   // wall clock, a change of `capacity` and the first decision after an outage make it due at once.
@@ -68,6 +73,8 @@ class PeerTable {
   // Indexed by replica, this one included.
   std::vector<Peer> peers_;
   std::optional<PeerStatus> status_;
+  ClockLimiter clock_limiter_;
+  bool is_clock_limited_ = false;
   // The log ignores the clock of `status_`, because its batch count is not new.
   bool is_batch_count_repeated_ = false;
   TimePoint next_status_time_;

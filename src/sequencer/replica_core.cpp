@@ -66,7 +66,11 @@ ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, 
       assembler_(context_, compute_assembler_capacity(config_.tuning)),
       query_relay_(context_, peers_, query_service_),
       ingress_(context_, peers_, clients_, bundles_, assembler_, query_relay_),
-      statistics_(state_, config_.get_replica_count()) {}
+      statistics_(state_, config_.get_replica_count()) {
+  if (config_.max_byzantine_replicas == 0) {
+    start_barrier_ = log_.start_barrier();
+  }
+}
 
 std::optional<Principal> ReplicaCore::identify_peer(const crypto::PublicKey& key) const {
   const std::optional<Principal> node = log_.identify_peer(key);
@@ -188,7 +192,7 @@ TimePoint ReplicaCore::poll() {
   ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
   // The elements of a braced list are evaluated in order, the most urgent first.
   const TimePoint deadline = std::min(
-      {log_.poll(), publish_status(), attestations_.poll(), submit_bundles(), rate_limiter_.poll(),
+      {poll_log(), publish_status(), attestations_.poll(), submit_bundles(), rate_limiter_.poll(),
        propose_batches(), leader_monitor_.poll(), query_relay_.poll(), query_service_.poll(),
        query_relay_.send_replies(), clients_.poll(), advance_shutdown()});
   ingress_.update_hints(log_.get_epoch().term, log_.is_storage_full());
@@ -197,6 +201,26 @@ TimePoint ReplicaCore::poll() {
   query_service_.set_latency_margin(std::max(ingress_.get_load().get_latency_margin(),
                                              2 * leader_monitor_.get_recent_round_trip()));
   return std::max(deadline, context_.host.get_time());
+}
+
+TimePoint ReplicaCore::poll_log() {
+  const TimePoint deadline = log_.poll();
+  if (start_barrier_ && log_.has_passed_barrier(*start_barrier_)) {
+    start_barrier_.reset();
+    start_batch_count_ = log_.get_decided_batch_count();
+  }
+  if (!is_time_stale()) {
+    mac_sender_.release_runs();
+  }
+  return deadline;
+}
+
+Duration ReplicaCore::get_clock_lag() const {
+  return peers_.get_stated_time() - state_.get_timestamp();
+}
+
+bool ReplicaCore::is_time_stale() const {
+  return clock_recovery_.should_wait(context_.host.get_time(), get_clock_lag());
 }
 
 bool ReplicaCore::is_key_replaced() const {
@@ -243,7 +267,7 @@ TimePoint ReplicaCore::submit_bundles() {
   bundles_.poll({log_.get_epoch(), peers_.get_request_link(log_.get_leader()), restore_count_,
                  leader_monitor_.should_relay()},
                 log_.get_delivered_batch_count());
-  if (phase_ != Phase::kRunning) {
+  if (phase_ != Phase::kRunning || is_time_stale()) {
     return kNoDeadline;
   }
   // The leader's own entries wait only for its next batch.
@@ -261,11 +285,9 @@ TimePoint ReplicaCore::propose_batches() {
     if (context_.host.get_time() < proposals_.get_ready_time()) {
       return proposals_.get_ready_time();
     }
-    const bool is_time_stale = clock_recovery_.should_wait(
-        context_.host.get_time(), context_.host.get_wall_time() - state_.get_timestamp());
     // Without a witness quorum, subscribers would get orders that nobody can acknowledge.
     const bool can_append_bundles =
-        peers_.has_witness_quorum() && state_.has_clock_quorum() && !is_time_stale;
+        peers_.has_witness_quorum() && state_.has_clock_quorum() && !is_time_stale();
     const std::optional<Proposal> proposal = proposals_.build_batch(
         log_.get_decided_batch_count(), can_append_bundles ? rate_limiter_.get_budget_bytes() : 0);
     if (!proposal) {
@@ -331,8 +353,7 @@ void ReplicaCore::on_batch(const consensus::DecidedBatch& batch) {
   if (!peers_.has_witness_quorum() || log_.is_catching_up()) {
     lease_timer_.discard_excess_lead();
   } else {
-    clock_recovery_.record_service(context_.host.get_time(),
-                                   context_.host.get_wall_time() - state_.get_timestamp());
+    clock_recovery_.record_service(context_.host.get_time(), get_clock_lag());
   }
 }
 
@@ -369,6 +390,7 @@ consensus::Snapshot ReplicaCore::create_snapshot() {
 
 void ReplicaCore::on_term_change(uint64_t /*term*/) {
   lease_timer_.discard_excess_lead();
+  clock_recovery_.on_term_change(context_.host.get_time());
   leader_monitor_.on_term_change();
   proposals_.on_term_change();
 }
@@ -376,6 +398,13 @@ void ReplicaCore::on_term_change(uint64_t /*term*/) {
 void ReplicaCore::on_leadership_gained() {}
 
 void ReplicaCore::on_leadership_lost() { proposals_.on_leadership_lost(); }
+
+void ReplicaCore::on_clock_statement(const ClockStatement& statement) {
+  ingress_.on_clock_statement(statement);
+  if (statement.batch_count > start_batch_count_) {
+    peers_.on_clock_statement(statement, start_time_);
+  }
+}
 
 void ReplicaCore::on_bundle_begin(const Bundle& bundle) {
   bundle_ingress_ = bundle.ingress;
@@ -409,9 +438,12 @@ void ReplicaCore::on_entry(const EntryRecord& record) {
 
 void ReplicaCore::on_bundle_end(const Bundle& bundle) {
   if (!bundle_macs_.empty()) {
-    context_.host.send(
-        peers_.get_reply_link(bundle.ingress),
-        MacRun{batch_path_.add_message(), entry_count_before_bundle_ + 1, bundle_macs_});
+    const MacRun run{batch_path_.add_message(), entry_count_before_bundle_ + 1, bundle_macs_};
+    if (is_time_stale()) {
+      mac_sender_.hold_run(bundle.ingress, run);
+    } else {
+      mac_sender_.send_run(bundle.ingress, run);
+    }
   }
   const uint64_t entry_count = state_.get_entry_count() - entry_count_before_bundle_;
   statistics_.record_entries(bundle.ingress, entry_count);

@@ -10,6 +10,7 @@
 #include "sequencer/key_attestation_relay.h"
 #include "sequencer/leader_monitor.h"
 #include "sequencer/link_rate_limiter.h"
+#include "sequencer/mac_sender.h"
 #include "sequencer/registry_requests.h"
 #include "sequencer/stall_detector.h"
 
@@ -55,9 +56,7 @@ class ReplicaCore final : public wire::Endpoint,
   void on_leadership_gained() override;
   void on_leadership_lost() override;
 
-  void on_clock_statement(const ClockStatement& statement) override {
-    ingress_.on_clock_statement(statement);
-  }
+  void on_clock_statement(const ClockStatement& statement) override;
   void on_bundle_begin(const Bundle& bundle) override;
   void on_bundle_end(const Bundle& bundle) override;
   void on_upcoming_entry(ClientId client) override;
@@ -73,6 +72,9 @@ class ReplicaCore final : public wire::Endpoint,
   void apply_batch(const consensus::DecidedBatch& batch);
   void count_commit(uint64_t order_count, wire::CausalPath path);
   [[nodiscard]] bool is_key_replaced() const;
+  [[nodiscard]] Duration get_clock_lag() const;
+  [[nodiscard]] bool is_time_stale() const;
+  TimePoint poll_log();
   void report_stall();
   TimePoint publish_status();
   TimePoint submit_bundles();
@@ -91,7 +93,8 @@ class ReplicaCore final : public wire::Endpoint,
   LinkRateLimiter rate_limiter_;
   BundleSender bundles_;
   LeaseTimer lease_timer_;
-  ClockRecovery clock_recovery_;
+  ClockRecovery clock_recovery_{config_};
+  MacSender mac_sender_{context_.host, peers_};
   LeaderMonitor leader_monitor_;
   MacKeys mac_keys_;
   QueryService query_service_;
@@ -116,6 +119,12 @@ class ReplicaCore final : public wire::Endpoint,
   ReplicaId bundle_ingress_;
   uint64_t entry_count_before_bundle_ = 0;
   Bytes bundle_macs_;
+
+  // Once `start_barrier_` has passed, every batch above `start_batch_count_` is known to have been
+  // decided after `start_time_`. Only a ClockLimiter needs that.
+  TimePoint start_time_ = context_.host.get_time();
+  std::optional<uint64_t> start_barrier_;
+  uint64_t start_batch_count_ = UINT64_MAX;
 
   uint64_t restore_count_ = 0;
   Phase phase_ = Phase::kRunning;

@@ -32,6 +32,12 @@ class LogTimeScenario : public testing::Test {
     simulation.get_replica(0).set_behavior(behavior);
     simulation.get_replica(1).set_behavior(behavior);
   }
+  void run_memory_outage() {
+    std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::pause);
+    simulation.run_for(10s);
+    std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::resume);
+    simulation.end_outage();
+  }
 
   Simulation simulation{make_spread_options()};
 };
@@ -89,13 +95,42 @@ int64_t get_max_lag_ms(Simulation& simulation, size_t first_order_index = 0) {
 }
 
 TEST_F(LogTimeScenario, OrdersAfterAnOutageOfTheMemoryNodesHaveCurrentTimestamps) {
-  std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::pause);
-  simulation.run_for(10s);
-  simulation.heal();
-  simulation.end_outage();
+  run_memory_outage();
   simulation.run_for(3s);
   ASSERT_THAT(check_promises(simulation), IsEmpty());
   EXPECT_LT(get_max_lag_ms(simulation), 5000);
+}
+
+// With a clock that is behind, the liar's own core sees no reason to wait.
+void start_backdating(ReplicaProcess& replica) {
+  replica.set_clock_skew(-1h);
+  replica.set_behavior(faulty::Behavior::kStopTime);
+}
+
+TEST_F(LogTimeScenario, LyingLeadersAfterAnOutageBackdateNoOrderOfACorrectIngress) {
+  simulation.stop_load();
+  start_backdating(simulation.get_replica(0));
+  start_backdating(simulation.get_replica(1));
+  run_memory_outage();
+  for (const uint32_t client : {2, 3, 4}) {
+    ASSERT_EQ(simulation.get_client(client).submit_orders(1), 1U);
+  }
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_LT(get_max_lag_ms(simulation), 5000);
+}
+
+TEST_F(LogTimeScenario, LyingIngressGetsNoAcknowledgmentWhileTheTimeIsStale) {
+  simulation.stop_load();
+  start_backdating(simulation.get_replica(0));
+  start_backdating(simulation.get_replica(1));
+  run_memory_outage();
+  ASSERT_EQ(simulation.get_client(0).submit_orders(1), 1U);
+  ASSERT_TRUE(simulation.wait_until_ready(kMaxWait));
+  const size_t first_order_index = simulation.get_history().get_orders().size();
+  simulation.start_load();
+  simulation.run_for(2s);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_LT(get_max_lag_ms(simulation, first_order_index), 5000);
 }
 
 TEST(LogTimeRecoveryScenario, OrdersAfterAnOutageOfTheReplicasHaveCurrentTimestamps) {
@@ -139,6 +174,32 @@ TEST(LogTimeRecoveryScenario, WrongClocksDoNotStopTrading) {
   simulation.start_load();
   simulation.run_for(6s);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(LogTimeRecoveryScenario, WithoutLiarsAnIsolatedLeaderDoesNotImposeItsWrongClock) {
+  for (const bool should_restart : {false, true}) {
+    SCOPED_TRACE(should_restart);
+    SimulationOptions options;
+    options.cluster.max_byzantine_replicas = 0;
+    Simulation simulation(options);
+    simulation.start_load();
+    simulation.run_for(2s);
+    ReplicaProcess& isolated = simulation.get_replica(4);
+    isolated.set_clock_skew(40 * 24h);
+    if (should_restart) {
+      isolated.crash();
+    }
+    const ProcessGroup peers = simulation.get_replicas({0, 1, 2, 3});
+    simulation.get_network().disconnect_groups({&isolated}, peers);
+    isolated.start();
+    simulation.run_for(1s);
+    std::ranges::for_each(peers, &Process::crash);
+    simulation.run_for(5s);
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+    const Duration error = isolated.get_core().get_state_machine().get_timestamp() -
+                           simulation.get_client(0).get_wall_time();
+    EXPECT_LT(std::chrono::abs(error) / 1ms, 2500);
+  }
 }
 
 }  // namespace

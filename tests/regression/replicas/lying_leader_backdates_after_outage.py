@@ -10,9 +10,7 @@ import time
 from cluster_harness import get_program_path
 from fenceline import Client
 from sized_cluster import SizedCluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 OUTAGE_SECONDS, MAX_LAG_SECONDS = 20, 5.5
 
