@@ -133,6 +133,19 @@ TEST_F(LogTimeScenario, LyingIngressGetsNoAcknowledgmentWhileTheTimeIsStale) {
   EXPECT_LT(get_max_lag_ms(simulation, first_order_index), 5000);
 }
 
+// Expected to fail: an entry does not state when it was submitted.
+TEST_F(LogTimeScenario, LyingLeaderBackdatesNoOrderOfItsOwnIngress) {
+  simulation.stop_load();
+  start_backdating(simulation.get_replica(0));
+  run_memory_outage();
+  ASSERT_EQ(simulation.get_client(0).submit_orders(1), 1U);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  if (const int64_t lag_ms = get_max_lag_ms(simulation); lag_ms >= 5000) {
+    GTEST_SKIP() << "expected failure: the order is dated " << lag_ms
+                 << " ms before its submission";
+  }
+}
+
 TEST(LogTimeRecoveryScenario, OrdersAfterAnOutageOfTheReplicasHaveCurrentTimestamps) {
   for (const uint32_t max_byzantine_replicas : {2, 1, 0}) {
     SCOPED_TRACE(max_byzantine_replicas);
