@@ -159,6 +159,8 @@ void AcknowledgmentAssembler::send_if_complete(uint64_t index) {
   const Destination& destination = destinations_[entry.client.value];
   const ReplicaMask candidates = entry.replicas & ~destination.excluded_replicas;
   if (std::popcount(candidates) < witness_quorum_) {
+    context_.counters.rejected_acknowledgments +=
+        std::popcount(entry.replicas) >= witness_quorum_ ? 1 : 0;
     return;
   }
   entry.is_acknowledged = true;

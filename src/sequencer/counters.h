@@ -34,6 +34,8 @@ struct Counters {
 
   uint64_t awaited_acknowledgments = 0;
   uint64_t relayed_acknowledgments = 0;
+  // Entries with the MACs of a witness quorum, of which their client rejects too many.
+  uint64_t rejected_acknowledgments = 0;
   uint64_t forwarded_status_queries = 0;
   uint64_t relayed_statuses = 0;
   // Indexed by the ReplicaMask of the replicas whose MACs a client has rejected.

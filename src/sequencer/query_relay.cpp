@@ -95,8 +95,21 @@ TimePoint QueryRelay::poll() {
          held_statuses_.begin()->first <= context_.state.get_last_slot()) {
     relay_statuses(queries_.at(held_statuses_.extract(held_statuses_.begin()).value().second));
   }
+  repeat_status_query();
   const TimePoint session_time = forward_queries(classes_[QueryClass::kSession]);
   return std::min(session_time, forward_queries(classes_[QueryClass::kRead]));
+}
+
+// StallDetector must not blame the replicas for a query that its client has abandoned, or whose
+// answers it rejects. So the query is repeated without a link and without exclusions.
+void QueryRelay::repeat_status_query() {
+  const TimePoint now = context_.host.get_time();
+  if (unanswered_status_query_ && now >= status_repeat_time_) {
+    status_repeat_time_ = now + kStatusInterval;
+    const PeerQuery query = *unanswered_status_query_;
+    on_request({}, {.client = query.client, .key = query.client_key},
+               {.query = query.query, .query_class = query.query_class});
+  }
 }
 
 TimePoint QueryRelay::forward_queries(ClassQueues& queues) {
@@ -133,8 +146,13 @@ bool QueryRelay::forward_next_query(LinkQueries& queries) {
     return false;
   }
   queries.unsent.pop_back();
-  context_.counters.forwarded_status_queries +=
-      std::holds_alternative<StatusQuery>(query.query) ? 1 : 0;
+  if (std::holds_alternative<StatusQuery>(query.query)) {
+    ++context_.counters.forwarded_status_queries;
+    if (!unanswered_status_query_) {
+      unanswered_status_query_ = query;
+      status_repeat_time_ = context_.host.get_time() + kStatusInterval;
+    }
+  }
   pending.repeat_time = context_.host.get_time() + 2 * peers_.get_round_trip(context_.self);
   // A query that takes longer waits for the history or for an outage, and loads no link.
   classes_[query.query_class].window.try_emplace(
@@ -218,6 +236,7 @@ void QueryRelay::relay_statuses(PendingQuery& pending) {
     }
   }
   ++context_.counters.relayed_statuses;
+  unanswered_status_query_.reset();
   pending.relayed_replicas = candidates;
   classes_[pending.query.query_class].window.erase(pending.query.query_id);
   if (std::popcount(candidates) == std::ssize(pending.answers)) {

@@ -66,6 +66,7 @@ class QueryRelay {
 
   // Returns the pending query that `request` repeats, or nullptr. Removes those that it replaces.
   PendingQuery* match_request(const LinkQueries& queries, const QueryRequest& request);
+  void repeat_status_query();
   TimePoint forward_queries(ClassQueues& queues);
   // Returns false if the link's next query names something that is not applied yet.
   bool forward_next_query(LinkQueries& queries);
@@ -84,6 +85,9 @@ class QueryRelay {
   PerQueryClass<ClassQueues> classes_;
   // A status above the applied slot may be a lie, which the client would wait for in vain.
   std::set<HeldStatus> held_statuses_;
+  // The first status query since the last that got a quorum, and when to repeat it.
+  std::optional<PeerQuery> unanswered_status_query_;
+  TimePoint status_repeat_time_;
 };
 
 }  // namespace fenceline::sequencer

@@ -420,6 +420,7 @@ void ReplicaCore::on_entry(const EntryRecord& record) {
   if (record.binding.move_number == 0) {
     return;
   }
+  stall_detector_.record_entry(record.client, record.kind);
   const bool is_own = bundle_ingress_ == context_.self;
   if (record.kind == EntryKind::kMove) {
     statistics_.record_move(bundle_ingress_, record);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "memory_protocol/permission_table.h"
+#include "sequencer/per_client.h"
 
 namespace fenceline::sequencer {
 
@@ -20,15 +21,32 @@ bool StallDetector::UnansweredPeriod::add_sample(TimePoint now, uint64_t request
   return first_time_ && last_time_ - *first_time_ > memory::kActivityWindow;
 }
 
+void StallDetector::record_entry(ClientId client, EntryKind kind) {
+  OrderPeriod& period = get_or_create(order_periods_, client);
+  period = kind == EntryKind::kOrders
+               ? OrderPeriod{std::min(period.first_time, sample_time_), sample_time_}
+               : OrderPeriod{};
+}
+
+// A client that gets no valid acknowledgment moves its session.
+bool StallDetector::has_trading_client(TimePoint now) const {
+  const TimePoint window_start = now - memory::kActivityWindow;
+  return std::ranges::any_of(order_periods_, [&](const OrderPeriod& period) {
+    return period.first_time <= window_start && period.last_time > window_start;
+  });
+}
+
 bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
                                std::optional<TimePoint> oldest_bundle_time, Counters& counters) {
+  sample_time_ = now;
   // A replica that has returned may supply the missing MACs.
   if ((running_replicas & ~std::exchange(running_replicas_, running_replicas)) != 0) {
     entries_.clear_period();
     status_queries_.clear_period();
   }
   const bool lacks_entry_macs =
-      entries_.add_sample(now, counters.awaited_acknowledgments, counters.relayed_acknowledgments);
+      entries_.add_sample(now, counters.awaited_acknowledgments,
+                          counters.relayed_acknowledgments + counters.rejected_acknowledgments);
   const bool lacks_status_macs =
       status_queries_.add_sample(now, counters.forwarded_status_queries, counters.relayed_statuses);
 
@@ -44,7 +62,8 @@ bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
   const auto prevents_quorum = [&](const auto& rejection) {
     const ReplicaMask remaining = running_replicas & ~rejection.first;
     return now - rejection.second <= kEvidenceLifetime &&
-           std::cmp_less(std::popcount(remaining), config_.get_quorums().witness);
+           std::cmp_less(std::popcount(remaining), config_.get_quorums().witness) &&
+           (rejection.first == 0 || !has_trading_client(now));
   };
   return lacks_entry_macs || lacks_status_macs ||
          std::ranges::any_of(rejection_times_, prevents_quorum) ||

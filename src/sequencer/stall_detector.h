@@ -1,8 +1,9 @@
 // Decides, for monitoring only, whether the clients of this replica can get acknowledgments. A log
 // that advances does not show that: heartbeats need neither links between replicas nor valid MACs.
 //
-// Invariant: a client is believed about the MACs of at most f replicas, so it cannot fake a stall
-// while all replicas run. Thread: the core thread.
+// Invariant: a client is believed about the MACs of at most f replicas, and only while no client
+// trades. So it cannot fake a stall while all replicas run, or while orders are acknowledged.
+// Thread: the core thread.
 #pragma once
 
 #include <map>
@@ -21,6 +22,8 @@ class StallDetector {
 
   explicit StallDetector(const config::ClusterConfig& config) : config_(config) {}
 
+  // The log has applied an entry of `client`, through any ingress.
+  void record_entry(ClientId client, EntryKind kind);
   // Returns whether the replica is stalled, and clears counters.rejected_mac_sets.
   // `oldest_bundle_time` is when its oldest undecided bundle was submitted.
   [[nodiscard]] bool add_sample(TimePoint now, ReplicaMask running_replicas,
@@ -41,7 +44,18 @@ class StallDetector {
     TimePoint last_time_;
   };
 
+  // The times of a client's first and last orders since its last entry of another kind.
+  struct OrderPeriod {
+    TimePoint first_time = kNoDeadline;
+    TimePoint last_time;
+  };
+
+  [[nodiscard]] bool has_trading_client(TimePoint now) const;
+
   const config::ClusterConfig& config_;
+  TimePoint sample_time_;
+  // Indexed by client.
+  std::vector<OrderPeriod> order_periods_;
   ReplicaMask running_replicas_ = 0;
   UnansweredPeriod entries_;
   UnansweredPeriod status_queries_;

@@ -1,0 +1,71 @@
+// What the nodes report as "committing" while clients misbehave or disappear.
+#include <gmock/gmock.h>
+
+#include "simulation/ingress_scenario.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+class HealthScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(simulation.wait_until_ready());
+    simulation.run_for(1s);
+  }
+
+  // Queries every replica for 4 s.
+  void send_status_queries(sequencer::ReplicaMask excluded_replicas) {
+    for (uint64_t request_id = 1; request_id <= 20; ++request_id) {
+      client.send_to(
+          simulation.get_replicas(),
+          sequencer::QueryRequest{request_id, excluded_replicas, sequencer::StatusQuery{}});
+      simulation.run_for(200ms);
+    }
+  }
+  uint64_t count_committing_replicas() {
+    return sum_metric(simulation.get_replicas(), "committing");
+  }
+
+  Simulation simulation{{.scripted_client_count = 1}};
+  ScriptedPeer& client = simulation.add_scripted_peer(to_principal(ClientId{3}));
+};
+
+TEST_F(HealthScenario, ClientThatRejectsEveryMacCausesNoAlarm) {
+  send_status_queries(0b11111);
+  EXPECT_EQ(count_committing_replicas(), 5U);
+}
+
+TEST_F(HealthScenario, AccusationCausesNoAlarmWithOneReplicaDownWhileOtherClientsTrade) {
+  simulation.get_replica(2).crash();
+  simulation.start_load();
+  simulation.run_for(3s);
+  send_status_queries(0b11000);
+  EXPECT_EQ(count_committing_replicas(), 4U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST_F(HealthScenario, QueriesAbandonedInAnOutageCauseNoAlarmAfterIt) {
+  std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::pause);
+  send_status_queries(0);
+  EXPECT_EQ(count_committing_replicas(), 0U);
+  client.crash();
+  simulation.run_for(100ms);
+  std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::resume);
+  simulation.run_for(1s);
+  EXPECT_EQ(count_committing_replicas(), 5U);
+}
+
+TEST_F(HealthScenario, FalseMacsThatStopAllTradingCauseAnAlarm) {
+  simulation.get_replica(2).crash();
+  simulation.start_load();
+  simulation.run_for(3s);
+  simulation.get_replica(3).set_behavior(faulty::Behavior::kFalseAck);
+  simulation.get_replica(4).set_behavior(faulty::Behavior::kFalseAck);
+  EXPECT_TRUE(simulation.wait_until([&] { return count_committing_replicas() == 0; }));
+}
+
+}  // namespace
+}  // namespace fenceline::simulation
