@@ -544,6 +544,17 @@ INSTANTIATE_TEST_SUITE_P(Effects, GapInterruptionScenario, testing::Range(5, 32)
 class StallScenario : public GenerationScenario, public testing::WithParamInterface<int> {};
 
 TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
+  // A resumption reads its client's last order, and only the stalled nodes may hold the slots below
+  // the last checkpoint.
+  for (uint64_t previous_slot = 0;
+       previous_slot < simulation_.get_memory_node(3).get_metric("trim_slot");) {
+    previous_slot = get_known_slot();
+    for (size_t index = 0; index < simulation_.get_clients().size(); ++index) {
+      simulation_.get_client(index).submit_orders(1);
+    }
+    ASSERT_TRUE(simulation_.wait_until_ready());
+    simulation_.run_for(100ms);
+  }
   const uint64_t last_slot = get_known_slot();
   restore_nodes(3);
   const auto pause_intact_nodes = [this] {
