@@ -17,7 +17,7 @@ views follow from that. A replica is stalled if:
 A memory node also needs a log write within 2 s.
 
 **What no node can know.** Only a client can check a MAC, so false ones show once a client asks, and not on an idle cluster. A client is believed about at most f
-replicas. It cannot fake a stall while all replicas run, but it can while one is down. No decision of the protocol or of a revocation depends on the verdict.
+replicas. It cannot fake a stall while all replicas run, but it can while one is down and [no client trades](bug-replacement-reports-false-outage.md). No decision of the protocol or of a revocation depends on the verdict.
 
 **Cost.** One message to each memory node once a stall has lasted 500 ms, and one at its end.
 

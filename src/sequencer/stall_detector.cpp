@@ -40,7 +40,12 @@ bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
                                std::optional<TimePoint> oldest_bundle_time, Counters& counters) {
   sample_time_ = now;
   // A replica that has returned may supply the missing MACs.
-  if ((running_replicas & ~std::exchange(running_replicas_, running_replicas)) != 0) {
+  const ReplicaMask returned_replicas =
+      running_replicas & ~std::exchange(running_replicas_, running_replicas);
+  if (returned_replicas != 0) {
+    std::erase_if(rejection_times_, [&](const auto& rejection) {
+      return (rejection.first & returned_replicas) != 0;
+    });
     entries_.clear_period();
     status_queries_.clear_period();
   }

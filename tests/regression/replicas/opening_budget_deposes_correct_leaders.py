@@ -68,7 +68,9 @@ def check_recovery(cluster: Cluster) -> None:
         for replica in range(1, 5)
         for length in re.findall(r"copying (\d+) batches", cluster.log("replica", replica))
     )
-    if exit_code != 0 or copy_count > 0 or wait_seconds > MAX_WAIT_SECONDS:
+    # A tail of heartbeats has many batches too, but takes no time.
+    has_long_tail = copy_count > 0 and (IS_CONTROL or wait_seconds >= 1)
+    if exit_code != 0 or has_long_tail or wait_seconds > MAX_WAIT_SECONDS:
         finish(
             exit_code == 0 and wait_seconds <= MAX_WAIT_SECONDS,
             f"expected an acknowledgment within {MAX_WAIT_SECONDS} s of healing; got "
