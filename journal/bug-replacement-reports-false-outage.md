@@ -17,6 +17,9 @@ acknowledged afterwards. A malicious client could do the same on purpose.
 A rejection ends when its replica returns. It also does not count while the log shows a client that has traded for 2 s
 without a move, because a client without valid acknowledgments moves.
 
+With only these rules, one of eight runs still reported an outage for 13.8 s, and four for over 2 s. Orders that follow a
+move prove that its MACs were valid, so they now end all earlier rejections.
+
 ## Options and remainders
 
 Only a client can check a MAC. So while no client trades, no node can tell a false rejection from a false MAC, or notice

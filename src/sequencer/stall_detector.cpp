@@ -23,17 +23,22 @@ bool StallDetector::UnansweredPeriod::add_sample(TimePoint now, uint64_t request
 
 void StallDetector::record_entry(ClientId client, EntryKind kind) {
   OrderPeriod& period = get_or_create(order_periods_, client);
-  period = kind == EntryKind::kOrders
-               ? OrderPeriod{std::min(period.first_time, sample_time_), sample_time_}
-               : OrderPeriod{};
+  if (kind == EntryKind::kOrders) {
+    period.first_time = std::min(period.first_time, sample_time_);
+    period.last_time = sample_time_;
+    accepted_move_time_ = std::max(accepted_move_time_, period.move_time);
+  } else {
+    period = {.move_time = kind == EntryKind::kMove ? sample_time_ : TimePoint::min()};
+  }
 }
 
 // A client that gets no valid acknowledgment moves its session.
 bool StallDetector::has_trading_client(TimePoint now) const {
   const TimePoint window_start = now - memory::kActivityWindow;
-  return std::ranges::any_of(order_periods_, [&](const OrderPeriod& period) {
-    return period.first_time <= window_start && period.last_time > window_start;
-  });
+  return accepted_move_time_ > window_start ||
+         std::ranges::any_of(order_periods_, [&](const OrderPeriod& period) {
+           return period.first_time <= window_start && period.last_time > window_start;
+         });
 }
 
 bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
@@ -51,7 +56,8 @@ bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
   }
   const bool lacks_entry_macs =
       entries_.add_sample(now, counters.awaited_acknowledgments,
-                          counters.relayed_acknowledgments + counters.rejected_acknowledgments);
+                          counters.relayed_acknowledgments + counters.rejected_acknowledgments) &&
+      (now - entries_.get_last_time() <= memory::kActivityWindow || !has_trading_client(now));
   const bool lacks_status_macs =
       status_queries_.add_sample(now, counters.forwarded_status_queries, counters.relayed_statuses);
 
@@ -66,7 +72,7 @@ bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
   rejection_times_[0] = now;
   const auto prevents_quorum = [&](const auto& rejection) {
     const ReplicaMask remaining = running_replicas & ~rejection.first;
-    return now - rejection.second <= kEvidenceLifetime &&
+    return now - rejection.second <= kEvidenceLifetime && rejection.second >= accepted_move_time_ &&
            std::cmp_less(std::popcount(remaining), config_.get_quorums().witness) &&
            (rejection.first == 0 || !has_trading_client(now));
   };

@@ -36,6 +36,7 @@ class StallDetector {
     // Returns whether it has lasted too long.
     [[nodiscard]] bool add_sample(TimePoint now, uint64_t request_count, uint64_t answer_count);
     void clear_period() { first_time_.reset(); }
+    [[nodiscard]] TimePoint get_last_time() const { return last_time_; }
 
    private:
     uint64_t request_count_ = 0;
@@ -48,12 +49,16 @@ class StallDetector {
   struct OrderPeriod {
     TimePoint first_time = kNoDeadline;
     TimePoint last_time;
+    // Set if that entry was a move.
+    TimePoint move_time = TimePoint::min();
   };
 
   [[nodiscard]] bool has_trading_client(TimePoint now) const;
 
   const config::ClusterConfig& config_;
   TimePoint sample_time_;
+  // Of the latest move that orders have followed, which shows that its MACs were valid.
+  TimePoint accepted_move_time_ = TimePoint::min();
   // Indexed by client.
   std::vector<OrderPeriod> order_periods_;
   ReplicaMask running_replicas_ = 0;

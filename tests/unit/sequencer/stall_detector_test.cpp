@@ -47,6 +47,17 @@ TEST_F(StallDetectorTest, RejectedMacsCountAsFailuresUntilTheyExpire) {
   EXPECT_FALSE(is_stalled_after(StallDetector::kEvidenceLifetime, kWithoutReplica2));
 }
 
+TEST_F(StallDetectorTest, OrdersAfterAMoveRefuteEarlierRejections) {
+  counters_.rejected_mac_sets.set(0b11000);
+  EXPECT_TRUE(is_stalled_after(seconds(1), kWithoutReplica2));
+  EXPECT_TRUE(is_stalled_after(seconds(1), kWithoutReplica2));
+  detector_.record_entry(ClientId{7}, EntryKind::kMove);
+  EXPECT_TRUE(is_stalled_after(seconds(1), kWithoutReplica2));
+  detector_.record_entry(ClientId{7}, EntryKind::kOrders);
+  EXPECT_FALSE(is_stalled_after(seconds(0), kWithoutReplica2));
+  EXPECT_FALSE(is_stalled_after(seconds(5), kWithoutReplica2));
+}
+
 TEST_F(StallDetectorTest, WithheldMacsAreAStallButOneLostRequestIsNot) {
   for (const auto& [requests, answers] :
        {std::pair(&Counters::awaited_acknowledgments, &Counters::relayed_acknowledgments),
