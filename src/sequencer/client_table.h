@@ -15,12 +15,18 @@
 
 namespace fenceline::sequencer {
 
-// A further link closes the client's oldest one, and spares those of its latest session if it can.
+// A further link is *pending* until its first frame shows its purpose, or for at most 1 s. It then
+// closes the client's oldest one, and spares those that carry or open a session if it can.
 inline constexpr size_t kMaxLinksPerClient = 4;
+// For all clients together. Beyond it, the oldest pending link is admitted at once.
+inline constexpr size_t kMaxPendingLinks = 512;
 
 struct ClientLink {
   ClientId client;
   bool is_revoked = false;
+  bool is_pending = false;
+  // Whether a query of QueryClass::kSession came on this link.
+  bool has_session_query = false;
   crypto::PublicKey key{};
   // Of the last move that came on this link: its payload, its session and its exclusions.
   Bytes move;
@@ -36,6 +42,8 @@ class ClientTable {
 
   [[nodiscard]] std::optional<Principal> identify_client(const crypto::PublicKey& key) const;
   void add_link(wire::LinkId link, ClientId client);
+  // Counts `link`, which must be pending, towards kMaxLinksPerClient.
+  void admit_link(wire::LinkId link);
   void remove_link(wire::LinkId link);
   // The pointer is valid until a link is added or removed.
   [[nodiscard]] ClientLink* find_link(wire::LinkId link);
@@ -54,7 +62,7 @@ class ClientTable {
 
   // Call after the state's registry may have changed.
   void synchronize_registry();
-  // Closes revoked links whose grace period has ended.
+  // Admits the pending links, and closes the revoked ones, whose grace period has ended.
   TimePoint poll();
 
  private:
@@ -65,6 +73,12 @@ class ClientTable {
     wire::LinkId link;
   };
 
+  struct PendingLink {
+    TimePoint admission_time;
+    wire::LinkId link;
+  };
+
+  [[nodiscard]] size_t count_admitted_links(ClientId client) const;
   void rebuild_key_index();
   void revoke_if_unregistered(wire::LinkId link);
 
@@ -74,6 +88,8 @@ class ClientTable {
   absl::flat_hash_map<wire::LinkId, ClientLink> links_;
   std::vector<LinkList> links_by_client_;
   std::deque<ScheduledClose> scheduled_closes_;
+  // In order of arrival.
+  std::deque<PendingLink> pending_links_;
 };
 
 }  // namespace fenceline::sequencer

@@ -71,6 +71,9 @@ void Ingress::on_link_down(wire::LinkId link) {
 }
 
 void Ingress::on_frame(wire::LinkId link, ClientLink& client_link, ByteView frame) {
+  if (client_link.is_pending) {
+    clients_.admit_link(link);
+  }
   const std::optional<ClientMessage> message = wire::decode_message<ClientMessage>(frame);
   const auto handle = [&](const auto& body) { return handle_message(link, client_link, body); };
   if (!message || !std::visit(handle, *message)) {
@@ -177,6 +180,7 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
   if (!is_valid_query(request.query)) {
     return false;
   }
+  client_link.has_session_query |= request.query_class == QueryClass::kSession;
   // A revoked key learns only the outcome of its pending entries.
   if (client_link.is_revoked && (std::holds_alternative<SlotQuery>(request.query) ||
                                  std::holds_alternative<SeriesQuery>(request.query))) {

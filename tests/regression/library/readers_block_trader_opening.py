@@ -17,9 +17,7 @@ import time
 import tomllib
 from cluster_harness import Cluster
 from fenceline import AsyncClient, FencelineError
-from verdict import expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import fail_setup, finish
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--control", action="store_true")

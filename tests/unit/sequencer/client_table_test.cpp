@@ -32,6 +32,8 @@ TEST_F(ClientTableTest, ExcessLinkClosesTheOldest) {
   for (uint64_t link = 1; link <= kMaxLinksPerClient + 1; ++link) {
     clients.add_link({link}, kAlice);
   }
+  host.time += std::chrono::seconds(1);
+  EXPECT_EQ(clients.poll(), kNoDeadline);
   EXPECT_THAT(host.closed_links, ElementsAre(wire::LinkId{1}));
   clients.remove_link({1});
   EXPECT_EQ(clients.get_link_count(), kMaxLinksPerClient);
@@ -45,7 +47,21 @@ TEST_F(ClientTableTest, ExcessLinkSparesThatOfTheOpenSession) {
   for (uint64_t link = 2; link <= kMaxLinksPerClient + 1; ++link) {
     clients.add_link({link}, kAlice);
   }
+  clients.admit_link({kMaxLinksPerClient + 1});
   EXPECT_THAT(host.closed_links, ElementsAre(wire::LinkId{2}));
+}
+
+TEST_F(ClientTableTest, PendingLinksAreBounded) {
+  ClientTable clients(context);
+  constexpr uint64_t kLinkCount = kMaxLinksPerClient + kMaxPendingLinks + 1;
+  for (uint64_t link = 1; link <= kLinkCount; ++link) {
+    clients.add_link({link}, kAlice);
+  }
+  EXPECT_THAT(host.closed_links, ElementsAre(wire::LinkId{1}));
+  clients.remove_link({kLinkCount});
+  host.time = clients.poll();
+  EXPECT_EQ(clients.poll(), kNoDeadline);
+  EXPECT_EQ(clients.get_links(kAlice).size(), kMaxLinksPerClient);
 }
 
 TEST_F(RegistryRequestsTest, OnlyOneOfTwoChangesWithTheSameNumberSucceeds) {

@@ -253,6 +253,25 @@ TEST_F(IngressTest, StandbyLinkLearnsOfAnEndedSession) {
               ElementsAre(Field(&SessionEndHint::session, 1), Field(&SessionEndHint::session, 2)));
 }
 
+TEST_F(IngressTest, ReadersEvictNoLinkBeforeItsOpening) {
+  const wire::LinkId trader_link{99};
+  uint64_t reader_count = 0;
+  const auto connect_readers = [&] {
+    for (size_t index = 0; index < 2 * kMaxLinksPerClient; ++index) {
+      const wire::LinkId link{100 + reader_count++};
+      ingress.on_link_up(link, kAlice);
+      receive_message(QueryRequest{.query_class = QueryClass::kRead}, link);
+    }
+  };
+  connect_readers();
+  ingress.on_link_up(trader_link, kAlice);
+  connect_readers();
+  receive_message(QueryRequest{.query_class = QueryClass::kSession}, trader_link);
+  connect_readers();
+  EXPECT_THAT(host.closed_links, testing::Not(testing::Contains(trader_link)));
+  EXPECT_EQ(host.closed_links.size(), reader_count + 2 - kMaxLinksPerClient);
+}
+
 TEST_F(IngressTest, QueuedMoveIsReplacedOnlyByALaterOneOfItsLink) {
   const Bytes delayed_move = alice.make_move();
   submit_entries(0, alice.make_move());

@@ -146,6 +146,9 @@ TEST_F(LinkDemultiplexerTest, ChannelsCountTowardsTheLinkLimitOfTheirClient) {
   for (uint64_t channel = 1; channel <= kMaxLinksPerClient + 1; ++channel) {
     deliver_message(make_request(channel, kBob));
   }
+  host.time += std::chrono::seconds(1);
+  while (endpoint.poll() <= host.time) {
+  }
   EXPECT_EQ(host.get_messages<ChannelClose>(kAliceLink).at(0).channel, ChannelId{1});
   EXPECT_THAT(probe_channels(), ElementsAre(kBob));
 }
