@@ -94,7 +94,7 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
   } else if (status.latest_session < number_ || (is_own_session && status.is_session_open)) {
     return;
   } else if ((!issuer_ || (!is_open_ && status.latest_session == number_)) &&
-             !is_successor(status.session_nonce)) {
+             !should_yield_to(status.session_nonce)) {
     // With a higher number, a later process may have superseded the unacknowledged opening.
     context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
     if (!observer_.can_open_session({status.latest_session, status.is_session_open})) {
@@ -117,7 +117,11 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
   }
 }
 
-bool Session::is_successor(const sequencer::Nonce& nonce) const {
+bool Session::should_yield_to(const sequencer::Nonce& nonce) const {
+  // A resuming client continues after the other's last order, so it needs no clock to be safe.
+  if (numbering_ != sequencer::Numbering::kRestart) {
+    return false;
+  }
   const WallTime time = get_connect_time(nonce);
   // A future time must not block the identifier. With `issuer_`, the session is known to be new.
   return time > connect_time_ && (issuer_ || time <= context_.host.get_wall_time());

@@ -5,7 +5,7 @@
 // digest. An order is encrypted again only after a *fence*, an acknowledged move or the end of the
 // session, and only with proof that it was not delivered before the fence. Session n + 1 is
 // authorized only with proof that number n is used, so no opening that stays in flight can
-// supersede the session of a later process. It is not authorized if session n is a successor's.
+// supersede the session of a later process.
 // Limit: kMaxPendingEntries and kMaxPendingBytes; beyond them, orders wait unsealed.
 // Thread: the core's.
 #pragma once
@@ -83,8 +83,8 @@ class Session {
 
   void query_status();
   void handle_status(const sequencer::ClientStatus& status);
-  // Whether the process that opened a session with `nonce` connected after this one.
-  [[nodiscard]] bool is_successor(const sequencer::Nonce& nonce) const;
+  // Whether `nonce` is of a process that connected later, and whose orders this one could repeat.
+  [[nodiscard]] bool should_yield_to(const sequencer::Nonce& nonce) const;
   void open_session(uint64_t number);
   void end_session(const Error& cause);
   // A quorum has confirmed that the session is not open.

@@ -169,6 +169,15 @@ TEST_F(SessionFailureTest, PredecessorWhoseClockIsAheadDoesNotBlockTheIdentifier
   EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
 }
 
+TEST_F(SessionFailureTest, ClockThatSteppedBackDoesNotBlockAResumption) {
+  cluster.start_client({.should_resume = true});
+  cluster.answer_queries();
+  open_rival_session(1, cluster.wall_time + 1s);
+  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.serve_requests();
+  EXPECT_TRUE(cluster.get_client().is_ready());
+}
+
 TEST_F(SessionFailureTest, EndHintDuringAStatusQueryCausesAnotherQuery) {
   cluster.start_ready_client();
   cluster.deliver_message({0}, sequencer::SessionEndHint{1});
