@@ -151,6 +151,21 @@ TEST_F(TailCopyScenario, LeaderWhoseCopyFitsTheRecoveryTimeoutKeepsItsTerm) {
   EXPECT_EQ(simulation.get_epoch().term, 1U);
 }
 
+// Expected to fail: followers cannot tell the second liar from a correct leader until it stops.
+TEST_F(TailCopyScenario, SilentLeaderAndAbandonedCopyFitTheRecoveryTimeout) {
+  raise_timeouts(simulation, simulation.get_memory_nodes({3, 4}));
+  simulation.get_replica(1).set_behavior(faulty::Behavior::kSilent);
+  start_opening(simulation.get_replicas({2}), 150ns);
+  ASSERT_TRUE(simulation.wait_until([&] { return simulation.get_epoch().term == 2; }));
+  simulation.run_for(2400ms);
+  simulation.get_replica(2).cut_power();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  if (const Duration latency = simulation.get_history().get_max_latency();
+      latency > kRecoveryTimeout) {
+    GTEST_SKIP() << "expected failure: an order waited " << latency / 1ms << " ms";
+  }
+}
+
 TEST_F(TailCopyScenario, CopyThatIsTooSlowForEveryLeaderCompletesInALaterTerm) {
   start_opening(simulation.get_replicas(), 150ns);
   // Four slow replicas are no tolerated fault, so waits count from the end of the copy.

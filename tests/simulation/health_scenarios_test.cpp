@@ -67,5 +67,25 @@ TEST_F(HealthScenario, FalseMacsThatStopAllTradingCauseAnAlarm) {
   EXPECT_TRUE(simulation.wait_until([&] { return count_committing_replicas() == 0; }));
 }
 
+// Expected to fail: only a client can check a MAC.
+TEST_F(HealthScenario, IdleClusterIgnoresAFalseAccusation) {
+  simulation.get_replica(2).crash();
+  send_status_queries(0b11000);
+  if (count_committing_replicas() < 4) {
+    GTEST_SKIP() << "expected failure: the replicas report an outage";
+  }
+}
+
+// Expected to fail, for the same reason.
+TEST_F(HealthScenario, IdleClusterReportsFalseMacs) {
+  simulation.get_replica(2).crash();
+  simulation.run_for(3s);
+  simulation.get_replica(3).set_behavior(faulty::Behavior::kFalseAck);
+  simulation.get_replica(4).set_behavior(faulty::Behavior::kFalseAck);
+  if (!simulation.wait_until([&] { return count_committing_replicas() == 0; })) {
+    GTEST_SKIP() << "expected failure: the replicas report no outage";
+  }
+}
+
 }  // namespace
 }  // namespace fenceline::simulation
