@@ -56,7 +56,15 @@ built: it cannot tell a queue from slow disks without draining the pipeline.
 ## Cost
 
 On a network that is slow for the followers too, a lying leader can add up to 800 ms and stay. The leader keeps up to 4.5 MB of
-proposed bundles for each ingress, and normally 1 MB.
+proposed bundles for each ingress, and normally 750 KB.
+
+`peak` ran alternately on two commits, on an idle 32-core machine, without a violation. `cda0ae3` also has the wait for a current log time and the
+memory nodes' statements of the replicas' keys.
+
+| Commit | p50, ms | p99, ms |
+|---|---|---|
+| `b1a8ac1` | 0.79, 0.81, 0.78 | 1.60, 1.57, 1.54 |
+| `cda0ae3` | 0.78, 0.78, 0.80 | 1.57, 1.40, 1.56 |
 
 ## Tests
 
