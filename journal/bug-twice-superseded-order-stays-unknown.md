@@ -21,3 +21,4 @@ without bound.
 
 `library/twice_superseded_order_stays_unknown`, `SessionFailureTest.OrderAfterAnEndHintIsRefusedWithoutHistory` and
 `SessionFailureTest.RepeatedFalseEndHintsDelayNoOrder`.
+`library/unhinted_order_stays_unknown` shows the remainder, and is expected to fail.
