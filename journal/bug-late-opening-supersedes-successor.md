@@ -12,7 +12,7 @@ It had nothing in the log, so nothing ordered it against the other process.
 ## Fix
 
 The first 8 bytes of a session's nonce are now the wall time at which its client was created. Every status already reports the nonce,
-so no format changes. A client without `should_resume` closes, and refuses its orders, if the latest session is of a later client.
+so no format changes. A client closes, and refuses its orders, if the latest session is of a later client.
 At the first status it ignores a time that is still in the future, so a wrong clock cannot block an identifier.
 
 ## Options and remainder
@@ -24,12 +24,13 @@ from a paused process as from a new one, so only a clock on the client can tell 
 The bug therefore remains between two hosts whose clocks differ by more than the time from one start to the other, or from the
 successor's start to the old process's return.
 
-The first version applied the rule to resuming clients too. The simulator then closed restarted clients whose clocks had stepped back.
-A resuming client queues no order before its opening, and continues after the other's last order, so it again supersedes any session.
+With the first version, the simulator closed restarted clients whose clocks had stepped back. Exempting all resuming clients brought
+the bug back, because `fenceline submit` resumes and then sends its whole input. A resuming client now yields only to a time that lies
+within its own age by the monotonic clock too. That age may omit a suspension of its host.
 
 ## Cost
 
-A nonce has 64 random bits instead of 128, beside a time in nanoseconds. A client without `should_resume` that starts within the
+A nonce has 64 random bits instead of 128, beside a time in nanoseconds. A client that starts within the
 clock skew after its predecessor can take that for its successor, and must connect again.
 
 ## Tests

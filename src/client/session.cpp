@@ -118,13 +118,16 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
 }
 
 bool Session::should_yield_to(const sequencer::Nonce& nonce) const {
-  // A resuming client continues after the other's last order, so it needs no clock to be safe.
-  if (numbering_ != sequencer::Numbering::kRestart) {
-    return false;
-  }
   const WallTime time = get_connect_time(nonce);
-  // A future time must not block the identifier. With `issuer_`, the session is known to be new.
-  return time > connect_time_ && (issuer_ || time <= context_.host.get_wall_time());
+  const WallTime now = context_.host.get_wall_time();
+  // Such a client may have queued orders. With `issuer_`, the session is known to be new.
+  if (numbering_ == sequencer::Numbering::kRestart) {
+    return time > connect_time_ && (issuer_ || time <= now);
+  }
+  // Neither a future time nor a step of this host's clock may block a resumption. Until the
+  // session opens, `move_start_time_` is the time of the client's creation.
+  const Duration age = context_.host.get_time() - move_start_time_;
+  return time > std::max<WallTime>(connect_time_, now - age) && time <= now;
 }
 
 void Session::open_session(uint64_t number) {
