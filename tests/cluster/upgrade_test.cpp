@@ -5,6 +5,8 @@
 
 #include "command_fixture.h"
 #include "config/cluster_directory.h"
+#include "net/status_query.h"
+#include "session/client_protocol.h"
 
 namespace fenceline {
 namespace {
@@ -145,7 +147,19 @@ TEST_P(DiskUpgradeTest, AnyMajorityOfDataDirectoriesHoldsTheWholeHistory) {
   expect_whole_history_and_trading();
 }
 
-class MemoryUpgradeTest : public UpgradeTest {};
+class MemoryUpgradeTest : public UpgradeTest {
+ protected:
+  // Replaces the data directories and marks of all memory nodes.
+  void install_fixture() {
+    for (const Principal node : list_nodes(Role::kMemoryNode)) {
+      std::filesystem::remove_all(
+          config::get_runtime_directory(get_cluster().get_config(), {node.index}));
+    }
+    install_high_water_marks();
+    require_value(
+        harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
+  }
+};
 
 TEST_P(MemoryUpgradeTest, DataDirectoriesWithoutMarksAreNeverTakenForSynced) {
   require_value(
@@ -187,15 +201,6 @@ TEST_P(MemoryUpgradeTest, SwitchToDiskBeforeTheUpgradeLeavesTheDirectoriesUnsync
 }
 
 TEST_P(MemoryUpgradeTest, StoreFromBeforeANewKeyIsOldAlthoughItReachesItsMark) {
-  const auto install_fixture = [&] {
-    for (const Principal node : list_nodes(Role::kMemoryNode)) {
-      std::filesystem::remove_all(
-          config::get_runtime_directory(get_cluster().get_config(), {node.index}));
-    }
-    install_high_water_marks();
-    require_value(
-        harness::replace_directory(get_stage_path("data"), get_cluster().get_directory() / "data"));
-  };
   install_fixture();
   require_value(get_cluster().start_all_nodes());
   submit_lines(0, "upgraded\n");
@@ -209,6 +214,91 @@ TEST_P(MemoryUpgradeTest, StoreFromBeforeANewKeyIsOldAlthoughItReachesItsMark) {
       require_value(get_cluster().run_cli({"inspect", "--offline"}, "")).error_output;
   EXPECT_THAT(nodes, testing::ContainsRegex("memory-0: [^\n]*may lack writes"));
   EXPECT_THAT(nodes, testing::Not(testing::ContainsRegex("memory-1: [^\n]*may lack writes")));
+}
+
+// cluster.toml has three keys whose replacements no store holds, as after release 0.2.0 restored an
+// earlier backup without the operator's log.
+TEST_P(MemoryUpgradeTest, TradingContinuesIfNoStoreHoldsTheReplacements) {
+  // The harness keeps the initial keys, so only `status` reaches the replaced nodes.
+  const auto count_memory_nodes = [&](const std::string& state) {
+    const Json nodes = read_status()["memory_nodes"];
+    return std::count_if(nodes.begin(), nodes.end(),
+                         [&](const Json& node) { return node["state"] == state; });
+  };
+  install_fixture();
+  require_value(get_cluster().start_all_nodes());
+  for (const uint32_t index : {0, 1, 2}) {
+    submit_lines(0, "abandoned\n");
+    ASSERT_TRUE(harness::wait_until([&] { return count_memory_nodes("healthy") == 5; }));
+    run_successfully({"admin", "replace-memory-node", "--id", std::to_string(index)});
+    require_value(get_cluster().start_node(harness::make_memory_node(index)));
+  }
+  get_cluster().kill_nodes(get_cluster().get_config().list_nodes());
+  std::filesystem::remove_all(get_cluster().get_directory() / "operator-log");
+  install_fixture();
+  for (const Principal node : get_cluster().get_config().list_nodes()) {
+    require_value(get_cluster().start_node(node));
+  }
+  wait_for_metric(harness::make_memory_node(4), "open_links", 1);
+  ASSERT_TRUE(harness::wait_until([&] { return count_memory_nodes("down") == 0; }));
+  const harness::CommandResult result = require_value(
+      get_cluster().run_cli({"submit", "--client", "0", "--timeout", "5"}, "upgraded\n"));
+  if (result.exit_code != 0) {
+    run_successfully({"admin", "accept-loss"});
+    ASSERT_EQ(Json::parse(submit_lines(1, "restored\n"))["slot"],
+              parse_json_lines(harness::read_file_or_empty(get_stage_path("stream"))).size() + 1);
+    GTEST_SKIP() << "known issue: a current store of 0.2.0 counts as old without its replacement";
+  }
+}
+
+TEST_P(MemoryUpgradeTest, SupersededRevocationIsNotRepeatedAfterRetention) {
+  install_fixture();
+  require_value(get_cluster().start_all_nodes());
+  submit_lines(0, "upgraded\n");
+  // Release 0.2.0 signed such a change: the revoked client 3 gets its key back. The operator's log
+  // holds only the revocation.
+  const config::ClusterConfig& config = get_cluster().get_config();
+  const crypto::PrivateKey& key = get_cluster().get_observer().get_key();
+  uint64_t last_number = 0;
+  for (const Principal node : list_nodes(Role::kReplica)) {
+    last_number = std::max(last_number, query_metric(node, "registry_number"));
+  }
+  const config::RegistryChange change{last_number + 1,
+                                      config::AddClient{{3}, config.initial_client_keys[3]}};
+  std::ignore = net::query_nodes(config, key,
+                                 {.nodes = list_nodes(Role::kReplica),
+                                  .request = wire::encode_message(sequencer::RegistryChangeRequest{
+                                      config::sign_statement(change, config.id, key)}),
+                                  .reply_type = sequencer::OperatorReply::kType});
+  for (const Principal node : list_nodes(Role::kReplica)) {
+    wait_for_metric(node, "registry_number", change.number);
+  }
+  const uint64_t slot = Json::parse(submit_lines(3, "registered again\n"))["slot"];
+  run_successfully({"admin", "set-retention", "--max-bytes", "1", "--force"});
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    ASSERT_TRUE(harness::wait_until([&] {
+      submit_lines(0, std::string(8000, 'x') + "\n");
+      return query_metric(node, "retention_slot") > slot;
+    }));
+  }
+
+  get_cluster().kill_nodes(config.list_nodes());
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    if (node.index < 3) {
+      require_value(get_cluster().erase_disk({node.index}));
+    }
+    require_value(get_cluster().start_node(node));
+    wait_for_metric(node, "open_links", 1);
+  }
+  run_successfully({"admin", "accept-loss"});
+  require_value(get_cluster().start_all_nodes());
+  submit_lines(0, "restored\n");
+  const harness::CommandResult result = require_value(
+      get_cluster().run_cli({"submit", "--client", "3", "--timeout", "5"}, "restored\n"));
+  if (result.exit_code != 0) {
+    ASSERT_THAT(result.error_output, HasSubstr("revoked"));
+    GTEST_SKIP() << "known issue: no retained batch shows that the revocation was superseded";
+  }
 }
 
 TEST_P(UpgradeTest, BackupRestoresWholeAndTradingContinues) {

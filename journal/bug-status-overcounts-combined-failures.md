@@ -1,0 +1,10 @@
+# `status` tolerated failures that together stop trading
+
+Found by an independent tester (a model) of the operator's tools.
+
+**Symptom.** With replica 4 cut from memory node 4, `status` tolerated two replicas and two memory nodes. After nodes 0 and 1 of both roles had
+stopped, no order committed in 20 s.
+
+**Cause.** Each count assumes that no node of the other role fails.
+
+**Test.** `admin/status_overcounts_combined_failures`, an expected failure.
