@@ -15,7 +15,7 @@ The new thread wrote through stdio, which fails on `EAGAIN`.
 ## Fix
 
 It calls `write`, and waits for room. The main loop also no longer polls standard output, which could spin during a
-write. Other commands still fail with that cause named; they can be repeated.
+write.
 
 ## Cost
 

@@ -2,14 +2,12 @@
 // O_NONBLOCK would also affect the other processes that share it. Thread: that of the poller.
 #pragma once
 
-#include <poll.h>
-#include <unistd.h>
-
 #include <atomic>
 #include <future>
 #include <utility>
 
 #include "base/error.h"
+#include "cli/output.h"
 #include "fenceline/poller.h"
 
 namespace fenceline::cli {
@@ -28,7 +26,8 @@ class AsyncOutput {
     if (!text.empty()) {
       is_writing_ = true;
       write_ = std::async(std::launch::async, [this, output = std::exchange(text, {})] {
-        Result<> result = write_text(output);
+        write_output(output);
+        Result<> result = flush_output();
         is_writing_ = false;
         poller_.wake_up();
         return result;
@@ -40,25 +39,11 @@ class AsyncOutput {
   // Blocks until all earlier output and `text` are written.
   Result<> finish_output(std::string_view text) {
     FENCELINE_RETURN_IF_ERROR(wait_for_write());
-    return write_text(text);
+    write_output(text);
+    return flush_output();
   }
 
  private:
-  // Unlike stdio, it waits if another process has set O_NONBLOCK.
-  static Result<> write_text(std::string_view text) {
-    while (!text.empty()) {
-      if (const ssize_t size = ::write(STDOUT_FILENO, text.data(), text.size()); size >= 0) {
-        text.remove_prefix(size);
-      } else if (errno == EAGAIN || errno == EINTR) {
-        pollfd descriptor{STDOUT_FILENO, POLLOUT, 0};
-        ::poll(&descriptor, 1, -1);
-      } else {
-        return make_system_error("cannot write to standard output");
-      }
-    }
-    return {};
-  }
-
   Result<> wait_for_write() { return write_.valid() ? write_.get() : Result<>(); }
 
   Poller& poller_;

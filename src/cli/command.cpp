@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cli/output.h"
+#include "cli/write_text.h"
 #include "config/cluster_config.h"
 
 namespace fenceline::cli {
@@ -11,8 +12,9 @@ void set_action(CLI::App& command, std::function<Result<>()> action) {
   command.callback([action = std::move(action)] {
     const Result<> result = action().and_then(flush_output);
     if (!result) {
-      std::fflush(stdout);
-      fmt::print(stderr, "fenceline: {}\n", result.error().message);
+      std::ignore = flush_output();
+      std::ignore =
+          write_text(STDERR_FILENO, fmt::format("fenceline: {}\n", result.error().message));
       throw CLI::RuntimeError(1);
     }
   });

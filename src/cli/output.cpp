@@ -9,10 +9,13 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "cli/write_text.h"
 #include "crypto/text_encoding.h"
 
 namespace fenceline::cli {
 namespace {
+
+std::string output_buffer;
 
 bool is_plain_ascii(std::string_view text) {
   return std::all_of(text.begin(), text.end(), [](char character) {
@@ -26,13 +29,21 @@ std::string escape_payload(std::string_view payload) {
 
 }  // namespace
 
-void write_output(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdout); }
+void write_output(std::string_view text) {
+  static const bool is_terminal = ::isatty(STDOUT_FILENO) != 0;
+  output_buffer += text;
+  if (is_terminal || output_buffer.size() >= BUFSIZ) {
+    std::ignore = flush_output();
+  }
+}
 
 Result<> flush_output() {
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
-    return make_system_error("cannot write to standard output");
+  static Result<> result;
+  if (result && !write_text(STDOUT_FILENO, output_buffer)) {
+    result = make_system_error("cannot write to standard output");
   }
-  return {};
+  output_buffer.clear();
+  return result;
 }
 
 void append_payload_member(std::string& json, std::string_view payload) {
