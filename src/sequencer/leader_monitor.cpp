@@ -90,14 +90,17 @@ TimePoint LeaderMonitor::poll() {
   advance_meter(clock_meter_,
                 clock_lag > max_turnaround_ ? Timeliness::kLate : Timeliness::kTimely);
   bool needs_probe = clock_lag > floor;
-  const Duration link_delay =
-      compute_link_delay(link_rate_probe_, context_.config.get_replica_count());
   required_rate_ = compute_required_rate();
+  const std::chrono::duration<double> link_delay =
+      compute_link_delay(link_rate_probe_, context_.config.get_replica_count());
+  const auto link_cost = static_cast<size_t>(required_rate_ * link_delay.count());
   Timeliness overload = Timeliness::kIdle;
   for (ReplicaId ingress; ingress.value < bundle_meters_.size(); ++ingress.value) {
-    const BundleTiming& timing = bundles_.get_timing(ingress);
+    BundleTiming timing = bundles_.get_timing(ingress);
+    timing.oldest_work.max_cost += link_cost;
+    timing.decided_work.max_cost += link_cost;
     advance_meter(bundle_meters_[ingress.value],
-                  classify_timing(timing, now, link_delay + max_turnaround_, required_rate_));
+                  classify_timing(timing, now, max_turnaround_, required_rate_));
     overload = std::max(overload, classify_timing(timing, now, max_turnaround_));
     needs_probe = needs_probe || classify_timing(timing, now, floor) == Timeliness::kLate;
   }
