@@ -21,5 +21,4 @@ A liar that stays on course and stops just before the end holds its term for tha
 
 ## Tests
 
-`TailCopyScenario.LeaderWhoseCopyFits*` and the regression test `replicas/opening_budget_deposes_correct_leaders`. That
-uses 80 Mbit/s, at which the tester measured 5.6 s.
+`TailCopyScenario.LeaderWhoseCopyFits*` and the regression test `replicas/opening_budget_deposes_correct_leaders`.

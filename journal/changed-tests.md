@@ -44,3 +44,19 @@ Another independent reviewer (a model) read the later changes, and questioned th
 - `network/feed_logins_rejected_on_idle_cluster` may pass, because the bug is a race against a 5 s timeout. No pass has been seen.
 - Since a refusal must last 3 s, the test of key refusals in `session_failure_test.cpp` no longer shows that two refusers do not
   suffice. The timer has [since been removed](bug-lagging-replicas-close-valid-key.md), and the test has two refusers for an hour.
+
+## Third review
+
+Another independent reviewer (a model) read the changes from 1f4fde6 to cefbf9d, and compared the ported scripts with the testers' own.
+All eight tests pass with these repairs.
+
+| Test | Verdict | What the change had lost | Repair |
+|---|---|---|---|
+| `read_missing_slots` (dd64fc4) | weaker | Slots that survive before a lost range counted as expired | The shortcut applies only in generation 0 |
+| `FlippedBitsAndTruncatedFilesAreDetectedAndRepaired` (d6345de) | weaker | Running nodes needed only one repair | The wait for their repairs is back, before the single `verify` |
+| `BacklogBelowTheCapacityDrainsWithoutALeaderChange` (0da9419) | weaker | It was deleted | Restored |
+| `replicas/opening_budget_deposes_correct_leaders` | weaker | Faster links than the tester's | 60 Mbit/s |
+| `gateway/login_retries_prolong_outage` | weaker | The members that stay logged in | Restored |
+| `StallScenario` (ee32753) | doubtful | Resumptions that need the stalled nodes | `ResumptionThatNeedsStalledNodesEndsWithTheStall` |
+| `admin/closed_reader_reports_not_committing` | doubtful | Four of ten readers | The tester's workload |
+| `storage/node_moved_back_votes_with_old_disk` | doubtful | It passed if the node never started | That, and an accepted replacement, fail the set-up |

@@ -131,6 +131,9 @@ TEST_F(DiskFaultsTest, FlippedBitsAndTruncatedFilesAreDetectedAndRepaired) {
   }
   wait_for_metric(make_memory_node(2), "repairs_total", 1);
   finish_load();
+  // The running nodes must complete their repairs, whose end no metric shows.
+  EXPECT_TRUE(harness::wait_until(
+      [&] { return require_value(get_cluster().run_cli({"verify"})).exit_code == 0; }));
   // A start begins a scrubber pass at once. After it, a node is healthy only without damage.
   for (const Principal node : {make_memory_node(1), make_memory_node(2)}) {
     get_cluster().kill_nodes({node});

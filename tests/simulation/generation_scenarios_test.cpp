@@ -598,5 +598,23 @@ TEST_P(StallScenario, IntactNodesThatStallDuringAcceptLossLoseNoOrder) {
 
 INSTANTIATE_TEST_SUITE_P(Frames, StallScenario, testing::Range(0, 126, 3));
 
+TEST_F(GenerationScenario, ResumptionThatNeedsStalledNodesEndsWithTheStall) {
+  const uint64_t last_shared_slot = get_known_slot();
+  while (simulation_.get_memory_node(3).get_metric("trim_slot") <= last_shared_slot) {
+    simulation_.get_client(0).submit_orders(1);
+    ASSERT_TRUE(simulation_.wait_until_ready());
+  }
+  restore_nodes(3);
+  ASSERT_TRUE(operator_.accept_loss().value().has_value());
+  simulation_.get_memory_node(3).pause();
+  simulation_.get_memory_node(4).pause();
+  resume_consumers();
+  simulation_.run_for(8s);
+  simulation_.heal();
+  simulation_.end_outage();
+  trade_for(500ms);
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
 }  // namespace
 }  // namespace fenceline::simulation

@@ -83,8 +83,10 @@ bool read_missing_slots(Simulation& simulation, const PromiseOptions& options) {
       continue;
     }
     // A subscriber for each removed slot would take so long that further slots expire meanwhile.
+    // After a loss, retention_slot can be beyond slots that survive.
     const auto may_retain_slot = [&](const Process* node) {
-      return !node->is_running() || node->get_metric("retention_slot") < slot;
+      return !node->is_running() || node->get_metric("history_generation") > 0 ||
+             node->get_metric("retention_slot") < slot;
     };
     if (std::ranges::none_of(simulation.get_memory_nodes(), may_retain_slot)) {
       history.record_expired_slot(slot);

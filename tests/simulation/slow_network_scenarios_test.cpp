@@ -35,6 +35,25 @@ TEST(SlowNetworkScenario, LeaderChangesEndAndTheLinkIsUsed) {
   EXPECT_GT(simulation.get_history().get_slots().size() - slot_count, 20 * 300U);
 }
 
+TEST(SlowNetworkScenario, BacklogBelowTheCapacityDrainsWithoutALeaderChange) {
+  SimulationOptions options = make_spread_options(50);
+  options.cluster.tuning = {.leader_ingress_commit_time = {}};
+  Simulation simulation(options);
+  wait_for_placement(simulation);
+  // Five copies of 2.5 MB/s. The clients offer 1 MB at once, and then 1.25 MB/s.
+  for (Process* replica : simulation.get_replicas()) {
+    replica->set_machine_costs({.transmit_byte_time = 80ns});
+  }
+  for (size_t step = 0; step < 7500; ++step) {
+    simulation.get_client(step % 50).submit_orders(step < 50 ? 20 : 1, 1000);
+    simulation.run_for(800us);
+  }
+  check_term(simulation, 0);
+  EXPECT_LT(get_median_latency(simulation, 1s), 50ms);
+  check_waits(simulation, kMaxWait);
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
+}
+
 // 100 clients offer twice of what the leader's link carries, for 4 s.
 class SlowNetworkAtScale : public testing::Test {
  protected:

@@ -1,6 +1,6 @@
 """HM1, HM2, CM8: a cluster without any fault must report "committing".
 
-Six read-only clients, in two groups 2.5 s apart, close with a `read_latest_slot` pending. --control
+Ten read-only clients, in two groups 2.5 s apart, close with a `read_latest_slot` pending. --control
 awaits the reads.
 """
 import asyncio
@@ -13,11 +13,9 @@ from verdict import IS_CONTROL, fail_setup, finish
 
 async def run_readers(cluster: Cluster) -> None:
     # Client i starts at replica i mod 5.
-    readers = [
-        AsyncClient(cluster.dir, client_id, is_read_only=True) for client_id in (1, 2, 3, 6, 7, 8)
-    ]
+    readers = [AsyncClient(cluster.dir, client_id, is_read_only=True) for client_id in range(1, 11)]
     await asyncio.gather(*(reader.read_latest_slot() for reader in readers))
-    for group in (readers[:3], readers[3:]):
+    for group in (readers[:5], readers[5:]):
         await asyncio.sleep(2.5)
         for reader in group:
             task = asyncio.ensure_future(reader.read_latest_slot())
@@ -27,6 +25,7 @@ async def run_readers(cluster: Cluster) -> None:
             await asyncio.sleep(0)
             reader.close()
             await asyncio.gather(task, return_exceptions=True)
+            await asyncio.sleep(0.05)
 
 
 # leader_ingress_commit_time_us = 0 spreads the clients over the replicas, as commits over 2 ms do.

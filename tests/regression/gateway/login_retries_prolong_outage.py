@@ -16,6 +16,7 @@ from storage_faults import MIB, SizedDisks
 from verdict import fail_setup, finish
 
 MEMBER_COUNT = 200
+LIVE_MEMBER_COUNT = 10
 OPENING_BYTES = 190
 TUNING = {**LIGHT, "segment_bytes": 16 * MIB}
 
@@ -66,14 +67,17 @@ async def run_outage() -> tuple[bool, str]:
     growth = sum_metric("queued_submission_bytes") - first_bytes
     for index in range(3):
         (get_data_directory(cluster, index) / "filler").unlink()
-    done_count = len((await asyncio.wait(tasks, timeout=5))[0])
-    return growth < MEMBER_COUNT * OPENING_BYTES and done_count == MEMBER_COUNT, (
-        f"expected the queues to grow by under one opening per member, and {MEMBER_COUNT} members "
-        f"to trade within 5 s of the repair; got {growth} bytes and {done_count}"
+    await asyncio.sleep(5)
+    done_count = sum(task.done() and not task.exception() for task in tasks) + sum(
+        bool(member.messages) and not member.is_closed for member in live_members
+    )
+    return growth < MEMBER_COUNT * OPENING_BYTES and done_count == client_count - 1, (
+        f"expected the queues to grow by under one opening per member, and {client_count - 1} "
+        f"members to trade within 5 s of the repair; got {growth} bytes and {done_count}"
     )
 
 
-client_count = 1 + MEMBER_COUNT
+client_count = 1 + MEMBER_COUNT + LIVE_MEMBER_COUNT
 # Keeps the connections of the members that have traded open.
 connections: list[asyncio.StreamWriter] = []
 with Cluster(clients=client_count, tuning=TUNING) as cluster, SizedDisks(
@@ -83,5 +87,8 @@ with Cluster(clients=client_count, tuning=TUNING) as cluster, SizedDisks(
     write_logins(cluster.dir, dict.fromkeys(range(1, client_count), "answers"))
     gateway = Gateway(cluster)
     gateway.wait_until_healthy()
+    live_members = [gateway.log_in(client) for client in range(1 + MEMBER_COUNT, client_count)]
     fill_disks()
+    for live_member in live_members:
+        live_member.send_orders(["BUY 1 100"])
     finish(*asyncio.run(run_outage()))

@@ -2,7 +2,7 @@
 successor would copy it from the start.
 
 Memory node 2 misses 24 MB of orders. Stalls of memory nodes 3 and 4 raise the leader timeout; then
-they and the leader crash, and node 2 returns. Every replica has 80 Mbit/s to each memory node.
+they and the leader crash, and node 2 returns. Every replica has 60 Mbit/s to each memory node.
 --control omits that limit.
 """
 import re
@@ -13,7 +13,7 @@ from cluster_harness import Cluster, wait_until
 from link_proxy import create_proxied_directory
 from verdict import IS_CONTROL, fail_setup, finish
 
-BYTES_PER_SECOND = 10_000_000
+BYTES_PER_SECOND = 7_500_000
 STALL_COUNT, STALL_SECONDS = 6, 1.2
 MAX_WAIT_SECONDS = 5
 MIN_TAIL_LENGTH = 100

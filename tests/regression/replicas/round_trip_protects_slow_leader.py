@@ -20,7 +20,8 @@ class DistantCluster(SizedCluster, EmulatedCluster):
 with DistantCluster(clients=64) as cluster:
     cluster.create_tunnels(f"--delay-us={DELAY_US}", congestion_control="bbr")
     # With an MTU of 1,500, the emulator's CPU time limits the rate.
-    for prefix in [[], *map(cluster.get_prefix, cluster.hosts)]:
+    run_command("ip", "link", "set", "tunnel0", "mtu", 9000)
+    for prefix in map(cluster.get_prefix, cluster.hosts):
         run_command(*prefix, "ip", "link", "set", "tunnel0", "mtu", 9000)
     for index, host in enumerate(cluster.hosts):
         run_command(*cluster.get_prefix(host), "ip", "link", "set", "eth0", "mtu", 9100)

@@ -54,6 +54,8 @@ with Cluster("--memory-hosts", ",".join(MEMORY_HOSTS)) as cluster:
     if len(acknowledged) != last_slot:
         fail_setup(f"tail printed {len(acknowledged)} of {last_slot} slots")
     # With two peers down, `replace-memory-node` is refused, so the node returns with its new key.
+    if cluster.run("admin", "replace-memory-node", "--id", 0, "--host", MEMORY_HOSTS[0])[0] != 1:
+        fail_setup("replace-memory-node was not refused")
     stop_node(cluster, "memory", 0)
     shutil.copy(cluster.dir / "keys/memory-0.key", cluster.root / MEMORY_HOSTS[0] / "keys")
     config_path = cluster.dir / "cluster.toml"
@@ -64,7 +66,8 @@ with Cluster("--memory-hosts", ",".join(MEMORY_HOSTS)) as cluster:
     for node in [("memory", 1), ("memory", 2), *NODES[5:]]:
         cluster.kill(*node)
     start_memory_node(cluster, 0, MEMORY_HOSTS[0])
-    wait_until(lambda: get_memory_states(cluster)[:1] not in ([], ["down"]), 10)
+    if not wait_until(lambda: get_memory_states(cluster)[:1] not in ([], ["down"]), 10):
+        fail_setup("memory-0 did not start on its former host")
     print("memory-0 on its former host, with no peer running:", get_memory_states(cluster)[0])
     for node_id in (3, 4):
         start_memory_node(cluster, node_id, MEMORY_HOSTS[node_id])
