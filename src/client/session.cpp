@@ -20,6 +20,13 @@ Error make_lost_evidence_error() {
           "orders in a backup, and connect again"};
 }
 
+Error make_superseded_error(ClientId client) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("another process opened a session as client {}; give each process its own "
+                      "client identifier",
+                      client.value)};
+}
+
 // Even if `latency` includes an outage, a lost entry is resent before the ingress timeout.
 Duration limit_latency(const ClientContext& context, Duration latency) {
   return std::min(latency, context.config.tuning.ingress_timeout / 4);
@@ -95,7 +102,6 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
     return;
   } else if ((!issuer_ || (!is_open_ && status.latest_session == number_)) &&
              !should_yield_to(status.session_nonce)) {
-    // With a higher number, a later process may have superseded the unacknowledged opening.
     context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
     if (!observer_.can_open_session({status.latest_session, status.is_session_open})) {
       return end_session({ErrorCode::kUnavailable,
@@ -109,12 +115,28 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
          fmt::format("the lease of client {} expired: its Poller was not polled or could not "
                      "reach the cluster for {} s; connect again",
                      context_.id.value, sequencer::kLeaseDuration / std::chrono::seconds(1))});
+  } else if (!is_open_ && !should_yield_to(status.session_nonce)) {
+    resolve_opening(status);
   } else {
-    end_session({ErrorCode::kUnavailable,
-                 fmt::format("another process opened a session as client {}; give each process its "
-                             "own client identifier",
-                             context_.id.value)});
+    end_session(make_superseded_error(context_.id));
   }
+}
+
+void Session::resolve_opening(const sequencer::ClientStatus& status) {
+  is_querying_status_ = true;
+  const auto on_record = [this, status](const auto& record) {
+    is_querying_status_ = false;
+    if (!record || record->binding.session_nonce == nonce_) {
+      end_session(make_superseded_error(context_.id));
+      return;
+    }
+    number_ = status.latest_session;
+    // These hints concern the lost number. The next opening draws its own.
+    unchecked_hint_count_ = 0;
+    handle_status(status);
+  };
+  queries_.start_query<sequencer::EntryRecord>(sequencer::EntryQuery{number_, 0}, kNoDeadline,
+                                               on_record);
 }
 
 bool Session::should_yield_to(const sequencer::Nonce& nonce) const {

@@ -85,6 +85,9 @@ class Session {
   void handle_status(const sequencer::ClientStatus& status);
   // Whether `nonce` is of a process that connected later, and whose orders this one could repeat.
   [[nodiscard]] bool should_yield_to(const sequencer::Nonce& nonce) const;
+  // Another process has opened a session above `number_`. Opens the next one only if this client's
+  // unacknowledged opening did not commit.
+  void resolve_opening(const sequencer::ClientStatus& status);
   void open_session(uint64_t number);
   void end_session(const Error& cause);
   // A quorum has confirmed that the session is not open.

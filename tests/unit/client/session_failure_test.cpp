@@ -178,6 +178,16 @@ TEST_F(SessionFailureTest, ClockThatSteppedBackDoesNotBlockAResumption) {
   EXPECT_TRUE(cluster.get_client().is_ready());
 }
 
+TEST_F(SessionFailureTest, LostOpeningIsRepeatedAfterTwoSessionsOfOlderClients) {
+  cluster.start_client();
+  cluster.answer_queries();
+  submit_orders({"a"});
+  open_rival_session(1, cluster.wall_time - 2s);
+  open_rival_session(2, cluster.wall_time - 1s);
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
+}
+
 TEST_F(SessionFailureTest, EndHintDuringAStatusQueryCausesAnotherQuery) {
   cluster.start_ready_client();
   cluster.deliver_message({0}, sequencer::SessionEndHint{1});
