@@ -24,6 +24,29 @@ Result<> send_command(NodeSource& node, const memory::OperatorRequest& request) 
   }
 }
 
+// Nodes and clients follow the repeated replacements. From a rehearsal's directory, they would dial
+// the original cluster.
+Result<> check_logged_addresses(const config::ClusterConfig& config, const OperatorLog& log) {
+  std::map<Principal, config::NodeConfig> replacements;
+  for (const auto& [number, change] : log.changes) {
+    const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action);
+    if (action != nullptr && config.has_node(action->node) &&
+        config.get_node(action->node).key_version < action->replacement.key_version) {
+      replacements[action->node] = action->replacement;
+    }
+  }
+  for (const auto& [node, replacement] : replacements) {
+    if (config.get_node(node).get_address() != replacement.get_address()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cluster.toml is older than the operator's log, in which {} has key "
+                        "version {} and the address {}; start from the current cluster.toml",
+                        to_string(node), replacement.key_version,
+                        to_string(replacement.get_address()));
+    }
+  }
+  return {};
+}
+
 const memory::GenerationState& get_generation(const NodeSource& node) {
   return node.reader.get_generation_report().generation;
 }
@@ -140,6 +163,7 @@ class GenerationChange {
   }
 
   Result<LossReport> start_generation() {
+    FENCELINE_RETURN_IF_ERROR(check_logged_addresses(options_.config, log_));
     const uint64_t number = choose_number();
     FENCELINE_RETURN_IF_ERROR(check_node_count(get_majority()));
     if (answering_count_ < nodes_.size() && !options_.can_omit_nodes) {

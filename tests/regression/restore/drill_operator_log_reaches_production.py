@@ -13,9 +13,7 @@ from pathlib import Path
 
 from cluster_harness import NULL, Cluster, get_memory_states, run_checked
 from restore_helpers import commit_orders, read_stream
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, finish
 
 REKEYED_COUNT = next((int(word[8:]) for word in sys.argv if word.startswith("--count=")), 3)
 
