@@ -7,4 +7,7 @@ stopped, no order committed in 20 s.
 
 **Cause.** Each count assumes that no node of the other role fails.
 
-**Test.** `admin/status_overcounts_combined_failures`, an expected failure.
+**Fix.** `status` takes the lowest count of memory nodes over all tolerated sets of failed replicas. It now prints two and one here.
+A replica's `tolerable_failures` metric still counts only that replica's own links.
+
+**Test.** `admin/status_overcounts_combined_failures`. It failed before the fix.

@@ -55,6 +55,23 @@ monitoring::ClusterLinks collect_links(const ClusterStatus& status) {
   return links;
 }
 
+// Lowers the count of memory nodes to what can fail together with the tolerated replicas.
+monitoring::FailureTolerance compute_combined_tolerance(const monitoring::ClusterLinks& links,
+                                                        const config::Quorums& quorums) {
+  monitoring::FailureTolerance tolerance = monitoring::compute_failure_tolerance(links, quorums);
+  for (uint32_t mask = 0; mask < 1U << kMaxNodeCount; ++mask) {
+    const monitoring::ClusterLinks::NodeSet failed_replicas(mask);
+    if (failed_replicas.count() == tolerance.replica_count) {
+      monitoring::ClusterLinks remaining_links = links;
+      remaining_links.committing_replicas &= ~failed_replicas;
+      tolerance.memory_node_count = std::min(
+          tolerance.memory_node_count,
+          monitoring::compute_failure_tolerance(remaining_links, quorums).memory_node_count);
+    }
+  }
+  return tolerance;
+}
+
 void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
   std::vector<const Metrics*> nodes;
   for (const NodeStatus& node : status.nodes) {
@@ -140,7 +157,7 @@ ClusterStatus StatusReader::read_status() const {
   status.is_committing =
       committing.size() >= quorums.witness && committing[quorums.witness - 1] != 0;
   const monitoring::FailureTolerance tolerance =
-      monitoring::compute_failure_tolerance(collect_links(status), quorums);
+      compute_combined_tolerance(collect_links(status), quorums);
   status.tolerable_replica_failures = tolerance.replica_count;
   status.tolerable_memory_node_failures = tolerance.memory_node_count;
   return status;

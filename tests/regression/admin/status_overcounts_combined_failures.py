@@ -7,9 +7,7 @@ import time
 
 from cluster_harness import NODES, Cluster, Node
 from operator_support import drop_packets, start_nodes_in_groups, stop_nodes
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, finish
 
 with Cluster() as cluster:
     start_nodes_in_groups(cluster)
