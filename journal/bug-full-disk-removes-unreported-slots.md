@@ -6,4 +6,6 @@ Found by an independent tester (a model) of the operator's tools.
 
 **Cause.** A full disk also expires its newest interval if that exceeds the rule. The estimate omits this step.
 
-**Test.** `storage/full_disk_removes_unreported_slots`, an expected failure.
+**Fix.** The estimate of a full node includes that step.
+
+**Test.** `storage/full_disk_removes_unreported_slots`. It failed before the fix.

@@ -14,16 +14,17 @@ bool is_batch_held(const std::vector<const PeerStatus*>& statuses, uint64_t batc
                              [&](const PeerStatus* status) { return status->holds_batch(batch); });
 }
 
-// Whether `rule` would remove the one interval of `history` if that were not the newest.
-bool is_last_interval_expired(const HistoryIndex& history, const RetentionRule& rule,
-                              WallTime time) {
+// Expires the one interval of `history` if `rule` would remove it were it not the newest.
+void apply_rule_to_last_interval(HistoryIndex& history, const RetentionRule& rule, WallTime time) {
   if (history.get_intervals().size() != 2) {
-    return false;
+    return;
   }
   const Interval& newest = history.get_intervals().back();
-  return (rule.max_bytes > 0 && newest.disk_bytes > rule.max_bytes) ||
-         (rule.max_age > Duration::zero() && newest.timestamp != WallTime{} &&
-          newest.timestamp < time - rule.max_age);
+  if ((rule.max_bytes > 0 && newest.disk_bytes > rule.max_bytes) ||
+      (rule.max_age > Duration::zero() && newest.timestamp != WallTime{} &&
+       newest.timestamp < time - rule.max_age)) {
+    history.expire_before(newest.batch_count);
+  }
 }
 
 }  // namespace
@@ -40,10 +41,9 @@ void RetentionService::update_origin() {
   Statuses statuses = list_statuses();
   if (context_.state.get_store().get_fault() == storage::DiskFault::kFull) {
     // On a small disk, the newest interval can occupy the only segment that could be freed.
-    if (context_.state.is_disk_full() &&
-        is_last_interval_expired(history, control.retention,
-                                 std::min(context_.host.get_wall_time(), log_time_))) {
-      history.expire_before(history.get_intervals().back().batch_count);
+    if (context_.state.is_disk_full()) {
+      apply_rule_to_last_interval(history, control.retention,
+                                  std::min(context_.host.get_wall_time(), log_time_));
     }
     // A full disk takes no new history, so its own count may never reach the size limit.
     std::erase_if(statuses, [&](const PeerStatus* status) { return !is_at_same_limit(*status); });
@@ -72,8 +72,15 @@ void RetentionService::update_origin() {
 }
 
 RetentionEstimate RetentionService::estimate_retention(const RetentionRule& rule) const {
-  RetentionEstimate estimate =
-      context_.state.get_history().estimate_retention(rule, context_.host.get_wall_time());
+  const WallTime now = context_.host.get_wall_time();
+  RetentionEstimate estimate = context_.state.get_history().estimate_retention(rule, now);
+  if (context_.state.is_disk_full()) {
+    HistoryIndex history = context_.state.get_history();
+    history.set_held_batch(UINT64_MAX);
+    history.apply_retention(rule, now, now);
+    apply_rule_to_last_interval(history, rule, now);
+    estimate.seek_key_after = history.get_origin().seek_key;
+  }
   estimate.confirmation_number = context_.state.get_control().retention_version.confirmation_number;
   return estimate;
 }

@@ -5,9 +5,7 @@
 from cluster_harness import SMALL, Cluster, get_memory_states, run_checked, wait_until
 from restore_helpers import parse_numbers
 from storage_faults import MIB, SizedDisks
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster, SizedDisks(cluster, dict.fromkeys(range(5), 32 * MIB)):
     cluster.start_all()
