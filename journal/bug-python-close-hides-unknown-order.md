@@ -12,8 +12,12 @@ They waited only for the end of the session. The [fix of `flush`](bug-python-flu
 
 ## Fix
 
-Open.
+Both calls end with the check of `flush`, in `Client` and `AsyncClient`.
+
+## Cost
+
+They can raise where they returned.
 
 ## Tests
 
-`library/python_close_hides_unknown_order`, which is expected to fail.
+`library/python_close_hides_unknown_order`, which fails at `cefbf9d`.

@@ -132,6 +132,10 @@ class ClientBase(ABC):
             )
         return True
 
+    def _is_close_finished(self) -> bool:
+        """Raises like _is_flushed."""
+        return self._has_session_ended() and self._is_flushed()
+
     def _has_undispatched_outcomes(self) -> bool:
         """Whether _dispatch_events has work even without a poll."""
         can_call_back = self._undispatched_outcomes and not self._is_dispatching

@@ -95,7 +95,7 @@ class AsyncClient(ClientBase):
         """Ends the session after the pending orders. Returns False if that times out."""
         self._get_native()  # Raises once the client is closed.
         self._enqueue_call(None)
-        return await self._driver.wait_until(self._has_session_ended, self._timeout)
+        return await self._driver.wait_until(self._is_close_finished, self._timeout)
 
     async def abort_session(self) -> bool:
         """Like close_session, but refuses the orders that are not in flight."""

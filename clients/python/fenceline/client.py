@@ -96,7 +96,7 @@ class Client(ClientBase):
     def close_session(self) -> bool:
         """Ends the session after the pending orders. Returns False if that times out."""
         self._get_native().close_session()
-        return self._driver.wait_until(self._has_session_ended, self._timeout)
+        return self._driver.wait_until(self._is_close_finished, self._timeout)
 
     def abort_session(self) -> bool:
         """Like close_session, but refuses the orders that are not in flight."""
