@@ -13,8 +13,14 @@ A subscriber's position is a slot, so `rewind_to_consumer` gave up whenever the 
 
 ## Fix
 
-Open.
+The subscriber withholds the buffered events up to the next slot, and reconnects after that slot. If the cluster confirms this position, the
+slot and the session events before it are shared, and it yields them. `library/python_events_at_restore_boundary` checks the last kept and
+the first abandoned slot.
+
+## Cost
+
+It still raises if the next slot was not yet buffered.
 
 ## Tests
 
-`library/python_events_stop_in_shared_history`, which is expected to fail.
+`library/python_events_stop_in_shared_history`, which fails at `cefbf9d`.

@@ -185,10 +185,13 @@ struct BoundSubscriber {
     }
     subscriber = std::move(*result);
     error = py::none();
-    if (!should_follow) {
+    if (!should_follow || !unconfirmed_events.empty()) {
       subscriber->catch_up([this](uint64_t /*last_slot*/) {
-        is_finished = true;
-        subscriber->pause_delivery();
+        confirm_events();
+        if (!should_follow) {
+          is_finished = true;
+          subscriber->pause_delivery();
+        }
       });
     }
     return {};
@@ -203,30 +206,51 @@ struct BoundSubscriber {
   }
 
   void record_error(const Error& cause) {
-    if (cause.code != ErrorCode::kHistoryChanged || py::len(events) == 0) {
+    if (cause.code == ErrorCode::kHistoryChanged && !unconfirmed_events.empty()) {
+      error = to_python(make_abandoned_events_error(options.from_slot - 1));
+    } else if (cause.code != ErrorCode::kHistoryChanged || py::len(events) == 0) {
       error = to_python(cause);
     } else if (const Result<> result = rewind_to_consumer(); !result) {
       error = to_python(result.error());
     }
   }
 
-  // Discards `events`, which can belong to an abandoned history, and resumes before them.
+  static Error make_abandoned_events_error(uint64_t next_slot) {
+    return {ErrorCode::kHistoryChanged,
+            "a restore may have abandoned the session events before slot " +
+                std::to_string(next_slot) +
+                "; discard them, and resume there with the saved generation"};
+  }
+
+  // Discards `events`, which can belong to an abandoned history, and resumes before them. A stream
+  // cannot start after a session event, so there it resumes after the next slot.
   Result<> rewind_to_consumer() {
-    const Position position = positions[positions.size() - py::len(events)];
+    const size_t first_index = positions.size() - py::len(events);
+    const Position position = positions[first_index];
+    options.from_slot = position.next_slot;
+    is_last_event_order = position.follows_order;
+    while (!is_last_event_order && py::len(events) > 0) {
+      const py::tuple event = events.attr("popleft")();
+      unconfirmed_events.push_back(event);
+      is_last_event_order = event[0].cast<bool>();
+      options.from_slot = position.next_slot + 1;
+    }
+    positions.resize(first_index + unconfirmed_events.size());
     events.attr("clear")();
     is_finished = false;
     is_paused = false;
-    is_last_event_order = true;
-    if (!position.follows_order) {
-      return tl::make_unexpected(
-          Error{ErrorCode::kHistoryChanged,
-                "a restore may have abandoned the session events before slot " +
-                    std::to_string(position.next_slot) +
-                    "; discard them, and resume there with the saved generation"});
+    if (!is_last_event_order) {
+      return tl::make_unexpected(make_abandoned_events_error(position.next_slot));
     }
-    options.from_slot = position.next_slot;
     options.generation = get_generation().value_or(options.generation);
     return connect_subscriber();
+  }
+
+  void confirm_events() {
+    for (const py::tuple& event : unconfirmed_events) {
+      append_to_events(event);
+    }
+    unconfirmed_events.clear();
   }
 
   [[nodiscard]] std::optional<uint64_t> get_generation() const {
@@ -253,8 +277,10 @@ struct BoundSubscriber {
   }
 
   void append_event(bool is_order, uint64_t next_slot, const py::tuple& fields) {
+    confirm_events();
     positions.push_back({next_slot, std::exchange(is_last_event_order, is_order)});
-    if (positions.size() > kMaxEventCount) {
+    // confirm_events can fill `events` before this event.
+    if (positions.size() > kMaxEventCount + 1) {
       positions.pop_front();
     }
     has_started = true;
@@ -283,7 +309,10 @@ struct BoundSubscriber {
   py::object events = create_deque();
   py::object append_to_events = events.attr("append");
   py::object error = py::none();
-  // The last ones belong to `events`.
+  // The events up to slot `options.from_slot` - 1 that the consumer has not taken, until the
+  // cluster confirms that the restore has kept that slot.
+  std::vector<py::tuple> unconfirmed_events;
+  // The last ones belong to `events` or `unconfirmed_events`.
   std::deque<Position> positions;
   bool is_last_event_order = true;
   bool has_started = false;

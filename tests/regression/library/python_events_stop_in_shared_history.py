@@ -8,9 +8,7 @@ import asyncio
 from cluster_harness import Cluster, run_checked
 from fenceline import AsyncSubscriber, DeliveredOrder, FencelineError
 from site_restore import restore_cluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 
 async def consume_slots(cluster: Cluster) -> tuple[list[int], str]:
