@@ -14,8 +14,13 @@ SQLite removes its `-shm` file at a clean stop, and reports the failure to alloc
 
 ## Fix
 
-Open.
+If the disk has under 64 KiB free when the index opens, `reserve` shrinks by that much. Deleting it would let a start with the old limit use
+up the space that a later deletion needs.
+
+## Cost
+
+Each such opening takes 64 KiB of the 48 MiB, until a completed update can allocate them again.
 
 ## Tests
 
-`gateway/full_index_disk_keeps_reserve`, which is expected to fail.
+`gateway/full_index_disk_keeps_reserve`, which fails at `cefbf9d`.

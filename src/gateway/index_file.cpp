@@ -21,6 +21,18 @@ using Row = Database::Row;
 constexpr size_t kTransactionBytes = 128 * kKiB;
 // Holds the write-ahead log of the largest deletion.
 constexpr size_t kReserveBytes = 48 * kMiB;
+// Holds the -shm file, without which SQLite cannot even read.
+constexpr size_t kOpeningBytes = 64 * kKiB;
+
+// Takes kOpeningBytes from the reserve if its disk has less free. The rest stays for deletions.
+void free_space_for_opening(const std::filesystem::path& reserve_path) {
+  std::error_code error;
+  const uintmax_t size = std::filesystem::file_size(reserve_path, error);
+  if (!error && size >= kOpeningBytes &&
+      std::filesystem::space(reserve_path, error).available < kOpeningBytes) {
+    std::filesystem::resize_file(reserve_path, size - kOpeningBytes, error);
+  }
+}
 
 // SQLite does not detect damage inside a row.
 uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
@@ -33,6 +45,7 @@ uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
 
 IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes)
     : database_(path), reserve_path_(path.parent_path() / "reserve"), max_bytes_(max_bytes) {
+  free_space_for_opening(reserve_path_);
   database_.run_statement("PRAGMA journal_mode = WAL");
   database_.run_statement("PRAGMA synchronous = NORMAL");
   database_.run_statement("PRAGMA wal_autocheckpoint = 32");

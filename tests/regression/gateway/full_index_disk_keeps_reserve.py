@@ -9,9 +9,7 @@ from pathlib import Path
 from cluster_harness import NULL, Cluster, wait_until
 from fenceline import Client
 from gateway_support import Gateway, run_admin, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 INDEX_DIRECTORY = "/dev/shm/index"
 DISK_BYTES = 1_200_000_000
