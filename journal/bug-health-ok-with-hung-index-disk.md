@@ -13,8 +13,12 @@ another 32 MiB.
 
 ## Fix
 
-Open.
+With `[messages]` or feeds, `/health` fails once the file thread has completed no round for 10 s, which is the timeout of a replay.
+
+## Cost
+
+A working disk is also reported while one operation takes that long.
 
 ## Tests
 
-`gateway/health_ok_with_hung_index_disk`, which is expected to fail.
+`gateway/health_ok_with_hung_index_disk`, which fails at `cefbf9d`.

@@ -191,9 +191,13 @@ std::string_view Gateway::find_health_problem() const {
   if (!probe_->is_cluster_reachable()) {
     return "the cluster does not answer";
   }
-  if (index_ && index_->is_disk_full() &&
-      (has_feeds_ || !service_.message_rule.engine_ids.empty())) {
-    return kDiskFullMessage;
+  if (index_ && (has_feeds_ || !service_.message_rule.engine_ids.empty())) {
+    if (index_->is_disk_stalled()) {
+      return "the disk of the index does not respond";
+    }
+    if (index_->is_disk_full()) {
+      return kDiskFullMessage;
+    }
   }
   if (service_.message_rule.engine_ids.empty()) {
     const bool is_feed_stalled =

@@ -58,7 +58,10 @@ StreamIndex::StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_
       file_thread_(std::move(file_poller)),
       table_(options_.rule, {}) {
   file_thread_.post_task([this] { open_file(); });
-  file_thread_.start("index-file", [this] { continue_storing(); });
+  file_thread_.start("index-file", [this] {
+    continue_storing();
+    last_file_round_time_ = Clock::now();
+  });
   log_thread_.start(
       "index-log", [this] { finish_round(); }, kMaxUnstoredBytes + kMaxUnstoredBytes / 2);
 }
@@ -304,6 +307,10 @@ void StreamIndex::serve_reader(const std::shared_ptr<StreamReader>& reader) {
 }
 
 // ---- The file ----
+
+bool StreamIndex::is_disk_stalled() const {
+  return Clock::now() > last_file_round_time_.load() + kFileReadTimeout;
+}
 
 void StreamIndex::open_file() {
   file_ = nullptr;

@@ -47,6 +47,8 @@ class StreamIndex {
   void set_overdue_slot(uint64_t slot) { overdue_slot_ = slot; }
   [[nodiscard]] bool is_overdue() const { return !is_ready_ && last_slot_ < overdue_slot_; }
   [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
+  // True while the file thread has been blocked for as long as a replay waits for it.
+  [[nodiscard]] bool is_disk_stalled() const;
   // False if retention removed MessageRule::first_slot before the index read it.
   [[nodiscard]] bool can_number_messages() const { return can_number_messages_; }
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
@@ -100,6 +102,7 @@ class StreamIndex {
   std::atomic<uint64_t> last_slot_ = 0;
   std::atomic<uint64_t> overdue_slot_ = 0;
   std::atomic<TimePoint> last_progress_time_ = TimePoint::min();
+  std::atomic<TimePoint> last_file_round_time_ = std::chrono::steady_clock::now();
   ObservedSessions sessions_;
   // When the index last skipped removed slots, and when its last completed catch-up started.
   std::atomic<TimePoint> last_skip_time_ = TimePoint::min();

@@ -5,9 +5,7 @@ With --control, no write blocks, and the gateway must stay healthy.
 
 from cluster_harness import Cluster, get_program_path, wait_until
 from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_test, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_test, finish
 
 with Cluster() as cluster:
     cluster.start_all()
