@@ -14,8 +14,12 @@ queued, and `PrecedenceCheck` dated that session after the newest's connection.
 
 ## Fix
 
-Open.
+Partial. A worker now registers a login when it queues it. The test then failed in 4 of 48 runs on a busy machine, against 4 of 4 before. In
+those failures the old login was rejected too.
+
+The probable remaining cause: the authenticator accepts one connection per round, so the old login can send its opening while the newest is
+still in the listen queue.
 
 ## Tests
 
-`gateway/queued_old_login_beats_newest`, which is expected to fail.
+`gateway/queued_old_login_beats_newest`, which may still fail.

@@ -48,12 +48,11 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                session_names_.parse_name(request_.session_name),
                schedule_update,
                std::move(post_update)},
+      pending_login_(socket.pending_login),
       deadline_(Clock::now() + kOpeningTimeout) {
   if (!request_.session_name.empty() && !context_.requested_generation) {
     reject_login(kSessionNotAvailable,
                  "request session names from Login Accepted only, or a blank one");
-  } else if (port_ == PortKind::kOrder) {
-    pending_login_ = worker_.pending_logins.add_login(context_.login.client_id);
   }
   // A consumer that saves no session name must not continue in another history. Only its own orders
   // extend StreamKind::kAnswers, so there the number in Login Accepted shows a loss.

@@ -43,6 +43,8 @@ struct AuthenticatedSocket {
   PortKind port;
   LoginRequest request;
   Login login;
+  // Set by the Worker for PortKind::kOrder.
+  std::optional<PendingLogins::Entry> pending_login;
 };
 
 class Connection {

@@ -22,6 +22,10 @@ Worker::Worker(const Service& service, Poller poller, PortKind port)
 void Worker::add_connection(AuthenticatedSocket socket) {
   ++context_.counters.connections;
   thread_.post_task([this, socket = std::make_shared<AuthenticatedSocket>(std::move(socket))] {
+    // An older login of the account must not open a session while this one is queued.
+    if (socket->port == PortKind::kOrder) {
+      socket->pending_login = context_.pending_logins.add_login(socket->login.client_id);
+    }
     queued_sockets_.push_back(std::move(*socket));
   });
 }
