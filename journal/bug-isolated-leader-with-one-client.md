@@ -1,15 +1,30 @@
-# With f = 0, an isolated leader with one client starves the others (open)
+# With f = 0, an isolated leader with one client starved the others
 
-**Found by** an independent tester (a model) of [the fix of C8](bug-c8-isolated-leader.md).
+Found by an independent tester (a model) of [the fix of C8](bug-c8-isolated-leader.md), and by the simulator.
 
-**Symptom.** One of 3 replicas is down, and the other two reach only the memory nodes and one client each. The follower's client gets no
-acknowledgment in 25 s.
+## How it showed
 
-**Cause.** The follower is no majority and the log is not idle, so `LeaderMonitor::can_vote_on_delay` forbids its vote.
+One of 3 replicas was down, and the other two reached only the memory nodes and one client each. The follower's client
+got no acknowledgment in 25 s.
 
-The simulator found a related loop with f = 0, lasting cuts and packet loss. A replica deposes an unreachable leader in favour of a successor
-that opens no epoch, and the deposed leader then requests its own next term, which skips that replica's.
+## Cause
 
-**Fix to try.** Vote after a longer wait in any case, so that the sides alternate, and request the voter's own term. Neither was tried.
+The follower was no majority and the log was not idle, so `LeaderMonitor::can_vote_on_delay` forbade its vote.
 
-**Test.** The regression test `replicas/isolated_leader_with_one_client`, which is expected to fail. The loop has no test.
+## Fix
+
+A replica also votes if its oldest bundle has waited for 1.5 s, and a client that has waited as long still submits to
+it. It requests [its own term](bug-successors-that-cannot-lead.md).
+
+## Options and remainders
+
+With f > 0 and n >= 2f + 2, two groups of w replicas alternate even if all clients could move. The simulator counted 98
+terms in 30 s, and no wait of 3 s.
+
+## Cost
+
+While both sides have clients that cannot move, the leadership alternates between them.
+
+## Tests
+
+`LinkCutScenario.TwoWitnessQuorums*` and the regression test `replicas/isolated_leader_with_one_client`.

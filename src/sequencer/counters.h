@@ -40,7 +40,8 @@ struct Counters {
   uint64_t relayed_statuses = 0;
   // Indexed by the ReplicaMask of the replicas whose MACs a client has rejected.
   std::bitset<1U << kMaxNodeCount> rejected_mac_sets;
-  uint64_t received_submissions = 0;
+  // Of clients that have waited for kMaxIdleDuration; see ClientWaitMeter.
+  uint64_t stalled_submissions = 0;
   uint64_t resent_submissions = 0;
   uint64_t relayed_bundles = 0;
   uint64_t forwarded_bundles = 0;

@@ -96,6 +96,12 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
     return false;
   }
   load_.record_submission(submission.entries.size());
+  if (const ClientState* state = context_.state.find_client(client_link.client);
+      state != nullptr && !client_link.is_revoked &&
+      wait_meter_.record_submission(client_link.client, state->last_entry.position.number,
+                                    context_.host.get_time()) > kMaxIdleDuration) {
+    ++context_.counters.stalled_submissions;
+  }
   if (client_link.is_revoked) {
     ++context_.counters.refused_revoked_key;
     context_.host.send(link, SessionEndHint{submission.session});

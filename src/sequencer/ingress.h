@@ -9,6 +9,7 @@
 #include "learner/membership.h"
 #include "sequencer/acknowledgment_assembler.h"
 #include "sequencer/bundle_sender.h"
+#include "sequencer/client_wait_meter.h"
 #include "sequencer/load_controller.h"
 #include "sequencer/query_relay.h"
 #include "sequencer/renewal_service.h"
@@ -85,6 +86,7 @@ class Ingress {
   std::vector<uint64_t> next_sequences_;
   ReorderBuffer early_runs_;
   std::vector<Entry> decoded_entries_;
+  ClientWaitMeter wait_meter_;
   BundleBuilder builder_;
   TimePoint last_bundle_time_;
   uint64_t submitted_registry_number_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "sequencer/client_wait_meter.h"
 #include "sequencer/clock_recovery.h"
 
 namespace fenceline::sequencer {
@@ -23,8 +24,6 @@ constexpr Duration kMaxLevel = kVoteLevel + 2 * kRelayLevel;
 // A leader that is overloaded for this long must match this replica's own link. Bursts are shorter,
 // and a liar is still gone within 5 s if it harms only the ingresses that have to relay first.
 constexpr Duration kLastingOverloadLevel = 4 * kVoteLevel;
-// In this time, clients that can reach the leader's side of a partition have moved there.
-constexpr Duration kMaxIdleDuration = 3 * kVoteLevel;
 constexpr uint32_t kMaxFloorDoublings = 6;
 
 // On a network below the minimum rate, a correct leader's queue is in its link. A bundle waits
@@ -110,8 +109,8 @@ TimePoint LeaderMonitor::poll() {
       context_.state.get_entry_count()) {
     last_entry_time_ = now;
   }
-  if (std::exchange(submission_count_, context_.counters.received_submissions) !=
-      context_.counters.received_submissions) {
+  if (std::exchange(submission_count_, context_.counters.stalled_submissions) !=
+      context_.counters.stalled_submissions) {
     last_submission_time_ = now;
   }
   update_suspicions();

@@ -67,7 +67,7 @@ class LeaderMonitor {
   // The entries in the log, and when that number last changed or the term began.
   uint64_t entry_count_ = 0;
   TimePoint last_entry_time_;
-  // The same for the submissions that this ingress has received, whatever the term.
+  // The same for Counters::stalled_submissions, whatever the term.
   uint64_t submission_count_ = 0;
   TimePoint last_submission_time_;
   // Terms in a row that ended while bundles were late. Quiet periods lower it.

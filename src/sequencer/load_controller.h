@@ -28,7 +28,6 @@ class LoadController {
 
   // A large submission counts as up to 2.5, because the core thread also hashes and copies it.
   void record_submission(size_t size_bytes) {
-    ++context_.counters.received_submissions;
     submission_count_ += std::clamp(static_cast<double>(size_bytes) / 256, 1.0, 2.5);
   }
   // One of this replica's own proposals is decided.
