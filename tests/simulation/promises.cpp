@@ -77,31 +77,29 @@ bool check_subscriber(Simulation& simulation, SubscriberProcess& subscriber,
 // that restart at `first_retained_slot` do not deliver the earlier ones again.
 bool read_missing_slots(Simulation& simulation, const PromiseOptions& options) {
   History& history = simulation.get_history();
-  for (uint64_t slot = 1; slot < options.first_retained_slot && slot <= history.get_known_slot();
-       ++slot) {
-    if (history.get_slots().contains(slot)) {
-      continue;
+  const uint64_t end_slot = std::min(options.first_retained_slot, history.get_known_slot() + 1);
+  // One subscriber at a time would take so long that further slots expire meanwhile.
+  size_t max_subscriber_count = 1;
+  for (uint64_t slot = 1; slot < end_slot;) {
+    std::map<uint64_t, SubscriberProcess*> subscribers;
+    for (; slot < end_slot && subscribers.size() < max_subscriber_count; ++slot) {
+      if (!history.get_slots().contains(slot)) {
+        SubscriberProcess& subscriber = simulation.add_subscriber(slot);
+        // With session events, it would need the previous slot too.
+        subscriber.disable_session_events();
+        subscriber.restart_from(slot);
+        subscribers[slot] = &subscriber;
+      }
     }
-    // A subscriber for each removed slot would take so long that further slots expire meanwhile.
-    // After a loss, retention_slot can be beyond slots that survive.
-    const auto may_retain_slot = [&](const Process* node) {
-      return !node->is_running() || node->get_metric("history_generation") > 0 ||
-             node->get_metric("retention_slot") < slot;
-    };
-    if (std::ranges::none_of(simulation.get_memory_nodes(), may_retain_slot)) {
-      history.record_expired_slot(slot);
-      continue;
+    for (const auto& [first_slot, subscriber] : subscribers) {
+      if (!check_subscriber(simulation, *subscriber, options)) {
+        return false;
+      }
+      if (subscriber->get_error() && !history.get_slots().contains(first_slot)) {
+        history.record_expired_slot(first_slot);
+      }
     }
-    SubscriberProcess& subscriber = simulation.add_subscriber(slot);
-    // With session events, it would need the previous slot too.
-    subscriber.disable_session_events();
-    subscriber.restart_from(slot);
-    if (!check_subscriber(simulation, subscriber, options)) {
-      return false;
-    }
-    if (subscriber.get_error() && !history.get_slots().contains(slot)) {
-      history.record_expired_slot(slot);
-    }
+    max_subscriber_count = std::min<size_t>(2 * max_subscriber_count, 32);
   }
   return true;
 }
