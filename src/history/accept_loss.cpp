@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "history/longest_history.h"
+#include "history/node_address.h"
 
 namespace fenceline::history {
 namespace {
@@ -24,25 +25,15 @@ Result<> send_command(NodeSource& node, const memory::OperatorRequest& request) 
   }
 }
 
-// Nodes and clients follow the repeated replacements. From a rehearsal's directory, they would dial
-// the original cluster.
 Result<> check_logged_addresses(const config::ClusterConfig& config, const OperatorLog& log) {
-  std::map<Principal, config::NodeConfig> replacements;
+  std::map<Principal, const config::ReplaceNode*> latest_actions;
   for (const auto& [number, change] : log.changes) {
-    const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action);
-    if (action != nullptr && config.has_node(action->node) &&
-        config.get_node(action->node).key_version < action->replacement.key_version) {
-      replacements[action->node] = action->replacement;
+    if (const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action)) {
+      latest_actions[action->node] = action;
     }
   }
-  for (const auto& [node, replacement] : replacements) {
-    if (config.get_node(node).get_address() != replacement.get_address()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "cluster.toml is older than the operator's log, in which {} has key "
-                        "version {} and the address {}; start from the current cluster.toml",
-                        to_string(node), replacement.key_version,
-                        to_string(replacement.get_address()));
-    }
+  for (const auto& [node, action] : latest_actions) {
+    FENCELINE_RETURN_IF_ERROR(check_node_address(config, *action, "the operator's log"));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "history/node_address.h"
 #include "memory/node_state.h"
 #include "storage/manifest.h"
 #include "storage/overlay_disk.h"
@@ -61,22 +62,11 @@ class ResumedDisk final : public storage::Disk {
   MemoryNodeId id_;
 };
 
-// The restored nodes follow these replacements. From a rehearsal's directory, they and the replicas
-// would dial the original cluster.
 Result<> check_node_addresses(const config::ClusterConfig& config,
                               const std::vector<memory::NodeChange>& changes) {
   for (const memory::NodeChange& entry : changes) {
-    const auto* action = std::get_if<config::ReplaceNode>(&entry.change.statement.action);
-    if (action == nullptr || !config.has_node(action->node)) {
-      continue;
-    }
-    const config::NodeConfig& node = config.get_node(action->node);
-    if (node.key_version < action->replacement.key_version &&
-        node.get_address() != action->replacement.get_address()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "cluster.toml is older than the source, in which {} has key version {} and "
-                        "another address; start from the current cluster.toml",
-                        to_string(action->node), action->replacement.key_version);
+    if (const auto* action = std::get_if<config::ReplaceNode>(&entry.change.statement.action)) {
+      FENCELINE_RETURN_IF_ERROR(check_node_address(config, *action, "the source"));
     }
   }
   return {};

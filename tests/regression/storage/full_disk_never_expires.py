@@ -26,7 +26,11 @@ with Cluster(tuning=SMALL, clients=CLIENT_COUNT + 1) as cluster, SizedDisks(
             or cluster.submit(count=500, size=8000, client=CLIENT_COUNT)[0] != 0
         ):
             fail_setup(f"the disks did not fill: {cluster.states()}")
-    seconds = wait_until(lambda: "disk_full" not in get_memory_states(cluster), 3 * MAX_AGE_SECONDS)
+    seconds = wait_until(
+        lambda: "disk_full" not in get_memory_states(cluster)
+        and all(slot > 0 for slot in get_memory_metric(cluster, "retention_slot")[:2]),
+        3 * MAX_AGE_SECONDS,
+    )
     print(
         "trim_slot:",
         get_memory_metric(cluster, "trim_slot"),
