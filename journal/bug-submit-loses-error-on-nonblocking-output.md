@@ -12,8 +12,7 @@ Found by an independent tester (a model) of the clients.
 
 ## Fix
 
-A command's final error uses [`write_text`](bug-tail-fails-on-nonblocking-output.md). Warnings and the logs of nodes
-still use stdio.
+The errors and warnings of all commands use [`write_text`](bug-tail-fails-on-nonblocking-output.md).
 
 ## Cost
 

@@ -4,6 +4,7 @@
 #include "cli/lost_ranges.h"
 #include "cli/output.h"
 #include "cli/source_options.h"
+#include "cli/write_text.h"
 
 namespace fenceline::cli {
 namespace {
@@ -18,7 +19,7 @@ Result<> run_backup(const BackupOptions& options) {
   const Result<history::BackupSummary> summary =
       history::create_backup(options.source, options.from_slot, options.output_directory);
   FENCELINE_RETURN_IF_ERROR(summary);
-  fmt::print(stderr, "{}", describe_lost_ranges(summary->lost_ranges));
+  write_diagnostic("{}", describe_lost_ranges(summary->lost_ranges));
   if (!summary->is_complete) {
     warn_of_incomplete_history();
   }

@@ -13,8 +13,7 @@ void set_action(CLI::App& command, std::function<Result<>()> action) {
     const Result<> result = action().and_then(flush_output);
     if (!result) {
       std::ignore = flush_output();
-      std::ignore =
-          write_text(STDERR_FILENO, fmt::format("fenceline: {}\n", result.error().message));
+      write_diagnostic("fenceline: {}\n", result.error().message);
       throw CLI::RuntimeError(1);
     }
   });

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "base/error.h"
+#include "cli/write_text.h"
 
 namespace fenceline::cli {
 
@@ -13,8 +14,8 @@ Result<FileDescriptor> lock_cluster_directory(const std::filesystem::path& direc
     return make_system_error("cannot open the cluster directory " + directory.string());
   }
   if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    fmt::print(stderr, "fenceline: waiting for another command that changes {}\n",
-               directory.string());
+    write_diagnostic("fenceline: waiting for another command that changes {}\n",
+                     directory.string());
   }
   if (::flock(lock.get(), LOCK_EX) != 0) {
     return make_system_error("cannot lock " + directory.string());

@@ -4,6 +4,7 @@
 #include "cli/lost_ranges.h"
 #include "cli/output.h"
 #include "cli/source_options.h"
+#include "cli/write_text.h"
 #include "config/cluster_directory.h"
 
 namespace fenceline::cli {
@@ -20,12 +21,12 @@ void print_nodes(const history::ClusterSnapshot& snapshot) {
     const Result<history::NodeSource>& source = snapshot.get_sources()[node];
     const consensus::NodeView& view = snapshot.get_views()[node];
     if (source) {
-      fmt::print(stderr, "memory-{}: {}, epoch {}, trimmed at slot {}{}\n", node,
-                 source->is_offline ? "read from disk" : "running",
-                 to_string(view.get_table().epoch), view.get_checkpoint().seek_key,
-                 source->may_lack_writes || !view.is_active() ? ", may lack writes" : "");
+      write_diagnostic("memory-{}: {}, epoch {}, trimmed at slot {}{}\n", node,
+                       source->is_offline ? "read from disk" : "running",
+                       to_string(view.get_table().epoch), view.get_checkpoint().seek_key,
+                       source->may_lack_writes || !view.is_active() ? ", may lack writes" : "");
     } else {
-      fmt::print(stderr, "memory-{}: unreadable: {}\n", node, source.error().message);
+      write_diagnostic("memory-{}: unreadable: {}\n", node, source.error().message);
     }
   }
 }
@@ -52,9 +53,9 @@ Result<> print_preserved_orders(const InspectOptions& options) {
       history::inspect_orders(*snapshot, *stream_key, options.from_slot, print_order);
   FENCELINE_RETURN_IF_ERROR(flush_output());
   FENCELINE_RETURN_IF_ERROR(summary);
-  fmt::print(stderr, "{}", describe_lost_ranges(summary->lost_ranges));
-  fmt::print(stderr, "decided through slot {}, preserved through slot {}\n",
-             summary->last_decided_slot, summary->last_preserved_slot);
+  write_diagnostic("{}", describe_lost_ranges(summary->lost_ranges));
+  write_diagnostic("decided through slot {}, preserved through slot {}\n",
+                   summary->last_decided_slot, summary->last_preserved_slot);
   if (!snapshot->is_complete()) {
     warn_of_incomplete_history();
   }

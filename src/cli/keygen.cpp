@@ -1,6 +1,7 @@
 // `fenceline keygen`: creates a client's key on the member's own machine.
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/write_text.h"
 #include "config/cluster_directory.h"
 #include "crypto/text_encoding.h"
 
@@ -16,8 +17,8 @@ Result<> generate_key(const KeygenOptions& options) {
   const Principal principal = to_principal(ClientId{options.client_id});
   const std::filesystem::path path = config::get_key_path(options.directory, principal);
   if (std::error_code ignored; std::filesystem::exists(path, ignored)) {
-    fmt::print(stderr, "fenceline: {} exists, so this is not a new key; for one, move it away\n",
-               path.string());
+    write_diagnostic("fenceline: {} exists, so this is not a new key; for one, move it away\n",
+                     path.string());
   }
   const Result<crypto::PrivateKey> key = config::load_or_generate_key(options.directory, principal);
   FENCELINE_RETURN_IF_ERROR(key);

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cli/directory_lock.h"
+#include "cli/write_text.h"
 #include "config/cluster_directory.h"
 #include "consensus/operator_protocol.h"
 #include "history/operator_log.h"
@@ -103,7 +104,7 @@ Result<> OperatorClient::send_command(Role role, const Request& request,
         accepted_count, required_count, failures);
   }
   if (!failures.empty() && role == Role::kMemoryNode) {
-    fmt::print(stderr, "fenceline: warning: these nodes did not take the command:{}\n", failures);
+    write_diagnostic("fenceline: warning: these nodes did not take the command:{}\n", failures);
   }
   return {};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.h"
+#include "cli/write_text.h"
 #include "history/node_source.h"
 
 namespace fenceline::cli {
@@ -14,8 +15,7 @@ inline void add_source_options(CLI::App& parser, history::SourceOptions& options
 }
 
 inline void warn_of_incomplete_history() {
-  fmt::print(
-      stderr,
+  write_diagnostic(
       "warning: the newest acknowledged orders may be missing, because no majority of intact "
       "memory nodes was read; start more nodes, or copy their current data directories here and "
       "pass --offline\n");

@@ -6,6 +6,9 @@
 
 #include <cerrno>
 #include <string_view>
+#include <tuple>
+
+#include <fmt/core.h>
 
 namespace fenceline::cli {
 
@@ -22,6 +25,13 @@ namespace fenceline::cli {
     }
   }
   return true;
+}
+
+// Writes to standard error.
+template <typename... Arguments>
+void write_diagnostic(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  std::ignore =
+      write_text(STDERR_FILENO, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
 }  // namespace fenceline::cli
