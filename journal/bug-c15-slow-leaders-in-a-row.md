@@ -19,7 +19,7 @@ just before the end holds its term for those 4.6 s, so two liars after raised ti
 
 **Later fix.** Two silent leaders directly after stalls of the memory nodes still took two raised timeouts. A term change now reverts the
 doublings that slow syncs caused, if the term's last sync was fast (`ElectionScenario.OnlyTheFirstFaultyLeader*`). Doublings that failed terms
-caused stay, because a replica cannot measure their cause.
+caused stay, because a replica cannot measure their cause (`ElectionScenario.TwoSilentLeadersAfterFailedTerms*`, expected to fail).
 
 **Tests.** `TailCopyScenario.*`, `ElectionScenario.SilentLeaders*`, and the regression tests `replicas/slow_leader_copies_tail` and
 `replicas/timeout_cap_assumes_two_liars`.

@@ -28,3 +28,4 @@ it restarts or a peer returns.
 ## Tests
 
 `LogTimeRecoveryScenario.WithoutLiarsAnIsolatedLeader*`.
+`LogTimeRecoveryScenario.WithoutLiarsALoneReplica*` shows the remainder, and is expected to fail.

@@ -24,3 +24,4 @@ It still raises if the next slot was not yet buffered.
 ## Tests
 
 `library/python_events_stop_in_shared_history`, which fails at `cefbf9d`.
+`library/python_events_stop_at_unbuffered_slot` shows the remainder, and is expected to fail.

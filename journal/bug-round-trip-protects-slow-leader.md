@@ -15,6 +15,7 @@ although the log carried almost nothing.
 
 That allowance counts only as far as bytes were really decided during the wait. In one run each, the liar stayed for 6.2
 s before and 2.6 s after.
+The tester's final script has a round trip of 30 ms, at which the liar had stayed for all 20 s. It now stays for 2.9 s.
 
 ## Cost
 

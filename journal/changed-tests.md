@@ -60,3 +60,6 @@ All eight tests pass with these repairs.
 | `StallScenario` (ee32753) | doubtful | Resumptions that need the stalled nodes | `ResumptionThatNeedsStalledNodesEndsWithTheStall` |
 | `admin/closed_reader_reports_not_committing` | doubtful | Four of ten readers | The tester's workload |
 | `storage/node_moved_back_votes_with_old_disk` | doubtful | It passed if the node never started | That, and an accepted replacement, fail the set-up |
+
+A fourth reviewer (a model) read the changes up to f25b7cb. The repair of `read_missing_slots` had broken another test, so its shortcut was replaced by
+up to 32 concurrent subscribers. Their timeouts then added up, which was weaker; they now share one deadline.

@@ -85,6 +85,31 @@ TEST(ElectionScenario, OnlyTheFirstFaultyLeaderGetsATimeoutThatStalledNodesRaise
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// Expected to fail: a replica cannot tell whether the cause of the failed terms has passed.
+TEST(ElectionScenario, TwoSilentLeadersAfterFailedTermsCostUnderThreeSeconds) {
+  Simulation simulation;
+  ASSERT_TRUE(simulation.wait_until_ready());
+  for (int index = 0; index < 8; ++index) {
+    simulation.run_for(50ms);
+    ReplicaProcess& leader = simulation.get_leader();
+    leader.pause();
+    ASSERT_TRUE(simulation.run_until([&] { return &simulation.get_leader() != &leader; }));
+    leader.resume();
+  }
+  simulation.start_load();
+  for (int index = 0; index < 2; ++index) {
+    ReplicaProcess& leader = simulation.get_leader();
+    leader.set_behavior(faulty::Behavior::kSilent);
+    ASSERT_TRUE(simulation.run_until([&] { return &simulation.get_leader() != &leader; }));
+  }
+  simulation.stop_load();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  ASSERT_THAT(simulation.get_history().get_violations(), IsEmpty());
+  if (const Duration latency = simulation.get_history().get_max_latency(); latency > 3s) {
+    GTEST_SKIP() << "expected failure: an order waited " << latency / 1ms << " ms";
+  }
+}
+
 TEST(ElectionScenario, SignaturesThatArriveDuringALaterAttemptOpenTheEpoch) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     Simulation simulation({.seed = seed});

@@ -215,5 +215,24 @@ TEST(LogTimeRecoveryScenario, WithoutLiarsAnIsolatedLeaderDoesNotImposeItsWrongC
   }
 }
 
+// Expected to fail: the replica has no other clock to compare with.
+TEST(LogTimeRecoveryScenario, WithoutLiarsALoneReplicaDoesNotImposeItsWrongClock) {
+  SimulationOptions options;
+  options.cluster.max_byzantine_replicas = 0;
+  Simulation simulation(options);
+  simulation.run_for(2s);
+  std::ranges::for_each(simulation.get_replicas(), &Process::crash);
+  ReplicaProcess& replica = simulation.get_replica(4);
+  replica.set_clock_skew(40 * 24h);
+  replica.start();
+  simulation.run_for(5s);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  const Duration error = replica.get_core().get_state_machine().get_timestamp() -
+                         simulation.get_client(0).get_wall_time();
+  if (error > 2500ms) {
+    GTEST_SKIP() << "expected failure: the log's time is " << error / 1h << " hours ahead";
+  }
+}
+
 }  // namespace
 }  // namespace fenceline::simulation

@@ -54,10 +54,10 @@ bool check_clients(Simulation& simulation, const PromiseOptions& options) {
 }
 
 bool check_subscriber(Simulation& simulation, SubscriberProcess& subscriber,
-                      const PromiseOptions& options) {
+                      const PromiseOptions& options, Duration timeout = kRecoveryTimeout) {
   subscriber.catch_up();
   const bool is_finished = simulation.wait_until(
-      [&] { return subscriber.get_error() || subscriber.get_pending_read_count() == 0; });
+      [&] { return subscriber.get_error() || subscriber.get_pending_read_count() == 0; }, timeout);
   const std::optional<Error>& error = subscriber.get_error();
   if (error && error->code == ErrorCode::kOutOfRetention &&
       subscriber.get_next_slot() < options.first_retained_slot) {
@@ -91,8 +91,9 @@ bool read_missing_slots(Simulation& simulation, const PromiseOptions& options) {
         subscribers[slot] = &subscriber;
       }
     }
+    const TimePoint deadline = simulation.get_time() + kRecoveryTimeout;
     for (const auto& [first_slot, subscriber] : subscribers) {
-      if (!check_subscriber(simulation, *subscriber, options)) {
+      if (!check_subscriber(simulation, *subscriber, options, deadline - simulation.get_time())) {
         return false;
       }
       if (subscriber->get_error() && !history.get_slots().contains(first_slot)) {
