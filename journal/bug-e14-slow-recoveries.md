@@ -64,4 +64,4 @@ At `5a6e8c7`, with or without these fixes, seeds 438 and 2191 miss P5 under last
 fixes, they are the only failures among seeds 1 to 3,000. Neither is analysed.
 
 At `f25b7cb`, both pass, and so do the eight seeds above, perhaps only because their schedules have shifted. The only failure among seeds 1 to 3,000
-is 2963, in which a read waits 5.6 s (`RandomRun.SlowSeedMeetsTheRecoveryTimeout`). It is not analysed.
+is 2963, which has [another cause](bug-read-revisits-failed-replicas.md).

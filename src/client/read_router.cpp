@@ -50,9 +50,11 @@ void ReadRouter::leave_ingress(Ingress ingress, TimePoint now) {
 
   const uint32_t replica_count = context_.config.get_replica_count();
   std::optional<ReplicaId> next;
-  for (uint32_t offset = 1; offset <= replica_count && !next; ++offset) {
+  for (uint32_t offset = 1; offset <= replica_count; ++offset) {
     const ReplicaId replica{(ingress.replica.value + offset) % replica_count};
-    next = links_.find_link(replica) ? std::optional(replica) : std::nullopt;
+    if (links_.find_link(replica) && (!next || (has_failed(*next) && !has_failed(replica)))) {
+      next = replica;
+    }
   }
   if (!next) {
     ingress_.reset();

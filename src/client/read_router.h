@@ -1,6 +1,6 @@
 // Chooses the ingress for the reads of a client that has a session, so that no read moves the
 // session. Reads follow the session's ingress. If the oldest waits for the configured timeout, they
-// also go to the next linked replica.
+// also go to the next linked replica, preferably one that has not failed it.
 //
 // Invariant: a change of ingress discards no answer that is under way, so the timeout need not
 // grow. Thread: the core's.

@@ -304,5 +304,35 @@ TEST_F(LinkCutScenario, OpeningFindsTheOnlyReadSetThatAllWitnessesReach) {
   }
 }
 
+// The session dials replicas too, so the reads find links to replicas that they have not tried.
+TEST(ManyReplicasScenario, ReadTriesEachIsolatedReplicaOnce) {
+  constexpr uint32_t kReplicaCount = 7;
+  constexpr uint32_t kClientCount = 42;
+  for (uint32_t connected_index = 1; connected_index < kReplicaCount; ++connected_index) {
+    SCOPED_TRACE(connected_index);
+    SimulationOptions options;
+    options.cluster.replica_count = kReplicaCount;
+    options.cluster.max_byzantine_replicas = 0;
+    options.cluster.client_count = kClientCount;
+    Simulation simulation(options);
+    ASSERT_TRUE(simulation.wait_until_ready());
+    ProcessGroup isolated_replicas = simulation.get_replicas();
+    isolated_replicas.erase(isolated_replicas.begin() + connected_index);
+    simulation.get_network().cut_both_ways(isolated_replicas, simulation.get_memory_nodes());
+    for (uint32_t index = 0; index < kClientCount; ++index) {
+      simulation.get_client(index).submit_orders(1);
+    }
+    for (uint32_t index = 0; index < kClientCount; ++index) {
+      simulation.run_for(30ms);
+      simulation.get_client(index).read_latest_slot();
+    }
+    EXPECT_TRUE(simulation.wait_until_ready());
+    for (Process* client : simulation.get_clients()) {
+      EXPECT_LT(client->get_metric("read_ingress_changes_total"), kReplicaCount);
+    }
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace fenceline::simulation

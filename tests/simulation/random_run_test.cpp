@@ -20,15 +20,7 @@ TEST_P(FixedSeeds, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(RandomRun, FixedSeeds, testing::Range<uint64_t>(1, 200, kSeedsPerTest));
 INSTANTIATE_TEST_SUITE_P(UnevenRetention, FixedSeeds, testing::Values(80161, 94197));
-
-// Expected to fail, unless a change has shifted the schedule.
-TEST(RandomRun, SlowSeedMeetsTheRecoveryTimeout) {
-  const RunResult result = run_seed(2963, /*is_verbose=*/false);
-  ASSERT_THAT(result.violations, testing::Each(testing::MatchesRegex("P5: .* waited from .*")));
-  if (!result.violations.empty()) {
-    GTEST_SKIP() << "expected failure: " << result.violations.front();
-  }
-}
+INSTANTIATE_TEST_SUITE_P(IsolatedReplicas, FixedSeeds, testing::Values(2963));
 
 TEST(RandomRun, SeedDeterminesEveryFrame) {
   uint64_t previous_hash = 0;
