@@ -32,6 +32,12 @@ Result<> StreamDecoder::restore_checkpoint(ByteView checkpoint) {
   return {};
 }
 
+void StreamDecoder::continue_after(const StreamDecoder& previous) {
+  last_event_batch_ = previous.last_event_batch_;
+  batch_event_count_ = previous.batch_event_count_;
+  repeated_event_count_ = batch_event_count_;
+}
+
 void StreamDecoder::deliver_buffered_events() {
   for (; !is_paused_ && !buffered_events_.empty(); buffered_events_.pop_front()) {
     std::visit(Overloaded{[&](BufferedOrder& buffered) {
@@ -95,7 +101,11 @@ void StreamDecoder::emit_orders(const sequencer::EntryRecord& record) {
 
 void StreamDecoder::emit_session_event(ClientId client, uint64_t session,
                                        std::optional<SessionCloseCause> cause) {
-  if (!options_.on_session_event) {
+  if (!options_.on_session_event || batch_number_ < last_event_batch_) {
+    return;
+  }
+  if (batch_number_ == last_event_batch_ && repeated_event_count_ > 0) {
+    --repeated_event_count_;
     return;
   }
   const SessionEvent event{.kind = cause ? SessionEventKind::kClosed : SessionEventKind::kOpened,
@@ -112,13 +122,18 @@ void StreamDecoder::emit_session_event(ClientId client, uint64_t session,
 }
 
 void StreamDecoder::deliver_session_event(const SessionEvent& event) {
-  last_event_batch_ = batch_number_;
+  if (std::exchange(last_event_batch_, batch_number_) != batch_number_) {
+    batch_event_count_ = 0;
+    repeated_event_count_ = 0;
+  }
+  ++batch_event_count_;
   options_.on_session_event(event);
 }
 
 void StreamDecoder::deliver_order(const DeliveredOrder& order) {
   FENCELINE_CHECK(order.slot == next_slot_);
   ++next_slot_;
+  batch_event_count_ = 0;
   if (options_.on_order) {
     options_.on_order(order);
   }

@@ -23,7 +23,9 @@ class StreamDecoder final : private sequencer::StateObserver {
 
   // Fails if `checkpoint` is malformed or lies beyond the next slot.
   [[nodiscard]] Result<> restore_checkpoint(ByteView checkpoint);
-  // Only get_last_event_batch needs `number`, which counts from 1.
+  // Drops the session events that `previous` has delivered after its last slot.
+  void continue_after(const StreamDecoder& previous);
+  // Only get_last_event_batch and continue_after need `number`, which counts from 1.
   void apply_batch(uint64_t term, ByteView batch, uint64_t number = 0) {
     batch_number_ = number;
     state_.apply_batch(term, batch, *this);
@@ -63,6 +65,10 @@ class StreamDecoder final : private sequencer::StateObserver {
   uint64_t next_slot_;
   uint64_t batch_number_ = 0;
   uint64_t last_event_batch_ = 0;
+  // The session events of that batch that were delivered after the last slot, and those of them
+  // that continue_after has yet to drop.
+  uint64_t batch_event_count_ = 0;
+  uint64_t repeated_event_count_ = 0;
   uint64_t void_slot_count_ = 0;
   bool is_paused_ = false;
   std::deque<std::variant<BufferedOrder, SessionEvent>> buffered_events_;

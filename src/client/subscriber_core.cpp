@@ -123,12 +123,13 @@ void SubscriberCore::follow_generation() {
 }
 
 void SubscriberCore::restart_stream() {
-  const bool is_paused = stream_->decoder.is_paused();
   options_.from_slot = get_next_slot();
   last_event_batch_ = std::max(last_event_batch_, stream_->decoder.get_last_event_batch());
   stream_->memory.get_remote().close_links();
-  stream_ = std::make_unique<Stream>(*this);
-  stream_->decoder.set_paused(is_paused);
+  auto stream = std::make_unique<Stream>(*this);
+  stream->decoder.continue_after(stream_->decoder);
+  stream->decoder.set_paused(stream_->decoder.is_paused());
+  stream_ = std::move(stream);
   for (CatchUp& catch_up : catch_ups_) {
     catch_up.barrier = stream_->learner.start_barrier();
   }

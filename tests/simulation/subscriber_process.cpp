@@ -36,6 +36,7 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
       session_events_[event.client_id] = event;
       max_event_batch_ = std::max(max_event_batch_, core_->get_event_batch());
       environment_.history.get_sessions().record_event(select_session_stream(), event);
+      trailing_events_.push_back(event);
     };
   }
   options.on_error = [this](const Error& error) {
@@ -52,6 +53,7 @@ void SubscriberProcess::destroy_endpoint() {
   max_event_batch_ = 0;
   error_.reset();
   session_stream_ = {};
+  trailing_events_.clear();
 }
 
 void SubscriberProcess::on_round_end() {
@@ -65,6 +67,7 @@ void SubscriberProcess::record_delivery(const DeliveredOrder& order) {
   environment_.history.record_delivery(stream_index_, order);
   if (has_session_events_) {
     environment_.history.get_sessions().record_order(select_session_stream(), order);
+    trailing_events_.clear();
   }
 }
 
@@ -72,6 +75,9 @@ SessionStream& SubscriberProcess::select_session_stream() {
   const uint64_t generation = core_->get_generation().value_or(0);
   if (session_stream_.generation != generation) {
     session_stream_ = {generation};
+    for (const SessionEvent& event : trailing_events_) {
+      environment_.history.get_sessions().record_event(session_stream_, event);
+    }
   }
   return session_stream_;
 }

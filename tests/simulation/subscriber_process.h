@@ -52,6 +52,8 @@ class SubscriberProcess final : public Process {
   std::optional<Error> error_;
   std::map<uint32_t, SessionEvent> session_events_;
   SessionStream session_stream_;
+  // Those since the last slot. They are also part of each generation that the core follows.
+  std::vector<SessionEvent> trailing_events_;
   std::unique_ptr<client::SubscriberCore> core_;
 };
 
