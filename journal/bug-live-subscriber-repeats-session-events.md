@@ -1,6 +1,6 @@
 # A subscriber that followed a restore repeated session events
 
-Found by a review of the subscriber.
+Found by a review of the subscriber, and by an independent tester (a model) of the clients.
 
 ## How it showed
 

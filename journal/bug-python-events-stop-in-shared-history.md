@@ -19,9 +19,8 @@ the first abandoned slot.
 
 ## Cost
 
-It still raises if the next slot was not yet buffered.
+It still raised if the next slot was not yet buffered, so [another mechanism](bug-python-events-stop-at-unbuffered-slot.md) replaced it.
 
 ## Tests
 
 `library/python_events_stop_in_shared_history`, which fails at `cefbf9d`.
-`library/python_events_stop_at_unbuffered_slot` shows the remainder, and is expected to fail.

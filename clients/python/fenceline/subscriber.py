@@ -81,9 +81,9 @@ class _SubscriberBase(ABC):
         if native is not None:
             native.close()
 
-    def _omit_leading_session_events(self) -> None:
+    def _start_iteration(self, yields_session_events: bool) -> None:
         if self._native_subscriber is not None:
-            self._native_subscriber.omit_leading_session_events()
+            self._native_subscriber.start_iteration(yields_session_events)
 
     def _get_poller(self) -> _native.Poller:
         poller = self._poller()
@@ -138,8 +138,7 @@ class Subscriber(_SubscriberBase):
         self._driver = BlockingDriver(poller, lambda: None, lambda: False)
 
     def _iterate_stream(self, convert: Callable[..., _Event | None]) -> Iterator[_Event]:
-        if convert is _convert_order:
-            self._omit_leading_session_events()
+        self._start_iteration(convert is _convert_event)
         while True:
             while self._events:
                 event = convert(*self._peek_event())
@@ -178,8 +177,7 @@ class AsyncSubscriber(_SubscriberBase):
         self._driver = AsyncDriver(poller)
 
     async def _iterate_stream(self, convert: Callable[..., _Event | None]) -> AsyncIterator[_Event]:
-        if convert is _convert_order:
-            self._omit_leading_session_events()
+        self._start_iteration(convert is _convert_event)
         while True:
             while self._events:
                 event = convert(*self._peek_event())

@@ -157,11 +157,13 @@ struct BoundSubscriber {
   // Delivery pauses when `events` has this size, until resume_delivery.
   static constexpr size_t kMaxEventCount = 4096;
 
-  // Where the stream was before an event.
+  // A point between two events.
   struct Position {
     uint64_t next_slot = 0;
-    // Also true at the start.
-    bool follows_order = true;
+    // Of the session events since slot `next_slot` - 1; 0 if there is none.
+    py::ssize_t event_hash = 0;
+
+    bool operator==(const Position&) const = default;
   };
 
   BoundSubscriber(Poller& poller, const std::filesystem::path& cluster_directory,
@@ -174,7 +176,8 @@ struct BoundSubscriber {
             .on_session_event = [this](const SessionEvent& event) { append_session_event(event); },
             .on_error = [this](const Error& cause) { record_error(cause); },
             .generation = generation},
-        should_follow(should_follow) {
+        should_follow(should_follow),
+        positions{{.next_slot = from_slot}} {
     get_value_or_raise(connect_subscriber());
   }
 
@@ -185,10 +188,11 @@ struct BoundSubscriber {
     }
     subscriber = std::move(*result);
     error = py::none();
-    if (!should_follow || !unconfirmed_events.empty()) {
+    if (!should_follow || resume_position) {
       subscriber->catch_up([this](uint64_t /*last_slot*/) {
-        confirm_events();
-        if (!should_follow) {
+        if (resume_position) {
+          report_abandoned_events();
+        } else if (!should_follow) {
           is_finished = true;
           subscriber->pause_delivery();
         }
@@ -197,60 +201,51 @@ struct BoundSubscriber {
     return {};
   }
 
-  // Has no effect once the stream has started.
-  void omit_leading_session_events() {
-    if (!has_started && !is_finished && !options.can_omit_leading_session_events) {
+  void start_iteration(bool yields_session_events) {
+    has_event_consumer |= yields_session_events;
+    if (!yields_session_events && !has_started && !is_finished &&
+        !options.can_omit_leading_session_events) {
       options.can_omit_leading_session_events = true;
       get_value_or_raise(connect_subscriber());
     }
   }
 
   void record_error(const Error& cause) {
-    if (cause.code == ErrorCode::kHistoryChanged && !unconfirmed_events.empty()) {
-      error = to_python(make_abandoned_events_error(options.from_slot - 1));
-    } else if (cause.code != ErrorCode::kHistoryChanged || py::len(events) == 0) {
+    Position position = positions[positions.size() - 1 - py::len(events)];
+    if (!has_event_consumer) {
+      position.event_hash = 0;
+    }
+    if (cause.code != ErrorCode::kHistoryChanged || position == positions.back()) {
       error = to_python(cause);
-    } else if (const Result<> result = rewind_to_consumer(); !result) {
+    } else if (const Result<> result = rewind_stream(position); !result) {
       error = to_python(result.error());
     }
   }
 
-  static Error make_abandoned_events_error(uint64_t next_slot) {
-    return {ErrorCode::kHistoryChanged,
-            "a restore may have abandoned the session events before slot " +
-                std::to_string(next_slot) +
-                "; discard them, and resume there with the saved generation"};
-  }
-
-  // Discards `events`, which can belong to an abandoned history, and resumes before them. A stream
-  // cannot start after a session event, so there it resumes after the next slot.
-  Result<> rewind_to_consumer() {
-    const size_t first_index = positions.size() - py::len(events);
-    const Position position = positions[first_index];
-    options.from_slot = position.next_slot;
-    is_last_event_order = position.follows_order;
-    while (!is_last_event_order && py::len(events) > 0) {
-      const py::tuple event = events.attr("popleft")();
-      unconfirmed_events.push_back(event);
-      is_last_event_order = event[0].cast<bool>();
-      options.from_slot = position.next_slot + 1;
-    }
-    positions.resize(first_index + unconfirmed_events.size());
+  // Discards `events`, which can belong to an abandoned history. A stream starts only after a slot,
+  // so it repeats the session events before `position` if a restore has kept them.
+  Result<> rewind_stream(Position position) {
     events.attr("clear")();
+    positions = {{.next_slot = position.next_slot}};
+    if (position != positions.back()) {
+      resume_position = position;
+    }
+    if (has_event_consumer && position.next_slot != options.from_slot) {
+      options.can_omit_leading_session_events = false;
+    }
+    options.from_slot = position.next_slot;
+    options.generation = get_generation().value_or(options.generation);
     is_finished = false;
     is_paused = false;
-    if (!is_last_event_order) {
-      return tl::make_unexpected(make_abandoned_events_error(position.next_slot));
-    }
-    options.generation = get_generation().value_or(options.generation);
     return connect_subscriber();
   }
 
-  void confirm_events() {
-    for (const py::tuple& event : unconfirmed_events) {
-      append_to_events(event);
-    }
-    unconfirmed_events.clear();
+  void report_abandoned_events() {
+    error = to_python(Error{ErrorCode::kHistoryChanged,
+                            "a restore has abandoned session events before slot " +
+                                std::to_string(options.from_slot) +
+                                "; discard them, and resume there with the saved generation"});
+    subscriber->pause_delivery();
   }
 
   [[nodiscard]] std::optional<uint64_t> get_generation() const {
@@ -277,9 +272,21 @@ struct BoundSubscriber {
   }
 
   void append_event(bool is_order, uint64_t next_slot, const py::tuple& fields) {
-    confirm_events();
-    positions.push_back({next_slot, std::exchange(is_last_event_order, is_order)});
-    // confirm_events can fill `events` before this event.
+    const Position position =
+        is_order
+            ? Position{.next_slot = next_slot + 1}
+            : Position{next_slot, py::hash(py::make_tuple(positions.back().event_hash, fields))};
+    if (resume_position) {
+      if (is_order) {
+        return report_abandoned_events();
+      }
+      positions.back() = position;
+      if (position == resume_position) {
+        resume_position.reset();
+      }
+      return;
+    }
+    positions.push_back(position);
     if (positions.size() > kMaxEventCount + 1) {
       positions.pop_front();
     }
@@ -309,12 +316,12 @@ struct BoundSubscriber {
   py::object events = create_deque();
   py::object append_to_events = events.attr("append");
   py::object error = py::none();
-  // The events up to slot `options.from_slot` - 1 that the consumer has not taken, until the
-  // cluster confirms that the restore has kept that slot.
-  std::vector<py::tuple> unconfirmed_events;
-  // The last ones belong to `events` or `unconfirmed_events`.
+  // The last ones precede each of `events`, and follow them all.
   std::deque<Position> positions;
-  bool is_last_event_order = true;
+  // The consumer's position after rewind_stream, until the stream has reached it again.
+  std::optional<Position> resume_position;
+  // Otherwise no session event is part of the consumer's position.
+  bool has_event_consumer = false;
   bool has_started = false;
   bool is_paused = false;
   bool is_finished = false;
@@ -358,7 +365,7 @@ void define_module(py::module_& module) {
   py::class_<BoundSubscriber>(module, "Subscriber")
       .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool, uint64_t>())
       .def("get_generation", &BoundSubscriber::get_generation)
-      .def("omit_leading_session_events", &BoundSubscriber::omit_leading_session_events)
+      .def("start_iteration", &BoundSubscriber::start_iteration)
       .def("resume_delivery", &BoundSubscriber::resume_delivery)
       .def("close", [](BoundSubscriber& bound) { bound.subscriber.reset(); })
       .def("describe_connection_error", &BoundSubscriber::describe_connection_error)

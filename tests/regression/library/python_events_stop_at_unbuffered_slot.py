@@ -8,9 +8,7 @@ import asyncio
 from cluster_harness import Cluster, run_checked
 from fenceline import AsyncSubscriber, FencelineError
 from site_restore import restore_cluster
-from verdict import expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import fail_setup, finish
 
 
 async def consume_events(cluster: Cluster) -> tuple[int, str]:
