@@ -30,6 +30,15 @@ struct Options {
 
 volatile std::sig_atomic_t is_stop_requested = 0;
 
+Result<> flush_output() {
+  if (!std::cout.flush()) {
+    return tl::make_unexpected(fenceline::Error{
+        fenceline::ErrorCode::kSystem,
+        "cannot write to standard output; a restart prints the trades since the last snapshot"});
+  }
+  return {};
+}
+
 class Engine {
  public:
   explicit Engine(Options options) : options_(std::move(options)) {
@@ -83,7 +92,7 @@ class Engine {
     }
     while (is_running() && is_stop_requested == 0) {
       poller->poll(std::chrono::milliseconds(100));
-      std::cout.flush();
+      status_ = status_.and_then(flush_output);
       if (publisher_ && status_) {
         status_ = publisher_->publish_reports(*poller, cluster, *subscriber);
       }
@@ -109,8 +118,9 @@ class Engine {
   // The snapshot is not synced: the stream is durable, and a lost snapshot only costs a replay.
   [[nodiscard]] Result<> save_snapshot() const {
     const std::string path = options_.snapshot_path;
-    if (path.empty()) {
-      return {};
+    // A snapshot must not pass a trade that was not printed.
+    if (Result<> result = flush_output(); !result || path.empty()) {
+      return result;
     }
     const std::string temporary_path = path + ".tmp";
     std::ofstream file(temporary_path);
@@ -154,7 +164,6 @@ class Engine {
                                                trade.quantity, trade.price));
     }
     if (order.slot % options_.snapshot_interval == 0) {
-      std::cout.flush();
       status_ = save_snapshot();
     }
   }
