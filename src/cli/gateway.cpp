@@ -2,6 +2,7 @@
 #include "gateway/gateway.h"
 
 #include <csignal>
+#include <future>
 
 #include "base/version.h"
 #include "cli/command.h"
@@ -18,12 +19,23 @@ void handle_signal(int signal_number) {
   (signal_number == SIGHUP ? is_reload_requested : is_stop_requested) = true;
 }
 
+// The destruction of a Gateway waits for the disk of its index, which can hang.
+void exit_after_timeout(const std::future<void>& destruction, node::NodeLog& log) {
+  if (destruction.wait_for(std::chrono::seconds(5)) == std::future_status::timeout) {
+    log.write(wire::LogLevel::kWarning,
+              "exiting within 1 s; the next start repeats an incomplete update of the index");
+  }
+  if (destruction.wait_for(std::chrono::seconds(1)) == std::future_status::timeout) {
+    std::_Exit(EXIT_SUCCESS);
+  }
+}
+
 Result<> run_gateway(const gateway::GatewayOptions& options) {
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
     std::signal(signal_number, handle_signal);
   }
   node::NodeLog log("gateway");
-  const Result<std::unique_ptr<gateway::Gateway>> gateway =
+  Result<std::unique_ptr<gateway::Gateway>> gateway =
       gateway::Gateway::create(options, std::bind_front(&node::NodeLog::write, &log));
   FENCELINE_RETURN_IF_ERROR(gateway);
   log.write(wire::LogLevel::kInfo, "started, version " + get_version());
@@ -36,7 +48,11 @@ Result<> run_gateway(const gateway::GatewayOptions& options) {
       (*gateway)->reload_logins();
     }
   }
+  std::promise<void> destruction;
+  const std::jthread watchdog(exit_after_timeout, destruction.get_future(), std::ref(log));
   (*gateway)->shut_down();
+  gateway->reset();
+  destruction.set_value();
   return {};
 }
 
