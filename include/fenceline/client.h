@@ -65,7 +65,8 @@ class Client {
   // Orders without a final outcome.
   [[nodiscard]] size_t get_pending_count() const;
   // The latest failure to reach a replica that is still unreachable. Its code is kUnauthorized only
-  // if a witness quorum of replicas has refused the client's key.
+  // if a witness quorum of replicas has refused the client's key, and kNoSpace while the ingress
+  // reports full disks.
   [[nodiscard]] std::optional<Error> get_connection_error() const;
 
  private:

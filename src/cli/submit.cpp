@@ -16,6 +16,8 @@
 namespace fenceline::cli {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 struct SubmitOptions {
   std::filesystem::path directory;
   uint32_t client_id = 0;
@@ -95,12 +97,17 @@ class Submitter {
       if (!next_line_) {
         return !reader_.has_input_ended();
       }
-      if (const Result<uint64_t> order_number = client_->submit(next_line_->text); !order_number) {
+      // An order's own timeout would include its wait behind the earlier lines.
+      if (const Result<uint64_t> order_number = client_->submit(next_line_->text, Duration::max());
+          !order_number) {
         if (order_number.error().code != ErrorCode::kBackPressure) {
           input_result_ = make_error(order_number.error().code, "line {} was not submitted: {}",
                                      next_line_->number, order_number.error().message);
         }
         return false;
+      }
+      if (pending_line_numbers_.empty()) {
+        progress_time_ = Clock::now();
       }
       pending_line_numbers_.push_back(next_line_->number);
       next_line_.reset();
@@ -111,7 +118,9 @@ class Submitter {
   void wait_for_events(bool needs_input) {
     std::array<pollfd, 2> descriptors = {
         {{needs_input ? STDIN_FILENO : -1, POLLIN, 0}, {poller_.get_descriptor(), POLLIN, 0}}};
-    const Duration timeout = std::min<Duration>(poller_.get_timeout(), std::chrono::seconds(1));
+    const Duration timeout =
+        std::clamp<Duration>(std::min<Duration>(poller_.get_timeout(), get_remaining_time()),
+                             Duration::zero(), std::chrono::seconds(1));
     ::poll(descriptors.data(), descriptors.size(),
            std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
     if (descriptors[0].revents != 0) {
@@ -124,6 +133,16 @@ class Submitter {
       }
     }
     poller_.poll(Duration::zero());
+    if (client_result_ && get_remaining_time() <= Duration::zero()) {
+      fail_pending_lines(make_timeout_error("no acknowledgment arrived", options_.timeout,
+                                            client_->get_connection_error())
+                             .value());
+    }
+  }
+
+  [[nodiscard]] Duration get_remaining_time() const {
+    return pending_line_numbers_.empty() ? Duration::max()
+                                         : options_.timeout - (Clock::now() - progress_time_);
   }
 
   void report_outcome(const OrderOutcome& outcome) {
@@ -134,13 +153,18 @@ class Submitter {
       fmt::format_to(std::back_inserter(output_), FMT_COMPILE("{{\"line\": {}, \"slot\": {}}}\n"),
                      pending_line_numbers_.front(), outcome.slot);
       pending_line_numbers_.pop_front();
-      return;
+      progress_time_ = Clock::now();
+    } else {
+      fail_pending_lines(*outcome.error);
     }
+  }
+
+  void fail_pending_lines(const Error& cause) {
     client_result_ = make_error(
-        outcome.error->code,
+        cause.code,
         "lines {} to {} were not acknowledged: {}. Later lines were not submitted. Before you "
         "resubmit any, look for them with `fenceline tail`",
-        pending_line_numbers_.front(), pending_line_numbers_.back(), outcome.error->message);
+        pending_line_numbers_.front(), pending_line_numbers_.back(), cause.message);
   }
 
   Poller& poller_;
@@ -149,7 +173,9 @@ class Submitter {
   // A line that back-pressure held up.
   std::optional<Line> next_line_;
   std::deque<uint64_t> pending_line_numbers_;
-  // A blocking write would let the timeouts of the pending orders pass without a poll.
+  // When the first of them became the oldest pending line.
+  TimePoint progress_time_;
+  // A blocking write would let the timeout pass without a poll.
   AsyncOutput writer_{poller_};
   std::string output_;
   Result<> input_result_;

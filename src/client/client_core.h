@@ -46,7 +46,9 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return context_.log.generation; }
   [[nodiscard]] size_t get_pending_count() const { return orders_.get_pending_count(); }
   [[nodiscard]] std::optional<Error> get_connection_error() const {
-    return links_.get_connection_error();
+    std::optional<Error> error = links_.get_connection_error();
+    const bool is_key_refused = error && error->code == ErrorCode::kUnauthorized;
+    return selector_.is_storage_full() && !is_key_refused ? selector_.describe_timeout() : error;
   }
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
   [[nodiscard]] std::optional<ReplicaId> get_ingress() const {
