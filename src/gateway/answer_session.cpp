@@ -143,6 +143,11 @@ void AnswerSession::produce_messages() {
   }
 }
 
+// Only a Client with a session can complete read_history.
+bool AnswerSession::needs_open_session() const {
+  return replay_state_ == ReplayState::kReading && !is_stream_open() && !unanswered_ranges_.empty();
+}
+
 bool AnswerSession::is_drained() const {
   return replay_state_ == ReplayState::kFailed ||
          (replay_state_ == ReplayState::kComplete && unanswered_ranges_.empty() &&

@@ -17,6 +17,8 @@ constexpr std::chrono::milliseconds kHeartbeatInterval(900);
 constexpr std::chrono::seconds kOpeningTimeout(5);
 // How long after a logout or a shutdown the orders that preceded it can still be sent.
 constexpr std::chrono::seconds kDrainTimeout(1);
+// Leaves time to close the session before the gateway exits.
+constexpr std::chrono::seconds kShutdownReplayTimeout(3);
 // The end of a member's stream can wait behind orders that have filled the receive window. A
 // session therefore opens only after an interval in which less than this much input has arrived.
 constexpr size_t kBacklogBytes = 32 * kKiB;
@@ -97,6 +99,7 @@ bool Connection::process_events(TimePoint now) {
 void Connection::end_connection(std::string_view cause) {
   stop_taking_orders(cause);
   should_drop_unsent_orders_ = true;
+  replay_deadline_ = Clock::now() + kShutdownReplayTimeout;
 }
 
 void Connection::stop_taking_orders(std::string_view cause) {
@@ -219,7 +222,10 @@ void Connection::continue_draining(TimePoint now) {
   if (socket_.has_input_ended()) {
     should_drop_unsent_orders_ = true;
   }
-  if (now >= deadline_ && (should_drop_unsent_orders_ || !session_->has_pending_orders())) {
+  const bool can_close = session_->has_pending_orders()
+                             ? should_drop_unsent_orders_
+                             : !session_->needs_open_session() || now >= replay_deadline_;
+  if (now >= deadline_ && can_close) {
     deadline_ = kNoDeadline;
     session_->begin_close();
   }

@@ -61,6 +61,8 @@ class Session {
   // True if every received message has its answer queued, or can get none.
   [[nodiscard]] virtual bool is_drained() const { return !has_pending_orders(); }
   [[nodiscard]] virtual bool has_pending_orders() const { return false; }
+  // True while begin_close would drop the answers of committed orders.
+  [[nodiscard]] virtual bool needs_open_session() const { return false; }
   // Refuses the orders that are not in flight, and ends the session in the log. The session can be
   // destroyed once is_closed().
   virtual void begin_close() {}
