@@ -192,11 +192,8 @@ std::string_view Gateway::find_health_problem() const {
     return "the cluster does not answer";
   }
   if (index_ && (has_feeds_ || !service_.message_rule.engine_ids.empty())) {
-    if (index_->is_disk_stalled()) {
-      return "the disk of the index does not respond";
-    }
-    if (index_->is_disk_full()) {
-      return kDiskFullMessage;
+    if (const std::string_view problem = index_->find_disk_problem(); !problem.empty()) {
+      return problem;
     }
   }
   if (service_.message_rule.engine_ids.empty()) {

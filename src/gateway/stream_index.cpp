@@ -101,8 +101,8 @@ void StreamIndex::finish_round() {
     write_log_(LogLevel::kWarning, fmt::format("the index lags at slot {}", next_slot - 1));
   }
   // Members must not keep trading while the paused Subscriber withholds their messages.
-  if (is_disk_full_ && table_.get_unstored_bytes() >= kMaxUnstoredBytes) {
-    table_.fail_readers({ErrorCode::kSystem, kDiskFullMessage});
+  if (table_.get_unstored_bytes() >= kMaxUnstoredBytes && !find_disk_problem().empty()) {
+    table_.fail_readers({ErrorCode::kSystem, std::string(find_disk_problem())});
   }
   if (!is_storing_ && next_slot != stored_next_slot_ &&
       (now >= store_time_ || table_.get_unstored_bytes() >= kMaxUnstoredBytes)) {
@@ -308,8 +308,11 @@ void StreamIndex::serve_reader(const std::shared_ptr<StreamReader>& reader) {
 
 // ---- The file ----
 
-bool StreamIndex::is_disk_stalled() const {
-  return Clock::now() > last_file_round_time_.load() + kFileReadTimeout;
+std::string_view StreamIndex::find_disk_problem() const {
+  if (Clock::now() > last_file_round_time_.load() + kFileReadTimeout) {
+    return "the disk of the index does not respond";
+  }
+  return is_disk_full_ ? kDiskFullMessage : "";
 }
 
 void StreamIndex::open_file() {

@@ -46,9 +46,8 @@ class StreamIndex {
   // The index is overdue until it has reached `slot`; see ClusterProbe::get_overdue_slot.
   void set_overdue_slot(uint64_t slot) { overdue_slot_ = slot; }
   [[nodiscard]] bool is_overdue() const { return !is_ready_ && last_slot_ < overdue_slot_; }
-  [[nodiscard]] bool is_disk_full() const { return is_disk_full_; }
-  // True while the file thread has been blocked for as long as a replay waits for it.
-  [[nodiscard]] bool is_disk_stalled() const;
+  // Empty unless the disk is full, or has blocked the file thread for as long as a replay waits.
+  [[nodiscard]] std::string_view find_disk_problem() const;
   // False if retention removed MessageRule::first_slot before the index read it.
   [[nodiscard]] bool can_number_messages() const { return can_number_messages_; }
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
