@@ -1,38 +1,50 @@
-# A lying leader dated orders at the start of a past outage (partly open)
+# A lying leader dated orders at the start of a past outage
 
 Found by an independent tester (a model) of [the fix of B14](bug-b14-stale-timestamps-after-outage.md).
 
 ## How it showed
 
 After an outage of 20 s, a leader that withheld clocks dated orders 22 s before their submission, for about 0.5 s until
-it was deposed.
+it was deposed. After the first fix, the simulator still dated an order at a lying ingress 10.2 s early.
 
 ## Cause
 
 Only the leader waited for a current time. Correct ingresses submitted, and correct replicas acknowledged, while it was
-stale.
+stale. On the fast path, a lying leader and a lying ingress decide an order without any correct replica.
 
 ## Fix
 
-Every replica now waits: it submits no bundle, and holds back its MACs for other ingresses. The wait of 3 s starts again
-at each of the next f terms, so it outlasts f lying leaders. Once an order has been acknowledged, the log's time is at
-most 4 s behind its submission. The state machine is unchanged, so stored histories replay as before.
+**Replicas.** Every replica waits: it submits no bundle, and holds back its MACs for other ingresses. The wait of 3 s starts again
+at each of the next f terms, so it outlasts f lying leaders. An acknowledgment therefore shows that the log's time is at
+most 4 s behind the entry's submission.
 
-## Options and remainders
+**Clients.** The MACs also cover the entry's timestamp. A client encrypts an order only if an acknowledgment proves a log time within
+5 s of the order's acceptance (`LogTimeProof`). Otherwise it first moves its session to the same ingress. It trusts its wall clock only within
+those 4 s, so a wrong one cannot stop it.
 
-A lying leader can still backdate an order that reaches a lying ingress before acknowledgments resume. On the fast path
-no correct replica takes part in that decision. A fix needs a submission time in each entry, and so a new log format and
-a rule for clients with wrong clocks; it was not tried.
+The state machine and the stored formats are unchanged, so stored histories replay as before.
 
-A wait without a limit was rejected: liars could keep the lag where only one correct replica objects, and stop trading
-without a leader change.
+## Options
+
+| Option | Result |
+|---|---|
+| A wait of the replicas without a limit | Rejected. Liars could keep the lag where only one correct replica objects, and stop trading without a leader change |
+| A minimum timestamp in the entry | Not built. It saves the round trip below, but needs a new format of the log, the data directories and the backups |
+| Memory nodes refuse the fast path after an outage | Not built. They cannot tell a liar's write from a correct one that was in flight |
 
 ## Cost
+
+With f > 0, the first order after 5 s without an acknowledgment takes two round trips instead of one, and adds a move to the log. If the client's clock
+is over 4 s ahead, that applies after 1 s. In an outage, such an order ends as refused instead of unknown. An acknowledgment has 8 more bytes.
 
 After an outage, each lying leader delays service until it is deposed. A replica whose clock is over 4 s ahead serves no
 order for 3 s after its start or an outage, and for up to f + 1 times as long if leaders change meanwhile.
 
+## Limits
+
+If the client's clock is behind, liars can add the lag of 4 s to the 5 s. The proof covers orders, and not the events of a session's opening and close.
+
 ## Tests
 
-`LogTimeScenario.Lying*` and the regression test `replicas/lying_leader_backdates_after_outage`.
-`LogTimeScenario.LyingLeaderBackdatesNoOrderOfItsOwnIngress` is expected to fail.
+`LogTimeScenario.Lying*`, `LogTimeScenario.Liars*`, `LogTimeScenario.OrderNeedsAMove*` and the regression test `replicas/lying_leader_backdates_after_outage`.
+Without the client's rule, three of these scenarios dated an order 10.2, 10.2 and 6.0 s early.

@@ -53,10 +53,11 @@ Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now,
   return order_number;
 }
 
-OrderRun OrderQueue::take_run() {
+OrderRun OrderQueue::take_run(TimePoint max_acceptance_time) {
   OrderRun run{.first_order_number = first_unsealed_};
   size_t run_bytes = 0;
-  for (; has_unsealed_orders() && run.order_count < sequencer::kMaxOrdersPerEntry;
+  for (;
+       has_unsealed_orders(max_acceptance_time) && run.order_count < sequencer::kMaxOrdersPerEntry;
        ++first_unsealed_, ++run.order_count) {
     const Order& order = orders_[first_unsealed_];
     if (order.state == State::kRefused || run_bytes + order.size > kMaxRunBytes) {

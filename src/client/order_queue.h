@@ -26,6 +26,9 @@ class OrderQueue {
                                            Duration timeout);
 
   [[nodiscard]] bool has_unsealed_orders() const { return orders_.contains_index(first_unsealed_); }
+  [[nodiscard]] bool has_unsealed_orders(TimePoint max_acceptance_time) const {
+    return has_unsealed_orders() && orders_[first_unsealed_].acceptance_time <= max_acceptance_time;
+  }
   // Whether the next run could take no further order.
   [[nodiscard]] bool has_full_run() const {
     return get_next_number() - first_unsealed_ >=
@@ -35,9 +38,9 @@ class OrderQueue {
   [[nodiscard]] TimePoint get_seal_deadline() const { return seal_deadline_; }
   // Whether the next run would exceed the log's OrderNumberBound.
   [[nodiscard]] bool needs_gap() const { return first_unsealed_ - 1 > sealed_bound_; }
-  // Seals the oldest unsealed orders, which must exist: as many as fit in one entry. The run is
-  // valid until the next call.
-  [[nodiscard]] OrderRun take_run();
+  // Seals the oldest unsealed orders up to `max_acceptance_time`, which must exist: as many as fit
+  // in one entry. The run is valid until the next call.
+  [[nodiscard]] OrderRun take_run(TimePoint max_acceptance_time);
   // The number for a gap entry, if needs_gap(). It also allows for the refused orders after that
   // run, because each gap entry costs a signature.
   [[nodiscard]] std::optional<uint64_t> take_gap_bound();

@@ -286,6 +286,7 @@ void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgmen
       return;
     }
     entry->confirmation = Confirmation{acknowledgment.last_slot, acknowledgment.path};
+    time_proof_ = {entry->append_time, acknowledgment.timestamp};
     if (now - entry->append_time < context_.config.tuning.ingress_timeout) {
       window_bytes_ = std::min(window_bytes_ + entry->size, kMaxPendingBytes);
     }
@@ -298,6 +299,7 @@ void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgmen
   } else if (issuer_ && move_ && acknowledgment.move_number == move_->number &&
              !move_->attestation && verify_acknowledgment(sender, acknowledgment, move_->digest)) {
     move_->attestation = {acknowledgment.sequence, acknowledgment.last_slot, move_->digest};
+    time_proof_ = {move_->send_time, acknowledgment.timestamp};
     latency_ =
         limit_latency(context_, retransmission_timer_.measure_latency(move_->send_time, now));
     issuer_->confirm_move();
@@ -317,7 +319,8 @@ void Session::handle_late_acknowledgment(const sequencer::Acknowledgment& acknow
   const sequencer::MacInput input = sequencer::make_mac_input(
       {acknowledgment.sequence, acknowledgment.last_slot,
        sequencer::compute_move_digest(context_.config.id, context_.id, number_, nonce_,
-                                      acknowledgment.move_number)});
+                                      acknowledgment.move_number)},
+      acknowledgment.timestamp);
   if (replicas_.is_quorum(
           replicas_.verify_macs(input, acknowledgment.replicas, acknowledgment.macs))) {
     first_fresh_move_number_ = move_->number;
@@ -336,8 +339,8 @@ bool Session::verify_acknowledgment(ReplicaId sender,
     }
     return false;
   }
-  const sequencer::MacInput input =
-      sequencer::make_mac_input({acknowledgment.sequence, acknowledgment.last_slot, digest});
+  const sequencer::MacInput input = sequencer::make_mac_input(
+      {acknowledgment.sequence, acknowledgment.last_slot, digest}, acknowledgment.timestamp);
   const sequencer::ReplicaMask valid_replicas =
       selector_.verify_macs(sender, input, acknowledgment.replicas, acknowledgment.macs);
   if (!replicas_.is_quorum(valid_replicas)) {
@@ -417,6 +420,16 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
       unchecked_hint_count_ > 0) {
     return kNoDeadline;
   }
+  const TimePoint max_acceptance_time = context_.config.max_byzantine_replicas > 0
+                                            ? time_proof_.get_expiry_time(context_.host)
+                                            : kNoDeadline;
+  if (!should_close && !orders_.has_unsealed_orders(max_acceptance_time)) {
+    // The acknowledgment of a pending entry, or else of a move, renews `time_proof_`.
+    if (!has_pending_entries()) {
+      move_session();
+    }
+    return kNoDeadline;
+  }
   // The interval makes orders share entries, so a full entry would wait in vain.
   // An order that expired in it would cost a signature, which lengthens the interval.
   const TimePoint send_time =
@@ -430,12 +443,13 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
   uint64_t sequence = log.get_end_sequence();
   // A run can need two entries. With a window of gaps from each client, learners would check
   // signatures for seconds.
-  while (orders_.has_unsealed_orders() && log.get_entry_count() + 2 <= kMaxPendingEntries &&
-         log.get_byte_count() < window_bytes_ && !(orders_.needs_gap() && log.has_statement())) {
+  while (orders_.has_unsealed_orders(max_acceptance_time) &&
+         log.get_entry_count() + 2 <= kMaxPendingEntries && log.get_byte_count() < window_bytes_ &&
+         !(orders_.needs_gap() && log.has_statement())) {
     if (const std::optional<uint64_t> bound = orders_.take_gap_bound()) {
       log.append_statement(EntryKind::kOrderNumberGap, bound);
     }
-    log.append_orders(orders_.take_run());
+    log.append_orders(orders_.take_run(max_acceptance_time));
   }
   if (should_close) {
     const std::optional<uint64_t> order_number = orders_.get_last_committed_number();

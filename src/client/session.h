@@ -11,6 +11,7 @@
 #pragma once
 
 #include "client/lease.h"
+#include "client/log_time_proof.h"
 #include "client/order_queue.h"
 #include "client/query_channel.h"
 #include "client/session_log.h"
@@ -135,6 +136,7 @@ class Session {
   uint32_t first_fresh_move_number_ = 0;
   std::optional<SessionLog> log_;
   uint64_t last_confirmed_sequence_ = 0;
+  LogTimeProof time_proof_;
   // The present limit on pending bytes. Congestion resets it, and prompt acknowledgments raise it.
   size_t window_bytes_ = kMaxPendingBytes;
   RetransmissionTimer retransmission_timer_;

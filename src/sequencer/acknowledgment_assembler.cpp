@@ -35,6 +35,7 @@ void AcknowledgmentAssembler::add_entry(const EntryRecord& record, const crypto:
       std::exchange(get_or_create(destinations_, record.client).last_index, index);
   const bool is_move = record.kind == EntryKind::kMove;
   entries_[get_offset(index)] = {.reference = record.entry,
+                                 .timestamp = record.timestamp,
                                  .previous_index = is_move ? 0 : previous_index,
                                  .move_number = record.binding.move_number,
                                  .digest_tag = get_digest_tag(record.digest),
@@ -172,8 +173,8 @@ void AcknowledgmentAssembler::send_if_complete(uint64_t index) {
   context_.host.send_unreliably(
       destination.link,
       Acknowledgment{entry.path.add_message(), entry.move_number, entry.reference.sequence,
-                     entry.reference.position.last_slot, entry.digest_tag, interval_us,
-                     quorum.get_replicas(), quorum.get_macs()});
+                     entry.reference.position.last_slot, entry.timestamp, entry.digest_tag,
+                     interval_us, quorum.get_replicas(), quorum.get_macs()});
 }
 
 }  // namespace fenceline::sequencer

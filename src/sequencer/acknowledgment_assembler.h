@@ -51,6 +51,7 @@ class AcknowledgmentAssembler {
  private:
   struct AppliedEntry {
     EntryReference reference;
+    WallTime timestamp;
     // The index of the client's previous entry since its move; 0 for the move.
     uint64_t previous_index = 0;
     uint32_t move_number = 0;

@@ -11,9 +11,6 @@
 
 namespace fenceline::sequencer {
 
-// The log's time trails a correct clock by a status interval and the skew of the other clocks.
-inline constexpr Duration kMaxClockLag = 2 * kMaxClockLead;
-
 class ClockRecovery {
  public:
   // The statements of stopped replicas may have to expire first, and a vote against a leader that

@@ -428,8 +428,8 @@ void ReplicaCore::on_entry(const EntryRecord& record) {
       ingress_.on_move(record);
     }
   }
-  const crypto::Mac mac =
-      mac_keys_.compute_mac(record.client, make_mac_input(record.get_attestation()));
+  const crypto::Mac mac = mac_keys_.compute_mac(
+      record.client, make_mac_input(record.get_attestation(), record.timestamp));
   if (is_own) {
     assembler_.add_entry(record, mac, batch_path_);
   } else {

@@ -10,7 +10,7 @@
 #include "config/key_attestation.h"
 #include "config/operator_statements.h"
 #include "config/replica_moves.h"
-#include "session/batch.h"
+#include "session/log_clock.h"
 #include "session/queries.h"
 #include "wire/message.h"
 
@@ -25,6 +25,9 @@ inline ReplicaMask to_mask(ReplicaId replica) { return 1U << replica.value; }
 inline constexpr size_t kMaxEntryRunBytes = 64 * kKiB;
 // A client's window of unanswered reads. An ingress discards further ones.
 inline constexpr size_t kMaxPendingQueries = 128;
+// The log's time trails a correct clock by a status interval and the skew of the other clocks.
+// Beyond this lag, replicas depose the leader, and after an outage they acknowledge nothing.
+inline constexpr Duration kMaxClockLag = 2 * kMaxClockLead;
 
 [[nodiscard]] constexpr size_t get_max_pending_queries(QueryClass query_class) {
   return query_class == QueryClass::kRead ? kMaxPendingQueries : 8;
@@ -91,13 +94,14 @@ using ClientMessage = std::variant<Submission, QueryRequest, IngressStatusReques
 // ---- Ingress to client ----
 
 // One per applied entry, normally in sequence. Each MAC covers Attestation{sequence, last_slot,
-// digest}, where the client supplies its own digest.
+// digest}, where the client supplies its own digest, and `timestamp`.
 struct Acknowledgment {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 16;
   wire::CausalPath path;
   uint32_t move_number = 0;
   uint64_t sequence = 0;
   uint64_t last_slot = 0;
+  WallTime timestamp;
   // Of the attested digest. It tells an altered entry from a false MAC.
   DigestTag digest_tag = 0;
   // The time that the client leaves between its submissions; 0 while the ingress has room.
@@ -105,8 +109,8 @@ struct Acknowledgment {
   ReplicaMask replicas = 0;
   // One crypto::Mac for each bit of `replicas`, in ascending replica order.
   ByteView macs;
-  FENCELINE_FIELDS(path, move_number, sequence, last_slot, digest_tag, submission_interval_us,
-                   replicas, macs)
+  FENCELINE_FIELDS(path, move_number, sequence, last_slot, timestamp, digest_tag,
+                   submission_interval_us, replicas, macs)
 };
 
 // Each MAC covers compute_answer_digest of the encoded query and `answer`. A StatusQuery gets one

@@ -106,10 +106,10 @@ std::optional<crypto::MacKey> derive_mac_key(const crypto::PrivateKey& own_key,
   return crypto::MacKey(crypto::derive_secret(*shared_secret, kMacKeyDomain, cluster));
 }
 
-MacInput make_mac_input(const Attestation& attestation) {
+MacInput make_mac_input(const Attestation& attestation, WallTime timestamp) {
   static_assert(std::has_unique_object_representations_v<Attestation>);
   MacInput input;
-  wire::Writer(input).write(attestation);
+  wire::Writer(input).write(attestation, timestamp);
   return input;
 }
 

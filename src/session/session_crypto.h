@@ -66,9 +66,9 @@ using AssociatedData = std::array<uint8_t, sizeof(crypto::Digest) + sizeof(uint1
                                                            const crypto::PublicKey& peer_key,
                                                            const config::ClusterId& cluster);
 
-using MacInput = std::array<uint8_t, sizeof(Attestation)>;
+using MacInput = std::array<uint8_t, sizeof(Attestation) + sizeof(WallTime)>;
 // The message that the MAC of an acknowledgment covers.
-[[nodiscard]] MacInput make_mac_input(const Attestation& attestation);
+[[nodiscard]] MacInput make_mac_input(const Attestation& attestation, WallTime timestamp);
 // The message that the MAC of an answer covers. Its size sets it apart from a MacInput. It names
 // the client, because a replica takes the client and its key from an ingress, which may pair them
 // falsely.

@@ -32,9 +32,9 @@ class LogTimeScenario : public testing::Test {
     simulation.get_replica(0).set_behavior(behavior);
     simulation.get_replica(1).set_behavior(behavior);
   }
-  void run_memory_outage() {
+  void run_memory_outage(Duration duration = 10s) {
     std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::pause);
-    simulation.run_for(10s);
+    simulation.run_for(duration);
     std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::resume);
     simulation.end_outage();
   }
@@ -133,17 +133,54 @@ TEST_F(LogTimeScenario, LyingIngressGetsNoAcknowledgmentWhileTheTimeIsStale) {
   EXPECT_LT(get_max_lag_ms(simulation, first_order_index), 5000);
 }
 
-// Expected to fail: an entry does not state when it was submitted.
 TEST_F(LogTimeScenario, LyingLeaderBackdatesNoOrderOfItsOwnIngress) {
   simulation.stop_load();
   start_backdating(simulation.get_replica(0));
   run_memory_outage();
   ASSERT_EQ(simulation.get_client(0).submit_orders(1), 1U);
   ASSERT_THAT(check_promises(simulation), IsEmpty());
-  if (const int64_t lag_ms = get_max_lag_ms(simulation); lag_ms >= 5000) {
-    GTEST_SKIP() << "expected failure: the order is dated " << lag_ms
-                 << " ms before its submission";
-  }
+  EXPECT_LT(get_max_lag_ms(simulation), 5000);
+}
+
+TEST_F(LogTimeScenario, LiarsBackdateNoOrderOfAClientWhoseClockIsBehind) {
+  simulation.stop_load();
+  start_backdating(simulation.get_replica(0));
+  start_backdating(simulation.get_replica(1));
+  simulation.get_client(1).set_clock_skew(-1h);
+  run_memory_outage();
+  ASSERT_EQ(simulation.get_client(1).submit_orders(1), 1U);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_LT(get_max_lag_ms(simulation), 5000);
+}
+
+TEST_F(LogTimeScenario, LyingLeaderCannotAddAShortOutageToItsLag) {
+  simulation.stop_load();
+  start_backdating(simulation.get_replica(0));
+  simulation.run_for(1700ms);
+  ASSERT_EQ(simulation.get_client(0).submit_orders(1), 1U);
+  simulation.run_for(100ms);
+  run_memory_outage(4s);
+  ASSERT_EQ(simulation.get_client(0).submit_orders(1), 1U);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_LT(get_max_lag_ms(simulation), 5000);
+}
+
+TEST_F(LogTimeScenario, OrderNeedsAMoveOnlyAfterFiveIdleSecondsOrOneIfTheClientsClockIsAhead) {
+  simulation.stop_load();
+  ClientProcess& client = simulation.get_client(1);
+  const auto count_moves = [&](Duration idle_duration) {
+    simulation.run_for(idle_duration);
+    const uint64_t move_count = client.get_metric("session_moves_total");
+    EXPECT_EQ(client.submit_orders(1), 1U);
+    simulation.run_for(100ms);
+    return client.get_metric("session_moves_total") - move_count;
+  };
+  EXPECT_EQ(count_moves(5100ms), 1U);
+  EXPECT_EQ(count_moves(4800ms), 0U);
+  client.set_clock_skew(1h);
+  EXPECT_EQ(count_moves(800ms), 0U);
+  EXPECT_EQ(count_moves(1100ms), 1U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
 TEST(LogTimeRecoveryScenario, OrdersAfterAnOutageOfTheReplicasHaveCurrentTimestamps) {

@@ -93,7 +93,8 @@ class FalseAcknowledgment final : public Lie {
     ++acknowledgment.last_slot;
     const sequencer::MacInput input =
         sequencer::make_mac_input({acknowledgment.sequence, acknowledgment.last_slot,
-                                   get_state().find_client(client)->digest});
+                                   get_state().find_client(client)->digest},
+                                  acknowledgment.timestamp);
     const Bytes macs = forge_macs(client, input, acknowledgment.replicas);
     acknowledgment.macs = macs;
     send_lie(link, acknowledgment);

@@ -211,13 +211,14 @@ std::pair<sequencer::ReplicaMask, Bytes> ScriptedCluster::compute_macs(
 
 Bytes ScriptedCluster::encode_acknowledgment(const EntryRecord& record,
                                              const ReplicaIndexes& witnesses) const {
-  const auto [replicas, macs] =
-      compute_macs(sequencer::make_mac_input(record.get_attestation()), witnesses);
+  const auto [replicas, macs] = compute_macs(
+      sequencer::make_mac_input(record.get_attestation(), record.timestamp), witnesses);
   return wire::encode_message(
       sequencer::Acknowledgment{.path = {5, 1},
                                 .move_number = record.binding.move_number,
                                 .sequence = record.entry.sequence,
                                 .last_slot = record.get_last_slot(),
+                                .timestamp = record.timestamp,
                                 .digest_tag = sequencer::get_digest_tag(record.digest),
                                 .submission_interval_us = submission_interval_us,
                                 .replicas = replicas,

@@ -119,7 +119,7 @@ def compute_session_answers() -> dict[str, bytes]:
             "fenceline order number v2", b"\3" + digest + struct.pack("<BQ", 1, 14)
         ),
         "renewal signature": sign_message("fenceline lease renewal v2", digest + bytes(4)),
-        "acknowledgment MAC": compute_mac(mac_key, struct.pack("<2Q", 1, 2) + digest),
+        "acknowledgment MAC": compute_mac(mac_key, struct.pack("<2Q32sq", 1, 2, digest, 3)),
     }
 
 

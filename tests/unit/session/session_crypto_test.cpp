@@ -78,8 +78,8 @@ TEST_F(SessionKnownAnswer, RenewalSignature) {
 TEST_F(SessionKnownAnswer, AcknowledgmentMac) {
   const crypto::PublicKey replica_key = crypto::PrivateKey(kSecondSecret).get_public_key();
   const crypto::MacKey key = derive_mac_key(client_key, replica_key, kClusterId).value();
-  EXPECT_EQ(encode_hex(key.compute_mac(make_mac_input({1, 2, move_digest}))),
-            "d1a1c1fef75c543a97faba2c7aec74fc");
+  EXPECT_EQ(encode_hex(key.compute_mac(make_mac_input({1, 2, move_digest}, WallTime(Duration(3))))),
+            "3a0ff11c5737247d7d1b34c5bf1772c3");
 }
 
 }  // namespace
