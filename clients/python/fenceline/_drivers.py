@@ -125,7 +125,7 @@ class AsyncDriver:
             try:
                 if dispatch_events in self._dispatchers:
                     dispatch_events()
-            except Exception as error:
+            except (Exception, asyncio.CancelledError) as error:
                 self.request_poll()  # For the outcomes after the one whose callback raised.
                 self._loop.call_exception_handler(
                     {"message": "on_outcome raised an exception", "exception": error}
