@@ -21,8 +21,7 @@ void OrderQueue::set_last_committed_number(uint64_t order_number) {
   FENCELINE_CHECK(orders_.is_empty());
   last_committed_number_ = order_number;
   sealed_bound_ = order_number;
-  first_unsealed_ = order_number + 1;
-  orders_ = FifoBuffer<Order>(first_unsealed_);
+  next_number_ = order_number + 1;
 }
 
 Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now, Duration timeout) {
@@ -37,37 +36,42 @@ Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now,
                       config::kMaxClientCount);
   }
   const size_t size = order.get_encoded_size();
-  if (!orders_.is_empty() && (orders_.get_size() >= options_.max_pending_orders ||
-                              encoded_orders_.get_size() + size > options_.max_pending_bytes)) {
+  if (pending_count_ > 0 && (pending_count_ >= options_.max_pending_orders ||
+                             pending_bytes_ + size > options_.max_pending_bytes)) {
     return make_error(
         ErrorCode::kBackPressure,
         "max_pending_orders or max_pending_bytes is reached; poll, then submit again");
   }
-  const uint64_t order_number = orders_.get_end_index();
+  const uint64_t order_number = next_number_++;
   const TimePoint deadline = compute_deadline(now, timeout);
-  orders_.push_back({now, deadline, encoded_orders_.get_end_index(), static_cast<uint16_t>(size)});
+  orders_.push_back(
+      {order_number, now, deadline, encoded_orders_.get_end_index(), static_cast<uint16_t>(size)});
   encode_order(order, encoded_orders_.append_elements(size));
   ++pending_count_;
+  pending_bytes_ += size;
   expiry_time_ = std::min(expiry_time_, deadline);
   seal_deadline_ = std::min(seal_deadline_, compute_deadline(now, timeout / 2));
   return order_number;
 }
 
 OrderRun OrderQueue::take_run(TimePoint max_acceptance_time) {
-  OrderRun run{.first_order_number = first_unsealed_};
+  OrderRun run{.first_order_number = orders_[first_unsealed_].number};
+  const uint64_t run_offset = orders_[first_unsealed_].offset;
   size_t run_bytes = 0;
   for (;
        has_unsealed_orders(max_acceptance_time) && run.order_count < sequencer::kMaxOrdersPerEntry;
        ++first_unsealed_, ++run.order_count) {
     const Order& order = orders_[first_unsealed_];
-    if (order.state == State::kRefused || run_bytes + order.size > kMaxRunBytes) {
+    if (order.state == State::kRefused ||
+        order.number != run.first_order_number + run.order_count ||
+        run_bytes + order.size > kMaxRunBytes) {
       break;
     }
     run_bytes += order.size;
   }
   sealed_bound_ += run.order_count;
   skip_refused_orders();
-  run.encoded_orders = encoded_orders_.get_span(orders_[run.first_order_number].offset, run_bytes);
+  run.encoded_orders = encoded_orders_.get_span(run_offset, run_bytes);
   return run;
 }
 
@@ -75,9 +79,9 @@ std::optional<uint64_t> OrderQueue::take_gap_bound() {
   if (!needs_gap()) {
     return std::nullopt;
   }
-  sealed_bound_ = first_unsealed_ - 1;
-  for (uint64_t number = first_unsealed_; number < get_next_number(); ++number) {
-    sealed_bound_ += orders_[number].state == State::kRefused ? 1 : 0;
+  sealed_bound_ = next_number_ - 1;
+  for (uint64_t index = first_unsealed_; index < orders_.get_end_index(); ++index) {
+    sealed_bound_ -= orders_[index].state == State::kRefused ? 0 : 1;
   }
   return sealed_bound_;
 }
@@ -90,10 +94,9 @@ void OrderQueue::unseal_orders() {
 void OrderQueue::commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path) {
   FENCELINE_CHECK(orders_.get_begin_index() + order_count <= first_unsealed_);
   for (size_t index = 0; index < order_count; ++index) {
-    const uint64_t order_number = orders_.get_begin_index();
-    const bool was_unknown = orders_[order_number].state == State::kUnknown;
+    const uint64_t order_number = get_oldest_number();
+    const bool was_unknown = orders_[orders_.get_begin_index()].state == State::kUnknown;
     remove_oldest_order();
-    --pending_count_;
     last_committed_number_ = order_number;
     report_outcome({.order_number = order_number,
                     .status = OrderStatus::kCommitted,
@@ -107,22 +110,26 @@ void OrderQueue::commit_run(size_t order_count, uint64_t first_slot, wire::Causa
 
 void OrderQueue::expire_orders(TimePoint now, const Error& error) {
   expiry_time_ = kNoDeadline;
-  const uint64_t end_number = orders_.get_end_index();
-  for (uint64_t number = orders_.get_begin_index(); number < end_number; ++number) {
-    Order& order = orders_[number];
+  const uint64_t end_index = orders_.get_end_index();
+  for (uint64_t index = orders_.get_begin_index(); index < end_index; ++index) {
+    Order& order = orders_[index];
     if (order.state != State::kPending) {
       continue;
     }
     if (order.deadline > now) {
       expiry_time_ = std::min(expiry_time_, std::max(order.deadline, now + kMinExpiryInterval));
-    } else if (number >= first_unsealed_) {
-      refuse_order(number, error);
+    } else if (index >= first_unsealed_) {
+      refuse_order(index, error);
     } else {
       order.state = State::kUnknown;
-      report_outcome({.order_number = number, .status = OrderStatus::kUnknown, .error = &error});
+      report_outcome(
+          {.order_number = order.number, .status = OrderStatus::kUnknown, .error = &error});
     }
   }
   skip_refused_orders();
+  if (orders_.get_size() > 2 * pending_count_ || encoded_orders_.get_size() > 2 * pending_bytes_) {
+    remove_refused_orders();
+  }
 }
 
 void OrderQueue::refuse_unsealed_orders(const Error& error) {
@@ -133,32 +140,39 @@ void OrderQueue::refuse_unsealed_orders(const Error& error) {
 
 void OrderQueue::abandon_orders(const Error& error) {
   while (!orders_.is_empty()) {
-    const uint64_t number = orders_.get_begin_index();
-    if (number >= first_unsealed_) {
-      refuse_order(number, error);
+    const uint64_t index = orders_.get_begin_index();
+    if (index >= first_unsealed_) {
+      refuse_order(index, error);
     } else {
-      const State state = orders_[number].state;
+      const Order order = orders_[index];
       remove_oldest_order();
-      --pending_count_;
-      if (state == State::kPending) {
-        report_outcome({.order_number = number, .status = OrderStatus::kUnknown, .error = &error});
+      if (order.state == State::kPending) {
+        report_outcome(
+            {.order_number = order.number, .status = OrderStatus::kUnknown, .error = &error});
       }
     }
     skip_refused_orders();
   }
 }
 
-void OrderQueue::refuse_order(uint64_t order_number, const Error& error) {
-  const State previous_state = std::exchange(orders_[order_number].state, State::kRefused);
+void OrderQueue::refuse_order(uint64_t index, const Error& error) {
+  Order& order = orders_[index];
+  const State previous_state = std::exchange(order.state, State::kRefused);
   --pending_count_;
-  report_outcome({.order_number = order_number,
+  pending_bytes_ -= order.size;
+  report_outcome({.order_number = order.number,
                   .status = OrderStatus::kRefused,
                   .was_unknown = previous_state == State::kUnknown,
                   .error = &error});
 }
 
 void OrderQueue::remove_oldest_order() {
-  encoded_orders_.pop_front(orders_[orders_.get_begin_index()].size);
+  const Order& order = orders_[orders_.get_begin_index()];
+  if (order.state != State::kRefused) {
+    --pending_count_;
+    pending_bytes_ -= order.size;
+  }
+  encoded_orders_.pop_front(order.size);
   orders_.pop_front();
 }
 
@@ -171,6 +185,22 @@ void OrderQueue::skip_refused_orders() {
   }
   while (!orders_.is_empty() && orders_[orders_.get_begin_index()].state == State::kRefused) {
     remove_oldest_order();
+  }
+}
+
+void OrderQueue::remove_refused_orders() {
+  const uint64_t first_unsealed_number = get_number(first_unsealed_);
+  const FifoBuffer<Order> orders = std::exchange(orders_, FifoBuffer<Order>());
+  const FifoBuffer<uint8_t> encoded_orders = std::exchange(encoded_orders_, FifoBuffer<uint8_t>());
+  first_unsealed_ = 0;
+  for (uint64_t index = orders.get_begin_index(); index < orders.get_end_index(); ++index) {
+    if (Order order = orders[index]; order.state != State::kRefused) {
+      const uint64_t offset = std::exchange(order.offset, encoded_orders_.get_end_index());
+      std::ranges::copy(encoded_orders.get_span(offset, order.size),
+                        encoded_orders_.append_elements(order.size).begin());
+      orders_.push_back(order);
+      first_unsealed_ += order.number < first_unsealed_number ? 1 : 0;
+    }
   }
 }
 

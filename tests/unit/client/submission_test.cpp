@@ -46,6 +46,26 @@ TEST_F(SubmissionTest, BackPressureEndsWithAnOutcome) {
   EXPECT_EQ(client.submit("c").value(), 3);
 }
 
+TEST_F(SubmissionTest, RefusedOrdersBehindAPendingOneCauseNoBackPressure) {
+  ClientCore& client = cluster.start_client(
+      {.timeout = Duration::max(), .max_pending_orders = 4, .max_pending_bytes = 40});
+  for (const std::string_view payload : {"a", "b", "c"}) {
+    ASSERT_TRUE(client.submit(payload));
+    for (int index = 0; index < 9; ++index) {
+      ASSERT_TRUE(client.submit(std::string(20, 'x'), 2ms));
+      cluster.advance_time(2ms);
+    }
+  }
+  ASSERT_TRUE(client.submit("d"));
+  EXPECT_EQ(client.submit("e").error().code, ErrorCode::kBackPressure);
+  cluster.outcomes.clear();
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1), is_committed(11, 2),
+                                            is_committed(21, 3), is_committed(31, 4)));
+  EXPECT_THAT(cluster.get_delivered_payloads(), ElementsAre("a", "b", "c", "d"));
+  EXPECT_EQ(cluster.stream.back().order_number, 31);
+}
+
 TEST_F(SubmissionTest, CallbackMaySubmit) {
   const auto submit_next = [&](const OrderOutcome& outcome) {
     if (outcome.order_number < 100) {
