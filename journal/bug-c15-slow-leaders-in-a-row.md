@@ -14,12 +14,23 @@ of the tail counts too, or the lower maximum could make a long tail impossible t
 then failed in turn for 12 s, where 0.2.0 needed 4 s. A copy may now take 4.6 s while its bytes so far show that it will end by then
 (`TailCopyScenario.LeaderWhoseCopyFits*`).
 
-**Cost.** If every leader needs over 4.6 s for a tail, f terms fail before the budget doubles. A liar that stays on course and stops
-just before the end holds its term for those 4.6 s, so two liars after raised timeouts can still exceed 5 s.
+**Later fixes.** The simulator showed three more cases.
 
-**Later fix.** Two silent leaders directly after stalls of the memory nodes still took two raised timeouts. A term change now reverts the
-doublings that slow syncs caused, if the term's last sync was fast (`ElectionScenario.OnlyTheFirstFaultyLeader*`). Doublings that failed terms
-caused stay, because a replica cannot measure their cause (`ElectionScenario.TwoSilentLeadersAfterFailedTerms*`, expected to fail).
+| Case | Before | Fix |
+|---|---|---|
+| Two silent leaders after stalls of the memory nodes | two raised timeouts | A term change reverts the doublings that slow syncs caused, if the term's last sync was fast |
+| Two silent leaders after 5 to 9 failed terms | 3.6 to 4.0 s; now under 3 s | If two timeouts in a row would reach 2 s, the second is 300 ms. The term after it gets the full timeout again |
+| A silent leader, then one that abandons a slow copy | 5.0 and 5.6 s; now under 5 s | The 4.6 s of a copy include the silent terms before it |
+
+A lower maximum for all terms was rejected. A client can spend another second at the two silent ingresses, so it would have to be under 1 s,
+and a site whose leaders need longer would never recover.
+
+**Cost.** If every leader needs over 4.6 s for a tail, or over 3 s after a silent one with the highest timeout, f terms fail before the budget doubles.
+A correct leader that needs over 300 ms, while its followers' syncs are fast, loses a short term.
+
+**Open.** A liar that stays on course and stops just before the end holds its term for those 4.6 s. With a silent successor an order waited 5.0 s
+(`TailCopyScenario.CopyAbandonedJustBefore*`, expected to fail). Until it stops it sends what a correct leader on a slow link sends, so a lower
+limit would repeat the failed attempt.
 
 **Tests.** `TailCopyScenario.*`, `ElectionScenario.SilentLeaders*`, and the regression tests `replicas/slow_leader_copies_tail` and
 `replicas/timeout_cap_assumes_two_liars`.

@@ -20,6 +20,7 @@ constexpr int kHeartbeatsPerEcho = 3;
 }  // namespace
 
 void AdaptiveTimeouts::record_failure() {
+  max_factor_ = INT64_MAX;
   if (!std::exchange(is_stream_dense_, false) && 2 * get_leader_timeout() <= max_leader_timeout_) {
     factor_ *= 2;
   }
@@ -40,6 +41,14 @@ void AdaptiveTimeouts::revert_slow_round_trips(Duration round_trip) {
   }
 }
 
+void AdaptiveTimeouts::on_term_change(Duration silence) {
+  max_factor_ = INT64_MAX;
+  // A short term is followed by a full one, in case a correct leader needs that.
+  if (silence > 2 * kShortLeaderTimeout && silence + get_leader_timeout() > kMaxTimeoutSum) {
+    max_factor_ = std::max<int64_t>(kShortLeaderTimeout / min_leader_timeout_, 1);
+  }
+}
+
 void AdaptiveTimeouts::record_progress(TimePoint now) {
   if (!period_) {
     period_ = Period{now, now};
@@ -51,6 +60,7 @@ void AdaptiveTimeouts::record_progress(TimePoint now) {
   if (now - period_->start < kShrinkPeriod) {
     return;
   }
+  max_factor_ = INT64_MAX;
   is_stream_dense_ = factor_ == 1 && !has_gap;
   if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= get_leader_timeout() / 2) {
     factor_ /= 2;

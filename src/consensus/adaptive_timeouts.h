@@ -16,6 +16,11 @@ class AdaptiveTimeouts {
  public:
   // Two failed terms in a row at this timeout fit in 5 s. With f > 2, f terms share that time.
   static constexpr Duration kMaxLeaderTimeout = std::chrono::milliseconds(1600);
+  // The timeouts of two silent leaders in a row, and a client's at two silent ingresses, fit in 3
+  // s.
+  static constexpr Duration kMaxTimeoutSum = std::chrono::milliseconds(1980);
+  static constexpr Duration kShortLeaderTimeout = std::chrono::milliseconds(300);
+  static_assert(kMaxLeaderTimeout + kShortLeaderTimeout < kMaxTimeoutSum);
   static constexpr Duration kShrinkPeriod = std::chrono::seconds(2);
 
   explicit AdaptiveTimeouts(const config::Tuning& tuning, uint32_t max_byzantine_replicas = 2)
@@ -30,6 +35,9 @@ class AdaptiveTimeouts {
   // A leader was silent although a memory round trip took only `round_trip`. Reverts the doublings
   // of record_slow_round_trip, as far as `round_trip` allows and down to a factor of 2.
   void revert_slow_round_trips(Duration round_trip);
+  // The previous leader was silent for `silence`. If a second such term would exceed
+  // kMaxTimeoutSum, this term gets short timeouts until it fails or has decided for kShrinkPeriod.
+  void on_term_change(Duration silence);
   // A decision arrived.
   void record_progress(TimePoint now);
 
@@ -50,13 +58,15 @@ class AdaptiveTimeouts {
   };
 
   [[nodiscard]] Duration scale_timeout(Duration timeout) const {
-    return is_stream_dense_ ? timeout * 2 / 5 : timeout * factor_;
+    return is_stream_dense_ ? timeout * 2 / 5 : timeout * std::min(factor_, max_factor_);
   }
 
   Duration min_leader_timeout_;
   Duration min_abort_timeout_;
   Duration max_leader_timeout_;
   int64_t factor_ = 1;
+  // See on_term_change.
+  int64_t max_factor_ = INT64_MAX;
   // The doublings of `factor_` that slow round trips caused.
   int slow_round_trip_count_ = 0;
   // Whether a whole period, and the time since, had no gap of half a heartbeat interval.

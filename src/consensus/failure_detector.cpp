@@ -21,7 +21,13 @@ void FailureDetector::on_term_change() {
   if (completed_stage_count_ > 0 && !was_sustained) {
     context_.timeouts.record_failure();
   }
-  budget_.on_term_change();
+  // A longer silence is an outage, in which too few replicas ran to end the term.
+  const Duration silence =
+      completed_stage_count_ > 0
+          ? std::min(term_start_ - timeout_start_, AdaptiveTimeouts::kMaxLeaderTimeout)
+          : Duration();
+  context_.timeouts.on_term_change(silence);
+  budget_.on_term_change(silence);
   restart_timeout();
 }
 

@@ -3,7 +3,8 @@
 // Invariant: f consecutive terms share one budget, so slow or lying leaders gain it only once
 // between two decisions. The next f terms get twice the budget if the work used over half.
 // A copy may exceed the budget while it is on course to end within about three times as long,
-// because a successor would have to start it again.
+// because a successor would have to start it again. That limit includes the timeouts of the silent
+// leaders before it.
 // Thread: the core thread.
 #pragma once
 
@@ -24,23 +25,29 @@ class OpeningBudget {
     }
     const Duration budget = context_.timeouts.get_opening_budget() * factor_;
     // By default 4.6 s, which leaves time for another term within 5 s.
-    const TimePoint max_end_time = period_->start_time + budget * 23 / 8;
+    const TimePoint max_end_time =
+        period_->start_time + std::max(budget * 23 / 8 - silence_, budget);
     const TimePoint end_time =
         completion_time <= max_end_time ? max_end_time : period_->start_time + budget;
     period_->should_grow = now > period_->start_time + budget / 2;
     deadline_ = std::min(now + context_.timeouts.get_leader_timeout(), end_time);
   }
 
-  void on_term_change() {
+  // The previous leader decided nothing for `silence`.
+  void on_term_change(Duration silence) {
     deadline_ = {};
-    if (period_ && ++period_->term_count >= context_.config.max_byzantine_replicas) {
+    if (!period_) {
+      silence_ += silence;
+    } else if (++period_->term_count >= context_.config.max_byzantine_replicas) {
       factor_ = std::min(period_->should_grow ? 2 * factor_ : factor_, kMaxFactor);
       period_.reset();
+      silence_ = {};
     }
   }
 
   void on_decision() {
     period_.reset();
+    silence_ = {};
     factor_ = 1;
   }
 
@@ -58,6 +65,8 @@ class OpeningBudget {
 
   const ReplicaContext& context_;
   std::optional<Period> period_;
+  // Of the terms between the last decision or period, and `period_`.
+  Duration silence_{};
   int factor_ = 1;
   TimePoint deadline_;
 };

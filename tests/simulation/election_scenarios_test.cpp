@@ -85,11 +85,11 @@ TEST(ElectionScenario, OnlyTheFirstFaultyLeaderGetsATimeoutThatStalledNodesRaise
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-// Expected to fail: a replica cannot tell whether the cause of the failed terms has passed.
-TEST(ElectionScenario, TwoSilentLeadersAfterFailedTermsCostUnderThreeSeconds) {
+void check_silent_leaders_after_failed_terms(int failed_term_count) {
+  SCOPED_TRACE(failed_term_count);
   Simulation simulation;
   ASSERT_TRUE(simulation.wait_until_ready());
-  for (int index = 0; index < 8; ++index) {
+  for (int index = 0; index < failed_term_count; ++index) {
     simulation.run_for(50ms);
     ReplicaProcess& leader = simulation.get_leader();
     leader.pause();
@@ -105,8 +105,12 @@ TEST(ElectionScenario, TwoSilentLeadersAfterFailedTermsCostUnderThreeSeconds) {
   simulation.stop_load();
   ASSERT_TRUE(simulation.wait_until_ready());
   ASSERT_THAT(simulation.get_history().get_violations(), IsEmpty());
-  if (const Duration latency = simulation.get_history().get_max_latency(); latency > 3s) {
-    GTEST_SKIP() << "expected failure: an order waited " << latency / 1ms << " ms";
+  EXPECT_LT(simulation.get_history().get_max_latency() / 1ms, 3000);
+}
+
+TEST(ElectionScenario, TwoSilentLeadersAfterFailedTermsCostUnderThreeSeconds) {
+  for (int failed_term_count = 3; failed_term_count <= 9; ++failed_term_count) {
+    check_silent_leaders_after_failed_terms(failed_term_count);
   }
 }
 
@@ -153,6 +157,17 @@ class TailCopyScenario : public testing::Test {
     simulation.get_client(0).submit_orders(1);
   }
 
+  // Leader 1 is silent. Leader 2 copies slowly, and fails after `copy_duration`.
+  void run_abandoned_copy(Duration transmit_byte_time, Duration copy_duration) {
+    raise_timeouts(simulation, simulation.get_memory_nodes({3, 4}));
+    simulation.get_replica(1).set_behavior(faulty::Behavior::kSilent);
+    start_opening(simulation.get_replicas({2}), transmit_byte_time);
+    ASSERT_TRUE(simulation.wait_until([&] { return simulation.get_epoch().term == 2; }));
+    simulation.run_for(copy_duration);
+    simulation.get_replica(2).cut_power();
+    ASSERT_TRUE(simulation.wait_until_ready());
+  }
+
   static SimulationOptions make_options() {
     SimulationOptions options;
     options.cluster.tuning = {};
@@ -176,14 +191,23 @@ TEST_F(TailCopyScenario, LeaderWhoseCopyFitsTheRecoveryTimeoutKeepsItsTerm) {
   EXPECT_EQ(simulation.get_epoch().term, 1U);
 }
 
-// Expected to fail: followers cannot tell the second liar from a correct leader until it stops.
 TEST_F(TailCopyScenario, SilentLeaderAndAbandonedCopyFitTheRecoveryTimeout) {
+  run_abandoned_copy(150ns, 2400ms);
+  EXPECT_LT(simulation.get_history().get_max_latency() / 1ms, kRecoveryTimeout / 1ms);
+}
+
+TEST_F(TailCopyScenario, CopyThatCannotEndInTimeAfterASilentLeaderLosesItsTerm) {
+  run_abandoned_copy(220ns, 3400ms);
+  EXPECT_LT(simulation.get_history().get_max_latency() / 1ms, kRecoveryTimeout / 1ms);
+}
+
+// Expected to fail: followers cannot tell this leader from a correct one until it stops.
+TEST_F(TailCopyScenario, CopyAbandonedJustBeforeItsEndFitsTheRecoveryTimeout) {
   raise_timeouts(simulation, simulation.get_memory_nodes({3, 4}));
-  simulation.get_replica(1).set_behavior(faulty::Behavior::kSilent);
-  start_opening(simulation.get_replicas({2}), 150ns);
-  ASSERT_TRUE(simulation.wait_until([&] { return simulation.get_epoch().term == 2; }));
-  simulation.run_for(2400ms);
-  simulation.get_replica(2).cut_power();
+  simulation.get_replica(2).set_behavior(faulty::Behavior::kSilent);
+  start_opening(simulation.get_replicas({1}), 240ns);
+  simulation.run_for(4200ms);
+  simulation.get_replica(1).cut_power();
   ASSERT_TRUE(simulation.wait_until_ready());
   if (const Duration latency = simulation.get_history().get_max_latency();
       latency > kRecoveryTimeout) {

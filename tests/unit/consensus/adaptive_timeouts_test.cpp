@@ -27,6 +27,28 @@ TEST(AdaptiveTimeouts, DoubleTogetherUpToTheCap) {
   EXPECT_EQ(timeouts.get_abort_timeout(), 640ms);
 }
 
+TEST(AdaptiveTimeouts, LongAndShortTermsAlternateWhileLeadersAreSilent) {
+  AdaptiveTimeouts timeouts = make_capped_timeouts();
+  for (const Duration expected : {300ms, 1600ms, 300ms, 1600ms}) {
+    const Duration silence = timeouts.get_leader_timeout();
+    timeouts.record_failure();
+    timeouts.on_term_change(silence);
+    EXPECT_EQ(timeouts.get_leader_timeout(), expected);
+    EXPECT_EQ(timeouts.get_abort_timeout(), expected * 2 / 5);
+  }
+}
+
+TEST(AdaptiveTimeouts, SlowRoundTripOrSustainedProgressRestoresTheLongTimeout) {
+  AdaptiveTimeouts timeouts = make_capped_timeouts();
+  timeouts.on_term_change(1600ms);
+  ASSERT_EQ(timeouts.get_leader_timeout(), 300ms);
+  timeouts.record_slow_round_trip();
+  EXPECT_EQ(timeouts.get_leader_timeout(), 1600ms);
+  timeouts.on_term_change(1600ms);
+  record_steady_progress(timeouts, 20ms, AdaptiveTimeouts::kShrinkPeriod);
+  EXPECT_EQ(timeouts.get_leader_timeout(), 800ms);
+}
+
 TEST(AdaptiveTimeouts, ReturnToTheConfiguredValueOnHeartbeatsAlone) {
   AdaptiveTimeouts timeouts = make_capped_timeouts();
   record_steady_progress(timeouts, timeouts.get_heartbeat_interval(), 60s);
