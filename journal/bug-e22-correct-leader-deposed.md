@@ -1,4 +1,4 @@
-# E22: load deposes a correct leader (open)
+# E22: load deposes a correct leader (partly open)
 
 Found by runs on separate machines ([gateway.md](gateway.md#a-deposition-during-logins)) and a review of the documents.
 
@@ -16,8 +16,8 @@ Found by runs on separate machines ([gateway.md](gateway.md#a-deposition-during-
 Logins through a gateway were not tried.
 
 **Links just below the minimum rate.** Slow and lossy networks deposed correct leaders, which is [fixed](bug-e12-lossy-network.md). At 13 MB/s, with the
-default minimum of 15 MB/s, 100 saturating clients still cause 3 leader changes in 4 s. A follower's ping awaits only four of its five
-copies and so meets the minimum, while the leader's rate limit stops at it.
+default minimum of 15 MB/s, 100 saturating clients still caused 3 leader changes in 4 s. A follower's ping awaited only four of its five
+copies and so met the minimum, while the leader's rate limit stops at it.
 
 ## Cause
 
@@ -25,9 +25,13 @@ After 2 s of overload, a follower requires half of the rate that it can send its
 
 ## Fix
 
-None attempted. That rule is what deposes a liar that feigns overload, so relaxing it worsens [E23](bug-e23-leader-delays-clients.md).
+For links just below the minimum, a follower now scales the time of its ping to all copies. That run then changed no leader. The cost is that
+a liar gets the allowance of a slow network on links of up to 5/4 of the minimum rate, or 5/3 on the backup path.
+
+The slower leader stays open. It sends the same bytes at the same times as a liar on a fast link that feigns overload, so no rule
+keeps the one and deposes the other ([E23](bug-e23-leader-delays-clients.md)).
 
 ## Tests
 
-`SaturationAtScale.SaturatedLeaderWithASlowerLinkThanItsFollowersKeepsItsTerm` and
-`SlowNetworkAtScale.OverloadJustBelowTheMinimumRateChangesNoLeader`, which skip themselves on this violation.
+`SlowNetworkAtScale.OverloadJustBelowTheMinimumRateChangesNoLeader`.
+`SaturationAtScale.SaturatedLeaderWithASlowerLinkThanItsFollowersKeepsItsTerm` skips itself on this violation.

@@ -14,16 +14,18 @@ void LinkRateProbe::poll(bool is_enabled) {
   const TimePoint now = memory_.get_time();
   if (ping_) {
     const config::Quorums quorums = memory_.get_config().get_quorums();
-    const bool is_fast =
-        memory_.get_epoch().is_fast() &&
-        memory_.select_nodes(&consensus::NodeView::is_active).count() >= quorums.fast;
+    const auto node_count =
+        static_cast<uint32_t>(memory_.select_nodes(&consensus::NodeView::is_active).count());
+    const bool is_fast = memory_.get_epoch().is_fast() && node_count >= quorums.fast;
+    const uint32_t quorum = is_fast ? quorums.fast : quorums.memory_majority;
     const Duration age = ping_->get_age();
     // The timeout covers a ping that is lost with its link, and bounds what a liar can gain.
-    if (age >= kSampleInterval ||
-        ping_->count_replies() >= (is_fast ? quorums.fast : quorums.memory_majority)) {
-      last_sample_ = std::min(age, kSampleInterval);
-      samples_[sample_count_++ % samples_.size()] = last_sample_;
-      next_ping_time_ = now - age + std::max(kSampleInterval, kIntervalsPerSample * last_sample_);
+    if (age >= kSampleInterval || ping_->count_replies() >= quorum) {
+      const Duration sample = std::min(age, kSampleInterval);
+      samples_[sample_count_++ % samples_.size()] = sample;
+      // A leader's next batch also waits for the copies to the nodes outside the quorum.
+      last_sample_ = std::clamp<Duration>(sample * node_count / quorum, sample, kSampleInterval);
+      next_ping_time_ = now - age + std::max(kSampleInterval, kIntervalsPerSample * sample);
       ping_.reset();
     }
   }

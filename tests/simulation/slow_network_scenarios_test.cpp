@@ -95,11 +95,8 @@ TEST_F(SlowNetworkAtScale, OverloadAtHalfOfTheMinimumRateChangesNoLeader) {
 
 TEST_F(SlowNetworkAtScale, OverloadJustBelowTheMinimumRateChangesNoLeader) {
   run_overload(15ns);
-  const uint64_t term = simulation.get_epoch().term;
-  ASSERT_THAT(check_promises(simulation), testing::IsEmpty());
-  if (term > 0) {
-    GTEST_SKIP() << "known issue: " << term << " correct leaders are deposed";
-  }
+  check_term(simulation, 0);
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
 }
 
 }  // namespace
