@@ -19,6 +19,15 @@ A memory node also needs a log write within 2 s.
 **What no node can know.** Only a client can check a MAC, so false ones show once a client asks, and not on an idle cluster. A client is believed about at most f
 replicas. It cannot fake a stall while all replicas run, but it can while one is down and [no client trades](bug-replacement-reports-false-outage.md). No decision of the protocol or of a revocation depends on the verdict.
 
+**Why the idle cases stay open.** Both `HealthScenario.IdleCluster*` tests are expected to fail.
+
+- *Liars on an idle cluster.* In the simulator they told no lie in 5 s, because nobody asked them for a MAC. They act as correct replicas do, so any
+  detector that reported them would also report a cluster with one replica down and no liar. A probe among the replicas would pass the test, but not fix
+  the bug: a liar sees from the key that the probe is no client, and answers it correctly.
+- *A false accusation.* With replica 2 down, replicas 0 and 1 see the same whether a client falsely rejects the MACs of 3 and 4, or those MACs are false:
+  the same rejection, and MACs under keys that they lack. Ignoring it would let two liars halt all trading without an alarm, which is this bug. Revealing the key would let a lying ingress
+  forge a third MAC. Only signatures, which clients would have to accept in place of MACs, separate the two cases. That second way to acknowledge an order was not built.
+
 **Cost.** One message to each memory node once a stall has lasted 500 ms, and one at its end.
 
 **Tests.** `admin/committing_without_replica_links`, `admin/liars_silence_critical_alerts`, `admin/memory_health_without_log_progress`, `StallDetectorTest.*`.

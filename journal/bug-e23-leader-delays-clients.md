@@ -17,7 +17,11 @@ share, and padding counts as decided bytes.
 
 ## Fix
 
-None attempted. A stricter rule worsens [E22](bug-e22-correct-leader-deposed.md).
+One attempt failed. A late bundle with no successor counted as late for another four times its turnaround, and the rare client's test passed.
+But one bundle that the network delayed by 200 ms, as a lost packet does, then deposed a correct leader beside two hostile votes, which it does not today.
+The attempt was reverted: a few bundles are too few samples to tell a liar from loss.
+
+A stricter rule for padding was not tried; it worsens [E22](bug-e22-correct-leader-deposed.md).
 
 ## Tests
 

@@ -15,7 +15,15 @@ This shows a slowdown, not an unbounded queue. Floods that exhaust a node's proc
 
 ## Fix
 
-None attempted. A limit must still let a correct replica catch up faster than the log grows.
+One attempt failed. A node answered a link's next read only once that link had no backlog, which needs no rate limit.
+
+| Simulated socket buffer | Added latency with the attempt |
+|---|---|
+| 64 KiB, as in the test | 3 ms |
+| 4 MiB, to which Linux grows it | 69 ms |
+
+It passed the test only because of the small buffer, so it was reverted. A node would have to bound the bytes that the kernel and the network hold, for
+all four links of a replica and for their watches too. A plain rate limit was not tried: it slows the replays of correct replicas.
 
 ## Tests
 
