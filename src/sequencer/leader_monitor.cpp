@@ -25,6 +25,9 @@ constexpr Duration kMaxLevel = kVoteLevel + 2 * kRelayLevel;
 // and a liar is still gone within 5 s if it harms only the ingresses that have to relay first.
 constexpr Duration kLastingOverloadLevel = 4 * kVoteLevel;
 constexpr uint32_t kMaxFloorDoublings = 6;
+// The lease time that one undecided bundle can cost. A leader that decides rarely earns no vote for
+// censorship, and three such waits must fit in a lease beside its renewal interval.
+constexpr Duration kMaxLeaseTimePerBundle = std::chrono::milliseconds(1500);
 
 // On a network below the minimum rate, a correct leader's queue is in its link. A bundle waits
 // there for the followers' windows, which shrink with the rate, and for the leader's, which does
@@ -38,7 +41,7 @@ Duration compute_link_delay(const LinkRateProbe& probe, uint32_t replica_count) 
 
 LeaderMonitor::LeaderMonitor(const ReplicaContext& context, consensus::ReplicatedLog& log,
                              const BundleSender& bundles, const PeerTable& peers,
-                             const LeaseTimer& lease_timer)
+                             LeaseTimer& lease_timer)
     : context_(context),
       log_(log),
       bundles_(bundles),
@@ -94,8 +97,10 @@ TimePoint LeaderMonitor::poll() {
       compute_link_delay(link_rate_probe_, context_.config.get_replica_count());
   const auto link_cost = static_cast<size_t>(required_rate_ * link_delay.count());
   Timeliness overload = Timeliness::kIdle;
+  Duration max_bundle_age{};
   for (ReplicaId ingress; ingress.value < bundle_meters_.size(); ++ingress.value) {
     BundleTiming timing = bundles_.get_timing(ingress);
+    max_bundle_age = std::max(max_bundle_age, now - timing.oldest_start_time.value_or(now));
     timing.oldest_work.max_cost += link_cost;
     timing.decided_work.max_cost += link_cost;
     advance_meter(bundle_meters_[ingress.value],
@@ -114,6 +119,8 @@ TimePoint LeaderMonitor::poll() {
     last_submission_time_ = now;
   }
   update_suspicions();
+  // Too few correct replicas may be running to depose the leader.
+  lease_timer_.set_paused(suspects_censorship_ || max_bundle_age > kMaxLeaseTimePerBundle);
   // The leader needs the round trip for its window.
   if ((can_judge || log_.is_leading()) && needs_probe) {
     probe.request_sample();

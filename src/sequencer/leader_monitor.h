@@ -17,7 +17,7 @@ namespace fenceline::sequencer {
 class LeaderMonitor {
  public:
   LeaderMonitor(const ReplicaContext& context, consensus::ReplicatedLog& log,
-                const BundleSender& bundles, const PeerTable& peers, const LeaseTimer& lease_timer);
+                const BundleSender& bundles, const PeerTable& peers, LeaseTimer& lease_timer);
 
   void on_term_change();
   void on_malformed_batch(uint64_t term);
@@ -51,7 +51,7 @@ class LeaderMonitor {
   consensus::ReplicatedLog& log_;
   const BundleSender& bundles_;
   const PeerTable& peers_;
-  const LeaseTimer& lease_timer_;
+  LeaseTimer& lease_timer_;
   // Indexed by ingress. With a common one, a liar's timely bundles would hide a victim's late ones.
   std::vector<DelayMeter> bundle_meters_;
   DelayMeter clock_meter_;

@@ -1,4 +1,5 @@
-// One replica's count of LogClock::lease_time: the monotonic time in which it sees the log commit.
+// One replica's count of LogClock::lease_time: the monotonic time in which it sees the log commit,
+// and in which a renewal could commit too.
 //
 // Invariant: it runs no faster than real time, except to reach the log's lease time, and it stays
 // within kMaxLead of that. Thread: the core thread.
@@ -17,13 +18,15 @@ class LeaseTimer {
   // A batch or a heartbeat has been applied, and the log's lease time is `log_time`.
   void record_batch(TimePoint now, Duration log_time) {
     // A longer interval between two batches is an outage.
-    Duration elapsed =
-        std::min(now - std::exchange(last_batch_time_, now).value_or(now), kStatusInterval);
+    Duration elapsed = std::min(now - std::exchange(last_batch_time_, now).value_or(now),
+                                is_paused_ ? Duration::zero() : kStatusInterval);
     // Replicas see different outages, so a lead must decay.
     elapsed -= lead_ > 2 * kStatusInterval ? elapsed / 32 : Duration::zero();
     const Duration log_advance = log_time - std::exchange(log_time_, log_time);
     lead_ = std::clamp(lead_ + elapsed - log_advance, Duration::zero(), kMaxLead);
   }
+  // Set while the leader withholds bundles, which may hold renewals.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
   // The current leader did not cause the lead.
   void discard_excess_lead() { lead_ = std::min(lead_, kToleratedLead - kStatusInterval); }
 
@@ -38,6 +41,7 @@ class LeaseTimer {
   std::optional<TimePoint> last_batch_time_;
   Duration log_time_{};
   Duration lead_{};
+  bool is_paused_ = false;
 };
 
 }  // namespace fenceline::sequencer

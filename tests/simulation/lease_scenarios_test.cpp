@@ -3,6 +3,7 @@
 
 #include "faulty/log_rewriting.h"
 #include "session/lease_table.h"
+#include "simulation/ingress_scenario.h"
 #include "simulation/lease_promises.h"
 #include "simulation/promises.h"
 #include "simulation/scripted_ingress.h"
@@ -57,6 +58,17 @@ class FalseLeaseTime final : public faulty::Lie {
   Duration lease_time_;
 };
 
+class WithheldTermRequests final : public faulty::Lie {
+ public:
+  using Lie::Lie;
+
+  void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
+    if (!faulty::decode_frame<memory::TermRequest>(frame)) {
+      send_frame(link, frame);
+    }
+  }
+};
+
 // Clients 0 to 2 share a lease, and client 3 has its own.
 class LeaseScenario : public testing::Test {
  protected:
@@ -83,6 +95,38 @@ class LeaseScenario : public testing::Test {
     simulation.run_for(40s);
     simulation.heal();
     simulation.end_outage();
+  }
+
+  void start_censorship_with_two_replicas_down() {
+    set_delay(simulation.get_replica(0), [](const faulty::Request&) { return faulty::kDropFrame; });
+    std::ranges::for_each(simulation.get_replicas({3, 4}), &Process::crash);
+  }
+
+  // Replica 4 is down, and replica 1 never votes against the leader.
+  void restrict_clients_to_one_correct_replica() {
+    simulation.get_replica(4).crash();
+    simulation.get_network().disconnect_groups(simulation.get_clients(),
+                                               simulation.get_replicas({0, 1, 3}));
+    simulation.get_replica(1).set_lie([](faulty::LieContext& context) {
+      return std::make_unique<WithheldTermRequests>(context);
+    });
+  }
+
+  void run_with_rare_decisions(Duration interval) {
+    for (int period = 0; period < 40; ++period) {
+      simulation.get_replica(0).pause();
+      simulation.run_for(interval);
+      simulation.get_replica(0).resume();
+      simulation.run_for(5ms);
+    }
+  }
+
+  void expect_leases_to_outlast_censorship() {
+    ASSERT_EQ(simulation.get_epoch().term, 0U);
+    simulation.heal();
+    simulation.end_outage();
+    expect_leases_to_last();
+    expect_shared_lease_to_end();
   }
 
   void state_false_lease_time(Duration lease_time) {
@@ -129,6 +173,39 @@ TEST_F(LeaseScenario, LastsThroughRepeatedFailovers) {
 TEST_F(LeaseScenario, OutageOfTheMemoryNodesDoesNotCount) {
   run_outage(simulation.get_memory_nodes({0, 1, 2}));
   expect_leases_to_last();
+}
+
+TEST_F(LeaseScenario, CensorshipWithTwoReplicasDownDoesNotCount) {
+  start_censorship_with_two_replicas_down();
+  simulation.run_for(20s);
+  expect_leases_to_outlast_censorship();
+}
+
+// Replica 3 serves no client, and sees only one bundle of replica 2's backlog at a time.
+TEST_F(LeaseScenario, CensorshipByTwoLiarsWithOneReplicaDownDoesNotCount) {
+  restrict_clients_to_one_correct_replica();
+  simulation.start_load({.mean_interval = 2ms});
+  simulation.run_for(2s);
+  set_delay(simulation.get_replica(0), [](const faulty::Request& request) -> Duration {
+    return request.sender == to_principal(ReplicaId{3}) ? 1200ms : faulty::kDropFrame;
+  });
+  simulation.run_for(200ms);
+  simulation.stop_load();
+  simulation.run_for(30s);
+  expect_leases_to_outlast_censorship();
+}
+
+TEST_F(LeaseScenario, CensorshipByALeaderThatDecidesRarelyDoesNotCount) {
+  start_censorship_with_two_replicas_down();
+  run_with_rare_decisions(2s);
+  expect_leases_to_outlast_censorship();
+}
+
+TEST_F(LeaseScenario, CensorshipByTwoLiarsThatDecideRarelyDoesNotCount) {
+  restrict_clients_to_one_correct_replica();
+  set_delay(simulation.get_replica(0), [](const faulty::Request&) { return faulty::kDropFrame; });
+  run_with_rare_decisions(4s);
+  expect_leases_to_outlast_censorship();
 }
 
 TEST_F(LeaseScenario, OutageOfThreeFollowersDoesNotCountAndAccusesNobody) {
