@@ -154,7 +154,16 @@ size_t TlsHost::get_backlog_bytes(wire::LinkId link) const {
 
 wire::SendProgress TlsHost::get_send_progress(wire::LinkId link) const {
   const auto record = links_.find(link);
-  return record == links_.end() ? wire::SendProgress{} : record->second.link->get_send_progress();
+  if (record == links_.end()) {
+    return {};
+  }
+  const wire::SendProgress progress = record->second.link->get_send_progress();
+  const auto peer = outgoing_peers_.find(record->second.peer);
+  if (peer == outgoing_peers_.end()) {
+    return progress;
+  }
+  return record->second.send_progress.aggregate_sample(
+      peer->second.redialer->get_request().pinned_key, progress, get_time());
 }
 
 void TlsHost::set_reading(wire::LinkId link, bool is_enabled) {

@@ -16,6 +16,7 @@
 #include "net/link_offloader.h"
 #include "net/listener.h"
 #include "net/redialer.h"
+#include "net/send_progress.h"
 #include "wire/admission_queue.h"
 
 namespace fenceline::net {
@@ -79,6 +80,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
     bool is_unflushed = false;
     // A closing link takes and delivers no frames. It is removed before the next poll.
     std::optional<CloseCause> close_cause;
+    mutable SendProgressAggregator send_progress;
   };
 
   struct OutgoingPeer {

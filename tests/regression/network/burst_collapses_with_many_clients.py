@@ -13,9 +13,7 @@ import time
 from cluster_harness import PIPE, read_line
 from fenceline import AsyncClient
 from namespace_cluster import NamespaceCluster
-from verdict import expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import fail_setup, finish
 
 ORDER_COUNT, ORDER_BYTES, MAX_WAIT_SECONDS = 12_000, 200, 5
 parser = argparse.ArgumentParser()
