@@ -66,7 +66,11 @@ class Engine {
     }
     return OrderBook::deserialize(book_line).map([&](OrderBook book) {
       book_ = std::move(book);
-      generation_ = nlohmann::json::parse(book_line).value("generation", uint64_t{0});
+      const auto position = nlohmann::json::parse(book_line);
+      generation_ = position.value("generation", uint64_t{0});
+      if (position.contains("delivered_batch_count")) {
+        delivered_batch_count_ = position.at("delivered_batch_count").get<uint64_t>();
+      }
     });
   }
 
@@ -81,17 +85,19 @@ class Engine {
         {.from_slot = first_slot,
          .on_order =
              [&](const auto& order) {
-               generation_ = subscriber->get_generation().value_or(generation_);
+               record_position(*subscriber);
                handle_order(order);
              },
          .on_session_event = [this](const auto& event) { handle_session_event(event); },
          .on_error = [this](const auto& error) { status_ = tl::make_unexpected(error); },
-         .generation = generation_});
+         .generation = generation_,
+         .delivered_batch_count = delivered_batch_count_});
     if (!subscriber) {
       return tl::make_unexpected(subscriber.error());
     }
     while (is_running() && is_stop_requested == 0) {
       poller->poll(std::chrono::milliseconds(100));
+      record_position(*subscriber);
       status_ = status_.and_then(flush_output);
       if (publisher_ && status_) {
         status_ = publisher_->publish_reports(*poller, cluster, *subscriber);
@@ -115,6 +121,14 @@ class Engine {
     return status_ && book_.get_last_slot() < options_.last_slot;
   }
 
+  // The batch count advances without orders too, so a restart needs no history before the snapshot.
+  void record_position(const fenceline::Subscriber& subscriber) {
+    if (is_running()) {
+      generation_ = subscriber.get_generation().value_or(generation_);
+      delivered_batch_count_ = subscriber.get_delivered_batch_count();
+    }
+  }
+
   // The snapshot is not synced: the stream is durable, and a lost snapshot only costs a replay.
   [[nodiscard]] Result<> save_snapshot() const {
     const std::string path = options_.snapshot_path;
@@ -126,6 +140,9 @@ class Engine {
     std::ofstream file(temporary_path);
     auto book = nlohmann::json::parse(book_.serialize());
     book["generation"] = generation_;
+    if (delivered_batch_count_) {
+      book["delivered_batch_count"] = *delivered_batch_count_;
+    }
     file << book << '\n';
     if (publisher_) {
       file << nlohmann::json(publisher_->get_state()) << '\n';
@@ -168,7 +185,7 @@ class Engine {
     }
   }
 
-  // A restart repeats the events that follow the snapshot's last slot. No order lies between the
+  // A restart can repeat events that follow the snapshot's last slot. No order lies between the
   // two deliveries of such an event, so the second cancels nothing.
   void handle_session_event(const fenceline::SessionEvent& event) {
     if (!is_running()) {
@@ -188,6 +205,7 @@ class Engine {
   OrderBook book_;
   // The history generation in which the book's last slot was read.
   uint64_t generation_ = 0;
+  std::optional<uint64_t> delivered_batch_count_;
   std::optional<ReportPublisher> publisher_;
   Result<> status_;
 };

@@ -98,6 +98,9 @@ struct SubscriberOptions {
   uint64_t generation = 0;
   // Starts at a retained `from_slot` even if retention has removed session events that precede it.
   bool can_omit_leading_session_events = false;
+  // The value of Subscriber::get_delivered_batch_count that was saved with slot `from_slot` - 1 and
+  // `generation`. The stream omits the session events of those batches, and needs none of them.
+  std::optional<uint64_t> delivered_batch_count = std::nullopt;
 };
 
 }  // namespace fenceline

@@ -101,7 +101,8 @@ void StreamDecoder::emit_orders(const sequencer::EntryRecord& record) {
 
 void StreamDecoder::emit_session_event(ClientId client, uint64_t session,
                                        std::optional<SessionCloseCause> cause) {
-  if (!options_.on_session_event || batch_number_ < last_event_batch_) {
+  if (!options_.on_session_event || batch_number_ < last_event_batch_ ||
+      batch_number_ <= options_.delivered_batch_count) {
     return;
   }
   if (batch_number_ == last_event_batch_ && repeated_event_count_ > 0) {

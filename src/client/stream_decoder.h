@@ -1,5 +1,5 @@
 // Turns decided batches into a subscriber's callbacks: it assigns slots, decrypts the orders, and
-// drops what precedes SubscriberOptions::from_slot.
+// drops what precedes SubscriberOptions::from_slot or delivered_batch_count.
 //
 // Limit: a pause buffers the rest of one batch; the owner passes no batch while is_blocked().
 // Thread: that of its owner. A callback may call set_paused.

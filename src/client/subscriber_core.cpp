@@ -13,7 +13,9 @@ uint64_t get_checkpoint_distance(const SubscriberOptions& options) {
 
 consensus::LearnerOptions make_learner_options(const SubscriberOptions& options) {
   return {.start_before_seek_key =
-              std::max<uint64_t>(options.from_slot, 1) - (get_checkpoint_distance(options) - 1)};
+              std::max<uint64_t>(options.from_slot, 1) - (get_checkpoint_distance(options) - 1),
+          .max_start_batch_count =
+              options.on_session_event ? options.delivered_batch_count : std::nullopt};
 }
 
 }  // namespace
@@ -98,7 +100,7 @@ void SubscriberCore::follow_generation() {
   if (has_failed_) {
     return;
   }
-  if (stream_->memory.get_remote().is_superseded()) {
+  if (stream_->needs_restart || stream_->memory.get_remote().is_superseded()) {
     restart_stream();
   }
   const config::Generation* current = stream_->memory.get_remote().find_generation();
@@ -111,6 +113,11 @@ void SubscriberCore::follow_generation() {
   const bool are_slots_shared = !has_position || get_next_slot() - 1 <= shared.last_slot;
   if (are_slots_shared && last_event_batch_ <= shared.batch_count) {
     generation_ = current->number;
+    restart_batch_count_ = 0;
+    if (has_position && options_.delivered_batch_count > shared.batch_count) {
+      options_.delivered_batch_count = shared.batch_count;
+      restart_stream();
+    }
     return;
   }
   on_learner_error(
@@ -154,30 +161,57 @@ void SubscriberCore::finish_catch_ups() {
   }
 }
 
-void SubscriberCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
-  if (const Result<> result = stream_->decoder.restore_checkpoint(state); !result) {
+void SubscriberCore::on_restore(uint64_t batch_count, ByteView state) {
+  const Result<> result = stream_->decoder.restore_checkpoint(state);
+  validate_position(batch_count);
+  if (!result) {
     on_learner_error(result.error());
   }
+  update_learner_pause();
 }
 
 void SubscriberCore::on_batch(const consensus::DecidedBatch& batch) {
   ++applied_batch_count_;
   if (!has_failed_) {
     stream_->decoder.apply_batch(batch.term, batch.payload, batch.number);
+    validate_position(batch.number);
     update_learner_pause();
   }
 }
 
 void SubscriberCore::on_learner_error(const Error& error) {
-  if (!std::exchange(has_failed_, true)) {
+  // The removed batches may hold no slot. Otherwise the next stream fails without passing them.
+  if (error.code == ErrorCode::kOutOfRetention && !options_.on_session_event &&
+      stream_->learner.get_delivered_count() > restart_batch_count_) {
+    restart_batch_count_ = stream_->learner.get_delivered_count();
+    stream_->needs_restart = true;
+    needs_poll_ = true;
+  } else if (!std::exchange(has_failed_, true)) {
     is_out_of_retention_ = error.code == ErrorCode::kOutOfRetention;
     unreported_error_ = error;
     update_learner_pause();
   }
 }
 
+void SubscriberCore::validate_position(uint64_t batch_count) {
+  if (batch_count <= options_.delivered_batch_count &&
+      stream_->decoder.get_last_applied_slot() >= options_.from_slot) {
+    on_learner_error(
+        {ErrorCode::kInvalidArgument,
+         fmt::format(
+             "delivered_batch_count {} includes from_slot {}; pass values that were saved together",
+             *options_.delivered_batch_count, options_.from_slot)});
+  }
+}
+
 void SubscriberCore::update_learner_pause() {
-  stream_->learner.set_paused(has_failed_ || stream_->decoder.is_blocked());
+  const bool is_paused = has_failed_ || stream_->decoder.is_blocked();
+  stream_->learner.set_paused(is_paused);
+  if (!is_paused && stream_->learner.is_following() &&
+      stream_->decoder.get_last_applied_slot() + 1 >= options_.from_slot) {
+    options_.delivered_batch_count = std::max(options_.delivered_batch_count.value_or(0),
+                                              stream_->learner.get_delivered_count());
+  }
 }
 
 void SubscriberCore::collect_metrics(Metrics& metrics) const {

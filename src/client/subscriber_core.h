@@ -31,6 +31,9 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   }
   [[nodiscard]] uint64_t get_next_slot() const { return stream_->decoder.get_next_slot(); }
   [[nodiscard]] uint64_t get_applied_batch_count() const { return applied_batch_count_; }
+  [[nodiscard]] std::optional<uint64_t> get_delivered_batch_count() const {
+    return options_.delivered_batch_count;
+  }
   // During on_session_event: the number of the batch that holds the event.
   [[nodiscard]] uint64_t get_event_batch() const { return stream_->decoder.get_last_event_batch(); }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
@@ -61,6 +64,7 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
     consensus::MemoryClient memory;
     consensus::Learner learner;
     size_t published_membership_version = 0;
+    bool needs_restart = false;
   };
 
   // Resumes at the next slot if the generation has changed, and fails if that position is lost.
@@ -71,6 +75,9 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   void on_restore(uint64_t batch_count, ByteView state) override;
   void on_batch(const consensus::DecidedBatch& batch) override;
   void on_learner_error(const Error& error) override;
+  // Fails if the decoder has reached `from_slot` within SubscriberOptions::delivered_batch_count.
+  void validate_position(uint64_t batch_count);
+  // Also advances SubscriberOptions::delivered_batch_count unless the learner must pause.
   void update_learner_pause();
   void finish_catch_ups();
 
@@ -88,6 +95,8 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   std::deque<CatchUp> catch_ups_;
   ConnectionErrors connection_errors_;
   uint64_t applied_batch_count_ = 0;
+  // The batch count after which removed history last caused a restart in this generation.
+  uint64_t restart_batch_count_ = 0;
   bool has_failed_ = false;
   bool is_out_of_retention_ = false;
   // It waits for the events that precede it.

@@ -19,13 +19,15 @@ NodeSet select_checkpointed_nodes(const RemoteMemory& memory, uint64_t batch_cou
   });
 }
 
-// The nodes that can have the last checkpoint below `seek_key`: those with a later checkpoint, and
+// The nodes that can have the result of read_checkpoint: those with a later checkpoint, and
 // those that fewer than `rank` nodes are ahead of. A node whose trims have stopped would offer a
 // checkpoint from which the replay is long, or leads into history that the others have removed.
-NodeSet select_checkpoint_sources(const RemoteMemory& memory, uint64_t seek_key, size_t rank) {
+NodeSet select_checkpoint_sources(const RemoteMemory& memory, uint64_t seek_key,
+                                  std::optional<uint64_t> max_batch_count, size_t rank) {
   return select_checkpointed_nodes(memory, 0) & memory.select_nodes([&](const NodeView& node) {
     const memory::Checkpoint& checkpoint = node.get_checkpoint();
-    return checkpoint.seek_key >= seek_key ||
+    return (max_batch_count ? checkpoint.batch_count > *max_batch_count
+                            : checkpoint.seek_key >= seek_key) ||
            select_checkpointed_nodes(memory, checkpoint.batch_count + 1).count() < rank;
   });
 }
@@ -56,7 +58,8 @@ std::optional<RestorePoint> HistoryReader::verify_reply(const memory::Checkpoint
   return RestorePoint{checkpoint, *state};
 }
 
-std::optional<RestorePoint> HistoryReader::read_checkpoint(uint64_t seek_key) {
+std::optional<RestorePoint> HistoryReader::read_checkpoint(
+    uint64_t seek_key, std::optional<uint64_t> max_batch_count) {
   if (const auto reply = checkpoint_channel_.take_reply<memory::CheckpointReply>()) {
     if (auto point = verify_reply(*reply)) {
       checkpoint_source_ = point->checkpoint.prefix.length > 0
@@ -75,15 +78,18 @@ std::optional<RestorePoint> HistoryReader::read_checkpoint(uint64_t seek_key) {
   }
   // Any node's answer is correct; the most current one saves replay, so it is asked first.
   const uint32_t majority = memory_.get_config().get_quorums().memory_majority;
-  const NodeSet sources = has_requested_checkpoint_
-                              ? select_checkpoint_sources(memory_, seek_key, majority)
-                              : select_checkpoint_sources(memory_, UINT64_MAX, 1);
-  if (sources.none() || seek_key == 0) {
+  const NodeSet sources =
+      has_requested_checkpoint_
+          ? select_checkpoint_sources(memory_, seek_key, max_batch_count, majority)
+          : select_checkpoint_sources(memory_, UINT64_MAX, std::nullopt, 1);
+  if (sources.none() || max_batch_count.value_or(seek_key) == 0) {
     return RestorePoint{};
   }
+  const auto selector = max_batch_count ? memory::CheckpointSelector::kBatchCountAtMost
+                                        : memory::CheckpointSelector::kSeekKeyAtMost;
   checkpoint_channel_.send_request(
-      sources, memory::CheckpointRequest{.selector = memory::CheckpointSelector::kSeekKeyAtMost,
-                                         .value = seek_key - 1});
+      sources, memory::CheckpointRequest{.selector = selector,
+                                         .value = max_batch_count.value_or(seek_key - 1)});
   has_requested_checkpoint_ = true;
   return std::nullopt;
 }

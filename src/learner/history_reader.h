@@ -25,8 +25,10 @@ class HistoryReader {
   // These return nullopt, having started a read if they can, while the answer is not here. Views in
   // a result are valid until the next call.
 
-  // The newest checkpoint whose seek key is below `seek_key`.
-  [[nodiscard]] std::optional<RestorePoint> read_checkpoint(uint64_t seek_key);
+  // The newest checkpoint whose seek key is below `seek_key`, or, with `max_batch_count`, the
+  // newest that covers at most that many batches.
+  [[nodiscard]] std::optional<RestorePoint> read_checkpoint(
+      uint64_t seek_key, std::optional<uint64_t> max_batch_count = std::nullopt);
   // The register of the batch that follows `batch_count` others.
   [[nodiscard]] std::optional<ByteView> read_batch(uint64_t batch_count);
 

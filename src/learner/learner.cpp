@@ -52,8 +52,9 @@ void Learner::collect_metrics(Metrics& metrics) const {
 
 void Learner::poll_checkpoint() {
   const bool is_starting = state_ == State::kStarting;
-  const auto point =
-      history_reader_.read_checkpoint(is_starting ? options_.start_before_seek_key : UINT64_MAX);
+  const auto point = is_starting ? history_reader_.read_checkpoint(options_.start_before_seek_key,
+                                                                   options_.max_start_batch_count)
+                                 : history_reader_.read_checkpoint(UINT64_MAX);
   if (!point) {
     if (is_starting && history_reader_.is_out_of_retention()) {
       fail_out_of_retention();
@@ -154,9 +155,10 @@ void Learner::deliver_batch(const NextBatch& next) {
 }
 
 void Learner::fail_out_of_retention() {
-  const std::string missing = state_ == State::kStarting
-                                  ? fmt::format("slot {}", options_.start_before_seek_key)
-                                  : fmt::format("batch {}", delivered_count_ + 1);
+  const std::optional<uint64_t> batch_count =
+      state_ == State::kStarting ? options_.max_start_batch_count : delivered_count_;
+  const std::string missing = batch_count ? fmt::format("batch {}", *batch_count + 1)
+                                          : fmt::format("slot {}", options_.start_before_seek_key);
   state_ = State::kFailed;
   listener_.on_learner_error(
       {ErrorCode::kOutOfRetention,

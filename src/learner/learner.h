@@ -20,6 +20,8 @@ struct LearnerOptions {
   // Starts at the newest checkpoint whose seek key is below this value, or at the start of the log.
   // The default selects the newest checkpoint.
   uint64_t start_before_seek_key = UINT64_MAX;
+  // If set, starts instead at the newest checkpoint that covers at most this many batches.
+  std::optional<uint64_t> max_start_batch_count;
   // Whether a learner that falls far behind restores the newest checkpoint, skipping batches.
   bool may_skip_ahead = false;
   // One poll stops delivering after this many bytes, and asks to be polled again at once.

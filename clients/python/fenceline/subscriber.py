@@ -103,13 +103,17 @@ class _SubscriberBase(ABC):
         native = self._get_native()
         return bool(self._events) or native.is_finished or native.error is not None
 
-    def _has_more_events(self) -> bool:
+    def _has_more_events(self, yields_session_events: bool) -> bool:
         """Runs after waiting for _has_progressed. Returns False at the end of the stream."""
         native = self._get_native()
         if self._events or native.is_finished:
             return bool(self._events)
         if native.error is not None:
-            raise FencelineError(*native.error)
+            error = FencelineError(*native.error)
+            can_skip = error.code == ErrorCode.OUT_OF_RETENTION and not yields_session_events
+            if can_skip and native.skip_removed_batches():
+                return True
+            raise error
         raise create_timeout_error("event", self._timeout, native.describe_connection_error())
 
 
@@ -147,7 +151,7 @@ class Subscriber(_SubscriberBase):
                     yield event
             self._get_native().resume_delivery()
             self._driver.wait_until(self._has_progressed, self._timeout)
-            if not self._has_more_events():
+            if not self._has_more_events(convert is _convert_event):
                 return
 
 
@@ -186,5 +190,5 @@ class AsyncSubscriber(_SubscriberBase):
                     yield event
             self._get_native().resume_delivery()
             await self._driver.wait_until(self._has_progressed, self._timeout)
-            if not self._has_more_events():
+            if not self._has_more_events(convert is _convert_event):
                 return

@@ -240,6 +240,20 @@ struct BoundSubscriber {
     return connect_subscriber();
   }
 
+  // Continues at the next slot after kOutOfRetention, for an iterator of orders that has taken all
+  // `events`. Returns false if the previous attempt made no progress, so that slot is removed too.
+  bool skip_removed_batches() {
+    const std::optional<uint64_t> batch_count = subscriber.value().get_delivered_batch_count();
+    if (resume_position || batch_count <= skip_batch_count) {
+      return false;
+    }
+    skip_batch_count = batch_count;
+    options.can_omit_leading_session_events = true;
+    options.from_slot = positions.back().next_slot;
+    get_value_or_raise(rewind_stream({.next_slot = options.from_slot}));
+    return true;
+  }
+
   void report_abandoned_events() {
     error = to_python(Error{ErrorCode::kHistoryChanged,
                             "a restore has abandoned session events before slot " +
@@ -320,6 +334,8 @@ struct BoundSubscriber {
   std::deque<Position> positions;
   // The consumer's position after rewind_stream, until the stream has reached it again.
   std::optional<Position> resume_position;
+  // Where the stream had failed at the last skip_removed_batches.
+  std::optional<uint64_t> skip_batch_count;
   // Otherwise no session event is part of the consumer's position.
   bool has_event_consumer = false;
   bool has_started = false;
@@ -366,6 +382,7 @@ void define_module(py::module_& module) {
       .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool, uint64_t>())
       .def("get_generation", &BoundSubscriber::get_generation)
       .def("start_iteration", &BoundSubscriber::start_iteration)
+      .def("skip_removed_batches", &BoundSubscriber::skip_removed_batches)
       .def("resume_delivery", &BoundSubscriber::resume_delivery)
       .def("close", [](BoundSubscriber& bound) { bound.subscriber.reset(); })
       .def("describe_connection_error", &BoundSubscriber::describe_connection_error)

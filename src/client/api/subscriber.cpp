@@ -76,6 +76,10 @@ uint64_t Subscriber::get_applied_batch_count() const {
   return impl_->get_core().get_applied_batch_count();
 }
 
+std::optional<uint64_t> Subscriber::get_delivered_batch_count() const {
+  return impl_->get_core().get_delivered_batch_count();
+}
+
 std::optional<uint64_t> Subscriber::get_generation() const {
   return impl_->get_core().get_generation();
 }
