@@ -25,7 +25,8 @@ class Client {
   Client(Client&&) noexcept;
   Client& operator=(Client&&) noexcept;
   // Drops the connections. No callback runs afterwards, and pending orders may still commit. A
-  // session with a lease ends: at once if the Poller has another one, otherwise when it expires.
+  // session with a lease ends: at the Poller's next renewal if it has another one, otherwise when
+  // it expires.
   ~Client();
 
   // Queues a copy of `payload` (1 to kMaxOrderBytes bytes) for the next poll and returns its order

@@ -91,7 +91,8 @@ struct ClientOptions {
   // The client can submit no more: close_session has completed, its lease expired (kTimeout), the
   // operator revoked its key, or another process opened a session with it. Every order has had its
   // final outcome. Sent orders stay unknown only if the history that the client needs is gone
-  // (kOutOfRetention), or if its key was revoked while it reached no working replica.
+  // (kOutOfRetention, kHistoryChanged), or if its key was revoked while it reached no working
+  // replica.
   std::function<void(const Error&)> on_closed;
 
   // Continues the order numbers of this client's previous process. The client closes that process's
@@ -112,10 +113,11 @@ struct ClientOptions {
   size_t max_pending_orders = 65536;
   size_t max_pending_bytes = size_t{16} << 20;
   // Keeps a connection to a second replica, so that a failover needs no TLS handshake. If false,
-  // the client normally holds one descriptor.
+  // the client normally holds one connection.
   bool has_standby_connections = true;
   // Like `should_resume`, but continues the client's permanent series of order numbers, which never
-  // decreases, even if processes without `should_resume` have used the identifier in between.
+  // decreases within a history generation, even if processes without `should_resume` have used the
+  // identifier in between.
   bool has_permanent_order_numbers = false;
   // Cancel-on-disconnect: subscribers see the session close within 15 s after its Poller stops
   // being polled or loses the cluster. Time in which the cluster commits nothing does not count.
@@ -129,6 +131,10 @@ struct ClientOptions {
   // Runs before the client signs an opening, which can directly follow only that session. If it
   // returns false, the client opens no session, and on_closed gets kUnavailable.
   std::function<bool(const LatestSession&)> can_open_session;
+  // When the work of this client began, such as the connection of a user for whom it trades; by
+  // default, its creation. If the latest session is of a client that started later, this one opens
+  // none, and on_closed gets kUnavailable.
+  std::optional<std::chrono::steady_clock::time_point> start_time;
 };
 
 }  // namespace fenceline

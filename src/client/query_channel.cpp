@@ -129,8 +129,10 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
   const uint32_t quorum_size = replicas_.get_quorum_size();
   std::optional<ClientStatus> status;
   std::vector<uint64_t> slots;
+  std::vector<WallTime> times;
   for (const auto& statement : replies.statements) {
     slots.push_back(statement.second.last_slot);
+    times.push_back(statement.second.wall_time);
     const auto is_equal = [&](const auto& other) {
       return has_equal_session(other.second, statement.second);
     };
@@ -152,6 +154,7 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
     return;
   }
   context_.log.generation = status->generation;
+  stated_times_ = {std::ranges::min(times), std::ranges::max(times)};
   is_probing_ingress_ &= !route_.is_ingress(sender);
   // Any quorum includes a correct replica, whose slot is assigned and not stale.
   std::sort(slots.begin(), slots.end());

@@ -44,6 +44,8 @@ class QueryChannel {
   [[nodiscard]] sequencer::StatusQuery make_status_query() const {
     return {context_.host.generate_random<sequencer::Nonce>()};
   }
+  // The lowest and the highest ClientStatus::wall_time in the last quorum of statements.
+  [[nodiscard]] std::pair<WallTime, WallTime> get_stated_times() const { return stated_times_; }
   void fail_queries(const Error& error);
 
   void on_reply(ReplicaId sender, wire::LinkId link, const sequencer::QueryReply& reply);
@@ -130,6 +132,7 @@ class QueryChannel {
   uint64_t next_request_id_;
   // Of the last answered query.
   Duration latency_{};
+  std::pair<WallTime, WallTime> stated_times_;
 };
 
 }  // namespace fenceline::client

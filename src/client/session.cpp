@@ -41,7 +41,7 @@ Error make_session_closed_error() {
 Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
                  IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
                  SessionObserver& observer, sequencer::Numbering numbering,
-                 LeaseBinding lease_binding)
+                 LeaseBinding lease_binding, std::optional<TimePoint> start_time)
     : context_(context),
       replicas_(replicas),
       links_(links),
@@ -51,7 +51,7 @@ Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLink
       observer_(observer),
       move_start_time_(context.host.get_time()),
       numbering_(numbering),
-      connect_time_(context.host.get_wall_time()),
+      start_time_(context.host, start_time),
       lease_binding_(std::move(lease_binding)) {
   query_status();
 }
@@ -77,12 +77,15 @@ void Session::query_status() {
   if (std::exchange(is_querying_status_, true)) {
     return;
   }
-  const auto on_status = [this, hint_count = unchecked_hint_count_](const auto& status) {
+  const auto on_status = [this, hint_count = unchecked_hint_count_,
+                          query_time = context_.host.get_time()](const auto& status) {
     is_querying_status_ = false;
     if (!status) {
       return;
     }
     unchecked_hint_count_ -= hint_count;
+    const auto [min_time, max_time] = queries_.get_stated_times();
+    start_time_.record_status(query_time, min_time, max_time);
     handle_status(*status);
     if (unchecked_hint_count_ > 0 && !end_cause_) {
       query_status();
@@ -100,6 +103,9 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
                              context_.id.value)});
   } else if (status.latest_session < number_ || (is_own_session && status.is_session_open)) {
     return;
+  } else if (!is_open_ && !is_own_session &&
+             start_time_.needs_another_status(get_connect_time(status.session_nonce))) {
+    query_status();
   } else if ((!issuer_ || (!is_open_ && status.latest_session == number_)) &&
              !should_yield_to(status.session_nonce)) {
     context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
@@ -141,20 +147,17 @@ void Session::resolve_opening(const sequencer::ClientStatus& status) {
 
 bool Session::should_yield_to(const sequencer::Nonce& nonce) const {
   const WallTime time = get_connect_time(nonce);
-  const WallTime now = context_.host.get_wall_time();
-  // Such a client may have queued orders. With `issuer_`, the session is known to be new.
-  if (numbering_ == sequencer::Numbering::kRestart) {
-    return time > connect_time_ && (issuer_ || time <= now);
-  }
-  // Neither a future time nor a step of this host's clock may block a resumption. Until the
-  // session opens, `move_start_time_` is the time of the client's creation.
-  const Duration age = context_.host.get_time() - move_start_time_;
-  return time > std::max<WallTime>(connect_time_, now - age) && time <= now;
+  // A future time must not block the identifier. With `issuer_`, the session is known to be new,
+  // and a client that does not resume may have queued orders.
+  const bool is_plausible = time <= start_time_.get_time() + start_time_.get_age() ||
+                            (issuer_ && numbering_ == sequencer::Numbering::kRestart);
+  return time > start_time_.get_time() && is_plausible;
 }
 
 void Session::open_session(uint64_t number) {
   number_ = number;
-  nonce_ = make_session_nonce(connect_time_, context_.host.generate_random<sequencer::Nonce>());
+  nonce_ =
+      make_session_nonce(start_time_.get_time(), context_.host.generate_random<sequencer::Nonce>());
   end_hint_senders_ = 0;
   leave_lease();
   const uint64_t generation = context_.log.generation.value_or(0);

@@ -15,6 +15,7 @@
 #include "client/order_queue.h"
 #include "client/query_channel.h"
 #include "client/session_log.h"
+#include "client/start_time.h"
 #include "session/move_tokens.h"
 
 namespace fenceline::client {
@@ -41,7 +42,8 @@ class Session {
   // Starts to open the session.
   Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
           IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
-          SessionObserver& observer, sequencer::Numbering numbering, LeaseBinding lease_binding);
+          SessionObserver& observer, sequencer::Numbering numbering, LeaseBinding lease_binding,
+          std::optional<TimePoint> start_time);
 
   void on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment);
   void on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint);
@@ -155,7 +157,7 @@ class Session {
 
   std::optional<uint64_t> uncertain_order_number_;
   sequencer::Numbering numbering_;
-  WallTime connect_time_;
+  StartTime start_time_;
   uint64_t number_ = 0;
   sequencer::Nonce nonce_{};
   // Empty until the session has its number.

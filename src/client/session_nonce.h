@@ -1,5 +1,4 @@
-// The nonce of an opening: the wall time at which its client was created, and 64 random bits. The
-// time orders two processes of one identifier while the earlier one has nothing in the log.
+// The nonce of an opening: the StartTime of its client, and 64 random bits.
 #pragma once
 
 #include "session/entry.h"

@@ -96,7 +96,8 @@ void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
       .is_key_revoked = !client->is_registered || client->key != query.client_key,
       .is_lease_expired = client->is_lease_expired,
       .generation = context_.state.get_generation(),
-      .latency_margin_us = latency_margin_us_};
+      .latency_margin_us = latency_margin_us_,
+      .wall_time = context_.host.get_wall_time()};
   send_answer(ingress, query, wire::encode(Answer(status)), status);
 }
 

@@ -88,8 +88,10 @@ struct ClientStatus {
   uint64_t generation = 0;
   // How much longer than a read an order can take at this replica, under its present load.
   uint32_t latency_margin_us = 0;
+  // The replica's own clock.
+  WallTime wall_time;
   FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
-                   is_lease_expired, generation, latency_margin_us)
+                   is_lease_expired, generation, latency_margin_us, wall_time)
 };
 
 struct Attestations {

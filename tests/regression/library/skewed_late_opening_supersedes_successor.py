@@ -6,9 +6,7 @@ import runpy
 import sys
 from pathlib import Path
 
-from verdict import IS_CONTROL, expect_failure
-
-expect_failure()
+from verdict import IS_CONTROL
 
 sys.argv[1:] = [] if IS_CONTROL else ["--skew"]
 runpy.run_path(str(Path(__file__).with_name("late_opening_supersedes_successor.py")))

@@ -276,9 +276,13 @@ Answer ScriptedCluster::compute_answer(const sequencer::Query& query) const {
   return std::visit(
       Overloaded{
           [&](const sequencer::StatusQuery& /*body*/) -> Answer {
-            return sequencer::ClientStatus{state_.get_last_slot(), client.last_entry.session,
-                                           client.binding.session_nonce, client.is_session_open,
-                                           !client.is_registered || client.key != process_key_};
+            return sequencer::ClientStatus{
+                .last_slot = state_.get_last_slot(),
+                .latest_session = client.last_entry.session,
+                .session_nonce = client.binding.session_nonce,
+                .is_session_open = client.is_session_open,
+                .is_key_revoked = !client.is_registered || client.key != process_key_,
+                .wall_time = wall_time};
           },
           [&](const sequencer::SlotQuery& body) {
             return find_record([&](const auto& record) { return record.contains_slot(body.slot); });

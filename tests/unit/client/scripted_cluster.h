@@ -101,7 +101,7 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   [[nodiscard]] std::vector<std::string> get_delivered_payloads() const;
 
   [[nodiscard]] TimePoint get_time() const override { return time_; }
-  [[nodiscard]] WallTime get_wall_time() const override { return wall_time; }
+  [[nodiscard]] WallTime get_wall_time() const override { return wall_time + client_clock_offset; }
   void fill_random(MutableByteView output) override;
   void write_log(wire::LogLevel /*level*/, std::string_view /*message*/) override {}
   void connect(Principal peer, const wire::Address& address, const crypto::PublicKey& key) override;
@@ -117,6 +117,7 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   void set_reading(wire::LinkId /*link*/, bool /*is_enabled*/) override {}
 
   WallTime wall_time{std::chrono::hours(1)};
+  Duration client_clock_offset{};
   size_t backlog_bytes = 0;
   wire::SendProgress send_progress;
   std::optional<config::ReplacedKeys> replaced_keys;
