@@ -178,7 +178,8 @@ void RecordedClient::read_history(int64_t first_number, int64_t last_number) {
     --pending_read_count_;
     if (!ranges) {
       log_error("read_order_history", ranges.error());
-      if (ranges.error().code != ErrorCode::kTimeout) {
+      // An expired lease closes the client, and fails its pending reads with kTimeout too.
+      if (ranges.error().code != ErrorCode::kTimeout || !client_->is_ready()) {
         return record_error(EventKind::kHistoryFailed, ranges.error());
       }
       record_event(EventKind::kHistoryTimedOut);
