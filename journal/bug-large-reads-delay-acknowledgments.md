@@ -1,18 +1,36 @@
-# Large reads delay acknowledgments on a slow downlink (open)
+# Large reads delayed acknowledgments on a slow downlink
 
-Suspected in a review of the code. A client that read 2 MB of its orders through a downlink of 1 Mbit/s waited 4.3 and 6.9 s for a new
-order in two runs.
+Suspected in a review of the code. A client that read 2 MB of its orders through a downlink of 1 Mbit/s waited 4.5, 5.2 and 9.3 s for a new
+order in three runs.
 
 ## Cause
 
-From the code, not isolated: the client awaits 256 KiB of answers, which take 2 s here. Meanwhile it repeats the queries, also through
-other replicas, and each repetition is answered in full. Acknowledgments wait behind those bytes, so the session moves too.
+The client awaited 256 KiB of answers, which take 2 s here. Meanwhile it repeated the queries, also through other replicas, and each
+repetition was answered in full. Acknowledgments waited behind those bytes.
 
-## Failed attempt
+## Fix
 
-`SlotReader` halved its window after each answer that took over 250 ms, down to 16 KiB. Orders still waited 5.9, 5.9 and 19.5 s, so the
-change was dropped. To try: repeat no query while the link still receives bytes, and start with a small window.
+- `SlotReader`'s window starts at one large answer, grows by an eighth of each answer, and restarts after a timeout.
+- A read is not repeated while its link receives bytes and no answer completes, for up to three timeouts.
+- Once the reads have tried w ingresses, they stay for up to three timeouts at one that delivers bytes.
 
-## Test
+The longest wait in eight runs was then 0.7 to 2.4 s.
 
-`network/large_reads_delay_acknowledgments` is expected to fail.
+## Failed attempts
+
+| Attempt | Longest waits |
+|---|---|
+| Only halve the window after each slow answer | 5.9 to 19.5 s |
+| The first two parts alone | 3.0 to 7.9 s |
+| All three, but a full window at the start | 1.2 to 6.7 s |
+
+## Cost
+
+A client's first read of a slot goes out alone, and the window is full only after 2 MB of answers. A lying ingress that delays each answer by
+just under the timeout can hold the reads of large entries to one per timeout, instead of seven. Shared links do not count received
+bytes, so they get only the window; they were not measured.
+
+## Tests
+
+`network/large_reads_delay_acknowledgments` failed in two of three runs before the fix.
+`ReadTest.QueryIsNotRepeatedWhileAnAnswerMayBeArriving` also checks that a liar's bytes do not keep a read.

@@ -272,6 +272,9 @@ TimePoint ClientCore::poll() {
 
 TimePoint ClientCore::poll_routed_reads() {
   const TimePoint oldest_read_time = read_queries_.get_oldest_request_time();
+  if (context_.host.get_time() >= read_router_.get_timer().get_deadline()) {
+    reads_.reset_window();
+  }
   const TimePoint router_time = read_router_.poll(oldest_read_time);
   const bool has_new_ingress = read_router_.take_ingress_change();
   if (read_router_.take_exclusion_change() || has_new_ingress) {

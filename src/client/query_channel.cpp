@@ -203,6 +203,15 @@ void QueryChannel::hedge_queries(wire::LinkId link) {
   }
 }
 
+bool QueryChannel::take_receive_progress(wire::LinkId link, Request& request) const {
+  const ReceiveCounts counts{context_.host.get_received_byte_count(link),
+                             context_.counters.answered_queries};
+  const ReceiveCounts previous = std::exchange(request.receive_counts, counts);
+  return counts.byte_count >= previous.byte_count + kKiB &&
+         counts.answer_count == previous.answer_count &&
+         context_.host.get_time() - request.start_time < 3 * context_.config.tuning.ingress_timeout;
+}
+
 TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id,
                                      Request& request) {
   const TimePoint now = context_.host.get_time();
@@ -215,10 +224,12 @@ TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id
   const sequencer::QueryRequest message{request_id, ingress.excluded_replicas,
                                         request.get_current_query(ingress.replica), query_class_};
   const bool is_queue_advancing = std::exchange(request.is_queue_advancing, false);
+  const bool is_receiving =
+      query_class_ == sequencer::QueryClass::kRead && take_receive_progress(ingress.link, request);
   if (!std::exchange(request.is_sent, true)) {
     request.timer.start_timer(context_, now, latency_);
     context_.host.send_unreliably(ingress.link, message);
-  } else if (is_queue_advancing) {
+  } else if (is_queue_advancing || is_receiving) {
     request.timer.start_timer(context_, now, latency_);
   } else if (request.timer.take_expiry(context_, now)) {
     ++context_.counters.retransmissions;

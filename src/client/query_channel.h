@@ -76,6 +76,11 @@ class QueryChannel {
     std::optional<sequencer::ClientStatus> unconfirmed_status;
   };
 
+  struct ReceiveCounts {
+    uint64_t byte_count = 0;
+    uint64_t answer_count = 0;
+  };
+
   struct Request {
     sequencer::Query query;
     TimePoint deadline;
@@ -86,6 +91,8 @@ class QueryChannel {
     bool is_restarted = false;
     // Whether an earlier query has been answered since `timer` started.
     bool is_queue_advancing = false;
+    // When `timer` last started or expired.
+    ReceiveCounts receive_counts;
     TimePoint start_time;
     RetransmissionTimer timer;
     // By ingress, because a liar's statements could block a correct ingress's answer.
@@ -114,6 +121,8 @@ class QueryChannel {
   void add_request(Request request);
   void activate_requests();
   TimePoint poll_requests();
+  // Whether a large answer may be arriving on `link`. A repetition would be answered in full again.
+  [[nodiscard]] bool take_receive_progress(wire::LinkId link, Request& request) const;
   // Returns the time of the next attempt.
   TimePoint send_request(const Ingress& ingress, uint64_t request_id, Request& request);
   void handle_statements(ReplicaId sender, wire::LinkId link, Requests::iterator position);

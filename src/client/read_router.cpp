@@ -22,6 +22,10 @@ TimePoint ReadRouter::poll(TimePoint oldest_read_time) {
   if (ingress_ && links_.find_link(ingress_->replica) != ingress_->link) {
     ingress_->is_rejected = return_time_.has_value();
   }
+  if (ingress_ && now >= timer_.get_deadline() &&
+      is_downlink_slow(ingress_->link, oldest_read_time)) {
+    timer_.restart_timer(now);
+  }
   if (ingress_ && (ingress_->is_rejected || now >= timer_.get_deadline())) {
     std::ignore = timer_.record_timeout(ingress_->replica, /*slow_replicas=*/0);
     timer_.update_requests(oldest_read_time, now);
@@ -39,6 +43,17 @@ TimePoint ReadRouter::poll(TimePoint oldest_read_time) {
   links_.set_read_replicas(used_replicas_);
   return std::min(ingress_ ? timer_.get_deadline() : kNoDeadline,
                   return_time_.value_or(kNoDeadline));
+}
+
+// Another ingress would only add a copy of the answer. A liar can send bytes too, so the reads must
+// have tried a quorum of ingresses, and one read gets only three timeouts at each.
+bool ReadRouter::is_downlink_slow(wire::LinkId link, TimePoint oldest_read_time) {
+  constexpr uint64_t kMinProgressBytes = 4 * kKiB;
+  const uint64_t byte_count = context_.host.get_received_byte_count(link);
+  return byte_count >= std::exchange(received_byte_count_, byte_count) + kMinProgressBytes &&
+         replicas_.is_quorum(used_replicas_) &&
+         context_.host.get_time() - std::max(stay_start_time_, oldest_read_time) <
+             3 * context_.config.tuning.ingress_timeout;
 }
 
 void ReadRouter::leave_ingress(Ingress ingress, TimePoint now) {
@@ -70,6 +85,8 @@ void ReadRouter::leave_ingress(Ingress ingress, TimePoint now) {
 
 void ReadRouter::enter_ingress(ReplicaId replica) {
   ingress_ = Ingress{replica, links_.find_link(replica).value_or(wire::LinkId{})};
+  received_byte_count_ = context_.host.get_received_byte_count(ingress_->link);
+  stay_start_time_ = context_.host.get_time();
   has_new_ingress_ = true;
 }
 

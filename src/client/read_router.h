@@ -25,6 +25,8 @@ class ReadRouter final : public QueryRoute {
   [[nodiscard]] bool has_failed(ReplicaId replica) const {
     return (failed_replicas_ & sequencer::to_mask(replica)) != 0;
   }
+  // At a timeout: whether the client's own link is the probable cause.
+  [[nodiscard]] bool is_downlink_slow(wire::LinkId link, TimePoint oldest_read_time);
   void leave_ingress(Ingress ingress, TimePoint now);
   void enter_ingress(ReplicaId replica);
 
@@ -34,6 +36,9 @@ class ReadRouter final : public QueryRoute {
   sequencer::ReplicaMask failed_replicas_ = 0;
   // The ingresses since the reads left that of the session.
   sequencer::ReplicaMask used_replicas_ = 0;
+  TimePoint stay_start_time_;
+  // Of the ingress's link, at the start of the stay or at its last timeout.
+  uint64_t received_byte_count_ = 0;
   // Until then, the reads do not follow the session's ingress.
   std::optional<TimePoint> return_time_;
 };

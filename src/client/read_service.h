@@ -30,6 +30,7 @@ class ReadService {
   // Walks the series of the client's entry `last_entry`, from that entry back.
   void walk_series(QueryChannel& queries, const sequencer::EntryQuery& last_entry,
                    uint64_t first_order_number, Duration step_timeout, WalkCallback callback);
+  void reset_window() { slots_.reset_window(); }
   // Fails all future reads, and the present ones that wait for no query.
   void fail_reads(const Error& error);
   // Fails the reads that began no later than `time` and still wait for the latest slot.

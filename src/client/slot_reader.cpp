@@ -9,7 +9,7 @@ namespace {
 // Leaves room for a query of the latest slot.
 constexpr size_t kMaxActiveQueries = sequencer::kMaxPendingQueries - 1;
 // Equal to the window of orders, so a client can read its entries as fast as it submits them.
-constexpr size_t kMaxExpectedBytes = 256 * kKiB;
+constexpr size_t kMaxWindowBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ void SlotReader::read_slot(uint64_t slot, TimePoint deadline, SlotCallback callb
 
 void SlotReader::start_queries() {
   while (active_query_count_ < kMaxActiveQueries &&
-         active_query_count_ * expected_payload_bytes_ < kMaxExpectedBytes &&
+         active_query_count_ * expected_payload_bytes_ < window_bytes_ &&
          !(sweep_.empty() && next_sweep_.empty())) {
     if (sweep_.empty()) {
       sweep_.swap(next_sweep_);
@@ -42,9 +42,11 @@ void SlotReader::start_queries() {
     ++active_query_count_;
     queries_.start_query<sequencer::EntryRecord>(
         sequencer::SlotQuery{slot}, compute_deadline(context_.host.get_time(), timeout_),
-        [this, first_slot, slot](const Result<sequencer::EntryRecord>& record) {
+        [this, first_slot, slot,
+         start_time = context_.host.get_time()](const Result<sequencer::EntryRecord>& record) {
           --active_query_count_;
           if (record) {
+            grow_window(record->payload.size(), context_.host.get_time() - start_time);
             handle_record(*record);
           } else if (record.error().code == ErrorCode::kOutOfRetention) {
             finish_reads(first_slot, slot,
@@ -54,6 +56,14 @@ void SlotReader::start_queries() {
             start_queries();
           }
         });
+  }
+}
+
+void SlotReader::grow_window(size_t payload_bytes, Duration latency) {
+  const bool would_second_answer_time_out =
+      payload_bytes >= window_bytes_ && 2 * latency > context_.config.tuning.ingress_timeout;
+  if (!would_second_answer_time_out) {
+    window_bytes_ = std::min(window_bytes_ + payload_bytes / 8, kMaxWindowBytes);
   }
 }
 

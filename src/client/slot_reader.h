@@ -3,7 +3,8 @@
 // arrives during a sweep joins the next one.
 //
 // Limit: the answers share a link with acknowledgments, so their expected size bounds the active
-// queries too. The owner bounds the number of reads. Thread: the core's.
+// queries too. This *window* starts at one large answer, grows with the answers, and restarts after
+// a timeout. The owner bounds the number of reads. Thread: the core's.
 #pragma once
 
 #include <map>
@@ -24,6 +25,8 @@ class SlotReader {
 
   void read_slot(uint64_t slot, TimePoint deadline, SlotCallback callback);
   void start_queries();
+  // A query has waited for the ingress timeout, perhaps behind other answers on a slow link.
+  void reset_window() { window_bytes_ = kMinWindowBytes; }
   // Fails the reads whose deadline is at most `time`.
   void expire_reads(TimePoint time, const Error& error);
   [[nodiscard]] TimePoint get_expiry_time() const {
@@ -31,6 +34,8 @@ class SlotReader {
   }
 
  private:
+  static constexpr size_t kMinWindowBytes = 16 * kKiB;
+
   // The slot, and the number of earlier reads.
   using ReadKey = std::pair<uint64_t, uint64_t>;
 
@@ -42,6 +47,7 @@ class SlotReader {
   // Each element maps the slot of a query to the first slot that is known to share its entry.
   using Queries = std::map<uint64_t, uint64_t>;
 
+  void grow_window(size_t payload_bytes, Duration latency);
   void handle_record(const sequencer::EntryRecord& record);
   // Reports `get_result(slot)` to the present reads of the slots from `first_slot` to `last_slot`.
   void finish_reads(uint64_t first_slot, uint64_t last_slot,
@@ -58,6 +64,7 @@ class SlotReader {
   Queries sweep_;
   Queries next_sweep_;
   size_t active_query_count_ = 0;
+  size_t window_bytes_ = kMinWindowBytes;
   // A moving average.
   size_t expected_payload_bytes_ = sequencer::kMaxEntryPayloadBytes;
 };

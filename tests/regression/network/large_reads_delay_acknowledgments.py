@@ -10,9 +10,7 @@ import time
 from cluster_harness import PIPE, read_line
 from fenceline import AsyncClient
 from namespace_cluster import NamespaceCluster
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT, ORDER_BYTES, MAX_WAIT_SECONDS = 256, 8000, 5
 

@@ -128,7 +128,7 @@ TEST_F(ReadTest, ReadsAreBoundedAndTimeOut) {
     read_slot(slot);
   }
   const std::vector<QueryRequest> requests = cluster.take_messages<QueryRequest>(0);
-  EXPECT_THAT(requests, SizeIs(7));
+  EXPECT_THAT(requests, SizeIs(1));
   for (const QueryRequest& request : requests) {
     cluster.send_answer(request, cluster.compute_answer(request.query));
   }
@@ -183,16 +183,31 @@ TEST_F(ReadTest, QueriesAscendAndOneServesAllReadsOfAnEntry) {
     read_slot(slot);
   }
   std::vector<uint64_t> queried_slots;
-  for (const QueryRequest& request : cluster.take_messages<QueryRequest>(0)) {
-    queried_slots.push_back(std::get<sequencer::SlotQuery>(request.query).slot);
-    cluster.send_answer(request, cluster.compute_answer(request.query));
+  for (auto requests = cluster.take_messages<QueryRequest>(0); !requests.empty();
+       requests = cluster.take_messages<QueryRequest>(0)) {
+    for (const QueryRequest& request : requests) {
+      queried_slots.push_back(std::get<sequencer::SlotQuery>(request.query).slot);
+      cluster.send_answer(request, cluster.compute_answer(request.query));
+    }
   }
-  EXPECT_THAT(queried_slots, testing::ElementsAre(1, 2, 5));
+  EXPECT_THAT(queried_slots, testing::ElementsAre(1, 5));
   std::string payloads;
   for (const Result<SlotContent>& content : contents) {
     payloads += content.value().own_order.value().payload;
   }
   EXPECT_EQ(payloads, "abcdd");
+}
+
+TEST_F(ReadTest, QueryIsNotRepeatedWhileAnAnswerMayBeArriving) {
+  cluster.received_bytes_per_ms = 125;
+  read_slot(1);
+  cluster.advance_time(ingress_timeout - 1ms);
+  EXPECT_THAT(cluster.take_messages<QueryRequest>(0), SizeIs(1));
+
+  // The bytes of a liar do not keep the read from the next ingress.
+  cluster.advance_time(1ms);
+  answer_requests(1);
+  EXPECT_THAT(contents, SizeIs(1));
 }
 
 TEST_F(ReadTest, AddressedMessageIsNoOrder) {

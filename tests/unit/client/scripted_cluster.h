@@ -114,11 +114,15 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   [[nodiscard]] wire::SendProgress get_send_progress(wire::LinkId /*link*/) const override {
     return send_progress;
   }
+  [[nodiscard]] uint64_t get_received_byte_count(wire::LinkId /*link*/) const override {
+    return received_bytes_per_ms * (time_.time_since_epoch() / std::chrono::milliseconds(1));
+  }
   void set_reading(wire::LinkId /*link*/, bool /*is_enabled*/) override {}
 
   WallTime wall_time{std::chrono::hours(1)};
   Duration client_clock_offset{};
   size_t backlog_bytes = 0;
+  uint64_t received_bytes_per_ms = 0;
   wire::SendProgress send_progress;
   std::optional<config::ReplacedKeys> replaced_keys;
   uint32_t submission_interval_us = 0;
