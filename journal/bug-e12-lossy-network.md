@@ -16,7 +16,7 @@ Found by the black-box check on separate machines ([failures 9 and 10](multi-mac
 Reads took under 2 s and subscribers continued, as in failure 9. The restart of four replicas was not tried.
 
 With 2,000 clients, 2% loss and 10 ms, an order waited 41 s and 824 leases expired. In that run the checker also reported a
-`read_order_history` that timed out after 69 ms of its 60 s. That is not analysed.
+`read_order_history` that timed out after 69 ms of its 60 s. That was probably [an expired lease](bug-early-history-timeout.md).
 
 ## Cause
 

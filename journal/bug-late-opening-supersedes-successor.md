@@ -37,4 +37,4 @@ clock skew after its predecessor can take that for its successor, and must conne
 
 `library/late_opening_supersedes_successor`, `SessionFailureTest.LostOpeningDoesNotSupersedeTheSuccessorThatTookItsNumber` and
 `SessionFailureTest.LateFirstStatusDoesNotSupersedeTheSuccessor` fail without the fix.
-`library/skewed_late_opening_supersedes_successor` shows the remainder, and is expected to fail.
+The remainder has [its own fix](bug-skewed-late-opening-supersedes-successor.md).
