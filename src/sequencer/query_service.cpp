@@ -97,7 +97,7 @@ void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
       .is_lease_expired = client->is_lease_expired,
       .generation = context_.state.get_generation(),
       .latency_margin_us = latency_margin_us_,
-      .wall_time = context_.host.get_wall_time()};
+      .wall_time = stated_time_};
   send_answer(ingress, query, wire::encode(Answer(status)), status);
 }
 

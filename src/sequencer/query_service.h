@@ -41,6 +41,8 @@ class QueryService {
 
   void on_entry(const EntryRecord& record) { recent_entries_.append_record(record); }
   void on_restore() { recent_entries_.on_restore(); }
+  // Sets ClientStatus::wall_time. It must precede each poll.
+  void set_stated_time(WallTime time) { stated_time_ = time; }
   TimePoint poll();
   void set_latency_margin(Duration margin) {
     latency_margin_us_ = margin / std::chrono::microseconds(1);
@@ -97,6 +99,7 @@ class QueryService {
   // The work so far, other than key agreements, in the unit of bundle_limits.h.
   uint64_t cost_ = 0;
   uint32_t latency_margin_us_ = 0;
+  WallTime stated_time_;
 };
 
 }  // namespace fenceline::sequencer

@@ -190,6 +190,7 @@ void ReplicaCore::send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteV
 
 TimePoint ReplicaCore::poll() {
   ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
+  query_service_.set_stated_time(peers_.get_stated_time());
   // The elements of a braced list are evaluated in order, the most urgent first.
   const TimePoint deadline = std::min(
       {poll_log(), publish_status(), attestations_.poll(), submit_bundles(), rate_limiter_.poll(),
