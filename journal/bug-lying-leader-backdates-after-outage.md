@@ -22,6 +22,9 @@ most 4 s behind the entry's submission.
 5 s of the order's acceptance (`LogTimeProof`). Otherwise it first moves its session to the same ingress. It trusts its wall clock only within
 those 4 s, so a wrong one cannot stop it.
 
+The first version stalled a client that polled only once a second: at each poll, its timeout replaced the acknowledged move before the
+order left. A move that is acknowledged after the deadline now restarts the timeout (`LogTimeScenario.ClientThatPollsOnceASecond*`).
+
 The state machine and the stored formats are unchanged, so stored histories replay as before.
 
 ## Options
@@ -35,7 +38,7 @@ The state machine and the stored formats are unchanged, so stored histories repl
 ## Cost
 
 With f > 0, the first order after 5 s without an acknowledgment takes two round trips instead of one, and adds a move to the log. If the client's clock
-is over 4 s ahead, that applies after 1 s. In an outage, such an order ends as refused instead of unknown. An acknowledgment has 8 more bytes.
+is over 4 s ahead, that applies after 1 s. A client that polls rarely sends that order at its next poll. In an outage, such an order ends as refused instead of unknown. An acknowledgment has 8 more bytes.
 
 After an outage, each lying leader delays service until it is deposed. A replica whose clock is over 4 s ahead serves no
 order for 3 s after its start or an outage, and for up to f + 1 times as long if leaders change meanwhile.

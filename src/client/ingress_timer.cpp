@@ -4,6 +4,12 @@ namespace fenceline::client {
 
 std::optional<Duration> IngressTimer::update_requests(TimePoint oldest_request_time,
                                                       TimePoint now) {
+  const bool is_moving = move_time_ != kNoDeadline;
+  const bool is_move_acknowledged = std::exchange(was_moving_, is_moving) && !is_moving;
+  // A poll at the deadline would have superseded the move, so the delay was the caller's.
+  if (is_move_acknowledged && now >= get_request_deadline()) {
+    restart_timer(now);
+  }
   if (!std::exchange(has_completion_, false) || oldest_request_time <= request_time_) {
     request_time_ = std::min(request_time_, oldest_request_time);
     return std::nullopt;

@@ -84,6 +84,8 @@ class IngressTimer {
   TimePoint completion_time_;
   TimePoint request_time_ = kNoDeadline;
   TimePoint move_time_ = kNoDeadline;
+  // At the last update_requests.
+  bool was_moving_ = false;
   bool has_completion_ = false;
   // These three cover the time since the timeout last grew, or a request last met it.
   sequencer::ReplicaMask replying_replicas_ = 0;

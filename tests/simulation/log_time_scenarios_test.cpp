@@ -183,6 +183,23 @@ TEST_F(LogTimeScenario, OrderNeedsAMoveOnlyAfterFiveIdleSecondsOrOneIfTheClients
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+TEST_F(LogTimeScenario, ClientThatPollsOnceASecondSendsItsOrderDirectlyAfterTheMove) {
+  simulation.stop_load();
+  simulation.run_for(6s);
+  ClientProcess& client = simulation.get_client(1);
+  ASSERT_EQ(client.submit_orders(1), 1U);
+  simulation.run_for(200us);
+  for (int poll_index = 0; poll_index < 2; ++poll_index) {
+    client.pause();
+    simulation.run_for(1s);
+    client.resume();
+    simulation.run_for(200us);
+  }
+  EXPECT_EQ(client.get_pending_count(), 0U);
+  EXPECT_EQ(client.get_metric("ingress_timeouts_total"), 0U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 TEST(LogTimeRecoveryScenario, OrdersAfterAnOutageOfTheReplicasHaveCurrentTimestamps) {
   for (const uint32_t max_byzantine_replicas : {2, 1, 0}) {
     SCOPED_TRACE(max_byzantine_replicas);
