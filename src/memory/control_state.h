@@ -5,6 +5,7 @@
 // Thread: any; this is a value.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <tuple>
 #include <vector>
@@ -56,8 +57,18 @@ struct ControlState {
   // Rises with each new rule, so that peers adopt the latest.
   RetentionVersion retention_version;
   std::vector<NodeChange> node_changes;
+  // By node, in this generation; see rejoin_counts.h. Absent before format version 4.
+  std::vector<uint32_t> rejoin_counts;
   FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
-                   lost_epoch, met_nodes, retention, retention_version, node_changes)
+                   lost_epoch, met_nodes, retention, retention_version, node_changes, rejoin_counts)
+
+  [[nodiscard]] uint32_t get_rejoin_count(MemoryNodeId node) const {
+    return node.value < rejoin_counts.size() ? rejoin_counts[node.value] : 0;
+  }
+  void set_rejoin_count(MemoryNodeId node, uint32_t count) {
+    rejoin_counts.resize(std::max(rejoin_counts.size(), size_t{node.value} + 1));
+    rejoin_counts[node.value] = count;
+  }
 
   // Enters `next` without a grant holder, if it is higher.
   void enter_epoch(Epoch next) {
@@ -69,6 +80,10 @@ struct ControlState {
 
   // A sealed node is also waiting.
   [[nodiscard]] bool is_sealed() const { return disk_trust == DiskTrust::kSealed; }
+  // Whether the disk holds all that the node has stored since its last rejoin.
+  [[nodiscard]] bool has_intact_disk() const {
+    return !is_waiting || disk_trust == DiskTrust::kSynced;
+  }
   [[nodiscard]] bool accepts_writes_in(Epoch other) const {
     return !is_waiting && restart_epoch < other;
   }

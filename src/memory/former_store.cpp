@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "memory/rejoin_counts.h"
+
 namespace fenceline::memory {
 
 bool predates_own_key(const NodeContext& context) {
@@ -21,12 +23,28 @@ bool predates_own_key(const NodeContext& context) {
   return known_version < context.config.memory_nodes[context.id.value].key_version;
 }
 
-bool lacks_reported_checkpoint(const NodeState& state, const PeerTable& peers) {
-  const ControlState& control = state.get_control();
-  return !control.is_waiting && !control.restart_epoch &&
-         std::ranges::any_of(peers, [&](const auto& entry) {
-           return state.get_trim_point().is_before(entry.second.status.receiver_trim_point);
-         });
+bool is_voting_with_former_store(const NodeContext& context, const PeerTable& peers) {
+  const ControlState& control = context.state.get_control();
+  const auto has_seen_later_trim = [&](const auto& entry) {
+    return context.state.get_trim_point().is_before(entry.second.status.receiver_trim_point);
+  };
+  return !control.is_waiting &&
+         (lacks_witnessed_rejoin(context, peers) ||
+          (!control.restart_epoch && std::ranges::any_of(peers, has_seen_later_trim)));
+}
+
+void confirm_store(NodeContext& context, const PeerTable& peers) {
+  const auto has_intact_disk = [](const auto& entry) {
+    return entry.second.status.control.has_intact_disk();
+  };
+  if (context.state.get_control().is_waiting) {
+    // Rejoin takes over, once readers see the node as waiting.
+    context.is_store_unconfirmed &= !context.state.get_published_control().is_waiting;
+  } else if (peers.size() + 1 == context.config.get_memory_node_count() ||
+             std::ranges::count_if(peers, has_intact_disk) + 1 >=
+                 context.config.get_quorums().memory_majority) {
+    context.is_store_unconfirmed = false;
+  }
 }
 
 void mark_store_outdated(NodeContext& context) {

@@ -13,9 +13,11 @@ namespace fenceline::memory {
 // gave the node its key. Call it before the node saves a snapshot.
 [[nodiscard]] bool predates_own_key(const NodeContext& context);
 
-// Whether the node claims all that it ever reported, although a peer has seen a later checkpoint on
-// it.
-[[nodiscard]] bool lacks_reported_checkpoint(const NodeState& state, const PeerTable& peers);
+// Whether the node votes, although a peer has seen a later rejoin or checkpoint on it.
+[[nodiscard]] bool is_voting_with_former_store(const NodeContext& context, const PeerTable& peers);
+
+// Clears NodeContext::is_store_unconfirmed once `peers` include a witness of any later rejoin.
+void confirm_store(NodeContext& context, const PeerTable& peers);
 
 // Makes the node wait, and rejoin as one with an old disk.
 void mark_store_outdated(NodeContext& context);

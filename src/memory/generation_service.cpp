@@ -166,7 +166,7 @@ void GenerationService::join_generation(const config::SignedGeneration& generati
   uint32_t voting_count = 0;
   Epoch epoch;
   for (const auto& [id, peer] : peers_) {
-    if (peer.status.generation.get_number() == number && !peer.status.control.is_waiting) {
+    if (peer.status.generation.get_number() == number && peer.status.is_active()) {
       ++voting_count;
       epoch = std::max(epoch, peer.status.control.epoch);
     }
@@ -196,7 +196,9 @@ Result<> GenerationService::validate_copy(uint64_t generation) const {
 ControlState GenerationService::make_unsealed_control(Epoch epoch, bool should_abstain) const {
   ControlState control = context_.state.get_control();
   control.enter_epoch(epoch);
-  control.is_waiting = false;
+  // Rejoin ends the wait, once the peers have stored the node's rejoin count.
+  control.is_waiting = should_abstain;
+  control.rejoin_counts.clear();
   control.disk_trust = DiskTrust::kOutdated;
   control.lost_epoch = should_abstain ? std::optional(control.epoch) : std::nullopt;
   control.abstention_epoch = control.lost_epoch;

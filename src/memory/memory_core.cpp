@@ -58,6 +58,12 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
   if (predates_own_key(context_)) {
     mark_store_outdated(context_);
   }
+  context_.is_store_unconfirmed = !state_->get_control().is_waiting;
+  if (context_.is_store_unconfirmed) {
+    host.write_log(wire::LogLevel::kInfo,
+                   fmt::format("the disk reaches its mark; voting once {} intact peers answer",
+                               config.get_quorums().memory_majority - 1));
+  }
   apply_node_changes();
   for (MemoryNodeId peer; peer.value < config.get_memory_node_count(); ++peer.value) {
     connect_peer(peer);
@@ -231,10 +237,11 @@ void MemoryCore::run_maintenance() {
   apply_node_changes();
   generations_.follow_peers();
   drop_outdated_links();
-  if (lacks_reported_checkpoint(*state_, peers_)) {
+  if (is_voting_with_former_store(context_, peers_)) {
     mark_store_outdated(context_);
     drop_learner_links();
   }
+  confirm_store(context_, peers_);
   rejoin_.advance_state();
   permissions_.apply_requests();
   maintain_history();
@@ -252,6 +259,7 @@ void MemoryCore::maintain_history() {
 bool MemoryCore::is_healthy() const {
   const ControlState& control = state_->get_published_control();
   return !control.is_waiting && !control.restart_epoch && state_->get_history().is_complete() &&
+         !context_.is_store_unconfirmed &&
          state_->get_store().get_fault() == storage::DiskFault::kNone;
 }
 

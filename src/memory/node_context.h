@@ -25,6 +25,9 @@ struct NodeContext {
   MemoryNodeId id;
   NodeState& state;
   RecordReader reader;
+  // The store reaches its mark, but may be one that the node has left: see confirm_store. Meanwhile
+  // the node shows itself as waiting. This never becomes true after the start.
+  bool is_store_unconfirmed = false;
 
   // As NodeState::install_checkpoint. The age of the trimmed batches counts from now.
   [[nodiscard]] bool install_checkpoint(const Checkpoint& checkpoint, ByteView encoded,

@@ -39,12 +39,16 @@ void PeerExchange::handle_status(wire::LinkId link, MemoryNodeId sender, const P
 
 TimePoint PeerExchange::send_statuses() {
   const TimePoint now = context_.host.get_time();
-  const VotingState voting_state = context_.state.get_published_control().get_voting_state();
-  if (now < next_status_time_ && voting_state == sent_voting_state_) {
+  const ControlState& control = context_.state.get_published_control();
+  const VotingState voting_state =
+      context_.is_store_unconfirmed ? VotingState::kWaiting : control.get_voting_state();
+  if (now < next_status_time_ && voting_state == sent_voting_state_ &&
+      control.rejoin_counts == sent_rejoin_counts_) {
     return next_status_time_;
   }
   ++sequence_;
   sent_voting_state_ = voting_state;
+  sent_rejoin_counts_ = control.rejoin_counts;
   next_status_time_ = now + kStatusPeriod;
   for (const auto& [link, peer] : recipients_) {
     // A peer that has stopped reading misses statuses; each one replaces the last.
@@ -80,6 +84,7 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
   status.generation = state.get_generation();
   status.control = state.get_published_control();
   status.is_first_start = rejoin_.is_first_start();
+  status.is_store_unconfirmed = context_.is_store_unconfirmed;
   const storage::DiskFault fault = state.get_store().get_fault();
   status.has_failed_disk =
       fault == storage::DiskFault::kFailed || fault == storage::DiskFault::kHung;

@@ -44,6 +44,7 @@ class PeerExchange {
   uint64_t sequence_ = 0;
   TimePoint next_status_time_;
   VotingState sent_voting_state_ = VotingState::kWaiting;
+  std::vector<uint32_t> sent_rejoin_counts_;
 };
 
 }  // namespace fenceline::memory

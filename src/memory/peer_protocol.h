@@ -10,7 +10,7 @@
 
 namespace fenceline::memory {
 
-// Sent on a new link, periodically, and when the sender's voting state changes.
+// Sent on a new link, periodically, and when the sender's voting state or rejoin counts change.
 struct PeerStatus {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 32;
   // Rises with each round of statuses that the sender's process sends.
@@ -23,6 +23,8 @@ struct PeerStatus {
   ControlState control;
   // The sender was formatted and has not heard that it ran before.
   bool is_first_start = false;
+  // As in NodeContext.
+  bool is_store_unconfirmed = false;
   // Its disk fails or hangs. A full disk still serves its history.
   bool has_failed_disk = false;
   LogPrefix trim_point;
@@ -45,10 +47,10 @@ struct PeerStatus {
   // The highest trim point that the receiver's disk is known to have held.
   LogPrefix receiver_trim_point;
   FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation,
-                   generation, control, is_first_start, has_failed_disk, trim_point, batch_count,
-                   has_all_batches, origin, expired_batch_count, is_at_retention_limit,
-                   unresolved_ranges, missing_batches, suspect_batches, receiver_missing_bytes,
-                   receiver_trim_point)
+                   generation, control, is_first_start, is_store_unconfirmed, has_failed_disk,
+                   trim_point, batch_count, has_all_batches, origin, expired_batch_count,
+                   is_at_retention_limit, unresolved_ranges, missing_batches, suspect_batches,
+                   receiver_missing_bytes, receiver_trim_point)
 
   // Whether the sender's history has an intact copy of `batch`, as far as it knows.
   [[nodiscard]] bool holds_batch(uint64_t batch) const {
@@ -57,6 +59,9 @@ struct PeerStatus {
            std::ranges::none_of(missing_batches, contains_batch) &&
            std::ranges::none_of(suspect_batches, contains_batch);
   }
+
+  // Whether the sender's epoch counts toward a peer's rejoin.
+  [[nodiscard]] bool is_active() const { return !control.is_waiting && !is_store_unconfirmed; }
 
   // A node says that it restarted from then until it is healthy.
   [[nodiscard]] bool has_restarted() const {

@@ -57,12 +57,12 @@ void Permissions::apply_requests() {
   }
 }
 
-PermissionTable Permissions::make_table() const {
+PermissionTable Permissions::make_table(bool is_withheld) const {
   const ControlState& control = context_.state.get_published_control();
   return {.node_incarnation = incarnation_,
           .epoch = control.epoch,
-          .grant_holder = control.is_waiting ? Incarnation{} : control.grant_holder,
-          .voting_state = control.get_voting_state(),
+          .grant_holder = control.is_waiting || is_withheld ? Incarnation{} : control.grant_holder,
+          .voting_state = is_withheld ? VotingState::kWaiting : control.get_voting_state(),
           .restart_epoch = control.restart_epoch,
           .abstention_epoch = control.abstention_epoch,
           .is_disk_full = context_.state.is_disk_full(),

@@ -30,12 +30,14 @@ class Permissions {
     health_version_ += std::exchange(health_, health) != health ? 1 : 0;
   }
 
-  [[nodiscard]] PermissionTable make_table() const;
+  // With `is_withheld`, the table is that of a waiting node.
+  [[nodiscard]] PermissionTable make_table(bool is_withheld) const;
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
   // Positive. Rises whenever make_table's result may have changed.
   [[nodiscard]] uint64_t get_table_version() const {
-    return 1 + health_version_ + context_.state.get_published_control_version() +
-           context_.state.get_disk_full_version() + context_.state.get_history().get_version();
+    return (context_.is_store_unconfirmed ? 1 : 2) + health_version_ +
+           context_.state.get_published_control_version() + context_.state.get_disk_full_version() +
+           context_.state.get_history().get_version();
   }
   void collect_metrics(Metrics& metrics) const;
 

@@ -119,7 +119,10 @@ auto ReadService::make_disk_callback(wire::LinkId link, const Message& request,
 void ReadService::handle_request(wire::LinkId link, const SummaryRequest& request) {
   const NodeState& state = context_.state;
   const ControlState& control = state.get_published_control();
-  SummaryReply reply{request.request_id, permissions_.make_table(), state.get_checkpoint(), {}};
+  SummaryReply reply{request.request_id,
+                     permissions_.make_table(context_.is_store_unconfirmed),
+                     state.get_checkpoint(),
+                     {}};
   for (const auto& [epoch, regions] : state.get_regions().get_epochs()) {
     if (epoch <= control.epoch && control.knows_regions_of(epoch)) {
       reply.epochs.push_back(regions.make_summary());

@@ -15,7 +15,7 @@
 namespace fenceline::memory {
 
 // The first byte of every record payload and snapshot.
-inline constexpr uint8_t kStateFormatVersion = 3;
+inline constexpr uint8_t kStateFormatVersion = 4;
 
 // Within a span of the log, records of other kinds and regions are interleaved.
 using storage::RecordSpan;
@@ -196,15 +196,23 @@ std::optional<NodeRecord> decode_version_1(ByteView fields);
 template <>
 std::optional<NodeSnapshot> decode_version_1(ByteView fields);
 
-// The same for version 2, whose records are today's.
+// The same for version 3.
+template <typename T>
+[[nodiscard]] std::optional<T> decode_version_3(ByteView fields);
+template <>
+std::optional<NodeRecord> decode_version_3(ByteView fields);
+template <>
+std::optional<NodeSnapshot> decode_version_3(ByteView fields);
+
+// The same for version 2, whose records are those of version 3.
 template <typename T>
 [[nodiscard]] std::optional<T> decode_version_2(ByteView fields) {
   if constexpr (std::is_same_v<T, NodeSnapshot>) {
     Bytes extended = copy_bytes(fields);
     wire::append_encoded(extended, IndexAnnotations{}, std::vector<LogPrefix>());
-    return wire::decode<T>(extended);
+    return decode_version_3<T>(extended);
   } else {
-    return wire::decode<T>(fields);
+    return decode_version_3<T>(fields);
   }
 }
 
@@ -214,6 +222,8 @@ template <typename T>
   switch (bytes.empty() ? 0 : bytes[0]) {
     case kStateFormatVersion:
       return wire::decode<T>(bytes.subspan(1));
+    case 3:
+      return decode_version_3<T>(bytes.subspan(1));
     case 2:
       return decode_version_2<T>(bytes.subspan(1));
     case 1:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "memory/rejoin_counts.h"
 
 namespace fenceline::memory {
 namespace {
@@ -61,9 +62,15 @@ void Rejoin::advance_state() {
     return;
   }
   record_met_nodes();
+  const bool has_merged_counts = merge_rejoin_counts(context_, peers_);
   if (is_disk_rolled_back()) {
     record_rollback();
-  } else if (control.is_waiting && has_voting_quorum()) {
+    return;
+  }
+  if (control.is_waiting && has_voting_quorum()) {
+    announce_rejoin();
+  }
+  if (control.is_waiting && has_merged_counts && is_rejoin_witnessed()) {
     start_abstention();
   } else if (has_recovered()) {
     become_healthy();
@@ -83,6 +90,7 @@ void Rejoin::advance_state() {
 Result<> Rejoin::force_vote() {
   const ControlState& control = context_.state.get_control();
   if (control.get_voting_state() == VotingState::kVoting) {
+    context_.is_store_unconfirmed = false;
     return {};
   }
   if (control.is_sealed()) {
@@ -108,9 +116,9 @@ Result<> Rejoin::force_vote() {
 
 void Rejoin::collect_metrics(Metrics& metrics) const {
   const ControlState& control = context_.state.get_published_control();
-  metrics.add_gauge("waiting", control.is_waiting ? 1 : 0);
-  metrics.add_gauge("voting",
-                    !control.is_waiting && control.knows_regions_of(control.epoch) ? 1 : 0);
+  const bool is_waiting = control.is_waiting || context_.is_store_unconfirmed;
+  metrics.add_gauge("waiting", is_waiting ? 1 : 0);
+  metrics.add_gauge("voting", !is_waiting && control.knows_regions_of(control.epoch) ? 1 : 0);
   metrics.add_counter("rejoins_total", abstention_count_, {"method", "abstention"});
   metrics.add_counter("rejoins_total", disk_vote_count_, {"method", "disk"});
 }
@@ -156,7 +164,7 @@ bool Rejoin::is_disk_rolled_back() const {
     return initial_trim_point_.is_before(seen) && control.lost_epoch < seen.epoch;
   };
   return control.disk_trust == DiskTrust::kSynced && control.is_withholding_disk() &&
-         count_peers(peers_, has_seen_later_trim) > 0;
+         (count_peers(peers_, has_seen_later_trim) > 0 || lacks_witnessed_rejoin(context_, peers_));
 }
 
 void Rejoin::record_rollback() {
@@ -164,14 +172,35 @@ void Rejoin::record_rollback() {
   control.disk_trust = DiskTrust::kOutdated;
   if (context_.state.write_control(control)) {
     context_.host.write_log(wire::LogLevel::kWarning,
-                            "a peer has seen a later checkpoint on this node; rejoining as a node "
-                            "with an old disk");
+                            "a peer has seen a later checkpoint or rejoin of this node; rejoining "
+                            "as a node with an old disk");
   }
 }
 
 bool Rejoin::has_voting_quorum() const {
-  const auto is_voting = [](const Peer& peer) { return !peer.status.control.is_waiting; };
+  const auto is_voting = [](const Peer& peer) { return peer.status.is_active(); };
   return count_peers(peers_, is_voting) >= context_.config.get_quorums().memory_majority;
+}
+
+void Rejoin::announce_rejoin() {
+  ControlState control = context_.state.get_control();
+  const uint32_t stored_count = control.get_rejoin_count(context_.id);
+  const uint32_t witnessed_count = find_witnessed_rejoin_count(context_.state, peers_, context_.id);
+  if (announced_count_ == stored_count && witnessed_count <= stored_count) {
+    return;
+  }
+  control.set_rejoin_count(context_.id, std::max(stored_count, witnessed_count) + 1);
+  if (context_.state.write_control(control)) {
+    announced_count_ = control.get_rejoin_count(context_.id);
+  }
+}
+
+bool Rejoin::is_rejoin_witnessed() const {
+  const auto is_witness = [&](const Peer& peer) {
+    return peer.status.is_active() &&
+           peer.status.control.get_rejoin_count(context_.id) == announced_count_;
+  };
+  return count_peers(peers_, is_witness) >= context_.config.get_quorums().memory_majority;
 }
 
 // The restarts must overlap. Statuses of different ages could otherwise add up to a majority while
@@ -236,6 +265,7 @@ bool Rejoin::commit_transition(ControlState control, std::string_view descriptio
     return false;
   }
   if (was_waiting) {
+    announced_count_.reset();
     context_.state.renew_mark(context_.host.generate_random<uint64_t>() | 1);
   }
   context_.host.write_log(wire::LogLevel::kInfo,

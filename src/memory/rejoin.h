@@ -1,7 +1,7 @@
 // Decides when a node that cannot prove its disk current may vote, and when it is healthy again.
 //
 //   waiting -> voting       first start, and enough peers confirm that they never met the node
-//   waiting -> abstaining   q voting peers have shown their epochs
+//   waiting -> abstaining   q voting peers have stored its rejoin count and shown their epochs
 //   either  -> voting       from a synced disk, after a site restart or on the operator's order
 //   any     -> healthy      it holds a checkpoint above its restart epoch and all history below
 //
@@ -33,6 +33,9 @@ class Rejoin {
   [[nodiscard]] bool is_disk_rolled_back() const;
   void record_rollback();
   [[nodiscard]] bool has_voting_quorum() const;
+  // Raises the node's rejoin count above every one that the peers know of another store.
+  void announce_rejoin();
+  [[nodiscard]] bool is_rejoin_witnessed() const;
   [[nodiscard]] bool is_site_restart() const;
   [[nodiscard]] bool has_recovered() const;
   void start_abstention();
@@ -46,6 +49,8 @@ class Rejoin {
   LogPrefix initial_trim_point_ = context_.state.get_trim_point();
   bool is_first_start_ = false;
   bool has_reported_loss_ = false;
+  // The rejoin count that this process has announced in its current wait.
+  std::optional<uint32_t> announced_count_;
   uint64_t abstention_count_ = 0;
   uint64_t disk_vote_count_ = 0;
 };

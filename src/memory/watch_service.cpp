@@ -8,6 +8,11 @@ namespace {
 // Above the bulk limit plus the largest run, so only a watcher that has stopped reading reaches it.
 constexpr size_t kControlBacklogBytes = kBulkBacklogBytes + 2 * kMaxRunBytes + kMaxRegisterBytes;
 
+// The operator's commands must read a single survivor, and must not take a restart for a loss.
+bool is_withheld_from(const NodeContext& context, Principal watcher) {
+  return context.is_store_unconfirmed && watcher.role != Role::kOperator;
+}
+
 }  // namespace
 
 void WatchService::Watch::move_cursor(Epoch next_epoch, uint64_t next_index) {
@@ -138,7 +143,9 @@ bool WatchService::report_control(Watch& watch) {
   }
   if (has_new_table) {
     watch.table_version = permissions_.get_table_version();
-    context_.host.send(watch.link, TableReport{permissions_.make_table()});
+    context_.host.send(
+        watch.link,
+        TableReport{permissions_.make_table(is_withheld_from(context_, watch.watcher))});
   }
   return true;
 }
@@ -161,7 +168,7 @@ void WatchService::report_checkpoint(Watch& watch, const Checkpoint& checkpoint)
 }
 
 bool WatchService::report_logs(Watch& watch) {
-  if (watch.mode == WatchMode::kTableOnly) {
+  if (watch.mode == WatchMode::kTableOnly || is_withheld_from(context_, watch.watcher)) {
     return true;
   }
   const ControlState& control = context_.state.get_published_control();

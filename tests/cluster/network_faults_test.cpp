@@ -85,6 +85,11 @@ TEST_F(NetworkFaultsTest, NodeWithLostDiskFormsNoQuorumWithTwoStaleNodes) {
     for (const Principal node : {stale_nodes[0], stale_nodes[1], restarted_node}) {
       require_value(get_cluster().start_node(node));
     }
+    // Each stale node reaches only one intact peer, so it needs the command.
+    for (const Principal node : {stale_nodes[0], stale_nodes[1], restarted_node}) {
+      wait_for_metric(node, "waiting", 1);
+    }
+    require_value(get_cluster().run_cli({"admin", "vote-from-disk"}, ""));
     for (const Principal node : stale_nodes) {
       wait_for_metric(node, "voting", 1);
     }

@@ -321,6 +321,10 @@ TEST_F(SafetyScenario, CheckpointOnOneNodeOutranksAnOlderLogOnTwo) {
   rewrite_frames(simulation.get_replica(3), drop_trim_requests);
   rewrite_frames(simulation.get_replica(4), drop_trim_requests);
   start_all(simulation.get_memory_nodes({3, 4}));
+  // Each of them reaches only one peer.
+  simulation.add_scripted_peer(kOperatorPrincipal)
+      .send_to(simulation.get_memory_nodes({3, 4}),
+               memory::OperatorRequest{memory::VoteFromDisk{}});
   EXPECT_TRUE(recover_without_nodes_0_and_1());
   heal_and_check_promises();
 }

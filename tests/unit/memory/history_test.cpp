@@ -171,9 +171,10 @@ TEST_F(HistoryTest, ProcessRestartKeepsHistoryAndUntrimmedRegistersWithoutPeers)
   write_batches(log, 4);
   crash_nodes({});
   start_nodes({0});
-  EXPECT_TRUE(get_node(0).is_healthy());
   EXPECT_EQ(read_summary(0).epochs.at(0).log, log.get_prefix(log.get_length()));
   EXPECT_EQ(read_history(0), trimmed.get_history());
+  ASSERT_TRUE(run_command(0, {VoteFromDisk{}}).is_accepted);
+  EXPECT_TRUE(get_node(0).is_healthy());
 }
 
 TEST_F(HistoryTest, NodeThatMissedTrimsCopiesCheckpointsAndBatches) {
