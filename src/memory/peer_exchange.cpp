@@ -26,6 +26,7 @@ void PeerExchange::handle_status(wire::LinkId link, MemoryNodeId sender, const P
   }
   peer.link = link;
   peer.status = status;
+  peer.was_in_first_start |= status.is_first_start;
   peer.status_time = context_.host.get_time();
   // A rejoining sender compares the record with its disk as it was at the restart, so it would take
   // a checkpoint that it has installed since then for evidence of a rollback.

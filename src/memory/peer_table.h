@@ -15,6 +15,8 @@ struct Peer {
   wire::LinkId link;
   PeerStatus status;
   TimePoint status_time;
+  // A status on this link has shown the peer in its first start.
+  bool was_in_first_start = false;
   // The peer was in its restart when this node sent each status in [restart_first_sequence,
   // restart_end_sequence): it said so both before and after.
   uint64_t restart_first_sequence = 0;

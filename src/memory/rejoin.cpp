@@ -43,7 +43,11 @@ Rejoin::Rejoin(NodeContext& context, const PeerTable& peers) : context_(context)
     control.disk_trust = assess_disk(condition, context.state.get_store().may_lack_commits());
   }
   context.state.override_control(control);
-  if (!is_first_start_) {
+  if (is_first_start_) {
+    context.host.write_log(wire::LogLevel::kInfo,
+                           fmt::format("first start; a new cluster waits for all {} memory nodes",
+                                       context.config.get_memory_node_count()));
+  } else {
     context.host.write_log(
         wire::LogLevel::kWarning,
         fmt::format("disk condition is {}; waiting for {} voting peers before voting",
@@ -57,7 +61,7 @@ void Rejoin::advance_state() {
     is_first_start_ = false;
     return;
   }
-  if (control.is_waiting && is_first_start_) {
+  if (is_first_start_) {
     advance_first_start();
     return;
   }
@@ -97,6 +101,11 @@ Result<> Rejoin::force_vote() {
     return make_error(ErrorCode::kInvalidArgument,
                       "the node's history generation has ended; see its log");
   }
+  if (is_first_start_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the disk is newly formatted; start all {} memory nodes",
+                      context_.config.get_memory_node_count());
+  }
   if (control.disk_trust == DiskTrust::kOutdated || is_disk_rolled_back()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the disk is old or empty and cannot vote; start {} other memory nodes, from "
@@ -131,14 +140,25 @@ void Rejoin::advance_first_start() {
   const auto is_reliable = [](const Peer& peer) {
     return !peer.status.control.is_waiting || peer.status.is_first_start;
   };
+  // A bare majority can be a reformatted node and the peers that never ran. So this node must have
+  // heard all peers, or have seen a peer complete its own first start.
+  const auto has_just_started = [](const Peer& peer) {
+    return peer.was_in_first_start &&
+           peer.status.control.get_voting_state() == VotingState::kVoting;
+  };
+  const bool has_heard_all_peers = peers_.size() + 1 == context_.config.get_memory_node_count() ||
+                                   count_peers(peers_, has_just_started) > 0;
   if (count_peers(peers_, has_met_node) > 0) {
     is_first_start_ = false;
     context_.host.write_log(wire::LogLevel::kWarning,
                             "the disk is newly formatted but a peer has met this node before; "
                             "rejoining as a node with an empty disk");
-  } else if (count_peers(peers_, is_reliable) + 1 >=
-             context_.config.get_quorums().memory_majority) {
-    commit_transition(context_.state.get_control(), "voting after the first start");
+  } else if (has_voting_quorum() ||
+             (has_heard_all_peers && count_peers(peers_, is_reliable) + 1 >=
+                                         context_.config.get_quorums().memory_majority)) {
+    record_met_nodes();
+    is_first_start_ =
+        !commit_transition(context_.state.get_control(), "voting after the first start");
   }
 }
 

@@ -1,6 +1,6 @@
 // Decides when a node that cannot prove its disk current may vote, and when it is healthy again.
 //
-//   waiting -> voting       first start, and enough peers confirm that they never met the node
+//   waiting -> voting       first start: all peers, or q voting ones, have never met the node
 //   waiting -> abstaining   q voting peers have stored its rejoin count and shown their epochs
 //   either  -> voting       from a synced disk, after a site restart or on the operator's order
 //   any     -> healthy      it holds a checkpoint above its restart epoch and all history below

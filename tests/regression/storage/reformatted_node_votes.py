@@ -3,12 +3,14 @@ import shutil
 
 from cluster_harness import NODES, Cluster, get_data_directory
 from stale_disk import check_stale_disk
-from verdict import expect_failure
-
-expect_failure()
+from storage_faults import cut_power
 
 with Cluster() as cluster:
     formatted_copy = shutil.copytree(get_data_directory(cluster, 2), cluster.root / "formatted")
-    for node in [*NODES[:3], *NODES[5:]]:
-        cluster.start(*node)
+    cluster.start_all()
+    # A first start needs nodes 3 and 4, so they return to the state before it.
+    cut_power(cluster, NODES[3:5])
+    for node_id in (3, 4):
+        shutil.rmtree(get_data_directory(cluster, node_id))
+        shutil.copytree(formatted_copy, get_data_directory(cluster, node_id))
     check_stale_disk(cluster, formatted_copy)

@@ -4,7 +4,21 @@ namespace fenceline::memory {
 namespace {
 
 using testing::HasSubstr;
-using RejoinTest = MemoryFixture;
+
+class RejoinTest : public MemoryFixture {
+ protected:
+  // Leaves the nodes stopped.
+  void format_nodes(const Nodes& nodes) {
+    crash_nodes(nodes);
+    for (const uint32_t node : nodes) {
+      simulation::SimulatedDisk& disk = get_node(node).get_disk();
+      get_node(node).cut_power();
+      disk.wipe();
+      ASSERT_TRUE(storage::format_store(
+          disk, storage::make_store_options(get_simulation().get_config(), {node})));
+    }
+  }
+};
 
 class UnsyncedRejoinTest : public MemoryFixture {
  protected:
@@ -157,14 +171,25 @@ TEST_F(RejoinTest, SiteRestartKeepsTheAbstentionOfAnEarlierWipe) {
 
 TEST_F(RejoinTest, ReformattedNodeRejoinsAsAnEmptyOne) {
   start_log(2);
-  simulation::SimulatedDisk& disk = get_node(0).get_disk();
-  crash_nodes({0});
-  get_node(0).cut_power();
-  disk.wipe();
-  ASSERT_TRUE(
-      storage::format_store(disk, storage::make_store_options(get_simulation().get_config(), {0})));
+  format_nodes({0});
   start_nodes({0});
   EXPECT_EQ(read_table(0).abstention_epoch, kFirstEpoch);
+}
+
+TEST_F(RejoinTest, FormattedMajorityWaitsForTheOtherNodes) {
+  format_nodes({0, 1, 2, 3, 4});
+  start_nodes({0, 1, 2, 3});
+  EXPECT_EQ(sum_metric(get_nodes({0, 1, 2, 3}), "waiting"), 4);
+  EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("start all 5"));
+  start_nodes({4});
+  EXPECT_EQ(sum_metric(get_nodes(), "healthy"), 5);
+}
+
+TEST_F(RejoinTest, FirstStartCompletesOnceOneNodeHasHeardAllPeers) {
+  format_nodes({0, 1, 2, 3, 4});
+  get_simulation().get_network().disconnect_groups(get_nodes({4}), get_nodes({2, 3}));
+  start_nodes({});
+  EXPECT_EQ(sum_metric(get_nodes(), "healthy"), 5);
 }
 
 TEST_F(RejoinTest, EmptyDisksFormNoNewCluster) {
