@@ -16,11 +16,12 @@ namespace fenceline::memory {
 
 // What is known of the disk with which a node restarted.
 enum class DiskTrust : uint8_t {
-  kSynced,    // It holds all that the node reported, unless it was rolled back undetectably.
-  kLossy,     // It was not synced or is damaged, so it may lack a suffix.
-  kOutdated,  // It is known to be old or empty.
-  kSealed,    // Its generation has ended. See GenerationService.
-  kMaxValue = kSealed
+  kSynced,      // It holds all that the node reported, unless it was rolled back undetectably.
+  kLossy,       // It was not synced or is damaged, so it may lack a suffix.
+  kOutdated,    // It is known to be old or empty.
+  kSealed,      // Its generation has ended. See GenerationService.
+  kKeyUnknown,  // It is old if any peer holds the node's replacement. See former_store.h.
+  kMaxValue = kKeyUnknown
 };
 
 // Orders retention rules. The 64-bit count of format versions 1 and 2 has the same encoding.
@@ -78,11 +79,22 @@ struct ControlState {
     }
   }
 
+  void start_waiting(DiskTrust trust) {
+    if (!is_waiting && disk_trust != DiskTrust::kSynced) {
+      lost_epoch = abstention_epoch;
+    }
+    is_waiting = true;
+    disk_trust = trust;
+  }
+
   // A sealed node is also waiting.
   [[nodiscard]] bool is_sealed() const { return disk_trust == DiskTrust::kSealed; }
   // Whether the disk holds all that the node has stored since its last rejoin.
   [[nodiscard]] bool has_intact_disk() const {
     return !is_waiting || disk_trust == DiskTrust::kSynced;
+  }
+  [[nodiscard]] bool may_have_old_disk() const {
+    return disk_trust == DiskTrust::kOutdated || disk_trust == DiskTrust::kKeyUnknown;
   }
   [[nodiscard]] bool accepts_writes_in(Epoch other) const {
     return !is_waiting && restart_epoch < other;

@@ -9,9 +9,16 @@
 
 namespace fenceline::memory {
 
-// Whether a store of format 1 or 2, whose manifest names no key version, lacks the replacement that
-// gave the node its key. Call it before the node saves a snapshot.
-[[nodiscard]] bool predates_own_key(const NodeContext& context);
+// What the store's own files show.
+[[nodiscard]] DiskTrust assess_disk(const storage::Store& store);
+
+// Makes the node wait if its store has format 1 or 2, whose manifest names no key version, and
+// lacks the replacement that gave the node its key. Call it before the node saves a snapshot.
+void check_own_key(NodeContext& context);
+
+// Trusts such a store again once all peers show intact disks without that replacement, as they do
+// after a restore of an earlier backup. A majority is no evidence: former stores can form one.
+void resolve_unknown_key(NodeContext& context, const PeerTable& peers);
 
 // Whether the node votes, although a peer has seen a later rejoin or checkpoint on it.
 [[nodiscard]] bool is_voting_with_former_store(const NodeContext& context, const PeerTable& peers);

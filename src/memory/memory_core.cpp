@@ -55,9 +55,7 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
   if (key != nullptr) {
     attestations_.emplace(context_, *key, config.memory_nodes[id.value].get_certified_key());
   }
-  if (predates_own_key(context_)) {
-    mark_store_outdated(context_);
-  }
+  check_own_key(context_);
   context_.is_store_unconfirmed = !state_->get_control().is_waiting;
   if (context_.is_store_unconfirmed) {
     host.write_log(wire::LogLevel::kInfo,
@@ -242,6 +240,7 @@ void MemoryCore::run_maintenance() {
     drop_learner_links();
   }
   confirm_store(context_, peers_);
+  resolve_unknown_key(context_, peers_);
   rejoin_.advance_state();
   permissions_.apply_requests();
   maintain_history();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "memory/former_store.h"
 #include "memory/rejoin_counts.h"
 
 namespace fenceline::memory {
@@ -11,13 +12,6 @@ namespace {
 using storage::DiskCondition;
 
 uint32_t get_node_bit(MemoryNodeId id) { return uint32_t{1} << id.value; }
-
-DiskTrust assess_disk(DiskCondition condition, bool may_lack_commits) {
-  if (condition == DiskCondition::kMarkMissing) {
-    return may_lack_commits ? DiskTrust::kLossy : DiskTrust::kSynced;
-  }
-  return condition == DiskCondition::kDamaged ? DiskTrust::kLossy : DiskTrust::kOutdated;
-}
 
 template <typename Predicate>
 uint32_t count_peers(const PeerTable& peers, Predicate predicate) {
@@ -34,13 +28,10 @@ Rejoin::Rejoin(NodeContext& context, const PeerTable& peers) : context_(context)
   }
   is_first_start_ = condition == DiskCondition::kFormatted;
   ControlState control = context.state.get_control();
-  if (!control.is_waiting && control.disk_trust != DiskTrust::kSynced) {
-    control.lost_epoch = control.abstention_epoch;
-  }
   // A rollback that a peer has shown stays known until the node has rejoined.
-  if (!std::exchange(control.is_waiting, true) || condition != DiskCondition::kMarkMissing ||
-      control.disk_trust != DiskTrust::kOutdated) {
-    control.disk_trust = assess_disk(condition, context.state.get_store().may_lack_commits());
+  if (!control.is_waiting || condition != DiskCondition::kMarkMissing ||
+      !control.may_have_old_disk()) {
+    control.start_waiting(assess_disk(context.state.get_store()));
   }
   context.state.override_control(control);
   if (is_first_start_) {
@@ -106,7 +97,7 @@ Result<> Rejoin::force_vote() {
                       "the disk is newly formatted; start all {} memory nodes",
                       context_.config.get_memory_node_count());
   }
-  if (control.disk_trust == DiskTrust::kOutdated || is_disk_rolled_back()) {
+  if (control.may_have_old_disk() || is_disk_rolled_back()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the disk is old or empty and cannot vote; start {} other memory nodes, from "
                       "which this one rejoins",

@@ -241,14 +241,8 @@ TEST_P(MemoryUpgradeTest, TradingContinuesIfNoStoreHoldsTheReplacements) {
   }
   wait_for_metric(harness::make_memory_node(4), "open_links", 1);
   ASSERT_TRUE(harness::wait_until([&] { return count_memory_nodes("down") == 0; }));
-  const harness::CommandResult result = require_value(
-      get_cluster().run_cli({"submit", "--client", "0", "--timeout", "5"}, "upgraded\n"));
-  if (result.exit_code != 0) {
-    run_successfully({"admin", "accept-loss"});
-    ASSERT_EQ(Json::parse(submit_lines(1, "restored\n"))["slot"],
-              parse_json_lines(harness::read_file_or_empty(get_stage_path("stream"))).size() + 1);
-    GTEST_SKIP() << "known issue: a current store of 0.2.0 counts as old without its replacement";
-  }
+  EXPECT_EQ(Json::parse(submit_lines(0, "upgraded\n"))["slot"],
+            parse_json_lines(harness::read_file_or_empty(get_stage_path("stream"))).size() + 1);
 }
 
 TEST_P(MemoryUpgradeTest, SupersededRevocationIsNotRepeatedAfterRetention) {
