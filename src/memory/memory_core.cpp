@@ -195,6 +195,10 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
       [&](const OperatorRequest& command) {
         operator_.handle_request(link, command);
         run_maintenance();
+        const auto* confirmation = std::get_if<ConfirmRetention>(&command.command);
+        if (confirmation != nullptr && confirmation->rule == state_->get_control().retention) {
+          retention_.expire_history();
+        }
       },
       [&](const RetentionQuery& query) {
         context_.host.send(link, retention_.estimate_retention(query.rule));

@@ -37,14 +37,9 @@ void RetentionService::update_origin() {
     return;
   }
   HistoryIndex& history = context_.state.get_history();
-  history.apply_retention(control.retention, context_.host.get_wall_time(), log_time_);
+  expire_history();
   Statuses statuses = list_statuses();
   if (context_.state.get_store().get_fault() == storage::DiskFault::kFull) {
-    // On a small disk, the newest interval can occupy the only segment that could be freed.
-    if (context_.state.is_disk_full()) {
-      apply_rule_to_last_interval(history, control.retention,
-                                  std::min(context_.host.get_wall_time(), log_time_));
-    }
     // A full disk takes no new history, so its own count may never reach the size limit.
     std::erase_if(statuses, [&](const PeerStatus* status) { return !is_at_same_limit(*status); });
     history.expire_before(find_majority_origin(std::move(statuses)));
@@ -68,6 +63,18 @@ void RetentionService::update_origin() {
       // Readers of the expired part get their error before the mirror has come this far.
       history.skip_missing_prefix(status->origin);
     }
+  }
+}
+
+void RetentionService::expire_history() {
+  HistoryIndex& history = context_.state.get_history();
+  const RetentionRule& rule = context_.state.get_control().retention;
+  const WallTime now = context_.host.get_wall_time();
+  history.apply_retention(rule, now, log_time_);
+  // On a small disk, the newest interval can occupy the only segment that could be freed.
+  if (context_.state.get_store().get_fault() == storage::DiskFault::kFull &&
+      context_.state.is_disk_full()) {
+    apply_rule_to_last_interval(history, rule, std::min(now, log_time_));
   }
 }
 

@@ -16,6 +16,9 @@ class RetentionService {
 
   // Moves the origin of the history, in either direction.
   void update_origin();
+  // Removes what the stored rule does not keep. A waiting node calls it only when the operator
+  // confirms that rule.
+  void expire_history();
 
   [[nodiscard]] RetentionEstimate estimate_retention(const RetentionRule& rule) const;
   [[nodiscard]] bool can_retain_more() const;
