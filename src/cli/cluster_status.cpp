@@ -72,6 +72,20 @@ monitoring::FailureTolerance compute_combined_tolerance(const monitoring::Cluste
   return tolerance;
 }
 
+// A node that missed its replacement still answers to the key in an outdated cluster.toml.
+void mark_replaced_memory_nodes(ClusterStatus& status, const config::ClusterConfig& config) {
+  for (NodeStatus& node : status.nodes) {
+    const auto knows_later_key = [&](const NodeStatus& peer) {
+      return peer.node.role == Role::kMemoryNode && peer.metrics &&
+             peer.metrics->get_value("node_key_version", to_string(node.node)) >
+                 config.get_node(node.node).key_version;
+    };
+    if (node.metrics && std::ranges::any_of(status.nodes, knows_later_key)) {
+      node.metrics->add_gauge("key_replaced", 1);
+    }
+  }
+}
+
 void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
   std::vector<const Metrics*> nodes;
   for (const NodeStatus& node : status.nodes) {
@@ -150,6 +164,7 @@ ClusterStatus StatusReader::read_status() const {
     status.nodes.push_back({nodes[index], std::move(replies[index])});
   }
   const config::Quorums quorums = config_.get_quorums();
+  mark_replaced_memory_nodes(status, config_);
   summarize_memory_nodes(status, quorums.memory_majority);
   status.last_slot = get_witnessed_value(status, "last_slot", quorums.witness);
   status.registry_number = get_witnessed_value(status, "registry_number", quorums.witness);

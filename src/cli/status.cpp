@@ -85,7 +85,10 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
     return node.metrics.error().message;
   }
   if (node.get_state() == "replaced") {
-    return "finish `admin replace-replica` and start its successor";
+    return node.node.role == Role::kReplica
+               ? "finish `admin replace-replica` and start its successor"
+               : "use the cluster.toml that `admin replace-memory-node` wrote, and start its "
+                 "successor";
   }
   const Metrics& metrics = *node.metrics;
   if (node.node.role == Role::kReplica) {

@@ -153,6 +153,12 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
   state_->get_store().collect_metrics(metrics);
   const HistoryIndex& history = state_->get_history();
   metrics.add_gauge("healthy", is_healthy());
+  const std::vector<config::NodeConfig>& nodes = context_.config.memory_nodes;
+  metrics.add_gauge("key_replaced", nodes[context_.id.value].key_version > key_version_);
+  for (MemoryNodeId id; id.value < nodes.size(); ++id.value) {
+    metrics.add_gauge("node_key_version", nodes[id.value].key_version,
+                      {"peer", to_string(to_principal(id))});
+  }
   metrics.add_gauge("ram_bytes", state_->get_regions().get_ram_bytes());
   metrics.add_gauge("retired_logs", state_->get_resolver().get_retired_log_count());
   metrics.add_gauge("history_bytes", history.get_disk_bytes());

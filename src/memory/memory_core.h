@@ -92,6 +92,8 @@ class MemoryCore final : public wire::Endpoint {
   // The generation, and whether it was sealed, when the links were last dropped.
   std::pair<uint64_t, bool> link_generation_{state_->get_generation().get_number(),
                                              state_->get_control().is_sealed()};
+  // Of the key with which this process runs.
+  uint64_t key_version_ = context_.config.memory_nodes[context_.id.value].key_version;
   TimePoint maintenance_time_;
   size_t applied_change_count_ = 0;
   storage::DiskFault logged_fault_ = storage::DiskFault::kNone;

@@ -6,10 +6,10 @@ namespace fenceline::monitoring {
 namespace {
 
 std::string_view classify_node(Role role, const Metrics& metrics) {
+  if (metrics.get_value("key_replaced") != 0) {
+    return "replaced";
+  }
   if (role == Role::kReplica) {
-    if (metrics.get_value("key_replaced") != 0) {
-      return "replaced";
-    }
     if (metrics.get_value("is_leader") != 0) {
       return "leader";
     }
