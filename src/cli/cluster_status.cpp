@@ -48,8 +48,10 @@ monitoring::ClusterLinks collect_links(const ClusterStatus& status) {
     for (const NodeStatus& peer : status.nodes) {
       auto& peer_links =
           peer.node.role == Role::kReplica ? links.replica_links : links.memory_links;
+      const bool is_usable = peer.node.role == Role::kReplica || peer.get_state() == "healthy" ||
+                             peer.get_state() == "mirroring";
       peer_links.at(index)[peer.node.index] =
-          node.metrics->get_value("node_link_up", to_string(peer.node)) != 0;
+          is_usable && node.metrics->get_value("node_link_up", to_string(peer.node)) != 0;
     }
   }
   return links;
