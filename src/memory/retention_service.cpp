@@ -113,7 +113,8 @@ bool RetentionService::may_abandon_history(uint64_t end_batch, bool is_stored) c
 }
 
 // A full disk stores no checkpoint, and three of them stop the log. Its time then advances with the
-// monotonic clock, which no step of the wall clock affects.
+// monotonic clock, which no step of the wall clock affects. That clock misses the time before
+// the node's start, but a confirmation number is the Unix time on the operator's machine.
 void RetentionService::update_log_time() {
   const TimePoint now = context_.host.get_time();
   const std::optional<Checkpoint>& checkpoint = context_.state.get_checkpoint();
@@ -122,6 +123,10 @@ void RetentionService::update_log_time() {
     checkpoint_time_ = now;
   }
   if (context_.state.get_store().get_fault() == storage::DiskFault::kFull) {
+    const WallTime confirmation_time(
+        std::chrono::seconds(context_.state.get_control().retention_version.confirmation_number));
+    const WallTime witnessed_time = std::min(confirmation_time, context_.host.get_wall_time());
+    checkpoint_time_ = std::min(checkpoint_time_, now - (witnessed_time - checkpoint_timestamp_));
     log_time_ = checkpoint_timestamp_ + (now - checkpoint_time_);
   }
 }
