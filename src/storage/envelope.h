@@ -12,7 +12,7 @@
 namespace fenceline::storage {
 
 // The version of every file of a store. Segments have the version of their manifest.
-inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kFormatVersion = 4;
 
 // `name` seeds the checksum, so a file that was copied over another does not decode.
 [[nodiscard]] Bytes encode_envelope(std::string_view name, ByteView contents,

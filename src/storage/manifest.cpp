@@ -49,6 +49,9 @@ Result<Manifest> decode_manifest(ByteView input) {
     wire::append_encoded(fields, Manifest().may_lack_commits, Manifest().next_copy_number,
                          Manifest().key_version);
   }
+  if (envelope->version <= 3) {
+    wire::append_encoded(fields, Manifest().former_mark_identifiers);
+  }
   std::optional<Manifest> manifest = wire::decode<Manifest>(fields);
   if (!manifest || !is_consistent(*manifest)) {
     return make_error(ErrorCode::kCorrupt, "the manifest is malformed");

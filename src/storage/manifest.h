@@ -50,9 +50,12 @@ struct Manifest {
   uint64_t next_copy_number = 0;
   // Of the last process. Format versions 1 and 2 do not state it.
   std::optional<uint64_t> key_version;
+  // The latest values that `mark_identifier` had before. Absent before format version 4.
+  std::vector<uint64_t> former_mark_identifiers;
   FENCELINE_FIELDS(sequence, cluster_id, node, layout, condition, mark_identifier, first_segment,
                    end_segment, durable_position, replay_position, gaps, metadata,
-                   has_partial_page_file, may_lack_commits, next_copy_number, key_version)
+                   has_partial_page_file, may_lack_commits, next_copy_number, key_version,
+                   former_mark_identifiers)
 
   [[nodiscard]] Position get_first_position() const { return first_segment * layout.segment_bytes; }
   [[nodiscard]] Position get_allocated_end() const { return end_segment * layout.segment_bytes; }

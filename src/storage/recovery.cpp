@@ -88,7 +88,11 @@ DiskCondition compare_with_mark(const RecoveredStore& store) {
       store.manifest.mark_identifier == store.mark.get_next_identifier()) {
     return DiskCondition::kCurrent;
   }
-  return store.mark.get_identifier() == 0 ? DiskCondition::kMarkMissing : DiskCondition::kOld;
+  // A mark that this disk has superseded remains in a former runtime directory, and proves nothing.
+  const bool is_superseded =
+      std::ranges::count(store.manifest.former_mark_identifiers, store.mark.get_identifier()) > 0;
+  return store.mark.get_identifier() == 0 || is_superseded ? DiskCondition::kMarkMissing
+                                                           : DiskCondition::kOld;
 }
 
 // Copies `page` into the log. A missing or unreadable page can have held later records, so it

@@ -18,6 +18,17 @@
 namespace fenceline::storage {
 namespace {
 
+constexpr size_t kMaxFormerMarkCount = 16;
+
+void replace_mark_identifier(Manifest& manifest, uint64_t identifier) {
+  if (const uint64_t previous = std::exchange(manifest.mark_identifier, identifier);
+      previous != 0) {
+    std::vector<uint64_t>& former = manifest.former_mark_identifiers;
+    former.insert(former.begin(), previous);
+    former.resize(std::min(former.size(), kMaxFormerMarkCount));
+  }
+}
+
 class SegmentStore final : public Store {
  public:
   SegmentStore(Disk& disk, const StoreOptions& options, const RecoveredStore& recovered)
@@ -242,7 +253,7 @@ class SegmentStore final : public Store {
       }
       if (update.mark_identifier && manifest.condition != DiskCondition::kCurrent) {
         mark_.set_next_identifier(*update.mark_identifier);
-        manifest.mark_identifier = *update.mark_identifier;
+        replace_mark_identifier(manifest, *update.mark_identifier);
         manifest.condition = DiskCondition::kCurrent;
         manifest.may_lack_commits = options_.durability == config::Durability::kMemory;
       }
