@@ -56,7 +56,11 @@ Result<LogTail> LogScanner::inspect_tail(Position begin) {
       break;
     }
     if (!is_all_zeros(ByteView(*chunk).first(size))) {
-      tail.written_end = position + size;
+      size_t written_size = size;
+      while ((*chunk)[written_size - 1] == 0) {
+        --written_size;
+      }
+      tail.written_end = position + written_size;
       if (find_durable_position(*chunk, position, manifest_.layout.salt) > begin) {
         tail.is_torn_or_empty = false;
       }

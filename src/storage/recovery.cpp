@@ -183,6 +183,17 @@ Result<> add_segment(Disk& disk, Manifest& manifest) {
   return {};
 }
 
+// Ends the last gap after all positions that are known to have held records, so that a full disk
+// keeps its reserve for the rejoin and for a retention rule.
+void reclaim_unwritten_space(RecoveredStore& store, Position written_end) {
+  LogGap& gap = store.manifest.gaps.back();
+  const Position used_end =
+      std::max({written_end, store.manifest.durable_position, store.mark.get_committed_position()});
+  // A gap of less than a page would pass for padding.
+  gap.end = std::min(gap.end, align_up(used_end, kPageBytes) + kPageBytes);
+  store.log_end = gap.end;
+}
+
 // A disk that reaches its mark has lost nothing, whatever follows the end of its log.
 DiskCondition classify_disk(const RecoveredStore& store, const LogTail& tail,
                             const LoadedPartialPage& partial_page) {
@@ -238,9 +249,12 @@ Result<> recover_log(Disk& disk, const StoreOptions& options, RecoveredStore& st
   }
   if (store.log_end == manifest.get_allocated_end()) {
     // On a full disk the store opens without a free segment, and SegmentAllocator keeps trying.
-    if (Result<> added = add_segment(disk, manifest);
-        !added && added.error().code != ErrorCode::kNoSpace) {
+    Result<> added = add_segment(disk, manifest);
+    if (!added && added.error().code != ErrorCode::kNoSpace) {
       return added;
+    }
+    if (!added && !is_tail_reusable && tail->is_readable) {
+      reclaim_unwritten_space(store, std::max(tail->written_end, partial_page->newest.get_end()));
     }
   }
   // The condition is stored before the evidence for it is erased.
