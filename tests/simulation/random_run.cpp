@@ -172,6 +172,12 @@ RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshol
       simulation.get_history().report_violation("P5: a registry change did not complete");
     }
   }
+  // The run's only client can have been between two keys during the check.
+  if (simulation.get_history().get_acknowledged_count() == 0 &&
+      simulation.wait_until([&] { return !injector.is_replacing_client_key(); })) {
+    promises.closed_client_count = 0;
+    check_run();
+  }
   return {.violations = simulation.get_history().get_violations(),
           .long_waits = long_waits,
           .acknowledged_count = simulation.get_history().get_acknowledged_count(),
