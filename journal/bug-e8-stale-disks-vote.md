@@ -11,13 +11,15 @@ its own last snapshot, so a rollback by less than two checkpoints can escape.
 
 **What remains.** Let nodes 3 and 4 stop, and roll node 2 back to that moment. The three disks are then byte
 for byte those of a site that lost power at that moment, and such a site must resume once three nodes are
-back. Likewise, a reformatted node and two that never ran are exactly a new cluster with two nodes down. No
-rule can wait in one case and trade in the other. Only a wait for all five nodes, or for an operator, after
-every power cut and at the first start would close these cases, and that gives up the tolerance of two failed
-nodes. Each case takes three faulty nodes at once.
+back. No rule can wait in one case and trade in the other. Only a wait for all five nodes, or for an operator, after
+every power cut would close this case, and that gives up the tolerance of two failed nodes. It takes three faulty nodes at once.
 
-**Cost.** One trim point per peer in the snapshot and in each status.
+**The reformatted node.** With two nodes that never ran, it is exactly a new cluster with two nodes down. So a first start now
+needs an answer from every node, or from three voting ones. The first version of that rule left three of five nodes waiting if the last node
+reached only two peers. A peer that completes its first start on a live link now counts as proof that all have answered.
 
-**Tests.** `RejoinTest.PeersExposeADiskThatIsRolledBackDuringASiteRestart`.
-`storage/unwitnessed_rollback_votes` and `storage/reformatted_node_votes` show the remainder and are expected
-to fail.
+**Cost.** One trim point per peer in the snapshot and in each status. A new cluster does not start while a memory node is missing.
+
+**Tests.** `RejoinTest.PeersExposeADiskThatIsRolledBackDuringASiteRestart`. `storage/reformatted_node_votes` kept 0 of 10 orders before, and
+`RejoinTest.FormattedMajorityWaitsForTheOtherNodes` failed. `RejoinTest.FirstStartCompletesOnceOneNodeHasHeardAllPeers` failed with the first version.
+`storage/unwitnessed_rollback_votes` shows the remainder and is expected to fail.

@@ -20,10 +20,23 @@ Their manifests name no key version. At its first start, such a store is now old
 
 ## A move without a new key
 
-This is fixed in part. Peers remember each node's last checkpoint. A voting node that learns of a later one than it holds now closes its links to
-replicas and subscribers, and rejoins (`FormerStoreTest.OnePeerExposesTheStore`). The check fired in none of 120 random simulator runs, which move no node.
+The first fix was partial. A voting node rejoined once a peer showed a later checkpoint of it (`FormerStoreTest.OnePeerExposesTheStore`). The store
+voted until that status arrived, and for good if the node had left the other host before such a checkpoint.
 
-The store still votes until that status arrives (`FormerStoreTest.StoreDoesNotVoteBeforeAPeerAnswers`, an expected failure), or if the node left the other
-host before its peers had saved such a checkpoint. A complete fix is possible, and was not attempted. Three peers would store a node's rejoin before it
-votes, so that every majority with the former store includes a witness. Either each restart then waits for two peers, which stops trading while links between
-memory nodes are cut, or each learner ignores a node that another one contradicts.
+**Fix.** Each node counts its rejoins, and three peers store the new count before it votes again. A store that reaches its mark votes only after two
+peers with intact disks, or all four, have answered. One of any two knows the count. The counts restart with each generation, so a node that joins
+one now takes the ordinary rejoin too.
+
+**Rejected.** Keeping the rejoin in the peers' trim points needs no new format, but overwrites the evidence of a rollback. Showing the operator's watch a
+waiting node would make `accept-loss` start a generation after a plain restart, and hide a single survivor's tail from `backup`. Those commands therefore
+still read a former store until a peer exposes it.
+
+**Cost.** Format 4. A restarted process waits for two peers, and a rejoin for one more sync on the node and on its peers. Three nodes that cannot reach
+each other need `vote-from-disk` after a restart. Four tests relied on the immediate vote and now send that command:
+`SafetyScenario.CheckpointOnOneNodeOutranksAnOlderLogOnTwo`, `NetworkFaultsTest.NodeWithLostDiskFormsNoQuorumWithTwoStaleNodes`,
+`HistoryTest.ProcessRestartKeepsHistoryAndUntrimmedRegistersWithoutPeers` and `RetentionTest.Version2SnapshotAtItsSizeLimitLacksNoHistory`.
+
+**What remains** is [the unwitnessed rollback](bug-e8-stale-disks-vote.md): two former stores beside a node that has been down since before both moves, or
+a copied store that voted from disk on the other host. The three disks then equal those of an earlier, valid majority.
+
+**Tests.** `FormerStoreTest.StoreDoesNotVoteBeforeAPeerAnswers` and the five cases of `MovedNodeTest` failed before.

@@ -7,7 +7,9 @@ those nodes wait and refuse `vote-from-disk`. `accept-loss` resumes trading with
 
 **Cause.** A store of 0.2.0 is old unless it holds the replacement that gave its node the key. After such a restore, no store holds it.
 
-**Open; no fix was attempted.** The store's own files do not tell it from one that the node has left, so letting it vote, or accepting `vote-from-disk`,
-would lose orders again. A majority that lacks the replacement proves nothing either, because three former stores form one. The evidence must come from all nodes.
+**Fix.** The store's own files do not tell it from one that the node has left, and a majority proves nothing, because three former stores form one.
+The node now stores that its key is unknown. Once all peers show intact disks without the replacement, it treats its start as a reboot.
 
-**Test.** `MemoryUpgradeTest.TradingContinuesIfNoStoreHoldsTheReplacements`, an expected failure. It also checks that `accept-loss` keeps all slots.
+**Cost.** That first start needs all five nodes.
+
+**Test.** `MemoryUpgradeTest.TradingContinuesIfNoStoreHoldsTheReplacements`, which was an expected failure.
