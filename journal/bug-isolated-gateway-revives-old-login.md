@@ -15,6 +15,8 @@ than the gateway redials the replicas, and the library superseded whichever sess
 
 ## Fix
 
+[Ordering logins by their connections](bug-unindexed-delayed-login-supersedes-newer.md) later replaced this fix.
+
 A login supersedes a session only if its member was connected after that session had opened. An opening names its
 session number, so it can end only the session before it. The library now asks `can_open_session` before it
 signs one, and the gateway needs one of two proofs:

@@ -9,17 +9,20 @@ was accepted, and the newest was rejected with `S`.
 
 ## Cause
 
-A worker starts two logins per round, and `PendingLogins` saw a login only then. The old login opened its session while the newest was
-queued, and `PrecedenceCheck` dated that session after the newest's connection.
+The old login opened its session while the newest was queued. `PrecedenceCheck` compared the time of that opening, not of its connection,
+with the newest connection.
 
 ## Fix
 
-Partial. A worker now registers a login when it queues it. The test then failed in 4 of 48 runs on a busy machine, against 4 of 4 before. In
-those failures the old login was rejected too.
+Logins are [ordered by their connections](bug-unindexed-delayed-login-supersedes-newer.md).
 
-The probable remaining cause: the authenticator accepts one connection per round, so the old login can send its opening while the newest is
-still in the listen queue.
+The first attempt registered a login when a worker queued it. The test still failed in 4 of 48 runs, probably because the newest was still
+in the listen queue.
+
+## Cost
+
+None beyond that rule.
 
 ## Tests
 
-`gateway/queued_old_login_beats_newest`, which may still fail.
+`gateway/queued_old_login_beats_newest` now passed 48 of 48 runs on a busy machine.

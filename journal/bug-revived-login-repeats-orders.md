@@ -14,6 +14,8 @@ The gateway took a TCP acknowledgment as proof that the login was the member's n
 
 ## Fix
 
+[Ordering logins by their connections](bug-unindexed-delayed-login-supersedes-newer.md) later replaced this fix.
+
 `PrecedenceCheck` judges the account's latest session, open or closed. If the gateway did not know of it before the TCP handshake, and the
 login is over 250 ms old, the index catches up. Unless it proves the session older, the login is rejected if orders follow it, or if the
 log dates the session after the handshake. Only that last rule compares clocks, so a wrong clock cannot repeat an order.

@@ -1,4 +1,4 @@
-# Without a current index, a delayed login ends a newer connection
+# Without a current index, a delayed login ended a newer connection
 
 Found by an independent tester (a model) of the clients and the gateway.
 
@@ -9,14 +9,24 @@ gateway had no stream key, or could not reach the memory nodes. When it continue
 
 ## Cause
 
-Without an observation from the index and without early orders, `PrecedenceCheck::consult_index` only probes the member, and an open socket
-passes the probe.
+Only the index knew when a session had opened. Without it, `PrecedenceCheck` probed the member, and an open socket passes a probe.
 
 ## Fix
 
-Open, and not attempted. Rejecting unless the session is proven older would also reject, once, every login that waits over 250 ms in a
-failover to such a gateway. A fix without that cost needs the session's opening time in the replicas' answer.
+One rule replaces that check, its probes and the sessions that the index observed: the later TCP connection wins. The gateway passes the
+time of the handshake as `ClientOptions::start_time`, and the library yields to a session that started later.
+
+The kernel rounds that time to a tick. The first attempt rounded it up for a connection that had waited under 250 ms, and
+`gateway/paused_gateway_revives_old_login`, whose connections follow each other at once, failed in 14 of 16 runs. The receive timestamp of the
+first data now selects a time within the tick, and that test passed 48 of 48 runs.
+
+## Cost
+
+The order now depends on clocks. The replicas correct a wrong one, unless one of them lies too. If a member tries two gateways at once,
+abandons the later connection, and that close is lost, the abandoned login ends the other; none of its orders commits.
+`SO_TIMESTAMPNS` makes the kernel read its clock for every received packet; that cost was not measured.
 
 ## Tests
 
-`gateway/unindexed_delayed_login_supersedes_newer`, which is expected to fail.
+`gateway/unindexed_delayed_login_supersedes_newer`, which fails at `a057335`. Two tests of Login Accepted replace the three
+`PacketSocketTest` cases of the probe.

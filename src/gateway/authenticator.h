@@ -48,6 +48,7 @@ class Authenticator {
     PortKind port_;
     PacketSocket socket_;
     std::string peer_address_;
+    TimePoint connect_time_;
     TimePoint deadline_ = std::chrono::steady_clock::now() + kDefaultHeartbeatTimeout;
     bool is_rejected_ = false;
   };

@@ -42,9 +42,8 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                worker.service.cluster,
                worker.service.index,
                *worker.service.feed,
-               worker.queried_sessions,
                socket_,
-               socket_.get_connect_time(),
+               socket.connect_time,
                std::move(socket.login),
                request_.sequence_number,
                session_names_.parse_name(request_.session_name),
@@ -125,7 +124,10 @@ void Connection::continue_opening(TimePoint now) {
   } else if (pending_login_ && worker_.pending_logins.is_superseded(*pending_login_)) {
     reject_login(kSessionNotAvailable, "a newer login of this account was accepted");
   } else if (pending_login_ && !worker_.pending_logins.is_newest(*pending_login_)) {
-    session_.reset();
+    if (std::exchange(session_, nullptr)) {
+      // The next attempt must supersede an opening that this one may have sent.
+      context_.connect_time += std::chrono::milliseconds(1);
+    }
     if (now >= deadline_) {
       reject_login(kSessionNotAvailable, "a newer login of this account is pending");
     }

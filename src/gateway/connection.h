@@ -1,7 +1,6 @@
 // The SoupBinTCP life cycle of an authenticated connection: the login's answer, heartbeats,
 // timeouts and closing.
 //
-// Only a repeated PacketSocket::send_probe puts a packet before Login Accepted or Login Rejected.
 // End of Session is never sent: the log has no end. Thread: that of its Worker.
 #pragma once
 
@@ -9,7 +8,6 @@
 
 #include "gateway/counters.h"
 #include "gateway/log.h"
-#include "gateway/observed_sessions.h"
 #include "gateway/pending_logins.h"
 #include "gateway/session.h"
 #include "gateway/session_name.h"
@@ -32,7 +30,6 @@ struct WorkerContext {
   const Service& service;
   Poller& poller;
   PendingLogins pending_logins;
-  ObservedSessions queried_sessions;
   Counters counters;
 };
 
@@ -41,6 +38,8 @@ struct AuthenticatedSocket {
   DetachedSocket socket;
   std::string peer_address;
   PortKind port;
+  // See SessionContext.
+  TimePoint connect_time;
   LoginRequest request;
   Login login;
   // Set by the Worker for PortKind::kOrder.

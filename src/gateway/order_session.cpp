@@ -15,29 +15,13 @@ void OrderSession::open_session() {
                   .can_skip_order_numbers = true,
                   .has_permanent_order_numbers = true,
                   .has_lease = true,
-                  .can_open_session =
-                      std::bind_front(&PrecedenceCheck::can_open_session, &precedence_check_)});
-}
-
-void OrderSession::update_state() {
-  if (precedence_check_.is_running() && !get_error()) {
-    if (const Result<bool> has_passed = precedence_check_.continue_check(); !has_passed) {
-      set_public_error(has_passed.error());
-    } else if (*has_passed) {
-      open_session();
-    }
-  }
-  IndexedSession::update_state();
+                  .start_time = context_.connect_time});
 }
 
 void OrderSession::connect_client(ClientOptions options) {
   options.timeout = kOrderTimeout;
   options.should_share_links = true;
-  options.on_closed = [this](const Error& error) {
-    if (!precedence_check_.is_running()) {
-      set_error(error);
-    }
-  };
+  options.on_closed = [this](const Error& error) { set_error(error); };
   Result<Client> client = Client::connect(context_.poller, context_.cluster,
                                           context_.login.client_id, std::move(options));
   if (!client) {

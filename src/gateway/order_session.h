@@ -6,7 +6,6 @@
 
 #include "fenceline/client.h"
 #include "gateway/indexed_session.h"
-#include "gateway/precedence_check.h"
 
 namespace fenceline::gateway {
 
@@ -14,7 +13,6 @@ class OrderSession : public IndexedSession {
  public:
   using IndexedSession::IndexedSession;
 
-  void update_state() override;
   bool receive_message(std::string_view payload) override;
   bool has_pending_orders() const override { return client_ && client_->get_pending_count() > 0; }
   void begin_close() override;
@@ -34,9 +32,6 @@ class OrderSession : public IndexedSession {
 
  private:
   void handle_outcome(const OrderOutcome& outcome);
-
-  // While it runs, `client_` has given up. The next one connects once it passes.
-  PrecedenceCheck precedence_check_{context_};
 };
 
 }  // namespace fenceline::gateway

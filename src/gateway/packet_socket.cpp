@@ -7,11 +7,12 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstring>
 
 #include "base/bytes.h"
-#include "base/check.h"
 
 namespace fenceline::gateway {
 namespace {
@@ -21,12 +22,34 @@ constexpr size_t kBufferLimitBytes = 256 * kKiB;
 // Several times what a peer's closed socket holds with Linux's default send buffer limit.
 constexpr size_t kLoginInputLimitBytes = 16 * kMiB;
 constexpr std::chrono::seconds kCloseTimeout(30);
+// The resolution of the times in tcp_info, with CONFIG_HZ=100.
+constexpr std::chrono::milliseconds kMaxKernelTick(10);
 
 // Errors and hang-ups are reported without being in `events`.
 int poll_socket(int socket, short events) {
   pollfd request{.fd = socket, .events = events};
   ::poll(&request, 1, /*timeout=*/0);
   return request.revents;
+}
+
+// Zero if there is no unread input, or it has no timestamp.
+Duration get_input_age(int socket, std::chrono::system_clock::time_point now) {
+  char byte = 0;
+  iovec data{&byte, sizeof(byte)};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &data,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const cmsghdr* header =
+      ::recvmsg(socket, &message, MSG_PEEK) > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header == nullptr || header->cmsg_type != SCM_TIMESTAMPNS) {
+    return {};
+  }
+  timespec time{};
+  std::memcpy(&time, CMSG_DATA(header), sizeof(time));
+  return now.time_since_epoch() - std::chrono::seconds(time.tv_sec) -
+         std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace
@@ -55,37 +78,18 @@ void PacketSocket::discard_input() {
   }
 }
 
-void PacketSocket::queue_login_packet(PacketType type, std::string_view payload) {
-  const size_t offset = output_.size();
-  queue_packet(type, payload);
-  if (std::exchange(has_sent_probe_, false)) {
-    FENCELINE_CHECK(output_[offset] == 0);
-    output_.erase(offset, 1);
-  }
-}
-
 void PacketSocket::queue_rejection(std::string_view reason_code, std::string_view cause) {
-  queue_login_packet(PacketType::kLoginRejected, reason_code);
+  queue_packet(PacketType::kLoginRejected, reason_code);
   queue_packet(PacketType::kDebug, cause);
 }
 
 void PacketSocket::send_acceptance(std::string_view payload) {
   unconfirmed_offset_ = sent_bytes_ + output_.size();
-  queue_login_packet(PacketType::kLoginAccepted, payload);
+  queue_packet(PacketType::kLoginAccepted, payload);
   is_accepted_ = true;
   // A client sends no heartbeat before Login Accepted.
   last_receive_time_ = std::chrono::steady_clock::now();
   flush_output(last_receive_time_);
-}
-
-void PacketSocket::send_probe() {
-  if (has_sent_probe_) {
-    queue_login_packet(PacketType::kDebug, {});
-  }
-  unconfirmed_offset_ = sent_bytes_ + output_.size();
-  output_.push_back(0);
-  has_sent_probe_ = true;
-  flush_output(std::chrono::steady_clock::now());
 }
 
 bool PacketSocket::is_peer_confirmed() {
@@ -99,12 +103,15 @@ bool PacketSocket::is_peer_confirmed() {
 
 TimePoint PacketSocket::get_connect_time() const {
   const TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint input_time =
+      std::min(now, now - get_input_age(socket_.get(), std::chrono::system_clock::now()));
   tcp_info info{};
   socklen_t size = sizeof(info);
   if (::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
-    return TimePoint::min();
+    return now;
   }
-  return now - std::chrono::milliseconds(info.tcpi_last_data_sent);
+  const TimePoint handshake_time = now - std::chrono::milliseconds(info.tcpi_last_data_sent);
+  return std::clamp(input_time, handshake_time - kMaxKernelTick, handshake_time + kMaxKernelTick);
 }
 
 bool PacketSocket::is_silent_since(TimePoint time) {

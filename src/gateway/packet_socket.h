@@ -49,13 +49,10 @@ class PacketSocket {
   // Sends Login Accepted. Until then the input has a larger limit, so that the end of the peer's
   // stream can arrive behind the orders that follow its login.
   void send_acceptance(std::string_view payload);
-  // Sends the first byte of the login's answer, which is 0 in Login Accepted and in Login Rejected.
-  // A further probe first completes that byte to an empty Debug packet.
-  void send_probe();
-  // Whether the peer's TCP has acknowledged the latest probe or Login Accepted. A closed socket
-  // resets instead.
+  // Whether the peer's TCP has acknowledged Login Accepted. A closed socket resets instead.
   [[nodiscard]] bool is_peer_confirmed();
-  // When the kernel completed the handshake, to one of its ticks. Valid until the first output.
+  // When the first data arrived, if the listener has SO_TIMESTAMPNS, and otherwise the present; but
+  // always within a kernel tick of the handshake. Valid until the first poll or output.
   [[nodiscard]] TimePoint get_connect_time() const;
   // Reads pending input first, since this process may have been the one that paused.
   [[nodiscard]] bool is_silent_since(TimePoint time);
@@ -74,8 +71,6 @@ class PacketSocket {
 
  private:
   void receive_input();
-  // Omits the byte that a probe has sent.
-  void queue_login_packet(PacketType type, std::string_view payload);
 
   Poller& poller_;
   FileDescriptor socket_;
@@ -87,7 +82,6 @@ class PacketSocket {
   uint64_t sent_bytes_ = 0;
   // The offset in the output stream of the byte that is_peer_confirmed awaits.
   std::optional<uint64_t> unconfirmed_offset_;
-  bool has_sent_probe_ = false;
   bool is_accepted_ = false;
   bool is_output_shut_down_ = false;
   bool has_input_ended_ = false;

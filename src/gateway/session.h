@@ -12,7 +12,6 @@
 
 namespace fenceline::gateway {
 
-class ObservedSessions;
 class SharedFeed;
 class StreamIndex;
 
@@ -23,10 +22,8 @@ struct SessionContext {
   // Null in a gateway without the stream key.
   StreamIndex* index;
   SharedFeed& feed;
-  // Those that the replicas have named to logins of this Worker.
-  ObservedSessions& queried_sessions;
   PacketSocket& socket;
-  // Of `socket`. It precedes any pause of the gateway that delayed the login.
+  // Of `socket`. It orders the account's logins on all gateways; see ClientOptions::start_time.
   TimePoint connect_time;
   Login login;
   // From the Login Request.

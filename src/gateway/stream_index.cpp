@@ -94,8 +94,7 @@ void StreamIndex::finish_round() {
     last_progress_time_ = now;
   }
   const bool is_overdue = now >= catch_up_start_time_ + kMaxLag;
-  if (!is_catching_up_ &&
-      (is_overdue || !is_ready_ || is_catch_up_requested_ || !queued_openings_.empty())) {
+  if (!is_catching_up_ && (is_overdue || !is_ready_ || !queued_openings_.empty())) {
     start_catch_up();
   } else if (is_overdue && is_ready_.exchange(false)) {
     write_log_(LogLevel::kWarning, fmt::format("the index lags at slot {}", next_slot - 1));
@@ -123,15 +122,8 @@ void StreamIndex::follow_log(const IndexUpdate& summary) {
       log_thread_.get_poller(), cluster_,
       {.from_slot = summary.state.next_slot,
        .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
-       .on_session_event =
-           [this](const SessionEvent& event) {
-             if (event.kind == SessionEventKind::kOpened) {
-               sessions_.record_session(event.client_id, event.session_number, event.timestamp_ns);
-             }
-           },
        .on_error = [this](const Error& error) { handle_stream_error(error); },
-       .generation = summary.is_restarted ? kCurrentGeneration : summary.state.generation,
-       .can_omit_leading_session_events = true});
+       .generation = summary.is_restarted ? kCurrentGeneration : summary.state.generation});
   if (!subscriber) {
     return enter_failed_state(subscriber.error());
   }
@@ -166,7 +158,6 @@ void StreamIndex::handle_stream_error(const Error& error) {
                fmt::format("retention removed slots {} to {} before they were indexed",
                            state.next_slot, first_slot - 1));
     table_.fail_readers(error);
-    last_skip_time_ = Clock::now();
     return follow_log({.state = {first_slot, first_slot, state.generation}, .is_restarted = true});
   }
   // A running Subscriber is ahead of the file, whose position the restart tests by itself.
@@ -227,12 +218,7 @@ void StreamIndex::resume_reader(const std::shared_ptr<StreamReader>& reader) {
   log_thread_.post_task([this, reader] { serve_reader(reader); });
 }
 
-void StreamIndex::request_catch_up() {
-  log_thread_.post_task([this] { is_catch_up_requested_ = true; });
-}
-
 void StreamIndex::start_catch_up() {
-  is_catch_up_requested_ = false;
   is_catching_up_ = true;
   catch_up_start_time_ = Clock::now();
   std::ranges::move(std::exchange(queued_openings_, {}), std::back_inserter(current_openings_));
@@ -240,7 +226,6 @@ void StreamIndex::start_catch_up() {
     follow_generation();
     is_catching_up_ = false;
     last_progress_time_ = Clock::now();
-    observed_end_time_ = catch_up_start_time_;
     last_slot_ = table_.get_state().next_slot - 1;
     can_number_messages_ = table_.get_state().first_slot <= options_.rule.first_slot;
     if (Clock::now() < catch_up_start_time_ + kMaxLag && !is_ready_.exchange(true)) {

@@ -14,7 +14,6 @@
 #include "base/time.h"
 #include "fenceline/subscriber.h"
 #include "gateway/log.h"
-#include "gateway/observed_sessions.h"
 #include "gateway/poller_thread.h"
 #include "gateway/stream_table.h"
 
@@ -53,13 +52,6 @@ class StreamIndex {
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
   // When the memory nodes last supplied a slot or confirmed the end of the log.
   [[nodiscard]] TimePoint get_last_progress_time() const { return last_progress_time_; }
-  [[nodiscard]] const ObservedSessions& get_sessions() const { return sessions_; }
-  // Whether get_sessions() covers all openings between the two times.
-  [[nodiscard]] bool has_observed_interval(TimePoint start_time, TimePoint end_time) const {
-    return end_time <= observed_end_time_.load() && last_skip_time_.load() < start_time;
-  }
-  // Extends that interval to the present without the usual delay.
-  void request_catch_up();
 
  private:
   struct Opening {
@@ -102,10 +94,6 @@ class StreamIndex {
   std::atomic<uint64_t> overdue_slot_ = 0;
   std::atomic<TimePoint> last_progress_time_ = TimePoint::min();
   std::atomic<TimePoint> last_file_round_time_ = std::chrono::steady_clock::now();
-  ObservedSessions sessions_;
-  // When the index last skipped removed slots, and when its last completed catch-up started.
-  std::atomic<TimePoint> last_skip_time_ = TimePoint::min();
-  std::atomic<TimePoint> observed_end_time_ = TimePoint::min();
 
   // Of the log thread.
   StreamTable table_;
@@ -114,7 +102,6 @@ class StreamIndex {
   std::vector<Opening> queued_openings_;
   std::vector<Opening> current_openings_;
   bool is_catching_up_ = false;
-  bool is_catch_up_requested_ = false;
   TimePoint catch_up_start_time_;
   bool is_storing_ = false;
   uint64_t stored_next_slot_ = 0;

@@ -11,9 +11,7 @@ import time
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, read_log_records, write_logins
 from link_proxy import create_proxied_directory
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 IS_LAGGING = "--lag" in sys.argv
 

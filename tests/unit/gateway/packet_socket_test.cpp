@@ -51,28 +51,15 @@ class PacketSocketTest : public testing::Test {
   FileDescriptor member_{::socket(AF_INET, SOCK_STREAM, 0)};
 };
 
-TEST_F(PacketSocketTest, ProbeIsTheFirstByteOfLoginAccepted) {
+TEST_F(PacketSocketTest, OpenPeerConfirmsLoginAccepted) {
   const auto socket = connect_member();
-  socket->send_probe();
-  ASSERT_TRUE(wait_until([&] { return socket->is_peer_confirmed(); }));
   socket->send_acceptance("name");
   EXPECT_EQ(receive_bytes(7), "\0\5Aname"s);
+  EXPECT_TRUE(wait_until([&] { return socket->is_peer_confirmed(); }));
 }
 
-TEST_F(PacketSocketTest, SecondProbeCompletesADebugPacketBeforeTheRejection) {
+TEST_F(PacketSocketTest, ClosedPeerDoesNotConfirmLoginAccepted) {
   const auto socket = connect_member();
-  socket->send_probe();
-  socket->send_probe();
-  socket->queue_rejection(kSessionNotAvailable, "x");
-  socket->flush_output(Clock::now());
-  EXPECT_EQ(receive_bytes(11), "\0\1+\0\2JS\0\2+x"s);
-}
-
-TEST_F(PacketSocketTest, AcknowledgedProbeDoesNotConfirmLoginAccepted) {
-  const auto socket = connect_member();
-  socket->send_probe();
-  receive_bytes(1);
-  ASSERT_TRUE(wait_until([&] { return socket->is_peer_confirmed(); }));
   member_ = {};
   socket->send_acceptance("name");
   EXPECT_FALSE(socket->is_peer_confirmed());
