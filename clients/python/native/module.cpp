@@ -230,7 +230,7 @@ struct BoundSubscriber {
     if (position != positions.back()) {
       resume_position = position;
     }
-    if (has_event_consumer && position.next_slot != options.from_slot) {
+    if (position.next_slot != options.from_slot) {
       options.can_omit_leading_session_events = false;
     }
     options.from_slot = position.next_slot;
@@ -244,7 +244,8 @@ struct BoundSubscriber {
   // `events`. Returns false if the previous attempt made no progress, so that slot is removed too.
   bool skip_removed_batches() {
     const std::optional<uint64_t> batch_count = subscriber.value().get_delivered_batch_count();
-    if (resume_position || batch_count <= skip_batch_count) {
+    if (resume_position ||
+        (options.can_omit_leading_session_events && batch_count <= skip_batch_count)) {
       return false;
     }
     skip_batch_count = batch_count;
