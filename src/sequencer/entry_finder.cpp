@@ -42,7 +42,7 @@ TimePoint EntryFinder::poll() {
   for (ReplayQueue& queue : replay_queues_) {
     deadline = std::min(deadline, queue.poll());
   }
-  return deadline;
+  return std::min(deadline, retention_.poll());
 }
 
 const EntryRecord* EntryFinder::find_record(const Lookup& lookup) const {
@@ -54,14 +54,9 @@ const EntryRecord* EntryFinder::find_record(const Lookup& lookup) const {
 }
 
 const EntryRecord* EntryFinder::find_recent_record(EntryLocation location,
-                                                   std::optional<ClientId> payload_client) const {
+                                                   std::optional<ClientId> payload_client) {
   const EntryRecord* record = recent_entries_.find_record(location, payload_client);
-  return record != nullptr && !is_removed(*record) ? record : nullptr;
-}
-
-// Caches differ between replicas. If they served removed entries, a client could get no quorum.
-bool EntryFinder::is_removed(const EntryRecord& record) const {
-  return history_.is_removed_after(record.entry.position.last_slot - record.order_count);
+  return record != nullptr && retention_.admit_record(*record) ? record : nullptr;
 }
 
 void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
@@ -73,7 +68,7 @@ void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
       lookup.location = *next;
       const EntryRecord* record = find_record(lookup);
       if (record != nullptr
-              ? is_removed(*record)
+              ? !retention_.admit_record(*record)
               : next->slot < history_.get_last_removed_slot() &&
                     history_.is_removed_after(std::max<uint64_t>(next->slot, 1) - 1)) {
         lookup.on_failure(/*is_out_of_retention=*/true);

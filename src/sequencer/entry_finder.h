@@ -7,6 +7,7 @@
 
 #include "sequencer/recent_entries.h"
 #include "sequencer/replay_queue.h"
+#include "sequencer/retention_boundary.h"
 
 namespace fenceline::sequencer {
 
@@ -17,17 +18,17 @@ class EntryFinder {
 
   // Returns null unless the entry is in the cache of recent ones, and retained.
   [[nodiscard]] const EntryRecord* find_recent_record(EntryLocation location,
-                                                      std::optional<ClientId> payload_client) const;
+                                                      std::optional<ClientId> payload_client);
   void start_lookup(Lookup lookup);
   TimePoint poll();
 
  private:
   [[nodiscard]] const EntryRecord* find_record(const Lookup& lookup) const;
-  [[nodiscard]] bool is_removed(const EntryRecord& record) const;
   void run_lookups(std::deque<Lookup>& queue);
 
   const ReplicaContext& context_;
   HistorySource history_;
+  RetentionBoundary retention_{context_, history_};
   const RecentEntries& recent_entries_;
   std::deque<Lookup> runnable_;
   // Consecutive ranges of `slots_per_range_` slots belong to the queues in turn.

@@ -41,6 +41,9 @@ struct HistorySource {
   std::function<uint64_t()> get_last_removed_slot = [] { return 0; };
   // Whether the entries after `slot` are stored although a loss has removed later ones.
   std::function<bool(uint64_t slot)> is_before_loss = [](uint64_t /*slot*/) { return false; };
+  // As create_reader, at the newest checkpoint that covers at most `batch_count` batches.
+  std::function<HistoryReader(uint64_t batch_count, consensus::LearnerListener& listener)>
+      create_reader_at_batch;
 
   [[nodiscard]] bool is_removed_after(uint64_t slot) const {
     return slot < get_last_removed_slot() && !is_before_loss(slot);

@@ -1,5 +1,7 @@
 #include "sequencer/replay_queue.h"
 
+#include "sequencer/checkpoint_search.h"
+
 namespace fenceline::sequencer {
 namespace {
 
@@ -76,9 +78,12 @@ void ReplayQueue::start_replay(const Lookup& lookup) {
   replay_->listener.set_target(lookup.location, context_.state.get_entry_count());
   if (!replay_->reader) {
     const uint64_t first_slot = choose_first_slot(lookup);
-    replay_->is_conclusive = first_slot == lookup.location.slot;
+    const bool needs_search = lookup.removed_slot == lookup.location.slot;
+    replay_->is_conclusive = needs_search || first_slot == lookup.location.slot;
     replay_->last_poll_time = context_.host.get_time();
-    replay_->reader = history_.create_reader(first_slot, replay_->listener);
+    replay_->reader = needs_search ? create_reader_by_search(context_, history_, lookup.location,
+                                                             replay_->listener)
+                                   : history_.create_reader(first_slot, replay_->listener);
   }
   replay_->start_time = context_.host.get_time();
   is_replaying_ = true;
@@ -115,11 +120,15 @@ void ReplayQueue::suspend_replay() {
   cache_expiry_ = context_.host.get_time() + kReplayCacheLifetime;
   is_replaying_ = false;
   if (Lookup& lookup = sweep_.begin()->second; find_record(lookup) == nullptr) {
-    if (replay_->is_conclusive) {
-      lookup.on_failure(replay_->listener.is_out_of_retention());
-      sweep_.erase(sweep_.begin());
-    } else {
+    const bool is_out_of_retention = replay_->listener.is_out_of_retention();
+    if (!replay_->is_conclusive) {
       lookup.origin = lookup.location;
+    } else if (is_out_of_retention && lookup.location.number != 0 &&
+               lookup.removed_slot != lookup.location.slot) {
+      lookup.removed_slot = lookup.location.slot;
+    } else {
+      lookup.on_failure(is_out_of_retention);
+      sweep_.erase(sweep_.begin());
     }
     replay_.reset();
   }

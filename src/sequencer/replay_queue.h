@@ -25,6 +25,8 @@ struct Lookup {
   std::optional<ClientId> payload_client;
   // Where the walk began. EntryFinder sets it.
   EntryLocation origin;
+  // A replay from before this slot has failed, so its entries need a CheckpointSearch.
+  std::optional<uint64_t> removed_slot;
 };
 
 class ReplayQueue {

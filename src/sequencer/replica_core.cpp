@@ -27,16 +27,21 @@ bool is_before_loss(const consensus::RemoteMemory& remote, uint64_t slot) {
 }
 
 HistorySource make_history_source(consensus::MemoryClient& memory) {
-  const auto create_reader = [&memory](uint64_t slot,
+  const auto create_reader = [&memory](consensus::LearnerOptions options,
                                        consensus::LearnerListener& listener) -> HistoryReader {
-    const consensus::LearnerOptions options{.start_before_seek_key = slot,
-                                            .max_bytes_per_poll = kReplayBytesPerPoll};
+    options.max_bytes_per_poll = kReplayBytesPerPoll;
     return [learner = std::make_shared<consensus::Learner>(memory, listener, options)] {
       return learner->poll();
     };
   };
-  return {create_reader, [&memory] { return memory.get_remote().get_retained_seek_key(); },
-          [&memory](uint64_t slot) { return is_before_loss(memory.get_remote(), slot); }};
+  return {[create_reader](uint64_t slot, consensus::LearnerListener& listener) {
+            return create_reader({.start_before_seek_key = slot}, listener);
+          },
+          [&memory] { return memory.get_remote().get_retained_seek_key(); },
+          [&memory](uint64_t slot) { return is_before_loss(memory.get_remote(), slot); },
+          [create_reader](uint64_t batch_count, consensus::LearnerListener& listener) {
+            return create_reader({.max_start_batch_count = batch_count}, listener);
+          }};
 }
 
 BarrierSource make_barrier_source(consensus::ReplicatedLog& log) {

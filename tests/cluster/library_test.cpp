@@ -109,6 +109,18 @@ TEST_F(LibraryTest, CallbackMayDestroyItsClientOrSubscriber) {
   EXPECT_EQ(callback_count, 2);
 }
 
+TEST_F(LibraryTest, SubscriberRejectsABatchCountThatIncludesItsFirstSlot) {
+  Client client = connect_client(0, {});
+  submit_random_orders(client, 1);
+  std::optional<ErrorCode> code;
+  const Subscriber subscriber =
+      require_value(Subscriber::connect(poller, load_cluster(),
+                                        {.on_error = [&](const Error& error) { code = error.code; },
+                                         .delivered_batch_count = UINT64_MAX}));
+  ASSERT_TRUE(poller.poll_until([&] { return code.has_value(); }, kDefaultTimeout));
+  EXPECT_EQ(code, ErrorCode::kInvalidArgument);
+}
+
 TEST_F(LibraryTest, OneThreadDrivesHundredsOfClientsThroughAReconnect) {
   constexpr uint32_t kClientCount = 200;
   start_cluster({.cluster = {.client_count = kClientCount}});

@@ -23,8 +23,10 @@ class QueryServiceTest : public SequencerTest {
     config.tuning.checkpoint_interval_bytes = 16 * kKiB;
     queries = std::make_unique<QueryService>(
         context, mac_keys,
-        HistorySource{std::bind_front(&QueryServiceTest::create_reader, this),
-                      [this] { return last_removed_slot; }},
+        HistorySource{.create_reader = std::bind_front(&QueryServiceTest::create_reader, this),
+                      .get_last_removed_slot = [this] { return last_removed_slot; },
+                      .create_reader_at_batch =
+                          std::bind_front(&QueryServiceTest::create_reader_at_batch, this)},
         BarrierSource{[this] { return ++started_barrier; },
                       [this](uint64_t barrier) { return barrier <= passed_barrier; }},
         [this](ReplicaId /*ingress*/, const PeerAnswer& answer, ByteView encoded) {
@@ -35,10 +37,19 @@ class QueryServiceTest : public SequencerTest {
   }
 
   HistoryReader create_reader(uint64_t slot, consensus::LearnerListener& listener) {
-    const auto start =
-        std::find_if(checkpoints.rbegin(), checkpoints.rend(), [&](const Checkpoint& checkpoint) {
-          return checkpoint.last_slot < slot || checkpoint.batch_count == 0;
-        });
+    return create_reader_at(listener, [&](const Checkpoint& checkpoint) {
+      return checkpoint.last_slot < slot || checkpoint.batch_count == 0;
+    });
+  }
+  HistoryReader create_reader_at_batch(uint64_t batch_count, consensus::LearnerListener& listener) {
+    return create_reader_at(listener, [&](const Checkpoint& checkpoint) {
+      return checkpoint.batch_count <= batch_count;
+    });
+  }
+  HistoryReader create_reader_at(consensus::LearnerListener& listener,
+                                 const std::function<bool(const Checkpoint&)>& is_candidate) {
+    ++checkpoint_read_count;
+    const auto start = std::find_if(checkpoints.rbegin(), checkpoints.rend(), is_candidate);
     if (start == checkpoints.rend()) {
       listener.on_learner_error({ErrorCode::kOutOfRetention, "removed"});
       return [] { return kNoDeadline; };
@@ -46,6 +57,9 @@ class QueryServiceTest : public SequencerTest {
     listener.on_restore(start->batch_count, start->state);
     return [this, &listener, index = start->batch_count,
             arrival_time = host.time + batch_delay]() mutable {
+      if (index == batches.size()) {
+        return kNoDeadline;
+      }
       if (host.time < arrival_time) {
         return arrival_time;
       }
@@ -113,6 +127,7 @@ class QueryServiceTest : public SequencerTest {
   // The time that a replay waits for each batch.
   Duration batch_delay{};
   size_t replayed_batch_count = 0;
+  size_t checkpoint_read_count = 0;
   std::unique_ptr<QueryService> queries;
 };
 
@@ -357,6 +372,48 @@ TEST_F(LongWalkTest, RemovedHistoryBeforeTheEndOfTheWalkDoesNotFailIt) {
             encode_attestations({indexes.begin() + 30, indexes.end()}));
   EXPECT_EQ(run_query(AttestationQuery{1, 30, 1}), out_of_retention);
 }
+
+// The parameter is the number of orders before the idle period.
+class IdleLogTest : public QueryServiceTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr uint64_t kMoveCount = 40;
+
+  // Each checkpoint interval holds one move of Alice.
+  IdleLogTest() {
+    for (; last_removed_slot < GetParam(); ++last_removed_slot) {
+      apply_entries({bob.make_orders()});
+    }
+    checkpoints.clear();
+    while (checkpoints.size() < kMoveCount) {
+      checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+      apply_entries({alice.make_move()});
+    }
+  }
+
+  Bytes encode_move(uint64_t sequence) const {
+    return encode_record(records.size() - kMoveCount + sequence - 1, false);
+  }
+};
+
+TEST_P(IdleLogTest, RestartedReplicaFindsEveryRetainedEntry) {
+  queries->on_restore();
+  for (uint64_t sequence = 1; sequence <= kMoveCount; ++sequence) {
+    EXPECT_EQ(run_query(EntryQuery{1, sequence}), encode_move(sequence)) << sequence;
+  }
+  EXPECT_EQ(run_query(EntryQuery{1, 0}), out_of_retention);
+}
+
+TEST_P(IdleLogTest, RepeatedQueryGetsNoCachedEntryThatRetentionRemoved) {
+  const WallTime time = kStartTime + std::chrono::seconds(2);
+  apply_clocks({time, time, time}, time);
+  checkpoints.erase(checkpoints.begin());
+  run_query(EntryQuery{1, 1});
+  EXPECT_LT(checkpoint_read_count, kMoveCount / 2);
+  EXPECT_EQ(run_query(EntryQuery{1, 1}), out_of_retention);
+  EXPECT_EQ(run_query(EntryQuery{1, 2}), encode_move(2));
+}
+
+INSTANTIATE_TEST_SUITE_P(OrderCounts, IdleLogTest, testing::Values(0, 1));
 
 class SlowReplayTest : public QueryServiceTest {
  protected:
