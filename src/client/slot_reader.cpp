@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxActiveQueries = sequencer::kMaxPendingQueries - 1;
 // Equal to the window of orders, so a client can read its entries as fast as it submits them.
 constexpr size_t kMaxWindowBytes = 256 * kKiB;
+// The smallest cache of a replica holds this many entries.
+constexpr uint64_t kRecentSlotCount = 256;
 
 }  // namespace
 
@@ -19,21 +21,27 @@ void SlotReader::read_slot(uint64_t slot, TimePoint deadline, SlotCallback callb
   deadlines_.emplace(deadline, key);
   // An application typically reads an order when it gets the outcome.
   const auto [first_slot, last_slot] = context_.log.last_confirmed_slots;
+  const bool is_recent = slot + kRecentSlotCount > context_.log.assigned_slot ||
+                         (slot >= first_slot && slot <= last_slot);
+  Queries& queue = is_recent && !sweep_.empty() ? recent_queries_ : next_sweep_;
   if (slot >= first_slot && slot <= last_slot) {
-    next_sweep_[last_slot] = first_slot;
+    queue[last_slot] = first_slot;
   } else {
-    next_sweep_.emplace(slot, slot);
+    queue.emplace(slot, slot);
   }
 }
 
 void SlotReader::start_queries() {
   while (active_query_count_ < kMaxActiveQueries &&
          active_query_count_ * expected_payload_bytes_ < window_bytes_ &&
-         !(sweep_.empty() && next_sweep_.empty())) {
+         !(sweep_.empty() && next_sweep_.empty() && recent_queries_.empty())) {
     if (sweep_.empty()) {
       sweep_.swap(next_sweep_);
     }
-    const auto query = sweep_.extract(sweep_.begin());
+    was_last_query_recent_ =
+        sweep_.empty() || (!was_last_query_recent_ && !recent_queries_.empty());
+    Queries& queue = was_last_query_recent_ ? recent_queries_ : sweep_;
+    const auto query = queue.extract(queue.begin());
     const uint64_t first_slot = query.mapped();
     const uint64_t slot = query.key();
     if (reads_.lower_bound({first_slot, 0}) == reads_.upper_bound({slot, UINT64_MAX})) {

@@ -1,6 +1,7 @@
 // Reads assigned slots. One answer serves all pending reads of its entry. The queries go out in
 // *sweeps* of ascending slots, so that a replica replays old history once per sweep. A read that
-// arrives during a sweep joins the next one.
+// arrives during a sweep joins the next one, unless its slot is recent and needs no replay. Such
+// queries alternate with those of the sweep.
 //
 // Limit: the answers share a link with acknowledgments, so their expected size bounds the active
 // queries too. This *window* starts at one large answer, grows with the answers, and restarts after
@@ -63,6 +64,8 @@ class SlotReader {
   std::set<std::pair<TimePoint, ReadKey>> deadlines_;
   Queries sweep_;
   Queries next_sweep_;
+  Queries recent_queries_;
+  bool was_last_query_recent_ = false;
   size_t active_query_count_ = 0;
   size_t window_bytes_ = kMinWindowBytes;
   // A moving average.

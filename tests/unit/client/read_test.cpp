@@ -210,6 +210,21 @@ TEST_F(ReadTest, QueryIsNotRepeatedWhileAnAnswerMayBeArriving) {
   EXPECT_THAT(contents, SizeIs(1));
 }
 
+TEST_F(ReadTest, ReadOfTheNewestSlotDoesNotWaitForASweep) {
+  commit_many_entries();
+  for (uint64_t slot = 3; slot <= 100; ++slot) {
+    read_slot(slot);
+  }
+  answer_requests(0);
+  const uint64_t newest_slot = cluster.stream.size();
+  read_slot(newest_slot);
+  answer_requests(0);
+  answer_requests(0);
+  EXPECT_TRUE(std::ranges::any_of(
+      contents, [&](const auto& content) { return content.value().slot == newest_slot; }));
+  EXPECT_LT(contents.size(), 50);
+}
+
 TEST_F(ReadTest, AddressedMessageIsNoOrder) {
   ASSERT_TRUE(cluster.get_client().submit_content({"fill", ClientId{7}}, std::nullopt));
   cluster.serve_requests();
