@@ -22,7 +22,11 @@ bool is_session_tail(const StateMachine& state, const EntryRecord& record) {
 RecentEntries::RecentEntries(const ReplicaContext& context)
     : state_(context.state),
       capacity_(compute_cache_capacity(context.config.tuning)),
-      cache_(capacity_, std::bind_front(is_session_tail, std::cref(state_))) {}
+      cache_(capacity_, [this](const EntryRecord& record) {
+        // Beside large orders, a payload leaves the cache long before its record.
+        retain_if_last(record);
+        return is_session_tail(state_, record);
+      }) {}
 
 void RecentEntries::append_record(const EntryRecord& record) {
   if (const EntryRecord* evicted =
@@ -36,7 +40,8 @@ void RecentEntries::retain_if_last(const EntryRecord& record) {
   const ClientState& client = state_.get_clients()[record.client.value];
   const uint64_t number = record.entry.position.number;
   const bool has_orders = record.kind == EntryKind::kOrders;
-  if (number != (has_orders ? client.series.last_entry : client.last_entry.position).number) {
+  if (number != (has_orders ? client.series.last_entry : client.last_entry.position).number ||
+      retained_records_.contains(number)) {
     return;
   }
   RetainedNumbers& numbers = get_or_create(retained_numbers_, record.client);
