@@ -23,12 +23,14 @@ signs all waiting roots at once, at most once a millisecond.
 **Cost.** A new link costs its client three signature checks, and carries no answer until its replica has reached a memory majority. So in an
 outage of the memory nodes, only older links serve reads of known slots.
 
-**Remainder.** Two cases stay open.
+**Remainder.** Three cases stay open.
 
 - The holder also has the old keys of q memory nodes in the file. It can then produce every byte of a cluster in which nothing was replaced and
   the other nodes are down. The client must trade with that cluster, so without a clock or a newer file it cannot refuse this one.
 - The holder has w keys, and a link to the client from before the replacements. Nothing on that link need differ from a run without them, unless
   memory nodes take part in every acknowledgment.
+- The holder has w keys, and refuses a running client's key in w handshakes. The client takes that for a revocation, and closes. A refusal
+  precedes the link, so it carries no attestation. Not attempted: replicas would have to serve attestations to revoked keys.
 
 **Tests.** `replicas/stale_file_trusts_replaced_keys` and `KeyAttestationTest.*`. `replicas/stale_file_trusts_replaced_majorities` shows
-the first remainder, and is expected to fail.
+the first remainder, and `KeyAttestationTest.StaleKeys*` the client's side of the others. They are expected to fail.

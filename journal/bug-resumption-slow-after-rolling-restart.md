@@ -10,9 +10,13 @@ Found by an independent tester (a model) who tried to break the fixes of session
 
 From the code: the retained last entries of the sessions exist only in memory.
 
-## Fix
+## Failed attempt
 
-None attempted yet. To try: rebuild them in the background after a restore.
+After a restore, a replica asked its peers once for the records that the checkpoint names, and accepted those that w peers sent alike, at
+up to 1.9 MB/s each. In one run the first replica to restart then needed no replay, but the other four needed seven each, and the resumptions
+took 4.1 s. Probably the next peers stopped before a transfer had ended. It also cannot help after a restart of all replicas, so it was dropped.
+
+To try: put the digests of these records into the checkpoint, so that one copy suffices.
 
 ## Tests
 
