@@ -1,5 +1,7 @@
 #include "client/ingress_selector.h"
 
+#include <bit>
+
 #include <fmt/format.h>
 
 #include "session/session_crypto.h"
@@ -18,7 +20,7 @@ constexpr Duration kLatencyMargin = std::chrono::milliseconds(8);
 constexpr uint8_t kTimeoutsPerRepeatedMove = 5;
 // Bounds the moves before a raised timeout, until one expires. Replies to a survey can be false,
 // and omit delays on the client's side, so unlimited moves could each supersede the last.
-constexpr uint32_t kEarlyMovesPerLiar = 2;
+constexpr uint32_t kEarlyMovesPerFault = 2;
 // Two liars that trickle the client's bytes then cost it 3 s, with the default timeout.
 constexpr uint8_t kMaxPostponedChecks = 2;
 
@@ -150,6 +152,9 @@ void IngressSelector::check_ingress(Ingress& ingress, TimePoint oldest_request_t
   // The next replicas can be silent too, whereas a quorum includes a correct one.
   const ReplicaMask preferred_replicas =
       !ingress.has_answered_survey && replicas_.is_quorum(repliers) ? repliers : 0;
+  // This many replicas may lie or be cut off. With f = 0, a quorum is one, which may be cut off.
+  const uint32_t max_fault_count =
+      context_.config.get_replica_count() - replicas_.get_quorum_size();
   is_hedge_due_ = true;
   if (now >= (is_delay_explained ? timer_.get_request_deadline() : timer_.get_deadline())) {
     early_move_count_ = 0;
@@ -160,16 +165,16 @@ void IngressSelector::check_ingress(Ingress& ingress, TimePoint oldest_request_t
     } else {
       leave_failed_ingress(ingress.replica, now, preferred_replicas);
     }
-  } else if (!is_delay_explained && is_ingress_suspect &&
-             early_move_count_ < kEarlyMovesPerLiar * context_.config.max_byzantine_replicas) {
-    // A timeout whose cause has passed must not protect a lying ingress.
+  } else if (is_ingress_suspect && early_move_count_ < kEarlyMovesPerFault * max_fault_count) {
+    // A timeout whose cause has passed must not protect a faulty ingress.
     ++early_move_count_;
     ++context_.counters.slow_ingresses;
     leave_failed_ingress(ingress.replica, now, preferred_replicas);
   } else {
     restart_timers(now, /*keeps_deadline=*/true);
     // The next survey needs more replies for either quorum.
-    if (!is_delay_explained && repliers != 0) {
+    if (repliers != 0 && (!is_delay_explained ||
+                          std::cmp_less_equal(std::popcount(slow_replicas), max_fault_count))) {
       links_.request_link();
     }
   }

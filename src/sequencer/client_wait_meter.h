@@ -1,11 +1,13 @@
-// Measures for how long each client has submitted to this ingress without getting an entry into the
-// log through any ingress. Thread: the core thread.
+// Measures for how long each client has submitted to this ingress without getting an opening or an
+// order into the log through any ingress. Its moves can commit although no ingress serves it.
+// Thread: the core thread.
 #pragma once
 
 #include <optional>
 
 #include "base/time.h"
 #include "sequencer/per_client.h"
+#include "session/client_state.h"
 
 namespace fenceline::sequencer {
 
@@ -14,18 +16,21 @@ inline constexpr Duration kMaxIdleDuration = std::chrono::milliseconds(1500);
 
 class ClientWaitMeter {
  public:
-  // `entry_number` is that of the client's last entry in the log. Returns its wait so far.
-  Duration record_submission(ClientId client, uint64_t entry_number, TimePoint now) {
+  // Returns the client's wait so far.
+  Duration record_submission(ClientId client, const ClientState& state, TimePoint now) {
     Wait& wait = get_or_create(waits_, client);
-    if (wait.entry_number != entry_number) {
-      wait = {entry_number, now};
+    if (const Progress progress(state.last_entry.session, state.series.last_entry.number);
+        wait.progress != progress) {
+      wait = {progress, now};
     }
     return now - wait.start_time;
   }
 
  private:
+  // The session, and the number of the last entry of orders.
+  using Progress = std::pair<uint64_t, uint64_t>;
   struct Wait {
-    std::optional<uint64_t> entry_number;
+    std::optional<Progress> progress;
     TimePoint start_time;
   };
 

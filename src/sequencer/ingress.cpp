@@ -98,8 +98,8 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
   load_.record_submission(submission.entries.size());
   if (const ClientState* state = context_.state.find_client(client_link.client);
       state != nullptr && !client_link.is_revoked &&
-      wait_meter_.record_submission(client_link.client, state->last_entry.position.number,
-                                    context_.host.get_time()) > kMaxIdleDuration) {
+      wait_meter_.record_submission(client_link.client, *state, context_.host.get_time()) >
+          kMaxIdleDuration) {
     ++context_.counters.stalled_submissions;
   }
   if (client_link.is_revoked) {

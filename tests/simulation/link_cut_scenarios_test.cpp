@@ -304,6 +304,54 @@ TEST_F(LinkCutScenario, OpeningFindsTheOnlyReadSetThatAllWitnessesReach) {
   }
 }
 
+// Replica 1 commits the client's moves, but cannot answer its queries. Only replica 2 can serve it.
+TEST(FewReplicasScenario, ClientWhoseMovesAloneCommitGetsAnotherLeader) {
+  SimulationOptions options;
+  options.cluster.replica_count = options.cluster.memory_node_count = 3;
+  options.cluster.max_byzantine_replicas = 0;
+  Simulation simulation(options);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.start_load();
+  simulation.run_for(500ms);
+  Network& network = simulation.get_network();
+  const ProcessGroup client = simulation.get_clients({0});
+  // The acknowledgment is lost, so the client needs a query after its move.
+  network.hold_frames(simulation.get_replicas({0}), client);
+  simulation.get_client(0).submit_orders(1);
+  simulation.run_for(10ms);
+  network.cut_both_ways(simulation.get_replicas({0}), client);
+  network.cut_both_ways(simulation.get_replicas({2}), simulation.get_replicas({0, 1}));
+  network.cut_both_ways(simulation.get_replicas({1}), simulation.get_memory_nodes({0, 2}));
+  simulation.run_for(10s);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+// Each isolated replica reports a long delay, which says nothing about the connected ones.
+TEST(ManyReplicasScenario, RaisedTimeoutIsNotSpentAtIsolatedReplicas) {
+  SimulationOptions options;
+  options.cluster.max_byzantine_replicas = 0;
+  Simulation simulation(options);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  Network& network = simulation.get_network();
+  ClientProcess& client = simulation.get_client(1);
+  // This raises the timeout to 2 s.
+  network.set_extra_delay(simulation.get_replicas(), {&client}, 600ms);
+  client.reconnect();
+  client.submit_orders(1);
+  ASSERT_TRUE(simulation.wait_until_ready(1min));
+  simulation.heal();
+  simulation.end_outage();
+
+  ProcessGroup others = simulation.get_replicas();
+  Process* ingress = others.at(client.get_core().get_ingress().value().value);
+  std::erase(others, ingress);
+  network.cut_both_ways({ingress}, others);
+  network.cut_both_ways({ingress}, simulation.get_memory_nodes());
+  client.submit_orders(1);
+  EXPECT_TRUE(simulation.wait_until_ready(1500ms));
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 // The session dials replicas too, so the reads find links to replicas that they have not tried.
 TEST(ManyReplicasScenario, ReadTriesEachIsolatedReplicaOnce) {
   constexpr uint32_t kReplicaCount = 7;
