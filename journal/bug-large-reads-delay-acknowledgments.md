@@ -10,7 +10,7 @@ repetition was answered in full. Acknowledgments waited behind those bytes.
 
 ## Fix
 
-- `SlotReader`'s window starts at one large answer, grows by an eighth of each answer, and restarts after a timeout.
+- `SlotReader`'s window starts at one large answer, grows by up to 5 KiB with each answer, and restarts after a timeout.
 - A read is not repeated while its link receives bytes and no answer completes, for up to three timeouts.
 - Once the reads have tried w ingresses, they stay for up to three timeouts at one that delivers bytes.
 
@@ -24,9 +24,12 @@ The longest wait in eight runs was then 0.7 to 2.4 s.
 | The first two parts alone | 3.0 to 7.9 s |
 | All three, but a full window at the start | 1.2 to 6.7 s |
 
+The first version expected large answers for several round trips, so a slow liar delayed small reads.
+`IngressChoiceScenario.LiarsThatAnswerEachStepJustInTimeDoNotExtendTheTimeout` showed that. The first answer now sets the expected size.
+
 ## Cost
 
-A client's first read of a slot goes out alone, and the window is full only after 2 MB of answers. A lying ingress that delays each answer by
+A client's first read of a slot goes out alone, and the window is full after up to 2 MB of answers. A lying ingress that delays each answer by
 just under the timeout can hold the reads of large entries to one per timeout, instead of seven. Shared links do not count received
 bytes, so they get only the window; they were not measured.
 

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxActiveQueries = sequencer::kMaxPendingQueries - 1;
 // Equal to the window of orders, so a client can read its entries as fast as it submits them.
 constexpr size_t kMaxWindowBytes = 256 * kKiB;
+// For each answer. Smaller answers double the window in each round trip.
+constexpr size_t kMaxGrowthBytes = sequencer::kMaxEntryPayloadBytes / 8;
 // The smallest cache of a replica holds this many entries.
 constexpr uint64_t kRecentSlotCount = 256;
 
@@ -71,11 +73,15 @@ void SlotReader::grow_window(size_t payload_bytes, Duration latency) {
   const bool would_second_answer_time_out =
       payload_bytes >= window_bytes_ && 2 * latency > context_.config.tuning.ingress_timeout;
   if (!would_second_answer_time_out) {
-    window_bytes_ = std::min(window_bytes_ + payload_bytes / 8, kMaxWindowBytes);
+    window_bytes_ =
+        std::min(window_bytes_ + std::min(payload_bytes, kMaxGrowthBytes), kMaxWindowBytes);
   }
 }
 
 void SlotReader::handle_record(const sequencer::EntryRecord& record) {
+  if (!std::exchange(has_answer_, true)) {
+    expected_payload_bytes_ = record.payload.size();
+  }
   expected_payload_bytes_ = (3 * expected_payload_bytes_ + record.payload.size()) / 4;
   const Result<const OrderDecryptor*> decrypted =
       record.client == context_.id ? decryptor_.decrypt_entry(record) : nullptr;

@@ -68,7 +68,8 @@ class SlotReader {
   bool was_last_query_recent_ = false;
   size_t active_query_count_ = 0;
   size_t window_bytes_ = kMinWindowBytes;
-  // A moving average.
+  bool has_answer_ = false;
+  // A moving average, which starts at the first answer.
   size_t expected_payload_bytes_ = sequencer::kMaxEntryPayloadBytes;
 };
 
