@@ -211,8 +211,10 @@ TEST_F(ReadTest, QueryIsNotRepeatedWhileAnAnswerMayBeArriving) {
 }
 
 TEST_F(ReadTest, ReadOfTheNewestSlotDoesNotWaitForASweep) {
-  commit_many_entries();
-  for (uint64_t slot = 3; slot <= 100; ++slot) {
+  while (cluster.stream.size() < 1000) {
+    commit_many_entries();
+  }
+  for (uint64_t slot = 3; slot <= 700; ++slot) {
     read_slot(slot);
   }
   answer_requests(0);
@@ -222,7 +224,7 @@ TEST_F(ReadTest, ReadOfTheNewestSlotDoesNotWaitForASweep) {
   answer_requests(0);
   EXPECT_TRUE(std::ranges::any_of(
       contents, [&](const auto& content) { return content.value().slot == newest_slot; }));
-  EXPECT_LT(contents.size(), 50);
+  EXPECT_LT(contents.size(), 350);
 }
 
 TEST_F(ReadTest, AddressedMessageIsNoOrder) {
