@@ -27,7 +27,8 @@ report the error if that passes no batch.
 `can_omit_leading_session_events` in the engine would have lost closes silently, so it was not tried.
 
 A consumer of events still fails if retention removes batches that it has not read, since they can hold events. Python and
-`tail --events` take only a slot at their start. From reading, the gateway's index restarts itself after that error.
+`tail --events` take only a slot at their start. They need a batch count in their interfaces, in Python one for each buffered event;
+that was not attempted. `library/event_consumers_fail_after_quiet_period` shows the failure, and is expected to fail.
 
 ## Cost
 
@@ -38,3 +39,6 @@ batches that it had passed. A snapshot without the count resumes as before.
 
 `library/engine_restart_fails_after_quiet_period`, `library/engine_restart_applies_missed_closes` and
 `library/paused_subscriber_fails_in_idle_log`. Each failed at `a057335` with the retention error, and passes now.
+
+The gateway's index takes no session events, so the fix covers it. `gateway/paused_index_fails_in_idle_log` logged "the index has failed
+and will restart" at `a057335`, and passes now.

@@ -70,6 +70,9 @@ class Engine {
       generation_ = position.value("generation", uint64_t{0});
       if (position.contains("delivered_batch_count")) {
         delivered_batch_count_ = position.at("delivered_batch_count").get<uint64_t>();
+        last_event_batch_ = position.value("last_event_batch", *delivered_batch_count_);
+      } else {
+        discard_trailing_events();
       }
     });
   }
@@ -80,31 +83,49 @@ class Engine {
       return tl::make_unexpected(poller.error());
     }
     const uint64_t first_slot = book_.get_last_slot() + 1;
-    fenceline::Result<fenceline::Subscriber> subscriber = fenceline::Subscriber::connect(
-        *poller, cluster,
-        {.from_slot = first_slot,
-         .on_order =
-             [&](const auto& order) {
-               record_position(*subscriber);
-               handle_order(order);
-             },
-         .on_session_event = [this](const auto& event) { handle_session_event(event); },
-         .on_error = [this](const auto& error) { status_ = tl::make_unexpected(error); },
-         .generation = generation_,
-         .delivered_batch_count = delivered_batch_count_});
-    if (!subscriber) {
-      return tl::make_unexpected(subscriber.error());
-    }
-    while (is_running() && is_stop_requested == 0) {
+    Result<fenceline::Subscriber> subscriber = tl::make_unexpected(fenceline::Error{});
+    const auto connect_subscriber = [&] {
+      return fenceline::Subscriber::connect(
+          *poller, cluster,
+          {.from_slot = first_slot,
+           .on_order =
+               [&](const auto& order) {
+                 record_position(*subscriber);
+                 handle_order(order);
+               },
+           .on_session_event =
+               [&](const auto& event) {
+                 record_position(*subscriber);
+                 handle_session_event(event, subscriber->get_event_batch());
+               },
+           .on_error = [this](const auto& error) { status_ = tl::make_unexpected(error); },
+           .generation = generation_,
+           .delivered_batch_count = delivered_batch_count_,
+           .last_event_batch = last_event_batch_});
+    };
+    subscriber = connect_subscriber();
+    while (subscriber && is_running() && is_stop_requested == 0) {
       poller->poll(std::chrono::milliseconds(100));
+      // A restore can abandon the snapshot's last batches, and keep its last slot.
+      if (!status_ && status_.error().code == fenceline::ErrorCode::kHistoryChanged &&
+          delivered_batch_count_ && !subscriber->get_generation()) {
+        status_ = {};
+        discard_trailing_events();
+        subscriber = connect_subscriber();
+        continue;
+      }
       record_position(*subscriber);
       status_ = status_.and_then(flush_output);
       if (publisher_ && status_) {
         status_ = publisher_->publish_reports(*poller, cluster, *subscriber);
       }
     }
+    if (!subscriber) {
+      return tl::make_unexpected(subscriber.error());
+    }
     if (publisher_) {
       publisher_->close_session(*poller);
+      record_position(*subscriber);
     }
     const OrderBook book = book_.get_book_at_last_slot();
     std::cout << nlohmann::json{{"first_slot", first_slot},
@@ -124,8 +145,27 @@ class Engine {
   // The batch count advances without orders too, so a restart needs no history before the snapshot.
   void record_position(const fenceline::Subscriber& subscriber) {
     if (is_running()) {
-      generation_ = subscriber.get_generation().value_or(generation_);
+      const uint64_t generation = subscriber.get_generation().value_or(generation_);
+      if (std::exchange(generation_, generation) != generation && publisher_) {
+        publisher_->handle_new_generation();
+      }
       delivered_batch_count_ = subscriber.get_delivered_batch_count();
+    }
+  }
+
+  // Reverts the cancellations after the last slot, and their reports. A stream without a batch
+  // count delivers the session events that follow that slot in the current history.
+  void discard_trailing_events() {
+    const size_t resting_count = book_.get_resting_count();
+    book_ = book_.get_book_at_last_slot();
+    delivered_batch_count_.reset();
+    last_event_batch_ = 0;
+    if (publisher_ && options_.client_id) {
+      const size_t cancelled_count = book_.get_resting_count() - resting_count;
+      ReportState state = publisher_->get_state();
+      std::deque<Report>& reports = state.undelivered_reports;
+      reports.resize(reports.size() - std::min(reports.size(), cancelled_count));
+      publisher_.emplace(*options_.client_id, std::move(state));
     }
   }
 
@@ -142,6 +182,7 @@ class Engine {
     book["generation"] = generation_;
     if (delivered_batch_count_) {
       book["delivered_batch_count"] = *delivered_batch_count_;
+      book["last_event_batch"] = last_event_batch_;
     }
     file << book << '\n';
     if (publisher_) {
@@ -185,9 +226,7 @@ class Engine {
     }
   }
 
-  // A restart can repeat events that follow the snapshot's last slot. No order lies between the
-  // two deliveries of such an event, so the second cancels nothing.
-  void handle_session_event(const fenceline::SessionEvent& event) {
+  void handle_session_event(const fenceline::SessionEvent& event, uint64_t batch_number) {
     if (!is_running()) {
       return;
     }
@@ -196,6 +235,7 @@ class Engine {
     }
     if (event.kind == fenceline::SessionEventKind::kClosed) {
       for (const LimitOrder& order : book_.cancel_client_orders(event.client_id)) {
+        last_event_batch_ = batch_number;
         send_report(order.client_id, fmt::format("CANCELLED {}", order.order_number));
       }
     }
@@ -206,6 +246,8 @@ class Engine {
   // The history generation in which the book's last slot was read.
   uint64_t generation_ = 0;
   std::optional<uint64_t> delivered_batch_count_;
+  // The batch of the last close that cancelled an order.
+  uint64_t last_event_batch_ = 0;
   std::optional<ReportPublisher> publisher_;
   Result<> status_;
 };

@@ -41,6 +41,8 @@ class ReportPublisher {
   void add_report(Report report) { state_.undelivered_reports.push_back(std::move(report)); }
   void handle_order(const fenceline::DeliveredOrder& order);
   void handle_session_event(const fenceline::SessionEvent& event);
+  // A new generation closes every session, without an event if it has abandoned the opening.
+  void handle_new_generation() { state_.is_session_open = false; }
 
   // Takes over if no copy publishes, and submits the new reports if this one does.
   [[nodiscard]] fenceline::Result<> publish_reports(fenceline::Poller& poller,

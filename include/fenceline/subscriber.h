@@ -39,6 +39,8 @@ class Subscriber {
   // The number of batches at the start of the log that hold nothing more to deliver. It is absent
   // until the Subscriber has reached slot SubscriberOptions::from_slot - 1.
   [[nodiscard]] std::optional<uint64_t> get_delivered_batch_count() const;
+  // During on_session_event: the number of the batch that holds the event.
+  [[nodiscard]] uint64_t get_event_batch() const;
   // After kOutOfRetention, the lowest SubscriberOptions::from_slot that retention still allows.
   [[nodiscard]] uint64_t get_first_retained_slot() const;
   // The cluster's history generation: 0 until the operator accepts a loss. Save it with the slot at

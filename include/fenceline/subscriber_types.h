@@ -101,6 +101,9 @@ struct SubscriberOptions {
   // The value of Subscriber::get_delivered_batch_count that was saved with slot `from_slot` - 1 and
   // `generation`. The stream omits the session events of those batches, and needs none of them.
   std::optional<uint64_t> delivered_batch_count = std::nullopt;
+  // The value of Subscriber::get_event_batch for the last session event in the saved state; by
+  // default `delivered_batch_count`. If a restore abandons it, on_error gets kHistoryChanged.
+  std::optional<uint64_t> last_event_batch = std::nullopt;
 };
 
 }  // namespace fenceline

@@ -28,7 +28,10 @@ SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& co
       latest_config_(latest_config),
       stream_key_(stream_key),
       options_(std::move(options)),
-      stream_(std::make_unique<Stream>(*this)) {}
+      stream_(std::make_unique<Stream>(*this)),
+      last_event_batch_(options_.on_session_event ? options_.last_event_batch.value_or(
+                                                        options_.delivered_batch_count.value_or(0))
+                                                  : 0) {}
 
 SubscriberCore::Stream::Stream(SubscriberCore& core)
     : decoder(core.config_, core.stream_key_, core.options_),

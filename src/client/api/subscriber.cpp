@@ -76,6 +76,8 @@ uint64_t Subscriber::get_applied_batch_count() const {
   return impl_->get_core().get_applied_batch_count();
 }
 
+uint64_t Subscriber::get_event_batch() const { return impl_->get_core().get_event_batch(); }
+
 std::optional<uint64_t> Subscriber::get_delivered_batch_count() const {
   return impl_->get_core().get_delivered_batch_count();
 }

@@ -1,0 +1,68 @@
+"""LM6, RD10: an engine whose snapshot is at the last shared slot must continue after a restore.
+
+Clients 1 and 2 each have a resting order at the backup. Then client 2 closes its session, and an
+engine saves a snapshot at the same slot. After the restore a copy without a snapshot publishes the
+cancellations, and the first copy restarts. With --opening the lost event is instead the opening of
+the publisher's session, and the restarted standby is the only copy.
+With --control the backup includes the session event.
+"""
+import sys
+import time
+
+from cluster_harness import Cluster, run_checked, wait_until
+from fenceline import Client
+from gateway_support import read_log_records, start_engine
+from site_restore import restore_cluster
+from verdict import IS_CONTROL, fail_setup, finish
+
+ENGINE_ID = 9
+LOSES_OPENING = "--opening" in sys.argv
+
+
+def save_snapshot(cluster: Cluster) -> str:
+    """Runs a standby for 1 s, and returns the text of its snapshot."""
+    path = cluster.root / "book"
+    engine = start_engine(cluster, ENGINE_ID, "--snapshot", path)
+    time.sleep(1)
+    engine.terminate()
+    engine.wait()
+    return path.read_text() if path.exists() else ""
+
+
+with Cluster() as cluster:
+    cluster.start_all()
+    backup_path, snapshot_path = cluster.root / "backup", cluster.root / "book"
+    log_path = cluster.root / "engine.log"
+    with Client(cluster.dir, 1) as first_client, Client(cluster.dir, 2) as second_client:
+        first_client.commit(b"BUY 1 100")
+        second_client.commit(b"BUY 1 99")
+        if not IS_CONTROL and LOSES_OPENING:
+            run_checked(cluster, "backup", "--output", backup_path)
+        # This session has no lease, so the standby cannot take over before the restore.
+        with Client(cluster.dir, ENGINE_ID):
+            if not wait_until(lambda: '"is_session_open":true' in save_snapshot(cluster), 60):
+                fail_setup("the standby's snapshot lacks the opening")
+            if not LOSES_OPENING:
+                if not IS_CONTROL:
+                    run_checked(cluster, "backup", "--output", backup_path)
+                second_client.close_session()
+                if not wait_until(lambda: '"cancelled"' in save_snapshot(cluster), 60):
+                    fail_setup("the standby's snapshot lacks the close")
+    if IS_CONTROL:
+        run_checked(cluster, "backup", "--output", backup_path)
+    restore_cluster(cluster, backup_path)
+    if not LOSES_OPENING:
+        start_engine(cluster, ENGINE_ID)
+        if not wait_until(lambda: cluster.status().get("last_slot") == 4, 20):
+            fail_setup("the copy without a snapshot did not publish")
+    standby = start_engine(cluster, ENGINE_ID, "--snapshot", snapshot_path)
+    run_checked(cluster, "submit", "--client", 3, input="SELL 1 100\nBUY 1 100\n")
+    wait_until(lambda: cluster.status().get("last_slot") == 8, 25)
+    time.sleep(1)
+    records = read_log_records(cluster)
+    report_count = sum("slot" in record and record["client"] == ENGINE_ID for record in records)
+    finish(
+        report_count == 4 and standby.poll() is None,
+        f"expected 4 reports and a running engine; got {report_count} reports, exit code "
+        f"{standby.poll()}, log {log_path.read_text()!r}",
+    )

@@ -1,0 +1,38 @@
+"""LM6: an engine whose snapshot is at the last shared slot must continue after a restore.
+
+Retention removes the last order before the backup. The snapshot follows the backup by idle batches
+only, or with --close by the close of the order's session. With --control it precedes the backup.
+"""
+import sys
+
+from cluster_harness import BIN, LIGHT, PIPE, Cluster, run_checked
+from fenceline import Client
+from idle_retention import wait_for_checkpoint, wait_for_removal
+from site_restore import restore_cluster
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
+
+with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster:
+    cluster.start_all()
+    backup_path, snapshot_path = cluster.root / "backup", cluster.root / "book"
+    command = [BIN / "matching-engine", "--cluster", cluster.dir, "--snapshot", snapshot_path]
+    engine = cluster.popen(command, stdout=PIPE)
+    with Client(cluster.dir, 1) as client:
+        client.commit(b"SELL 1 100")
+        wait_for_removal(cluster)
+        if not IS_CONTROL:
+            run_checked(cluster, "backup", "--output", backup_path)
+        if "--close" in sys.argv:
+            client.close_session()
+        wait_for_checkpoint(cluster)
+        engine.terminate()
+        if engine.wait() != 0:
+            fail_setup("the first engine did not save a snapshot")
+    if IS_CONTROL:
+        run_checked(cluster, "backup", "--output", backup_path)
+    restore_cluster(cluster, backup_path)
+    engine = cluster.popen([*command, "--last-slot", 2], stdout=PIPE, stderr=PIPE)
+    run_checked(cluster, "submit", "--client", 1, input="SELL 1 100\n")
+    errors = engine.communicate(timeout=60)[1].strip()
+    if engine.returncode and "retention" not in errors:
+        fail_test(f"expected no error other than that of retention; got {errors}")
+    finish(engine.returncode == 0, f"expected exit code 0; got {engine.returncode}: {errors}")
