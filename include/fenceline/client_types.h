@@ -75,13 +75,6 @@ using SlotCallback = std::function<void(const Result<SlotContent>&)>;
 using LatestSlotCallback = std::function<void(const Result<uint64_t>&)>;
 using OrderHistoryCallback = std::function<void(const Result<std::vector<OrderRange>>&)>;
 
-// The last session that any process has opened with a client identifier.
-struct LatestSession {
-  // As SessionEvent::session_number, or 0 if there is none.
-  uint64_t number = 0;
-  bool is_open = false;
-};
-
 struct ClientOptions {
   // The first session is open. The next order takes `last_order_number` + 1, unless orders were
   // submitted earlier; without `should_resume`, `last_order_number` is 0.
@@ -128,9 +121,6 @@ struct ClientOptions {
   // their messages of one poll share packets. Each still proves its own key. Set it for many
   // clients on one thread. It is off because a lost packet delays all; see journal/shared-links.md.
   bool should_share_links = false;
-  // Runs before the client signs an opening, which can directly follow only that session. If it
-  // returns false, the client opens no session, and on_closed gets kUnavailable.
-  std::function<bool(const LatestSession&)> can_open_session;
   // When the work of this client began, such as the connection of a user for whom it trades; by
   // default, its creation. If the latest session is of a client that started later, this one opens
   // none, and on_closed gets kUnavailable.

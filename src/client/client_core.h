@@ -72,9 +72,6 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     kClosed
   };
 
-  bool can_open_session(const LatestSession& latest) override {
-    return !options_.can_open_session || options_.can_open_session(latest);
-  }
   void on_session_opened() override;
   void on_session_ended(const Error& cause) override { enter_closed_state(cause); }
 

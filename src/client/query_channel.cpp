@@ -155,6 +155,9 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
   }
   context_.log.generation = status->generation;
   stated_times_ = {std::ranges::min(times), std::ranges::max(times)};
+  for (const auto& [replica, statement] : replies.statements) {
+    status->min_session_age = std::min(status->min_session_age, statement.min_session_age);
+  }
   is_probing_ingress_ &= !route_.is_ingress(sender);
   // Any quorum includes a correct replica, whose slot is assigned and not stale.
   std::sort(slots.begin(), slots.end());

@@ -103,17 +103,11 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
                              context_.id.value)});
   } else if (status.latest_session < number_ || (is_own_session && status.is_session_open)) {
     return;
-  } else if (!is_open_ && !is_own_session &&
-             start_time_.needs_another_status(get_connect_time(status.session_nonce))) {
+  } else if (!is_open_ && !is_own_session && start_time_.needs_another_status(status)) {
     query_status();
   } else if ((!issuer_ || (!is_open_ && status.latest_session == number_)) &&
-             !should_yield_to(status.session_nonce)) {
+             !should_yield_to(status)) {
     context_.counters.session_number_conflicts += issuer_ ? 1 : 0;
-    if (!observer_.can_open_session({status.latest_session, status.is_session_open})) {
-      return end_session({ErrorCode::kUnavailable,
-                          fmt::format("can_open_session refused to follow session {} of client {}",
-                                      status.latest_session, context_.id.value)});
-    }
     open_session(status.latest_session + 1);
   } else if (is_own_session && status.is_lease_expired) {
     end_session(
@@ -121,7 +115,7 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
          fmt::format("the lease of client {} expired: its Poller was not polled or could not "
                      "reach the cluster for {} s; connect again",
                      context_.id.value, sequencer::kLeaseDuration / std::chrono::seconds(1))});
-  } else if (!is_open_ && !should_yield_to(status.session_nonce)) {
+  } else if (!is_open_ && !should_yield_to(status)) {
     resolve_opening(status);
   } else {
     end_session(make_superseded_error(context_.id));
@@ -145,13 +139,10 @@ void Session::resolve_opening(const sequencer::ClientStatus& status) {
                                                on_record);
 }
 
-bool Session::should_yield_to(const sequencer::Nonce& nonce) const {
-  const WallTime time = get_connect_time(nonce);
-  // A future time must not block the identifier. With `issuer_`, the session is known to be new,
-  // and a client that does not resume may have queued orders.
-  const bool is_plausible = time <= start_time_.get_time() + start_time_.get_age() ||
-                            (issuer_ && numbering_ == sequencer::Numbering::kRestart);
-  return time > start_time_.get_time() && is_plausible;
+bool Session::should_yield_to(const sequencer::ClientStatus& status) const {
+  // With `issuer_`, the session is known to be new, and a client that does not resume may have
+  // queued orders.
+  return start_time_.is_successor(status, issuer_ && numbering_ == sequencer::Numbering::kRestart);
 }
 
 void Session::open_session(uint64_t number) {

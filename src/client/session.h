@@ -24,7 +24,6 @@ class SessionObserver {
  public:
   virtual ~SessionObserver() = default;
 
-  [[nodiscard]] virtual bool can_open_session(const LatestSession& latest) = 0;
   virtual void on_session_opened() = 0;
   // Every sealed order that remains is unknown for good.
   virtual void on_session_ended(const Error& cause) = 0;
@@ -86,8 +85,8 @@ class Session {
 
   void query_status();
   void handle_status(const sequencer::ClientStatus& status);
-  // Whether `nonce` is of a process that connected later, and whose orders this one could repeat.
-  [[nodiscard]] bool should_yield_to(const sequencer::Nonce& nonce) const;
+  // Whether the latest session is of a later process, whose orders this one could repeat.
+  [[nodiscard]] bool should_yield_to(const sequencer::ClientStatus& status) const;
   // Another process has opened a session above `number_`. Opens the next one only if this client's
   // unacknowledged opening did not commit.
   void resolve_opening(const sequencer::ClientStatus& status);

@@ -1,4 +1,4 @@
-// The nonce of an opening: the StartTime of its client, and 64 random bits.
+// The nonce of an opening: the OpeningTime of its client, and 48 random bits.
 #pragma once
 
 #include "session/entry.h"
@@ -6,14 +6,24 @@
 
 namespace fenceline::client {
 
-[[nodiscard]] inline sequencer::Nonce make_session_nonce(WallTime connect_time,
+// When the client of an opening started.
+struct OpeningTime {
+  // On the replicas' clock.
+  WallTime time;
+  // How far the host's clock is ahead of that, rounded down and saturated.
+  int16_t host_offset_ms = 0;
+  FENCELINE_FIELDS(time, host_offset_ms)
+};
+
+[[nodiscard]] inline sequencer::Nonce make_session_nonce(OpeningTime time,
                                                          sequencer::Nonce random_nonce) {
-  wire::Writer(random_nonce).write(connect_time);
+  wire::Writer(random_nonce).write(time);
   return random_nonce;
 }
 
-[[nodiscard]] inline WallTime get_connect_time(const sequencer::Nonce& nonce) {
-  return wire::decode<WallTime>(ByteView(nonce).first(sizeof(WallTime))).value_or(WallTime{});
+[[nodiscard]] inline OpeningTime get_opening_time(const sequencer::Nonce& nonce) {
+  constexpr size_t kSize = sizeof(OpeningTime::time) + sizeof(OpeningTime::host_offset_ms);
+  return wire::decode<OpeningTime>(ByteView(nonce).first(kSize)).value_or(OpeningTime{});
 }
 
 }  // namespace fenceline::client

@@ -1,14 +1,19 @@
-// When a client started, on the replicas' clock. This orders two processes of one identifier while
-// the earlier one has nothing in the log.
+// When a client started. This orders two processes of one identifier while the earlier one has
+// nothing in the log.
 //
-// Each status bounds that time: it is a stated time minus the client's age at the statement. The
-// host's wall clock only selects a value within the bounds. They include those of a correct
-// replica, so liars cannot shift a correct value. Thread: the core's.
+// A session that is older than the client is a predecessor's, whatever the wall clocks show.
+// Otherwise it is a successor's if the replicas' clock or the hosts' clocks say so: superseding a
+// successor can repeat orders, whereas yielding to a predecessor costs a new connection.
+//
+// Each status bounds the start on the replicas' clock: it is a stated time minus the client's age
+// at the statement. The host's clock selects a value within the bounds. They include those of a
+// correct replica, so liars cannot shift a correct value. Thread: the core's.
 #pragma once
 
 #include <algorithm>
 
-#include "wire/endpoint.h"
+#include "client/session_nonce.h"
+#include "session/queries.h"
 
 namespace fenceline::client {
 
@@ -17,6 +22,7 @@ class StartTime {
   StartTime(const wire::Host& host, std::optional<TimePoint> local_time)
       : host_(host),
         local_time_(std::min(local_time.value_or(kNoDeadline), host.get_time())),
+        uptime_(host.get_uptime() - (host.get_time() - local_time_)),
         local_wall_time_(host.get_wall_time() - (host.get_time() - local_time_)),
         time_(local_wall_time_) {}
 
@@ -29,26 +35,53 @@ class StartTime {
     time_ = std::min(std::max(time_, lower_bound_), upper_bound_);
   }
 
-  // Whether a faster status could reverse the order with `other_time`, or correct a wrong clock.
-  [[nodiscard]] bool needs_another_status(WallTime other_time) const {
-    const bool is_order_uncertain = other_time > std::max(lower_bound_, time_ - latency_) &&
-                                    other_time < std::min(upper_bound_, time_ + latency_);
+  // Whether a faster status could change the result of is_successor, or correct a wrong clock.
+  [[nodiscard]] bool needs_another_status(const sequencer::ClientStatus& status) const {
+    const OpeningTime other = get_opening_time(status.session_nonce);
+    const bool is_time_uncertain = other.time > std::max(lower_bound_, time_ - latency_) &&
+                                   other.time < std::min(upper_bound_, time_ + latency_);
+    const bool is_age_uncertain = status.min_session_age > get_age() - latency_ && is_later(other);
+    const bool is_order_uncertain =
+        status.min_session_age <= get_age() && (is_time_uncertain || is_age_uncertain);
     const bool is_imprecise = time_ != local_wall_time_ && latency_ > kMaxPreciseLatency;
     return status_count_ < kMaxStatusCount && (is_order_uncertain || is_imprecise);
   }
 
-  [[nodiscard]] WallTime get_time() const { return time_; }
-  // An upper bound: the monotonic time omits a suspension of the host, and the current round.
-  [[nodiscard]] Duration get_age() const {
-    return std::max(host_.get_time() - local_time_, host_.get_wall_time() - local_wall_time_);
+  // Whether the latest session of `status` is of a client that started later. A time in the future
+  // counts only with `can_be_ahead`, so that it does not block the identifier.
+  [[nodiscard]] bool is_successor(const sequencer::ClientStatus& status, bool can_be_ahead) const {
+    const OpeningTime other = get_opening_time(status.session_nonce);
+    const Duration age = get_age() - std::min(latency_, kMaxPreciseLatency);
+    return status.min_session_age <= age &&
+           (is_later(other) || (can_be_ahead && other.time > time_));
+  }
+
+  [[nodiscard]] OpeningTime get_time() const {
+    const auto offset = std::chrono::floor<std::chrono::milliseconds>(local_wall_time_ - time_);
+    return {time_, static_cast<int16_t>(std::clamp<int64_t>(offset.count(), INT16_MIN, INT16_MAX))};
   }
 
  private:
   static constexpr Duration kMaxPreciseLatency = std::chrono::milliseconds(100);
   static constexpr uint64_t kMaxStatusCount = 3;
 
+  [[nodiscard]] Duration get_age() const { return host_.get_uptime() - uptime_; }
+
+  [[nodiscard]] bool is_later(OpeningTime other) const {
+    const auto is_in_lifetime = [this](WallTime time, WallTime start_time) {
+      return time > start_time && time <= start_time + get_age();
+    };
+    // Two quorums share a replica, so a successor with this host's clock is above the lower bound.
+    const bool can_share_host_clock = time_ != local_wall_time_ || other.time >= lower_bound_;
+    return is_in_lifetime(other.time, time_) ||
+           (can_share_host_clock &&
+            is_in_lifetime(other.time,
+                           local_wall_time_ - std::chrono::milliseconds(other.host_offset_ms)));
+  }
+
   const wire::Host& host_;
   TimePoint local_time_;
+  Duration uptime_;
   WallTime local_wall_time_;
   WallTime time_;
   uint64_t status_count_ = 0;

@@ -1,5 +1,7 @@
 #include "net/tls_host.h"
 
+#include <ctime>
+
 #include "base/error.h"
 #include "net/process_metrics.h"
 
@@ -77,6 +79,12 @@ Metrics TlsHost::collect_metrics() const {
 TimePoint TlsHost::get_time() const { return loop_.get_time(); }
 
 WallTime TlsHost::get_wall_time() const { return std::chrono::system_clock::now(); }
+
+Duration TlsHost::get_uptime() const {
+  timespec time{};
+  FENCELINE_CHECK(::clock_gettime(CLOCK_BOOTTIME, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 void TlsHost::fill_random(MutableByteView output) { crypto::fill_random(output); }
 

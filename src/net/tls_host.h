@@ -57,6 +57,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
 
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
+  [[nodiscard]] Duration get_uptime() const override;
   void fill_random(MutableByteView output) override;
   [[nodiscard]] Duration get_receive_delay() const override;
   void write_log(wire::LogLevel level, std::string_view message) override;

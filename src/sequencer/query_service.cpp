@@ -1,6 +1,7 @@
 #include "sequencer/query_service.h"
 
 #include "sequencer/bundle_limits.h"
+#include "sequencer/per_client.h"
 
 namespace fenceline::sequencer {
 namespace {
@@ -83,6 +84,18 @@ bool QueryService::serve_ingress(ReplicaId ingress, IngressQueries& queues) {
   return has_status || has_query;
 }
 
+void QueryService::on_entry(const EntryRecord& record) {
+  recent_entries_.append_record(record);
+  if (record.entry.sequence == 0) {
+    get_or_create(opening_times_, record.client) = context_.host.get_time();
+  }
+}
+
+void QueryService::on_restore() {
+  recent_entries_.on_restore();
+  restore_time_ = context_.host.get_time();
+}
+
 void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
   const ClientState* client = context_.state.find_client(query.client);
   if (client == nullptr) {
@@ -97,7 +110,9 @@ void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
       .is_lease_expired = client->is_lease_expired,
       .generation = context_.state.get_generation(),
       .latency_margin_us = latency_margin_us_,
-      .wall_time = stated_time_};
+      .wall_time = stated_time_,
+      .min_session_age = context_.host.get_time() -
+                         std::max(get_or_create(opening_times_, query.client), restore_time_)};
   send_answer(ingress, query, wire::encode(Answer(status)), status);
 }
 

@@ -39,8 +39,8 @@ class QueryService {
   // Drops the queued queries of `ingress`, whose process may have ended.
   void on_link_down(ReplicaId ingress);
 
-  void on_entry(const EntryRecord& record) { recent_entries_.append_record(record); }
-  void on_restore() { recent_entries_.on_restore(); }
+  void on_entry(const EntryRecord& record);
+  void on_restore();
   // Sets ClientStatus::wall_time. It must precede each poll.
   void set_stated_time(WallTime time) { stated_time_ = time; }
   TimePoint poll();
@@ -100,6 +100,9 @@ class QueryService {
   uint64_t cost_ = 0;
   uint32_t latency_margin_us_ = 0;
   WallTime stated_time_;
+  // When this replica applied each client's last opening, and when it last replaced its state.
+  std::vector<TimePoint> opening_times_;
+  TimePoint restore_time_ = context_.host.get_time();
 };
 
 }  // namespace fenceline::sequencer

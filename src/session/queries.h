@@ -90,8 +90,10 @@ struct ClientStatus {
   uint32_t latency_margin_us = 0;
   // The replica's own clock.
   WallTime wall_time;
+  // The monotonic time since the replica learned of the opening.
+  Duration min_session_age{};
   FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
-                   is_lease_expired, generation, latency_margin_us, wall_time)
+                   is_lease_expired, generation, latency_margin_us, wall_time, min_session_age)
 };
 
 struct Attestations {

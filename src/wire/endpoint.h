@@ -58,6 +58,8 @@ class Host {
   // The time at which the host began the current round of events.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+  // Unlike get_time, it advances during a round and while the machine is suspended.
+  [[nodiscard]] virtual Duration get_uptime() const { return get_time().time_since_epoch(); }
   virtual void fill_random(MutableByteView output) = 0;
   // How long the frames of clients now wait on this machine before they are read.
   [[nodiscard]] virtual Duration get_receive_delay() const { return {}; }

@@ -15,6 +15,7 @@ class LinkAdapter : public Host, public Endpoint {
 
   [[nodiscard]] TimePoint get_time() const override { return host_.get_time(); }
   [[nodiscard]] WallTime get_wall_time() const override { return host_.get_wall_time(); }
+  [[nodiscard]] Duration get_uptime() const override { return host_.get_uptime(); }
   void fill_random(MutableByteView output) override { host_.fill_random(output); }
   [[nodiscard]] Duration get_receive_delay() const override { return host_.get_receive_delay(); }
   void write_log(LogLevel level, std::string_view message) override {

@@ -82,9 +82,6 @@ class Client::Impl final : public client::Attachment {
     options.on_ready = guard_callback(std::move(options.on_ready));
     options.on_outcome = guard_callback(std::move(options.on_outcome));
     options.on_closed = guard_callback(std::move(options.on_closed));
-    if (options.can_open_session) {
-      options.can_open_session = guard_callback(std::move(options.can_open_session));
-    }
     return options;
   }
 

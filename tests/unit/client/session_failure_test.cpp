@@ -18,10 +18,10 @@ using testing::SizeIs;
 class SessionFailureTest : public ClientTest {
  protected:
   // Acts as another process with the client's key.
-  void open_rival_session(uint64_t number, WallTime connect_time = {}) {
-    sequencer::MoveIssuer issuer(cluster.get_config(), cluster.get_key(to_principal(ClientId{0})),
-                                 {0}, number, make_session_nonce(connect_time, {}),
-                                 sequencer::Numbering::kRestart, {});
+  void open_rival_session(uint64_t number, WallTime connect_time = {}, int16_t host_offset_ms = 0) {
+    sequencer::MoveIssuer issuer(
+        cluster.get_config(), cluster.get_key(to_principal(ClientId{0})), {0}, number,
+        make_session_nonce({connect_time, host_offset_ms}, {}), sequencer::Numbering::kRestart, {});
     const Bytes payload = wire::encode(issuer.issue_move({0}));
     ASSERT_THAT(
         cluster.decide_entries({{.kind = sequencer::EntryKind::kMove, .payload = payload}}, 0),
@@ -50,12 +50,15 @@ class SessionFailureTest : public ClientTest {
 
   // Replicas 3 and 4 state a clock that is wrong by `offset`, and the ingress relays only one
   // other.
-  void answer_with_false_clocks(Duration offset) {
+  void answer_with_false_clocks(Duration offset, Duration session_age = {},
+                                Duration false_session_age = {}) {
     for (auto requests = cluster.take_messages<sequencer::QueryRequest>(0); !requests.empty();
          requests = cluster.take_messages<sequencer::QueryRequest>(0)) {
       auto status =
           std::get<sequencer::ClientStatus>(cluster.compute_answer(requests.back().query));
+      status.min_session_age = session_age;
       cluster.send_answer(requests.back(), status, {0});
+      status.min_session_age = false_session_age;
       status.wall_time += offset;
       cluster.send_answer(requests.back(), status, {3, 4});
     }
@@ -233,6 +236,30 @@ TEST_F(SessionFailureTest, OldClientYieldsAlthoughReplicasShareItsWrongClock) {
   if (!cluster.close_error_code) {
     GTEST_SKIP() << "known issue: one replica's statement confirms a client's wrong clock";
   }
+}
+
+// Both hosts have one clock, and the two quorums' clocks differ from it and from each other.
+TEST_F(SessionFailureTest, OldClientYieldsAlthoughItsSuccessorsQuorumIsBehind) {
+  cluster.client_clock_offset = 500ms;
+  cluster.start_client({.should_resume = true});
+  cluster.advance_time(20ms);
+  open_rival_session(1, cluster.wall_time - 500ms, /*host_offset_ms=*/1000);
+  cluster.advance_time(20ms);
+  cluster.serve_requests();
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SessionFailureTest, SessionThatIsOlderThanTheClientIsSupersededWhateverItsTime) {
+  start_client_before_successor({});
+  answer_with_false_clocks({}, 1s, 1s);
+  cluster.serve_requests();
+  EXPECT_TRUE(cluster.get_client().is_ready());
+}
+
+TEST_F(SessionFailureTest, LiarsCannotOverstateTheAgeOfASuccessorsSession) {
+  start_client_before_successor({});
+  answer_with_false_clocks({}, 20ms, 1h);
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
 }
 
 TEST_F(SessionFailureTest, PredecessorWhoseClockIsAheadDoesNotBlockTheIdentifier) {
