@@ -21,9 +21,10 @@ needs 22 idle cores and was not run, and the feed's wait at a paused gateway was
 
 **Wrong guess:** that the outage is the trigger. Here the lack of CPU suffices. Where the orders wait was not traced.
 
-## Fix
+## Failed attempt
 
-None attempted.
+Clients stayed at their ingress while three replicas reported a delay of half of their wait, so that an outage causes few moves. After a pause
+of 22 s with 2,000 clients and 30,000 orders/s, the longest wait was 2.1 s, against 1.4 s without the change, in one run each. It was dropped.
 
 The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 14.9 s.
 

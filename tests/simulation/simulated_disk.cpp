@@ -155,7 +155,8 @@ void SimulatedDisk::submit(storage::DiskQueue queue, DiskRequest request,
   TimePoint completion_time =
       get_time_() + min_latency_ + Duration(draw_below((max_latency_ - min_latency_).count() + 1));
   TimePoint& last_completion_time = last_completion_times_[static_cast<size_t>(queue)];
-  completion_time = std::max(completion_time, last_completion_time);
+  completion_time =
+      std::max(completion_time, last_completion_time) + byte_time_ * std::ssize(request.data);
   last_completion_time = completion_time;
   pending_.insert({completion_time, {std::move(request), std::move(callback)}});
 }

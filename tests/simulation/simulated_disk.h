@@ -30,6 +30,8 @@ class SimulatedDisk final : public storage::Disk {
 
   // Each later request takes a uniformly random time in this range. The default is 100 to 500 us.
   void set_latency(Duration minimum, Duration maximum);
+  // Each written byte adds `byte_time` to that.
+  void set_byte_time(Duration byte_time) { byte_time_ = byte_time; }
   // Requests that would grow the files beyond `capacity_bytes` in total fail with kNoSpace.
   void set_capacity(uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   [[nodiscard]] uint64_t get_used_bytes() const;
@@ -83,6 +85,7 @@ class SimulatedDisk final : public storage::Disk {
   std::function<TimePoint()> get_time_;
   Duration min_latency_ = std::chrono::microseconds(100);
   Duration max_latency_ = std::chrono::microseconds(500);
+  Duration byte_time_{};
   uint64_t capacity_bytes_ = UINT64_MAX;
   std::function<bool(const storage::DiskRequest&)> should_fail_read_;
   Snapshot files_;

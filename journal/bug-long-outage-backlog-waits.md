@@ -1,0 +1,23 @@
+# The backlog of a long outage takes over 5 s (open)
+
+Found by an independent tester (a model) who checked a record of all requests.
+
+## How it showed
+
+Three memory nodes were cut off for 20 s, while 2,000 clients submitted 300,000 orders/s within the default limits. Acknowledgments resumed after
+0.3 s, but orders waited 8.2 and 10.2 s beyond the repair. After a cut of 2 s, they waited 1.0 s.
+
+## Cause
+
+Six million orders queue in the clients, and drain at about 900,000 a second beside the new ones.
+
+## Abandoned attempt
+
+While a client's oldest order was over 5 s old, `submit` returned `kBackPressure` beyond 1,024 orders or 256 KiB. In one run each of the tester's load, the
+longest wait was 13.2 s with that and 16.3 s without. The machine was so busy that the control failed too, with 11.3 s, so these runs prove little.
+
+It was dropped because it lowers limits on which programs for 0.2.0 rely, and only moves the wait into the application.
+
+## Test
+
+`SlowDiskAtScale.BacklogOfALongOutage*` offers a third of the capacity during an outage of 20 s, and is expected to fail.
