@@ -15,16 +15,39 @@ A preloaded library disables Linux AIO, and limits each memory node to 100 write
 
 Each row is one run. The failing rows limit the bandwidth to 6.6 MB/s, which may be harsher than the original fault.
 
-## Cause
+## Causes
 
-Not established. At `b56960b` the leader did not change, and one client had no acknowledgment for 11.6 s.
+1. **The bundle windows fed themselves.** A window is what its ingress commits in four durable round trips, and on saturated disks a round trip
+   includes the windows. In one real run, a commit grew from 0.3 to 2.5 s. Every request then timed out, and one quiet client had no acknowledgment for 12 s.
+2. **A memory node could answer no sync.** Each `SyncRequest` replaced the pending one of its link. In the simulator, one measurement of the round
+   trip lasted for the whole fault of 10 s. That hid cause 1, and kept windows small where they had to grow. A leader is not accountable meanwhile.
+3. **A busy client's backlog exceeds 5 s of its fair share**, as in [E16](bug-e16-accepted-orders-beyond-capacity.md). This one is open.
 
-## Fix
+## Fix of causes 1 and 2
 
-None attempted.
+A window covers at most 250 ms, or half of a longer `ingress_timeout`. A node keeps a link's oldest sync request beside the newest.
+One simulated run each, with 2,000 clients that offer 300,000 orders/s for 10 s:
 
-The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 16.2 s.
+| Disks | Variant | Million orders | Moves | Longest time without an acknowledgment | Longest wait |
+|---|---|---|---|---|---|
+| 6.5 MB/s | Before | 1.43 | 4,390 | 3.7 s | 8.6 s |
+| | Syncs answered | 1.27 | 4,345 | 6.7 s | 9.8 s |
+| | **Both** | 1.35 | 5,045 | 3.5 s | 9.1 s |
+| 40 ms | Before | 2.78 | 2,634 | 0.5 s | 0.8 s |
+| | **Both** | 2.88 | 1 | 0.3 s | 0.5 s |
+| 80 ms | Before | 1.59 | 4,584 | 3.1 s | 8.6 s |
+| | Syncs answered | 1.82 | 2,704 | 4.0 s | 6.2 s |
+| | **Both** | 1.56 | 4,425 | 3.5 s | 9.2 s |
+
+The last rows show the cost: where the disks' latency is the limit, larger windows would carry more.
+
+## Failed attempts
+
+**Wrong guess:** that the moves cause the long waits. In a simulation with a timeout of 30 s, no client moved, the log took 4% more orders, and the longest
+wait was still 9.6 s. Staying at an ingress while w replicas report delays left 3,974 of 4,863 moves. Adding the scheduler's
+whole round to the reported delay left 4,594. Neither shortened the longest wait, and both were dropped.
 
 ## Tests
 
-`overload/slow_disks_starve_clients`, expected to fail.
+`WatchTest.LaterSyncRequestsDoNotPostponeTheFirstReply` got no reply before. `SlowDiskAtScale.SaturatedDisks*` has a quiet client's median of 377 ms, and fails with
+1,512 ms if only cause 2 is fixed. `overload/slow_disks_starve_clients` is still expected to fail. Its only run since was on an overloaded machine, with a wait of 15.9 s.

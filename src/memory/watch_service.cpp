@@ -42,7 +42,8 @@ void WatchService::handle_watch(wire::LinkId link, Principal watcher, const Watc
 void WatchService::handle_sync(wire::LinkId link, const SyncRequest& request) {
   if (Watch* watch = find_watch(link)) {
     context_.state.get_store().request_commit();
-    watch->sync = PendingSync{request.request_id, context_.state.get_store().get_append_position()};
+    (watch->sync ? watch->next_sync : watch->sync) =
+        PendingSync{request.request_id, context_.state.get_store().get_append_position()};
     watch->complete_version = 0;
   }
 }
@@ -98,9 +99,10 @@ TimePoint WatchService::serve_watch(Watch& watch, uint64_t version, TimePoint no
     }
     watch.complete_version = version;
   }
-  if (watch.sync && watch.sync->position <= context_.state.get_store().get_committed_position()) {
+  while (watch.sync &&
+         watch.sync->position <= context_.state.get_store().get_committed_position()) {
     context_.host.send(watch.link, SyncReply{watch.sync->request_id});
-    watch.sync.reset();
+    watch.sync = std::exchange(watch.next_sync, std::nullopt);
   }
   return watch.echo_deadline;
 }

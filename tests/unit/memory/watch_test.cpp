@@ -62,6 +62,23 @@ TEST_F(WatchTest, SyncReplyFollowsTheReportsOfAllAppliedWrites) {
   EXPECT_EQ(get_reported_registers(kFirstEpoch), log.get_registers());
 }
 
+TEST_F(WatchTest, LaterSyncRequestsDoNotPostponeTheFirstReply) {
+  ScriptedLog log = start_log(0);
+  start_watch(WatchMode::kDigests);
+  get_node(0).get_disk().set_latency(2s, 2s);
+  uint64_t request_id = 0;
+  // The disk completes several commits, and always has a later write pending.
+  while (request_id < 20) {
+    write_batches(log, 1);
+    get_watcher().send_to(get_nodes({0}), SyncRequest{++request_id});
+    run_for(500ms);
+  }
+  ASSERT_FALSE(get_watcher().get_received<SyncReply>().empty());
+  EXPECT_EQ(get_watcher().get_received<SyncReply>().front().request_id, 1);
+  run_for(10s);
+  EXPECT_EQ(get_watcher().get_received<SyncReply>().back().request_id, request_id);
+}
+
 TEST_F(WatchTest, FastEpochEchoesShareOneReport) {
   const ScriptedLog log = start_log(1);
   start_watch(WatchMode::kDigests);
