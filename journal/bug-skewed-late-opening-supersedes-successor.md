@@ -26,9 +26,7 @@ The client cannot tell that from a correct clock beside two liars, unless it wai
 
 ## Cost
 
-Eight bytes in a status, and up to two more round trips before an opening. A client whose clock was behind, and steps forward while it
-connects, can take its predecessor for its successor, and must connect again: the step resembles
-[a suspension](bug-suspended-client-supersedes-successor.md).
+Eight bytes in a status, and up to two more round trips before an opening. This rule alone [failed under skewed replica clocks](bug-skewed-replicas-repeat-orders.md).
 
 ## Tests
 

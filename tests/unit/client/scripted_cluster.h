@@ -102,6 +102,7 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
 
   [[nodiscard]] TimePoint get_time() const override { return time_; }
   [[nodiscard]] WallTime get_wall_time() const override { return wall_time + client_clock_offset; }
+  [[nodiscard]] Duration get_uptime() const override { return wall_time.time_since_epoch(); }
   void fill_random(MutableByteView output) override;
   void write_log(wire::LogLevel /*level*/, std::string_view /*message*/) override {}
   void connect(Principal peer, const wire::Address& address, const crypto::PublicKey& key) override;
