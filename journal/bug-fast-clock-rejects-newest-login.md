@@ -6,7 +6,7 @@ time](bug-skewed-late-opening-supersedes-successor.md).
 ## How it showed
 
 One gateway was 1 s ahead. During a 2 s outage, members logged in there, and 0.5 s later elsewhere. 3 of 20 newest
-logins were rejected; `a057335` rejected 14.
+logins were rejected; `a057335` rejected 14. Since [a later fix](bug-skewed-replicas-repeat-orders.md), all 20 are.
 
 ## Cause
 

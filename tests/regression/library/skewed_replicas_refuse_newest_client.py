@@ -1,7 +1,7 @@
 """CL8: a new connection closes the old session, and never the reverse.
 
 One host, whose clock is 1 s behind, runs `fenceline submit` sequentially, for 15 s. The replicas'
-clocks are 15 ms apart. With --control, they are equal.
+clocks are 200 ms apart. With --control, they are equal.
 """
 import glob
 import time
@@ -13,7 +13,7 @@ FAKETIME_LIBRARY = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
 
 with Cluster() as cluster:
     for index in range(5):
-        offset_ms = 1000 + (0 if IS_CONTROL else index * 15)
+        offset_ms = 1000 + (0 if IS_CONTROL else index * 200)
         environment = {
             "LD_PRELOAD": FAKETIME_LIBRARY,
             "FAKETIME": f"{offset_ms / 1000:+f}",
