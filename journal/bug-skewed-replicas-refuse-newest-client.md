@@ -31,3 +31,4 @@ remainder](bug-fast-clock-rejects-newest-login.md).
 
 `library/skewed_replicas_refuse_newest_client`, `SessionFailureTest.SessionThatIsOlder*` and
 `SessionFailureTest.LiarsCannotOverstate*`.
+The tester's script passed twice without the fix, so the test reconnects from Python: 108 of 1,020 were refused before.
