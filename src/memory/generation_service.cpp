@@ -150,6 +150,11 @@ void GenerationService::join_generation(const config::SignedGeneration& generati
     }
   }
   NodeState& state = context_.state;
+  // Statuses and reports pair the applied generation with the published control state, so the
+  // generation may change only while that state is the seal.
+  if (state.get_published_control_version() != state.get_control_version()) {
+    return;
+  }
   const uint64_t number = generation.statement.number;
   const config::SharedPrefix shared =
       generation.statement.get_shared_prefix(state.get_generation().get_number());

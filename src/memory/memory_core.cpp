@@ -25,6 +25,17 @@ bool is_permitted(const Request& request, Role role) {
                                              CheckpointRequest, HistoryRequest>(request);
 }
 
+// A node of an older generation holds nothing of this one. It counts as restarted with an empty
+// disk, because it can join only after a majority votes.
+PeerStatus make_empty_disk_status(const PeerStatus& received) {
+  PeerStatus status;
+  status.sequence = received.sequence;
+  status.acknowledged_sequence = received.acknowledged_sequence;
+  status.acknowledged_incarnation = received.acknowledged_incarnation;
+  status.incarnation = received.incarnation;
+  return status;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<MemoryCore>> MemoryCore::create(wire::Host& host,
@@ -230,6 +241,7 @@ bool MemoryCore::handle_peer_message(wire::LinkId link, MemoryNodeId peer, ByteV
   std::visit(
       Overloaded{[&](const PeerStatus& status) {
                    if (status.generation.get_number() < state_->get_generation().get_number()) {
+                     exchange_.handle_status(link, peer, make_empty_disk_status(status));
                      return;
                    }
                    exchange_.handle_status(link, peer, status);
