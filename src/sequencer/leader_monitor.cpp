@@ -93,8 +93,11 @@ TimePoint LeaderMonitor::poll() {
                 clock_lag > max_turnaround_ ? Timeliness::kLate : Timeliness::kTimely);
   bool needs_probe = clock_lag > floor;
   required_rate_ = compute_required_rate();
+  // The batch that is still in the leader's link is no decided work yet, so this part of the link's
+  // delay needs none.
+  const Duration transit_time = link_rate_probe_.get_excess_duration();
   const std::chrono::duration<double> link_delay =
-      compute_link_delay(link_rate_probe_, context_.config.get_replica_count());
+      compute_link_delay(link_rate_probe_, context_.config.get_replica_count()) - transit_time;
   const auto link_cost = static_cast<size_t>(required_rate_ * link_delay.count());
   Timeliness overload = Timeliness::kIdle;
   Duration max_bundle_age{};
@@ -104,7 +107,7 @@ TimePoint LeaderMonitor::poll() {
     timing.oldest_work.max_cost += link_cost;
     timing.decided_work.max_cost += link_cost;
     advance_meter(bundle_meters_[ingress.value],
-                  classify_timing(timing, now, max_turnaround_, required_rate_));
+                  classify_timing(timing, now, max_turnaround_ + transit_time, required_rate_));
     overload = std::max(overload, classify_timing(timing, now, max_turnaround_));
     needs_probe = needs_probe || classify_timing(timing, now, floor) == Timeliness::kLate;
   }

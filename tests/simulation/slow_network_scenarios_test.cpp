@@ -9,14 +9,20 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(SlowNetworkScenario, LeaderChangesEndAndTheLinkIsUsed) {
+struct SaturationCounts {
+  uint64_t term_count = 0;
+  uint64_t slot_count = 0;
+  uint64_t censorship_vote_count = 0;
+};
+
+// Saturates all replicas' links for 50 s, and returns the counts of the last 20 s.
+SaturationCounts run_saturated_network(Duration transmit_byte_time) {
   SimulationOptions options = make_spread_options();
   options.cluster.tuning = {.leader_ingress_commit_time = {}};
   Simulation simulation(options);
   wait_for_placement(simulation);
-  // Five copies of 500 KB/s.
   for (Process* replica : simulation.get_replicas()) {
-    replica->set_machine_costs({.transmit_byte_time = 400ns});
+    replica->set_machine_costs({.transmit_byte_time = transmit_byte_time});
   }
   const auto run_saturating_load = [&](Duration duration) {
     for (Duration time{}; time < duration; time += 10ms) {
@@ -26,16 +32,35 @@ TEST(SlowNetworkScenario, LeaderChangesEndAndTheLinkIsUsed) {
       }
       simulation.run_for(10ms);
     }
+    return SaturationCounts{
+        simulation.get_epoch().term, simulation.get_history().get_slots().size(),
+        sum_metric(simulation.get_replicas(), "lies_detected_total", "censorship")};
   };
-  run_saturating_load(30s);
-  const uint64_t term = simulation.get_epoch().term;
-  const size_t slot_count = simulation.get_history().get_slots().size();
-  run_saturating_load(20s);
-  EXPECT_GT(simulation.get_history().get_slots().size() - slot_count, 20 * 300U);
-  if (simulation.get_epoch().term == term + 1) {
-    GTEST_SKIP() << "known issue: a correct leader on a slow network is rarely deposed once more";
+  const SaturationCounts start = run_saturating_load(30s);
+  const SaturationCounts end = run_saturating_load(20s);
+  return {end.term_count - start.term_count, end.slot_count - start.slot_count,
+          end.censorship_vote_count - start.censorship_vote_count};
+}
+
+TEST(SlowNetworkScenario, LeaderChangesEndAndTheLinkIsUsed) {
+  // Five copies of 500 KB/s.
+  const SaturationCounts counts = run_saturated_network(400ns);
+  EXPECT_EQ(counts.term_count, 0U);
+  EXPECT_GT(counts.slot_count, 20 * 300U);
+}
+
+TEST(SlowNetworkScenario, BatchInTransitEarnsNoVoteForCensorship) {
+  EXPECT_EQ(run_saturated_network(430ns).censorship_vote_count, 0U);
+}
+
+// Expected to fail: the timeout of LinkRateProbe keeps the required rate above this network's.
+TEST(SlowNetworkScenario, LeaderChangesEndBelowTheLowestMeasurableRate) {
+  const SaturationCounts counts = run_saturated_network(700ns);
+  ASSERT_GT(counts.slot_count, 20 * 100U);
+  if (counts.censorship_vote_count > 0) {
+    GTEST_SKIP() << "known issue: " << counts.censorship_vote_count << " votes for censorship, and "
+                 << counts.term_count << " leader changes";
   }
-  EXPECT_EQ(simulation.get_epoch().term, term);
 }
 
 TEST(SlowNetworkScenario, BacklogBelowTheCapacityDrainsWithoutALeaderChange) {
