@@ -7,37 +7,43 @@ rule is set.
 """
 import time
 
-from cluster_harness import LIGHT, Cluster
+from cluster_harness import LIGHT, Cluster, CrashOnlyCluster
 from fenceline import Client, FencelineError, OrderOutcome, OrderStatus
 from verdict import IS_CONTROL, fail_setup, finish
 
 # A short interval lets an idle log reach its checkpoints within seconds.
 TUNING = {**LIGHT, "checkpoint_interval_bytes": 8192, "segment_bytes": 4 << 20}
 
-with Cluster(tuning=TUNING) as cluster:
-    cluster.start_all()
-    outcomes: list[OrderOutcome] = []
-    with Client(cluster.dir, 0, on_outcome=outcomes.append, timeout=20) as old_client:
-        old_client.commit(b"BUY 1 100")
-        if cluster.submit(count=5, client=1)[0] != 0:
-            fail_setup("submit failed")
-        if (
-            not IS_CONTROL
-            and (result := cluster.run("admin", "set-retention", "--max-age", 3, "--force"))[0] != 0
-        ):
-            fail_setup(f"set-retention failed: {result}")
-        end_time = time.monotonic() + 12
-        while time.monotonic() < end_time:
-            old_client.poll(0.1)
-        with Client(cluster.dir, 0):
-            pass
-        try:
-            old_client.submit(b"BUY 2 100")
-        except FencelineError as error:
-            finish(True, f"expected a refusal; got {error.code.name}: {error}")
-        is_flushed = old_client.flush(20)
-    finish(
-        outcomes[-1].status is OrderStatus.REFUSED,
-        f"expected REFUSED; got {outcomes[-1].status.name} ({outcomes[-1].reason}), and flush "
-        f"returned {is_flushed}",
-    )
+
+def submit_after_supersession(cluster_type: type[Cluster]) -> OrderStatus:
+    with cluster_type(tuning=TUNING) as cluster:
+        cluster.start_all()
+        outcomes: list[OrderOutcome] = []
+        with Client(cluster.dir, 0, on_outcome=outcomes.append, timeout=20) as old_client:
+            old_client.commit(b"BUY 1 100")
+            if cluster.submit(count=5, client=1)[0] != 0:
+                fail_setup("submit failed")
+            if (
+                not IS_CONTROL
+                and (result := cluster.run("admin", "set-retention", "--max-age", 3, "--force"))[0]
+                != 0
+            ):
+                fail_setup(f"set-retention failed: {result}")
+            end_time = time.monotonic() + 12
+            while time.monotonic() < end_time:
+                old_client.poll(0.1)
+            with Client(cluster.dir, 0):
+                pass
+            try:
+                old_client.submit(b"BUY 2 100")
+            except FencelineError as error:
+                print(f"refused with {error.code.name}: {error}")
+                return OrderStatus.REFUSED
+            is_flushed = old_client.flush(20)
+        print(f"{outcomes[-1]}; flush returned {is_flushed}")
+        return outcomes[-1].status
+
+
+# Only in a CrashOnlyCluster does the idle client send the order.
+statuses = [submit_after_supersession(Cluster), submit_after_supersession(CrashOnlyCluster)]
+finish(statuses == [OrderStatus.REFUSED] * 2, f"expected REFUSED twice; got {statuses}")

@@ -11,6 +11,7 @@ from network_cluster import NetworkCluster
 from verdict import IS_CONTROL, fail_setup, finish
 
 QUIET_SECONDS = 15
+MAX_ATTEMPT_COUNT = 5
 PAYLOAD = "BUY 100 stale"
 
 
@@ -27,24 +28,34 @@ def main() -> None:
                 fail_setup(f"tail exited with {code}: {errors}")
             return PAYLOAD in output
 
+        minority = [("replica", 2), ("replica", 1)]
+        majority = [node for node in NODES if node not in minority]
+
+        def submit_in_partition() -> OrderStatus:
+            transfer_leadership(2)
+            time.sleep(1)  # For 10 s after a transfer, client 1 keeps replica 1 as its ingress.
+            links = [link for node in minority for link in cluster.list_links(node, peers=majority)]
+            with Client(cluster.dir, client_id=1) as client:
+                client.commit(b"first")
+                cluster.drop_packets("partition", links)
+                time.sleep(2.5)
+                return client.commit(PAYLOAD.encode(), timeout=0.2).status
+
+        def repair_partition() -> None:
+            cluster.drop_packets("partition", [])
+            if not wait_until(cluster.is_healthy, 10):
+                fail_setup(f"the cluster did not recover: {cluster.states()}")
+
         cluster.create_network()
         cluster.start_all()
         cluster.submit()
-        transfer_leadership(2)
-        time.sleep(1)  # For 10 s after a transfer, client 1 keeps replica 1 as its ingress.
-        with Client(cluster.dir, client_id=1) as client:
-            client.commit(b"first")
-            minority = [("replica", 2), ("replica", 1)]
-            majority = [node for node in NODES if node not in minority]
-            cluster.drop_packets(
-                "partition",
-                [link for node in minority for link in cluster.list_links(node, peers=majority)],
-            )
-            time.sleep(2.5)
-            if (
-                status := client.commit(PAYLOAD.encode(), timeout=0.2).status
-            ) is not OrderStatus.UNKNOWN:
-                fail_setup(f"expected the outcome UNKNOWN, got {status}")
+        # On a busy machine, the client's proof of the log's time can expire before the order.
+        for _ in range(MAX_ATTEMPT_COUNT):
+            if (status := submit_in_partition()) is not OrderStatus.REFUSED:
+                break
+            repair_partition()
+        if status is not OrderStatus.UNKNOWN:
+            fail_setup(f"expected the outcome UNKNOWN, got {status}")
         if not IS_CONTROL:
             cluster.kill("replica", 1)
             cluster.start("replica", 1)
@@ -56,10 +67,8 @@ def main() -> None:
             [link for node in minority for link in cluster.list_links(node, peers=replicas)],
         )
         time.sleep(2.5)
-        cluster.drop_packets("partition", [])
         repair_time = time.monotonic()
-        if not wait_until(cluster.is_healthy, 10):
-            fail_setup(f"the cluster did not recover: {cluster.states()}")
+        repair_partition()
         time.sleep(QUIET_SECONDS)
         if cluster.submit(count=10)[0] != 0:
             fail_setup("the cluster does not commit after the repair")

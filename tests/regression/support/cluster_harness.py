@@ -73,6 +73,8 @@ def write_line(process: Process, line: str) -> None:
 
 
 class Cluster:
+    tolerable_replica_failures = 2
+
     def __init__(self, *options: str, clients: int = 16, tuning: Mapping[str, int] = LIGHT) -> None:
         self.root = Path(tempfile.mkdtemp(prefix="fenceline-regression-"))
         self.dir, self.shm = self.root / "cluster", tempfile.mkdtemp(dir="/dev/shm")
@@ -168,7 +170,7 @@ class Cluster:
 
     def is_healthy(self) -> bool:
         status = self.status()
-        expected_failures = {"replicas": 2, "memory_nodes": 2}
+        expected_failures = {"replicas": self.tolerable_replica_failures, "memory_nodes": 2}
         return bool(status.get("committing") and status["tolerable_failures"] == expected_failures)
 
     def get_node_address(self, kind: str, index: int) -> str:
@@ -242,3 +244,12 @@ def get_data_directory(cluster: Cluster, node_id: int) -> Path:
 
 def get_memory_states(cluster: Cluster) -> list[str]:
     return [node["state"] for node in cluster.status().get("memory_nodes", [])]
+
+
+class CrashOnlyCluster(Cluster):
+    """Tolerates no liar, so an idle client sends an order without a proof of the log's time."""
+
+    tolerable_replica_failures = 4
+
+    def __init__(self, tuning: Mapping[str, int] = LIGHT) -> None:
+        super().__init__("--max-byzantine-replicas", "0", tuning=tuning)
