@@ -46,6 +46,7 @@ order for 3 s after its start or an outage, and for up to f + 1 times as long if
 ## Limits
 
 If the client's clock is behind, liars can add the lag of 4 s to the 5 s. The proof covers orders, and not the events of a session's opening and close.
+`LogTimeScenario.NoBackdatingOf*` are expected to fail: they date an order 6.0 s and an opening 10.3 s early.
 
 ## Tests
 

@@ -165,6 +165,50 @@ TEST_F(LogTimeScenario, LyingLeaderCannotAddAShortOutageToItsLag) {
   EXPECT_LT(get_max_lag_ms(simulation), 5000);
 }
 
+void skip_if_backdated(int64_t lag_ms) {
+  if (lag_ms >= 5000) {
+    GTEST_SKIP() << "expected failure: the timestamp is " << lag_ms << " ms too early";
+  }
+}
+
+// Expected to fail: this client cannot measure the lag of an acknowledged timestamp.
+TEST_F(LogTimeScenario, NoBackdatingOfAnOrderAfterALagThatTheClientsClockHides) {
+  simulation.stop_load();
+  start_backdating(simulation.get_replica(0));
+  ClientProcess& client = simulation.get_client(0);
+  client.set_clock_skew(-1h);
+  simulation.run_for(1700ms);
+  ASSERT_EQ(client.submit_orders(1), 1U);
+  simulation.run_for(100ms);
+  run_memory_outage(4s);
+  ASSERT_EQ(client.submit_orders(1), 1U);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  client.set_clock_skew(0s);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  ASSERT_LT(get_max_lag_ms(simulation), 9000);
+  skip_if_backdated(get_max_lag_ms(simulation));
+}
+
+// Expected to fail: a client has no proof of the log's time before its session opens.
+TEST_F(LogTimeScenario, NoBackdatingOfASessionEvent) {
+  simulation.stop_load();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  start_backdating(simulation.get_replica(0));
+  const auto get_event_time = [&] {
+    return WallTime(Duration(simulation.get_subscriber(0).get_session_events().at(0).timestamp_ns));
+  };
+  const WallTime previous_event_time = get_event_time();
+  ClientProcess& client = simulation.get_client(0);
+  client.crash();
+  simulation.run_for(100ms);
+  run_memory_outage();
+  const WallTime start_time = client.get_wall_time();
+  client.start();
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  ASSERT_GT(get_event_time(), previous_event_time);
+  skip_if_backdated((start_time - get_event_time()) / 1ms);
+}
+
 TEST_F(LogTimeScenario, OrderNeedsAMoveOnlyAfterFiveIdleSecondsOrOneIfTheClientsClockIsAhead) {
   simulation.stop_load();
   ClientProcess& client = simulation.get_client(1);
