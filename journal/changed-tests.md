@@ -63,3 +63,14 @@ All eight tests pass with these repairs.
 
 A fourth reviewer (a model) read the changes up to f25b7cb. The repair of `read_missing_slots` had broken another test, so its shortcut was replaced by
 up to 32 concurrent subscribers. Their timeouts then added up, which was weaker; they now share one deadline.
+
+## Fifth review
+
+An independent reviewer (a model) read the changes from a057335 to 2303763, and prescribed these repairs, which pass.
+
+| Test | What the change had lost | Repair |
+|---|---|---|
+| `SlowNetworkScenario.LeaderChangesEndAndTheLinkIsUsed` | It skipped after one further term | Strict again |
+| `run_seed` | Any run without an acknowledgment was checked a second time | Only if its one client is between two keys |
+| `CheckpointOnOneNodeOutranksAnOlderLogOnTwo` | Recovery without the operator | A second case, in which peers confirm the nodes |
+| `ReadTest.QueriesAscend*` | Concurrent queries | `ReadsAreBoundedAndTimeOut` requires seven after the first answer |

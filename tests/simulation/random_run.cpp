@@ -173,8 +173,11 @@ RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshol
     }
   }
   // The run's only client can have been between two keys during the check.
-  if (simulation.get_history().get_acknowledged_count() == 0 &&
-      simulation.wait_until([&] { return !injector.is_replacing_client_key(); })) {
+  if (promises.closed_client_count == 1 && simulation.get_clients().size() == 1 &&
+      simulation.get_history().get_acknowledged_count() == 0) {
+    if (!simulation.wait_until([&] { return !injector.is_replacing_client_key(); })) {
+      simulation.get_history().report_violation("P5: a client key replacement did not complete");
+    }
     promises.closed_client_count = 0;
     check_run();
   }

@@ -306,7 +306,13 @@ TEST_F(SafetyScenario, LogStaysOpenAfterItsFirstRegisterIsTrimmed) {
   heal_and_check_promises();
 }
 
-TEST_F(SafetyScenario, CheckpointOnOneNodeOutranksAnOlderLogOnTwo) {
+// The parameter is whether the operator, instead of their peers, confirms the two restarted nodes.
+class ConfirmationSafetyScenario : public SafetyScenario,
+                                   public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(ByOperator, ConfirmationSafetyScenario, testing::Bool());
+
+TEST_P(ConfirmationSafetyScenario, CheckpointOnOneNodeOutranksAnOlderLogOnTwo) {
   write_order_and_stop({3, 4});
   network.disconnect_groups(simulation.get_memory_nodes({0, 1, 2}),
                             simulation.get_memory_nodes({3, 4}));
@@ -322,9 +328,14 @@ TEST_F(SafetyScenario, CheckpointOnOneNodeOutranksAnOlderLogOnTwo) {
   rewrite_frames(simulation.get_replica(4), drop_trim_requests);
   start_all(simulation.get_memory_nodes({3, 4}));
   // Each of them reaches only one peer.
-  simulation.add_scripted_peer(kOperatorPrincipal)
-      .send_to(simulation.get_memory_nodes({3, 4}),
-               memory::OperatorRequest{memory::VoteFromDisk{}});
+  if (GetParam()) {
+    simulation.add_scripted_peer(kOperatorPrincipal)
+        .send_to(simulation.get_memory_nodes({3, 4}),
+                 memory::OperatorRequest{memory::VoteFromDisk{}});
+  } else {
+    crash_all(simulation.get_memory_nodes({0, 1}));
+    network.restore_routes(simulation.get_memory_nodes({2}), simulation.get_memory_nodes({3, 4}));
+  }
   EXPECT_TRUE(recover_without_nodes_0_and_1());
   heal_and_check_promises();
 }

@@ -132,6 +132,11 @@ TEST_F(ReadTest, ReadsAreBoundedAndTimeOut) {
   for (const QueryRequest& request : requests) {
     cluster.send_answer(request, cluster.compute_answer(request.query));
   }
+  const auto next_requests = cluster.take_messages<QueryRequest>(0);
+  EXPECT_GE(next_requests.size(), 7U);
+  for (const QueryRequest& request : next_requests) {
+    cluster.send_answer(request, cluster.compute_answer(request.query));
+  }
   cluster.serve_requests();
   contents.clear();
   for (size_t index = 0; index <= ReadService::kMaxPendingReads; ++index) {
