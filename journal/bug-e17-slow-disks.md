@@ -21,9 +21,12 @@ Each row is one run. The failing rows limit the bandwidth to 6.6 MB/s, which may
    includes the windows. In one real run, a commit grew from 0.3 to 2.5 s. Every request then timed out, and one quiet client had no acknowledgment for 12 s.
 2. **A memory node could answer no sync.** Each `SyncRequest` replaced the pending one of its link. In the simulator, one measurement of the round
    trip lasted for the whole fault of 10 s. That hid cause 1, and kept windows small where they had to grow. A leader is not accountable meanwhile.
-3. **A busy client's backlog exceeds 5 s of its fair share**, as in [E16](bug-e16-accepted-orders-beyond-capacity.md). This one is open.
+3. **A busy client's backlog exceeds 5 s of its fair share**, as in [E16](bug-e16-accepted-orders-beyond-capacity.md).
 
-## Fix of causes 1 and 2
+## A reverted fix of causes 1 and 2
+
+**All three causes are open.** With syncs answered, a client got 1.6 fair shares in `LivenessTarget.ClientWithLargeOrdersGetsAFairShare`, probably
+because a larger window empties the ingress's fair queue. The fix did not end the waits either, so it was undone. It is `a1f275c`.
 
 A window covers at most 250 ms, or half of a longer `ingress_timeout`. A node keeps a link's oldest sync request beside the newest.
 One simulated run each, with 2,000 clients that offer 300,000 orders/s for 10 s:
@@ -49,5 +52,5 @@ whole round to the reported delay left 4,594. Neither shortened the longest wait
 
 ## Tests
 
-`WatchTest.LaterSyncRequestsDoNotPostponeTheFirstReply` got no reply before. `SlowDiskAtScale.SaturatedDisks*` has a quiet client's median of 377 ms, and fails with
-1,512 ms if only cause 2 is fixed. `overload/slow_disks_starve_clients` is still expected to fail. Its only run since was on an overloaded machine, with a wait of 15.9 s.
+`WatchTest.LaterSyncRequestsDoNotPostponeTheFirstReply` shows cause 2, and is expected to fail. `SlowDiskAtScale.SaturatedDisks*` had a quiet client's median of 377 ms with the fix, and fails with
+1,512 ms if only cause 2 is fixed. `overload/slow_disks_starve_clients` is still expected to fail. Its only run with the fix was on an overloaded machine, with a wait of 15.9 s.

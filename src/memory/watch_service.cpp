@@ -42,8 +42,7 @@ void WatchService::handle_watch(wire::LinkId link, Principal watcher, const Watc
 void WatchService::handle_sync(wire::LinkId link, const SyncRequest& request) {
   if (Watch* watch = find_watch(link)) {
     context_.state.get_store().request_commit();
-    (watch->sync ? watch->next_sync : watch->sync) =
-        PendingSync{request.request_id, context_.state.get_store().get_append_position()};
+    watch->sync = PendingSync{request.request_id, context_.state.get_store().get_append_position()};
     watch->complete_version = 0;
   }
 }
@@ -99,10 +98,9 @@ TimePoint WatchService::serve_watch(Watch& watch, uint64_t version, TimePoint no
     }
     watch.complete_version = version;
   }
-  while (watch.sync &&
-         watch.sync->position <= context_.state.get_store().get_committed_position()) {
+  if (watch.sync && watch.sync->position <= context_.state.get_store().get_committed_position()) {
     context_.host.send(watch.link, SyncReply{watch.sync->request_id});
-    watch.sync = std::exchange(watch.next_sync, std::nullopt);
+    watch.sync.reset();
   }
   return watch.echo_deadline;
 }

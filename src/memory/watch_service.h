@@ -41,10 +41,7 @@ class WatchService {
     WatchMode mode = WatchMode::kTableOnly;
     // The registers up to here are reported as digests, whatever the mode.
     LogPrefix digests_end;
-    // The oldest and the newest request. If a request replaced the oldest, a disk that is slower
-    // than the requests would answer none.
     std::optional<PendingSync> sync;
-    std::optional<PendingSync> next_sync;
     // The next register to report.
     Epoch epoch;
     uint64_t index = 0;

@@ -126,8 +126,7 @@ struct WatchRequest {
 };
 
 // The recovery read and the fresh read, for a link with a watch. The reply follows the reports of
-// everything that the node had applied when the request arrived. The reply to a later request can
-// replace it, unless it is the oldest pending one.
+// everything that the node had applied when the request arrived. A later request replaces it.
 struct SyncRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 6;
   uint64_t request_id = 0;
