@@ -33,3 +33,4 @@ With f below its maximum, a slow cluster causes more moves and links.
 ## Tests
 
 `ManyReplicasScenario.RaisedTimeoutIsNotSpentAtIsolatedReplicas` fails on `a057335`.
+`ManyReplicasScenario.ClientFindsTheConnected*` shows the remainder with 7.5 s, and is expected to fail.
