@@ -65,3 +65,7 @@ fixes, they are the only failures among seeds 1 to 3,000. Neither is analysed.
 
 At `f25b7cb`, both pass, and so do the eight seeds above, perhaps only because their schedules have shifted. The only failure among seeds 1 to 3,000
 is 2963, which has [another cause](bug-read-revisits-failed-replicas.md).
+
+At `a057335`, ten of seeds 3,001 to 33,559 failed. Seeds 30786 and 33559 wait 5.0 and 6.1 s under 1% loss, and were not analysed further.
+The others showed [skewed clocks](bug-skewed-late-opening-supersedes-successor.md), [raised timeouts](bug-isolated-replicas-raise-client-timeout.md)
+and [a hidden wait](bug-moves-hide-waiting-client.md).
