@@ -37,3 +37,5 @@ bytes, so they get only the window; they were not measured.
 
 `network/large_reads_delay_acknowledgments` failed in two of three runs before the fix.
 `ReadTest.QueryIsNotRepeatedWhileAnAnswerMayBeArriving` also checks that a liar's bytes do not keep a read.
+
+A lead from a tester (a model): if a small first answer opens the window before large ones, an order waited 7.9 s. That was one run, without a control.

@@ -51,8 +51,7 @@ class StartTime {
   // counts only with `can_be_ahead`, so that it does not block the identifier.
   [[nodiscard]] bool is_successor(const sequencer::ClientStatus& status, bool can_be_ahead) const {
     const OpeningTime other = get_opening_time(status.session_nonce);
-    const Duration age = get_age() - std::min(latency_, kMaxPreciseLatency);
-    return status.min_session_age <= age &&
+    return status.min_session_age <= get_age() &&
            (is_later(other) || (can_be_ahead && other.time > time_));
   }
 

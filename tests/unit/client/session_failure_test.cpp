@@ -256,6 +256,19 @@ TEST_F(SessionFailureTest, SessionThatIsOlderThanTheClientIsSupersededWhateverIt
   EXPECT_TRUE(cluster.get_client().is_ready());
 }
 
+TEST_F(SessionFailureTest, DistantClientYieldsToASuccessorThatOpenedWithinItsLatency) {
+  start_client_before_successor({});
+  const WallTime opening_time = cluster.wall_time - 20ms;
+  for (auto requests = cluster.take_messages<sequencer::QueryRequest>(0); !requests.empty();
+       requests = cluster.take_messages<sequencer::QueryRequest>(0)) {
+    cluster.advance_time(30ms);
+    auto status = std::get<sequencer::ClientStatus>(cluster.compute_answer(requests.back().query));
+    status.min_session_age = cluster.wall_time - opening_time;
+    cluster.send_answer(requests.back(), status);
+  }
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+}
+
 TEST_F(SessionFailureTest, LiarsCannotOverstateTheAgeOfASuccessorsSession) {
   start_client_before_successor({});
   answer_with_false_clocks({}, 20ms, 1h);
