@@ -74,3 +74,6 @@ An independent reviewer (a model) read the changes from a057335 to 2303763, and 
 | `run_seed` | Any run without an acknowledgment was checked a second time | Only if its one client is between two keys |
 | `CheckpointOnOneNodeOutranksAnOlderLogOnTwo` | Recovery without the operator | A second case, in which peers confirm the nodes |
 | `ReadTest.QueriesAscend*` | Concurrent queries | `ReadsAreBoundedAndTimeOut` requires seven after the first answer |
+
+`memory_node_fuzzer` rejected the valid `KeyAttestation` that answers a `RootSignatureRequest`, in the runs that generated one. It now decodes that reply too.
+No reviewer has read this change.
