@@ -25,8 +25,8 @@ also clears `is_session_open`.
 The first version needed no new option: it refused every saved batch count beyond the shared prefix. From reading, an engine whose last slot
 retention had removed would then have failed after a restore that lost only idle batches. It was replaced before it ran.
 
-Open: if the restore does abandon such a close, and retention has removed the last slot, the engine exits with the retention error.
-Reverting only the abandoned closes would need the shared batch count in the library's interface.
+If the restore did abandon such a close, and retention had removed the last slot, the engine exited with the retention error. That was
+[fixed later](bug-abandoned-close-after-quiet-period.md).
 
 ## Cost
 
@@ -36,4 +36,4 @@ One option and one method more, and one more member in a snapshot.
 
 `library/engine_snapshot_keeps_abandoned_events` and `library/engine_snapshot_keeps_abandoned_opening` failed at `a057335` as above, and
 pass now, as does the tester's script with and without `--control`. `library/restore_after_quiet_period_stops_engine` covers the case of
-idle batches, and passed before the fix too. `library/abandoned_close_after_quiet_period` shows the remainder, and is expected to fail.
+idle batches, and passed before the fix too. It fails with the retention error if the engine of `4a8d190` omits `last_event_batch`.

@@ -1,6 +1,7 @@
 // A matching engine on fenceline::Subscriber. It prints each trade as JSON, cancels the orders of a
 // client whose session closes, and resumes after the last slot of its snapshot file. With --client
 // it sends each member "FILL <order number> <quantity> <price>" and "CANCELLED <order number>".
+#include <algorithm>
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
@@ -71,6 +72,7 @@ class Engine {
       if (position.contains("delivered_batch_count")) {
         delivered_batch_count_ = position.at("delivered_batch_count").get<uint64_t>();
         last_event_batch_ = position.value("last_event_batch", *delivered_batch_count_);
+        cancellation_batches_ = position.value("cancellation_batches", std::vector<uint64_t>());
       } else {
         discard_trailing_events();
       }
@@ -109,8 +111,7 @@ class Engine {
       // A restore can abandon the snapshot's last batches, and keep its last slot.
       if (!status_ && status_.error().code == fenceline::ErrorCode::kHistoryChanged &&
           delivered_batch_count_ && !subscriber->get_generation()) {
-        status_ = {};
-        discard_trailing_events();
+        status_ = discard_abandoned_events(*poller, cluster);
         subscriber = connect_subscriber();
         continue;
       }
@@ -156,12 +157,48 @@ class Engine {
   // Reverts the cancellations after the last slot, and their reports. A stream without a batch
   // count delivers the session events that follow that slot in the current history.
   void discard_trailing_events() {
-    const size_t resting_count = book_.get_resting_count();
-    book_ = book_.get_book_at_last_slot();
     delivered_batch_count_.reset();
-    last_event_batch_ = 0;
+    revert_cancellations(/*kept_count=*/0);
+  }
+
+  // Reverts only the cancellations that a restore has abandoned, since retention can have removed
+  // the batches of the others. Fails if the restore has abandoned the last slot too.
+  Result<> discard_abandoned_events(fenceline::Poller& poller, const fenceline::Cluster& cluster) {
+    // A snapshot of an earlier version has no batch numbers.
+    if (cancellation_batches_.size() != book_.get_cancelled_count()) {
+      discard_trailing_events();
+      return {};
+    }
+    // A paused subscriber without session events only lowers the batch count to the shared prefix.
+    Result<> status;
+    auto subscriber = fenceline::Subscriber::connect(
+        poller, cluster,
+        {.from_slot = book_.get_last_slot() + 1,
+         .on_error = [&](const auto& error) { status = tl::make_unexpected(error); },
+         .generation = generation_,
+         .delivered_batch_count = delivered_batch_count_});
+    if (!subscriber) {
+      return tl::make_unexpected(subscriber.error());
+    }
+    subscriber->pause_delivery();
+    while (status && !subscriber->get_generation() && is_stop_requested == 0) {
+      poller.poll(std::chrono::milliseconds(100));
+    }
+    if (subscriber->get_generation()) {
+      delivered_batch_count_ = subscriber->get_delivered_batch_count();
+      revert_cancellations(std::ranges::count_if(
+          cancellation_batches_, [&](uint64_t batch) { return batch <= delivered_batch_count_; }));
+    }
+    return status;
+  }
+
+  // Reverts all but the first `kept_count` cancellations after the last slot, and their reports.
+  void revert_cancellations(size_t kept_count) {
+    const size_t cancelled_count = book_.get_cancelled_count() - kept_count;
+    book_.revert_cancellations(kept_count);
+    cancellation_batches_.resize(kept_count);
+    last_event_batch_ = kept_count > 0 ? cancellation_batches_.back() : 0;
     if (publisher_ && options_.client_id) {
-      const size_t cancelled_count = book_.get_resting_count() - resting_count;
       ReportState state = publisher_->get_state();
       std::deque<Report>& reports = state.undelivered_reports;
       reports.resize(reports.size() - std::min(reports.size(), cancelled_count));
@@ -183,6 +220,7 @@ class Engine {
     if (delivered_batch_count_) {
       book["delivered_batch_count"] = *delivered_batch_count_;
       book["last_event_batch"] = last_event_batch_;
+      book["cancellation_batches"] = cancellation_batches_;
     }
     file << book << '\n';
     if (publisher_) {
@@ -209,6 +247,7 @@ class Engine {
     if (publisher_) {
       publisher_->handle_order(order);
     }
+    cancellation_batches_.clear();
     for (const Trade& trade : book_.apply_order(order)) {
       std::cout << nlohmann::json{{"slot", order.slot},
                                   {"buyer", trade.buyer_id},
@@ -236,6 +275,7 @@ class Engine {
     if (event.kind == fenceline::SessionEventKind::kClosed) {
       for (const LimitOrder& order : book_.cancel_client_orders(event.client_id)) {
         last_event_batch_ = batch_number;
+        cancellation_batches_.push_back(batch_number);
         send_report(order.client_id, fmt::format("CANCELLED {}", order.order_number));
       }
     }
@@ -248,6 +288,8 @@ class Engine {
   std::optional<uint64_t> delivered_batch_count_;
   // The batch of the last close that cancelled an order.
   uint64_t last_event_batch_ = 0;
+  // The batch of each cancellation after the last slot.
+  std::vector<uint64_t> cancellation_batches_;
   std::optional<ReportPublisher> publisher_;
   Result<> status_;
 };

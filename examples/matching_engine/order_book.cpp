@@ -62,11 +62,15 @@ std::vector<LimitOrder> OrderBook::cancel_client_orders(uint32_t client_id) {
   return cancelled_orders;
 }
 
+void OrderBook::revert_cancellations(size_t kept_count) {
+  for (; get_cancelled_count() > kept_count; cancelled_after_last_slot_.pop_back()) {
+    insert_order(cancelled_after_last_slot_.back());
+  }
+}
+
 OrderBook OrderBook::get_book_at_last_slot() const {
   OrderBook book = *this;
-  for (const LimitOrder& order : std::exchange(book.cancelled_after_last_slot_, {})) {
-    book.insert_order(order);
-  }
+  book.revert_cancellations(/*kept_count=*/0);
   return book;
 }
 

@@ -45,6 +45,11 @@ class OrderBook {
   // Returns the cancelled orders.
   std::vector<LimitOrder> cancel_client_orders(uint32_t client_id);
 
+  // Reverts the cancellations after the last slot, except for the first `kept_count`.
+  void revert_cancellations(size_t kept_count);
+  // The number of cancellations after the last slot.
+  [[nodiscard]] size_t get_cancelled_count() const { return cancelled_after_last_slot_.size(); }
+
   // The book without the cancellations after its last slot. A close takes no slot, so two copies
   // with one last slot can differ in those.
   [[nodiscard]] OrderBook get_book_at_last_slot() const;

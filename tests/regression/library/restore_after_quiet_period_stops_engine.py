@@ -1,8 +1,9 @@
 """LM6: an engine whose snapshot is at the last shared slot must continue after a restore.
 
 Retention removes the last order before the backup. The snapshot follows the backup by idle batches
-only, or with --close by the close of the order's session. With --control it precedes the backup.
+only, or with --close by the close of client 1. With --control it precedes the backup.
 """
+import json
 import sys
 
 from cluster_harness import BIN, LIGHT, PIPE, Cluster, run_checked
@@ -18,6 +19,7 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster
     engine = cluster.popen(command, stdout=PIPE)
     with Client(cluster.dir, 1) as client:
         client.commit(b"SELL 1 100")
+        run_checked(cluster, "submit", "--client", 2, input="SELL 1 101\n")
         wait_for_removal(cluster)
         if not IS_CONTROL:
             run_checked(cluster, "backup", "--output", backup_path)
@@ -30,9 +32,10 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster
     if IS_CONTROL:
         run_checked(cluster, "backup", "--output", backup_path)
     restore_cluster(cluster, backup_path)
-    engine = cluster.popen([*command, "--last-slot", 2], stdout=PIPE, stderr=PIPE)
+    engine = cluster.popen([*command, "--last-slot", 3], stdout=PIPE, stderr=PIPE)
     run_checked(cluster, "submit", "--client", 1, input="SELL 1 100\n")
-    errors = engine.communicate(timeout=60)[1].strip()
-    if engine.returncode and "retention" not in errors:
-        fail_test(f"expected no error other than that of retention; got {errors}")
-    finish(engine.returncode == 0, f"expected exit code 0; got {engine.returncode}: {errors}")
+    output, errors = engine.communicate(timeout=60)
+    if engine.returncode != 0:
+        fail_test(f"expected exit code 0; got {engine.returncode}: {errors.strip()}")
+    resting_count = json.loads(output.splitlines()[-1])["resting_count"]
+    finish(resting_count == 1, f"expected only the last order to rest; got {resting_count} orders")
