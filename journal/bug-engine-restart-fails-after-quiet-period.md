@@ -27,8 +27,7 @@ report the error if that passes no batch.
 `can_omit_leading_session_events` in the engine would have lost closes silently, so it was not tried.
 
 A consumer of events still fails if retention removes batches that it has not read, since they can hold events. Python and
-`tail --events` take only a slot at their start. They need a batch count in their interfaces, in Python one for each buffered event;
-that was not attempted. `library/event_consumers_fail_after_quiet_period` shows the failure, and is expected to fail.
+`tail --events` got the batch count [later](bug-event-consumers-fail-after-quiet-period.md).
 
 ## Cost
 

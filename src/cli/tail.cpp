@@ -1,4 +1,7 @@
 // `fenceline tail`: prints the decrypted total order.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/timeout_error.h"
@@ -7,6 +10,8 @@
 namespace fenceline::cli {
 namespace {
 
+constexpr std::chrono::seconds kPositionInterval(1);
+
 struct TailOptions {
   std::filesystem::path directory;
   uint64_t from_slot = 1;
@@ -14,6 +19,8 @@ struct TailOptions {
   bool should_stop_at_end = false;
   bool is_json = false;
   bool should_print_events = false;
+  bool should_print_positions = false;
+  std::optional<std::string> position;
   Duration timeout = std::chrono::seconds(60);
 };
 
@@ -23,7 +30,39 @@ std::string format_generation_member(const Subscriber& subscriber) {
   return generation == 0 ? "" : fmt::format(R"(, "generation": {})", generation);
 }
 
+// Sets only the members that select the start of the stream.
+Result<SubscriberOptions> parse_start(const TailOptions& options) {
+  SubscriberOptions start{.from_slot = options.from_slot, .generation = options.generation};
+  if (!options.position) {
+    return start;
+  }
+  const std::vector<std::string> fields = absl::StrSplit(*options.position, ':');
+  if (fields.size() != 4 || !absl::SimpleAtoi(fields[0], &start.from_slot) ||
+      !absl::SimpleAtoi(fields[1], &start.generation) ||
+      !absl::SimpleAtoi(fields[2], &start.delivered_batch_count.emplace()) ||
+      !absl::SimpleAtoi(fields[3], &start.last_event_batch.emplace())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--position is '{}'; pass a value that --print-positions has printed",
+                      *options.position);
+  }
+  return start;
+}
+
+// Prints the value of --position that resumes after all earlier lines, once that is known.
+void print_position(const Subscriber& subscriber, uint64_t last_event_batch, bool is_json) {
+  const std::optional<uint64_t> generation = subscriber.get_generation();
+  const std::optional<uint64_t> batch_count = subscriber.get_delivered_batch_count();
+  if (generation && batch_count) {
+    const std::string position = fmt::format("{}:{}:{}:{}", subscriber.get_next_slot(), *generation,
+                                             *batch_count, last_event_batch);
+    write_output(is_json ? fmt::format("{{\"position\": \"{}\"}}\n", position)
+                         : fmt::format("position\t{}\n", position));
+  }
+}
+
 Result<> print_stream(const TailOptions& options) {
+  const Result<SubscriberOptions> start = parse_start(options);
+  FENCELINE_RETURN_IF_ERROR(start);
   const Result<Cluster> cluster = Cluster::load(options.directory);
   FENCELINE_RETURN_IF_ERROR(cluster);
   Result<Poller> poller = Poller::create();
@@ -37,20 +76,25 @@ Result<> print_stream(const TailOptions& options) {
                     : append_text_line(line, record);
     write_output(line);
   };
+  uint64_t last_event_batch = start->last_event_batch.value_or(0);
+  const std::function<void(const SessionEvent&)> print_event = [&](const SessionEvent& event) {
+    last_event_batch = subscriber->get_event_batch();
+    print_record(event);
+  };
   std::optional<Result<>> result;
   subscriber = Subscriber::connect(
       *poller, *cluster,
-      {.from_slot = options.from_slot,
+      {.from_slot = start->from_slot,
        .on_order =
            [&](const DeliveredOrder& order) {
              print_record(order, format_generation_member(*subscriber));
            },
-       // With events, the slot before from_slot must be retained too.
-       .on_session_event = options.should_print_events
-                               ? std::function<void(const SessionEvent&)>(print_record)
-                               : nullptr,
+       // With events and no --position, the slot before from_slot must be retained too.
+       .on_session_event = options.should_print_events ? print_event : nullptr,
        .on_error = [&](const Error& error) { result = tl::make_unexpected(error); },
-       .generation = options.generation});
+       .generation = start->generation,
+       .delivered_batch_count = start->delivered_batch_count,
+       .last_event_batch = start->last_event_batch});
   FENCELINE_RETURN_IF_ERROR(subscriber);
   bool is_caught_up = false;
   subscriber->catch_up([&](uint64_t /*last_slot*/) {
@@ -60,6 +104,7 @@ Result<> print_stream(const TailOptions& options) {
     }
   });
 
+  TimePoint next_position_time;
   while (!result) {
     line.clear();
     const uint64_t batch_count = subscriber->get_applied_batch_count();
@@ -68,6 +113,11 @@ Result<> print_stream(const TailOptions& options) {
           return result || !line.empty() || subscriber->get_applied_batch_count() > batch_count;
         },
         options.timeout);
+    if (const TimePoint now = std::chrono::steady_clock::now();
+        options.should_print_positions && (result || now >= next_position_time)) {
+      next_position_time = now + kPositionInterval;
+      print_position(*subscriber, last_event_batch, options.is_json);
+    }
     FENCELINE_RETURN_IF_ERROR(flush_output());
     if (!has_progressed && !is_caught_up) {
       return make_timeout_error("the end of the log was not confirmed", options.timeout,
@@ -92,6 +142,15 @@ void add_tail_command(CLI::App& app) {
   parser.add_flag("--json", options.is_json, "Print one JSON object per slot");
   parser.add_flag("--events", options.should_print_events,
                   "Also print the openings and closes of sessions");
+  parser
+      .add_flag("--print-positions", options.should_print_positions,
+                "Print a value for --position every second, and at the end")
+      ->needs("--events");
+  parser
+      .add_option("--position", options.position,
+                  "Resume at a printed position, even if retention has removed the slot before it")
+      ->needs("--events")
+      ->excludes("--from", "--generation");
   add_duration_option(parser, "--timeout", options.timeout,
                       "Longest outage to wait for before the end of the log is reached");
 }

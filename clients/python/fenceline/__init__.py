@@ -15,6 +15,7 @@ from fenceline.records import (
     SessionCloseCause,
     SessionEvent,
     SlotContent,
+    StreamPosition,
 )
 from fenceline.subscriber import CURRENT_GENERATION, AsyncSubscriber, Subscriber
 
@@ -33,5 +34,6 @@ __all__ = [
     "SessionCloseCause",
     "SessionEvent",
     "SlotContent",
+    "StreamPosition",
     "Subscriber",
 ]

@@ -92,3 +92,12 @@ class SessionEvent(NamedTuple):
     next_slot: int
     timestamp_ns: int
     cause: SessionCloseCause | None = None
+
+
+class StreamPosition(NamedTuple):
+    """Where a subscriber resumes. The fields are arguments of its constructor."""
+
+    from_slot: int
+    generation: int
+    delivered_batch_count: int | None
+    last_event_batch: int | None

@@ -9,7 +9,13 @@ from typing import Any, Self, TypeVar
 from fenceline import _native
 from fenceline._drivers import AsyncDriver, BlockingDriver
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
-from fenceline.records import AddressedMessage, DeliveredOrder, SessionCloseCause, SessionEvent
+from fenceline.records import (
+    AddressedMessage,
+    DeliveredOrder,
+    SessionCloseCause,
+    SessionEvent,
+    StreamPosition,
+)
 
 # For `generation`, if the application holds no state from earlier slots.
 CURRENT_GENERATION = 2**64 - 1
@@ -41,6 +47,8 @@ class _SubscriberBase(ABC):
         from_slot: int = 1,
         *,
         generation: int = 0,
+        delivered_batch_count: int | None = None,
+        last_event_batch: int | None = None,
         should_follow: bool = True,
         timeout: float | None = None,
     ) -> None:
@@ -51,10 +59,17 @@ class _SubscriberBase(ABC):
 
         `generation` is the value of get_generation that was saved with slot `from_slot` - 1.
         Iteration raises HISTORY_CHANGED if a restore has abandoned that slot or a delivered one.
+        `delivered_batch_count` and `last_event_batch` come from get_position.
         """
         poller = _native.Poller()
         self._native_subscriber: _native.Subscriber | None = _native.Subscriber(
-            poller, cluster_directory, from_slot, should_follow, generation
+            poller,
+            cluster_directory,
+            from_slot,
+            should_follow,
+            generation,
+            delivered_batch_count,
+            last_event_batch,
         )
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.ref(poller)
@@ -65,6 +80,10 @@ class _SubscriberBase(ABC):
     def get_generation(self) -> int | None:
         """Returns the history generation, or None before the cluster has confirmed the position."""
         return self._get_native().get_generation()
+
+    def get_position(self) -> StreamPosition:
+        """Returns the position after the last yielded event. It advances in a quiet log too."""
+        return StreamPosition._make(self._get_native().get_position())
 
     @abstractmethod
     def _start_driver(self, poller: _native.Poller) -> None:

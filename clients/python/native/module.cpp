@@ -166,8 +166,13 @@ struct BoundSubscriber {
     bool operator==(const Position&) const = default;
   };
 
+  // SubscriberOptions::delivered_batch_count and last_event_batch.
+  using BatchPosition = std::pair<std::optional<uint64_t>, uint64_t>;
+
   BoundSubscriber(Poller& poller, const std::filesystem::path& cluster_directory,
-                  uint64_t from_slot, bool should_follow, uint64_t generation)
+                  uint64_t from_slot, bool should_follow, uint64_t generation,
+                  std::optional<uint64_t> delivered_batch_count,
+                  std::optional<uint64_t> last_event_batch)
       : poller(poller),
         cluster(get_value_or_raise(Cluster::load(cluster_directory))),
         options{
@@ -175,7 +180,9 @@ struct BoundSubscriber {
             .on_order = [this](const DeliveredOrder& order) { append_order(order); },
             .on_session_event = [this](const SessionEvent& event) { append_session_event(event); },
             .on_error = [this](const Error& cause) { record_error(cause); },
-            .generation = generation},
+            .generation = generation,
+            .delivered_batch_count = delivered_batch_count,
+            .last_event_batch = last_event_batch},
         should_follow(should_follow),
         positions{{.next_slot = from_slot}} {
     get_value_or_raise(connect_subscriber());
@@ -188,6 +195,7 @@ struct BoundSubscriber {
     }
     subscriber = std::move(*result);
     error = py::none();
+    last_event_batch = options.last_event_batch.value_or(options.delivered_batch_count.value_or(0));
     if (!should_follow || resume_position) {
       subscriber->catch_up([this](uint64_t /*last_slot*/) {
         if (resume_position) {
@@ -201,11 +209,19 @@ struct BoundSubscriber {
     return {};
   }
 
+  // The next stream starts directly after slot `next_slot` - 1.
+  void set_start_slot(uint64_t next_slot) {
+    options.from_slot = next_slot;
+    options.delivered_batch_count.reset();
+    options.last_event_batch.reset();
+  }
+
   void start_iteration(bool yields_session_events) {
     has_event_consumer |= yields_session_events;
     if (!yields_session_events && !has_started && !is_finished &&
         !options.can_omit_leading_session_events) {
       options.can_omit_leading_session_events = true;
+      set_start_slot(options.from_slot);
       get_value_or_raise(connect_subscriber());
     }
   }
@@ -232,9 +248,12 @@ struct BoundSubscriber {
     }
     if (position.next_slot != options.from_slot) {
       options.can_omit_leading_session_events = false;
+      set_start_slot(position.next_slot);
     }
-    options.from_slot = position.next_slot;
-    options.generation = get_generation().value_or(options.generation);
+    // A batch count is valid only in the generation in which it was saved.
+    if (!options.delivered_batch_count) {
+      options.generation = get_generation().value_or(options.generation);
+    }
     is_finished = false;
     is_paused = false;
     return connect_subscriber();
@@ -250,7 +269,7 @@ struct BoundSubscriber {
     }
     skip_batch_count = batch_count;
     options.can_omit_leading_session_events = true;
-    options.from_slot = positions.back().next_slot;
+    set_start_slot(positions.back().next_slot);
     get_value_or_raise(rewind_stream({.next_slot = options.from_slot}));
     return true;
   }
@@ -266,6 +285,24 @@ struct BoundSubscriber {
   [[nodiscard]] std::optional<uint64_t> get_generation() const {
     const std::optional<uint64_t> generation = subscriber.value().get_generation();
     return has_started ? generation.value_or(options.generation) : generation;
+  }
+
+  // The fields of a StreamPosition that precedes `events`.
+  [[nodiscard]] py::tuple get_position() const {
+    const size_t event_count = py::len(events);
+    BatchPosition batches = event_count > 0 ? batch_positions[batch_positions.size() - event_count]
+                                            : get_batch_position();
+    // The stream has not yet repeated the consumer's session events, and may have other ones.
+    if (resume_position) {
+      batches.first.reset();
+    }
+    return py::make_tuple(positions[positions.size() - 1 - event_count].next_slot,
+                          get_generation().value_or(options.generation), batches.first,
+                          batches.first ? std::optional(batches.second) : std::nullopt);
+  }
+
+  [[nodiscard]] BatchPosition get_batch_position() const {
+    return {subscriber.value().get_delivered_batch_count(), last_event_batch};
   }
 
   void append_order(const DeliveredOrder& order) {
@@ -284,6 +321,7 @@ struct BoundSubscriber {
     append_event(false, event.next_slot,
                  py::make_tuple(event.kind == SessionEventKind::kOpened, event.client_id,
                                 event.session_number, event.next_slot, event.timestamp_ns, cause));
+    last_event_batch = subscriber.value().get_event_batch();
   }
 
   void append_event(bool is_order, uint64_t next_slot, const py::tuple& fields) {
@@ -304,6 +342,10 @@ struct BoundSubscriber {
     positions.push_back(position);
     if (positions.size() > kMaxEventCount + 1) {
       positions.pop_front();
+    }
+    batch_positions.push_back(get_batch_position());
+    if (batch_positions.size() > kMaxEventCount) {
+      batch_positions.pop_front();
     }
     has_started = true;
     append_to_events(py::make_tuple(is_order, fields));
@@ -333,6 +375,10 @@ struct BoundSubscriber {
   py::object error = py::none();
   // The last ones precede each of `events`, and follow them all.
   std::deque<Position> positions;
+  // The last ones precede each of `events`.
+  std::deque<BatchPosition> batch_positions;
+  // Of the last session event that `subscriber` has delivered or that precedes its start.
+  uint64_t last_event_batch = 0;
   // The consumer's position after rewind_stream, until the stream has reached it again.
   std::optional<Position> resume_position;
   // Where the stream had failed at the last skip_removed_batches.
@@ -380,8 +426,10 @@ void define_module(py::module_& module) {
       .def_readonly("close_error", &BoundClient::close_error);
 
   py::class_<BoundSubscriber>(module, "Subscriber")
-      .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool, uint64_t>())
+      .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool, uint64_t,
+                    std::optional<uint64_t>, std::optional<uint64_t>>())
       .def("get_generation", &BoundSubscriber::get_generation)
+      .def("get_position", &BoundSubscriber::get_position)
       .def("start_iteration", &BoundSubscriber::start_iteration)
       .def("skip_removed_batches", &BoundSubscriber::skip_removed_batches)
       .def("resume_delivery", &BoundSubscriber::resume_delivery)

@@ -1,0 +1,31 @@
+# `tail --events` and `iterate_events` could not resume after a quiet period
+
+A remainder of [a bug](bug-engine-restart-fails-after-quiet-period.md) that an independent tester (a model) of the clients found.
+
+## How it showed
+
+No order arrived for longer than the retention age. A consumer that had seen every event restarted at its next slot, and got the
+retention error.
+
+## Cause
+
+Both interfaces took only a slot. Session events take none, so the stream needed every batch since the last order.
+
+## Fix
+
+Both now give out and accept the position that C++ has: slot, generation, `delivered_batch_count` and `last_event_batch`. Python's
+`get_position` keeps one for each buffered event. `tail --print-positions` prints it among the events, so that a consumer saves only a
+position that it has reached, and `--position` takes it. The lines need the flag because they would break existing parsers.
+
+A slot alone cannot suffice. It does not tell which of the later events the consumer has seen, and the usual last event, the close of
+a session, follows the last order. A checkpoint does not record where a lease or a revocation closed a session either. So a start by
+slot still reports the removed history.
+
+## Cost
+
+One method, two keywords and two options more. Python makes one more call for each event.
+
+## Test
+
+`library/event_consumers_fail_after_quiet_period` resumed by slot, and now resumes by position. It also requires the exact events, from
+the position after each of them, and that a start by slot fails.
