@@ -75,5 +75,6 @@ An independent reviewer (a model) read the changes from a057335 to 2303763, and 
 | `CheckpointOnOneNodeOutranksAnOlderLogOnTwo` | Recovery without the operator | A second case, in which peers confirm the nodes |
 | `ReadTest.QueriesAscend*` | Concurrent queries | `ReadsAreBoundedAndTimeOut` requires seven after the first answer |
 
-`memory_node_fuzzer` rejected the valid `KeyAttestation` that answers a `RootSignatureRequest`, in the runs that generated one. It now decodes that reply too.
+`memory_node_fuzzer` rejected the valid `KeyAttestation` that answers a `RootSignatureRequest`, in the runs that generated one. It now decodes that reply, and the two
+other messages that a node sends outside `NodeMessage` and `Request`: `RetentionEstimate` and `PeerStatus`.
 No reviewer has read this change.

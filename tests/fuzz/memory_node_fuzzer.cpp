@@ -49,8 +49,9 @@ class CheckingHost final : public wire::Host {
     for (const Bytes& frame : std::exchange(frames_, {})) {
       const std::optional<NodeMessage> message = wire::decode_message<NodeMessage>(frame);
       // The mirror sends requests to peers.
+      using OtherMessage = std::variant<config::KeyAttestation, RetentionEstimate, PeerStatus>;
       FENCELINE_CHECK(message || wire::decode_message<Request>(frame) ||
-                      wire::decode_message<std::variant<config::KeyAttestation>>(frame));
+                      wire::decode_message<OtherMessage>(frame));
       const auto* report = message ? std::get_if<LogReport>(&*message) : nullptr;
       FENCELINE_CHECK(report == nullptr || report->run.is_well_formed());
     }
