@@ -7,9 +7,11 @@
 #include "cli/pending_key.h"
 #include "cli/record_registry.h"
 #include "cli/retention.h"
+#include "cli/vote_from_disk.h"
 #include "config/cluster_directory.h"
 #include "config/config_signatures.h"
 #include "config/replica_moves.h"
+#include "monitoring/node_health.h"
 
 namespace fenceline::cli {
 namespace {
@@ -26,7 +28,7 @@ struct AdminOptions {
   RetentionOptions retention;
 };
 
-using AdminAction = Result<> (*)(const OperatorClient&, const AdminOptions&);
+using AdminAction = std::function<Result<>(OperatorClient&, const AdminOptions&)>;
 
 Result<> transfer_leadership(const OperatorClient& client, const AdminOptions& options) {
   return client
@@ -177,12 +179,25 @@ Result<> limit_history(const OperatorClient& client, const AdminOptions& options
   return set_retention(client, options.retention);
 }
 
-Result<> vote_from_disk(const OperatorClient& client, const AdminOptions& /*options*/) {
-  // A node that already votes confirms the command too.
-  const size_t required_count =
-      std::max<size_t>(client.get_status().list_reachable_nodes(Role::kMemoryNode).size(),
-                       client.get_config().get_quorums().memory_majority);
-  return client.command_memory_nodes({memory::VoteFromDisk{}}, required_count);
+// Names the disk faults that keep a majority of the memory nodes from storing anything.
+Error add_disk_faults(const OperatorClient& client, Error error) {
+  uint32_t writable_count = 0;
+  std::string faults;
+  for (const NodeStatus& node : client.get_status().nodes) {
+    if (node.node.role != Role::kMemoryNode || !node.metrics) {
+      continue;
+    }
+    if (monitoring::assess_node_health(Role::kMemoryNode, *node.metrics).has_disk_fault) {
+      faults += fmt::format("\n  {}: {}", to_string(node.node), node.get_state());
+    } else {
+      ++writable_count;
+    }
+  }
+  if (!faults.empty() && writable_count < client.get_config().get_quorums().memory_majority &&
+      (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout)) {
+    error.message += "\nNo memory majority can write; repair these disks, or free space:" + faults;
+  }
+  return error;
 }
 
 }  // namespace
@@ -194,11 +209,12 @@ void add_admin_command(CLI::App& app) {
   const auto options = std::make_shared<AdminOptions>();
   add_cluster_option(admin, options->directory);
   const auto add_action = [&](const char* name, const char* description,
-                              AdminAction action) -> CLI::App& {
+                              const AdminAction& action) -> CLI::App& {
     CLI::App& parser = *admin.add_subcommand(name, description);
     set_action(parser, [options, action] {
-      return OperatorClient::open(options->directory).and_then([&](const OperatorClient& client) {
-        return action(client, *options);
+      return OperatorClient::open(options->directory).and_then([&](OperatorClient client) {
+        return action(client, *options)
+            .map_error(std::bind_front(add_disk_faults, std::cref(client)));
       });
     });
     return parser;
@@ -256,7 +272,9 @@ void add_admin_command(CLI::App& app) {
 
   add_action("vote-from-disk",
              "Let restarted memory nodes with synced disks vote without their peers",
-             vote_from_disk);
+             [](OperatorClient& client, const AdminOptions& /*parsed*/) {
+               return vote_from_disk(client);
+             });
   add_loss_options(
       add_action("accept-loss", "Continue from the longest surviving history, in a new generation",
                  [](const OperatorClient& client, const AdminOptions& parsed) {

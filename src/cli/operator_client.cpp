@@ -249,4 +249,9 @@ Result<> OperatorClient::command_memory_nodes(const memory::OperatorRequest& req
   return send_command<memory::OperatorReply>(Role::kMemoryNode, request, required_count);
 }
 
+void OperatorClient::exclude_node(Principal node, Error reason) {
+  std::ranges::find(status_.nodes, node, &NodeStatus::node)->metrics =
+      tl::make_unexpected(std::move(reason));
+}
+
 }  // namespace fenceline::cli

@@ -39,6 +39,9 @@ class OperatorClient {
                                               size_t required_count) const;
   [[nodiscard]] Result<> command_memory_majority(const memory::OperatorRequest& request) const;
 
+  // Makes later commands treat `node` as unreachable, and name `reason`.
+  void exclude_node(Principal node, Error reason);
+
  private:
   OperatorClient(std::filesystem::path directory, FileDescriptor lock, StatusReader reader)
       : directory_(std::move(directory)),

@@ -136,7 +136,7 @@ std::string format_table(const config::ClusterConfig& config, const ClusterStatu
 }
 
 Result<> print_status(const StatusOptions& options) {
-  const Result<StatusReader> reader = StatusReader::open(options.directory);
+  Result<StatusReader> reader = StatusReader::open(options.directory);
   FENCELINE_RETURN_IF_ERROR(reader);
   const auto format_status = options.is_json ? format_json : format_table;
   ClusterStatus status = reader->read_status();
@@ -148,6 +148,10 @@ Result<> print_status(const StatusOptions& options) {
     write_output(format_status(reader->get_config(), status));
     FENCELINE_RETURN_IF_ERROR(flush_output());
     std::this_thread::sleep_for(std::chrono::seconds(1));
+    // A replacement or a move rewrites cluster.toml, which is invalid while it is being copied.
+    if (Result<StatusReader> current = StatusReader::open(options.directory)) {
+      reader = std::move(current);
+    }
     status = reader->read_status();
   }
   write_output(format_status(reader->get_config(), status));

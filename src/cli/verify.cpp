@@ -42,7 +42,8 @@ Result<> verify_cluster(const VerifyOptions& options) {
   auto histories = history::verify_histories(*snapshot);
   size_t failure_count = 0;
   for (size_t node = 0; node < histories.size(); ++node) {
-    if (const auto& source = snapshot->get_sources()[node]; source && source->may_be_outdated) {
+    if (const auto& source = snapshot->get_sources()[node];
+        source && source->is_offline && source->may_be_outdated) {
       histories[node] =
           make_error(ErrorCode::kUnavailable,
                      "the node does not answer, so its directory under {} was read: {}",

@@ -124,7 +124,7 @@ class GenerationChange {
   }
 
   // False if the nodes can open an epoch and complete their history as they are.
-  [[nodiscard]] bool is_needed() {
+  [[nodiscard]] Result<bool> is_needed() {
     const Result<ClusterSnapshot> snapshot =
         ClusterSnapshot::create(options_.config, reopen_nodes());
     size_t healthy_count = 0;
@@ -135,7 +135,7 @@ class GenerationChange {
     }
     // A running cluster can trim a log before the snapshot has checked it.
     const bool is_intact = snapshot ? snapshot->is_complete() : healthy_count >= get_majority();
-    return !is_intact || has_lost_batch();
+    return is_intact ? has_lost_batch() : true;
   }
 
   // Fails if an interrupted command has sealed a node, which then never votes in this generation.
@@ -230,7 +230,7 @@ class GenerationChange {
 
   // A generation starts with as few as one copy of its older batches, which can be lost before the
   // other nodes have mirrored it.
-  [[nodiscard]] bool has_lost_batch() {
+  [[nodiscard]] Result<bool> has_lost_batch() {
     // An empty node knows of no gap until it has a checkpoint of the generation.
     const auto is_complete = [&](const Result<NodeSource>& node) {
       return node && node->reader.get_generation_report().has_complete_history &&
@@ -241,9 +241,17 @@ class GenerationChange {
       return false;
     }
     SurvivingHistory history(options_.config, reopen_nodes());
-    const bool is_lost = history.has_lost_batch(get_majority(), options_.can_skip_unreadable_data);
+    const Result<bool> is_lost =
+        history.has_lost_batch(get_majority(), options_.can_skip_unreadable_data);
     exclude_failed_nodes(history.get_sources());
-    return is_lost;
+    if (!is_lost) {
+      return make_error(ErrorCode::kUnavailable,
+                        "nothing was changed, but the only copy of a part of the history is "
+                        "unreadable ({}); repair the disk, or give that history up with "
+                        "--skip-unreadable-data",
+                        is_lost.error().message);
+    }
+    return *is_lost;
   }
 
   [[nodiscard]] uint64_t choose_number() const {
@@ -383,7 +391,9 @@ class GenerationChange {
 
 Result<std::optional<LossReport>> accept_loss(const AcceptLossOptions& options) {
   GenerationChange change(options);
-  if (change.is_needed()) {
+  const Result<bool> is_needed = change.is_needed();
+  FENCELINE_RETURN_IF_ERROR(is_needed);
+  if (*is_needed) {
     return change.start_generation();
   }
   FENCELINE_RETURN_IF_ERROR(change.check_no_node_sealed());

@@ -268,11 +268,17 @@ void ClusterSnapshot::choose_history() {
   consensus::Position end = decided;
   decided_batch_count_ = count_decided_batches(config_, views_, lossy_nodes);
   bool has_intact_majority = false;
-  for (const consensus::RecoveryPlan& plan :
-       consensus::list_recovery_plans(config_, views_, readable_nodes, consensus::kMaxEpoch)) {
+  const std::vector<consensus::RecoveryPlan> plans =
+      consensus::list_recovery_plans(config_, views_, readable_nodes, consensus::kMaxEpoch);
+  is_complete_ = std::ranges::any_of(plans, [&](const consensus::RecoveryPlan& plan) {
+    return (plan.read_set & (lossy_nodes | outdated_nodes)).none();
+  });
+  // A former store lacks acknowledged orders, so it must not shorten a complete history.
+  const consensus::NodeSet unproven_nodes =
+      lossy_nodes | unmarked_nodes | (is_complete_ ? outdated_nodes : consensus::NodeSet());
+  for (const consensus::RecoveryPlan& plan : plans) {
     has_intact_majority |= (plan.read_set & lossy_nodes).none();
-    is_complete_ |= (plan.read_set & (lossy_nodes | outdated_nodes)).none();
-    if ((plan.read_set & (lossy_nodes | unmarked_nodes)).none()) {
+    if ((plan.read_set & unproven_nodes).none()) {
       lowest_base = plan.base.is_before(decided) ? decided : plan.base;
     }
     if (end.is_before(plan.base)) {

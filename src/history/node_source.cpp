@@ -51,6 +51,9 @@ Result<NodeSource> open_source(const config::ClusterConfig& config, MemoryNodeId
   if (remote) {
     const memory::GenerationState& generation = remote->reader.get_generation_report().generation;
     remote->may_lack_writes = generation.min_next_number > generation.get_number();
+    // Unlike the operator's view, this table shows an unconfirmed store as waiting.
+    const Result<memory::PermissionTable> table = remote->reader.read_table();
+    remote->may_be_outdated = !table || table->voting_state == memory::VotingState::kWaiting;
     return remote;
   }
   Result<NodeSource> offline = open_offline_source(config, id, directory);

@@ -17,7 +17,8 @@ struct NodeSource {
   NodeReader reader;
   consensus::NodeView view;
   bool is_offline = false;
-  // The node does not answer, and nothing shows that this directory is its current one.
+  // Nothing shows that this store is the node's current one: the node does not answer, or its peers
+  // have not confirmed it since its start.
   bool may_be_outdated = false;
   // The directory has no high-water mark, which would show that the node wrote nothing later.
   bool lacks_mark = false;

@@ -166,7 +166,7 @@ Result<SurvivingHistory::Ranges> SurvivingHistory::find_ranges(const memory::Che
   return ranges;
 }
 
-bool SurvivingHistory::has_lost_batch(size_t majority, bool can_skip_unreadable_data) {
+Result<bool> SurvivingHistory::has_lost_batch(size_t majority, bool can_skip_unreadable_data) {
   const auto is_given_up = [&](uint64_t batch) {
     size_t count = 0;
     for (Result<NodeSource>& source : sources_) {
@@ -185,7 +185,7 @@ bool SurvivingHistory::has_lost_batch(size_t majority, bool can_skip_unreadable_
                                 readable_nodes_);
     // Retention can overtake the read.
     if (batch < end_batch && !is_given_up(batch)) {
-      return read_status_ || can_skip_unreadable_data;
+      return can_skip_unreadable_data ? true : read_status_.map([] { return true; });
     }
     batch = lost_history.find_surviving_batch(end_batch);
   }

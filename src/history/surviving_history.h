@@ -63,8 +63,8 @@ class SurvivingHistory {
                                            const config::Generation& next,
                                            const TailReader& read_tail);
   // Whether no node holds some batch that fewer than `majority` nodes have given up. A batch
-  // behind an I/O error counts only if `can_skip_unreadable_data`.
-  [[nodiscard]] bool has_lost_batch(size_t majority, bool can_skip_unreadable_data);
+  // behind an I/O error counts if `can_skip_unreadable_data`; otherwise the result is that error.
+  [[nodiscard]] Result<bool> has_lost_batch(size_t majority, bool can_skip_unreadable_data);
 
  private:
   // The batches of one node's untrimmed log, which can be undecided.

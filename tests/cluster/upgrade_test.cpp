@@ -26,6 +26,8 @@ struct Fixture {
   // Directories in the archive.
   std::string cluster_directory;
   std::string stage;
+  // Whether its release retired a client's key when it replaced that key.
+  bool has_retired_keys = false;
 };
 
 std::ostream& operator<<(std::ostream& output, const Fixture& fixture) {
@@ -315,8 +317,9 @@ TEST_P(UpgradeTest, RecordedKeysAndRevocationsSurviveTheLossOfTheirHistory) {
   require_value(get_cluster().start_all_nodes());
   submit_lines(0, "upgraded\n");
   // One change retires the first key of client 1.
+  const int retirement_count = GetParam().has_retired_keys ? 0 : 1;
   EXPECT_THAT(run_successfully({"admin", "record-registry"}),
-              HasSubstr(has_operator_log() ? ": 1." : ": 5."));
+              HasSubstr(fmt::format(": {}.", retirement_count + (has_operator_log() ? 0 : 4))));
   EXPECT_THAT(run_successfully({"admin", "record-registry"}), HasSubstr(": 0."));
 
   get_cluster().kill_nodes(get_cluster().get_config().list_nodes());
@@ -360,6 +363,10 @@ INSTANTIATE_TEST_SUITE_P(Version2, DiskUpgradeTest, testing::Values(make_version
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Version3, UpgradeTest,
                          testing::Values(Fixture{"version-3.tar.xz", "disk/cluster", "disk"}),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Version4, UpgradeTest,
+                         testing::Values(Fixture{"version-4.tar.xz", "disk/cluster", "disk",
+                                                 /*has_retired_keys=*/true}),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -1,0 +1,20 @@
+"""OP8: `backup` counts a running node's former store towards its intact majority, and omits
+acknowledged orders without a warning.
+
+memory-0 starts on its former host, beside memory-3 and memory-4, and its links to them are cut.
+--control starts memory-0 on its current host.
+"""
+from cluster_harness import Cluster
+from former_store import commit_on_second_host, count_backup_slots, start_isolated_first_node
+from verdict import IS_CONTROL, finish
+
+with Cluster() as cluster:
+    last_slot = commit_on_second_host(cluster)
+    start_isolated_first_node(
+        cluster, cluster.root / "second-host" if IS_CONTROL else cluster.dir, [3, 4]
+    )
+    slot_count, errors = count_backup_slots(cluster)
+    finish(
+        slot_count == last_slot or "warning" in errors,
+        f"expected a backup of {last_slot} slots or a warning; got {slot_count} and {errors!r}",
+    )
