@@ -10,14 +10,28 @@ logins were rejected; `a057335` rejected 14. Since [a later fix](bug-skewed-repl
 
 ## Cause
 
-The older login opens its session after the newer one has started, so only clocks can order them.
+The older login opens its session after the newer one has started, so only clocks can order them. Its first status waited out the
+outage, so its bounds were 2 s wide and contained the wrong clock. A client repeated a slow status only if its clock lay outside
+the bounds. Before an identifier's first session it never did, because it took the empty nonce for its own.
 
 ## Fix
 
-**Open.** No order repeats, and the next login succeeds. A client cannot tell a wrong host clock from [replicas whose
-clocks differ](bug-skewed-replicas-repeat-orders.md), so it yields if in doubt. To try: put both bounds of the start
-into the nonce, since two quorums share a replica. That needs a longer nonce.
+An outage delays a status before the replicas state their clocks, so a correct clock lies near the lower bound. A client now also
+repeats a slow status if its clock is over 100 ms above that bound, and also before the first session. The rule that compares two
+starts is unchanged.
+
+## Cost
+
+Up to two more statuses for a client whose clock is ahead of a replica's, or whose answer needs over 100 ms to reach it.
+
+## Remainder
+
+**No fix is possible without repeated orders** if the newer host's clock is behind, or if the older one's is ahead and
+[quorums are disjoint](bug-one-skewed-replica-repeats-orders.md). The newer client then sees a session that the hosts' clocks date later, and its
+quorum earlier. An older client sees the same if both hosts are correct and [its quorum is ahead](bug-skewed-replicas-repeat-orders.md),
+and it must yield. Both bounds in the nonce do not separate the cases: the quorums may share no replica, or only one whose clock has stepped.
 
 ## Tests
 
-`gateway/fast_clock_rejects_newest_login` is expected to fail.
+`gateway/fast_clock_rejects_newest_login` and `SessionFailureTest.OutageDoesNotHideAFastClock` failed before.
+`SessionFailureTest.NewestClientWithASlowClock*` shows the remainder, and is expected to fail.

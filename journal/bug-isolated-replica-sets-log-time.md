@@ -16,16 +16,20 @@ The other replicas' statements expire, and the log alone cannot tell a wrong clo
 over 2 s ahead of all of them states the highest instead, and logs a warning. The bounds come from statuses or, after a
 restart in isolation, from new statements in the log.
 
-## Options and remainders
+## A replica that starts alone
 
-A replica that starts while no other runs has nothing to compare its clock with.
+It had nothing to compare its clock with, and imposed it. The memory nodes run whenever the log commits, so a `PingReply` now states its node's
+clock. Until a replica knows a peer's clock, it pings the nodes every 500 ms, and the median of a majority's replies limits its clock.
+It proposes nothing before the first such sample. The median keeps a memory node on the replica's own host from confirming the wrong clock.
+The state machine is unchanged, so stored histories replay as before.
 
 ## Cost
 
-Eight bytes per status. If all peers that a replica has known were behind when they stopped, its log stays behind until
-it restarts or a peer returns.
+Eight bytes per status and per `PingReply`, which changes the wire protocol. If all peers that a replica has known were behind when they stopped, its log stays behind until
+it restarts or a peer returns. A lone replica's log stays behind while the clocks of most memory nodes that answer it are, and follows a
+clock that is ahead if half of them share it.
 
 ## Tests
 
-`LogTimeRecoveryScenario.WithoutLiarsAnIsolatedLeader*`.
-`LogTimeRecoveryScenario.WithoutLiarsALoneReplica*` shows the remainder, and is expected to fail.
+`LogTimeRecoveryScenario.WithoutLiarsAnIsolatedLeader*`. `LogTimeRecoveryScenario.WithoutLiarsALoneReplica*` and
+`LoneReplicaScenario.OneMemoryNode*` were 40 days ahead without the samples.

@@ -43,12 +43,24 @@ is over 4 s ahead, that applies after 1 s. A client that polls rarely sends that
 After an outage, each lying leader delays service until it is deposed. A replica whose clock is over 4 s ahead serves no
 order for 3 s after its start or an outage, and for up to f + 1 times as long if leaders change meanwhile.
 
-## Limits
+## Slow client clocks and session events
 
-If the client's clock is behind, liars can add the lag of 4 s to the 5 s. The proof covers orders, and not the events of a session's opening and close.
-`LogTimeScenario.NoBackdatingOf*` are expected to fail: they date an order 6.0 s and an opening 10.3 s early.
+Liars could still date these early. None of the fixes changes a format or the state machine.
+
+| Entry | Was early by | Fix | Cost |
+|---|---|---|---|
+| An order of a client whose clock is behind | 6.0 s | The client also measures the lag against the highest clock in its last status, continued on its monotonic clock (`ClockBound`) | A replica's clock that is ahead, or a lie, shortens the proof to no less than 1 s |
+| An opening, and the close of the session before it | 10.3 s | With f > 0, a waiting replica also holds the statuses of sessions. A client signs its opening only after one | One round trip at the end of the wait. While full disks stop the log, a client cannot confirm that its session has ended |
+| A client's own close | 10.2 s | It needs the same proof as an order | A second round trip after 5 s without an acknowledgment |
+
+A client whose clock is behind by less than the delay of a status on its way back does not notice that error.
+
+**Open:** the close by a revocation, or by the release of a lease. Neither passes through a session that could hold a proof. A release is sent
+when its `Client` is destroyed, and a revocation must work against a leader that withholds the time. The state machine has no clock, so only a
+signed minimum timestamp in those two entries could stop a lying leader. That changes the log's format, and was not built.
 
 ## Tests
 
 `LogTimeScenario.Lying*`, `LogTimeScenario.Liars*`, `LogTimeScenario.OrderNeedsAMove*` and the regression test `replicas/lying_leader_backdates_after_outage`.
 Without the client's rule, three of these scenarios dated an order 10.2, 10.2 and 6.0 s early.
+`LogTimeScenario.NoBackdatingOf*` cover the table, and failed without its fixes. `LogTimeScenario.NoBackdatingOfARevocationsClose` is expected to fail.

@@ -14,8 +14,13 @@ start of each attempt is a bound that varies with the status latency.
 
 ## Fix
 
-**Open.** To try: pass the first attempt's nonce to the second.
+A `Poller` remembers the nonces of each identifier's last 16 openings, with their clients' starts on the monotonic clock
+(`LocalOpenings`). If the latest session is one of them, that clock decides, and no estimate is compared.
+
+## Cost
+
+Up to 1 KiB per identifier that has connected on a `Poller`.
 
 ## Tests
 
-`gateway/skewed_gateway_yields_to_own_opening` is expected to fail.
+`gateway/skewed_gateway_yields_to_own_opening` failed before.

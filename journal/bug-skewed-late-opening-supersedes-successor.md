@@ -24,6 +24,15 @@ process's time lies within them, or if its own clock has proved wrong.
 The bounds span all stated clocks. So a client keeps a wrong clock if a replica in its quorum is wrong in the same direction, or lies so.
 The client cannot tell that from a correct clock beside two liars, unless it waits for more than w replicas.
 
+**No complete fix is possible.** Let two replicas confirm the host's clock, a third date the other start within the client's lifetime, and
+two be silent. If the third is wrong, the session is a predecessor's, and the client must open one. If the host and the two are wrong, it is a
+successor's. The client receives the same bytes in both cases. It cannot wait for the silent replicas, since trading must continue with two
+down and one wrong clock (`LogTimeRecoveryScenario.WrongClocksDoNotStopTrading`), and a limited wait fails when they are only slow.
+A successor has the same problem when it dates its own start.
+
+An attempt made a client yield whenever the lowest stated clock dates the other start within its lifetime. That passed the test below, but
+liars could then close a restarted client with a correct clock (`ClockOffsetTest.LiarsCannotClose*` failed), so it was reverted.
+
 ## Cost
 
 Eight bytes in a status, and up to two more round trips before an opening. This rule alone [failed under skewed replica clocks](bug-skewed-replicas-repeat-orders.md).

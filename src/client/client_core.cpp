@@ -20,9 +20,11 @@ Numbering select_numbering(const ClientOptions& options) {
 ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
                        const crypto::PrivateKey& key, ClientOptions options,
                        StreamSecretLoader load_stream_secret, LeaseBinding lease_binding,
-                       config::ReplacedKeys* replaced_keys, config::LatestConfig* latest_config)
+                       config::ReplacedKeys* replaced_keys, config::LatestConfig* latest_config,
+                       LocalOpenings* local_openings)
     : options_(std::move(options)),
-      context_{host, config, id, key, std::move(load_stream_secret), replaced_keys, latest_config},
+      context_{host,          config,        id, key, std::move(load_stream_secret), replaced_keys,
+               latest_config, local_openings},
       replicas_(context_),
       links_(context_, replicas_),
       selector_(context_, replicas_, links_, options_.has_standby_connections),

@@ -13,13 +13,14 @@ namespace fenceline::client {
 
 class ClientCore final : public wire::Endpoint, SessionObserver {
  public:
-  // `host`, `config`, `replaced_keys` and `latest_config` must outlive the core. `lease_binding`
-  // implements `options.has_lease`.
+  // `host`, `config`, `replaced_keys`, `latest_config` and `local_openings` must outlive the core.
+  // `lease_binding` implements `options.has_lease`.
   ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
              const crypto::PrivateKey& key, ClientOptions options,
              StreamSecretLoader load_stream_secret = {}, LeaseBinding lease_binding = {},
              config::ReplacedKeys* replaced_keys = nullptr,
-             config::LatestConfig* latest_config = nullptr);
+             config::LatestConfig* latest_config = nullptr,
+             LocalOpenings* local_openings = nullptr);
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 

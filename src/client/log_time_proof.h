@@ -3,8 +3,8 @@
 // being dated at the start of an outage.
 //
 // Invariant: an order that was accepted by get_expiry_time gets a timestamp at most kMaxBackdating
-// before its acceptance. A client's clock that is behind can add up to kMaxClockLag to that; one
-// that is ahead only shortens the proof's lifetime. A value type, usable on any thread.
+// before its acceptance. A clock that is ahead only shortens the proof's lifetime. Value types,
+// usable on any thread.
 #pragma once
 
 #include <algorithm>
@@ -16,15 +16,41 @@ namespace fenceline::client {
 inline constexpr Duration kMaxBackdating = std::chrono::seconds(5);
 static_assert(kMaxBackdating > sequencer::kMaxClockLag);
 
+// The replicas' clock, continued on the monotonic clock. It shows a lag of the log's time that the
+// host's clock hides, because it is behind or has stepped back.
+class ClockBound {
+ public:
+  // `max_time` is the highest clock in the statuses for a query that began at `query_time`. They
+  // include a correct replica's, so liars can only raise it.
+  void record_status(const wire::Host& host, TimePoint query_time, WallTime max_time) {
+    // The latency of a status can include an outage, so it is not added to a host's clock that is
+    // already at `max_time`.
+    const WallTime query_wall_time = host.get_wall_time() - (host.get_time() - query_time);
+    time_ = max_time > host.get_wall_time() ? max_time : std::min(max_time, query_wall_time);
+    local_time_ = query_time;
+  }
+
+  // By how much the clock at `local_time` exceeds `timestamp`, up to kMaxClockLag.
+  [[nodiscard]] Duration get_lag(TimePoint local_time, WallTime timestamp) const {
+    const WallTime min_time = timestamp - (local_time - local_time_);
+    return std::clamp(time_, min_time, min_time + sequencer::kMaxClockLag) - min_time;
+  }
+
+ private:
+  WallTime time_;
+  TimePoint local_time_;
+};
+
 struct LogTimeProof {
   // When the acknowledged entry or move was first sent, and the timestamp that it got.
   TimePoint send_time;
   WallTime timestamp;
 
-  [[nodiscard]] TimePoint get_expiry_time(const wire::Host& host) const {
+  [[nodiscard]] TimePoint get_expiry_time(const ClockBound& bound, const wire::Host& host) const {
     const WallTime send_wall_time = host.get_wall_time() - (host.get_time() - send_time);
     return send_time + kMaxBackdating -
-           std::clamp(send_wall_time - timestamp, Duration::zero(), sequencer::kMaxClockLag);
+           std::clamp(send_wall_time - timestamp, bound.get_lag(send_time, timestamp),
+                      sequencer::kMaxClockLag);
   }
 };
 

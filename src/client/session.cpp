@@ -51,7 +51,8 @@ Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLink
       observer_(observer),
       move_start_time_(context.host.get_time()),
       numbering_(numbering),
-      start_time_(context.host, start_time),
+      start_time_(context.host, start_time,
+                  2 * replicas.get_quorum_size() > context.config.get_replica_count()),
       lease_binding_(std::move(lease_binding)) {
   query_status();
 }
@@ -86,6 +87,7 @@ void Session::query_status() {
     unchecked_hint_count_ -= hint_count;
     const auto [min_time, max_time] = queries_.get_stated_times();
     start_time_.record_status(query_time, min_time, max_time);
+    clock_bound_.record_status(context_.host, query_time, max_time);
     handle_status(*status);
     if (unchecked_hint_count_ > 0 && !end_cause_) {
       query_status();
@@ -96,7 +98,8 @@ void Session::query_status() {
 }
 
 void Session::handle_status(const sequencer::ClientStatus& status) {
-  const bool is_own_session = status.latest_session == number_ && status.session_nonce == nonce_;
+  const bool is_own_session =
+      issuer_ && status.latest_session == number_ && status.session_nonce == nonce_;
   if (status.is_key_revoked) {
     end_session({ErrorCode::kUnauthorized,
                  fmt::format("the key of client {} is revoked; ask the operator for a new one",
@@ -140,6 +143,13 @@ void Session::resolve_opening(const sequencer::ClientStatus& status) {
 }
 
 bool Session::should_yield_to(const sequencer::ClientStatus& status) const {
+  if (context_.local_openings != nullptr) {
+    const std::optional<TimePoint> start_time =
+        context_.local_openings->find_start_time(status.session_nonce);
+    if (start_time && *start_time != start_time_.get_local_time()) {
+      return *start_time > start_time_.get_local_time();
+    }
+  }
   // With `issuer_`, the session is known to be new, and a client that does not resume may have
   // queued orders.
   return start_time_.is_successor(status, issuer_ && numbering_ == sequencer::Numbering::kRestart);
@@ -149,6 +159,9 @@ void Session::open_session(uint64_t number) {
   number_ = number;
   nonce_ =
       make_session_nonce(start_time_.get_time(), context_.host.generate_random<sequencer::Nonce>());
+  if (context_.local_openings != nullptr) {
+    context_.local_openings->record_opening(nonce_, start_time_.get_local_time());
+  }
   end_hint_senders_ = 0;
   leave_lease();
   const uint64_t generation = context_.log.generation.value_or(0);
@@ -414,10 +427,12 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
       unchecked_hint_count_ > 0) {
     return kNoDeadline;
   }
-  const TimePoint max_acceptance_time = context_.config.max_byzantine_replicas > 0
-                                            ? time_proof_.get_expiry_time(context_.host)
-                                            : kNoDeadline;
-  if (!should_close && !orders_.has_unsealed_orders(max_acceptance_time)) {
+  const TimePoint max_acceptance_time =
+      context_.config.max_byzantine_replicas > 0
+          ? time_proof_.get_expiry_time(clock_bound_, context_.host)
+          : kNoDeadline;
+  if (should_close ? close_time_ > max_acceptance_time
+                   : !orders_.has_unsealed_orders(max_acceptance_time)) {
     // The acknowledgment of a pending entry, or else of a move, renews `time_proof_`.
     if (!has_pending_entries()) {
       move_session();

@@ -138,6 +138,7 @@ class Session {
   std::optional<SessionLog> log_;
   uint64_t last_confirmed_sequence_ = 0;
   LogTimeProof time_proof_;
+  ClockBound clock_bound_;
   // The present limit on pending bytes. Congestion resets it, and prompt acknowledgments raise it.
   size_t window_bytes_ = kMaxPendingBytes;
   RetransmissionTimer retransmission_timer_;

@@ -19,8 +19,9 @@ namespace fenceline::client {
 
 class StartTime {
  public:
-  StartTime(const wire::Host& host, std::optional<TimePoint> local_time)
+  StartTime(const wire::Host& host, std::optional<TimePoint> local_time, bool do_quorums_intersect)
       : host_(host),
+        do_quorums_intersect_(do_quorums_intersect),
         local_time_(std::min(local_time.value_or(kNoDeadline), host.get_time())),
         uptime_(host.get_uptime() - (host.get_time() - local_time_)),
         local_wall_time_(host.get_wall_time() - (host.get_time() - local_time_)),
@@ -43,7 +44,11 @@ class StartTime {
     const bool is_age_uncertain = status.min_session_age > get_age() - latency_ && is_later(other);
     const bool is_order_uncertain =
         status.min_session_age <= get_age() && (is_time_uncertain || is_age_uncertain);
-    const bool is_imprecise = time_ != local_wall_time_ && latency_ > kMaxPreciseLatency;
+    // An outage delays a status before the replicas state their clocks, so it leaves a correct
+    // clock near the lower bound, and hides a fast one below the upper bound.
+    const bool is_clock_suspect =
+        time_ != local_wall_time_ || time_ - lower_bound_ > kMaxPreciseLatency;
+    const bool is_imprecise = is_clock_suspect && latency_ > kMaxPreciseLatency;
     return status_count_ < kMaxStatusCount && (is_order_uncertain || is_imprecise);
   }
 
@@ -54,6 +59,8 @@ class StartTime {
     return status.min_session_age <= get_age() &&
            (is_later(other) || (can_be_ahead && other.time > time_));
   }
+
+  [[nodiscard]] TimePoint get_local_time() const { return local_time_; }
 
   [[nodiscard]] OpeningTime get_time() const {
     const auto offset = std::chrono::floor<std::chrono::milliseconds>(local_wall_time_ - time_);
@@ -70,8 +77,9 @@ class StartTime {
     const auto is_in_lifetime = [this](WallTime time, WallTime start_time) {
       return time > start_time && time <= start_time + get_age();
     };
-    // Two quorums share a replica, so a successor with this host's clock is above the lower bound.
-    const bool can_share_host_clock = time_ != local_wall_time_ || other.time >= lower_bound_;
+    // If two quorums share a replica, a successor with this host's clock is above the lower bound.
+    const bool can_share_host_clock =
+        !do_quorums_intersect_ || time_ != local_wall_time_ || other.time >= lower_bound_;
     return is_in_lifetime(other.time, time_) ||
            (can_share_host_clock &&
             is_in_lifetime(other.time,
@@ -79,6 +87,7 @@ class StartTime {
   }
 
   const wire::Host& host_;
+  bool do_quorums_intersect_;
   TimePoint local_time_;
   Duration uptime_;
   WallTime local_wall_time_;

@@ -24,6 +24,8 @@ constexpr size_t kLoginInputLimitBytes = 16 * kMiB;
 constexpr std::chrono::seconds kCloseTimeout(30);
 // The resolution of the times in tcp_info, with CONFIG_HZ=100.
 constexpr std::chrono::milliseconds kMaxKernelTick(10);
+// The default of net.ipv4.tcp_synack_retries.
+constexpr uint32_t kMaxSynAckRetransmissions = 5;
 
 // Errors and hang-ups are reported without being in `events`.
 int poll_socket(int socket, short events) {
@@ -50,6 +52,18 @@ Duration get_input_age(int socket, std::chrono::system_clock::time_point now) {
   std::memcpy(&time, CMSG_DATA(header), sizeof(time));
   return now.time_since_epoch() - std::chrono::seconds(time.tv_sec) -
          std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// An upper bound on the time from the peer's SYN to the end of the handshake. The peer can send
+// data during most of that time. `info` must precede any output.
+Duration get_max_handshake_duration(const tcp_info& info) {
+  if (info.tcpi_total_retrans == 0) {
+    return std::chrono::microseconds(info.tcpi_rtt);
+  }
+  // The timeout of a SYN-ACK starts at 1 s and doubles, and the last one has not expired. The sum
+  // of the timeouts is extended by an eighth, which is the granularity of the kernel's timers.
+  const uint32_t timeout_count = std::min(info.tcpi_total_retrans, kMaxSynAckRetransmissions) + 1;
+  return std::chrono::milliseconds(1125) * ((1 << timeout_count) - 1);
 }
 
 }  // namespace
@@ -111,7 +125,8 @@ TimePoint PacketSocket::get_connect_time() const {
     return now;
   }
   const TimePoint handshake_time = now - std::chrono::milliseconds(info.tcpi_last_data_sent);
-  return std::clamp(input_time, handshake_time - kMaxKernelTick, handshake_time + kMaxKernelTick);
+  return std::clamp(input_time, handshake_time - kMaxKernelTick, handshake_time + kMaxKernelTick) -
+         get_max_handshake_duration(info);
 }
 
 bool PacketSocket::is_silent_since(TimePoint time) {

@@ -232,6 +232,7 @@ bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& m
           },
           [&](const memory::PingReply& reply) {
             connections_[node.value].last_ping_id = reply.request_id;
+            connections_[node.value].ping_wall_time = reply.wall_time;
             return true;
           },
           [&](const memory::WriteRefusal& refusal) {

@@ -86,6 +86,10 @@ class RemoteMemory {
   [[nodiscard]] bool has_answered_ping(MemoryNodeId node, uint64_t request_id) const {
     return connections_[node.value].last_ping_id >= request_id;
   }
+  // The clock in the last PingReply of `node`.
+  [[nodiscard]] WallTime get_ping_wall_time(MemoryNodeId node) const {
+    return connections_[node.value].ping_wall_time;
+  }
 
   // Registers a read from the one of `candidates` whose last failed read is the oldest.
   [[nodiscard]] std::shared_ptr<PendingRead> start_read(NodeSet candidates);
@@ -149,6 +153,7 @@ class RemoteMemory {
     uint64_t generation = 0;
     uint64_t last_synced_id = 0;
     uint64_t last_ping_id = 0;
+    WallTime ping_wall_time;
     // The value of `failed_read_count_` after this node's last failed read.
     uint64_t last_failed_read = 0;
   };

@@ -227,7 +227,9 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
         watches_.handle_watch(link, sender, watch);
       },
       [&](const SyncRequest& sync) { watches_.handle_sync(link, sync); },
-      [&](const PingRequest& ping) { context_.host.send(link, PingReply{ping.request_id}); },
+      [&](const PingRequest& ping) {
+        context_.host.send(link, PingReply{ping.request_id, context_.host.get_wall_time()});
+      },
       [&](const auto& read) { reads_.handle_request(link, read); }};
   std::visit(handle, *request);
   return is_valid;

@@ -150,7 +150,9 @@ struct PingRequest {
 struct PingReply {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 51;
   uint64_t request_id = 0;
-  FENCELINE_FIELDS(request_id)
+  // The node's own clock.
+  WallTime wall_time;
+  FENCELINE_FIELDS(request_id, wall_time)
 };
 
 struct GenerationState {

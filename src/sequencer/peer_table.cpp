@@ -144,9 +144,11 @@ std::optional<ClockStatement> PeerTable::publish_status(uint64_t decided_batch_c
   if (!std::exchange(is_clock_limited_, lead > kMaxClockLead) && is_clock_limited_) {
     context_.host.write_log(
         wire::LogLevel::kWarning,
-        fmt::format("the wall clock is {} s ahead of every other replica's, so the log follows "
-                    "theirs; correct it, or restart this replica if theirs were wrong",
-                    lead / std::chrono::seconds(1)));
+        fmt::format(
+            "the wall clock is {} s ahead of {}, so the log follows "
+            "theirs; correct it, or restart this replica if theirs were wrong",
+            lead / std::chrono::seconds(1),
+            clock_limiter_.has_peer_sample() ? "every other replica's" : "the memory nodes'"));
   }
   next_status_time_ = now + kStatusInterval;
   is_batch_count_repeated_ = !has_new_decision;

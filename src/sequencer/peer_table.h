@@ -41,6 +41,7 @@ class PeerTable {
   [[nodiscard]] Duration get_round_trip(ReplicaId leader) const;
   // The clock that this replica states. With f = 0, a ClockLimiter bounds it.
   [[nodiscard]] WallTime get_stated_time() const;
+  [[nodiscard]] ClockLimiter& get_clock_limiter() { return clock_limiter_; }
 
   // Sends this replica's status if it is due, and then returns its clock statement. A step of the
   // wall clock, a change of `capacity` and the first decision after an outage make it due at once.

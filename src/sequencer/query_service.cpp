@@ -68,8 +68,10 @@ TimePoint QueryService::poll() {
 
 bool QueryService::serve_ingress(ReplicaId ingress, IngressQueries& queues) {
   auto& [queries, status_reads, lookups] = queues;
-  const bool has_status =
-      !status_reads.empty() && barriers_.has_passed_barrier(status_reads.front().barrier);
+  const bool has_status = !status_reads.empty() &&
+                          barriers_.has_passed_barrier(status_reads.front().barrier) &&
+                          !(are_session_statuses_held_ &&
+                            status_reads.front().query.query_class == QueryClass::kSession);
   if (has_status) {
     answer_status(ingress, status_reads.front().query);
     status_reads.pop_front();

@@ -43,6 +43,9 @@ class QueryService {
   void on_restore();
   // Sets ClientStatus::wall_time. It must precede each poll.
   void set_stated_time(WallTime time) { stated_time_ = time; }
+  // A client signs its opening only after a status of QueryClass::kSession. Holding these while the
+  // log's time is stale keeps liars from dating an opening at the start of a past outage.
+  void set_session_statuses_held(bool are_held) { are_session_statuses_held_ = are_held; }
   TimePoint poll();
   void set_latency_margin(Duration margin) {
     latency_margin_us_ = margin / std::chrono::microseconds(1);
@@ -100,6 +103,7 @@ class QueryService {
   uint64_t cost_ = 0;
   uint32_t latency_margin_us_ = 0;
   WallTime stated_time_;
+  bool are_session_statuses_held_ = false;
   // When this replica applied each client's last opening, and when it last replaced its state.
   std::vector<TimePoint> opening_times_;
   TimePoint restore_time_ = context_.host.get_time();

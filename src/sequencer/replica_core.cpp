@@ -195,6 +195,11 @@ void ReplicaCore::send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteV
 
 TimePoint ReplicaCore::poll() {
   ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
+  if (config_.max_byzantine_replicas == 0 && !peers_.get_clock_limiter().has_peer_sample()) {
+    if (const std::optional<ClockLimiter::Sample> sample = memory_clocks_.poll()) {
+      peers_.get_clock_limiter().record_memory_sample(*sample);
+    }
+  }
   query_service_.set_stated_time(peers_.get_stated_time());
   // The elements of a braced list are evaluated in order, the most urgent first.
   const TimePoint deadline = std::min(
@@ -215,9 +220,11 @@ TimePoint ReplicaCore::poll_log() {
     start_barrier_.reset();
     start_batch_count_ = log_.get_decided_batch_count();
   }
-  if (!is_time_stale()) {
+  const bool is_stale = is_time_stale();
+  if (!is_stale) {
     mac_sender_.release_runs();
   }
+  query_service_.set_session_statuses_held(is_stale && config_.max_byzantine_replicas > 0);
   return deadline;
 }
 
@@ -287,6 +294,10 @@ TimePoint ReplicaCore::submit_bundles() {
 }
 
 TimePoint ReplicaCore::propose_batches() {
+  // This replica's statement could set the log's time alone.
+  if (config_.max_byzantine_replicas == 0 && !peers_.get_clock_limiter().can_limit_time()) {
+    return kNoDeadline;
+  }
   while (phase_ <= Phase::kDraining && log_.can_propose()) {
     if (context_.host.get_time() < proposals_.get_ready_time()) {
       return proposals_.get_ready_time();

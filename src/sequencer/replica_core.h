@@ -11,6 +11,7 @@
 #include "sequencer/leader_monitor.h"
 #include "sequencer/link_rate_limiter.h"
 #include "sequencer/mac_sender.h"
+#include "sequencer/memory_clock_sampler.h"
 #include "sequencer/registry_requests.h"
 #include "sequencer/stall_detector.h"
 
@@ -94,6 +95,7 @@ class ReplicaCore final : public wire::Endpoint,
   BundleSender bundles_;
   LeaseTimer lease_timer_;
   ClockRecovery clock_recovery_{config_};
+  MemoryClockSampler memory_clocks_{log_.get_memory_client().get_remote()};
   MacSender mac_sender_{context_.host, peers_};
   LeaderMonitor leader_monitor_;
   MacKeys mac_keys_;

@@ -38,6 +38,7 @@ class LogTimeScenario : public testing::Test {
     std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::resume);
     simulation.end_outage();
   }
+  int64_t measure_close_lag_ms(const std::function<void()>& request_close);
 
   Simulation simulation{make_spread_options()};
 };
@@ -165,13 +166,6 @@ TEST_F(LogTimeScenario, LyingLeaderCannotAddAShortOutageToItsLag) {
   EXPECT_LT(get_max_lag_ms(simulation), 5000);
 }
 
-void skip_if_backdated(int64_t lag_ms) {
-  if (lag_ms >= 5000) {
-    GTEST_SKIP() << "expected failure: the timestamp is " << lag_ms << " ms too early";
-  }
-}
-
-// Expected to fail: this client cannot measure the lag of an acknowledged timestamp.
 TEST_F(LogTimeScenario, NoBackdatingOfAnOrderAfterALagThatTheClientsClockHides) {
   simulation.stop_load();
   start_backdating(simulation.get_replica(0));
@@ -185,11 +179,60 @@ TEST_F(LogTimeScenario, NoBackdatingOfAnOrderAfterALagThatTheClientsClockHides) 
   ASSERT_TRUE(simulation.wait_until_ready());
   client.set_clock_skew(0s);
   ASSERT_THAT(check_promises(simulation), IsEmpty());
-  ASSERT_LT(get_max_lag_ms(simulation), 9000);
-  skip_if_backdated(get_max_lag_ms(simulation));
+  EXPECT_LT(get_max_lag_ms(simulation), 5000);
 }
 
-// Expected to fail: a client has no proof of the log's time before its session opens.
+TEST_F(LogTimeScenario, NoBackdatingOfAnOrderOfAClientThatStartsWithASlowClock) {
+  simulation.stop_load();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  ClientProcess& client = simulation.get_client(0);
+  client.set_clock_skew(-1h);
+  client.restart();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  start_backdating(simulation.get_replica(0));
+  simulation.run_for(1700ms);
+  ASSERT_EQ(client.submit_orders(1), 1U);
+  simulation.run_for(100ms);
+  run_memory_outage(4s);
+  ASSERT_EQ(client.submit_orders(1), 1U);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  client.set_clock_skew(0s);
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_LT(get_max_lag_ms(simulation), 5000);
+}
+
+// Calls `request_close` directly after an outage, while the leader withholds clocks. Returns by how
+// many ms the close event of client 0 precedes that call.
+int64_t LogTimeScenario::measure_close_lag_ms(const std::function<void()>& request_close) {
+  simulation.stop_load();
+  EXPECT_TRUE(simulation.wait_until_ready());
+  start_backdating(simulation.get_replica(0));
+  run_memory_outage();
+  const WallTime request_time = simulation.get_client(0).get_wall_time();
+  request_close();
+  const auto get_event = [&] { return simulation.get_subscriber(0).get_session_events().at(0); };
+  EXPECT_TRUE(simulation.wait_until([&] { return get_event().kind == SessionEventKind::kClosed; }));
+  return (request_time - WallTime(Duration(get_event().timestamp_ns))) / 1ms;
+}
+
+TEST_F(LogTimeScenario, NoBackdatingOfAClientsClose) {
+  EXPECT_LT(measure_close_lag_ms([&] { simulation.get_client(0).close_session(); }), 5000);
+}
+
+// Expected to fail: the operator signs a change without a proof of the log's time.
+TEST_F(LogTimeScenario, NoBackdatingOfARevocationsClose) {
+  ScriptedPeer& administrator = simulation.add_scripted_peer(kOperatorPrincipal);
+  const int64_t lag_ms = measure_close_lag_ms([&] {
+    administrator.send_to(simulation.get_replicas(),
+                          sequencer::RegistryChangeRequest{config::sign_statement(
+                              config::RegistryChange{1, config::RevokeClient{ClientId{0}}},
+                              simulation.get_config().id, simulation.get_key(kOperatorPrincipal))});
+  });
+  if (lag_ms >= 5000) {
+    GTEST_SKIP() << "expected failure: the timestamp is " << lag_ms << " ms too early";
+  }
+}
+
 TEST_F(LogTimeScenario, NoBackdatingOfASessionEvent) {
   simulation.stop_load();
   ASSERT_TRUE(simulation.wait_until_ready());
@@ -206,7 +249,7 @@ TEST_F(LogTimeScenario, NoBackdatingOfASessionEvent) {
   client.start();
   ASSERT_THAT(check_promises(simulation), IsEmpty());
   ASSERT_GT(get_event_time(), previous_event_time);
-  skip_if_backdated((start_time - get_event_time()) / 1ms);
+  EXPECT_LT((start_time - get_event_time()) / 1ms, 5000);
 }
 
 TEST_F(LogTimeScenario, OrderNeedsAMoveOnlyAfterFiveIdleSecondsOrOneIfTheClientsClockIsAhead) {
@@ -313,7 +356,6 @@ TEST(LogTimeRecoveryScenario, WithoutLiarsAnIsolatedLeaderDoesNotImposeItsWrongC
   }
 }
 
-// Expected to fail: the replica has no other clock to compare with.
 TEST(LogTimeRecoveryScenario, WithoutLiarsALoneReplicaDoesNotImposeItsWrongClock) {
   SimulationOptions options;
   options.cluster.max_byzantine_replicas = 0;
@@ -327,9 +369,58 @@ TEST(LogTimeRecoveryScenario, WithoutLiarsALoneReplicaDoesNotImposeItsWrongClock
   ASSERT_THAT(check_promises(simulation), IsEmpty());
   const Duration error = replica.get_core().get_state_machine().get_timestamp() -
                          simulation.get_client(0).get_wall_time();
-  if (error > 2500ms) {
-    GTEST_SKIP() << "expected failure: the log's time is " << error / 1h << " hours ahead";
+  EXPECT_LT(std::chrono::abs(error) / 1ms, 2500);
+}
+
+// Only replica 4 runs, and has known no other replica's clock.
+class LoneReplicaScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    simulation.run_for(2s);
+    std::ranges::for_each(simulation.get_replicas(), &Process::crash);
   }
+
+  static SimulationOptions make_options() {
+    SimulationOptions options;
+    options.cluster.max_byzantine_replicas = 0;
+    return options;
+  }
+  // The log's time must be that of `reference`.
+  void run_and_check_time(const Process& reference) {
+    simulation.run_for(5s);
+    ASSERT_THAT(check_promises(simulation), IsEmpty());
+    const Duration error =
+        replica.get_core().get_state_machine().get_timestamp() - reference.get_wall_time();
+    EXPECT_LT(std::chrono::abs(error) / 1ms, 2500);
+  }
+
+  Simulation simulation{make_options()};
+  ReplicaProcess& replica = simulation.get_replica(4);
+};
+
+TEST_F(LoneReplicaScenario, OneMemoryNodeDoesNotConfirmAWrongClock) {
+  std::ranges::for_each(simulation.get_memory_nodes({3, 4}), &Process::crash);
+  simulation.get_memory_node(0).set_clock_skew(40 * 24h);
+  replica.set_clock_skew(40 * 24h);
+  replica.start();
+  run_and_check_time(simulation.get_client(0));
+}
+
+TEST_F(LoneReplicaScenario, TwoMemoryNodesDoNotLimitACorrectClock) {
+  simulation.get_memory_node(0).set_clock_skew(-24h);
+  simulation.get_memory_node(1).set_clock_skew(-24h);
+  replica.start();
+  run_and_check_time(replica);
+}
+
+TEST_F(LoneReplicaScenario, LogFollowsAStepOfAllClocks) {
+  replica.start();
+  run_and_check_time(replica);
+  replica.set_clock_skew(24h);
+  for (Process* node : simulation.get_memory_nodes()) {
+    node->set_clock_skew(24h);
+  }
+  run_and_check_time(replica);
 }
 
 }  // namespace

@@ -41,7 +41,8 @@ class Client::Impl final : public client::Attachment {
               std::bind_front(load_stream_secret, cluster.impl_->directory,
                               cluster.impl_->get_config().stream_key, id),
               {std::move(lease), [this] { get_host().request_poll(); }},
-              &cluster_.impl_->replaced_keys, &cluster_.impl_->latest_config) {
+              &cluster_.impl_->replaced_keys, &cluster_.impl_->latest_config,
+              &poller.impl_->get_local_openings(cluster.impl_->get_config().id, id)) {
     if (shared_links_) {
       shared_links_->attach_core(core_);
       get_host().start(*shared_links_);

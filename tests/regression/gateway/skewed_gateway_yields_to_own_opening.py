@@ -9,9 +9,7 @@ import time
 from cluster_harness import Cluster, get_program_path
 from gateway_support import Gateway, write_logins
 from raw_login import read_result, send_login
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, finish
 
 MEMBER_COUNT, ROUND_COUNT = 200, 8
 

@@ -1,0 +1,53 @@
+// Reads the memory nodes' wall clocks, for a replica that knows no other replica's clock. A memory
+// majority runs whenever the log commits, so it tells a wrong clock from a long outage.
+//
+// Invariant: a sample is the median of at least a memory majority, and at most kMaxClockLead passed
+// between its request and its replies. Thread: the core thread.
+#pragma once
+
+#include "learner/remote_memory.h"
+#include "sequencer/peer_table.h"
+
+namespace fenceline::sequencer {
+
+class MemoryClockSampler {
+ public:
+  explicit MemoryClockSampler(consensus::RemoteMemory& memory) : memory_(memory) {}
+
+  // Requires a call at least every kStatusInterval, and after each frame from a memory node.
+  [[nodiscard]] std::optional<ClockLimiter::Sample> poll() {
+    const TimePoint now = memory_.get_time();
+    const bool is_expired = now >= request_time_ + kMaxClockLead;
+    const std::optional<ClockLimiter::Sample> sample = is_expired ? std::nullopt : find_median();
+    const consensus::NodeSet active_nodes = memory_.select_nodes(&consensus::NodeView::is_active);
+    if (std::exchange(active_nodes_, active_nodes) != active_nodes || is_expired ||
+        (sample && now >= request_time_ + kStatusInterval)) {
+      request_id_ = memory_.start_ping(ByteView{});
+      request_time_ = now;
+    }
+    return sample;
+  }
+
+ private:
+  [[nodiscard]] std::optional<ClockLimiter::Sample> find_median() const {
+    std::array<WallTime, kMaxNodeCount> times;
+    size_t count = 0;
+    for (const MemoryNodeId node : memory_.get_node_ids()) {
+      if (memory_.has_answered_ping(node, request_id_)) {
+        times.at(count++) = memory_.get_ping_wall_time(node);
+      }
+    }
+    if (count < memory_.get_config().get_quorums().memory_majority) {
+      return std::nullopt;
+    }
+    std::ranges::sort(std::span(times).first(count));
+    return ClockLimiter::Sample{times.at(count / 2), request_time_};
+  }
+
+  consensus::RemoteMemory& memory_;
+  consensus::NodeSet active_nodes_;
+  uint64_t request_id_ = 0;
+  TimePoint request_time_ = TimePoint::min();
+};
+
+}  // namespace fenceline::sequencer
