@@ -10,13 +10,24 @@ namespace fenceline::cli {
 namespace {
 
 void print_loss_report(const history::LossReport& report, const config::Generation& generation) {
+  // A restored backup can continue a history that a later generation has abandoned.
+  config::SharedPrefix latest{.last_slot = report.last_decided_slot};
+  for (const config::SharedPrefix& prefix : config::list_generation_prefixes(generation)) {
+    latest = prefix.generation > latest.generation ? prefix : latest;
+  }
   write_output(fmt::format(
       "History generation {} keeps the first {} slots, up to {:%F %T} UTC. Any later order is "
       "lost, and its slot will be assigned again.\nAll sessions are closed. Consumers that have "
       "passed slot {} get an error.\nRegistry changes repeated from the operator's log: {}.\n",
       report.generation, report.last_kept_slot,
       fmt::gmtime(std::chrono::system_clock::to_time_t(report.last_kept_time)),
-      report.last_decided_slot, report.repeated_change_count));
+      std::min(latest.last_slot, report.last_decided_slot), report.repeated_change_count));
+  if (latest.last_slot < report.last_decided_slot) {
+    write_output(fmt::format(
+        "The kept history does not continue generation {}, the latest before it. The orders of "
+        "that generation after slot {} are lost, and their slots can hold other orders.\n",
+        latest.generation, latest.last_slot));
+  }
   if (report.last_kept_slot > report.last_decided_slot) {
     write_output(fmt::format(
         "Slots {} to {} are not proven committed. Their clients may have been told that these "

@@ -175,7 +175,7 @@ Result<> replace_node(const OperatorClient& client, const AdminOptions& options)
   return {};
 }
 
-Result<> limit_history(const OperatorClient& client, const AdminOptions& options) {
+Result<> limit_history(OperatorClient& client, const AdminOptions& options) {
   return set_retention(client, options.retention);
 }
 

@@ -96,7 +96,6 @@ void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
       const Epoch epoch{metrics.get_value("term"),
                         static_cast<uint32_t>(metrics.get_value("round"))};
       status.epoch = std::max(status.epoch.value_or(epoch), epoch);
-      status.trim_slot = std::max(status.trim_slot, metrics.get_value("trim_slot"));
     }
   }
   if (nodes.empty()) {

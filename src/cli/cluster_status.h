@@ -31,8 +31,6 @@ struct ClusterStatus {
   // that node.
   uint64_t first_slot = 1;
   memory::RetentionRule retention;
-  // The slot of the newest checkpoint on any memory node.
-  uint64_t trim_slot = 0;
   uint64_t last_slot = 0;
   // The number of the last applied config::RegistryChange.
   uint64_t registry_number = 0;

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "cli/output.h"
+#include "config/lost_history.h"
 #include "history/operator_log.h"
 #include "monitoring/node_health.h"
 #include "net/status_query.h"
@@ -24,21 +25,101 @@ std::string require_decimal_size(const std::string& text) {
   return size;
 }
 
+template <typename Reply, typename Request>
+std::vector<Reply> collect_replies(const OperatorClient& client,
+                                   const std::vector<Principal>& nodes, const Request& request) {
+  const net::NodeQuery query{
+      .nodes = nodes, .request = wire::encode_message(request), .reply_type = Reply::kType};
+  std::vector<Reply> replies;
+  for (const Result<Bytes>& frame :
+       net::query_nodes(client.get_config(), client.get_key(), query)) {
+    if (const auto reply = wire::decode_message<std::variant<Reply>>(frame.value_or(Bytes()))) {
+      replies.push_back(std::get<Reply>(*reply));
+    }
+  }
+  return replies;
+}
+
+// The newest generation of any reachable memory node.
+Result<config::Generation> read_newest_generation(const OperatorClient& client) {
+  std::map<uint64_t, std::vector<Principal>, std::greater<>> generations{{0, {}}};
+  for (const NodeStatus& node : client.get_status().nodes) {
+    if (node.node.role == Role::kMemoryNode && node.metrics) {
+      generations[node.metrics->get_value("history_generation")].push_back(node.node);
+    }
+  }
+  const auto& [number, nodes] = *generations.begin();
+  if (number == 0) {
+    return config::Generation{};
+  }
+  const auto reports = collect_replies<memory::GenerationReport>(
+      client, nodes, memory::WatchRequest{memory::WatchMode::kTableOnly});
+  if (reports.empty()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the command was not sent, because no memory node of generation {} answered; "
+                      "see `fenceline status`",
+                      number);
+  }
+  return reports[0].generation.current.statement;
+}
+
+// A node whose checkpoint `generation` has abandoned keeps its data for the operator, and its slots
+// are not those of the current history.
+void exclude_abandoned_histories(OperatorClient& client, const config::Generation& generation) {
+  const std::vector<NodeStatus> nodes = client.get_status().nodes;
+  for (const NodeStatus& node : nodes) {
+    if (node.node.role != Role::kMemoryNode || !node.metrics) {
+      continue;
+    }
+    const uint64_t number = node.metrics->get_value("history_generation");
+    if (number >= generation.number) {
+      continue;
+    }
+    const auto summaries =
+        collect_replies<memory::SummaryReply>(client, {node.node}, memory::SummaryRequest{});
+    if (summaries.empty()) {
+      client.exclude_node(node.node, {ErrorCode::kTimeout, "it has stopped answering"});
+    } else if (summaries[0].checkpoint.value_or(memory::Checkpoint{}).batch_count >
+               generation.get_shared_prefix(number).batch_count) {
+      client.exclude_node(
+          node.node, {ErrorCode::kHistoryChanged,
+                      fmt::format("it keeps history that generation {} has abandoned; stop the "
+                                  "node, move its data directory away and start it again",
+                                  generation.number)});
+    }
+  }
+}
+
+// Whether `estimate` removes more stored slots than it keeps up to the newest checkpoint.
+bool removes_most_history(const memory::RetentionEstimate& estimate, const ClusterStatus& status,
+                          const config::Generation& generation) {
+  uint64_t trim_slot = estimate.seek_key_after;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.role == Role::kMemoryNode && node.metrics) {
+      trim_slot = std::max(trim_slot, node.metrics->get_value("trim_slot"));
+    }
+  }
+  const config::LostHistory lost_history(generation);
+  const auto count_surviving_slots = [&](uint64_t last_slot) {
+    uint64_t count = last_slot;
+    for (const config::LostRange& range : lost_history.get_ranges()) {
+      count -=
+          std::min(last_slot, range.end.last_slot) - std::min(last_slot, range.begin.last_slot);
+    }
+    return count;
+  };
+  const uint64_t expired_count = count_surviving_slots(estimate.seek_key_after);
+  return expired_count - count_surviving_slots(estimate.seek_key_before) >
+         count_surviving_slots(trim_slot) - expired_count;
+}
+
 // The slots that are gone before and after the rule, on the node from which it removes the most,
 // and the highest confirmation number of any node.
 Result<memory::RetentionEstimate> estimate_removal(const OperatorClient& client,
                                                    const memory::RetentionRule& rule) {
-  const net::NodeQuery query{.nodes = client.get_status().list_reachable_nodes(Role::kMemoryNode),
-                             .request = wire::encode_message(memory::RetentionQuery{rule}),
-                             .reply_type = memory::RetentionEstimate::kType};
-  std::vector<memory::RetentionEstimate> estimates;
-  for (const Result<Bytes>& frame :
-       net::query_nodes(client.get_config(), client.get_key(), query)) {
-    using Reply = std::variant<memory::RetentionEstimate>;
-    if (const auto reply = wire::decode_message<Reply>(frame.value_or(Bytes()))) {
-      estimates.push_back(std::get<0>(*reply));
-    }
-  }
+  const auto estimates = collect_replies<memory::RetentionEstimate>(
+      client, client.get_status().list_reachable_nodes(Role::kMemoryNode),
+      memory::RetentionQuery{rule});
   const uint32_t majority = client.get_config().get_quorums().memory_majority;
   if (estimates.size() < majority) {
     return make_error(ErrorCode::kUnavailable,
@@ -72,7 +153,10 @@ void add_retention_options(CLI::App& parser, RetentionOptions& options) {
                   "Accept a very small limit, or one that removes most of the history");
 }
 
-Result<> set_retention(const OperatorClient& client, const RetentionOptions& options) {
+Result<> set_retention(OperatorClient& client, const RetentionOptions& options) {
+  const Result<config::Generation> generation = read_newest_generation(client);
+  FENCELINE_RETURN_IF_ERROR(generation);
+  exclude_abandoned_histories(client, *generation);
   const memory::RetentionRule& rule = options.rule;
   const Result<memory::RetentionEstimate> estimate = estimate_removal(client, rule);
   FENCELINE_RETURN_IF_ERROR(estimate);
@@ -86,8 +170,7 @@ Result<> set_retention(const OperatorClient& client, const RetentionOptions& opt
   const bool is_implausible =
       (rule.max_bytes > 0 && rule.max_bytes < kMinPlausibleBytes) ||
       (rule.max_age > Duration::zero() && rule.max_age < kMinPlausibleAge) ||
-      (removed_count > 0 &&
-       estimate->seek_key_after + removed_count > client.get_status().trim_slot);
+      removes_most_history(*estimate, client.get_status(), *generation);
   if (is_implausible && !options.is_forced) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the rule was not set: it {}. A limit below {} bytes or {} seconds, or one "

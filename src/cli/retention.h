@@ -13,6 +13,6 @@ struct RetentionOptions {
 
 void add_retention_options(CLI::App& parser, RetentionOptions& options);
 // Prints what the rule removes. Unless forced, it refuses a rule that looks like a typing mistake.
-[[nodiscard]] Result<> set_retention(const OperatorClient& client, const RetentionOptions& options);
+[[nodiscard]] Result<> set_retention(OperatorClient& client, const RetentionOptions& options);
 
 }  // namespace fenceline::cli

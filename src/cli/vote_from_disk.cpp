@@ -77,10 +77,7 @@ Result<> check_voting_majority(const OperatorClient& client) {
 Result<> vote_from_disk(OperatorClient& client) {
   exclude_former_stores(client);
   // A node that already votes confirms the command too.
-  const size_t required_count =
-      std::max<size_t>(client.get_status().list_reachable_nodes(Role::kMemoryNode).size(),
-                       client.get_config().get_quorums().memory_majority);
-  FENCELINE_RETURN_IF_ERROR(client.command_memory_nodes({memory::VoteFromDisk{}}, required_count));
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({memory::VoteFromDisk{}}));
   return check_voting_majority(client);
 }
 
