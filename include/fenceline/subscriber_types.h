@@ -84,6 +84,9 @@ using CatchUpCallback = std::function<void(uint64_t last_slot)>;
 
 // For SubscriberOptions::generation, if the application holds no state from earlier slots.
 inline constexpr uint64_t kCurrentGeneration = UINT64_MAX;
+// For SubscriberOptions::generation, if the application has saved none. Slot `from_slot` - 1 must
+// then be equal in all generations.
+inline constexpr uint64_t kUnknownGeneration = UINT64_MAX - 1;
 
 struct SubscriberOptions {
   // The stream starts after slot `from_slot` - 1, which need not be assigned yet.
@@ -95,7 +98,7 @@ struct SubscriberOptions {
   std::function<void(const Error&)> on_error;
   // The value of Subscriber::get_generation that was saved with slot `from_slot` - 1. If a restore
   // has abandoned that slot, or later abandons a delivered one, on_error gets kHistoryChanged.
-  uint64_t generation = 0;
+  uint64_t generation = kUnknownGeneration;
   // Starts at a retained `from_slot` even if retention has removed session events that precede it.
   bool can_omit_leading_session_events = false;
   // The value of Subscriber::get_delivered_batch_count that was saved with slot `from_slot` - 1 and

@@ -15,7 +15,7 @@ constexpr std::chrono::seconds kPositionInterval(1);
 struct TailOptions {
   std::filesystem::path directory;
   uint64_t from_slot = 1;
-  uint64_t generation = 0;
+  uint64_t generation = kUnknownGeneration;
   bool should_stop_at_end = false;
   bool is_json = false;
   bool should_print_events = false;
@@ -135,8 +135,7 @@ void add_tail_command(CLI::App& app) {
   add_integer_option(parser, "--from", options.from_slot, 1, INT64_MAX, "First slot")
       ->capture_default_str();
   add_integer_option(parser, "--generation", options.generation, 0, INT64_MAX,
-                     "History generation in which the slots before --from were read")
-      ->capture_default_str();
+                     "History generation in which the slots before --from were read");
   parser.add_flag("--no-follow", options.should_stop_at_end,
                   "Exit after all orders that were acknowledged before the start");
   parser.add_flag("--json", options.is_json, "Print one JSON object per slot");

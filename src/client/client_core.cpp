@@ -202,8 +202,9 @@ void ClientCore::handle_query_reply(ReplicaId sender, wire::LinkId link,
 }
 
 TimePoint ClientCore::get_oldest_request_time() const {
-  return std::min(queries_.get_oldest_request_time(),
-                  session_ ? session_->get_oldest_request_time() : kNoDeadline);
+  return std::min(queries_.get_oldest_request_time(), session_ && state_ != State::kReadOnly
+                                                          ? session_->get_oldest_request_time()
+                                                          : kNoDeadline);
 }
 
 TimePoint ClientCore::poll() {
@@ -233,8 +234,9 @@ TimePoint ClientCore::poll() {
   }
   TimePoint read_time = kNoDeadline;
   if (!reads_.is_idle()) {
-    read_time = reads_.poll(
-        session_ && is_ready() ? std::optional(session_->make_last_entry_query()) : std::nullopt);
+    read_time = reads_.poll(session_ && state_ != State::kStarting
+                                ? std::optional(session_->make_last_entry_query())
+                                : std::nullopt);
   }
 
   const TimePoint lease_time = get_lease() != nullptr ? get_lease()->poll() : kNoDeadline;
@@ -292,6 +294,25 @@ void ClientCore::on_session_opened() {
                        [this](const auto& walk) { finish_resumption(walk); });
   } else {
     enter_ready_state();
+  }
+}
+
+void ClientCore::on_session_ended(const Error& cause) {
+  if (state_ == State::kReadOnly) {
+    return;
+  }
+  // After the other causes, the replicas refuse the key or lack the history.
+  const bool is_readable =
+      cause.code == ErrorCode::kUnavailable || cause.code == ErrorCode::kTimeout;
+  if (!options_.can_read_after_close || !is_close_requested_ || !is_ready() || !is_readable) {
+    enter_closed_state(cause);
+    return;
+  }
+  state_ = State::kReadOnly;
+  orders_.abandon_orders(cause);
+  session_queries_.fail_queries(cause);
+  if (const auto on_closed = std::exchange(options_.on_closed, nullptr)) {
+    on_closed(cause);
   }
 }
 

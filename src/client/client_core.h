@@ -70,15 +70,17 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     // The session is not open, or the last order of the previous process is not yet known.
     kStarting,
     kReady,
+    // The session has ended, and ClientOptions::can_read_after_close applies.
+    kReadOnly,
     kClosed
   };
 
   void on_session_opened() override;
-  void on_session_ended(const Error& cause) override { enter_closed_state(cause); }
+  void on_session_ended(const Error& cause) override;
 
   [[nodiscard]] TimePoint get_oldest_request_time() const;
   [[nodiscard]] TimePoint get_move_time() const {
-    return session_ ? session_->get_move_time() : kNoDeadline;
+    return session_ && state_ != State::kReadOnly ? session_->get_move_time() : kNoDeadline;
   }
   [[nodiscard]] LeaseMember* get_lease() const {
     return session_ ? session_->get_lease() : nullptr;

@@ -18,6 +18,18 @@ consensus::LearnerOptions make_learner_options(const SubscriberOptions& options)
               options.on_session_event ? options.delivered_batch_count : std::nullopt};
 }
 
+// For kUnknownGeneration, the shortest prefix that `current` shares with any earlier generation.
+config::SharedPrefix find_shared_prefix(const config::Generation& current, uint64_t generation) {
+  if (generation != kUnknownGeneration) {
+    return current.get_shared_prefix(generation);
+  }
+  config::SharedPrefix shortest = current.get_shared_prefix(0);
+  for (const config::SharedPrefix& prefix : current.shared_prefixes) {
+    shortest = prefix.batch_count < shortest.batch_count ? prefix : shortest;
+  }
+  return shortest;
+}
+
 }  // namespace
 
 SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
@@ -111,7 +123,7 @@ void SubscriberCore::follow_generation() {
     return;
   }
   const uint64_t previous = generation_.value_or(options_.generation);
-  const config::SharedPrefix shared = current->get_shared_prefix(previous);
+  const config::SharedPrefix shared = find_shared_prefix(*current, previous);
   const bool has_position = previous != kCurrentGeneration && get_next_slot() != UINT64_MAX;
   const bool are_slots_shared = !has_position || get_next_slot() - 1 <= shared.last_slot;
   if (are_slots_shared && last_event_batch_ <= shared.batch_count) {
@@ -129,7 +141,7 @@ void SubscriberCore::follow_generation() {
                    "cluster is in generation {}, which shares only the first {} slots "
                    "with it; discard what followed them, and resume in generation {}",
                    are_slots_shared ? "the session events that follow " : "", get_next_slot() - 1,
-                   previous, current->number, shared.last_slot, current->number)});
+                   shared.generation, current->number, shared.last_slot, current->number)});
 }
 
 void SubscriberCore::restart_stream() {

@@ -143,9 +143,8 @@ void AnswerSession::produce_messages() {
   }
 }
 
-// Only a Client with a session can complete read_history.
-bool AnswerSession::needs_open_session() const {
-  return replay_state_ == ReplayState::kReading && !is_stream_open() && !unanswered_ranges_.empty();
+bool AnswerSession::is_reading_history() const {
+  return replay_state_ == ReplayState::kReading && !is_stream_open();
 }
 
 bool AnswerSession::is_drained() const {

@@ -18,7 +18,7 @@ class AnswerSession final : public OrderSession {
   bool receive_message(std::string_view payload) override;
   void produce_messages() override;
   bool is_drained() const override;
-  bool needs_open_session() const override;
+  bool is_reading_history() const override;
 
  private:
   void on_ready(uint64_t last_order_number) override;

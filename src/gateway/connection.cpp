@@ -17,12 +17,14 @@ constexpr std::chrono::milliseconds kHeartbeatInterval(900);
 constexpr std::chrono::seconds kOpeningTimeout(5);
 // How long after a logout or a shutdown the orders that preceded it can still be sent.
 constexpr std::chrono::seconds kDrainTimeout(1);
-// Leaves time to close the session before the gateway exits.
+// Leaves time to send the cause before the gateway exits.
 constexpr std::chrono::seconds kShutdownReplayTimeout(3);
 // The end of a member's stream can wait behind orders that have filled the receive window. A
 // session therefore opens only after an interval in which less than this much input has arrived.
 constexpr size_t kBacklogBytes = 32 * kKiB;
 constexpr std::chrono::milliseconds kBacklogInterval(250);
+// A live member can keep sending, so that wait leaves the session this part of kOpeningTimeout.
+constexpr std::chrono::seconds kMinSessionTimeout(3);
 // With a full input, the only sign of life is the member's receive window, which opens in large
 // steps.
 constexpr std::chrono::milliseconds kMinWindowTimeout(30'000);
@@ -59,7 +61,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
   // extend StreamKind::kAnswers, so there the number in Login Accepted shows a loss.
   if (request_.session_name.empty() && request_.sequence_number > 1 &&
       context_.login.stream != StreamKind::kAnswers) {
-    context_.requested_generation = 0;
+    context_.requested_generation = kUnknownGeneration;
   }
 }
 
@@ -147,7 +149,7 @@ bool Connection::has_read_backlog(TimePoint now) {
     backlog_size_ = socket_.get_input_size();
     backlog_end_time_ = now + kBacklogInterval;
   }
-  return now >= std::min(backlog_end_time_, deadline_);
+  return now >= std::min(backlog_end_time_, deadline_ - kMinSessionTimeout);
 }
 
 std::unique_ptr<Session> Connection::create_session() const {
@@ -224,14 +226,13 @@ void Connection::continue_draining(TimePoint now) {
   if (socket_.has_input_ended()) {
     should_drop_unsent_orders_ = true;
   }
-  const bool can_close = session_->has_pending_orders()
-                             ? should_drop_unsent_orders_
-                             : !session_->needs_open_session() || now >= replay_deadline_;
-  if (now >= deadline_ && can_close) {
+  if (now >= deadline_ && (should_drop_unsent_orders_ || !session_->has_pending_orders())) {
     deadline_ = kNoDeadline;
     session_->begin_close();
   }
-  if (!session_->is_drained()) {
+  const bool has_replay_expired =
+      now >= replay_deadline_ && session_->is_closed() && session_->is_reading_history();
+  if (!session_->is_drained() && !has_replay_expired) {
     return;
   }
   if (const std::optional<SessionError>& error = session_->get_error();
@@ -255,9 +256,14 @@ void Connection::check_peer(TimePoint now) {
   const std::chrono::milliseconds timeout =
       socket_.is_input_full() ? std::max(request_.heartbeat_timeout, kMinWindowTimeout)
                               : request_.heartbeat_timeout;
+  // A member that has logged out or ended its stream is live while it takes output.
+  const bool is_awaiting_answers =
+      state_ == State::kDraining && should_drop_unsent_orders_ &&
+      now - socket_.get_last_send_time() < std::max(timeout, kMinWindowTimeout);
   if (socket_.has_failed()) {
     begin_closing("the connection failed");
-  } else if (state_ != State::kOpening && socket_.is_silent_since(now - timeout)) {
+  } else if (state_ != State::kOpening && !is_awaiting_answers &&
+             socket_.is_silent_since(now - timeout)) {
     const std::string cause =
         fmt::format("no packet arrived within the heartbeat timeout of {} ms", timeout.count());
     socket_.queue_packet(PacketType::kDebug, cause);

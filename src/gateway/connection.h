@@ -97,7 +97,7 @@ class Connection {
   TimePoint deadline_;
   // At `deadline_` of kDraining. Otherwise the session stays open until they have committed.
   bool should_drop_unsent_orders_ = false;
-  // Ends the wait for Session::needs_open_session.
+  // Ends the wait for Session::is_reading_history.
   TimePoint replay_deadline_ = kNoDeadline;
   size_t backlog_size_ = 0;
   TimePoint backlog_end_time_;

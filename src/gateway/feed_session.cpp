@@ -27,17 +27,18 @@ void FeedSession::connect_subscriber(uint64_t generation) {
 }
 
 void FeedSession::start_stream(const StreamStart& shared_start) {
-  if (context_.requested_generation > shared_start.generation) {
+  const bool is_unknown = context_.requested_generation == kUnknownGeneration;
+  const uint64_t generation = is_unknown ? 0 : context_.requested_generation.value_or(0);
+  if (generation > shared_start.generation) {
     return set_public_error({ErrorCode::kNotFound, "the requested session is not of this feed"});
   }
-  const uint64_t generation = context_.requested_generation.value_or(0);
   if (context_.requested_sequence_number == 0 || generation == shared_start.generation) {
     from_slot_ = shared_start.sequence_number;
     set_start(shared_start);
   } else {
     // In another generation, a slot beyond the end is abandoned, which the subscriber reports.
     from_slot_ = context_.requested_sequence_number;
-    connect_subscriber(generation);
+    connect_subscriber(is_unknown ? kUnknownGeneration : generation);
   }
 }
 

@@ -130,6 +130,7 @@ void Gateway::poll() {
   const TimePoint now = Clock::now();
   authenticator_.update_connections(now);
   has_feeds_ = !logins_.feeds.empty();
+  has_accounts_ = !logins_.accounts.empty();
   if (probe_) {
     probe_->update_probe(poller_, service_.cluster, logins_.accounts, now);
     if (index_) {
@@ -195,6 +196,11 @@ std::string_view Gateway::find_health_problem() const {
     if (const std::string_view problem = index_->find_disk_problem(); !problem.empty()) {
       return problem;
     }
+  }
+  // The probe needs an account. Without one, only new batches show that the replicas work.
+  if (!has_accounts_ && has_feeds_ && index_ &&
+      Clock::now() > index_->get_last_batch_time() + kStreamTimeout) {
+    return "the cluster commits nothing, or the index does not receive it";
   }
   if (service_.message_rule.engine_ids.empty()) {
     const bool is_feed_stalled =

@@ -63,6 +63,7 @@ class Gateway {
   Logins logins_;
   // For the thread of the metrics server.
   std::atomic<bool> has_feeds_ = true;
+  std::atomic<bool> has_accounts_ = false;
   Poller poller_;
   // The first half serves the order port.
   std::vector<std::unique_ptr<Worker>> workers_;

@@ -15,13 +15,15 @@ void OrderSession::open_session() {
                   .can_skip_order_numbers = true,
                   .has_permanent_order_numbers = true,
                   .has_lease = true,
-                  .start_time = context_.connect_time});
+                  .start_time = context_.connect_time,
+                  // A replay from the replicas can outlast the session.
+                  .can_read_after_close = true});
 }
 
 void OrderSession::connect_client(ClientOptions options) {
   options.timeout = kOrderTimeout;
   options.should_share_links = true;
-  options.on_closed = [this](const Error& error) { set_error(error); };
+  options.on_closed = [this](const Error& error) { handle_close(error); };
   Result<Client> client = Client::connect(context_.poller, context_.cluster,
                                           context_.login.client_id, std::move(options));
   if (!client) {
@@ -39,6 +41,15 @@ void OrderSession::handle_outcome(const OrderOutcome& outcome) {
   }
 }
 
+void OrderSession::handle_close(const Error& error) {
+  // The requested close is no error. An order that it drops reports its own.
+  if (is_close_requested_ && error.code == ErrorCode::kUnavailable) {
+    context_.schedule_update();
+  } else {
+    set_error(error);
+  }
+}
+
 bool OrderSession::receive_message(std::string_view payload) {
   const Result<uint64_t> order_number = client_->submit(payload);
   if (!order_number && order_number.error().code != ErrorCode::kBackPressure) {
@@ -49,6 +60,7 @@ bool OrderSession::receive_message(std::string_view payload) {
 
 void OrderSession::begin_close() {
   if (!is_closed()) {
+    is_close_requested_ = true;
     client_->abort_session();
   }
 }

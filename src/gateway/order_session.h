@@ -32,6 +32,9 @@ class OrderSession : public IndexedSession {
 
  private:
   void handle_outcome(const OrderOutcome& outcome);
+  void handle_close(const Error& error);
+
+  bool is_close_requested_ = false;
 };
 
 }  // namespace fenceline::gateway

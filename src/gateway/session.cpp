@@ -1,5 +1,7 @@
 #include "gateway/session.h"
 
+#include "fenceline/subscriber_types.h"
+
 namespace fenceline::gateway {
 namespace {
 
@@ -39,7 +41,8 @@ void Session::set_start(StreamStart start) {
 }
 
 bool Session::validate_generation(uint64_t generation) {
-  if (context_.requested_generation.value_or(generation) != generation) {
+  const uint64_t requested_generation = context_.requested_generation.value_or(generation);
+  if (generation != (requested_generation == kUnknownGeneration ? 0 : requested_generation)) {
     set_public_error({ErrorCode::kHistoryChanged,
                       "the requested session has ended, and its last orders may be lost; log in "
                       "with a blank session and replay from sequence number 1"});

@@ -28,7 +28,7 @@ struct SessionContext {
   Login login;
   // From the Login Request.
   uint64_t requested_sequence_number;
-  // Absent for a blank session name.
+  // For a blank session name it is absent, or kUnknownGeneration if the member resumes a stream.
   std::optional<uint64_t> requested_generation;
   // Makes the connection call the session after the current poll.
   std::function<void()> schedule_update;
@@ -58,8 +58,8 @@ class Session {
   // True if every received message has its answer queued, or can get none.
   [[nodiscard]] virtual bool is_drained() const { return !has_pending_orders(); }
   [[nodiscard]] virtual bool has_pending_orders() const { return false; }
-  // True while begin_close would drop the answers of committed orders.
-  [[nodiscard]] virtual bool needs_open_session() const { return false; }
+  // True while a replay waits for the replicas.
+  [[nodiscard]] virtual bool is_reading_history() const { return false; }
   // Refuses the orders that are not in flight, and ends the session in the log. The session can be
   // destroyed once is_closed().
   virtual void begin_close() {}

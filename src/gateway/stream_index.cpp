@@ -93,6 +93,10 @@ void StreamIndex::finish_round() {
   if (last_slot_.exchange(next_slot - 1, std::memory_order_relaxed) != next_slot - 1) {
     last_progress_time_ = now;
   }
+  if (const uint64_t batch_count = subscriber_->get_applied_batch_count();
+      std::exchange(applied_batch_count_, batch_count) < batch_count) {
+    last_batch_time_ = now;
+  }
   const bool is_overdue = now >= catch_up_start_time_ + kMaxLag;
   if (!is_catching_up_ && (is_overdue || !is_ready_ || !queued_openings_.empty())) {
     start_catch_up();

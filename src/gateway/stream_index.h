@@ -52,6 +52,8 @@ class StreamIndex {
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
   // When the memory nodes last supplied a slot or confirmed the end of the log.
   [[nodiscard]] TimePoint get_last_progress_time() const { return last_progress_time_; }
+  // When the index last got a batch. Replicas commit batches in an idle log too.
+  [[nodiscard]] TimePoint get_last_batch_time() const { return last_batch_time_; }
 
  private:
   struct Opening {
@@ -93,6 +95,7 @@ class StreamIndex {
   std::atomic<uint64_t> last_slot_ = 0;
   std::atomic<uint64_t> overdue_slot_ = 0;
   std::atomic<TimePoint> last_progress_time_ = TimePoint::min();
+  std::atomic<TimePoint> last_batch_time_ = TimePoint::min();
   std::atomic<TimePoint> last_file_round_time_ = std::chrono::steady_clock::now();
 
   // Of the log thread.
@@ -101,6 +104,7 @@ class StreamIndex {
   // They wait for the next catch-up, and for the current one.
   std::vector<Opening> queued_openings_;
   std::vector<Opening> current_openings_;
+  uint64_t applied_batch_count_ = 0;
   bool is_catching_up_ = false;
   TimePoint catch_up_start_time_;
   bool is_storing_ = false;

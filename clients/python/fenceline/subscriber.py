@@ -19,6 +19,8 @@ from fenceline.records import (
 
 # For `generation`, if the application holds no state from earlier slots.
 CURRENT_GENERATION = 2**64 - 1
+# The default: the slot before `from_slot` must be equal in all generations.
+_UNKNOWN_GENERATION = 2**64 - 2
 
 _Event = TypeVar("_Event")
 
@@ -46,7 +48,7 @@ class _SubscriberBase(ABC):
         cluster_directory: str | PathLike[str],
         from_slot: int = 1,
         *,
-        generation: int = 0,
+        generation: int = _UNKNOWN_GENERATION,
         delivered_batch_count: int | None = None,
         last_event_batch: int | None = None,
         should_follow: bool = True,
