@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "consensus/health_metrics.h"
+#include "consensus/replica_protocol.h"
 
 namespace fenceline::consensus {
 namespace {
@@ -12,6 +13,16 @@ namespace {
 constexpr Duration kReadmissionTimeout = std::chrono::seconds(3);
 // A memory node keeps one request per replica, which a second process with this key can overwrite.
 constexpr Duration kRequestRepeatInterval = std::chrono::milliseconds(500);
+
+// Whether a memory majority answers, but fewer nodes have entered this replica's term. That lasts
+// if the requests of a witness quorum meet only at nodes which the other replicas do not reach.
+bool is_term_pending(const ReplicaContext& context) {
+  const NodeSet entered = context.remote.select_nodes([&](const NodeView& node) {
+    return node.is_active() && node.get_table().epoch.term == context.remote.get_epoch().term;
+  });
+  return context.remote.has_active_majority() &&
+         entered.count() < context.get_quorums().memory_majority;
+}
 
 }  // namespace
 
@@ -47,10 +58,24 @@ TimePoint Election::poll() {
   if (!term_) {
     return kNoDeadline;
   }
+  const TimePoint now = context_.host.get_time();
+  const bool is_pending = is_term_pending(context_);
+  if (is_pending) {
+    // No leader can open the term yet, and a timeout would take this replica further ahead.
+    detector_.restart_timeout();
+    // The replicas in the earlier term may still decide, but without this one.
+    if (now >= repeat_time_) {
+      context_.starvation.record_report();
+      context_.links.send_to_all(StarvationReport{});
+    }
+  }
   const TimePoint deadline = detector_.poll();
   poll_candidacy();
   update_suspicions();
   update_request();
+  if (is_pending) {
+    repeat_time_ = std::min(repeat_time_, now + context_.timeouts.get_echo_timeout() / 4);
+  }
   return std::min(deadline, repeat_time_);
 }
 

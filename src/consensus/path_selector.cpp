@@ -42,8 +42,10 @@ Epoch PathSelector::start_epoch(std::optional<RoundCause> cause) {
   const config::Quorums quorums = context_.get_quorums();
   const memory::LogPrefix& decided = context_.get_decided().prefix;
   start_time_ = context_.host.get_time();
-  // A new leader continues on its predecessor's path.
-  bool is_fast = decided.length == 0 || decided.epoch.is_fast();
+  // A new leader continues on its predecessor's path, unless a replica starved there. The leader
+  // timeout could expire again before this leader notices that.
+  bool is_fast =
+      (decided.length == 0 || decided.epoch.is_fast()) && !context_.starvation.has_report();
   if (cause) {
     ++cause_counts_[static_cast<size_t>(*cause)];
     is_fast = *cause == RoundCause::kFastReturn ||

@@ -101,6 +101,19 @@ class LinkCutScenario : public testing::Test {
                                                  simulation_->get_replicas({2, 3}));
   }
 
+  // Only memory node 3 hears all three `voters`, and the other two replicas do not reach it. The
+  // voters cannot decide on the fast path. Those two and the first voter form a quorum.
+  void split_term_requests(uint32_t follower_index, std::array<uint32_t, 3> voters) {
+    const auto disconnect = [&](const std::vector<uint32_t>& replicas, const ProcessGroup& others) {
+      simulation_->get_network().disconnect_groups(simulation_->get_replicas(replicas), others);
+    };
+    disconnect({0, follower_index}, simulation_->get_memory_nodes({3}));
+    disconnect({voters[0]}, simulation_->get_memory_nodes({1}));
+    disconnect({voters[1]}, simulation_->get_memory_nodes({2, 4}));
+    disconnect({voters[2]}, simulation_->get_memory_nodes({0, 2}));
+    disconnect({voters[1]}, simulation_->get_replicas({voters[2], follower_index}));
+  }
+
   // Expects no order to wait for `max_latency`, and one epoch to last.
   void expect_stable_service(Duration max_latency) {
     simulation_->run_for(5s);
@@ -226,6 +239,26 @@ TEST_F(LinkCutScenario, SuccessionSkipsReplicasThatReachNoMemoryMajority) {
   ASSERT_TRUE(simulation.run_until([&] { return simulation.get_epoch().term > 1; }));
   EXPECT_EQ(simulation.get_epoch().term, 3U);
   expect_stable_service(1s);
+}
+
+TEST_F(LinkCutScenario, TermOfOneMemoryNodeDoesNotTimeOut) {
+  start_cluster();
+  split_term_requests(4, {1, 2, 3});
+  expect_stable_service(kMaxWait);
+}
+
+TEST_F(LinkCutScenario, TermOfOneMemoryNodeSpreadsThroughOneVoter) {
+  Simulation& simulation = start_cluster();
+  split_term_requests(2, {3, 4, 1});
+  simulation.get_network().disconnect_groups(simulation.get_replicas({0}),
+                                             simulation.get_replicas({4, 1}));
+  expect_stable_service(kMaxWait);
+}
+
+TEST_F(LinkCutScenario, SuccessorLeavesTheFastPathThatStarvedItsVoters) {
+  start_cluster();
+  split_term_requests(2, {1, 3, 4});
+  expect_stable_service(kMaxWait);
 }
 
 TEST_F(LinkCutScenario, WithoutLiarsAnIsolatedLeaderDoesNotRegainItsTermFromAFailedSuccessor) {
