@@ -121,7 +121,11 @@ void ReplicaCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& ke
 
 void ReplicaCore::on_frame(wire::LinkId link, ByteView frame) {
   if (ClientLink* client_link = clients_.find_link(link)) {
-    if (!attestations_.handle_client_frame(link, frame)) {
+    // Without a memory majority this replica acknowledges nothing, so any delay that it stated
+    // would be false. A client avoids a replica that ignores its survey while others reply.
+    const bool is_ignored = !frame.empty() && frame.front() == DelayRequest::kType &&
+                            !log_.get_memory_client().get_remote().has_active_majority();
+    if (!is_ignored && !attestations_.handle_client_frame(link, frame)) {
       ingress_.on_frame(link, *client_link, frame);
     }
   } else if (!attestations_.handle_node_frame(link, frame) && !log_.on_frame(link, frame) &&

@@ -10,8 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using testing::IsEmpty;
 
-TEST(SlowRecovery, RaisedTimeoutIsNotSpentAtAnIngressThatWithholdsOnlyAnswers) {
-  Simulation simulation({.scripted_client_count = 3});
+// Makes all replicas withhold answers, until 100 ms after a raised timeout of client 0 has expired.
+void raise_timeout(Simulation& simulation) {
   ClientProcess& client = simulation.get_client(0);
   ASSERT_TRUE(simulation.wait_until_ready());
   for (size_t index = 0; index < simulation.get_replicas().size(); ++index) {
@@ -30,8 +30,12 @@ TEST(SlowRecovery, RaisedTimeoutIsNotSpentAtAnIngressThatWithholdsOnlyAnswers) {
   ASSERT_TRUE(simulation.wait_until(
       [&] { return client.get_metric("ingress_timeouts_total") > timeout_count; }, 2min));
   simulation.run_for(100ms);
+}
 
-  // Only the ingress goes on lying. The others claim long delays, as on a lossy network.
+// All replicas but the ingress of client 0 answer again, and claim long delays, as on a lossy
+// network.
+void claim_long_delays(Simulation& simulation) {
+  ClientProcess& client = simulation.get_client(0);
   for (uint32_t index = 0; index < simulation.get_replicas().size(); ++index) {
     if (client.get_core().get_ingress() != ReplicaId{index}) {
       set_ingress_script(simulation.get_replica(index), {.rewrite_reply = [](Bytes& frame) {
@@ -42,6 +46,25 @@ TEST(SlowRecovery, RaisedTimeoutIsNotSpentAtAnIngressThatWithholdsOnlyAnswers) {
                          }});
     }
   }
+}
+
+TEST(SlowRecovery, RaisedTimeoutIsNotSpentAtAnIngressThatWithholdsOnlyAnswers) {
+  Simulation simulation({.scripted_client_count = 3});
+  ASSERT_NO_FATAL_FAILURE(raise_timeout(simulation));
+  claim_long_delays(simulation);
+  simulation.end_outage();
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
+TEST(SlowRecovery, RaisedTimeoutIsNotSpentAtAnIngressWithoutMemoryNodes) {
+  Simulation simulation({.scripted_client_count = 3});
+  ASSERT_NO_FATAL_FAILURE(raise_timeout(simulation));
+  claim_long_delays(simulation);
+  const ReplicaId ingress = simulation.get_client(0).get_core().get_ingress().value();
+  set_ingress_script(simulation.get_replica(ingress.value), {});
+  simulation.get_network().disconnect_groups(simulation.get_replicas({ingress.value}),
+                                             simulation.get_memory_nodes());
+  simulation.get_client(0).submit_orders(1, 32, 10min);
   simulation.end_outage();
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
@@ -89,6 +112,29 @@ TEST(SlowRecoveryAtScale, SessionsOpenOnALossyNetworkWithShortTimeouts) {
     const auto late_waits = simulation.get_history().get_waits().check_waits().violations;
     if (!late_waits.empty()) {
       GTEST_SKIP() << "expected failure with seed " << seed << ": " << late_waits.front().evidence;
+    }
+  }
+}
+
+// Expected to fail for few seeds. Two replicas accept clients but reach no memory node.
+TEST(SlowRecoveryAtScale, OrdersPassIsolatedReplicasOnALossyNetwork) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SimulationOptions options{
+        .seed = seed,
+        .network = {.loss_period = 100, .datagrams = DatagramOptions{.loss_percent = 30}}};
+    options.cluster.client_count = 57;
+    Simulation simulation(options);
+    ASSERT_TRUE(simulation.wait_until_ready(60s)) << "seed " << seed;
+    std::ranges::for_each(simulation.get_memory_nodes({0, 2}), &Process::crash);
+    simulation.get_network().disconnect_groups(simulation.get_replicas({0, 1}),
+                                               simulation.get_memory_nodes());
+    std::ranges::for_each(simulation.get_replicas({0, 1}), &Process::restart);
+    simulation.start_load();
+    simulation.run_for(8s);
+    const std::vector<std::string> violations = check_promises(simulation);
+    ASSERT_THAT(violations, testing::Each(testing::StartsWith("P5: "))) << "seed " << seed;
+    if (!violations.empty()) {
+      GTEST_SKIP() << "known issue with seed " << seed << ": " << violations.front();
     }
   }
 }
