@@ -28,6 +28,10 @@ replicas. It cannot fake a stall while all replicas run, but it can while one is
   the same rejection, and MACs under keys that they lack. Ignoring it would let two liars halt all trading without an alarm, which is this bug. Revealing the key would let a lying ingress
   forge a third MAC. Only signatures, which clients would have to accept in place of MACs, separate the two cases. That second way to acknowledge an order was not built.
 
+One attempt believed a rejection only within 2 s of some client's move or order. `HealthScenario.IdleClusterIgnoresAFalseAccusation` then passed, and so
+did the other health scenarios. It was reverted, because it only fits that test: a malicious client can send moves too, as a correct one does
+after false MACs. The rejections of a read-only client would also no longer count, so `fenceline read` could not reveal false MACs on an idle cluster.
+
 **Cost.** One message to each memory node once a stall has lasted 500 ms, and one at its end.
 
 **Tests.** `admin/committing_without_replica_links`, `admin/liars_silence_critical_alerts`, `admin/memory_health_without_log_progress`, `StallDetectorTest.*`.

@@ -56,7 +56,16 @@ On 693 random seeds with such a network and at least 24 clients, these fixes mak
 
 The rise in the second row is not explained. Nine of its ten seeds use leases, against three quarters of all seeds.
 
-`SlowRecoveryAtScale.SessionsOpenOnALossyNetworkWithShortTimeouts` is expected to fail.
+At `4a8d190`, the slowest session of that scenario took over 3 s in 32 of 500 runs, and over 5 s in none. Two more attempts changed
+nothing, and were reverted:
+
+| Variant | Runs over 3 s |
+|---|---|
+| A survey waits 1.5 times the round trip of the last one, up to three quarters of the timeout | 33 |
+| An ingress that reports a short delay gets only the timeout of a move | 32 |
+
+`SlowRecoveryAtScale.SessionsOpenOnALossyNetworkWithShortTimeouts` is expected to fail, depending on the schedule. Seed 5520 had
+[another cause](bug-isolated-replicas-answer-surveys.md).
 
 ## Other failures seen
 

@@ -31,6 +31,9 @@ a liar gets the allowance of a slow network on links of up to 5/4 of the minimum
 The slower leader stays open. It sends the same bytes at the same times as a liar on a fast link that feigns overload, so no rule
 keeps the one and deposes the other ([E23](bug-e23-leader-delays-clients.md)).
 
+An attempt confirmed that. Followers required a sixteenth of their own rate instead of half, and the slower leader kept its term. But so
+did the liar of `SaturationAtScale.LeaderThatFeignsOverloadAtPeakIsDeposed`, which put four clients 48 ms behind its own. The attempt was reverted.
+
 ## Tests
 
 `SlowNetworkAtScale.OverloadJustBelowTheMinimumRateChangesNoLeader`.

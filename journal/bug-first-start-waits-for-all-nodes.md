@@ -15,6 +15,19 @@ reformatted node and those that never ran, so a first start needs all.
 
 **Open.** The fix stays, because the loss was worse. The simulator still reports such seeds.
 
+No rule starts with a node missing and keeps that protection. Take any set S of nodes that omits node x, and two runs:
+
+1. The cluster is new, and only S is connected.
+2. The cluster has acknowledged orders, which x holds. The nodes of S then get their formatted directories again, as when the bundles
+   are deployed to new disks, and x is cut off.
+
+A formatted directory is a copy of what `init` wrote, and restarted replicas and clients store nothing. So S has the same disks and
+receives the same messages in both runs. If it votes in the first, it assigns acknowledged slots again in the second, although an
+intact copy exists. Today it waits in both. `RejoinTest.FormattedMajorityWaitsForTheOtherNodes` requires that for four of five nodes.
+
+A first start with four of five nodes would pass the test below. But two such starts share only three nodes, so three reformatted nodes
+and the one that never ran would replace the log. A cluster with two nodes down would still wait.
+
 ## Tests
 
 `NewClusterScenario.TradesWhileOneMemoryNodeIsCutOff` is expected to fail.
