@@ -71,8 +71,11 @@ void ReplayQueue::start_replay(const Lookup& lookup) {
   } else {
     ++context_.counters.history_replays;
     if (!cache_) {
-      cache_ = std::make_unique<EntryCache>(compute_cache_capacity(context_.config.tuning));
+      cache_ = std::make_unique<EntryCache>(
+          compute_cache_capacity(context_.config.tuning),
+          [this](const EntryRecord& record) { return record.client == payload_client_; });
     }
+    payload_client_ = lookup.payload_client;
     replay_ = std::make_unique<Replay>(context_.config, *cache_);
   }
   replay_->listener.set_target(lookup.location, context_.state.get_entry_count());

@@ -79,6 +79,8 @@ class ReplayQueue {
   const HistorySource& history_;
   // Allocated while history is in use.
   std::unique_ptr<EntryCache> cache_;
+  // Of the lookup that started `replay_`. Its walk needs these payloads from the whole replay.
+  std::optional<ClientId> payload_client_;
   std::unique_ptr<Replay> replay_;
   // Whether `replay_` is on its way to the first lookup of `sweep_`.
   bool is_replaying_ = false;

@@ -329,6 +329,21 @@ TEST_F(QueryServiceTest, OneReplayAlsoCoversThePayloadsThatAreEvictedNext) {
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
+TEST_F(QueryServiceTest, SeriesAmongLargeEntriesReplaysTheHistoryOnce) {
+  SeriesRecords series;
+  for (int round = 0; round < 60; ++round) {
+    apply_entries({alice.make_orders(), bob.make_orders(1, kMaxEntryPayloadBytes)});
+    checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+  }
+  for (size_t index = records.size() - 2; index >= 2; index -= 2) {
+    series.values.push_back(records[index]);
+  }
+  apply_other_traffic();
+  EXPECT_EQ(run_query(SeriesQuery{series.values.front().entry.position, UINT64_MAX, 60}),
+            wire::encode(Answer(series)));
+  EXPECT_LE(replayed_batch_count, batches.size() + counters.history_replays);
+}
+
 // Alice's entries span 40 checkpoint intervals, and no cache holds them.
 class LongWalkTest : public QueryServiceTest {
  protected:
