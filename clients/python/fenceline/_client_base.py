@@ -1,6 +1,7 @@
 """The part of Client and AsyncClient that does not wait."""
 
 import itertools
+import time
 import weakref
 from abc import ABC, abstractmethod
 from collections import deque
@@ -144,16 +145,21 @@ class ClientBase(ABC):
     def _submit_payloads(self, submission: Submission) -> bool:
         """Submits until back-pressure. Returns whether that changed `submission`."""
         first_index = len(submission.order_numbers)
+        if submission.expire_if_due():
+            return True
         try:
             native = self._get_native()
             for index in range(first_index, len(submission.payloads)):
                 order_number = native.try_submit(
                     submission.payloads[index],
-                    submission.timeout,
+                    submission.get_next_timeout() if index == first_index else submission.timeout,
                     submission.recipient_id,
                     submission.order_numbers,
                 )
                 if order_number is None:
+                    submission.has_waited = True
+                    if index > first_index:
+                        submission.start_time = time.monotonic()
                     return index > first_index
                 self._submissions[order_number] = submission
         except (FencelineError, TypeError) as error:

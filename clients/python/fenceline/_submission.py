@@ -1,5 +1,7 @@
 """The orders of one call of submit, submit_message, commit or commit_all."""
 
+import math
+import time
 from collections.abc import Callable, Iterable
 
 from fenceline import _native
@@ -31,6 +33,33 @@ class Submission:
         self.error: BaseException | None = None
         self.first_outcomes: dict[int, OrderOutcome] = {}
         self.on_change: Callable[[], None] = lambda: None
+        # Whether the next payload has waited under back-pressure, and when its `timeout` began.
+        self.has_waited = False
+        self.start_time = time.monotonic()
+        # Whether `error` is the end of that `timeout`.
+        self.is_expired = False
+
+    def get_remaining_seconds(self) -> float:
+        """Of the next payload's `timeout`. The native client reports an invalid `timeout`."""
+        if not isinstance(self.timeout, int | float) or not self.timeout >= 0:
+            return math.inf
+        return max(self.start_time + self.timeout - time.monotonic(), 0.0)
+
+    def expire_if_due(self) -> bool:
+        """Gives up the waiting payloads if the next one's `timeout` has passed."""
+        if self.has_waited and not self.is_submitted() and self.get_remaining_seconds() == 0:
+            self.is_expired = True
+            self.error = FencelineError(
+                ErrorCode.TIMEOUT,
+                f"the timeout of {self.timeout} s passed under back-pressure, before the order "
+                "was submitted",
+            )
+        return self.is_expired
+
+    def get_next_timeout(self) -> float | None:
+        """`timeout`, less the time for which the next payload has waited."""
+        remaining_seconds = self.get_remaining_seconds() if self.has_waited else math.inf
+        return self.timeout if remaining_seconds == math.inf else remaining_seconds
 
     def is_submitted(self) -> bool:
         """Whether no payload still waits under back-pressure."""
@@ -47,7 +76,8 @@ class Submission:
 
     def get_outcomes(self) -> list[OrderOutcome]:
         """A payload that was not accepted is refused, with the order number 0."""
-        outcomes = [self.first_outcomes[number] for number in self.get_order_numbers()]
+        numbers = self.order_numbers if self.is_expired else self.get_order_numbers()
+        outcomes = [self.first_outcomes[number] for number in numbers]
         refusal = OrderOutcome(0, OrderStatus.REFUSED, 0, False, str(self.error))
         return outcomes + [refusal] * (len(self.payloads) - len(outcomes))
 

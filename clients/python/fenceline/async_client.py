@@ -1,6 +1,7 @@
 """The asyncio trading client."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, Self, TypeVar
@@ -130,6 +131,8 @@ class AsyncClient(ClientBase):
         self._backlog: deque[tuple[Submission | None, float]] = deque()
         self._backlog_progress_time = 0.0
         self._backlog_timer: asyncio.TimerHandle | None = None
+        # For the submissions in `_backlog` that have their own timeout.
+        self._expiry_timers: dict[Submission, asyncio.TimerHandle] = {}
 
     def _dispatch_events(self) -> None:
         self._process_backlog()
@@ -181,6 +184,21 @@ class AsyncClient(ClientBase):
         self._backlog.append((submission, self._loop.time()))
         if len(self._backlog) == 1:
             self._process_backlog()
+        if submission is not None and not submission.is_submitted():
+            submission.has_waited = True
+            self._schedule_expiry(submission)
+
+    def _schedule_expiry(self, submission: Submission) -> None:
+        if (delay := submission.get_remaining_seconds()) < math.inf:
+            timer = self._loop.call_later(delay, self._handle_expiry, submission)
+            self._expiry_timers[submission] = timer
+
+    def _handle_expiry(self, submission: Submission) -> None:
+        if submission.expire_if_due():
+            submission.on_change()
+            self._process_backlog()
+        elif not submission.is_submitted():
+            self._schedule_expiry(submission)
 
     def _process_backlog(self) -> None:
         if self._backlog_timer is not None:
@@ -197,6 +215,8 @@ class AsyncClient(ClientBase):
                         self._backlog_timer = self._loop.call_at(deadline, self._process_backlog)
                         return
                     submission.error = self._create_back_pressure_error()
+                if timer := self._expiry_timers.pop(submission, None):
+                    timer.cancel()
                 submission.on_change()
             elif self._native_client is not None:
                 self._native_client.close_session()

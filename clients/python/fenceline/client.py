@@ -157,8 +157,11 @@ class Client(ClientBase):
         self._raise_deferred_error()
         try:
             self._backlog.append(submission)
+            submission.has_waited = not all(map(Submission.is_submitted, list(self._backlog)[:-1]))
             while not submission.is_submitted():
-                if not self._driver.wait_until(submit_oldest_payloads, self._timeout):
+                timeout = min(self._timeout, submission.get_remaining_seconds())
+                has_progress = self._driver.wait_until(submit_oldest_payloads, timeout)
+                if not (has_progress or submission.expire_if_due() or timeout < self._timeout):
                     submission.error = self._create_back_pressure_error()
         finally:
             self._backlog.pop()
