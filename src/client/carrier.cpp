@@ -60,6 +60,7 @@ size_t Carrier::get_backlog_bytes(ChannelId channel) const {
 void Carrier::on_link_up(wire::LinkId link, Principal /*peer*/, bool /*is_outgoing*/) {
   // The host redials, but a second link comes too late for the channels.
   if (!sender_) {
+    link_ = link;
     sender_ = std::make_unique<sequencer::ChannelSender>(*host_.host, link);
     sender_->send_control_message(sequencer::CarrierRequest{});
     start_silence_timer();

@@ -71,6 +71,11 @@ class Carrier final : public wire::Endpoint {
     return sender_->get_send_progress(channel);
   }
 
+  // Of all channels.
+  [[nodiscard]] uint64_t get_received_byte_count() const {
+    return host_.host->get_received_byte_count(link_);
+  }
+
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;
   void on_connect_failed(Principal peer, const Error& error) override;
@@ -101,6 +106,7 @@ class Carrier final : public wire::Endpoint {
   // The first channel. A refusal of the dial concerns another key than a later one, or predates it.
   std::optional<sequencer::ChannelId> dial_channel_;
   CarrierHost host_;
+  wire::LinkId link_;
   // Null until the link is up.
   std::unique_ptr<sequencer::ChannelSender> sender_;
   std::optional<sequencer::Challenge> challenge_;

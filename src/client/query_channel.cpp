@@ -32,6 +32,11 @@ sequencer::Query QueryChannel::Request::get_current_query(ReplicaId ingress) con
   return status != nullptr ? sequencer::SlotQuery{status->last_slot} : query;
 }
 
+uint64_t QueryChannel::Request::get_wire_id(uint64_t request_id, ReplicaId ingress) const {
+  const uint64_t rejection_count = rejection_counts[ingress.value];
+  return request_id | ((rejection_count << kRejectionCountShift) & kRejectionCountMask);
+}
+
 Error QueryChannel::make_retention_error() {
   return {ErrorCode::kOutOfRetention,
           "the retention rule has removed the entry; only a backup holds it"};
@@ -86,7 +91,7 @@ void QueryChannel::fail_queries(const Error& error) {
 
 void QueryChannel::on_reply(ReplicaId sender, wire::LinkId link,
                             const sequencer::QueryReply& reply) {
-  const auto position = active_requests_.find(reply.request_id);
+  const auto position = active_requests_.find(reply.request_id & ~kRejectionCountMask);
   const auto answer = wire::decode<sequencer::Answer>(reply.answer);
   context_.counters.rejected_frames += answer ? 0 : 1;
   if (position == active_requests_.end() || !answer) {
@@ -119,6 +124,8 @@ void QueryChannel::on_reply(ReplicaId sender, wire::LinkId link,
     const ClientStatus* confirmed = request.find_unconfirmed_status(sender);
     context_.log.record_assigned_slot(confirmed != nullptr ? confirmed->last_slot : 0);
     finish_request(position, confirmed != nullptr ? *confirmed : *answer);
+  } else {
+    ++request.rejection_counts[sender.value];
   }
 }
 
@@ -224,7 +231,8 @@ TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id
   if (request.is_sent && now < request.timer.get_deadline()) {
     return request.timer.get_deadline();
   }
-  const sequencer::QueryRequest message{request_id, ingress.excluded_replicas,
+  const sequencer::QueryRequest message{request.get_wire_id(request_id, ingress.replica),
+                                        ingress.excluded_replicas,
                                         request.get_current_query(ingress.replica), query_class_};
   const bool is_queue_advancing = std::exchange(request.is_queue_advancing, false);
   const bool is_receiving =

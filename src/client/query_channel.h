@@ -64,7 +64,8 @@ class QueryChannel {
     return active_requests_.empty() ? kNoDeadline : active_requests_.begin()->second.start_time;
   }
   [[nodiscard]] bool has_older_request(uint64_t request_id) const {
-    return !active_requests_.empty() && active_requests_.begin()->first < request_id;
+    return !active_requests_.empty() &&
+           active_requests_.begin()->first < (request_id & ~kRejectionCountMask);
   }
 
  private:
@@ -80,6 +81,12 @@ class QueryChannel {
     uint64_t byte_count = 0;
     uint64_t answer_count = 0;
   };
+
+  // A replica sends a large answer once per link and QueryRequest::request_id. So these bits of the
+  // identifier count that replica's answers to the request that the client has rejected.
+  static constexpr int kRejectionCountShift = 48;
+  static constexpr uint64_t kRejectionCountMask =
+      kFirstReadRequestId - (uint64_t{1} << kRejectionCountShift);
 
   struct Request {
     sequencer::Query query;
@@ -97,10 +104,12 @@ class QueryChannel {
     RetransmissionTimer timer;
     // By ingress, because a liar's statements could block a correct ingress's answer.
     std::map<ReplicaId, StatusReplies> replies;
+    std::array<uint16_t, kMaxNodeCount> rejection_counts{};
 
     // Returns null unless a SlotQuery to `ingress` has replaced `query`.
     [[nodiscard]] const sequencer::ClientStatus* find_unconfirmed_status(ReplicaId ingress) const;
     [[nodiscard]] sequencer::Query get_current_query(ReplicaId ingress) const;
+    [[nodiscard]] uint64_t get_wire_id(uint64_t request_id, ReplicaId ingress) const;
   };
   // By request identifier.
   using Requests = std::map<uint64_t, Request>;

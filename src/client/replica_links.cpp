@@ -13,6 +13,8 @@ using sequencer::to_mask;
 constexpr Duration kDialInterval = std::chrono::milliseconds(500);
 // A link that cannot carry one round trip in twice the time for a handshake is replaced.
 constexpr Duration kSilenceTimeout = 2 * kDialInterval;
+// Exceeds what heartbeats add. A liar gains nothing by sending it, since any frame keeps its link.
+constexpr uint64_t kMinProgressBytes = kKiB;
 
 }  // namespace
 
@@ -96,9 +98,14 @@ void ReplicaLinks::dial_next_replica(TimePoint now) {
 void ReplicaLinks::close_silent_links(TimePoint now) {
   silence_check_time_ = kNoDeadline;
   for (uint32_t index = 0; index < order_.size(); ++index) {
-    if (now >= peers_[index].silence_deadline) {
-      ++context_.counters.silent_links;
-      disconnect_replica({index});
+    if (Peer& peer = peers_[index]; now >= peer.silence_deadline) {
+      const uint64_t byte_count = get_received_byte_count(peer);
+      if (byte_count >= std::exchange(peer.received_byte_count, byte_count) + kMinProgressBytes) {
+        peer.silence_deadline = now + kSilenceTimeout;
+      } else {
+        ++context_.counters.silent_links;
+        disconnect_replica({index});
+      }
     }
     silence_check_time_ = std::min(silence_check_time_, peers_[index].silence_deadline);
   }
@@ -154,9 +161,16 @@ void ReplicaLinks::probe_link(ReplicaId replica) {
 }
 
 void ReplicaLinks::start_silence_timer(ReplicaId replica, Duration timeout) {
-  TimePoint& deadline = peers_[replica.value].silence_deadline;
-  deadline = std::min(deadline, context_.host.get_time() + timeout);
-  silence_check_time_ = std::min(silence_check_time_, deadline);
+  Peer& peer = peers_[replica.value];
+  if (peer.silence_deadline == kNoDeadline) {
+    peer.received_byte_count = get_received_byte_count(peer);
+  }
+  peer.silence_deadline = std::min(peer.silence_deadline, context_.host.get_time() + timeout);
+  silence_check_time_ = std::min(silence_check_time_, peer.silence_deadline);
+}
+
+uint64_t ReplicaLinks::get_received_byte_count(const Peer& peer) const {
+  return peer.link ? context_.host.get_received_byte_count(*peer.link) : 0;
 }
 
 size_t ReplicaLinks::count_links() const {

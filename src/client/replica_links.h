@@ -37,6 +37,7 @@ class ReplicaLinks {
   // outage of the cluster causes no stream of handshakes.
   void probe_link(ReplicaId replica);
   // Closes the link to `replica`, which must be up, unless a frame arrives within `timeout`.
+  // The timer restarts while the link receives bytes, which the frame may be queued behind.
   void start_silence_timer(ReplicaId replica, Duration timeout);
   // The link to a pinned replica, or the attempt to dial it, ends only if it fails.
   void set_pinned(ReplicaId replica, bool is_pinned) {
@@ -63,6 +64,8 @@ class ReplicaLinks {
   struct Peer {
     std::optional<wire::LinkId> link;
     TimePoint silence_deadline = kNoDeadline;
+    // Of `link`, when the silence timer started.
+    uint64_t received_byte_count = 0;
     // request_link does not dial the replica before this time.
     TimePoint retry_time;
     bool is_dialed = false;
@@ -70,6 +73,7 @@ class ReplicaLinks {
     TimePoint dial_start_time;
   };
 
+  [[nodiscard]] uint64_t get_received_byte_count(const Peer& peer) const;
   void dial_next_replica(TimePoint now);
   void close_silent_links(TimePoint now);
   void record_failure(ReplicaId replica);

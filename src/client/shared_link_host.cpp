@@ -75,6 +75,11 @@ wire::SendProgress SharedLinkHost::get_send_progress(wire::LinkId link) const {
   return peer == nullptr ? wire::SendProgress{} : peer->carrier->get_send_progress(peer->channel);
 }
 
+uint64_t SharedLinkHost::get_received_byte_count(wire::LinkId link) const {
+  const Peer* peer = find_open_link(link);
+  return peer == nullptr ? 0 : peer->carrier->get_received_byte_count();
+}
+
 TimePoint SharedLinkHost::poll() {
   for (const wire::LinkId link : std::exchange(closed_links_, {})) {
     get_endpoint().on_link_down(link);

@@ -28,7 +28,7 @@ QueryRelay::QueryRelay(const ReplicaContext& context, const PeerTable& peers,
 
 void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
                             const QueryRequest& request) {
-  if (replies_.has_queued_reply(link, request.request_id)) {
+  if (replies_.is_repetition(link, request)) {
     return;
   }
   ClassQueues& queues = classes_[request.query_class];
@@ -209,7 +209,7 @@ void QueryRelay::relay_answer(PendingQuery& pending) {
                          [&](size_t replica) { return pending.answers[replica]->mac; });
   if (context_.host.get_backlog_bytes(pending.link) <=
       scale_limit(kMaxClientBacklogBytes, pending.query.query_class)) {
-    replies_.send_reply(pending.link, pending.query.query_class,
+    replies_.send_reply(pending.link, pending.query.query_class, pending.excluded_replicas,
                         QueryReply{pending.request_id, pending.own_answer, quorum.get_replicas(),
                                    quorum.get_macs()});
   }

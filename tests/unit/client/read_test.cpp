@@ -49,6 +49,30 @@ TEST_F(ReadTest, TwoLiarsCannotDenyOrFalsifyASlot) {
   EXPECT_THAT(contents.at(0).value().own_order, testing::Optional(FieldsAre(2, "b")));
 }
 
+TEST_F(ReadTest, OnlyARejectedAnswerChangesTheRequestId) {
+  read_slot(2);
+  const QueryRequest request = take_request();
+  cluster.advance_time(ingress_timeout / 4);
+  EXPECT_EQ(take_request().request_id, request.request_id);
+  cluster.send_answer(request, cluster.compute_answer(request.query), {0, 1});
+  cluster.advance_time(ingress_timeout / 2);
+  const QueryRequest repetition = take_request();
+  EXPECT_NE(repetition.request_id, request.request_id);
+  cluster.send_answer(repetition, cluster.compute_answer(request.query), {0, 1, 2});
+  EXPECT_THAT(contents, SizeIs(1));
+}
+
+TEST_F(ReadTest, LinkThatReceivesBytesIsNotSilent) {
+  cluster.received_bytes_per_ms = 125;
+  read_slot(2);
+  const QueryRequest request = take_request();
+  cluster.advance_time(ingress_timeout);
+  cluster.advance_time(1s);
+  ASSERT_TRUE(cluster.dialed_keys.contains(0));
+  cluster.send_answer(request, cluster.compute_answer(request.query), {0, 1, 2}, 0);
+  EXPECT_THAT(contents, SizeIs(1));
+}
+
 TEST_F(ReadTest, MissingSlotNeedsFreshStatementsOfAQuorum) {
   read_slot(3);
   const QueryRequest request = take_request();

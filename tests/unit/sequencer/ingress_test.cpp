@@ -183,6 +183,27 @@ TEST_F(IngressTest, RelaysAnAnswerOnlyWithAWitnessQuorumOfEqualOnes) {
               ElementsAre(Field(&QueryReply::replicas, 0b01101)));
 }
 
+TEST_F(IngressTest, SendsALargeAnswerOncePerLinkAndRequest) {
+  apply_entries({alice.make_orders()});
+  const Bytes answer(4 * kKiB);
+  const auto count_replies = [&](const QueryRequest& request, wire::LinkId link) {
+    host.frames.clear();
+    receive_message(request, link);
+    relay.poll();
+    for (const PeerQuery& query : host.get_messages<PeerQuery>(get_peer_link(2))) {
+      for (const uint32_t replica : {0, 1, 2}) {
+        relay.on_answer({replica}, {query.query_id}, answer);
+      }
+    }
+    return host.get_messages<QueryReply>(link).size();
+  };
+  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kAliceLink), 1U);
+  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kAliceLink), 0U);
+  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kBobLink), 1U);
+  EXPECT_EQ(count_replies({8, 0, SlotQuery{1}}, kAliceLink), 1U);
+  EXPECT_EQ(count_replies({7, 0b10000, SlotQuery{1}}, kAliceLink), 1U);
+}
+
 TEST_F(IngressTest, RelaysNoStatusAboveItsOwnLastSlot) {
   receive_message(QueryRequest{7, 0, StatusQuery{}});
   const uint64_t query_id = forward_queries().at(0).query_id;

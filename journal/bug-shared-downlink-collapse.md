@@ -1,0 +1,56 @@
+# Repeated queries collapsed a shared downlink
+
+Found by an independent tester (a model) of the client libraries. Partly fixed.
+
+Many clients behind one downlink read their own large orders, or resumed after a crash. The link carried five to ten times the
+answers. Orders waited up to 60 s, and leases expired.
+
+## Cause
+
+1. A replica answered each repetition of a query in full, although its first answer was still on the stream.
+2. `SharedLinkHost` reported no received bytes, so the checks for a slow downlink never applied to shared links.
+3. A client closed a link after 1 s without a frame, although the carrier was delivering the frames of other channels. That discarded
+   the answers under way, and the next link fetched them again.
+
+## Fix
+
+1. A reply of 2 KiB or more travels on the stream, so it cannot be lost while its link is up. For 10 s `ReplySender` ignores a request with the
+   same link, identifier and exclusions. A client that rejects an answer, for instance because a lying witness gave a false MAC, changes
+   the identifier for that replica alone. So a liar can neither block a correct ingress nor invalidate its late answer.
+2. A channel reports its carrier's received bytes.
+3. The silence timer restarts if the link has received 1 KiB. It only closes links; the timeouts that leave an ingress are unchanged, so a
+   liar gains nothing by trickling bytes.
+
+The tester's scripts at 10 Mbit/s. Most figures before the fix are the tester's; the others come from one or two runs on a loaded machine.
+
+| Workload | Links | Before | After |
+|---|---|---|---|
+| 20 readers, 6.4 MB: longest order wait | shared | 35 to 51 s, 59 to 64 MB | 2.0 s, 8 MB |
+| | own | 2.7 s, 30 MB | 1.2 s, 10 MB |
+| 40 readers, 12.8 MB | shared | 60 s, 74 MB, calls fail | 11.9 s, 27 MB |
+| | own | 5.4 s, 60 MB | 3.7 s, 27 MB |
+| 100 readers, 32 MB | shared | not measured | 60 s, 73 MB, calls fail, 84 leases expire |
+| | own | 12.2 to 13.0 s, 75 MB, reads time out | 15.0 s, 75 MB, reads time out |
+| 100 resumptions, 3.1 MB: duration | shared | 12.6 to 12.9 s, 15 MB | 3.9 to 4.4 s, 5 MB |
+| | own | 13.4 s, 17 MB | 7.9 to 8.1 s, 10 MB |
+| 300 resumptions, 9.2 MB | shared | 42 s, 51 MB | 23.8 s, 28 MB |
+| | own | 56 sessions in 60 s, 75 MB | 58 s, 72 MB |
+
+## Cost
+
+A replica keeps about 100 bytes for 10 s for each large reply. On a busy shared link, a read that the ingress has dropped is repeated only
+at the timeout, as on a busy link of one client. So is a large answer that overflows the buffer of `LinkVerifier`.
+
+## Still open
+
+From reading the code: each further ingress that a waiting client tries sends its own copy. The window of reads is per client, and
+acknowledgments queue behind the answers. So the waits exceed 5 s once the awaited answers of all clients need several seconds. A fix needs a
+limit on the awaited bytes of all clients behind the link. It was not attempted.
+
+## Tests
+
+`network/large_reads_collapse_shared_downlink` and `network/resumptions_collapse_shared_downlink` failed before the fix. The unit tests are
+`IngressTest.SendsALargeAnswerOncePerLinkAndRequest`, `ReadTest.OnlyARejectedAnswerChangesTheRequestId` and
+`ReadTest.LinkThatReceivesBytesIsNotSilent`.
+
+`network/many_readers_fill_downlink` and `network/many_resumptions_fill_downlink` are expected to fail.
