@@ -78,3 +78,7 @@ is 2963, which has [another cause](bug-read-revisits-failed-replicas.md).
 At `a057335`, ten of seeds 3,001 to 33,559 failed. Seeds 30786 and 33559 wait 5.0 and 6.1 s under 1% loss, and were not analysed further.
 The others showed [skewed clocks](bug-skewed-late-opening-supersedes-successor.md), [raised timeouts](bug-isolated-replicas-raise-client-timeout.md)
 and [a hidden wait](bug-moves-hide-waiting-client.md).
+
+At `b06c0b9`, seed 68 waits 5.2 s, with 59 clients, 1% loss, slow machines and a leader timeout of 11 ms. The client's only status was
+answered after 0.9 s, so [a repeated status](bug-fast-clock-rejects-newest-login.md) is not the cause; without the repetitions before a first session, another client waits 5.3 s.
+The other 4.7 s passed in the opening and the resumption, with 36 ingress timeouts in the run, which fits the third cause. The seed passes at `e2780f6`, perhaps only because its schedule has shifted.

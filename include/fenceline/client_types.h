@@ -125,6 +125,9 @@ struct ClientOptions {
   // default, its creation. If the latest session is of a client that started later, this one opens
   // none, and on_closed gets kUnavailable.
   std::optional<std::chrono::steady_clock::time_point> start_time;
+  // Set it if the work began at an unknown time from `start_time` to this one. Two clients whose
+  // intervals overlap each count as later than the other, so neither supersedes the other.
+  std::optional<std::chrono::steady_clock::time_point> max_start_time;
   // The end of the session after close_session or abort_session fails no read, and further reads
   // may follow on_closed. The client keeps its connections until its destruction.
   bool can_read_after_close = false;

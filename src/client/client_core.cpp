@@ -46,7 +46,8 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
   if (!options_.is_read_only) {
     SessionObserver& observer = *this;
     session_.emplace(context_, replicas_, links_, selector_, session_queries_, orders_, observer,
-                     select_numbering(options_), std::move(lease_binding), options_.start_time);
+                     select_numbering(options_), std::move(lease_binding), options_.start_time,
+                     options_.max_start_time);
   }
 }
 

@@ -12,19 +12,35 @@
 
 namespace fenceline::client {
 
+// A client's start on the monotonic clock.
+struct LocalStart {
+  TimePoint min_time;
+  TimePoint max_time;
+  // Ascends in the order of the clients' creation.
+  uint64_t client_number = 0;
+
+  // Equal times denote attempts at the same work, of which the last one counts.
+  [[nodiscard]] bool can_follow(const LocalStart& other) const {
+    const bool has_equal_times = min_time == other.min_time && max_time == other.max_time;
+    return has_equal_times ? client_number > other.client_number : max_time > other.min_time;
+  }
+};
+
 class LocalOpenings {
  public:
-  void record_opening(const sequencer::Nonce& nonce, TimePoint start_time) {
+  [[nodiscard]] uint64_t assign_client_number() { return ++client_count_; }
+
+  void record_opening(const sequencer::Nonce& nonce, const LocalStart& start) {
     if (openings_.size() == kMaxOpeningCount) {
       openings_.erase(openings_.begin());
     }
-    openings_.push_back({nonce, start_time});
+    openings_.push_back({nonce, start});
   }
 
-  // When the client that signed the opening with `nonce` started.
-  [[nodiscard]] std::optional<TimePoint> find_start_time(const sequencer::Nonce& nonce) const {
+  // The start of the client that signed the opening with `nonce`.
+  [[nodiscard]] std::optional<LocalStart> find_start(const sequencer::Nonce& nonce) const {
     const auto found = std::ranges::find(openings_, nonce, &Opening::nonce);
-    return found != openings_.end() ? std::optional(found->start_time) : std::nullopt;
+    return found != openings_.end() ? std::optional(found->start) : std::nullopt;
   }
 
  private:
@@ -32,10 +48,11 @@ class LocalOpenings {
 
   struct Opening {
     sequencer::Nonce nonce{};
-    TimePoint start_time;
+    LocalStart start;
   };
 
   std::vector<Opening> openings_;
+  uint64_t client_count_ = 0;
 };
 
 }  // namespace fenceline::client

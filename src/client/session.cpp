@@ -41,7 +41,8 @@ Error make_session_closed_error() {
 Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
                  IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
                  SessionObserver& observer, sequencer::Numbering numbering,
-                 LeaseBinding lease_binding, std::optional<TimePoint> start_time)
+                 LeaseBinding lease_binding, std::optional<TimePoint> start_time,
+                 std::optional<TimePoint> max_start_time)
     : context_(context),
       replicas_(replicas),
       links_(links),
@@ -54,6 +55,10 @@ Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLink
       start_time_(context.host, start_time,
                   2 * replicas.get_quorum_size() > context.config.get_replica_count()),
       lease_binding_(std::move(lease_binding)) {
+  const TimePoint min_time = start_time_.get_local_time();
+  local_start_ = {
+      min_time, std::clamp(max_start_time.value_or(min_time), min_time, context.host.get_time()),
+      context.local_openings != nullptr ? context.local_openings->assign_client_number() : 0};
   query_status();
 }
 
@@ -144,10 +149,8 @@ void Session::resolve_opening(const sequencer::ClientStatus& status) {
 
 bool Session::should_yield_to(const sequencer::ClientStatus& status) const {
   if (context_.local_openings != nullptr) {
-    const std::optional<TimePoint> start_time =
-        context_.local_openings->find_start_time(status.session_nonce);
-    if (start_time && *start_time != start_time_.get_local_time()) {
-      return *start_time > start_time_.get_local_time();
+    if (const auto start = context_.local_openings->find_start(status.session_nonce)) {
+      return start->can_follow(local_start_);
     }
   }
   // With `issuer_`, the session is known to be new, and a client that does not resume may have
@@ -157,10 +160,10 @@ bool Session::should_yield_to(const sequencer::ClientStatus& status) const {
 
 void Session::open_session(uint64_t number) {
   number_ = number;
-  nonce_ =
-      make_session_nonce(start_time_.get_time(), context_.host.generate_random<sequencer::Nonce>());
+  nonce_ = make_session_nonce(start_time_.get_time(local_start_.max_time - local_start_.min_time),
+                              context_.host.generate_random<sequencer::Nonce>());
   if (context_.local_openings != nullptr) {
-    context_.local_openings->record_opening(nonce_, start_time_.get_local_time());
+    context_.local_openings->record_opening(nonce_, local_start_);
   }
   end_hint_senders_ = 0;
   leave_lease();

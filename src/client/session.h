@@ -42,7 +42,7 @@ class Session {
   Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
           IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
           SessionObserver& observer, sequencer::Numbering numbering, LeaseBinding lease_binding,
-          std::optional<TimePoint> start_time);
+          std::optional<TimePoint> start_time, std::optional<TimePoint> max_start_time);
 
   void on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment);
   void on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint);
@@ -158,6 +158,7 @@ class Session {
   std::optional<uint64_t> uncertain_order_number_;
   sequencer::Numbering numbering_;
   StartTime start_time_;
+  LocalStart local_start_;
   uint64_t number_ = 0;
   sequencer::Nonce nonce_{};
   // Empty until the session has its number.

@@ -62,9 +62,12 @@ class StartTime {
 
   [[nodiscard]] TimePoint get_local_time() const { return local_time_; }
 
-  [[nodiscard]] OpeningTime get_time() const {
+  // The time for the nonce of a client that may have started up to `uncertainty` later. Others
+  // yield to its latest possible start, whereas it yields by its earliest.
+  [[nodiscard]] OpeningTime get_time(Duration uncertainty) const {
     const auto offset = std::chrono::floor<std::chrono::milliseconds>(local_wall_time_ - time_);
-    return {time_, static_cast<int16_t>(std::clamp<int64_t>(offset.count(), INT16_MIN, INT16_MAX))};
+    return {time_ + uncertainty,
+            static_cast<int16_t>(std::clamp<int64_t>(offset.count(), INT16_MIN, INT16_MAX))};
   }
 
  private:

@@ -126,8 +126,8 @@ bool Authenticator::NewConnection::handle_login(const Packet& packet, TimePoint 
     reject_login(request->username, "wrong username or password for this port");
     return false;
   }
-  owner_.on_authenticated_(
-      {socket_.detach_socket(), peer_address_, port_, connect_time_, *request, *login});
+  owner_.on_authenticated_({socket_.detach_socket(), peer_address_, port_, connect_time_,
+                            socket_.get_last_arrival_time(), *request, *login});
   return true;
 }
 

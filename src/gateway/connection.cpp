@@ -46,6 +46,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                *worker.service.feed,
                socket_,
                socket.connect_time,
+               socket.request_time,
                std::move(socket.login),
                request_.sequence_number,
                session_names_.parse_name(request_.session_name),
@@ -126,10 +127,8 @@ void Connection::continue_opening(TimePoint now) {
   } else if (pending_login_ && worker_.pending_logins.is_superseded(*pending_login_)) {
     reject_login(kSessionNotAvailable, "a newer login of this account was accepted");
   } else if (pending_login_ && !worker_.pending_logins.is_newest(*pending_login_)) {
-    if (std::exchange(session_, nullptr)) {
-      // The next attempt must supersede an opening that this one may have sent.
-      context_.connect_time += std::chrono::milliseconds(1);
-    }
+    // The next attempt has equal times, so it supersedes an opening that this one may have sent.
+    session_.reset();
     if (now >= deadline_) {
       reject_login(kSessionNotAvailable, "a newer login of this account is pending");
     }

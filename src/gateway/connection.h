@@ -40,6 +40,7 @@ struct AuthenticatedSocket {
   PortKind port;
   // See SessionContext.
   TimePoint connect_time;
+  TimePoint request_time;
   LoginRequest request;
   Login login;
   // Set by the Worker for PortKind::kOrder.

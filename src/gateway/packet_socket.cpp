@@ -34,24 +34,30 @@ int poll_socket(int socket, short events) {
   return request.revents;
 }
 
-// Zero if there is no unread input, or it has no timestamp.
-Duration get_input_age(int socket, std::chrono::system_clock::time_point now) {
-  char byte = 0;
-  iovec data{&byte, sizeof(byte)};
+struct ReceiveResult {
+  // The result of recvmsg.
+  ssize_t size = 0;
+  // When the last of these bytes arrived. Without a timestamp it is the present.
+  TimePoint arrival_time;
+};
+
+ReceiveResult receive_with_time(int socket, std::span<char> buffer, int flags) {
+  iovec data{buffer.data(), buffer.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
   msghdr message{.msg_iov = &data,
                  .msg_iovlen = 1,
                  .msg_control = control.data(),
                  .msg_controllen = control.size()};
-  const cmsghdr* header =
-      ::recvmsg(socket, &message, MSG_PEEK) > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
-  if (header == nullptr || header->cmsg_type != SCM_TIMESTAMPNS) {
-    return {};
+  ReceiveResult result{::recvmsg(socket, &message, flags), std::chrono::steady_clock::now()};
+  const cmsghdr* header = result.size > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec time{};
+    std::memcpy(&time, CMSG_DATA(header), sizeof(time));
+    const Duration age = std::chrono::system_clock::now().time_since_epoch() -
+                         std::chrono::seconds(time.tv_sec) - std::chrono::nanoseconds(time.tv_nsec);
+    result.arrival_time -= std::max(age, Duration::zero());
   }
-  timespec time{};
-  std::memcpy(&time, CMSG_DATA(header), sizeof(time));
-  return now.time_since_epoch() - std::chrono::seconds(time.tv_sec) -
-         std::chrono::nanoseconds(time.tv_nsec);
+  return result;
 }
 
 // An upper bound on the time from the peer's SYN to the end of the handshake. The peer can send
@@ -116,9 +122,9 @@ bool PacketSocket::is_peer_confirmed() {
 }
 
 TimePoint PacketSocket::get_connect_time() const {
+  std::array<char, 1> byte{};
+  const TimePoint input_time = receive_with_time(socket_.get(), byte, MSG_PEEK).arrival_time;
   const TimePoint now = std::chrono::steady_clock::now();
-  const TimePoint input_time =
-      std::min(now, now - get_input_age(socket_.get(), std::chrono::system_clock::now()));
   tcp_info info{};
   socklen_t size = sizeof(info);
   if (::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
@@ -150,8 +156,9 @@ bool PacketSocket::has_peer_closed() const { return poll_socket(socket_.get(), P
 
 void PacketSocket::receive_input() {
   std::array<char, 64 * kKiB> buffer;
-  const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  const auto [size, arrival_time] = receive_with_time(socket_.get(), buffer, 0);
   if (size > 0) {
+    last_arrival_time_ = arrival_time;
     input_.erase(0, std::exchange(input_offset_, 0)).append(buffer.data(), size);
     last_receive_time_ = std::chrono::steady_clock::now();
     // Linux returns the data that preceded a reset before it returns the error.

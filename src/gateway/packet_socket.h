@@ -51,9 +51,11 @@ class PacketSocket {
   void send_acceptance(std::string_view payload);
   // Whether the peer's TCP has acknowledged Login Accepted. A closed socket resets instead.
   [[nodiscard]] bool is_peer_confirmed();
-  // When the first data arrived, if the listener has SO_TIMESTAMPNS, and otherwise the present; but
-  // always within a kernel tick of the handshake. Valid until the first poll or output.
+  // When the peer's SYN arrived, or earlier, within a kernel tick. SO_TIMESTAMPNS on the listener
+  // makes it more precise. Valid until the first poll or output.
   [[nodiscard]] TimePoint get_connect_time() const;
+  // When the last byte that has been read arrived, or without SO_TIMESTAMPNS, when it was read.
+  [[nodiscard]] TimePoint get_last_arrival_time() const { return last_arrival_time_; }
   // Reads pending input first, since this process may have been the one that paused.
   [[nodiscard]] bool is_silent_since(TimePoint time);
 
@@ -87,6 +89,7 @@ class PacketSocket {
   bool has_input_ended_ = false;
   bool has_failed_ = false;
   TimePoint last_receive_time_ = std::chrono::steady_clock::now();
+  TimePoint last_arrival_time_;
   TimePoint last_send_time_ = last_receive_time_;
 };
 

@@ -11,7 +11,7 @@
 
 namespace fenceline::wire {
 
-inline constexpr uint16_t kProtocolVersion = 5;
+inline constexpr uint16_t kProtocolVersion = 6;
 // A longer frame closes its link.
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 inline constexpr size_t kMaxClientFrameBytes = 128 * kKiB;

@@ -260,6 +260,27 @@ TEST_F(SessionFailureTest, OldClientYieldsAlthoughADisjointQuorumIsBehind) {
   EXPECT_TRUE(start_time.is_successor({.session_nonce = nonce}, /*can_be_ahead=*/false));
 }
 
+TEST_F(SessionFailureTest, NonceHoldsTheLatestPossibleStart) {
+  const WallTime max_start_time = cluster.wall_time - 1s;
+  cluster.start_ready_client(
+      {.start_time = cluster.get_time() - 3s, .max_start_time = cluster.get_time() - 1s});
+  const auto status =
+      std::get<sequencer::ClientStatus>(cluster.compute_answer(sequencer::StatusQuery{}));
+  EXPECT_EQ(get_opening_time(status.session_nonce).time, max_start_time);
+}
+
+TEST(LocalStartTest, OverlappingStartsYieldToEachOtherUnlessTheyAreEqual) {
+  const LocalStart standby{TimePoint(0s), TimePoint(3s), 1};
+  const LocalStart delayed{TimePoint(1s), TimePoint(5s), 2};
+  const LocalStart repeated{TimePoint(1s), TimePoint(5s), 3};
+  const LocalStart later{TimePoint(6s), TimePoint(6s), 4};
+  EXPECT_TRUE(standby.can_follow(delayed));
+  EXPECT_TRUE(delayed.can_follow(standby));
+  EXPECT_TRUE(repeated.can_follow(delayed));
+  EXPECT_FALSE(delayed.can_follow(repeated));
+  EXPECT_FALSE(delayed.can_follow(later));
+}
+
 TEST_F(SessionFailureTest, OutageDoesNotHideAFastClock) {
   const WallTime start_time = cluster.wall_time;
   cluster.client_clock_offset = 200ms;
