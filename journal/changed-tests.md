@@ -77,4 +77,18 @@ An independent reviewer (a model) read the changes from a057335 to 2303763, and 
 
 `memory_node_fuzzer` rejected the valid `KeyAttestation` that answers a `RootSignatureRequest`, in the runs that generated one. It now decodes that reply, and the two
 other messages that a node sends outside `NodeMessage` and `Request`: `RetentionEstimate` and `PeerStatus`.
-No reviewer has read this change.
+The sixth review found this change as strict.
+
+## Sixth review
+
+An independent reviewer (a model) read the changes from 2303763 to 3075501, and ran nothing. It compared the regression scripts added since
+4a8d190 with the testers' scripts of the same name, where one exists. The fifth review's repairs and all changes that this table omits are as strict.
+
+| Test | Verdict | Finding | Prescribed repair |
+|---|---|---|---|
+| `network/large_reads_collapse_shared_downlink`, `network/resumptions_collapse_shared_downlink` | weaker | 10 and 70 clients, fewer than in the tester's scripts | 20 and 100 clients |
+| `library/python_order_outlives_timeout` | weaker | Its two calls may take 6 s together; the tester allowed one call 2 s | 2 s for each call |
+| `WatchTest.LaterSyncRequestsDoNotPostponeTheFirstReply` | weaker | It no longer requires that the first reply answers request 1 | That assertion, after the skip |
+| `SlowRecoveryAtScale.OrdersPassIsolatedReplicasOnALossyNetwork` | weaker | The expected failure also covers a client that closes or never finishes | It covers only waits over the limit |
+| `network/many_resumptions_fill_downlink` | weaker | The expected failure also covers a wrong order number at a resumption | `fail_test` for that |
+| `library/event_consumers_fail_after_quiet_period` | doubtful | It resumes by position. The former case, by slot with no event missed, still fails and has no test or known issue. Any error of `tail` satisfies the set-up | The former script as an expected failure, with its known issue; the set-up requires the retention error |
