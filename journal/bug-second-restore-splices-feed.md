@@ -16,6 +16,9 @@ A position without a generation counted as one of generation 0, although its con
 
 The default is `kUnknownGeneration`, which needs the position to be shared with every earlier generation. An explicit 0 is unchanged.
 
+The first version also counted the entries of `shared_prefixes` that store lost ranges, and so refused `tail --from` after the restore of a
+partial backup. `HistoryCommandsTest.OfflineBackupFromALaterSlot*` caught that.
+
 ## Cost
 
 After such a pair of restores, a consumer that has only read generation 0 and names no generation gets `kHistoryChanged` beyond the

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "config/lost_history.h"
+
 namespace fenceline::client {
 namespace {
 
@@ -24,7 +26,7 @@ config::SharedPrefix find_shared_prefix(const config::Generation& current, uint6
     return current.get_shared_prefix(generation);
   }
   config::SharedPrefix shortest = current.get_shared_prefix(0);
-  for (const config::SharedPrefix& prefix : current.shared_prefixes) {
+  for (const config::SharedPrefix& prefix : config::list_generation_prefixes(current)) {
     shortest = prefix.batch_count < shortest.batch_count ? prefix : shortest;
   }
   return shortest;
