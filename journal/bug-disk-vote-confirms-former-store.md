@@ -7,7 +7,7 @@ remedy for such links, exited 0. 100 acknowledged orders left the log, and slot 
 
 **Cause.** The command skips the exchange in which a peer shows the node's later rejoin, although the operator reaches that peer.
 
-**Fix.** The nodes report their rejoin counts in the gauge `node_rejoin_count`. The command compares them as the nodes would, and treats a node
+**Fix.** The nodes report their rejoin counts in the gauge `node_rejoins`. The command compares them as the nodes would, and treats a node
 that lacks a witnessed rejoin as unreachable. [A run without witnesses](bug-disk-vote-leaves-no-witness.md) remains undetectable.
 
 **Cost.** One gauge for each peer. No message or stored format changes.

@@ -16,8 +16,8 @@ bool has_seen_later_rejoin(const NodeStatus& witness, const NodeStatus& node) {
   const std::string name = to_string(node.node);
   return witness.metrics->get_value("history_generation") ==
              node.metrics->get_value("history_generation") &&
-         witness.metrics->get_value("node_rejoin_count", name) >
-             node.metrics->get_value("node_rejoin_count", name);
+         witness.metrics->get_value("node_rejoins", name) >
+             node.metrics->get_value("node_rejoins", name);
 }
 
 void exclude_former_stores(OperatorClient& client) {

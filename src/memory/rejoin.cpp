@@ -122,7 +122,7 @@ void Rejoin::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("rejoins_total", abstention_count_, {"method", "abstention"});
   metrics.add_counter("rejoins_total", disk_vote_count_, {"method", "disk"});
   for (MemoryNodeId id; id.value < context_.config.get_memory_node_count(); ++id.value) {
-    metrics.add_gauge("node_rejoin_count", context_.state.get_control().get_rejoin_count(id),
+    metrics.add_gauge("node_rejoins", context_.state.get_control().get_rejoin_count(id),
                       {"peer", to_string(to_principal(id))});
   }
 }

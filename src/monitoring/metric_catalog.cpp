@@ -104,7 +104,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"mirrored_bytes_total", "Bytes of batches copied from peers."},
     {"mirrored_trims_total", "Newest checkpoints fetched from peers."},
     {"node_key_version", "The version of each memory node's key, as far as this node knows."},
-    {"node_rejoin_count", "Each memory node's rejoins in this generation that this node knows of."},
+    {"node_rejoins", "Each memory node's rejoins in this generation that this node knows of."},
     {"overtaken_watches_total", "Watches that fell behind a trim."},
     {"ram_bytes", "Memory held by untrimmed regions."},
     {"read_queue_overflows_total", "Reads that exceeded the queue of their link."},
