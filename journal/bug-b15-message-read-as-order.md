@@ -6,6 +6,6 @@ for an order, although subscribers get a void slot.
 The read did not check the decrypted recipient. It now fills `own_message` instead of `own_order`; Python and the command call it `message`.
 A recipient inside `own_order` was rejected, because existing programs would still take the message for an order.
 
-Python's `SlotContent` has a sixth field, which breaks code that unpacks five.
+The cost is that Python's `SlotContent` has a sixth field, which breaks code that unpacks five.
 
 Tests: `ReadTest.AddressedMessageIsNoOrder` and the regression test `library/read_slot_message_as_order`.

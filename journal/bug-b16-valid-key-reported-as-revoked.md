@@ -12,6 +12,7 @@ A replica now names that cause only while it is caught up with a deciding term, 
 replicas are behind, and a liar can refuse any key. The cost is that a revoked member gets `S` during an outage.
 
 A first version counted every failure with that code. The simulator showed that replicas whose own keys were replaced then counted too.
+[A later fix](bug-lagging-replicas-close-valid-key.md) replaced the test of being caught up with a read barrier.
 
 Tests: `IngressChoiceTest.KeyCountsAsRefusedOnlyByAWitnessQuorum`, and the regression tests `gateway/valid_account_not_authorized_in_outage`,
 `admin/added_client_rejected_as_revoked` and `gateway/revoked_login_rejected_as_outage`.

@@ -6,5 +6,7 @@ submitted. The order stayed unknown, although it could never commit.
 To learn where its session had ended, the client read the session's last record, which was removed. It now asks directly for the attestations of
 its pending entries. A replica knows the last sequence number from its state, and reads no record below the range. That also saves a round trip.
 
+**Cost.** Not measured. [A remainder](bug-twice-superseded-order-stays-unknown.md) was found later.
+
 Tests: `SessionFailureTest.SupersededClientNeedsNoAcknowledgedEntryToRefuseAnOrder`,
 `QueryServiceTest.AttestsThatASessionEndedEvenIfItsEntriesAreRemoved` and the regression test `library/idle_client_order_stays_unknown`.

@@ -24,7 +24,7 @@ submitted orders to their exception. Callbacks also stop at `close`.
 
 Refusing `commit`, `flush` and reads in a callback was simpler, but they are documented to work there. A signal handler
 can still raise between the return of the native call and the caller's assignment; no Python function can exclude that.
-`on_outcome` reports such an order.
+`on_outcome` reports such an order, and since [a later fix](bug-python-submit-hides-order-number.md) so does `last_order_number`.
 
 ## Cost
 

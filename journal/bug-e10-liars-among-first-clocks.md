@@ -13,4 +13,6 @@ waits up to 3 s for further statements.
 **What remains.** If no third correct replica appears in that time, four replicas are faulty. The leader then trades on,
 because it cannot tell that case from its own clock being wrong.
 
+**Cost.** The first orders of a new log can wait for those 3 s. The wait was not measured.
+
 **Test.** `LogTimeRecoveryScenario.TwoFalseClocksAmongTheFirstThreeDateNoOrder`.

@@ -28,6 +28,10 @@ of 22 s with 2,000 clients and 30,000 orders/s, the longest wait was 2.1 s, agai
 
 The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 14.9 s.
 
+## Cost
+
+None, since the attempt was not kept.
+
 ## Tests
 
 `overload/outage_on_small_machines`, expected to fail.

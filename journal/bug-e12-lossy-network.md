@@ -50,7 +50,7 @@ These ran in the simulator, with all replicas' links limited and two to three ti
 | Three times the excess | None at 2.5 MB/s, but 4 at 6.7 MB/s, where the followers' windows dominate the queue |
 | Also up to one batch at the minimum rate for each replica (chosen) | None from 2.5 to 10 MB/s, 2 at 1 MB/s, and 4 at 13 MB/s |
 
-The case of 13 MB/s remains, under [E22](bug-e22-correct-leader-deposed.md). A limit on the leader's undecided bytes by the commit time was not
+The case of 13 MB/s was fixed later, under [E22](bug-e22-correct-leader-deposed.md). A limit on the leader's undecided bytes by the commit time was not
 built: it cannot tell a queue from slow disks without draining the pipeline.
 
 ## Cost

@@ -24,6 +24,10 @@ without a leader change. CUBIC's capacity under loss is still far below BBR's.
 
 Refusing to start without BBR was not chosen, since it would stop existing clusters on networks without loss.
 
+## Cost
+
+[That of E12](bug-e12-lossy-network.md#cost).
+
 ## Tests
 
 `overload/cubic_stalls_under_loss`.

@@ -67,6 +67,10 @@ nothing, and were reverted:
 `SlowRecoveryAtScale.SessionsOpenOnALossyNetworkWithShortTimeouts` is expected to fail, depending on the schedule. Seed 5520 had
 [another cause](bug-isolated-replicas-answer-surveys.md).
 
+## Cost
+
+The first fix sends one more copy of each query per configured timeout. The cost of the second was not measured.
+
 ## Other failures seen
 
 At `5a6e8c7`, with or without these fixes, seeds 438 and 2191 miss P5 under lasting link cuts, after repeated leader changes. With the

@@ -25,6 +25,10 @@ breaks the fair shares.
 
 The fixes of C1 and C12 do not end it: at `5a6e8c7`, on a busy machine, the test's longest wait was 11.7 s.
 
+## Cost
+
+None, since the attempt was not kept.
+
 ## Tests
 
 `overload/accepted_large_orders_wait`, expected to fail.

@@ -26,6 +26,10 @@ An independent tester (a model) of the gateway saw the full disk. A review of th
 3. Open. Login Accepted states the count of messages up to the end of the log, which is unknown until the index has read that far. A login
    at an earlier number could be accepted, but its member would [trade without fills](bug-stalled-index-withholds-answers.md).
 
+## Cost
+
+While its disk is full, the index holds up to two updates in memory. The effect on latency was not measured.
+
 ## Tests
 
 1. `gateway/full_index_disk_disconnects_members`, which fails at `b1a8ac1`; `StreamStorageTest.UpdateStaysReadableOnAFullDiskAndCompletesLater`

@@ -23,6 +23,10 @@ The attempt was reverted: a few bundles are too few samples to tell a liar from 
 
 A stricter rule for padding was not tried; it worsens [E22](bug-e22-correct-leader-deposed.md).
 
+## Cost
+
+None, since the attempt was reverted.
+
 ## Tests
 
 `SaturationAtScale.LeaderCannotDelayARareClient` and `SaturationAtScale.LeaderThatFeignsOverloadOnAGigabitLinkFavorsNoClient`, which skip

@@ -25,7 +25,7 @@ The steps are probably new high-water marks of the heap. They were not traced.
 
 ## Fix
 
-None.
+None, so there is no cost.
 
 ## Tests
 

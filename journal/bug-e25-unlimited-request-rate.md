@@ -25,6 +25,10 @@ One attempt failed. A node answered a link's next read only once that link had n
 It passed the test only because of the small buffer, so it was reverted. A node would have to bound the bytes that the kernel and the network hold, for
 all four links of a replica and for their watches too. A plain rate limit was not tried: it slows the replays of correct replicas.
 
+## Cost
+
+None, since the attempt was reverted.
+
 ## Tests
 
 `ReadFloodAtScale.TwoFloodingFollowersDelayNoOrder`, which skips itself on a leader change or over 10 ms of added latency.

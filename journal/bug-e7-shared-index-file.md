@@ -13,7 +13,7 @@ and names `--index-directory`.
 
 ## Fix
 
-None needed.
+None needed, so there is no cost.
 
 ## Tests
 

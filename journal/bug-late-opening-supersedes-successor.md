@@ -21,7 +21,7 @@ Closing after every lost number needs no clock. But the opening of a crashed pre
 fail the restarted process. It also misses the longer window, before the first status. There the replicas receive the same messages
 from a paused process as from a new one, so only a clock on the client can tell them apart.
 
-The bug therefore remains between two hosts whose clocks differ by more than the time from one start to the other, or from the
+The bug therefore remained between two hosts whose clocks differ by more than the time from one start to the other, or from the
 successor's start to the old process's return.
 
 With the first version, the simulator closed restarted clients whose clocks had stepped back. Exempting all resuming clients brought

@@ -16,7 +16,7 @@ no longer matched.
 
 `EpochOpener` keeps the signatures of each attempt, and returns to one that reaches a quorum.
 
-A tester suspected that false `ReachabilityReport`s could prevent an opening. Fixed false reports did not, in the
+A tester (a model) suspected that false `ReachabilityReport`s could prevent an opening. Fixed false reports did not, in the
 simulator. By the code, two liars could take turns, because one signature cleared the record of a missing one. The
 record now stays, and attempts that depend on reports time out sooner.
 

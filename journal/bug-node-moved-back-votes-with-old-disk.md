@@ -29,7 +29,7 @@ one now takes the ordinary rejoin too.
 
 **Rejected.** Keeping the rejoin in the peers' trim points needs no new format, but overwrites the evidence of a rollback. Showing the operator's watch a
 waiting node would make `accept-loss` start a generation after a plain restart, and hide a single survivor's tail from `backup`. Those commands therefore
-still read a former store until a peer exposes it.
+still read a former store until a peer exposes it. Since [a later fix](bug-former-store-shortens-backup.md), it cannot shorten the history that a current majority proves.
 
 **Cost.** Format 4. A restarted process waits for two peers, and a rejoin for one more sync on the node and on its peers. Three nodes that cannot reach
 each other need `vote-from-disk` after a restart. Four tests relied on the immediate vote and now send that command:

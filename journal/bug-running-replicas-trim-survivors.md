@@ -22,6 +22,6 @@ its node collected 427 where the limit is 320. Half of `kMaxUntrimmedRounds` unt
 checkpoint counted get new slots. `HistoryTest.SurvivorsAssembleAHistoryThatNoneOfThemHoldsWhole` now stops its third node after the trim.
 
 **Not fixed.** A survivor that installed such a checkpoint before the loss, and had not yet mirrored the gap, still serves nothing from that
-interval. The generation then starts at that checkpoint, as its report says. See [full survivors](bug-full-survivors-hide-restored-history.md).
+interval. If no other disk holds it, the report names it as lost; [the history before it is kept](bug-lost-slot-hides-earlier-history.md). See [full survivors](bug-full-survivors-hide-restored-history.md).
 
 **Tests.** `restore/running_replicas_trim_survivors` and `GenerationScenario.SurvivorsThatReturnAfterTheLossKeepTheirLogs`.

@@ -8,6 +8,6 @@
 
 **Fix.** The guard asks the replicas for the signed replacements, and does not count a peer whose key in `cluster.toml` is replaced.
 
-**Cost.** One more round trip to the replicas. `status` in such a copy still shows what the locked-out process reports.
+**Cost.** One more round trip to the replicas. `status` in such a copy showed what the locked-out process reported, until [a later fix](bug-status-shows-replaced-node-healthy.md).
 
 **Test.** `admin/stale_directory_rekeys_majority`.

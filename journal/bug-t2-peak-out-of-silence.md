@@ -11,4 +11,4 @@ and tightened the test beyond its first version. The workload and the limit of 5
 | `d3786a9` | 3 s | 1 s |
 | `f2cb54e`, and now | 1.5 s | 0.5 s |
 
-Nothing was left to fix.
+Nothing was left to fix, so there is no cost.

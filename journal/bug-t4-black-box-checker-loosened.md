@@ -10,6 +10,8 @@ changes had a valid reason, and both accepted too much.
 
 The record cannot tell an unconfirmed session from a confirmed one that never traded, so both get the first exception.
 
+**Cost.** None; only the checker changed.
+
 **Tests.** The planted violations `ConfirmedSessionReopensAfterExpiry`, which `a1b62ef` had listed as a correct run, and
 `MoveShownAsCloseAfterEarlierExpiry`. In `BlackBoxCheckerTest`: `UnconfirmedSessionMayExpireOnlyWhileItsClientIsCutOff` and
 `PendingOrderInALongerStreamIsLateAndNotForged`.

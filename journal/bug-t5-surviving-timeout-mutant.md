@@ -8,4 +8,4 @@ its timeout is, so that scenario can hardly show one.
 A survey allows only 2f early moves, and so none with f = 0.
 `CrashOnlyIngressScenario.OutageDoesNotProlongTheStayAtAnIsolatedIngress` ends an outage of 20 s in such a cluster and cuts the client's
 ingress off from all other nodes. With the mutant, it reports a violation of P5. Pausing the ingress did not suffice, because
-the client closes a silent link. The earlier test stays, and the product is unchanged.
+the client closes a silent link. The earlier test stays, and the product is unchanged, so there is no cost.
