@@ -12,7 +12,7 @@ The timeout was passed on unchanged when the native client at last accepted the 
 
 ## Fix
 
-The wait under back-pressure counts toward the call's `timeout`, also behind other calls. For each further payload of `commit_all`, it starts when the
+The wait under back-pressure counts toward the order's timeout, also behind other calls. For each further payload of `commit_all`, it starts when the
 previous one is accepted. Starting all at the call was rejected, because it would refuse the end of a long pipeline on a healthy cluster.
 
 ## Cost

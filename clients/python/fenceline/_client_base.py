@@ -145,9 +145,9 @@ class ClientBase(ABC):
     def _submit_payloads(self, submission: Submission) -> bool:
         """Submits until back-pressure. Returns whether that changed `submission`."""
         first_index = len(submission.order_numbers)
-        if submission.expire_if_due():
-            return True
         try:
+            if self._expire_if_due(submission):
+                return True
             native = self._get_native()
             for index in range(first_index, len(submission.payloads)):
                 order_number = native.try_submit(
@@ -169,6 +169,18 @@ class ClientBase(ABC):
             if submission.order_numbers[first_index:]:
                 self._submissions[submission.order_numbers[-1]] = submission
         return True
+
+    def _expire_if_due(self, submission: Submission) -> bool:
+        """Gives up the waiting payloads of `submission` if the next one's timeout has passed."""
+        is_waiting = submission.has_waited and not submission.is_submitted()
+        if is_waiting and submission.get_remaining_seconds() == 0:
+            submission.error = create_timeout_error(
+                f"capacity beside {self.pending_count} pending orders",
+                submission.timeout,
+                self._get_native().describe_connection_error(),
+            )
+            submission.is_expired = True
+        return submission.is_expired
 
     def _create_back_pressure_error(self) -> FencelineError:
         return create_timeout_error(

@@ -13,7 +13,11 @@ class Submission:
     """Validates all `payloads` at construction, so that an invalid one submits no other."""
 
     def __init__(
-        self, payloads: Iterable[bytes], timeout: float | None, recipient_id: int | None = None
+        self,
+        payloads: Iterable[bytes],
+        timeout: float | None,
+        default_timeout: float,
+        recipient_id: int | None = None,
     ) -> None:
         self.payloads = list(payloads)
         for index, payload in enumerate(self.payloads):
@@ -25,7 +29,8 @@ class Submission:
                     f"payload {index} has {len(payload)} bytes; "
                     f"an order has 1 to {_native.MAX_ORDER_BYTES}",
                 )
-        self.timeout = timeout
+        self.has_own_timeout = timeout is not None
+        self.timeout = default_timeout if timeout is None else timeout
         self.recipient_id = recipient_id
         # The numbers of the leading payloads that the native client has accepted.
         self.order_numbers: list[int] = []
@@ -45,18 +50,7 @@ class Submission:
             return math.inf
         return max(self.start_time + self.timeout - time.monotonic(), 0.0)
 
-    def expire_if_due(self) -> bool:
-        """Gives up the waiting payloads if the next one's `timeout` has passed."""
-        if self.has_waited and not self.is_submitted() and self.get_remaining_seconds() == 0:
-            self.is_expired = True
-            self.error = FencelineError(
-                ErrorCode.TIMEOUT,
-                f"the timeout of {self.timeout} s passed under back-pressure, before the order "
-                "was submitted",
-            )
-        return self.is_expired
-
-    def get_next_timeout(self) -> float | None:
+    def get_next_timeout(self) -> float:
         """`timeout`, less the time for which the next payload has waited."""
         remaining_seconds = self.get_remaining_seconds() if self.has_waited else math.inf
         return self.timeout if remaining_seconds == math.inf else remaining_seconds
@@ -76,7 +70,8 @@ class Submission:
 
     def get_outcomes(self) -> list[OrderOutcome]:
         """A payload that was not accepted is refused, with the order number 0."""
-        numbers = self.order_numbers if self.is_expired else self.get_order_numbers()
+        is_refusal = self.is_expired and self.has_own_timeout
+        numbers = self.order_numbers if is_refusal else self.get_order_numbers()
         outcomes = [self.first_outcomes[number] for number in numbers]
         refusal = OrderOutcome(0, OrderStatus.REFUSED, 0, False, str(self.error))
         return outcomes + [refusal] * (len(self.payloads) - len(outcomes))

@@ -47,13 +47,13 @@ class AsyncClient(ClientBase):
 
     async def submit(self, payload: bytes, timeout: float | None = None) -> int:
         """Queues `payload` and returns its order number. Its outcome goes to `on_outcome`."""
-        return await self._send_order(Submission([payload], timeout))
+        return await self._send_order(Submission([payload], timeout, self._timeout))
 
     async def submit_message(
         self, recipient_id: int, payload: bytes, timeout: float | None = None
     ) -> int:
         """Like submit, for a message to the client `recipient_id`, such as a fill."""
-        return await self._send_order(Submission([payload], timeout, recipient_id))
+        return await self._send_order(Submission([payload], timeout, self._timeout, recipient_id))
 
     async def commit(self, payload: bytes, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome. Cancellation does not withdraw the order."""
@@ -63,7 +63,7 @@ class AsyncClient(ClientBase):
         self, payloads: Iterable[bytes], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
-        submission = Submission(payloads, timeout)
+        submission = Submission(payloads, timeout, self._timeout)
         return await self._run_submission(
             submission, submission.has_all_outcomes, submission.get_outcomes
         )
@@ -131,7 +131,7 @@ class AsyncClient(ClientBase):
         self._backlog: deque[tuple[Submission | None, float]] = deque()
         self._backlog_progress_time = 0.0
         self._backlog_timer: asyncio.TimerHandle | None = None
-        # For the submissions in `_backlog` that have their own timeout.
+        # For the submissions in `_backlog`.
         self._expiry_timers: dict[Submission, asyncio.TimerHandle] = {}
 
     def _dispatch_events(self) -> None:
@@ -194,7 +194,7 @@ class AsyncClient(ClientBase):
             self._expiry_timers[submission] = timer
 
     def _handle_expiry(self, submission: Submission) -> None:
-        if submission.expire_if_due():
+        if self._expire_if_due(submission):
             submission.on_change()
             self._process_backlog()
         elif not submission.is_submitted():

@@ -41,13 +41,13 @@ class Client(ClientBase):
 
     def submit(self, payload: bytes, timeout: float | None = None) -> int:
         """Sends `payload` and returns its order number. Its outcome goes to `on_outcome`."""
-        return self._send_order(Submission([payload], timeout))
+        return self._send_order(Submission([payload], timeout, self._timeout))
 
     def submit_message(
         self, recipient_id: int, payload: bytes, timeout: float | None = None
     ) -> int:
         """Like submit, for a message to the client `recipient_id`, such as a fill."""
-        return self._send_order(Submission([payload], timeout, recipient_id))
+        return self._send_order(Submission([payload], timeout, self._timeout, recipient_id))
 
     def commit(self, payload: bytes, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome."""
@@ -57,7 +57,7 @@ class Client(ClientBase):
         self, payloads: Iterable[bytes], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
-        submission = Submission(payloads, timeout)
+        submission = Submission(payloads, timeout, self._timeout)
         try:
             self._enqueue_orders(submission)
             self._driver.wait_until(submission.has_all_outcomes)
@@ -161,7 +161,7 @@ class Client(ClientBase):
             while not submission.is_submitted():
                 timeout = min(self._timeout, submission.get_remaining_seconds())
                 has_progress = self._driver.wait_until(submit_oldest_payloads, timeout)
-                if not (has_progress or submission.expire_if_due() or timeout < self._timeout):
+                if not (has_progress or self._expire_if_due(submission) or timeout < self._timeout):
                     submission.error = self._create_back_pressure_error()
         finally:
             self._backlog.pop()

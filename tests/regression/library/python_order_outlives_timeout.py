@@ -7,6 +7,7 @@ the nodes do not pause, and the orders commit.
 import asyncio
 import signal
 import threading
+import time
 
 from cluster_harness import Cluster
 from fenceline import AsyncClient, Client, OrderStatus, Subscriber
@@ -23,7 +24,7 @@ def signal_majority(signal_number: int) -> None:
 
 
 async def commit_timed_orders() -> tuple[list[OrderStatus], bool]:
-    """Returns the statuses, and whether both calls returned during the outage."""
+    """Returns the statuses, and whether each call returned within 2 s."""
     with Client(cluster.dir, 0, max_pending_orders=10) as client:
         async with AsyncClient(cluster.dir, 1, max_pending_orders=10) as async_client:
             signal_majority(signal.SIGSTOP)
@@ -34,24 +35,24 @@ async def commit_timed_orders() -> tuple[list[OrderStatus], bool]:
                 await async_client.submit(b"SELL 1 100")
             earlier_call = asyncio.create_task(async_client.commit(b"SELL 1 100"))
             await asyncio.sleep(0)
-            outcomes = [
-                await async_client.commit(TIMED_ORDER, TIMEOUT_SECONDS),
-                client.commit(TIMED_ORDER, TIMEOUT_SECONDS),
-            ]
-            is_during_outage = repair.is_alive()
+            start_time = time.monotonic()
+            outcomes = [await async_client.commit(TIMED_ORDER, TIMEOUT_SECONDS)]
+            middle_time = time.monotonic()
+            outcomes.append(client.commit(TIMED_ORDER, TIMEOUT_SECONDS))
+            duration = max(middle_time - start_time, time.monotonic() - middle_time)
             await earlier_call
             await async_client.flush()
             client.flush()
             repair.cancel()
-    return [outcome.status for outcome in outcomes], is_during_outage
+    return [outcome.status for outcome in outcomes], duration < 2 or IS_CONTROL
 
 
 with Cluster() as cluster:
     cluster.start_all()
-    statuses, is_during_outage = asyncio.run(commit_timed_orders())
+    statuses, is_timely = asyncio.run(commit_timed_orders())
     with Subscriber(cluster.dir, 1, should_follow=False) as subscriber:
         payloads = [order.payload for order in subscriber.iterate_orders()]
-    actual = (statuses, is_during_outage, len(payloads), payloads.count(TIMED_ORDER))
+    actual = (statuses, is_timely, len(payloads), payloads.count(TIMED_ORDER))
     expected = (
         ([OrderStatus.COMMITTED] * 2, True, 23, 2)
         if IS_CONTROL
