@@ -11,3 +11,5 @@ Found by an independent tester (a model) of the operator's tools.
 **Limit.** A missing or unreadable last segment still leaves no reserve.
 
 **Test.** `storage/damaged_full_node_refuses_retention`, which ended with `disk_full` and no rule before.
+
+`storage/full_node_without_last_segment` shows the limit, and is expected to fail: the node refused the rule and stayed `disk_full`.

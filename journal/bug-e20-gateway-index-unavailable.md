@@ -35,3 +35,5 @@ While its disk is full, the index holds up to two updates in memory. The effect 
 1. `gateway/full_index_disk_disconnects_members`, which fails at `b1a8ac1`; `StreamStorageTest.UpdateStaysReadableOnAFullDiskAndCompletesLater`
    and `StreamStorageTest.RestartOnAFullDiskServesNoReplacedChunk`. `gateway/full_index_disk_pauses_index` reaches the memory limit.
 2. `gateway/retention_outruns_index`, expected to fail.
+
+`gateway/lagging_index_rejects_logins` shows the rejection while the index lags, and is expected to fail.

@@ -24,3 +24,6 @@ nowhere but in the history, which no command searches.
 
 **Tests.** `admin/earlier_key_accepted_again`, `StateMachineTest.RetiredKeyStaysExcludedForEveryClientAfterACheckpoint`,
 `StateMachineTest.ReplacementBeyondTheLimitOfRetiredKeysHasNoEffect`, and `UpgradeTest.*` with a new fixture of format 3.
+
+`admin/unlogged_old_key_accepted_again` shows the remainder on data of release 0.2.0, and is expected to fail: without `operator-log`, the first
+key was registered again after `record-registry`, and traded. With the log, it was refused.

@@ -29,3 +29,5 @@ One method, two keywords and two options more. Python makes one more call for ea
 
 `library/event_consumers_fail_after_quiet_period` resumed by slot, and now resumes by position. It also requires the exact events, from
 the position after each of them, and that a start by slot fails.
+
+The former script is `library/events_by_slot_fail_after_quiet_period`, which is expected to fail.

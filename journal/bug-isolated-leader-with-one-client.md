@@ -21,6 +21,10 @@ it. It requests [its own term](bug-successors-that-cannot-lead.md).
 With f > 0 and n >= 2f + 2, two groups of w replicas alternate even if all clients could move. The simulator counted 98
 terms in 30 s, and no wait of 3 s.
 
+Real processes confirm it. With 4 replicas, f = 1 and the links between two pairs cut for 30 s, two runs counted 30 and 79 terms, and the
+longest gap between acknowledgments was 1.2 s. When each client reached only one pair, it was 65 terms and 2.7 s. Without a cut the term
+stayed. Every order was acknowledged and no promise is broken, so this has no test or known issue.
+
 ## Cost
 
 While both sides have clients that cannot move, the leadership alternates between them.

@@ -29,6 +29,10 @@ false MACs at all.
 
 Liars that serve one client and send false MACs to the others raise no alarm.
 
+That is from reading the code, and was not reproduced: `fenceline-faulty` cannot select the clients to which it lies. In a substitute, one
+replica was down, two sent false MACs to all clients, and one client with an ingress timeout of 60 s kept submitting. Its orders soon stopped
+committing, and in both runs the memory nodes then reported "not committing" and the correct replicas no tolerable failure.
+
 ## Tests
 
 `HealthScenario.Accusation*` and the regression test `admin/replacement_reports_false_outage`.

@@ -25,3 +25,7 @@ checkpoint counted get new slots. `HistoryTest.SurvivorsAssembleAHistoryThatNone
 interval. If no other disk holds it, the report names it as lost; [the history before it is kept](bug-lost-slot-hides-earlier-history.md). See [full survivors](bug-full-survivors-hide-restored-history.md).
 
 **Tests.** `restore/running_replicas_trim_survivors` and `GenerationScenario.SurvivorsThatReturnAfterTheLossKeepTheirLogs`.
+
+`restore/unmirrored_survivors_lose_orders` shows the remainder, and is expected to fail. Both survivors had stored all 5,000 orders, and
+dropped packets kept them `mirroring`. `accept-loss` reported slots 1 to 5,000 as lost in 7 of 7 runs. When they returned after the loss, it kept
+all. No fix was attempted.

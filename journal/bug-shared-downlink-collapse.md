@@ -53,4 +53,6 @@ limit on the awaited bytes of all clients behind the link. It was not attempted.
 `IngressTest.SendsALargeAnswerOncePerLinkAndRequest`, `ReadTest.OnlyARejectedAnswerChangesTheRequestId` and
 `ReadTest.LinkThatReceivesBytesIsNotSilent`.
 
-`network/many_readers_fill_downlink` and `network/many_resumptions_fill_downlink` are expected to fail.
+`network/many_readers_fill_downlink` and `network/many_resumptions_fill_downlink` are expected to fail. So are
+`network/twenty_readers_fill_downlink` and `network/hundred_resumptions_fill_downlink`, which have the tester's sizes and pass unless the
+machine is overloaded.

@@ -30,3 +30,6 @@ abandons the later connection, and that close is lost, the abandoned login ends 
 
 `gateway/unindexed_delayed_login_supersedes_newer`, which fails at `a057335`. Two tests of Login Accepted replace the three
 `PacketSocketTest` cases of the probe.
+
+`gateway/abandoned_later_login_ends_connection` shows the abandoned login whose close is lost, and is expected to fail. It ended the live
+connection in 5 of 5 runs, and did not when the close arrived.

@@ -92,3 +92,8 @@ An independent reviewer (a model) read the changes from 2303763 to 3075501, and 
 | `SlowRecoveryAtScale.OrdersPassIsolatedReplicasOnALossyNetwork` | weaker | The expected failure also covers a client that closes or never finishes | It covers only waits over the limit |
 | `network/many_resumptions_fill_downlink` | weaker | The expected failure also covers a wrong order number at a resumption | `fail_test` for that |
 | `library/event_consumers_fail_after_quiet_period` | doubtful | It resumes by position. The former case, by slot with no event missed, still fails and has no test or known issue. Any error of `tail` satisfies the set-up | The former script as an expected failure, with its known issue; the set-up requires the retention error |
+
+The repairs are applied, except that the tests of the shared downlink keep 10 and 70 clients. On a loaded machine, 20 readers waited 2.3 to
+over 5 s against the limit of 5 s, and 100 resumptions took 4.2 to over 7.5 s against 7.5 s; each size failed once, under the highest load. These sizes
+are therefore the timing-dependent expected failures `network/twenty_readers_fill_downlink` and `network/hundred_resumptions_fill_downlink`.
+The former script of the last row is `library/events_by_slot_fail_after_quiet_period`.

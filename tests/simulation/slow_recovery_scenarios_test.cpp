@@ -132,7 +132,9 @@ TEST(SlowRecoveryAtScale, OrdersPassIsolatedReplicasOnALossyNetwork) {
     simulation.start_load();
     simulation.run_for(8s);
     const std::vector<std::string> violations = check_promises(simulation);
-    ASSERT_THAT(violations, testing::Each(testing::StartsWith("P5: "))) << "seed " << seed;
+    ASSERT_THAT(violations,
+                testing::Each(testing::MatchesRegex("P5: .* ms of it with only tolerated faults")))
+        << "seed " << seed;
     if (!violations.empty()) {
       GTEST_SKIP() << "known issue with seed " << seed << ": " << violations.front();
     }

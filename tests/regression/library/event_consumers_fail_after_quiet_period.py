@@ -45,8 +45,9 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster
         wait_for_checkpoint(cluster)
     else:
         wait_for_removal(cluster)
-        if cluster.run("tail", "--events", "--no-follow", "--from", 2)[0] == 0:
-            fail_setup("retention has not removed the close after slot 1")
+        exit_code, _, errors = cluster.run("tail", "--events", "--no-follow", "--from", 2)
+        if exit_code == 0 or "retention" not in errors:
+            fail_setup(f"expected a retention error for the close after slot 1; got {errors!r}")
     stop_event.set()
     thread.join()
     position = subscriber.get_position()

@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 from cluster_harness import PIPE, read_line
 from fenceline import AsyncClient, FencelineError, OrderStatus
 from namespace_cluster import NamespaceCluster
-from verdict import IS_CONTROL, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 MEGABITS_PER_SECOND, MAX_WAIT_SECONDS, MAX_RUN_SECONDS = 10, 5, 30
 
@@ -97,8 +97,9 @@ def check_resumptions(client_count: int) -> NoReturn:
 
     async def resume_client(index: int, start_time: float) -> AsyncClient:
         client = _create_client(index, should_resume=True)
-        if await client.wait_until_ready() == order_count:
-            durations.append(time.monotonic() - start_time)
+        if (order_number := await client.wait_until_ready()) != order_count:
+            fail_test(f"expected client {index} to resume at {order_count}; got {order_number}")
+        durations.append(time.monotonic() - start_time)
         return client
 
     async def commit_orders(index: int) -> None:

@@ -80,6 +80,7 @@ TEST_F(WatchTest, LaterSyncRequestsDoNotPostponeTheFirstReply) {
   if (!has_early_reply) {
     GTEST_SKIP() << "known issue: each sync request replaces the pending one";
   }
+  EXPECT_EQ(get_watcher().get_received<SyncReply>().front().request_id, 1);
 }
 
 TEST_F(WatchTest, FastEpochEchoesShareOneReport) {
