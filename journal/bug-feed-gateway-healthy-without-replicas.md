@@ -17,7 +17,7 @@ Without accounts, the index must have received a batch within 3 s. An idle leade
 ## Cost
 
 Such a gateway answers 503 whenever the cluster commits nothing, as with full disks, although it still serves the history. A rebuild of
-the index counts as progress.
+the index counted as progress until a [later fix](bug-feed-gateway-healthy-while-indexing.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A member that kept sending orders was never accepted
+# A member that kept sending orders is never accepted (open)
 
 Found by an independent tester (a model) of the gateway.
 
@@ -10,15 +10,12 @@ A member wrote 40 KB of orders with its login, and continued at 200 KB/s. After 
 
 The [wait for a backlog](bug-b1-abandoned-login.md) lasted until the login's deadline, and left no time to open the session.
 
-## Fix
+## Failed attempt
 
-That wait ends after 2 s.
-
-## Cost
-
-Such a member is accepted only after 2 s. An abandoned login whose backlog takes longer is treated like one whose FIN is lost: it
-yields to a newer connection, and its orders wait for an acknowledgment of Login Accepted that does not come.
+Ending that wait after 2 s let [an abandoned login commit its orders](bug-slow-uplink-commits-ended-login.md), which is worse, so it
+is reverted. Any other limit has the same effect on a longer backlog: until the FIN arrives, the two members look the same.
+The rejection now tells the member to wait for Login Accepted.
 
 ## Test
 
-`gateway/streaming_member_never_accepted`, which fails at `4a8d190`.
+`gateway/streaming_member_never_accepted`, which is expected to fail.

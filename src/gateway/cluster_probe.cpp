@@ -16,10 +16,13 @@ void ClusterProbe::update_probe(Poller& poller, const Cluster& cluster, const Lo
     is_reachable_ = true;
     return;
   }
+  if (has_read_failed_ && now > last_success_time_ + kReadTimeout) {
+    is_reachable_ = false;
+  }
   if (now < next_read_time_) {
     return;
   }
-  if (!client_ || !is_reachable_) {
+  if (!client_ || has_read_failed_) {
     const auto next_account = accounts.upper_bound(username_);
     const auto& [username, login] =
         next_account == accounts.end() ? *accounts.begin() : *next_account;
@@ -32,20 +35,31 @@ void ClusterProbe::update_probe(Poller& poller, const Cluster& cluster, const Lo
     client_ = std::make_unique<Client>(std::move(*client));
   }
   next_read_time_ = kNoDeadline;
-  client_->read_latest_slot([this, now](const Result<uint64_t>& slot) {
-    record_result(slot);
-    next_read_time_ = now + kReadInterval;
-  });
+  client_->read_latest_slot(
+      [this, now, account_count = accounts.size()](const Result<uint64_t>& slot) {
+        record_result(slot);
+        // A revoked key is no outage. Each other account is tried at once, and the previous result
+        // stays valid for kReadTimeout.
+        if (!slot && slot.error().code == ErrorCode::kUnauthorized &&
+            ++unauthorized_count_ < account_count) {
+          next_read_time_ = now;
+          return;
+        }
+        is_reachable_ = slot.has_value();
+        next_read_time_ = now + kReadInterval;
+      });
 }
 
 void ClusterProbe::record_result(const Result<uint64_t>& slot) {
-  is_reachable_ = slot.has_value();
+  has_read_failed_ = !slot;
   if (!slot) {
     recent_slots_.clear();
     overdue_slot_ = 0;
     return;
   }
   const TimePoint now = std::chrono::steady_clock::now();
+  last_success_time_ = now;
+  unauthorized_count_ = 0;
   recent_slots_.emplace_back(now, *slot);
   for (; recent_slots_.front().first + kMaxIndexLag <= now; recent_slots_.pop_front()) {
     overdue_slot_ = recent_slots_.front().second;

@@ -32,6 +32,10 @@ class ClusterProbe {
   std::unique_ptr<Client> client_;
   std::string username_;
   TimePoint next_read_time_;
+  TimePoint last_success_time_ = TimePoint::min();
+  bool has_read_failed_ = false;
+  // The reads that failed with kUnauthorized since the last success.
+  size_t unauthorized_count_ = 0;
   std::atomic<bool> is_reachable_ = false;
 };
 

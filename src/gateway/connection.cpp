@@ -23,8 +23,6 @@ constexpr std::chrono::seconds kShutdownReplayTimeout(3);
 // session therefore opens only after an interval in which less than this much input has arrived.
 constexpr size_t kBacklogBytes = 32 * kKiB;
 constexpr std::chrono::milliseconds kBacklogInterval(250);
-// A live member can keep sending, so that wait leaves the session this part of kOpeningTimeout.
-constexpr std::chrono::seconds kMinSessionTimeout(3);
 // With a full input, the only sign of life is the member's receive window, which opens in large
 // steps.
 constexpr std::chrono::milliseconds kMinWindowTimeout(30'000);
@@ -140,6 +138,8 @@ void Connection::continue_opening(TimePoint now) {
       session_->fail_opening();
     }
     answer_login();
+  } else if (now >= deadline_) {
+    reject_login(kSessionNotAvailable, "orders keep arriving before Login Accepted; wait for it");
   }
 }
 
@@ -148,7 +148,7 @@ bool Connection::has_read_backlog(TimePoint now) {
     backlog_size_ = socket_.get_input_size();
     backlog_end_time_ = now + kBacklogInterval;
   }
-  return now >= std::min(backlog_end_time_, deadline_ - kMinSessionTimeout);
+  return now >= backlog_end_time_;
 }
 
 std::unique_ptr<Session> Connection::create_session() const {

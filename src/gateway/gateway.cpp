@@ -128,6 +128,7 @@ void Gateway::assign_worker(AuthenticatedSocket socket) {
 void Gateway::poll() {
   poller_.poll(kTickInterval);
   const TimePoint now = Clock::now();
+  last_poll_time_ = now;
   authenticator_.update_connections(now);
   has_feeds_ = !logins_.feeds.empty();
   has_accounts_ = !logins_.accounts.empty();
@@ -189,6 +190,10 @@ std::string_view Gateway::find_health_problem() const {
       })) {
     return "a worker thread is stalled";
   }
+  // That thread accepts the logins and updates the probe's result.
+  if (Clock::now() > last_poll_time_.load() + kWorkerTimeout) {
+    return "the main thread is stalled";
+  }
   if (!probe_->is_cluster_reachable()) {
     return "the cluster does not answer";
   }
@@ -200,7 +205,7 @@ std::string_view Gateway::find_health_problem() const {
   // The probe needs an account. Without one, only new batches show that the replicas work.
   if (!has_accounts_ && has_feeds_ && index_ &&
       Clock::now() > index_->get_last_batch_time() + kStreamTimeout) {
-    return "the cluster commits nothing, or the index does not receive it";
+    return "the cluster commits nothing, or the index does not receive it in time";
   }
   if (service_.message_rule.engine_ids.empty()) {
     const bool is_feed_stalled =

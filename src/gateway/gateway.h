@@ -64,6 +64,7 @@ class Gateway {
   // For the thread of the metrics server.
   std::atomic<bool> has_feeds_ = true;
   std::atomic<bool> has_accounts_ = false;
+  std::atomic<TimePoint> last_poll_time_ = std::chrono::steady_clock::now();
   Poller poller_;
   // The first half serves the order port.
   std::vector<std::unique_ptr<Worker>> workers_;

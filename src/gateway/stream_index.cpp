@@ -94,9 +94,10 @@ void StreamIndex::finish_round() {
     last_progress_time_ = now;
   }
   if (const uint64_t batch_count = subscriber_->get_applied_batch_count();
-      std::exchange(applied_batch_count_, batch_count) < batch_count) {
+      std::exchange(applied_batch_count_, batch_count) < batch_count && was_ready_) {
     last_batch_time_ = now;
   }
+  was_ready_ = is_ready_;
   const bool is_overdue = now >= catch_up_start_time_ + kMaxLag;
   if (!is_catching_up_ && (is_overdue || !is_ready_ || !queued_openings_.empty())) {
     start_catch_up();

@@ -52,7 +52,8 @@ class StreamIndex {
   [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
   // When the memory nodes last supplied a slot or confirmed the end of the log.
   [[nodiscard]] TimePoint get_last_progress_time() const { return last_progress_time_; }
-  // When the index last got a batch. Replicas commit batches in an idle log too.
+  // When the index last got a batch while it was ready, which excludes the batches of a rebuild.
+  // Replicas commit batches in an idle log too.
   [[nodiscard]] TimePoint get_last_batch_time() const { return last_batch_time_; }
 
  private:
@@ -105,6 +106,8 @@ class StreamIndex {
   std::vector<Opening> queued_openings_;
   std::vector<Opening> current_openings_;
   uint64_t applied_batch_count_ = 0;
+  // The value of `is_ready_` in the previous round.
+  bool was_ready_ = false;
   bool is_catching_up_ = false;
   TimePoint catch_up_start_time_;
   bool is_storing_ = false;

@@ -8,7 +8,9 @@ from collections.abc import Iterable
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, Member, write_logins
-from verdict import IS_CONTROL, finish
+from verdict import IS_CONTROL, expect_failure, finish
+
+expect_failure(is_timing_dependent=True)
 
 ORDERS_PER_SECOND = 1000 if IS_CONTROL else 3000
 
