@@ -22,6 +22,10 @@ newest by batch count, and compares each state's entry count with the entry's nu
 An entry count in the memory nodes' index would save the search, but changes a stored format. While the preceding order is retained, the
 replay still covers the whole idle period.
 
+One measurement, with checkpoints every 32 KiB: after 420 idle seconds and a restart of three replicas between the opening and its read, the
+client waited 0.38 s, and 0.006 s if an order preceded the opening. If the wait grows linearly, it reaches 5 s after about 90 idle minutes.
+That was not run, and is too long for a test.
+
 ## Cost
 
 Before a replica reports the last removed order's entry as removed, it reads O(log² n) of the n checkpoints that follow it without an order.
