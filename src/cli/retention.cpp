@@ -113,6 +113,13 @@ bool removes_most_history(const memory::RetentionEstimate& estimate, const Clust
          count_surviving_slots(trim_slot) - expired_count;
 }
 
+// The estimate of an empty or mirroring node omits the history that it lacks.
+bool has_whole_history(const NodeStatus& node) {
+  return node.node.role == Role::kMemoryNode && node.metrics &&
+         node.metrics->get_value("history_gaps") == 0 &&
+         (node.metrics->get_value("trim_slot") > 0 || node.metrics->get_value("voting") != 0);
+}
+
 // The slots that are gone before and after the rule, on the node from which it removes the most,
 // and the highest confirmation number of any node.
 Result<memory::RetentionEstimate> estimate_removal(const OperatorClient& client,
@@ -161,14 +168,20 @@ Result<> set_retention(OperatorClient& client, const RetentionOptions& options) 
   const Result<memory::RetentionEstimate> estimate = estimate_removal(client, rule);
   FENCELINE_RETURN_IF_ERROR(estimate);
   const uint64_t removed_count = estimate->get_removed_count();
+  const bool is_estimate_partial =
+      rule != memory::RetentionRule{} &&
+      std::ranges::none_of(client.get_status().nodes, has_whole_history);
   const std::string effect = fmt::format(
-      "keeps {}, and removes {} now", describe_retention(rule),
+      "keeps {}, and removes {} now{}", describe_retention(rule),
       removed_count == 0
           ? "no slot"
-          : fmt::format("slots {} to {}", estimate->seek_key_before + 1, estimate->seek_key_after));
+          : fmt::format("slots {} to {}", estimate->seek_key_before + 1, estimate->seek_key_after),
+      is_estimate_partial
+          ? "; it may remove most of the history, which no reachable memory node holds in full"
+          : "");
 
   const bool is_implausible =
-      (rule.max_bytes > 0 && rule.max_bytes < kMinPlausibleBytes) ||
+      is_estimate_partial || (rule.max_bytes > 0 && rule.max_bytes < kMinPlausibleBytes) ||
       (rule.max_age > Duration::zero() && rule.max_age < kMinPlausibleAge) ||
       removes_most_history(*estimate, client.get_status(), *generation);
   if (is_implausible && !options.is_forced) {

@@ -174,6 +174,7 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("retired_logs", state_->get_resolver().get_retired_log_count());
   metrics.add_gauge("history_bytes", history.get_disk_bytes());
   metrics.add_gauge("history_checkpoints", history.get_intervals().size());
+  metrics.add_gauge("history_gaps", history.get_gaps().size());
   metrics.add_gauge("retention_slot", history.get_retained_seek_key());
   const RetentionRule& rule = state_->get_control().retention;
   metrics.add_gauge("retention_max_bytes", rule.max_bytes);

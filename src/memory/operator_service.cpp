@@ -69,6 +69,11 @@ bool keeps_at_least(const RetentionRule& rule, const RetentionRule& other) {
 // not prove that an unconfirmed rule is the operator's latest.
 bool should_adopt_retention(const ControlState& control, const ControlState& peer,
                             const PeerTable& peers, uint32_t majority) {
+  // A sealed peer can hold the rule of a later generation that has abandoned this node's history.
+  if (peer.is_sealed() && !control.is_sealed() &&
+      !keeps_at_least(peer.retention, control.retention)) {
+    return false;
+  }
   if (peer.retention == control.retention || peer.retention_version.is_confirmed()) {
     return peer.retention_version > control.retention_version;
   }

@@ -84,7 +84,11 @@ void Rejoin::advance_state() {
 
 Result<> Rejoin::force_vote() {
   const ControlState& control = context_.state.get_control();
-  if (control.get_voting_state() == VotingState::kVoting) {
+  // A node that mirrors after a loss of data votes in its epoch, and has no older regions to show.
+  const bool is_voting_after_loss =
+      !control.is_waiting && control.knows_regions_of(control.epoch) &&
+      (control.disk_trust != DiskTrust::kSynced || !control.is_withholding_disk());
+  if (control.get_voting_state() == VotingState::kVoting || is_voting_after_loss) {
     context_.is_store_unconfirmed = false;
     return {};
   }
@@ -111,6 +115,7 @@ Result<> Rejoin::force_vote() {
   if (!vote_from_disk()) {
     return make_disk_full_error();
   }
+  context_.is_store_unconfirmed = false;
   return {};
 }
 

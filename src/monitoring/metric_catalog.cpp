@@ -96,6 +96,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"healthy", "1 if the node votes, holds the whole retained history and has a working disk."},
     {"history_bytes", "Disk space of the retained history."},
     {"history_checkpoints", "Checkpoints in the history index."},
+    {"history_gaps", "Ranges of the retained history that the node has yet to mirror."},
     {"history_generation", "The history generation; 0 until the operator accepts a loss."},
     {"limited_rounds_total", "Requests for a round that exceeded the leader's budget."},
     {"mirror_digest_mismatches_total", "Mirrored intervals that differed from their checkpoint."},
