@@ -19,7 +19,7 @@ The gateway's replay from the replicas uses the same query.
 ## Cost
 
 Up to 64 MiB more on a replica, until 5 s after the last replay. One pass over the span of the orders remains: the tester's script now replays
-1.2 GB, which took 7.8 s on a busy machine. A replay retains one client's payloads, and a second tester's three concurrent readers of 430 MB took up to 28 s, against 46 s.
+1.2 GB, which took 7.8 s on a busy machine. A second tester's three clients, which read back 430 MB of their own orders at 64 KiB per round trip, took up to 28 s, against 46 s.
 
 ## Tests
 
