@@ -51,6 +51,21 @@ The figures are the longest waits after the repair, in ms.
 | The outage, with a leader that equivocates before it and one that forges after it | 526 | 1,359 |
 | Three outages of 4 to 5 s | 581 | 521 |
 
+All runs at `3075501`, on 24 cores while testers used the other 8. Further testers may have shared the 24 in the last three runs.
+
+| Workload | Orders | Reads |
+|---|---|---|
+| `outage_at_peak` | 796, 897, 846, 849, 913 | 507, 581, 426, 544, 558 |
+| `leader_pause_with_hot_client` | 141, 159, 157, 545, 614 | 234, 121, 115, 521, 1,010 |
+| The outage, with 15% reads | 1,048 | 561 |
+| The pause, with 15% reads | 560 | 1,266 |
+| The outage, with a lying follower and a forging leader | 2,658 | 787 |
+| The pause, with two lying followers | 1,898 | **24,196** |
+| Three outages of 5 s | 3,896 | 1,890 |
+| Three pauses | 2,813 | **8,133** |
+
+The two bold figures are [an open bug](bug-reads-fall-behind-the-cache.md).
+
 ## Cost to the main job
 
 `peak` ran alternately on `b1a8ac1` and on `7900395`, which has the fixes of leases, reads, clocks, links and disks, on another idle

@@ -33,3 +33,4 @@ set_tests_properties(core/mixed_timeouts_collapse_throughput
                      core/short_timeouts_collapse_many_clients PROPERTIES PROCESSORS 16)
 set_tests_properties(core/outage_backlog_expires_leases gateway/gateway_failover_rejects_logins
                      PROPERTIES PROCESSORS 8)
+set_tests_properties(overload/reads_fall_behind_the_cache PROPERTIES RUN_SERIAL TRUE)
