@@ -17,8 +17,8 @@ It subtracts the handshake's duration: the kernel's first round-trip sample, or 
 
 ## Options and remainders
 
-The kernel counts no SYN-ACK that its own host could not send, and keeps no state for a SYN cookie. Such a handshake is dated too late, like
-[a slow proxy's](bug-slow-proxy-repeats-orders.md).
+The kernel counts no SYN-ACK that its own host could not send. Such a handshake is dated too late, like
+[a slow proxy's](bug-slow-proxy-repeats-orders.md). SYN cookies have [their own fix](bug-syn-cookie-repeats-orders.md).
 
 ## Cost
 

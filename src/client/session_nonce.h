@@ -1,4 +1,4 @@
-// The nonce of an opening: the OpeningTime of its client, and 48 random bits.
+// The nonce of an opening: the OpeningTime of its client, and 32 random bits.
 #pragma once
 
 #include "session/entry.h"
@@ -11,7 +11,7 @@ struct OpeningTime {
   // On the replicas' clock.
   WallTime time;
   // How far the host's clock is ahead of that, rounded down and saturated.
-  int16_t host_offset_ms = 0;
+  int32_t host_offset_ms = 0;
   FENCELINE_FIELDS(time, host_offset_ms)
 };
 

@@ -67,7 +67,7 @@ class StartTime {
   [[nodiscard]] OpeningTime get_time(Duration uncertainty) const {
     const auto offset = std::chrono::floor<std::chrono::milliseconds>(local_wall_time_ - time_);
     return {time_ + uncertainty,
-            static_cast<int16_t>(std::clamp<int64_t>(offset.count(), INT16_MIN, INT16_MAX))};
+            static_cast<int32_t>(std::clamp<int64_t>(offset.count(), INT32_MIN, INT32_MAX))};
   }
 
  private:

@@ -26,6 +26,8 @@ constexpr std::chrono::seconds kCloseTimeout(30);
 constexpr std::chrono::milliseconds kMaxKernelTick(10);
 // The default of net.ipv4.tcp_synack_retries.
 constexpr uint32_t kMaxSynAckRetransmissions = 5;
+// Linux accepts a SYN cookie for up to this long.
+constexpr std::chrono::seconds kMaxSynCookieAge(120);
 
 // Errors and hang-ups are reported without being in `events`.
 int poll_socket(int socket, short events) {
@@ -64,6 +66,11 @@ ReceiveResult receive_with_time(int socket, std::span<char> buffer, int flags) {
 // data during most of that time. `info` must precede any output.
 Duration get_max_handshake_duration(const tcp_info& info) {
   if (info.tcpi_total_retrans == 0) {
+    // A SYN cookie without TCP timestamps gives no round-trip sample, so tcpi_rttvar keeps its
+    // initial value. A sample of 0 us sets both fields to 0.
+    if (info.tcpi_rtt == 0 && info.tcpi_rttvar > 0) {
+      return kMaxSynCookieAge;
+    }
     return std::chrono::microseconds(info.tcpi_rtt);
   }
   // The timeout of a SYN-ACK starts at 1 s and doubles, and the last one has not expired. The sum

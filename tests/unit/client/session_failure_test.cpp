@@ -18,7 +18,7 @@ using testing::SizeIs;
 class SessionFailureTest : public ClientTest {
  protected:
   // Acts as another process with the client's key.
-  void open_rival_session(uint64_t number, WallTime connect_time = {}, int16_t host_offset_ms = 0) {
+  void open_rival_session(uint64_t number, WallTime connect_time = {}, int32_t host_offset_ms = 0) {
     sequencer::MoveIssuer issuer(
         cluster.get_config(), cluster.get_key(to_principal(ClientId{0})), {0}, number,
         make_session_nonce({connect_time, host_offset_ms}, {}), sequencer::Numbering::kRestart, {});
