@@ -3,7 +3,6 @@
 120 clients submit 2,000 orders/s, and the links between replicas are cut for 16 s. With --control,
 no link is cut.
 """
-import itertools
 import time
 
 from network_cluster import NetworkCluster
@@ -17,7 +16,8 @@ with NetworkCluster("--max-byzantine-replicas", "0", clients=120) as cluster:
     cluster.start_all()
     load = RecordedLoad(cluster, client_count=120, orders_per_second=2000)
     replicas = [("replica", index) for index in range(0 if IS_CONTROL else 5)]
-    cluster.drop_packets("replicas", list(itertools.permutations(replicas, 2)))
+    links = [link for replica in replicas for link in cluster.list_links(replica, peers=replicas)]
+    cluster.drop_packets("replicas", links)
     time.sleep(16)
     cluster.drop_packets("replicas", [])
     time.sleep(3)
