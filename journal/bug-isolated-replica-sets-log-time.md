@@ -27,7 +27,7 @@ The state machine is unchanged, so stored histories replay as before.
 
 Eight bytes per status and per `PingReply`, which changes the wire protocol. If all peers that a replica has known were behind when they stopped, its log stays behind until
 it restarts or a peer returns. A lone replica's log stays behind while the clocks of most memory nodes that answer it are, and follows a
-clock that is ahead if half of them share it.
+clock that is ahead if over half of them share it. Later fixes: [the lower median](bug-median-of-two-sets-log-time.md), [samples from the log](bug-late-peer-lifts-clock-limit.md).
 
 ## Tests
 

@@ -50,7 +50,7 @@ Liars could still date these early. None of the fixes changes a format or the st
 | Entry | Was early by | Fix | Cost |
 |---|---|---|---|
 | An order of a client whose clock is behind | 6.0 s | The client also measures the lag against the highest clock in its last status, continued on its monotonic clock (`ClockBound`) | A replica's clock that is ahead, or a lie, shortens the proof to no less than 1 s |
-| An opening, and the close of the session before it | 10.3 s | With f > 0, a waiting replica also holds the statuses of sessions. A client signs its opening only after one | One round trip at the end of the wait. While full disks stop the log, a client cannot confirm that its session has ended |
+| An opening, and the close of the session before it | 10.3 s | With f > 0, a waiting replica also holds the statuses of sessions. A client signs its opening only after one | One round trip at the end of the wait. Open sessions are [exempt](bug-full-disks-hide-session-end.md) |
 | A client's own close | 10.2 s | It needs the same proof as an order | A second round trip after 5 s without an acknowledgment |
 
 A client whose clock is behind by less than the delay of a status on its way back does not notice that error.

@@ -5,6 +5,7 @@
 #include "client/session_nonce.h"
 #include "session/lease_table.h"
 #include "session/session_crypto.h"
+#include "session/status_nonce.h"
 
 namespace fenceline::client {
 namespace {
@@ -98,8 +99,11 @@ void Session::query_status() {
       query_status();
     }
   };
-  queries_.start_query<sequencer::ClientStatus>(queries_.make_status_query(), kNoDeadline,
-                                                on_status);
+  sequencer::StatusQuery query = queries_.make_status_query();
+  if (is_open_) {
+    sequencer::add_open_session_mark(query);
+  }
+  queries_.start_query<sequencer::ClientStatus>(query, kNoDeadline, on_status);
 }
 
 void Session::handle_status(const sequencer::ClientStatus& status) {

@@ -1,8 +1,8 @@
-// Reads the memory nodes' wall clocks, for a replica that knows no other replica's clock. A memory
-// majority runs whenever the log commits, so it tells a wrong clock from a long outage.
+// Reads the memory nodes' wall clocks, for a replica that lacks a peer's clock from a link. A
+// memory majority runs whenever the log commits, so it tells a wrong clock from a long outage.
 //
-// Invariant: a sample is the median of at least a memory majority, and at most kMaxClockLead passed
-// between its request and its replies. Thread: the core thread.
+// Invariant: a sample is the lower median of at least a memory majority, and at most kMaxClockLead
+// passed between its request and its replies. Thread: the core thread.
 #pragma once
 
 #include "learner/remote_memory.h"
@@ -18,7 +18,7 @@ class MemoryClockSampler {
   [[nodiscard]] std::optional<ClockLimiter::Sample> poll() {
     const TimePoint now = memory_.get_time();
     const bool is_expired = now >= request_time_ + kMaxClockLead;
-    const std::optional<ClockLimiter::Sample> sample = is_expired ? std::nullopt : find_median();
+    const std::optional<ClockLimiter::Sample> sample = is_expired ? std::nullopt : find_median(now);
     const consensus::NodeSet active_nodes = memory_.select_nodes(&consensus::NodeView::is_active);
     if (std::exchange(active_nodes_, active_nodes) != active_nodes || is_expired ||
         (sample && now >= request_time_ + kStatusInterval)) {
@@ -29,19 +29,30 @@ class MemoryClockSampler {
   }
 
  private:
-  [[nodiscard]] std::optional<ClockLimiter::Sample> find_median() const {
+  [[nodiscard]] std::optional<ClockLimiter::Sample> find_median(TimePoint now) const {
     std::array<WallTime, kMaxNodeCount> times;
     size_t count = 0;
+    bool is_reply_pending = false;
+    const consensus::NodeSet active_nodes = memory_.select_nodes(&consensus::NodeView::is_active);
     for (const MemoryNodeId node : memory_.get_node_ids()) {
       if (memory_.has_answered_ping(node, request_id_)) {
         times.at(count++) = memory_.get_ping_wall_time(node);
+      } else if (active_nodes.test(node.value)) {
+        is_reply_pending = true;
       }
     }
     if (count < memory_.get_config().get_quorums().memory_majority) {
       return std::nullopt;
     }
     std::ranges::sort(std::span(times).first(count));
-    return ClockLimiter::Sample{times.at(count / 2), request_time_};
+    // The log's time never decreases, so a lead needs over half of the replies. Another reply
+    // can break a tie.
+    const WallTime median = times.at((count - 1) / 2);
+    if (times.at(count / 2) > median + kMaxClockLead && is_reply_pending &&
+        now < request_time_ + kStatusInterval) {
+      return std::nullopt;
+    }
+    return ClockLimiter::Sample{median, request_time_};
   }
 
   consensus::RemoteMemory& memory_;

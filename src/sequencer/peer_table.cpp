@@ -53,8 +53,8 @@ void PeerTable::on_status(wire::LinkId link, ReplicaId replica, const PeerStatus
 }
 
 void PeerTable::on_clock_statement(const ClockStatement& statement, TimePoint min_signing_time) {
-  if (statement.replica != context_.self && !clock_limiter_.has_sample(statement.replica)) {
-    clock_limiter_.record_sample(statement.replica, statement.time, min_signing_time);
+  if (statement.replica != context_.self) {
+    clock_limiter_.record_log_sample(statement.replica, statement.time, min_signing_time);
   }
 }
 

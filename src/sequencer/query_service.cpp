@@ -2,6 +2,7 @@
 
 #include "sequencer/bundle_limits.h"
 #include "sequencer/per_client.h"
+#include "session/status_nonce.h"
 
 namespace fenceline::sequencer {
 namespace {
@@ -39,10 +40,15 @@ void QueryService::on_link_down(ReplicaId ingress) {
 
 void QueryService::enqueue_query(ReplicaId ingress, const PeerQuery& query) {
   IngressQueries& queues = classes_[query.query_class].ingresses[ingress.value];
-  if (queues.queries.size() + queues.status_reads.size() >= kMaxQueuedQueries) {
+  const auto* status_query = std::get_if<StatusQuery>(&query.query);
+  const bool can_precede_opening = status_query != nullptr &&
+                                   query.query_class == QueryClass::kSession &&
+                                   !has_open_session_mark(*status_query);
+  auto& status_reads = can_precede_opening ? queues.opening_status_reads : queues.status_reads;
+  if (queues.queries.size() + status_reads.size() >= kMaxQueuedQueries) {
     ++context_.counters.refused_queue_full;
-  } else if (std::holds_alternative<StatusQuery>(query.query)) {
-    queues.status_reads.push_back({barriers_.start_barrier(), query});
+  } else if (status_query != nullptr) {
+    status_reads.push_back({barriers_.start_barrier(), query});
     has_new_barrier_ = true;
   } else {
     queues.queries.push_back(query);
@@ -67,15 +73,10 @@ TimePoint QueryService::poll() {
 }
 
 bool QueryService::serve_ingress(ReplicaId ingress, IngressQueries& queues) {
-  auto& [queries, status_reads, lookups] = queues;
-  const bool has_status = !status_reads.empty() &&
-                          barriers_.has_passed_barrier(status_reads.front().barrier) &&
-                          !(are_session_statuses_held_ &&
-                            status_reads.front().query.query_class == QueryClass::kSession);
-  if (has_status) {
-    answer_status(ingress, status_reads.front().query);
-    status_reads.pop_front();
-  }
+  auto& [queries, status_reads, opening_status_reads, lookups] = queues;
+  const bool has_status = serve_status_read(ingress, status_reads);
+  const bool has_opening_status =
+      !are_session_statuses_held_ && serve_status_read(ingress, opening_status_reads);
   const bool has_query =
       !queries.empty() &&
       can_answer_query(context_.state, queries.front().client, queries.front().query);
@@ -83,7 +84,16 @@ bool QueryService::serve_ingress(ReplicaId ingress, IngressQueries& queues) {
     answer_from_records(ingress, queries.front());
     queries.pop_front();
   }
-  return has_status || has_query;
+  return has_status || has_opening_status || has_query;
+}
+
+bool QueryService::serve_status_read(ReplicaId ingress, std::deque<StatusRead>& status_reads) {
+  if (status_reads.empty() || !barriers_.has_passed_barrier(status_reads.front().barrier)) {
+    return false;
+  }
+  answer_status(ingress, status_reads.front().query);
+  status_reads.pop_front();
+  return true;
 }
 
 void QueryService::on_entry(const EntryRecord& record) {

@@ -45,6 +45,7 @@ class QueryService {
   void set_stated_time(WallTime time) { stated_time_ = time; }
   // A client signs its opening only after a status of QueryClass::kSession. Holding these while the
   // log's time is stale keeps liars from dating an opening at the start of a past outage.
+  // A query with kOpenSessionMark is not held.
   void set_session_statuses_held(bool are_held) { are_session_statuses_held_ = are_held; }
   TimePoint poll();
   void set_latency_margin(Duration margin) {
@@ -60,6 +61,8 @@ class QueryService {
   struct IngressQueries {
     std::deque<PeerQuery> queries;
     std::deque<StatusRead> status_reads;
+    // These can precede an opening. They have their own limit, because they can be held for long.
+    std::deque<StatusRead> opening_status_reads;
     // The client and the identifier of each query that the finder works on.
     std::set<std::pair<ClientId, uint64_t>> lookups;
   };
@@ -82,6 +85,7 @@ class QueryService {
 
   // Returns false if no query of `ingress` can be answered now.
   bool serve_ingress(ReplicaId ingress, IngressQueries& queues);
+  bool serve_status_read(ReplicaId ingress, std::deque<StatusRead>& status_reads);
   void answer_status(ReplicaId ingress, const PeerQuery& query);
   void answer_from_records(ReplicaId ingress, const PeerQuery& query);
   void start_lookup(ReplicaId ingress, const PeerQuery& query, EntryLocation location,

@@ -199,7 +199,7 @@ void ReplicaCore::send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteV
 
 TimePoint ReplicaCore::poll() {
   ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
-  if (config_.max_byzantine_replicas == 0 && !peers_.get_clock_limiter().has_peer_sample()) {
+  if (config_.max_byzantine_replicas == 0 && peers_.get_clock_limiter().needs_memory_sample()) {
     if (const std::optional<ClockLimiter::Sample> sample = memory_clocks_.poll()) {
       peers_.get_clock_limiter().record_memory_sample(*sample);
     }
