@@ -39,7 +39,7 @@ The tester's scripts at 10 Mbit/s. Most figures before the fix are the tester's;
 ## Cost
 
 A replica keeps about 100 bytes for 10 s for each large reply. On a busy shared link, a read that the ingress has dropped is repeated only
-at the timeout, as on a busy link of one client. So is a large answer that overflows the buffer of `LinkVerifier`.
+at the timeout, as on a busy link of one client. The fix also caused [a regression on unverified links](bug-unverified-link-drops-large-answers.md).
 
 ## Still open
 

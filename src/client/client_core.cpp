@@ -127,10 +127,16 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
     ++context_.counters.rejected_frames;
     return;
   }
-  const bool has_macs = std::holds_alternative<sequencer::Acknowledgment>(*message) ||
-                        std::holds_alternative<sequencer::QueryReply>(*message);
-  if (has_macs && verifier_.hold_frame(sender, frame)) {
-    return;
+  const auto* reply = std::get_if<sequencer::QueryReply>(&*message);
+  if (reply != nullptr || std::holds_alternative<sequencer::Acknowledgment>(*message)) {
+    const LinkVerifier::HoldResult result = verifier_.hold_frame(sender, frame);
+    if (reply != nullptr && result == LinkVerifier::HoldResult::kDropped) {
+      (reply->request_id >= kFirstReadRequestId ? read_queries_ : session_queries_)
+          .record_dropped_reply(sender, reply->request_id);
+    }
+    if (result != LinkVerifier::HoldResult::kLinkVerified) {
+      return;
+    }
   }
   std::visit(
       Overloaded{

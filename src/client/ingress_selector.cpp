@@ -172,9 +172,11 @@ void IngressSelector::check_ingress(Ingress& ingress, TimePoint oldest_request_t
     leave_failed_ingress(ingress.replica, now, preferred_replicas);
   } else {
     restart_timers(now, /*keeps_deadline=*/true);
-    // The next survey needs more replies for either quorum.
-    if (repliers != 0 && (!is_delay_explained ||
-                          std::cmp_less_equal(std::popcount(slow_replicas), max_fault_count))) {
+    // The next survey needs more replies for either quorum. Without any reply, all linked replicas
+    // may be faulty; beyond `max_fault_count` links, the cause is an outage.
+    if (repliers == 0 ? links_.count_links() <= max_fault_count
+                      : !is_delay_explained ||
+                            std::cmp_less_equal(std::popcount(slow_replicas), max_fault_count)) {
       links_.request_link();
     }
   }

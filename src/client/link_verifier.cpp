@@ -8,16 +8,17 @@ void LinkVerifier::on_link_up(wire::LinkId link, ReplicaId replica) {
   context_.host.send(link, request);
 }
 
-bool LinkVerifier::hold_frame(ReplicaId sender, ByteView frame) {
+LinkVerifier::HoldResult LinkVerifier::hold_frame(ReplicaId sender, ByteView frame) {
   const auto found = links_.find(sender);
   if (found == links_.end()) {
-    return false;
+    return HoldResult::kLinkVerified;
   }
   if (UnverifiedLink& link = found->second; link.held_bytes + frame.size() <= kMaxHeldBytes) {
     link.held_bytes += frame.size();
     link.held_frames.push_back(copy_bytes(frame));
+    return HoldResult::kHeld;
   }
-  return true;
+  return HoldResult::kDropped;
 }
 
 std::optional<std::vector<Bytes>> LinkVerifier::verify_link(

@@ -15,12 +15,14 @@ class LinkVerifier {
  public:
   static constexpr size_t kMaxHeldBytes = wire::kMaxClientFrameBytes;
 
+  enum class HoldResult : uint8_t { kLinkVerified, kHeld, kDropped };
+
   LinkVerifier(ClientContext& context, ReplicaSet& replicas)
       : context_(context), replicas_(replicas) {}
 
   void on_link_up(wire::LinkId link, ReplicaId replica);
-  // `frame` carries MACs. Returns whether it must wait for the attestations of its link.
-  [[nodiscard]] bool hold_frame(ReplicaId sender, ByteView frame);
+  // `frame` carries MACs. The caller may process it only if the result is kLinkVerified.
+  [[nodiscard]] HoldResult hold_frame(ReplicaId sender, ByteView frame);
   // Returns the frames that were held, or nullopt if `reply` is invalid or repeated.
   [[nodiscard]] std::optional<std::vector<Bytes>> verify_link(
       ReplicaId sender, const config::KeyAttestationReply& reply);

@@ -129,6 +129,13 @@ void QueryChannel::on_reply(ReplicaId sender, wire::LinkId link,
   }
 }
 
+void QueryChannel::record_dropped_reply(ReplicaId sender, uint64_t request_id) {
+  const auto position = active_requests_.find(request_id & ~kRejectionCountMask);
+  if (position != active_requests_.end()) {
+    ++position->second.rejection_counts[sender.value];
+  }
+}
+
 void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
                                      Requests::iterator position) {
   Request& request = position->second;

@@ -49,6 +49,8 @@ class QueryChannel {
   void fail_queries(const Error& error);
 
   void on_reply(ReplicaId sender, wire::LinkId link, const sequencer::QueryReply& reply);
+  // The next repetition of the request gets a new identifier, so that `sender` answers it again.
+  void record_dropped_reply(ReplicaId sender, uint64_t request_id);
   // Sends the active queries again. Answers from earlier ingresses still count, and can be filling
   // the client's link, so only the oldest read is repeated until the ingress has completed one.
   void restart_queries();
@@ -83,7 +85,7 @@ class QueryChannel {
   };
 
   // A replica sends a large answer once per link and QueryRequest::request_id. So these bits of the
-  // identifier count that replica's answers to the request that the client has rejected.
+  // identifier count that replica's answers to the request that the client has rejected or dropped.
   static constexpr int kRejectionCountShift = 48;
   static constexpr uint64_t kRejectionCountMask =
       kFirstReadRequestId - (uint64_t{1} << kRejectionCountShift);
