@@ -26,6 +26,4 @@ interval. If no other disk holds it, the report names it as lost; [the history b
 
 **Tests.** `restore/running_replicas_trim_survivors` and `GenerationScenario.SurvivorsThatReturnAfterTheLossKeepTheirLogs`.
 
-`restore/unmirrored_survivors_lose_orders` shows the remainder, and is expected to fail. Both survivors had stored all 5,000 orders, and
-dropped packets kept them `mirroring`. `accept-loss` reported slots 1 to 5,000 as lost in 7 of 7 runs. When they returned after the loss, it kept
-all, as it did with a backup from their absence. No fix was attempted.
+The remainder is [a bug of its own](bug-unmirrored-survivors-lose-orders.md).

@@ -315,9 +315,17 @@ void NodeState::apply_generation(const GenerationRecord& record, storage::Positi
 void NodeState::apply_trim(const TrimRecord& record, storage::Position position) {
   const Checkpoint& checkpoint = checkpoint_.emplace(record.checkpoint);
   history_.add_checkpoint(checkpoint, record.parts, account_bytes(position));
+  // Logs of an earlier generation can hold batches that were decided and then abandoned.
+  const std::vector<DecidedRange> witnessed_ranges =
+      regions_.list_witnessed_ranges(generation_.current.statement.first_term);
   std::vector<LogRegion> removed_logs = regions_.remove_superseded_logs(checkpoint.prefix);
   resolver_.resolve_trim(checkpoint, regions_.find_log(checkpoint.prefix.epoch),
                          std::move(removed_logs));
+  // Across a gap the checkpoint proves nothing about a shorter log, which can become the only copy
+  // of its batches. A sealed node gets its batches from the operator.
+  if (!control_.is_sealed()) {
+    resolver_.resolve_witnessed_ranges(witnessed_ranges);
+  }
   regions_.trim_to(checkpoint);
 }
 

@@ -57,17 +57,29 @@ void RangeResolver::resolve_checkpoint(const Checkpoint& checkpoint) {
 }
 
 void RangeResolver::resolve_range(DecidedRange range) {
+  if (const std::optional<DecidedRange> unresolved = index_ranges(range)) {
+    add_unresolved_range(*unresolved);
+  }
+}
+
+void RangeResolver::resolve_witnessed_ranges(const std::vector<DecidedRange>& ranges) {
+  for (const DecidedRange& range : ranges) {
+    index_ranges(range);
+  }
+}
+
+std::optional<DecidedRange> RangeResolver::index_ranges(DecidedRange range) {
   while (is_range_valid(range) && history_.find_gap({0, range.batch_count})) {
     const auto log = std::find_if(
         retired_logs_.begin(), retired_logs_.end(),
         [&](const LogRegion& candidate) { return candidate.holds_prefix(range.prefix); });
     if (log == retired_logs_.end()) {
-      add_unresolved_range(range);
-      return;
+      return range;
     }
     index_batches(range, *log);
     range = get_anchor_range(range, log->get_certificate());
   }
+  return std::nullopt;
 }
 
 void RangeResolver::release_logs() {

@@ -31,6 +31,8 @@ class RangeResolver {
   // These fill gaps from the retired logs, with what a peer knows to be decided.
   void resolve_checkpoint(const Checkpoint& checkpoint);
   void resolve_range(DecidedRange range);
+  // Fills gaps likewise, but a log that is not retired adds no unresolved range.
+  void resolve_witnessed_ranges(const std::vector<DecidedRange>& ranges);
   // Call when this node, or each of q others, has all batches below this node's checkpoint.
   void release_logs();
 
@@ -48,6 +50,8 @@ class RangeResolver {
   void add_unresolved_range(const DecidedRange& range);
 
  private:
+  // Follows the anchors from `range`. Returns the first range that no retired log holds, if any.
+  std::optional<DecidedRange> index_ranges(DecidedRange range);
   void index_batches(const DecidedRange& range, const LogRegion& log);
   void drop_newest_logs(size_t count);
 

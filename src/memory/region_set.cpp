@@ -13,6 +13,30 @@ auto* find_replica_echo(Regions& regions, ReplicaId replica) {
   return found == regions.echoes.end() ? nullptr : &*found;
 }
 
+// The first fields of consensus::Opening, with which a certificate starts.
+struct CertificateHeader {
+  LogPrefix anchor;
+  Epoch epoch;
+  uint64_t anchor_batch_count = 0;
+  FENCELINE_FIELDS(anchor, epoch, anchor_batch_count)
+};
+
+// The rule of consensus::find_witnessed_extent. In a fast epoch a correct replica echoes only what
+// it has decided.
+uint64_t find_witnessed_length(const EpochRegions& regions, uint32_t witness_quorum) {
+  if (!regions.log.get_epoch().is_fast()) {
+    return regions.find_decided_length(witness_quorum);
+  }
+  std::array<uint64_t, kMaxNodeCount> lengths{};
+  for (const EpochRegions::Echo& echo : regions.echoes) {
+    const EchoState& state = echo.region.get_state();
+    lengths.at(state.replica.value) = state.matched_length;
+  }
+  std::ranges::sort(lengths, std::greater());
+  // Damage can leave the log shorter than a match that a snapshot recorded.
+  return std::min(lengths.at(witness_quorum - 1), regions.log.get_length());
+}
+
 }  // namespace
 
 void EpochRegions::collect_echoes(uint64_t version, std::vector<EchoState>& output) const {
@@ -42,7 +66,10 @@ EpochSummary EpochRegions::make_summary() const {
 }
 
 RegionSet::RegionSet(const config::ClusterConfig& config, ChunkPool& pool)
-    : cluster_id_(config.id), window_bytes_(config.tuning.region_window_bytes), pool_(pool) {}
+    : cluster_id_(config.id),
+      window_bytes_(config.tuning.region_window_bytes),
+      witness_quorum_(config.get_quorums().witness),
+      pool_(pool) {}
 
 void RegionSet::apply_register(const RegisterRecord& record, wire::CausalPath path,
                                storage::Position position) {
@@ -172,6 +199,20 @@ size_t RegionSet::get_ram_bytes() const {
     size += regions.log.get_ram_bytes();
   }
   return size;
+}
+
+std::vector<DecidedRange> RegionSet::list_witnessed_ranges(uint64_t first_term) const {
+  std::vector<DecidedRange> ranges;
+  for (const auto& [epoch, regions] : epochs_) {
+    const uint64_t length = find_witnessed_length(regions, witness_quorum_);
+    // One of the witnesses is correct, and has verified the certificate.
+    CertificateHeader header;
+    if (epoch.term >= first_term && length > regions.log.get_base().length &&
+        wire::Reader(regions.log.get_certificate()).read(header) && header.epoch == epoch) {
+      ranges.push_back({regions.log.get_prefix(length), header.anchor_batch_count + length - 1});
+    }
+  }
+  return ranges;
 }
 
 std::vector<EpochSnapshot> RegionSet::make_snapshot() const {

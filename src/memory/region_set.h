@@ -62,6 +62,8 @@ class RegionSet {
   [[nodiscard]] const EchoRegion* find_echo(Epoch epoch, ReplicaId replica) const;
   [[nodiscard]] uint64_t get_term_cost(uint64_t term) const;
   [[nodiscard]] size_t get_ram_bytes() const;
+  // For each log from `first_term` on, the prefix that a witness quorum has reported as decided.
+  [[nodiscard]] std::vector<DecidedRange> list_witnessed_ranges(uint64_t first_term) const;
   // Rises whenever the published regions change.
   [[nodiscard]] uint64_t get_version() const { return version_; }
   // The base of the last log that trim_to had to create.
@@ -86,6 +88,7 @@ class RegionSet {
 
   config::ClusterId cluster_id_;
   uint64_t window_bytes_;
+  uint32_t witness_quorum_;
   ChunkPool& pool_;
   std::map<Epoch, EpochRegions> epochs_;
   // Bounded by the windows and EchoRegion::kMaxPendingEchoes.

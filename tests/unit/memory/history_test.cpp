@@ -225,6 +225,88 @@ TEST_F(HistoryTest, SurvivorsAssembleAHistoryThatNoneOfThemHoldsWhole) {
   EXPECT_EQ(sum_metric(get_nodes(), "retired_logs"), 0);
 }
 
+// Node 0 stores six batches, and installs a later checkpoint whose other batches no node has.
+class WitnessedPrefixTest : public MemoryFixture {
+ protected:
+  void start_epoch(Epoch epoch) {
+    log = ScriptedLog(get_simulation().get_config().id, epoch);
+    log.complete_certificate();
+    log.append_batches(6);
+    enter_epoch(epoch);
+    write_log(log, 0, {0});
+  }
+
+  void send_echo(uint32_t replica, uint64_t length, uint64_t decided_length = 0) {
+    send_message(get_replica(replica), EchoRequest{log.get_prefix(length), {}, decided_length},
+                 {0});
+  }
+
+  void trim_across_gap() {
+    log.append_batches(2);
+    trim_log(log, {0});
+    ASSERT_TRUE(wait_until_metric(0, "trims_total", 1));
+  }
+
+  [[nodiscard]] std::vector<Bytes> get_first_batches(size_t count) const {
+    std::vector<Bytes> batches = log.get_history();
+    batches.resize(count);
+    return batches;
+  }
+
+  ScriptedLog log{{}, {}};
+};
+
+TEST_F(WitnessedPrefixTest, TrimAcrossAGapKeepsWhatThreeReplicasEchoedInAFastEpoch) {
+  start_epoch({1, 1});
+  ASSERT_TRUE(log.get_epoch().is_fast());
+  send_echo(0, 4);
+  send_echo(2, 7);
+  send_echo(3, 6);
+  trim_across_gap();
+  EXPECT_EQ(read_history(0), get_first_batches(3));
+  crash_nodes({0});
+  start_nodes({0});
+  EXPECT_EQ(read_history(0), get_first_batches(3));
+}
+
+TEST_F(WitnessedPrefixTest, TrimAcrossAGapKeepsOnlyWhatThreeReplicasDecidedInABackupEpoch) {
+  start_epoch({1, 0});
+  ASSERT_FALSE(log.get_epoch().is_fast());
+  send_echo(0, 7, 3);
+  send_echo(2, 7, 7);
+  send_echo(3, 7, 7);
+  send_echo(4, 7);
+  trim_across_gap();
+  EXPECT_EQ(read_history(0), get_first_batches(2));
+}
+
+TEST_F(WitnessedPrefixTest, TrimKeepsNoBatchOfAnEarlierGeneration) {
+  constexpr uint64_t kNumber = config::kMinGenerationNumber;
+  constexpr uint64_t kFirstTerm = kNumber * config::kMaxTermsPerSecond;
+  start_epoch({1, 1});
+  for (const uint32_t replica : {0, 2, 3}) {
+    send_echo(replica, 7);
+  }
+  ScriptedLog kept(get_simulation().get_config().id, {kFirstTerm, 1});
+  kept.append_batches(3);
+  Bytes batches;
+  for (const Bytes& batch : kept.get_history()) {
+    append_register(batches, batch);
+  }
+  const auto generation = sign_statement(config::Generation{kNumber, kFirstTerm});
+  const Bytes state = kept.make_state();
+  for (uint32_t node = 1; node < 4; ++node) {
+    ASSERT_TRUE(run_command(node, {SealGeneration{kNumber}}).is_accepted);
+    ASSERT_TRUE(run_command(node, {CopyBatches{kNumber, 0, batches}}).is_accepted);
+  }
+  for (uint32_t node = 1; node < 4; ++node) {
+    ASSERT_TRUE(run_command(node, {EnterGeneration{generation, kept.make_checkpoint(), state}})
+                    .is_accepted);
+  }
+  ASSERT_TRUE(wait_until_metric(0, "repairs_total", 1));
+  EXPECT_EQ(read_history(0), kept.get_history());
+}
+
 TEST_F(HistoryTest, SurvivorsAssembleAHistoryWhoseTrimReachedOnlyAMinority) {
   const ScriptedLog first = start_log(3, {0, 3, 4});
   const ScriptedLog second = start_successor(first, {1, 0}, 3, {1, 3, 4});

@@ -24,6 +24,11 @@ class ScriptedLog {
     return successor;
   }
 
+  // Appends the epoch and the anchor's batch count to the certificate, as in consensus::Opening.
+  void complete_certificate() {
+    wire::append_encoded(registers_[0], epoch_, uint64_t{earlier_batches_.size()});
+  }
+
   // Each batch holds its term, round and index, and is padded to `size` with `filler`.
   void append_batches(size_t count, size_t size = 32, char filler = '.') {
     for (; count > 0; --count) {
