@@ -14,7 +14,7 @@ The older login opens its session after the newer one has started, so only clock
 outage, so its bounds were 2 s wide and contained the wrong clock. A client repeated a slow status only if its clock lay outside
 the bounds. Before an identifier's first session it never did, because it took the empty nonce for its own.
 
-## Fix
+## Attempt
 
 An outage delays a status before the replicas state their clocks, so a correct clock lies near the lower bound. A client now also
 repeats a slow status if its clock is over 100 ms above that bound, and also before the first session. The rule that compares two
@@ -24,14 +24,16 @@ starts is unchanged.
 
 Up to two more statuses for a client whose clock is ahead of a replica's, or whose answer needs over 100 ms to reach it.
 
-## Remainder
+## Why it is open
 
-**No fix is possible without repeated orders** if the newer host's clock is behind, or if the older one's is ahead and
-[quorums are disjoint](bug-one-skewed-replica-repeats-orders.md). The newer client then sees a session that the hosts' clocks date later, and its
+With that change the test passed, but only through an exception in the comparison that [repeated orders](bug-corrected-replicas-repeat-orders.md) when
+replicas' clocks stepped. Without the exception, 6 of 7 runs rejected 1 to 19 of 20 newest logins.
+
+**No fix is possible without repeated orders** if the newer host's clock is behind, or the older one's is ahead. The newer client then sees a session that the hosts' clocks date later, and its
 quorum earlier. An older client sees the same if both hosts are correct and [its quorum is ahead](bug-skewed-replicas-repeat-orders.md),
 and it must yield. Both bounds in the nonce do not separate the cases: the quorums may share no replica, or only one whose clock has stepped.
 
 ## Tests
 
-`gateway/fast_clock_rejects_newest_login` and `SessionFailureTest.OutageDoesNotHideAFastClock` failed before.
-`SessionFailureTest.NewestClientWithASlowClock*` shows the remainder, and is expected to fail.
+`SessionFailureTest.OutageDoesNotHideAFastClock` failed before the change. `gateway/fast_clock_rejects_newest_login` and
+`SessionFailureTest.NewestClientWithASlowClock*` are expected to fail.

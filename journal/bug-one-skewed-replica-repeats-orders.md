@@ -14,7 +14,7 @@ Quorums of w replicas do so only if 2w > n.
 
 ## Fix
 
-Otherwise the hosts' clocks always count.
+The hosts' clocks count whenever quorums can be disjoint, and since [a later find](bug-corrected-replicas-repeat-orders.md) always.
 
 ## Cost
 

@@ -97,3 +97,6 @@ The repairs are applied, except that the tests of the shared downlink keep 10 an
 over 5 s against the limit of 5 s, and 100 resumptions took 4.2 to over 7.5 s against 7.5 s; each size failed once, under the highest load. These sizes
 are therefore the timing-dependent expected failures `network/twenty_readers_fill_downlink` and `network/hundred_resumptions_fill_downlink`.
 The former script of the last row is `library/events_by_slot_fail_after_quiet_period`.
+
+A model that did not write it read the later change of `restore/unmirrored_survivors_lose_orders`. Its set-up now erases a survivor that stays
+sealed, as the runbook says. Its assertion, that every order is readable, is as strict.

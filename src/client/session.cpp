@@ -53,8 +53,7 @@ Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLink
       observer_(observer),
       move_start_time_(context.host.get_time()),
       numbering_(numbering),
-      start_time_(context.host, start_time,
-                  2 * replicas.get_quorum_size() > context.config.get_replica_count()),
+      start_time_(context.host, start_time),
       lease_binding_(std::move(lease_binding)) {
   const TimePoint min_time = start_time_.get_local_time();
   local_start_ = {

@@ -19,9 +19,8 @@ namespace fenceline::client {
 
 class StartTime {
  public:
-  StartTime(const wire::Host& host, std::optional<TimePoint> local_time, bool do_quorums_intersect)
+  StartTime(const wire::Host& host, std::optional<TimePoint> local_time)
       : host_(host),
-        do_quorums_intersect_(do_quorums_intersect),
         local_time_(std::min(local_time.value_or(kNoDeadline), host.get_time())),
         uptime_(host.get_uptime() - (host.get_time() - local_time_)),
         local_wall_time_(host.get_wall_time() - (host.get_time() - local_time_)),
@@ -80,17 +79,12 @@ class StartTime {
     const auto is_in_lifetime = [this](WallTime time, WallTime start_time) {
       return time > start_time && time <= start_time + get_age();
     };
-    // If two quorums share a replica, a successor with this host's clock is above the lower bound.
-    const bool can_share_host_clock =
-        !do_quorums_intersect_ || time_ != local_wall_time_ || other.time >= lower_bound_;
     return is_in_lifetime(other.time, time_) ||
-           (can_share_host_clock &&
-            is_in_lifetime(other.time,
-                           local_wall_time_ - std::chrono::milliseconds(other.host_offset_ms)));
+           is_in_lifetime(other.time,
+                          local_wall_time_ - std::chrono::milliseconds(other.host_offset_ms));
   }
 
   const wire::Host& host_;
-  bool do_quorums_intersect_;
   TimePoint local_time_;
   Duration uptime_;
   WallTime local_wall_time_;

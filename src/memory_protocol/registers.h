@@ -37,8 +37,8 @@ struct LogPrefix {
 [[nodiscard]] crypto::Digest compute_log_seed(const config::ClusterId& cluster_id, Epoch epoch);
 
 // A certificate starts with its encoded anchor, the prefix whose history the log continues. A
-// trim follows anchors to the decided ranges. Every later register starts with a uint64 term, which
-// must not exceed the epoch's. A memory node reads nothing else of any register.
+// trim follows anchors, and reads the epoch and batch count after them. Every later register starts
+// with a uint64 term, which must not exceed the epoch's. A node reads nothing else of any register.
 [[nodiscard]] std::optional<LogPrefix> decode_anchor(ByteView certificate);
 
 // The size of a certificate with one signature and a config::Version1Grant. No other valid

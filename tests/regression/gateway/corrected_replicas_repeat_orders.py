@@ -12,9 +12,7 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, read_log_records, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 ROUND_COUNT, ACCOUNTS_PER_ROUND = 4, 30
 

@@ -9,7 +9,9 @@ import time
 
 from cluster_harness import Cluster, get_program_path
 from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, finish
+from verdict import IS_CONTROL, expect_failure, finish
+
+expect_failure(is_timing_dependent=True)
 
 ACCOUNT_COUNT, ROUND_COUNT = 20, 3
 

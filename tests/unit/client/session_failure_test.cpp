@@ -251,7 +251,7 @@ TEST_F(SessionFailureTest, OldClientYieldsAlthoughItsSuccessorsQuorumIsBehind) {
 
 // With f = 0, the successor has asked another replica, whose clock is 1 s behind.
 TEST_F(SessionFailureTest, OldClientYieldsAlthoughADisjointQuorumIsBehind) {
-  StartTime start_time(cluster, std::nullopt, /*do_quorums_intersect=*/false);
+  StartTime start_time(cluster, std::nullopt);
   cluster.start_client();
   cluster.advance_time(20ms);
   const sequencer::Nonce nonce = make_session_nonce({cluster.wall_time - 1s, 1000}, {});
