@@ -106,7 +106,10 @@ class Engine {
            .last_event_batch = last_event_batch_});
     };
     subscriber = connect_subscriber();
-    while (subscriber && is_running() && is_stop_requested == 0) {
+    // A snapshot that has reached --last-slot needs no orders, but a restore can have abandoned it.
+    const bool is_validating_only = first_slot > 1 && !is_running();
+    while (subscriber && status_ && is_stop_requested == 0 &&
+           (is_validating_only ? !subscriber->get_generation() : is_running())) {
       poller->poll(std::chrono::milliseconds(100));
       // A restore can abandon the snapshot's last batches, and keep its last slot.
       if (!status_ && status_.error().code == fenceline::ErrorCode::kHistoryChanged &&
@@ -117,7 +120,7 @@ class Engine {
       }
       record_position(*subscriber);
       status_ = status_.and_then(flush_output);
-      if (publisher_ && status_) {
+      if (publisher_ && status_ && !is_validating_only) {
         status_ = publisher_->publish_reports(*poller, cluster, *subscriber);
       }
     }

@@ -15,6 +15,9 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kHeartbeatInterval(900);
 // With tolerated faults, no session takes longer to open.
 constexpr std::chrono::seconds kOpeningTimeout(5);
+// An opening that times out can still commit and supersede the live session, so none starts with
+// less than this part of kOpeningTimeout left.
+constexpr std::chrono::seconds kMinSessionTimeout(2);
 // How long after a logout or a shutdown the orders that preceded it can still be sent.
 constexpr std::chrono::seconds kDrainTimeout(1);
 // Leaves time to send the cause before the gateway exits.
@@ -130,6 +133,11 @@ void Connection::continue_opening(TimePoint now) {
     if (now >= deadline_) {
       reject_login(kSessionNotAvailable, "a newer login of this account is pending");
     }
+  } else if (!session_ && now > deadline_ - kMinSessionTimeout) {
+    reject_login(kSessionNotAvailable,
+                 has_read_backlog(now)
+                     ? "too little of the login's timeout remains to open a session; log in again"
+                     : "orders keep arriving before Login Accepted; wait for it");
   } else if (session_ || has_read_backlog(now)) {
     if (!session_) {
       session_ = create_session();
@@ -138,8 +146,6 @@ void Connection::continue_opening(TimePoint now) {
       session_->fail_opening();
     }
     answer_login();
-  } else if (now >= deadline_) {
-    reject_login(kSessionNotAvailable, "orders keep arriving before Login Accepted; wait for it");
   }
 }
 
