@@ -90,15 +90,20 @@ void exclude_abandoned_histories(OperatorClient& client, const config::Generatio
   }
 }
 
-// Whether `estimate` removes more stored slots than it keeps up to the newest checkpoint.
-bool removes_most_history(const memory::RetentionEstimate& estimate, const ClusterStatus& status,
-                          const config::Generation& generation) {
-  uint64_t trim_slot = estimate.seek_key_after;
+uint64_t get_max_trim_slot(const ClusterStatus& status) {
+  uint64_t trim_slot = 0;
   for (const NodeStatus& node : status.nodes) {
     if (node.node.role == Role::kMemoryNode && node.metrics) {
       trim_slot = std::max(trim_slot, node.metrics->get_value("trim_slot"));
     }
   }
+  return trim_slot;
+}
+
+// Whether `estimate` removes more stored slots than it keeps up to the newest checkpoint.
+bool removes_most_history(const memory::RetentionEstimate& estimate, const ClusterStatus& status,
+                          const config::Generation& generation) {
+  const uint64_t trim_slot = std::max(estimate.seek_key_after, get_max_trim_slot(status));
   const config::LostHistory lost_history(generation);
   const auto count_surviving_slots = [&](uint64_t last_slot) {
     uint64_t count = last_slot;
@@ -113,11 +118,15 @@ bool removes_most_history(const memory::RetentionEstimate& estimate, const Clust
          count_surviving_slots(trim_slot) - expired_count;
 }
 
-// The estimate of an empty or mirroring node omits the history that it lacks.
-bool has_whole_history(const NodeStatus& node) {
-  return node.node.role == Role::kMemoryNode && node.metrics &&
-         node.metrics->get_value("history_gaps") == 0 &&
-         (node.metrics->get_value("trim_slot") > 0 || node.metrics->get_value("voting") != 0);
+// The estimate of an empty, mirroring or stale node omits the history that it lacks.
+bool is_whole_history_reachable(const ClusterStatus& status) {
+  const uint64_t max_trim_slot = get_max_trim_slot(status);
+  return std::ranges::any_of(status.nodes, [&](const NodeStatus& node) {
+    return node.node.role == Role::kMemoryNode && node.metrics &&
+           node.metrics->get_value("history_gaps") == 0 &&
+           (node.metrics->get_value("voting") != 0 ||
+            (max_trim_slot > 0 && node.metrics->get_value("trim_slot") == max_trim_slot));
+  });
 }
 
 // The slots that are gone before and after the rule, on the node from which it removes the most,
@@ -169,8 +178,7 @@ Result<> set_retention(OperatorClient& client, const RetentionOptions& options) 
   FENCELINE_RETURN_IF_ERROR(estimate);
   const uint64_t removed_count = estimate->get_removed_count();
   const bool is_estimate_partial =
-      rule != memory::RetentionRule{} &&
-      std::ranges::none_of(client.get_status().nodes, has_whole_history);
+      rule != memory::RetentionRule{} && !is_whole_history_reachable(client.get_status());
   const std::string effect = fmt::format(
       "keeps {}, and removes {} now{}", describe_retention(rule),
       removed_count == 0

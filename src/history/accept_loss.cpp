@@ -229,19 +229,15 @@ class GenerationChange {
   }
 
   // A generation starts with as few as one copy of its older batches, which can be lost before the
-  // other nodes have mirrored it. So can the last copy from before several disk replacements.
+  // other nodes have mirrored it.
   [[nodiscard]] Result<bool> has_lost_batch() {
+    // An empty node knows of no gap until it has a checkpoint of the generation.
     const auto is_complete = [&](const Result<NodeSource>& node) {
-      // Generation 0 has no GenerationReport, but a node rejoins until its history is complete.
-      if (get_current_generation() == 0) {
-        return node && node->view.is_active() && !node->view.is_rejoining();
-      }
-      // An empty node knows of no gap until it has a checkpoint of the generation.
       return node && node->reader.get_generation_report().has_complete_history &&
              node->view.get_checkpoint().prefix.epoch.term >=
                  get_current_generation() * config::kMaxTermsPerSecond;
     };
-    if (std::ranges::any_of(nodes_, is_complete)) {
+    if (get_current_generation() == 0 || std::ranges::any_of(nodes_, is_complete)) {
       return false;
     }
     SurvivingHistory history(options_.config, reopen_nodes());

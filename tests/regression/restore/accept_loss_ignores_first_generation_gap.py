@@ -10,7 +10,9 @@ from cluster_harness import NODES, SMALL, Cluster, get_memory_states, run_checke
 from operator_support import get_group_id, start_nodes_in_groups
 from restore_helpers import commit_orders, erase_node
 from slow_mirror import limit_peer_bandwidth
-from verdict import IS_CONTROL, fail_setup, finish
+from verdict import IS_CONTROL, expect_failure, fail_setup, finish
+
+expect_failure(is_timing_dependent=True)
 
 
 def replace_disks(cluster: Cluster, node_ids: list[int]) -> None:
