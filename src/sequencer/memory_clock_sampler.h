@@ -33,11 +33,10 @@ class MemoryClockSampler {
     std::array<WallTime, kMaxNodeCount> times;
     size_t count = 0;
     bool is_reply_pending = false;
-    const consensus::NodeSet active_nodes = memory_.select_nodes(&consensus::NodeView::is_active);
     for (const MemoryNodeId node : memory_.get_node_ids()) {
       if (memory_.has_answered_ping(node, request_id_)) {
         times.at(count++) = memory_.get_ping_wall_time(node);
-      } else if (active_nodes.test(node.value)) {
+      } else {
         is_reply_pending = true;
       }
     }
@@ -45,10 +44,10 @@ class MemoryClockSampler {
       return std::nullopt;
     }
     std::ranges::sort(std::span(times).first(count));
-    // The log's time never decreases, so a lead needs over half of the replies. Another reply
-    // can break a tie.
+    // The log's time never decreases, so a lead needs over half of the reachable nodes. While the
+    // replies disagree, any other node can change the median, even one that is still connecting.
     const WallTime median = times.at((count - 1) / 2);
-    if (times.at(count / 2) > median + kMaxClockLead && is_reply_pending &&
+    if (times.at(count - 1) > times.front() + kMaxClockLead && is_reply_pending &&
         now < request_time_ + kStatusInterval) {
       return std::nullopt;
     }
