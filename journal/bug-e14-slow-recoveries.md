@@ -86,3 +86,5 @@ and [a hidden wait](bug-moves-hide-waiting-client.md).
 At `b06c0b9`, seed 68 waits 5.2 s, with 59 clients, 1% loss, slow machines and a leader timeout of 11 ms. The client's only status was
 answered after 0.9 s, so [a repeated status](bug-fast-clock-rejects-newest-login.md) is not the cause; without the repetitions before a first session, another client waits 5.3 s.
 The other 4.7 s passed in the opening and the resumption, with 36 ingress timeouts in the run, which fits the third cause. The seed passes at `e2780f6`, perhaps only because its schedule has shifted.
+
+Of seeds 1 to 10,000 at `bbb220f`, seed 7600 resembles these: a session waits 5.2 s among about 50 clients, with a leader timeout of 16 ms. Its cause was not traced.

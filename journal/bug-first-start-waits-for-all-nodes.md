@@ -31,3 +31,6 @@ and the one that never ran would replace the log. A cluster with two nodes down 
 ## Tests
 
 `NewClusterScenario.TradesWhileOneMemoryNodeIsCutOff` is expected to fail.
+
+Seed 3472 of `bbb220f` is probably the same bug. A node crashes before its first start is durable, and returns formatted. Under lasting link cuts it keeps waiting,
+and no session opens. This is from the seed's log; it was not reduced to a scenario.
