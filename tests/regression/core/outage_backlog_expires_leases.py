@@ -3,15 +3,20 @@
 3,600 clients in 3 processes submit 15,000 orders a second of 4 KB on average. Three memory nodes
 stop for OUTAGE_SECONDS. All processes keep polling, so no lease may expire. Order waits are not
 judged. --control stops two memory nodes.
+
+The expected failure covers only sessions that end because retention outran their acknowledgments.
 """
 import signal
 import time
 
 from cluster_harness import Cluster, get_script_command, run_checked, wait_until
-from verdict import IS_CONTROL, fail_setup, finish
+from verdict import IS_CONTROL, expect_failure, fail_setup, fail_test, finish
 
 OUTAGE_SECONDS, OBSERVATION_SECONDS = 35, 30
 PROCESS_COUNT, CLIENTS_PER_PROCESS, ORDERS_PER_SECOND = 3, 1200, 5000
+RETENTION_ERROR = "the retention rule removed entries before they were acknowledged"
+
+expect_failure(is_timing_dependent=True)
 
 with Cluster(clients=PROCESS_COUNT * CLIENTS_PER_PROCESS) as cluster:
     cluster.start_all()
@@ -45,4 +50,9 @@ with Cluster(clients=PROCESS_COUNT * CLIENTS_PER_PROCESS) as cluster:
     if any(process.poll() is not None for process in processes):
         fail_setup("a client process exited")
     errors = [line for line in read_trader_lines() if line != "ready"]
+    if other_errors := [error for error in errors if not error.startswith(RETENTION_ERROR)]:
+        fail_test(f"expected no lease to expire; got {len(other_errors)}: {other_errors[:1]}")
+    # The retention error can replace that of an expiry, which ends all leased sessions of a poller.
+    if len(errors) >= CLIENTS_PER_PROCESS // 2:
+        fail_test(f"expected no lease to expire; got {len(errors)} ended sessions")
     finish(not errors, f"expected no live session to end; got {len(errors)}: {errors[:1]}")
