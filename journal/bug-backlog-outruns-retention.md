@@ -5,12 +5,15 @@ Found by a full run of the tests, in `core/outage_backlog_expires_leases`.
 ## How it showed
 
 A 35 s outage left a backlog of about 2 GB under a retention rule of 300 MB. After the repair, 50 of 3,600 running clients closed with "the retention rule
-removed entries before they were acknowledged". No lease expired. The same test had passed on `7908190`, and in earlier full runs.
+removed entries before they were acknowledged". Four more runs of `32f1e3d` on an otherwise idle machine ended 25, 69, 2 and 0 sessions.
+
+It may be a regression. Earlier full runs passed, and so did four runs of `4a8d190` and two of `3075501`. Those six shared the machine with a
+compiler, which slows the backlog, so they do not settle it.
 
 ## Cause
 
 Not traced. The backlog fills the retained size within seconds, so a client that misses its acknowledgments for that long, as during a move, probably finds its entries removed.
-Whether [ignored delay surveys](bug-e14-slow-recoveries.md), which make clients move during an outage, raised the probability is unknown.
+[Ignored delay surveys](bug-isolated-replicas-answer-surveys.md) and [the dials after them](bug-silent-standby-holds-raised-timeout.md) make clients move during an outage, and are the first suspects.
 
 ## Fix
 
@@ -18,5 +21,5 @@ Whether [ignored delay surveys](bug-e14-slow-recoveries.md), which make clients 
 
 ## Tests
 
-`core/outage_backlog_expires_leases` is expected to fail if only this error ends sessions, which depends on timing. Any other end of a session, such as an
-expired lease, still fails it. Its workload and timing are unchanged. The tester's original script judged only expired leases.
+`core/outage_backlog_expires_leases` is expected to fail if only this error ends sessions, which depends on timing. Any other error
+still fails it. Its workload and timing are unchanged, but it is [somewhat less strict](changed-tests.md#seventh-review) about leases.

@@ -100,3 +100,11 @@ The former script of the last row is `library/events_by_slot_fail_after_quiet_pe
 
 A model that did not write it read the later change of `restore/unmirrored_survivors_lose_orders`. Its set-up now erases a survivor that stays
 sealed, as the runbook says. Its assertion, that every order is readable, is as strict.
+
+## Seventh review
+
+Two independent reviewers (models) read the last two changes, and ran nothing. The set-up of `restore/accept_loss_hides_read_error` is as strict.
+
+`core/outage_backlog_expires_leases` became the expected failure of [another bug](bug-backlog-outruns-retention.md), and is **weaker**. A client reports the retention error
+instead of an expiry if both occur. An expiry ends all 600 leased sessions of a poller, so the test now fails outright at 600 errors of any kind. It still misses an
+expiry of which fewer clients learn within 30 s, all with the retention error. The prescribed repair is not applied: require that the log has no `lease_expired` close.
