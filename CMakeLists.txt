@@ -5,13 +5,14 @@ project(Fenceline VERSION 0.3.0 LANGUAGES CXX
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
-set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 option(FENCELINE_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 option(FENCELINE_BUILD_FUZZERS "Instrument all code for libFuzzer; needs Clang" OFF)
 set(FENCELINE_SANITIZERS "" CACHE STRING "Value of -fsanitize= for every target")
 
+# Programs too get -fPIC and not -fPIE, so that they share the libraries' precompiled headers.
+add_compile_options(-fPIC)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-interposition)
 if(FENCELINE_SANITIZERS)
   add_compile_options(-fsanitize=${FENCELINE_SANITIZERS} -fno-sanitize-recover=all
@@ -45,3 +46,4 @@ if(FENCELINE_BUILD_TESTS)
   add_subdirectory(spec)
   add_subdirectory(tests)
 endif()
+include(cmake/compile_time.cmake)
