@@ -1,6 +1,7 @@
 /*
- * Fenceline's agreement on the first batch of the log: both paths, the opening, trims and the
- * rejoin of a memory node, with lying replicas. README.md explains the abstractions.
+ * Fenceline's agreement on the first batch of the log: both paths, the opening, trims, and the
+ * rejoin of a memory node with an empty or rolled-back disk, with lying replicas. README.md explains
+ * the abstractions.
  *
  * One process picks any enabled step, so the search covers every interleaving, delay and crash.
  */
@@ -26,6 +27,9 @@
 #ifndef CAN_RESTART
 #define CAN_RESTART 0 /* whether one memory node may lose its disk */
 #endif
+#ifndef CAN_ROLL_BACK
+#define CAN_ROLL_BACK 0 /* whether one memory node may vote from a rolled-back disk instead */
+#endif
 #ifndef CAN_TRIM
 #define CAN_TRIM 0
 #endif
@@ -36,13 +40,15 @@
 mtype = {
   NO_MUTANT, SMALL_FAST_QUORUM, TOO_FEW_ECHOES, NO_FENCE, ONE_ROUND_RECOVERY, NO_ABSTENTION,
   UNKNOWN_AS_EMPTY, NO_TAIL_COPY, PARTIAL_TAIL_OPEN, CERTIFICATE_TRIMMED, CHECKPOINT_AS_FALLBACK,
-  SHARED_EPOCH, DECIDE_ON_BACKUP_ECHOES
+  SHARED_EPOCH, DECIDE_ON_BACKUP_ECHOES, TOO_FEW_INTACT_PEERS, EPOCH_NOT_ADOPTED, EPOCH_NOT_SEALED,
+  MAJORITY_READ_SET, VERIFIED_BY_FENCE, MAJORITY_OF_COPIES, ARBITRARY_TIE_BREAK
 };
 
 #define MAJORITY (NODES / 2 + 1)
 #define FAST_QUORUM \
   (LIARS == 0 || MUTANT == SMALL_FAST_QUORUM -> MAJORITY : (2 * NODES - MAJORITY) / 2 + 1)
 #define RECOVERY_QUORUM (MAJORITY + FAST_QUORUM - NODES)
+#define INTACT_PEER_COUNT (MAJORITY - (MUTANT == TOO_FEW_INTACT_PEERS))
 #define ECHO_QUORUM (MUTANT == TOO_FEW_ECHOES -> LIARS - 1 : LIARS)
 
 /*
@@ -71,6 +77,8 @@ typedef Node {
   byte epoch;
   bit grant_holder;
   byte abstains_below;
+  byte sealed_below;     /* it takes no writes in lower epochs, because it has restarted */
+  byte unverified_below; /* its regions of lower epochs may lack a suffix */
   bool has_restarted;
   byte checkpoint_epoch, checkpoint;
   byte log[EPOCHS + 1];
@@ -90,7 +98,8 @@ Epoch epochs[EPOCHS + 2];
 
 /* The parameters of the current step: a node, an epoch, a set of nodes, a process and a prefix. */
 byte n, e, members, incarnation, prefix;
-hidden byte i, j, k, count, stored_count, candidate, base, base_epoch, is_usable, temporary;
+bit prefers_last_candidate;
+hidden byte member_count, other_base, i, j, k, count, stored_count, candidate, base, base_epoch, is_usable, temporary;
 
 #define LOG 0
 #define CONFIRMED 1
@@ -111,14 +120,20 @@ inline count_members(region, x, p) {
   for (i : 0 .. NODES) { count = count + (IS_IN(members, i) && EXTENDS(READ(i, region, x), p)) }
 }
 
-inline select_majority() {
+inline count_distinct_members() {
+  member_count = 0;
+  for (i : 0 .. NODES - 1) {
+    member_count = member_count +
+                   (IS_IN(members, i) || nodes[i].has_restarted && IS_IN(members, PREVIOUS))
+  }
+}
+
+/* Sets members to a set of min_count to max_count nodes, or to 0. */
+inline select_members(min_count, max_count) {
   select (members : 1 .. (MUTANT == ONE_ROUND_RECOVERY -> 2 : 1) * (1 << NODES) - 1);
   COMPUTE {
-    count = 0;
-    for (i : 0 .. NODES - 1) {
-      count = count + (IS_IN(members, i) || nodes[i].has_restarted && IS_IN(members, PREVIOUS))
-    }
-    members = (count == MAJORITY -> members : 0)
+    count_distinct_members();
+    members = (member_count >= min_count && member_count <= max_count -> members : 0)
   }
 }
 
@@ -176,25 +191,68 @@ inline write_echoes() {
   }
 }
 
+inline adopt_highest_epoch() {
+  for (i : 0 .. NODES - 1) {
+    if
+    :: IS_IN(members, i) && nodes[i].epoch > nodes[n].epoch -> nodes[n].epoch = nodes[i].epoch
+    :: else
+    fi
+  }
+}
+
 /* The node loses its disk, and abstains up to the highest epoch of a majority of its peers. */
 inline restart_node() {
-  select_majority();
+  select_members(MAJORITY, MAJORITY);
   COMPUTE {
     if
     :: members != 0 && !IS_IN(members, n) ->
        swap_nodes(n, PREVIOUS);
        nodes[n].has_restarted = true;
        nodes[PREVIOUS].has_restarted = true;
-       for (i : 0 .. NODES - 1) {
-         if
-         :: IS_IN(members, i) && nodes[i].epoch > nodes[n].epoch -> nodes[n].epoch = nodes[i].epoch
-         :: else
-         fi
-       }
-       nodes[n].abstains_below = (MUTANT == NO_ABSTENTION -> 0 : nodes[n].epoch + 1)
+       adopt_highest_epoch();
+       nodes[n].abstains_below = (MUTANT == NO_ABSTENTION -> 0 : nodes[n].epoch + 1);
+       nodes[n].sealed_below = nodes[n].abstains_below
     :: else
     fi
   }
+}
+
+/*
+ * The site restarts, and the node's disk returns to a time at which it was in epoch e and had stored
+ * `prefix` there. The node adopts and seals the highest epoch of a majority of its peers.
+ */
+inline roll_back_node() {
+  select_members(INTACT_PEER_COUNT, INTACT_PEER_COUNT);
+  if
+  :: members != 0 && !IS_IN(members, n) ->
+     select (e : 0 .. nodes[n].epoch);
+     if
+     :: e <= EPOCHS -> select_stored_prefix()
+     :: true
+     fi;
+     if /* whether the echoes of that prefix are lost too */
+     :: COMPUTE { restore_earlier_state(prefix) }
+     :: COMPUTE { restore_earlier_state(CERTIFICATE(prefix)) }
+     :: COMPUTE { restore_earlier_state(0) }
+     fi
+  :: else
+  fi
+}
+
+inline restore_earlier_state(max_confirmed) {
+  swap_nodes(n, PREVIOUS);
+  nodes[n].has_restarted = true;
+  nodes[PREVIOUS].has_restarted = true;
+  nodes[n].epoch = e;
+  for (k : 1 .. (e > EPOCHS -> EPOCHS : e)) {
+    nodes[n].log[k] = (k < e -> nodes[PREVIOUS].log[k] : prefix);
+    nodes[n].confirmed[k] = (k < e || nodes[PREVIOUS].confirmed[k] < max_confirmed
+                             -> nodes[PREVIOUS].confirmed[k] : max_confirmed)
+  }
+  adopt_highest_epoch();
+  nodes[n].unverified_below = nodes[n].epoch + 1;
+  nodes[n].epoch = (MUTANT == EPOCH_NOT_ADOPTED -> e : nodes[n].epoch);
+  nodes[n].sealed_below = (MUTANT == EPOCH_NOT_SEALED -> e : nodes[n].epoch) + 1
 }
 
 inline install_checkpoint() {
@@ -243,14 +301,17 @@ inline decide_prefix() {
 
 inline raise_base(x, p) {
   if
-  :: POSITION(x, p) > POSITION(base_epoch, base) -> base_epoch = x; base = p
+  :: p != 0 && POSITION(x, p) + prefers_last_candidate > POSITION(base_epoch, base) ->
+     base_epoch = x; base = p
   :: else
   fi
 }
 
 inline consider_candidate() {
   if
-  :: IS_FAST(k) -> count_members(LOG, k, candidate); is_usable = count >= RECOVERY_QUORUM
+  :: IS_FAST(k) ->
+     count_members(LOG, k, candidate);
+     is_usable = count >= (MUTANT == MAJORITY_OF_COPIES -> member_count / 2 + 1 : RECOVERY_QUORUM)
   :: else -> count_members(CONFIRMED, k, candidate); is_usable = count > 0
   fi;
   if
@@ -282,7 +343,7 @@ inline choose_base() {
 /* Sets prefix to the certificate. A batch is below the anchor if all members hold it. */
 inline choose_anchor() {
   count_members(LOG, base_epoch, base);
-  is_usable = count >= MAJORITY || BATCH(base) == 0 || MUTANT == NO_TAIL_COPY;
+  is_usable = count >= member_count || BATCH(base) == 0 || MUTANT == NO_TAIL_COPY;
   for (j : 0 .. NODES) {
     is_usable = is_usable || IS_IN(members, j) && HISTORY(nodes[j].checkpoint) != 0
   }
@@ -294,7 +355,7 @@ inline choose_anchor() {
 inline certify_opening() {
   select (e : 1 .. EPOCHS + 1);
   select (incarnation : 0 .. INCARNATIONS - 1);
-  select_majority();
+  select_members(MAJORITY, MAJORITY + CAN_ROLL_BACK);
   COMPUTE {
     for (j : 0 .. NODES) {
       members = (IS_IN(members, j) && nodes[j].epoch < e && MUTANT != NO_FENCE -> 0 : members)
@@ -302,13 +363,15 @@ inline certify_opening() {
     skip
   }
   if
-  :: members != 0 -> certify_base()
+  :: members != 0 -> select (prefers_last_candidate : 0 .. CAN_ROLL_BACK); certify_base()
   :: else
   fi
 }
 
 inline certify_base() {
   COMPUTE {
+    count_distinct_members();
+    check_tie_break();
     choose_base();
     choose_anchor();
     is_usable = true;
@@ -318,8 +381,11 @@ inline certify_base() {
       :: IS_IN(members, j) ->
          is_usable = is_usable &&
                      (nodes[j].abstains_below <= (base_epoch > 0 -> base_epoch : 1) ||
-                      MUTANT == UNKNOWN_AS_EMPTY);
-         count = count + (nodes[j].epoch == e && nodes[j].abstains_below <= e &&
+                      MUTANT == UNKNOWN_AS_EMPTY) &&
+                     (nodes[j].unverified_below <= (base_epoch > 0 -> base_epoch : 1) ||
+                      member_count > MAJORITY || MUTANT == MAJORITY_READ_SET ||
+                      MUTANT == VERIFIED_BY_FENCE && nodes[j].unverified_below <= nodes[j].epoch);
+         count = count + (nodes[j].epoch == e && nodes[j].sealed_below <= e &&
                           (nodes[j].grant_holder == incarnation || MUTANT == SHARED_EPOCH))
       :: else
       fi
@@ -358,6 +424,19 @@ inline check_decision() {
   assert(stored_count >= MAJORITY)
 }
 
+/* Witnesses of one read set sign one base. Either order of the candidates is safe. */
+inline check_tie_break() {
+  if
+  :: MUTANT == ARBITRARY_TIE_BREAK ->
+     choose_base();
+     other_base = base;
+     prefers_last_candidate = !prefers_last_candidate;
+     choose_base();
+     assert(base == other_base)
+  :: else
+  fi
+}
+
 /* Every certified base extends all that is decided in a lower epoch, also afterwards. */
 inline check_certificates() {
   for (k : 1 .. EPOCHS) {
@@ -383,6 +462,8 @@ inline swap_nodes(a, b) {
   SWAP(a, b, epoch);
   SWAP(a, b, grant_holder);
   SWAP(a, b, abstains_below);
+  SWAP(a, b, sealed_below);
+  SWAP(a, b, unverified_below);
   SWAP(a, b, has_restarted);
   SWAP(a, b, checkpoint_epoch);
   SWAP(a, b, checkpoint);
@@ -401,7 +482,7 @@ inline sort_nodes() {
 }
 
 #define IS_WRITABLE \
-  (nodes[n].epoch > 0 && nodes[n].epoch <= EPOCHS && nodes[n].abstains_below <= nodes[n].epoch)
+  (nodes[n].epoch > 0 && nodes[n].epoch <= EPOCHS && nodes[n].sealed_below <= nodes[n].epoch)
 
 init {
   do
@@ -412,13 +493,14 @@ init {
        :: IS_WRITABLE -> write_register()
        :: IS_WRITABLE && !IS_FAST(nodes[n].epoch) -> write_echoes()
        :: CAN_RESTART && !nodes[PREVIOUS].has_restarted -> restart_node()
+       :: CAN_ROLL_BACK && !nodes[PREVIOUS].has_restarted -> roll_back_node()
        :: decide_prefix()
        :: n == 0 -> certify_opening()
        fi;
        COMPUTE {
          check_certificates();
          sort_nodes();
-         n = 0; e = 0; members = 0; incarnation = 0; prefix = 0
+         n = 0; e = 0; members = 0; incarnation = 0; prefix = 0; prefers_last_candidate = 0
        }
      }
   od
