@@ -48,7 +48,7 @@ with Cluster(tuning=SMALL) as cluster:
     print(output, "standard error:", repr(errors))
     expected = f"expected: accept-loss keeps {last_slot} slots, or fails and names memory-4"
     if code != 0:
-        finish("memory-4" in errors, f"{expected}; got: exit code {code}")
+        finish(code == 1 and "memory-4" in errors, f"{expected}; got: exit code {code}")
     kept_slot = parse_loss_report(output)[1]
     finish(
         kept_slot >= last_slot,

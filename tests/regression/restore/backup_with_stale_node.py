@@ -46,7 +46,7 @@ for stale_id in (0, 4):
             f"  inspect: exit {code}, {missing_count} retained slots missing: "
             f"{errors.splitlines()[-1]}"
         )
-        if missing_count:
+        if code != 0 or missing_count:
             failures.append(
                 f"memory-{stale_id}: inspect exited with {code} and lacks {missing_count} "
                 "retained slots"

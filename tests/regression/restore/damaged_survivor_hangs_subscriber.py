@@ -5,16 +5,17 @@ With --control, `accept-loss` runs after the scrubber has found the range.
 """
 import time
 
-from cluster_harness import SMALL, Cluster, get_data_directory, wait_until
+from cluster_harness import SMALL, Cluster, get_data_directory, run_checked, wait_until
 from restore_helpers import (
     commit_orders,
     corrupt_segment,
     erase_node,
     parse_loss_report,
+    parse_numbers,
     read_stream,
     start_memory_nodes,
 )
-from verdict import IS_CONTROL, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
@@ -30,22 +31,16 @@ with Cluster(tuning=SMALL) as cluster:
     ):
         fail_setup("the scrubber of memory-4 did not find the damaged range")
 
-    code, output, errors = cluster.run("admin", "accept-loss", timeout=60)
-    print(output.strip(), errors)
-    if code != 0:
-        finish(True, "expected a report of the damaged range, or a refusal; got a refusal")
-    generation = parse_loss_report(output)[0]
-    healthy_seconds = wait_until(cluster.is_healthy, 30)
-    print("states:", cluster.states())
-    code, orders, errors = read_stream(cluster, 1, generation, timeout=15)
-    print(f"tail --from 1: exit {code} after {len(orders)} of {last_slot} slots: {errors}")
-    is_hung = "not confirmed" in errors or code is None
-    print("repeated accept-loss:", cluster.run("admin", "accept-loss")[1].strip())
-    code, output, errors = cluster.run("backup", "--output", cluster.root / "backup", timeout=40)
-    print(f"backup: exit {code}: {output.strip()} {errors}")
+    report = run_checked(cluster, "admin", "accept-loss", timeout=60)
+    print(report.strip())
+    first_lost_slot = parse_numbers(r"lacks slots (\d+) to", report)[0]
+    if not wait_until(cluster.is_healthy, 30):
+        fail_test(f"expected healthy nodes; got {cluster.states()}")
+    code, orders, errors = read_stream(cluster, 1, parse_loss_report(report)[0], timeout=15)
+    run_checked(cluster, "admin", "accept-loss")
+    run_checked(cluster, "backup", "--output", cluster.root / "backup", timeout=40)
     finish(
-        healthy_seconds and not is_hung,
-        "expected healthy nodes, and all slots or an out-of-retention error; got "
-        f"{'healthy' if healthy_seconds else 'no healthy'} nodes and a subscriber that "
-        f"{'hangs' if is_hung else 'ends'}",
+        code == 1 and "not confirmed" not in errors and len(orders) == first_lost_slot - 1,
+        f"expected tail to print {first_lost_slot - 1} of {last_slot} slots and report the lost "
+        f"range; got {len(orders)} slots, exit code {code} and {errors!r}",
     )

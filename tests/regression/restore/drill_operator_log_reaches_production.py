@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from cluster_harness import NULL, Cluster, get_memory_states, run_checked
-from restore_helpers import commit_orders, read_stream
+from restore_helpers import commit_orders, read_stream, require_refusal
 from verdict import IS_CONTROL, finish
 
 REKEYED_COUNT = next((int(word[8:]) for word in sys.argv if word.startswith("--count=")), 3)
@@ -53,7 +53,10 @@ with Cluster() as cluster:
         cluster.spawn("memory", "--id", node_id, dir=drill_directory, stderr=NULL)
         cluster.spawn("replica", "--id", node_id, dir=drill_directory, stderr=NULL)
     time.sleep(3)
-    print("drill accept-loss:", cluster.run("admin", "accept-loss", dir=drill_directory))
+    if IS_CONTROL:
+        print(run_checked(cluster, "admin", "accept-loss", dir=drill_directory))
+    else:
+        require_refusal(cluster.run("admin", "accept-loss", dir=drill_directory), "cluster.toml")
     print("drill submit:", cluster.submit(client=1, dir=drill_directory))
     time.sleep(5)
     submit_code, output, _ = cluster.submit(timeout=15)

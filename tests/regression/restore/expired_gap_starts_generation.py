@@ -35,7 +35,7 @@ with Cluster(tuning=SMALL) as cluster:
         fail_setup(f"the nodes do not vote: {cluster.states()}")
     time.sleep(8)
     print(get_memory_states(cluster))
-    print(cluster.run("admin", "accept-loss"))
+    print(run_checked(cluster, "admin", "accept-loss"))
     print(run_checked(cluster, "admin", "accept-loss", "--absent-disks-are-erased", timeout=60))
     generation = int(cluster.metrics("memory", 2)["history_generation"])
     finish(generation == 0, f"expected: generation 0; got: generation {generation}")

@@ -43,7 +43,7 @@ with Cluster() as cluster:
     codes = {name: process.poll() for name, process in processes.items()}
     print("states:", get_memory_states(cluster))
     finish(
-        codes["backup"] == codes["inspect"] == 0 and codes["verify"] is not None,
+        codes["backup"] == codes["inspect"] == 0 and codes["verify"] in (0, 1),
         "expected: backup and inspect exit with 0, and verify ends; got after "
         f"{time.monotonic() - start_time:.0f} s (None: still running): {codes}",
     )

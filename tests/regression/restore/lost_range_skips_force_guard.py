@@ -5,7 +5,7 @@ of the stored orders without --force.
 """
 from cluster_harness import NODES, SMALL, Cluster, get_program_path, run_checked, wait_until
 from operator_support import stop_nodes
-from restore_helpers import commit_orders, erase_node, start_memory_nodes
+from restore_helpers import commit_orders, erase_node, require_refusal, start_memory_nodes
 from verdict import IS_CONTROL, finish
 
 
@@ -38,7 +38,7 @@ with Cluster(tuning=SMALL) as cluster:
 
     initial_count = count_stored_orders(cluster)
     exit_code, output, errors = cluster.run("admin", "set-retention", "--max-age", 3600)
-    print(output.strip() or errors)
+    require_refusal((exit_code, output, errors), "--force")
     wait_until(lambda: count_stored_orders(cluster) < initial_count, 3)
     removed_count = initial_count - count_stored_orders(cluster)
     finish(

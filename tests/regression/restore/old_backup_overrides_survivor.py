@@ -34,10 +34,8 @@ with Cluster(tuning=SMALL) as cluster:
     if not wait_until(lambda: cluster.metrics("memory", 4).get("damaged_ranges_total"), 20):
         fail_setup("the scrubber of memory-4 did not find the damaged range")
 
-    code, output, errors = cluster.run("admin", "accept-loss")
-    print(output.strip(), errors)
-    if code != 0:
-        finish(True, "expected all slots to be kept, or a refusal; got a refusal")
+    output = run_checked(cluster, "admin", "accept-loss")
+    print(output.strip())
     generation, kept_slot = parse_loss_report(output)[:2]
     wait_until(cluster.is_healthy, 10)
     print("states:", cluster.states())

@@ -40,7 +40,7 @@ with Cluster(tuning=SMALL) as cluster:
     code, orders, errors = read_stream(cluster)
     print(f"tail --from 1 after the loss of 2 more disks: exit {code} {errors}")
     finish(
-        len(orders) == last_slot or "No node holds" in report,
+        len(orders) == last_slot,
         f"expected the {last_slot} kept slots to survive the loss of 2 of 5 healthy nodes; got "
         f"{len(orders)} slots",
     )

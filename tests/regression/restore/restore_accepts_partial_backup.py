@@ -5,7 +5,7 @@ restored.
 """
 import signal
 
-from cluster_harness import NULL, SMALL, Cluster, wait_until
+from cluster_harness import NULL, SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders, erase_node, read_stream, start_memory_nodes
 from verdict import IS_CONTROL, fail_setup, finish
 
@@ -17,23 +17,21 @@ with Cluster(tuning=SMALL) as cluster:
         if not wait_until(lambda: len(list(cluster.root.glob("backup.partial-*/*.seg"))) > 8, 20):
             fail_setup("the backup did not start copying")
         backup.send_signal(signal.SIGINT)
-    backup.wait()
-    directories = list(cluster.root.glob("backup*"))
-    if not directories:
-        finish(True, "expected no restorable directory; got none")
+    expected_code = 0 if IS_CONTROL else -signal.SIGINT
+    if backup.wait() != expected_code:
+        fail_setup(f"expected exit code {expected_code} from backup; got {backup.returncode}")
+    (directory,) = cluster.root.glob("backup*")
     for node_id in range(5):
         erase_node(cluster, node_id)
+    if not IS_CONTROL:
+        code, _, errors = cluster.run("restore", "--id", 0, "--input", directory)
+        finish(
+            code == 1 and "unfinished backup" in errors,
+            f"expected a refusal of the unfinished backup; got exit code {code} and {errors!r}",
+        )
     for node_id in range(5):
-        code, output, errors = cluster.run("restore", "--id", node_id, "--input", directories[0])
-        if code != 0:
-            finish(not IS_CONTROL, f"expected a refusal of an incomplete backup only; got {errors}")
-    print(f"restore --input {directories[0].name}: {output.strip()}")
+        run_checked(cluster, "restore", "--id", node_id, "--input", directory)
     start_memory_nodes(cluster, range(5))
-    code, output, errors = cluster.run("admin", "accept-loss")
-    print(output.strip(), errors)
+    run_checked(cluster, "admin", "accept-loss")
     slot_count = len(read_stream(cluster)[1])
-    finish(
-        slot_count == last_slot,
-        f"expected a refusal, or all {last_slot} slots; got exit 0 from restore and {slot_count} "
-        "readable slots",
-    )
+    finish(slot_count == last_slot, f"expected {last_slot} readable slots; got {slot_count}")

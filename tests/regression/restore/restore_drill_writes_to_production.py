@@ -49,13 +49,15 @@ with Cluster() as cluster:
         )
         if exit_code != 0:
             finish(
-                not IS_CONTROL and node_id == 0 and "cluster.toml is older" in errors,
+                not IS_CONTROL
+                and (node_id, exit_code) == (0, 1)
+                and "cluster.toml is older" in errors,
                 f"expected a refusal only for the outdated cluster.toml; got {errors}",
             )
         cluster.spawn("memory", "--id", node_id, dir=drill_directory, stderr=NULL)
         cluster.spawn("replica", "--id", node_id, dir=drill_directory, stderr=NULL)
     time.sleep(3)
-    print("drill accept-loss:", cluster.run("admin", "accept-loss", dir=drill_directory))
+    print(run_checked(cluster, "admin", "accept-loss", dir=drill_directory))
     print("drill submit:", cluster.submit(client=1, dir=drill_directory))
     time.sleep(5)
     submit_code, output, _ = cluster.submit(timeout=15)

@@ -13,7 +13,7 @@ from cluster_harness import (
     wait_until,
 )
 from operator_support import stop_nodes
-from restore_helpers import commit_orders, erase_node, start_memory_nodes
+from restore_helpers import commit_orders, erase_node, require_refusal, start_memory_nodes
 from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
@@ -48,7 +48,7 @@ with Cluster(tuning=SMALL) as cluster:
         fail_setup(f"expected the states {expected_states}; got {cluster.states()}")
 
     exit_code, output, errors = cluster.run("admin", "set-retention", "--max-age", 3600)
-    print(output.strip() or errors)
+    require_refusal((exit_code, output, errors), "--force")
     wait_until(lambda: cluster.status()["first_slot"] > 1, 3)
     removed_count = cluster.status()["first_slot"] - 1
     finish(

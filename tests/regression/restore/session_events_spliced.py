@@ -48,8 +48,11 @@ with Cluster() as cluster:
     ):
         fail_setup("the subscriber neither continued nor failed")
     if subscriber.poll() is not None:
+        errors = subscriber.communicate()[1].strip()
         finish(
-            True, f"expected one history, or an error; got {subscriber.communicate()[1].strip()}"
+            subscriber.returncode == 1 and "generation" in errors and not IS_CONTROL,
+            "expected one history, or an error that names the generation; got exit code "
+            f"{subscriber.returncode} and {errors!r}",
         )
     time.sleep(0.5)
     live_events = collect_events(output_path.read_text())

@@ -26,7 +26,9 @@ with Cluster(tuning={**SMALL, "checkpoint_interval_bytes": 1 << 18}) as cluster:
     output, errors = backup.communicate()
     if backup.returncode != 0:
         finish(
-            "faster than the backup" in errors and not output_directory.exists(),
+            backup.returncode == 1
+            and "faster than the backup" in errors
+            and not output_directory.exists(),
             f"expected a whole backup, or none and its cause; got {errors}",
         )
     load.process.kill()

@@ -9,7 +9,7 @@ from cluster_harness import (
     NODES, SMALL, Cluster, get_memory_states, get_program_path, run_checked, wait_until,
 )
 from operator_support import get_group_id, stop_nodes
-from restore_helpers import commit_orders, erase_node
+from restore_helpers import commit_orders, erase_node, require_refusal
 from slow_mirror import limit_peer_bandwidth
 from verdict import IS_CONTROL, fail_setup, finish
 
@@ -51,7 +51,7 @@ with Cluster(tuning=SMALL) as cluster:
     time.sleep(2)
     print(get_memory_states(cluster))
     exit_code, output, errors = cluster.run("admin", "set-retention", "--max-age", 3600)
-    print(output.strip() or errors)
+    require_refusal((exit_code, output, errors), "--force")
     if not IS_CONTROL:
         for node_id in (3, 4):
             start_node(cluster, NODES[node_id])

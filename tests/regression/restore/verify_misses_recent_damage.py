@@ -24,7 +24,7 @@ with Cluster() as cluster:
     offline_code, output, _ = cluster.run("verify", "--offline")
     print("verify --offline:", output.splitlines()[2][:100])
     finish(
-        code == 1 or offline_code == 0,
+        code == 1 or code == offline_code == 0,
         f"expected exit 1 for the damaged memory-2, or its repair; got exit {code}, then "
         f"{offline_code} with --offline",
     )

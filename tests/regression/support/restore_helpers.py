@@ -7,6 +7,7 @@ from pathlib import Path
 
 from cluster_harness import (
     Cluster,
+    CommandResult,
     JsonObject,
     get_data_directory,
     get_memory_states,
@@ -51,6 +52,13 @@ def start_memory_nodes(cluster: Cluster, node_ids: Iterable[int]) -> None:
 
     if not wait_until(are_nodes_running, 20):
         fail_setup(f"memory nodes {list(node_ids)} did not start: {cluster.states()}")
+
+
+def require_refusal(result: CommandResult, cause: str) -> None:
+    """Fails the test unless a command exited with 1 and named `cause`. A crash or hang does not."""
+    exit_code, _, errors = result
+    if exit_code != 1 or cause not in errors:
+        fail_test(f"expected exit code 1 and {cause!r}; got {exit_code} and {errors!r}")
 
 
 def parse_numbers(pattern: str, output: str) -> tuple[int, ...]:
