@@ -107,4 +107,4 @@ Two independent reviewers (models) read the last two changes, and ran nothing. T
 
 `core/outage_backlog_expires_leases` became the expected failure of [another bug](bug-backlog-outruns-retention.md), and is **weaker**. A client reports the retention error
 instead of an expiry if both occur. An expiry ends all 600 leased sessions of a poller, so the test now fails outright at 600 errors of any kind. It still misses an
-expiry of which fewer clients learn within 30 s, all with the retention error. The prescribed repair is not applied: require that the log has no `lease_expired` close.
+expiry of which fewer clients learn within 30 s, all with the retention error. The prescribed repair was to require that the log has no `lease_expired` close; [a count of the open sessions](ci-schedule.md#ceilings) now does that.

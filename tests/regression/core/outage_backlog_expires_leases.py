@@ -18,6 +18,18 @@ RETENTION_ERROR = "the retention rule removed entries before they were acknowled
 
 expect_failure(is_timing_dependent=True)
 
+
+def count_open_sessions(cluster: Cluster) -> int:
+    """Returns the count of the replica that has applied the most closes."""
+    replies = [cluster.metrics("replica", replica_id) for replica_id in range(5)]
+    counts = [
+        sum(value for name, value in metrics.items() if name.startswith("ingress_sessions{"))
+        for metrics in replies
+        if metrics
+    ]
+    return int(min(counts, default=0))
+
+
 with Cluster(clients=PROCESS_COUNT * CLIENTS_PER_PROCESS) as cluster:
     cluster.start_all()
     run_checked(cluster, "admin", "set-retention", "--max-bytes", "300MB", "--force")
@@ -52,7 +64,15 @@ with Cluster(clients=PROCESS_COUNT * CLIENTS_PER_PROCESS) as cluster:
     errors = [line for line in read_trader_lines() if line != "ready"]
     if other_errors := [error for error in errors if not error.startswith(RETENTION_ERROR)]:
         fail_test(f"expected no lease to expire; got {len(other_errors)}: {other_errors[:1]}")
-    # The retention error can replace that of an expiry, which ends all leased sessions of a poller.
-    if len(errors) >= CLIENTS_PER_PROCESS // 2:
-        fail_test(f"expected no lease to expire; got {len(errors)} ended sessions")
-    finish(not errors, f"expected no live session to end; got {len(errors)}: {errors[:1]}")
+    # A client can miss an expiry, or report the retention error instead, and retention has removed
+    # the log's closes. An expiry closes all leased sessions of a process, so the replicas' count of
+    # open sessions shows it.
+    closed_count = PROCESS_COUNT * CLIENTS_PER_PROCESS - count_open_sessions(cluster)
+    if closed_count >= CLIENTS_PER_PROCESS // 2:
+        fail_test(f"expected no lease to expire; the log has closed {closed_count} sessions")
+    finish(
+        not errors and closed_count == 0,
+        f"expected no live session to end; got {closed_count} closes in the log and "
+        f"{len(errors)} errors: {errors[:1]}",
+        is_within_ceiling=closed_count <= len(errors) < CLIENTS_PER_PROCESS // 2,
+    )

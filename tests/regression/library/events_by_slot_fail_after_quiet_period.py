@@ -33,4 +33,6 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster
     finish(
         "second" in output and slots == [2],
         f"expected slot 2 twice; tail printed {output + errors!r}, and Python got {slots!r}",
+        is_within_ceiling=all("retention rule" in str(result) for result in (errors, slots))
+        and "second" in cluster.run("tail", "--no-follow", "--from", 2)[1],
     )

@@ -21,5 +21,10 @@ with EmulatedCluster(clients=16) as cluster:
     leader_id = cluster.status()["leader"]
     for offset in () if IS_CONTROL else (0, 2):
         cluster.nodes["replica", (leader_id + offset) % 5].send_signal(signal.SIGSTOP)
-    max_wait = bench.wait_for_report()["ack_latency_us"]["max"] / 1e6
-    finish(max_wait < 5, f"expected each order within 5 s, got {max_wait:.1f} s")
+    report = bench.wait_for_report()
+    max_wait = report["ack_latency_us"]["max"] / 1e6
+    finish(
+        max_wait < 5,
+        f"expected each order within 5 s, got {max_wait:.1f} s",
+        is_within_ceiling=max_wait < 12 and report["acknowledged"] == report["offered"],
+    )

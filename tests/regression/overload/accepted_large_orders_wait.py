@@ -32,5 +32,7 @@ with Cluster() as cluster:
     if any(violation["promise"] != "P5" for violation in report["violations"]):
         fail_test(f"expected no safety violation, got {report['violations']}")
     finish(
-        not report["violations"], f"expected no wait of 5000 ms, got {report['longest_wait_ms']}"
+        not report["violations"],
+        f"expected no wait of 5000 ms, got {report['longest_wait_ms']}",
+        is_within_ceiling=max(report["longest_wait_ms"].values()) < 14_000,
     )

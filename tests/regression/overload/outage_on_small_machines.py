@@ -20,4 +20,4 @@ with Cluster(clients=2000) as cluster:
     with load.pause_nodes([] if IS_CONTROL else NODES[:3]):
         time.sleep(8)
     time.sleep(10)
-    load.judge_waits()
+    load.judge_waits(ceiling_ms=30_000)

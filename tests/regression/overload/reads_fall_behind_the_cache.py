@@ -40,4 +40,8 @@ with tempfile.TemporaryDirectory() as directory:
 if violations := [item for item in report["violations"] if item["promise"] != "P5"]:
     fail_test(f"expected no safety violation, got {violations}")
 waits = report["longest_wait_ms"]
-finish(waits.get("read", 0) < MAX_WAIT_MS, f"expected no read to wait 5 s; got {waits} ms")
+finish(
+    waits.get("read", 0) < MAX_WAIT_MS,
+    f"expected no read to wait 5 s; got {waits} ms",
+    is_within_ceiling=max(waits.values()) < 35_000,
+)

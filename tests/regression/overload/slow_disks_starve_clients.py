@@ -23,4 +23,4 @@ with Cluster(clients=2000) as cluster:
     time.sleep(10)
     flag_path.unlink(missing_ok=True)
     time.sleep(2)
-    load.judge_waits()
+    load.judge_waits(ceiling_ms=20_000)

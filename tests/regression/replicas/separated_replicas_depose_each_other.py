@@ -21,4 +21,4 @@ with NetworkCluster("--max-byzantine-replicas", "0", clients=120) as cluster:
     time.sleep(16)
     cluster.drop_packets("replicas", [])
     time.sleep(3)
-    load.judge_waits()
+    load.judge_waits(ceiling_ms=21_000)

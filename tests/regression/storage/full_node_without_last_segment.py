@@ -24,5 +24,9 @@ with Cluster(tuning=SMALL) as cluster, SizedDisks(cluster, {4: 40 * MIB}):
     start_memory_nodes(cluster, [4])
     print(cluster.run("admin", "set-retention", "--max-bytes", "10MB", "--force"))
     wait_until(cluster.is_healthy, 20)
-    state = get_memory_states(cluster)[4]
-    finish(state == "healthy", f"expected memory-4 healthy; got {state}")
+    states = get_memory_states(cluster)
+    finish(
+        states[4] == "healthy",
+        f"expected memory-4 healthy; got {states}",
+        is_within_ceiling=states == ["healthy"] * 4 + ["disk_full"] and cluster.submit()[0] == 0,
+    )

@@ -55,8 +55,12 @@ class RecordedLoad:
         command = [str(BIN / "fenceline-checker"), *arguments]
         return subprocess.run(command, cwd=self.cluster.root, stdout=PIPE, text=True).stdout
 
-    def judge_waits(self) -> NoReturn:
-        """Stops the load and ends the test. A safety violation is never an expected failure."""
+    def judge_waits(self, ceiling_ms: int = MAX_WAIT_MS) -> NoReturn:
+        """Stops the load and ends the test.
+
+        A safety violation, an order's wait of `ceiling_ms` or a cluster that commits nothing
+        afterwards is never an expected failure.
+        """
         self.recorder.terminate()
         if exit_code := self.recorder.wait():
             fail_test(f"fenceline-recorder exited with {exit_code}")
@@ -66,8 +70,11 @@ class RecordedLoad:
         print(json.dumps(verdict))
         if SAFETY_PROMISES & set(verdict["violations"]["evidence"]):
             fail_test("the checker reports a safety violation")
+        wait_ms = verdict["longest_waits_ms"].get("order", 0)
         finish(
-            verdict["longest_waits_ms"].get("order", 0) < MAX_WAIT_MS,
+            wait_ms < MAX_WAIT_MS,
             f"expected no order to wait {MAX_WAIT_MS} ms; got {verdict['longest_waits_ms']} "
             f"and term {self.cluster.status().get('term')}",
+            is_within_ceiling=MAX_WAIT_MS <= wait_ms < ceiling_ms
+            and self.cluster.submit(timeout=30)[0] == 0,
         )

@@ -15,6 +15,8 @@ from namespace_cluster import NamespaceCluster
 from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 MEGABITS_PER_SECOND, MAX_WAIT_SECONDS, MAX_RUN_SECONDS = 10, 5, 30
+# The ceiling of the known issues: the time by which an order or a session may exceed its limit.
+MAX_EXCESS_SECONDS = 60
 
 
 def _start_worker(client_count: int) -> None:
@@ -52,7 +54,7 @@ def check_large_reads(client_count: int) -> NoReturn:
         while not reads.done():
             start_time = time.monotonic()
             try:
-                outcome = await asyncio.wait_for(client.commit(b"BUY 1 100"), MAX_WAIT_SECONDS)
+                outcome = await client.commit(b"BUY 1 100")
             except FencelineError as error:
                 errors.append(error.message)
                 return
@@ -73,11 +75,14 @@ def check_large_reads(client_count: int) -> NoReturn:
             return_exceptions=True,
         )
         traders = asyncio.gather(*(commit_orders(client, reads) for client in clients))
+        start_time = time.monotonic()
         try:
-            await asyncio.wait_for(traders, MAX_RUN_SECONDS)
+            await asyncio.wait_for(traders, MAX_RUN_SECONDS + MAX_EXCESS_SECONDS)
             errors.extend(str(result) for result in await reads if isinstance(result, Exception))
         except asyncio.TimeoutError:
-            errors.append(f"an order took {MAX_WAIT_SECONDS} s, or the reads {MAX_RUN_SECONDS} s")
+            fail_test(f"the reads took over {MAX_RUN_SECONDS + MAX_EXCESS_SECONDS} s")
+        if (seconds := time.monotonic() - start_time) > MAX_RUN_SECONDS:
+            errors.append(f"the reads took {seconds:.1f} s, which is over {MAX_RUN_SECONDS} s")
 
     _start_worker(client_count)
     asyncio.run(run_clients())
@@ -85,6 +90,7 @@ def check_large_reads(client_count: int) -> NoReturn:
         max(order_waits) <= MAX_WAIT_SECONDS and not errors,
         f"expected each order within {MAX_WAIT_SECONDS} s and no error; got a wait of "
         f"{max(order_waits):.1f} s and {len(errors)} errors {errors[:1]}",
+        is_within_ceiling=max(order_waits) <= MAX_WAIT_SECONDS + MAX_EXCESS_SECONDS,
     )
 
 
@@ -112,13 +118,14 @@ def check_resumptions(client_count: int) -> NoReturn:
         start_time = time.monotonic()
         resumptions = asyncio.gather(*(resume_client(i, start_time) for i in range(client_count)))
         with contextlib.suppress(asyncio.TimeoutError):
-            await asyncio.wait_for(resumptions, max_seconds)
+            await asyncio.wait_for(resumptions, max_seconds + MAX_EXCESS_SECONDS)
 
     _start_worker(client_count)
     asyncio.run(run_clients())
     finish(
-        len(durations) == client_count,
+        len(durations) == client_count and max(durations) <= max_seconds,
         f"expected {client_count} sessions within {max_seconds:.1f} s, which is "
         f"{MAX_WAIT_SECONDS} s beyond the transfer; got {len(durations)}, the last after "
         f"{max(durations, default=0):.1f} s",
+        is_within_ceiling=len(durations) == client_count,
     )

@@ -23,10 +23,16 @@ def expect_failure(is_timing_dependent: bool = False) -> None:
         _is_failure_expected, _is_pass_allowed = True, is_timing_dependent
 
 
-def finish(has_passed: object, message: str) -> NoReturn:
-    """Reports the test's own assertion. `message` gives the expected and the actual result."""
+def finish(has_passed: object, message: str, is_within_ceiling: object = True) -> NoReturn:
+    """Reports the test's own assertion. `message` gives the expected and the actual result.
+
+    The failure of a known issue is expected only if `is_within_ceiling`, which states that the
+    result is no worse than the issue's description.
+    """
     print(message)
     if not has_passed:
+        if _is_failure_expected and not is_within_ceiling:
+            fail_test("the result is above the ceiling of the known issue")
         sys.exit(EXPECTED_FAILURE_EXIT_CODE if _is_failure_expected else 1)
     if not _is_pass_allowed:
         fail_test("the known issue did not show; remove expect_failure and its row in README.md")
