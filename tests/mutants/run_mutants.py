@@ -1,33 +1,37 @@
 #!/usr/bin/env python3
-"""Checks that the simulator catches every mutant in this directory.
+"""Checks that the simulator catches every mutant in this directory, after `scripts/build all`.
 
 A mutant is a TOML file that lists source edits and names a test of simulation_test. The runner
-copies the sources to build/mutants, and for each mutant applies the edits, builds, and runs the
-test. A mutant is caught only if the test passes without the edits and reports a violated promise
-with them; a failed assertion or a crash does not count. A mutant may name the `program` of a
-unit test instead, and then a failed assertion counts.
+compiles the files that the edits affect, links them with the rest of the release build, and runs
+the test. A mutant is caught only if the test passes without the edits and reports a violated
+promise with them; a failed assertion or a crash does not count. A mutant may name the `program` of
+a unit test instead, and then a failed assertion counts. One that edits an inline function of a
+widely included header may list the `sources` that call it, and then only those are compiled.
 """
 
 import argparse
-import contextlib
 import dataclasses
+import functools
 import os
 import re
-import shutil
+import shlex
 import subprocess
 import sys
+import tempfile
 import tomllib
-from collections.abc import Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
 MUTANT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = MUTANT_DIRECTORY.parent.parent
-COPY_DIRECTORY = PROJECT_DIRECTORY / "build" / "mutants"
-BUILD_DIRECTORY = COPY_DIRECTORY / "build" / "release"
+BUILD_DIRECTORY = PROJECT_DIRECTORY / "build" / "release"
 VIOLATION_PATTERN = re.compile(r'\bP[1-7]: [^"\n]+')
 ASSERTION_PATTERN = re.compile(r"\S+: Failure")
 SIMULATION_PROGRAM = "simulation_test"
-TEST_TIMEOUT_SECONDS = 600
+SEED_PROGRAM = "fenceline-simulator"
+COMMAND_TIMEOUT_SECONDS = 900
+
+Command = list[str]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -43,6 +47,7 @@ class Mutant:
     program: str
     test: str
     edits: list[Edit]
+    sources: list[str]
 
 
 def load_mutant(name: str) -> Mutant:
@@ -51,7 +56,8 @@ def load_mutant(name: str) -> Mutant:
         sys.exit(f"unknown mutant {name}: {path} does not exist")
     table = tomllib.loads(path.read_text())
     edits = [Edit(**edit) for edit in table["edits"]]
-    return Mutant(name, table.get("program", SIMULATION_PROGRAM), table["test"], edits)
+    program = table.get("program", SIMULATION_PROGRAM)
+    return Mutant(name, program, table["test"], edits, table.get("sources", []))
 
 
 def check_edits(mutants: list[Mutant]) -> None:
@@ -66,70 +72,120 @@ def check_edits(mutants: list[Mutant]) -> None:
                     f"{edit.file} contains {edit.original!r} {count} times, expected once; "
                     f"update tests/mutants/{mutant.name}.toml"
                 )
+        errors += [
+            f"{source} does not exist; update tests/mutants/{mutant.name}.toml"
+            for source in mutant.sources
+            if not (PROJECT_DIRECTORY / source).exists()
+        ]
     if errors:
         sys.exit("\n".join(errors))
 
 
-def run_command(*command: str | Path, timeout: int | None = None) -> tuple[int, str]:
-    """Runs a command in the copy and returns its exit code and its output."""
+def run_command(*command: str | Path) -> tuple[int, str]:
+    """Runs a command in the build directory and returns its exit code and its output."""
     result = subprocess.run(
-        command, cwd=COPY_DIRECTORY, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-        text=True, timeout=timeout, check=False,
+        command, cwd=BUILD_DIRECTORY, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+        text=True, errors="replace", timeout=COMMAND_TIMEOUT_SECONDS, check=False,
     )
     return result.returncode, result.stdout
 
 
-def require_success(*command: str | Path) -> None:
+def require_success(*command: str | Path) -> str:
     exit_code, output = run_command(*command)
     if exit_code != 0:
-        sys.exit(f"{output}\n{' '.join(map(str, command))} exited with code {exit_code}")
+        raise RuntimeError(f"{output}\n{command[0]} exited with code {exit_code}")
+    return output
 
 
-def copy_sources() -> None:
-    shutil.rmtree(COPY_DIRECTORY, ignore_errors=True)
-    ignored = shutil.ignore_patterns("build", ".git", "node_modules")
-    shutil.copytree(PROJECT_DIRECTORY, COPY_DIRECTORY, symlinks=True, ignore=ignored)
-    # An edit often leaves a variable unused.
-    require_success("cmake", "--preset", "release", "-DCMAKE_COMPILE_WARNING_AS_ERROR=OFF")
+def get_argument(command: Command, option: str) -> str:
+    return command[command.index(option) + 1]
 
 
-def build_programs(program: str, job_count: int) -> None:
-    require_success(
-        "ninja", "-C", BUILD_DIRECTORY, f"-j{job_count}", program, "fenceline-simulator"
-    )
+def replace_argument(command: Command, option: str, value: str | Path) -> Command:
+    index = command.index(option) + 1
+    return [*command[:index], str(value), *command[index + 1:]]
 
 
-@contextlib.contextmanager
-def apply_edits(edits: list[Edit]) -> Iterator[None]:
-    sources = {edit.file: (COPY_DIRECTORY / edit.file).read_text() for edit in edits}
-    for edit in edits:
-        path = COPY_DIRECTORY / edit.file
-        path.write_text(path.read_text().replace(edit.original, edit.replacement))
-    yield
-    for file, source in sources.items():
-        (COPY_DIRECTORY / file).write_text(source)
+@functools.cache
+def resolve_build_path(path: str) -> Path:
+    return (BUILD_DIRECTORY / path).resolve()
 
 
-def make_test_command(program: str, test_filter: str) -> list[str | Path]:
-    return [BUILD_DIRECTORY / "bin" / program, f"--gtest_filter={test_filter}"]
+class Program:
+    """The commands that build one program, and the files that each of its objects depends on."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        lines = require_success("ninja", "-t", "commands", name).splitlines()
+        self.link_command = shlex.split(lines[-1].split("&&")[1])
+        commands = [shlex.split(line) for line in lines if " -c " in line]
+        self.compile_commands = {get_argument(command, "-o"): command for command in commands}
+        self.dependencies: dict[str, set[Path]] = {}
+        for block in require_success("ninja", "-t", "deps", *self.compile_commands).split("\n\n"):
+            if block.strip():
+                heading, *paths = block.strip().splitlines()
+                self.dependencies[heading.split(": ")[0]] = {
+                    resolve_build_path(path.strip()) for path in paths
+                }
+
+    def build_mutant(self, mutant: Mutant, directory: Path, executor: Executor) -> Path:
+        """Returns the path of the mutated program. The edited files go to `directory`."""
+        edited_paths: dict[Path, Path] = {}
+        for edit in mutant.edits:
+            original_path = PROJECT_DIRECTORY / edit.file
+            text = edited_paths.get(original_path, original_path).read_text()
+            edited_path = edited_paths[original_path] = directory / edit.file
+            edited_path.parent.mkdir(parents=True, exist_ok=True)
+            edited_path.write_text(text.replace(edit.original, edit.replacement))
+        trigger_paths = {PROJECT_DIRECTORY / source for source in mutant.sources} or edited_paths
+        objects = {
+            name: directory / f"{index}.o"
+            for index, (name, paths) in enumerate(self.dependencies.items())
+            if not paths.isdisjoint(trigger_paths)
+        }
+
+        def compile_object(name: str) -> None:
+            command = self.compile_commands[name]
+            source_path = resolve_build_path(get_argument(command, "-c"))
+            command = replace_argument(command, "-c", edited_paths.get(source_path, source_path))
+            command = replace_argument(command, "-o", objects[name])
+            command = replace_argument(command, "-MF", objects[name].with_suffix(".d"))
+            # An edit often leaves a variable unused.
+            require_success(*command, "-w", "-iquote", directory / "src")
+
+        list(executor.map(compile_object, objects))
+        # An archive's member is linked only if no object before it defines its symbols.
+        linker, *arguments = replace_argument(self.link_command, "-o", directory / self.name)
+        arguments = [argument for argument in arguments if argument not in objects]
+        executor.submit(require_success, linker, *objects.values(), *arguments).result()
+        return directory / self.name
 
 
-def run_mutant(mutant: Mutant, job_count: int, seed_count: int) -> bool:
+def run_mutant(
+    mutant: Mutant, programs: dict[str, Program], executor: Executor, seed_count: int
+) -> bool:
     """Prints the result for one mutant and returns whether its test caught it."""
-    with apply_edits(mutant.edits):
-        build_programs(mutant.program, job_count)
-    command = make_test_command(mutant.program, mutant.test)
-    exit_code, output = run_command(*command, timeout=TEST_TIMEOUT_SECONDS)
+    test_filter = f"--gtest_filter={mutant.test}"
     pattern = VIOLATION_PATTERN if mutant.program == SIMULATION_PROGRAM else ASSERTION_PATTERN
-    violation = pattern.search(output) if exit_code != 0 else None
-    verdict = f"caught: {violation.group()}" if violation else f"SURVIVED\n{output}"
-    print(f"{mutant.name}: {verdict}", flush=True)
-    if seed_count > 0:
-        _, output = run_command(
-            BUILD_DIRECTORY / "bin" / "fenceline-simulator", f"--seeds=1..{seed_count}",
-            f"--jobs={job_count}", f"--max-failures={seed_count}",
-        )
-        print(f"{mutant.name}: {output.splitlines()[-1]}", flush=True)
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY, prefix="mutant-") as directory:
+        try:
+            original_path = BUILD_DIRECTORY / "bin" / mutant.program
+            executor.submit(require_success, original_path, test_filter).result()
+            path = programs[mutant.program].build_mutant(mutant, Path(directory), executor)
+            exit_code, output = executor.submit(run_command, path, test_filter).result()
+        except (RuntimeError, subprocess.TimeoutExpired) as error:
+            print(f"FAILED: {mutant.name}: {error}", flush=True)
+            return False
+        violation = pattern.search(output) if exit_code != 0 else None
+        if violation:
+            print(f"{mutant.name}: caught: {violation.group()}", flush=True)
+        else:
+            print(f"FAILED: {mutant.name}: survived\n{output}", flush=True)
+        if seed_count > 0:
+            path = programs[SEED_PROGRAM].build_mutant(mutant, Path(directory), executor)
+            options = f"--seeds=1..{seed_count}", f"--max-failures={seed_count}", "--jobs=1"
+            _, output = executor.submit(run_command, path, *options).result()
+            print(f"{mutant.name}: {output.splitlines()[-1]}", flush=True)
     return violation is not None
 
 
@@ -148,12 +204,11 @@ def main() -> int:
     check_edits(mutants)
     if arguments.check_edits:
         return 0
-    copy_sources()
-    for program in sorted({mutant.program for mutant in mutants}):
-        build_programs(program, arguments.jobs)
-        tests = [mutant.test for mutant in mutants if mutant.program == program]
-        require_success(*make_test_command(program, ":".join(tests)))
-    caught_count = sum(run_mutant(mutant, arguments.jobs, arguments.seeds) for mutant in mutants)
+    programs = {name: Program(name) for name in {SEED_PROGRAM, *(m.program for m in mutants)}}
+    # The outer threads only wait for the commands that `executor` runs.
+    with ThreadPoolExecutor(arguments.jobs) as executor, ThreadPoolExecutor(len(mutants)) as outer:
+        results = outer.map(lambda m: run_mutant(m, programs, executor, arguments.seeds), mutants)
+        caught_count = sum(results)
     print(f"{caught_count} of {len(mutants)} mutants caught")
     return 0 if caught_count == len(mutants) else 1
 
