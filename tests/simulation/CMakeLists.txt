@@ -19,8 +19,11 @@ endforeach()
 add_executable(fenceline-simulator simulator_main.cpp)
 target_link_libraries(fenceline-simulator PRIVATE fenceline_simulation CLI11::CLI11)
 
-fenceline_add_test(simulation_test LABEL simulation SOURCES ${test_sources}
-                   DEPENDS fenceline_simulation)
+# A simulation has one thread.
+if(NOT FENCELINE_SANITIZERS STREQUAL "thread")
+  fenceline_add_test(simulation_test LABEL simulation SOURCES ${test_sources}
+                     DEPENDS fenceline_simulation)
+endif()
 
 add_test(NAME Mutants.EditsMatchTheSources
          COMMAND ${PROJECT_SOURCE_DIR}/tests/mutants/run_mutants.py --check-edits)

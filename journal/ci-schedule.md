@@ -1,0 +1,50 @@
+# The schedule of the tests
+
+`scripts/test` took 42 minutes, ran its stages one after the other, and stopped at the first failure.
+
+## Measurements
+
+| At `308cd93`, on a loaded machine | Sum of durations | CPU |
+|---|---|---|
+| 336 regression tests | 5,740 s | 9,800 s |
+| simulation and scale | 1,340 s | about the same |
+| 66 mutants, each with its unchanged test | | 2,700 s |
+
+Most regression tests use about one core, but CTest reserved four for each. About 25 use 3 to 16. So the tests with real processes left most cores idle, while the builds and
+clang-tidy used all and waited for nothing.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Disjoint cores for tests and builds | Not tried. Each side idles when the other is behind, and the programs size their threads by the cores that they see |
+| `SCHED_IDLE` for everything that judges no real time | Chosen. A waking test process preempts it at once |
+| Shorter real timeouts | Not done. They are part of what a fault test checks, and the longest test, of 130 s, is hidden by starting it first |
+| All 331 controls in each run | They would about double the regression stage |
+
+`SCHED_IDLE` does not protect shared caches or the disk. The tests whose verdict depends on the cores' speed therefore run last and alone. `core/recent_read_waits_for_few_old_reads` joined
+them after it failed beside other builds. By the measured durations and the weights in `schedule.cmake`, the regression stage takes 550 s and the load stage 160 s.
+
+## Controls
+
+The control of a known issue shows that its failure comes from the trigger, so it runs always. A fixed bug's test passes with the trigger, and its control adds less, so an eighth of
+those runs each day. Selecting by the commit would run other tests in CI than the author ran before the last small commit.
+
+## Mutants
+
+The runner rebuilt a copy of the sources for one mutant after the other. It now compiles only the objects that depend on an edited file, and links them ahead of the release build's
+archives, for all mutants at once. Its first run found two survivors, which nobody had noticed because CI did not run them:
+
+- `window_never_grows`: the mutated backlog drains in exactly the allowed 3,000 ms.
+- `timeout_grows_in_outage`: its scenario passes with the mutant. The cause was not traced.
+
+## Ceilings
+
+An expected failure was green however bad the result. Each now states the worst result that its issue explains. A ceiling on real time is up to twice the measured wait, since
+it must hold on a loaded machine. A test of a state requires exactly the known symptom, and a cluster that still commits.
+
+Two tests had hidden the size of their bug by stopping early. In `network/many_readers_fill_downlink` an order waits 35 s, and the test gave up at 5 s.
+`SlowRecoveryAtScale.SessionsOpenOnALossyNetworkWithShortTimeouts` stopped at its first slow seed; 25 of its 500 are slow.
+
+The review of `core/outage_backlog_expires_leases` asked that the log have no `lease_expired` close. Retention removes that part of the log within seconds, and can outrun a subscriber.
+The test reads the replicas' count of open sessions instead. An expiry closes all 600 leased sessions of a process, whatever its clients report.

@@ -1,0 +1,72 @@
+# How CTest schedules the regression tests. Most of a test's time is spent waiting, so it uses about
+# one core on average. List a test here if it uses more than 2.5 cores, or takes over a minute.
+set(default_processor_count 2)
+
+set(tests_with_4_processors
+    admin/replacement_reports_false_outage
+    core/recent_read_waits_for_few_old_reads
+    gateway/full_index_disk_ignores_lower_limit
+    gateway/full_index_disk_keeps_reserve
+    library/sequential_close_expires_lease
+    network/replay_livelock_on_shared_link
+    overload/accepted_large_orders_wait
+    overload/cubic_stalls_under_loss
+    overload/loss_delays_orders
+    overload/outage_on_small_machines
+    replicas/new_clients_depose_majority_leader
+    replicas/opening_budget_deposes_correct_leaders
+    replicas/read_replays_whole_quiet_period
+    replicas/round_trip_protects_slow_leader
+    restore/backup_fails_with_node_down
+    restore/mirroring_never_ends_after_loss
+    restore/slow_backup_keeps_suffix
+    storage/full_disk_never_expires
+    storage/full_disk_refuses_retention
+    storage/restart_fills_disk)
+set(tests_with_8_processors
+    core/old_reads_expire_leases
+    core/outage_backlog_expires_leases
+    core/resumption_slow_after_rolling_restart
+    core/resumption_waits_for_replays
+    gateway/gateway_failover_rejects_logins
+    overload/slow_disks_starve_clients)
+set(tests_with_16_processors
+    core/mixed_timeouts_collapse_throughput
+    core/short_timeouts_collapse_many_clients
+    overload/reads_fall_behind_the_cache)
+set(serial_tests overload/reads_fall_behind_the_cache)
+
+# These get the label `load`. Their verdict depends on the speed of the cores, so scripts/test runs
+# them while nothing compiles.
+set(load_tests
+    ${tests_with_16_processors}
+    core/recent_read_waits_for_few_old_reads
+    gateway/gateway_failover_rejects_logins
+    network/replay_livelock_on_shared_link
+    overload/accepted_large_orders_wait
+    overload/cubic_stalls_under_loss
+    overload/loss_delays_orders
+    overload/outage_on_small_machines
+    overload/slow_disks_starve_clients
+    replicas/opening_budget_deposes_correct_leaders
+    replicas/round_trip_protects_slow_leader)
+
+# These start first.
+set(long_tests
+    admin/age_rule_skips_force_guard
+    admin/interrupted_admin_commands
+    core/long_outage_queues_stale_moves
+    core/old_reads_expire_leases
+    core/outage_backlog_expires_leases
+    core/recent_read_waits_for_few_old_reads
+    core/resumption_slow_after_rolling_restart
+    core/resumption_waits_for_replays
+    gateway/pause_triggers_heartbeat_timeouts
+    gateway/unstored_replay_ends_live_connection
+    library/sequential_close_expires_lease
+    library/tail_times_out_on_idle_history
+    network/many_readers_fill_downlink
+    network/replay_livelock_on_shared_link
+    replicas/read_replays_whole_quiet_period
+    replicas/stale_timestamps_after_outage
+    storage/lost_manifests_shrink_history)
