@@ -43,7 +43,7 @@ archives, for all mutants at once. Its first run found two survivors, which nobo
 An expected failure was green however bad the result. Each now states the worst result that its issue explains. A ceiling on real time is up to twice the measured wait, since
 it must hold on a loaded machine. A test of a state requires exactly the known symptom, and a cluster that still commits.
 
-Two tests had hidden the size of their bug by stopping early. In `network/many_readers_fill_downlink` an order waits 35 s, and the test gave up at 5 s.
+Two tests had hidden the size of their bug by stopping early. In `network/many_readers_fill_downlink` an order waits 35 to 52 s, and the test gave up at 5 s.
 `SlowRecoveryAtScale.SessionsOpenOnALossyNetworkWithShortTimeouts` stopped at its first slow seed; 25 of its 500 are slow.
 
 The review of `core/outage_backlog_expires_leases` asked that the log have no `lease_expired` close. Retention removes that part of the log within seconds, and can outrun a subscriber.

@@ -16,7 +16,7 @@ from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 MEGABITS_PER_SECOND, MAX_WAIT_SECONDS, MAX_RUN_SECONDS = 10, 5, 30
 # The ceiling of the known issues: the time by which an order or a session may exceed its limit.
-MAX_EXCESS_SECONDS = 60
+MAX_EXCESS_SECONDS = 100
 
 
 def _start_worker(client_count: int) -> None:
