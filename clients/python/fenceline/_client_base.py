@@ -107,7 +107,7 @@ class ClientBase(ABC):
             native.close()
 
     def _has_session_ended(self) -> bool:
-        return self._get_native().close_error is not None and not self._has_undispatched_outcomes()
+        return self._get_native().close_error is not None and not self._has_undispatched_events()
 
     def _has_finished_connecting(self) -> bool:
         has_session = self._get_native().resumed_order_number is not None
@@ -123,7 +123,7 @@ class ClientBase(ABC):
 
     def _is_flushed(self) -> bool:
         """Raises the cause of the session's end if that has left an order unknown."""
-        if self.pending_count > 0 or self._has_undispatched_outcomes():
+        if self.pending_count > 0 or self._has_undispatched_events():
             return False
         native = self._get_native()
         if native.unknown_order_count > 0 and native.close_error is not None:
@@ -133,14 +133,24 @@ class ClientBase(ABC):
             )
         return True
 
+    def _has_reported_all_orders(self) -> bool:
+        """Whether each order has had an outcome, which may be UNKNOWN, or the client is closed."""
+        native = self._native_client
+        return native is None or (
+            native.get_pending_count() <= native.unknown_order_count
+            and not native.outcomes
+            and (self._is_dispatching or not self._undispatched_outcomes)
+        )
+
     def _is_close_finished(self) -> bool:
         """Raises like _is_flushed."""
         return self._has_session_ended() and self._is_flushed()
 
-    def _has_undispatched_outcomes(self) -> bool:
+    def _has_undispatched_events(self) -> bool:
         """Whether _dispatch_events has work even without a poll."""
         can_call_back = self._undispatched_outcomes and not self._is_dispatching
-        return bool(self._get_native().outcomes or can_call_back)
+        native = self._get_native()
+        return bool(native.outcomes or native.replies or can_call_back)
 
     def _submit_payloads(self, submission: Submission) -> bool:
         """Submits until back-pressure. Returns whether that changed `submission`."""
@@ -182,7 +192,7 @@ class ClientBase(ABC):
             submission.is_expired = True
         return submission.is_expired
 
-    def _create_back_pressure_error(self) -> FencelineError:
+    def _create_outcome_timeout_error(self) -> FencelineError:
         return create_timeout_error(
             f"outcome for any of {self.pending_count} pending orders",
             self._timeout,

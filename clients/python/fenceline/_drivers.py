@@ -3,6 +3,7 @@
 import asyncio
 import math
 import select
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -17,7 +18,8 @@ MAX_SLEEP_SECONDS = 60.0
 class BlockingDriver:
     """Polls during wait_until only. `dispatch_events` runs after each poll.
 
-    A poll does not wait while `has_undispatched_events` returns True.
+    A poll does not wait while `has_undispatched_events` returns True. Both methods hold `lock`, so
+    a BackgroundPoller cannot consume the event for which they wait.
     """
 
     def __init__(
@@ -26,6 +28,7 @@ class BlockingDriver:
         dispatch_events: Callable[[], None],
         has_undispatched_events: Callable[[], bool],
     ) -> None:
+        self.lock = threading.RLock()
         self._poller = poller
         self._dispatch_events = dispatch_events
         self._has_undispatched_events = has_undispatched_events
@@ -34,19 +37,26 @@ class BlockingDriver:
 
     def poll(self, timeout: float = 0.0) -> None:
         """Waits at most `timeout` for events and handles one round of them."""
-        if timeout > 0 and not self._has_undispatched_events():
-            self._selector.poll(1000 * min(timeout, self._poller.get_timeout(), MAX_SLEEP_SECONDS))
-        self._poller.poll()
-        self._dispatch_events()
+        self._poller.validate_process()  # A forked child can inherit an acquired lock.
+        with self.lock:
+            if timeout > 0 and not self._has_undispatched_events():
+                timeout = min(timeout, self._poller.get_timeout(), MAX_SLEEP_SECONDS)
+                self._selector.poll(1000 * timeout)
+            self._poller.poll()
+            self._dispatch_events()
 
     def wait_until(self, condition: Callable[[], object], timeout: float | None = None) -> bool:
         """Polls until `condition` holds. Returns False if `timeout` passes first."""
+        if condition():
+            return True
         deadline = math.inf if timeout is None else time.monotonic() + timeout
-        while not condition():
-            remaining_seconds = deadline - time.monotonic()
-            self.poll(remaining_seconds)
-            if remaining_seconds <= 0:
-                return bool(condition())
+        self._poller.validate_process()
+        with self.lock:
+            while not condition():
+                remaining_seconds = deadline - time.monotonic()
+                self.poll(remaining_seconds)
+                if remaining_seconds <= 0:
+                    return bool(condition())
         return True
 
 

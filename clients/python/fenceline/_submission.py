@@ -8,27 +8,31 @@ from fenceline import _native
 from fenceline.errors import ErrorCode, FencelineError
 from fenceline.records import OrderOutcome, OrderStatus
 
+Payload = bytes | bytearray | memoryview
+
 
 class Submission:
     """Validates all `payloads` at construction, so that an invalid one submits no other."""
 
     def __init__(
         self,
-        payloads: Iterable[bytes],
+        payloads: Iterable[Payload],
         timeout: float | None,
         default_timeout: float,
         recipient_id: int | None = None,
     ) -> None:
-        self.payloads = list(payloads)
-        for index, payload in enumerate(self.payloads):
+        self.payloads: list[bytes] = []
+        for index, payload in enumerate(payloads):
             if not isinstance(payload, bytes):
-                raise TypeError(f"payload {index} has the type {type(payload).__name__}, not bytes")
+                # The caller can change a mutable buffer while its order waits.
+                payload = memoryview(payload).tobytes()
             if not 0 < len(payload) <= _native.MAX_ORDER_BYTES:
                 raise FencelineError(
                     ErrorCode.INVALID_ARGUMENT,
                     f"payload {index} has {len(payload)} bytes; "
                     f"an order has 1 to {_native.MAX_ORDER_BYTES}",
                 )
+            self.payloads.append(payload)
         self.has_own_timeout = timeout is not None
         self.timeout = default_timeout if timeout is None else timeout
         self.recipient_id = recipient_id

@@ -10,7 +10,7 @@ from weakref import WeakValueDictionary
 from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import AsyncDriver
-from fenceline._submission import Submission
+from fenceline._submission import Payload, Submission
 from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
 # The driver of each event loop's clients with `should_share_links`.
@@ -22,7 +22,8 @@ _Result = TypeVar("_Result")
 class AsyncClient(ClientBase):
     """Client for asyncio. Construct it on the running event loop; any task there may use it.
 
-    Entering an `async with` block awaits wait_until_ready.
+    Entering an `async with` block awaits wait_until_ready, and leaving it without an exception
+    awaits each order's first outcome.
     """
 
     async def __aenter__(self) -> Self:
@@ -33,8 +34,14 @@ class AsyncClient(ClientBase):
             raise
         return self
 
-    async def __aexit__(self, *exception_info: object) -> None:
-        self.close()
+    async def __aexit__(self, exception_type: object, *exception_info: object) -> None:
+        try:
+            if exception_type is None and not await self._driver.wait_until(
+                lambda: not self._backlog and self._has_reported_all_orders(), self._timeout
+            ):
+                raise self._create_outcome_timeout_error()
+        finally:
+            self.close()
 
     async def wait_until_ready(self) -> int:
         """Waits for the session to open.
@@ -45,22 +52,22 @@ class AsyncClient(ClientBase):
         await self._driver.wait_until(self._has_finished_connecting, self._timeout)
         return self._get_resumed_order_number()
 
-    async def submit(self, payload: bytes, timeout: float | None = None) -> int:
+    async def submit(self, payload: Payload, timeout: float | None = None) -> int:
         """Queues `payload` and returns its order number. Its outcome goes to `on_outcome`."""
         return await self._send_order(Submission([payload], timeout, self._timeout))
 
     async def submit_message(
-        self, recipient_id: int, payload: bytes, timeout: float | None = None
+        self, recipient_id: int, payload: Payload, timeout: float | None = None
     ) -> int:
         """Like submit, for a message to the client `recipient_id`, such as a fill."""
         return await self._send_order(Submission([payload], timeout, self._timeout, recipient_id))
 
-    async def commit(self, payload: bytes, timeout: float | None = None) -> OrderOutcome:
+    async def commit(self, payload: Payload, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome. Cancellation does not withdraw the order."""
         return (await self.commit_all([payload], timeout))[0]
 
     async def commit_all(
-        self, payloads: Iterable[bytes], timeout: float | None = None
+        self, payloads: Iterable[Payload], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
         submission = Submission(payloads, timeout, self._timeout)
@@ -214,7 +221,7 @@ class AsyncClient(ClientBase):
                     if self._loop.time() < deadline:
                         self._backlog_timer = self._loop.call_at(deadline, self._process_backlog)
                         return
-                    submission.error = self._create_back_pressure_error()
+                    submission.error = self._create_outcome_timeout_error()
                 if timer := self._expiry_timers.pop(submission, None):
                     timer.cancel()
                 submission.on_change()

@@ -5,9 +5,10 @@ from collections.abc import Callable, Iterable
 from typing import Any, Self
 
 from fenceline import _native
+from fenceline._background_poller import BackgroundPoller
 from fenceline._client_base import ClientBase
 from fenceline._drivers import BlockingDriver
-from fenceline._submission import Submission
+from fenceline._submission import Payload, Submission
 from fenceline.errors import ErrorCode, FencelineError
 from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
@@ -15,8 +16,9 @@ from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_c
 class Client(ClientBase):
     """Submits orders and verifies their acknowledgments.
 
-    The client has no thread: it sends, resends and calls `on_outcome` only inside its methods.
-    Entering a `with` block calls wait_until_ready.
+    A background thread sends and resends the orders that submit has accepted, but `on_outcome`
+    runs only inside the client's methods. Entering a `with` block calls wait_until_ready, and
+    leaving it without an exception waits for each order's first outcome.
     """
 
     def __enter__(self) -> Self:
@@ -27,34 +29,40 @@ class Client(ClientBase):
             raise
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: object, *exception_info: object) -> None:
+        try:
+            if exception_type is None and not self._driver.wait_until(
+                self._has_reported_all_orders, self._timeout
+            ):
+                raise self._create_outcome_timeout_error()
+        finally:
+            self.close()
 
     def wait_until_ready(self) -> int:
         """Waits for the session to open.
 
-        Returns the number of the previous process's last delivered order, or 0 without
-        `should_resume`.
+        Returns the number of the previous process's last delivered order, or 0 if the client
+        starts a new series of numbers.
         """
         self._driver.wait_until(self._has_finished_connecting, self._timeout)
         return self._get_resumed_order_number()
 
-    def submit(self, payload: bytes, timeout: float | None = None) -> int:
+    def submit(self, payload: Payload, timeout: float | None = None) -> int:
         """Sends `payload` and returns its order number. Its outcome goes to `on_outcome`."""
         return self._send_order(Submission([payload], timeout, self._timeout))
 
     def submit_message(
-        self, recipient_id: int, payload: bytes, timeout: float | None = None
+        self, recipient_id: int, payload: Payload, timeout: float | None = None
     ) -> int:
         """Like submit, for a message to the client `recipient_id`, such as a fill."""
         return self._send_order(Submission([payload], timeout, self._timeout, recipient_id))
 
-    def commit(self, payload: bytes, timeout: float | None = None) -> OrderOutcome:
+    def commit(self, payload: Payload, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome."""
         return self.commit_all([payload], timeout)[0]
 
     def commit_all(
-        self, payloads: Iterable[bytes], timeout: float | None = None
+        self, payloads: Iterable[Payload], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
         submission = Submission(payloads, timeout, self._timeout)
@@ -105,6 +113,7 @@ class Client(ClientBase):
 
     def close(self) -> None:
         """Drops the connections. Pending orders get no outcome and may still commit."""
+        self._background_poller.stop_polling()
         self._close_native()
         self._raise_deferred_error()
 
@@ -115,8 +124,9 @@ class Client(ClientBase):
         )
 
     def _start_driver(self, poller: _native.Poller) -> None:
-        self._driver = BlockingDriver(
-            poller, self._dispatch_events, self._has_undispatched_outcomes
+        self._driver = BlockingDriver(poller, self._dispatch_events, self._has_undispatched_events)
+        self._background_poller = BackgroundPoller(
+            poller, self._get_native(), self._driver.lock, self._timeout
         )
         # The running calls whose payloads are not all accepted, outermost first.
         self._backlog: deque[Submission] = deque()
@@ -135,8 +145,12 @@ class Client(ClientBase):
     def _send_order(self, submission: Submission) -> int:
         # A signal handler can raise in any call, so none may follow the `try` block.
         try:
-            self._enqueue_orders(submission)
-            self._driver.poll()
+            try:
+                self._enqueue_orders(submission)
+                self._driver.poll()
+            finally:
+                if submission.order_numbers:
+                    self._background_poller.start_polling()
             return submission.get_order_numbers()[0]
         except Exception as error:
             if not submission.order_numbers:
@@ -162,7 +176,7 @@ class Client(ClientBase):
                 timeout = min(self._timeout, submission.get_remaining_seconds())
                 has_progress = self._driver.wait_until(submit_oldest_payloads, timeout)
                 if not (has_progress or self._expire_if_due(submission) or timeout < self._timeout):
-                    submission.error = self._create_back_pressure_error()
+                    submission.error = self._create_outcome_timeout_error()
         finally:
             self._backlog.pop()
 

@@ -63,6 +63,7 @@ def test_submit_that_raises_has_submitted_nothing(running_cluster: Path) -> None
                 order_numbers.append(client.submit(b"a"))
             except KeyError:
                 error_count += 1
+        client.close()  # The end of the block would pass the other outcomes to raise_error.
     assert order_numbers == list(range(1, len(order_numbers) + 1))
     assert len(order_numbers) >= error_count
 

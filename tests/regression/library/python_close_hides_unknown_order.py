@@ -7,6 +7,7 @@ import signal
 
 from cluster_harness import Cluster, run_checked
 from fenceline import Client, FencelineError, OrderOutcome, OrderStatus
+from paused_client import pause_background_thread
 from site_restore import restore_cluster
 from verdict import IS_CONTROL, fail_setup, finish
 
@@ -19,12 +20,13 @@ with Cluster() as cluster:
         client.commit(b"BUY 2 100")
         for replica_id in range(0 if IS_CONTROL else 5):
             cluster.nodes["replica", replica_id].send_signal(signal.SIGSTOP)
-        client.submit(b"BUY 3 100")
-        if not IS_CONTROL:
-            for replica_id in range(5):
-                cluster.kill("replica", replica_id)
-            cluster.start_all()
-            restore_cluster(cluster, cluster.root / "backup")
+        with pause_background_thread(client):
+            client.submit(b"BUY 3 100")
+            if not IS_CONTROL:
+                for replica_id in range(5):
+                    cluster.kill("replica", replica_id)
+                cluster.start_all()
+                restore_cluster(cluster, cluster.root / "backup")
         results: list[bool | str] = []
         for method_name in ("flush", "close_session", "abort_session"):
             try:

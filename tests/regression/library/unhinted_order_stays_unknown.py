@@ -10,6 +10,7 @@ import time
 
 from cluster_harness import LIGHT, Cluster, run_checked
 from fenceline import Client, FencelineError, OrderOutcome, OrderStatus
+from paused_client import pause_background_thread
 from verdict import IS_CONTROL, expect_failure, finish
 
 expect_failure(is_timing_dependent=True)
@@ -25,14 +26,15 @@ with Cluster(tuning=TUNING) as cluster:
     for replica_id in range(5):
         cluster.nodes["replica", replica_id].send_signal(signal.SIGSTOP)
     time.sleep(1)
-    old_client.submit(b"BUY 1 100")
-    for replica_id in range(5):
-        cluster.kill("replica", replica_id)
-    cluster.start_all()
-    for client_id in [0, 1] if IS_CONTROL else [0, 0, 1]:
-        run_checked(cluster, "submit", "--client", client_id, input="BUY 2 100\n")
-    run_checked(cluster, "admin", "set-retention", "--max-age", 3, "--force")
-    time.sleep(14)
+    with pause_background_thread(old_client):
+        old_client.submit(b"BUY 1 100")
+        for replica_id in range(5):
+            cluster.kill("replica", replica_id)
+        cluster.start_all()
+        for client_id in [0, 1] if IS_CONTROL else [0, 0, 1]:
+            run_checked(cluster, "submit", "--client", client_id, input="BUY 2 100\n")
+        run_checked(cluster, "admin", "set-retention", "--max-age", 3, "--force")
+        time.sleep(14)
     with contextlib.suppress(FencelineError):
         old_client.flush(60)
     statuses = [outcome.status for outcome in outcomes]
