@@ -27,8 +27,9 @@ include(GNUInstallDirs)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
-foreach(module base crypto wire config net monitoring memory_protocol broadcast learner session
-               client gateway storage memory consensus sequencer node history cli)
+foreach(module base crypto wire config net monitoring memory/protocol broadcast learner session
+               client gateway storage memory consensus sequencer query ingress replica node history
+               cli)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tools/faulty)

@@ -31,8 +31,8 @@ function(fenceline_add_test name)
   endif()
 endfunction()
 
-foreach(module base wire crypto config net storage memory broadcast consensus session sequencer
-               client gateway monitoring bench)
+foreach(module base wire crypto config net storage memory broadcast learner consensus session
+               sequencer query ingress replica client gateway monitoring bench)
   add_subdirectory(unit/${module})
 endforeach()
 add_subdirectory(simulation)

@@ -9,7 +9,7 @@
 #include <array>
 #include <vector>
 
-#include "memory_protocol/registers.h"
+#include "memory/protocol/registers.h"
 
 namespace fenceline::broadcast {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::cli {
 

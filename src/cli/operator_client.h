@@ -4,7 +4,7 @@
 #include "base/file_descriptor.h"
 #include "cli/cluster_status.h"
 #include "learner/membership.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 #include "session/client_protocol.h"
 
 namespace fenceline::cli {

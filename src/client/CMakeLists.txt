@@ -1,7 +1,7 @@
 # The protocol cores, which the simulator also runs. They cannot include net/.
-fenceline_add_module(client_core DEPENDS fenceline_learner fenceline_session)
-file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_BINARY_DIR}/modules/client_core/client
-     SYMBOLIC)
+fenceline_add_module(client_core
+  SUBDIRECTORIES reads routing session subscriber
+  DEPENDS fenceline_learner fenceline_session)
 
 # The implementation of include/fenceline/.
 add_library(fenceline_client STATIC api/client.cpp api/cluster.cpp api/poller.cpp api/subscriber.cpp)

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "client/local_openings.h"
+#include "client/session/local_openings.h"
 #include "config/latest_config.h"
 #include "config/replaced_keys.h"
 #include "wire/endpoint.h"

@@ -4,10 +4,10 @@
 // Thread: the host's. The host must poll the core after each operation.
 #pragma once
 
-#include "client/link_verifier.h"
-#include "client/read_router.h"
-#include "client/read_service.h"
-#include "client/session.h"
+#include "client/reads/read_router.h"
+#include "client/reads/read_service.h"
+#include "client/routing/link_verifier.h"
+#include "client/session/session.h"
 
 namespace fenceline::client {
 

@@ -12,8 +12,8 @@ namespace {
 
 using memory::CheckpointSelector;
 
-// Where no node holds retention off (memory/retention_holds.h), a copy that is twice as fast as the
-// log stays ahead of it in half of its attempts.
+// Where no node holds retention off (memory/history/retention_holds.h), a copy that is twice as
+// fast as the log stays ahead of it in half of its attempts.
 constexpr int kMaxAttemptCount = 50;
 // Consecutive snapshots from which no batch could be copied.
 constexpr int kMaxStalledPassCount = 3;

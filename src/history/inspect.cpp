@@ -1,7 +1,7 @@
 #include "history/inspect.h"
 
 #include "base/error.h"
-#include "client/stream_decoder.h"
+#include "client/subscriber/stream_decoder.h"
 #include "crypto/aead.h"
 #include "history/checkpoints.h"
 #include "history/history_start.h"

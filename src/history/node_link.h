@@ -1,5 +1,5 @@
 // A blocking connection to one memory node, which either runs or is recovered from its disk inside
-// this process. Both kinds speak memory_protocol/protocol.h, so each tool works on both.
+// this process. Both kinds speak memory/protocol/protocol.h, so each tool works on both.
 //
 // Thread: one at a time.
 #pragma once

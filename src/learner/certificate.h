@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "config/operator_statements.h"
-#include "memory_protocol/registers.h"
+#include "memory/protocol/registers.h"
 
 namespace fenceline::consensus {
 

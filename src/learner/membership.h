@@ -8,7 +8,7 @@
 
 #include "config/replica_moves.h"
 #include "learner/certificate.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::consensus {
 

@@ -13,7 +13,7 @@
 #include "broadcast/broadcast.h"
 #include "learner/certificate.h"
 #include "learner/register_queue.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::consensus {
 

@@ -6,7 +6,7 @@
 #include <deque>
 #include <vector>
 
-#include "memory_protocol/registers.h"
+#include "memory/protocol/registers.h"
 
 namespace fenceline::consensus {
 

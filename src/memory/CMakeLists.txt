@@ -1,1 +1,3 @@
-fenceline_add_module(memory DEPENDS fenceline_memory_protocol fenceline_storage)
+fenceline_add_module(memory
+  SUBDIRECTORIES history regions rejoin
+  DEPENDS fenceline_memory_protocol fenceline_storage)

@@ -10,7 +10,7 @@
 #include <tuple>
 #include <vector>
 
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::memory {
 

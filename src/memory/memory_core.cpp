@@ -2,7 +2,7 @@
 
 #include "base/overloaded.h"
 #include "config/config_signatures.h"
-#include "memory/former_store.h"
+#include "memory/rejoin/former_store.h"
 
 namespace fenceline::memory {
 namespace {

@@ -8,16 +8,16 @@
 #include <map>
 #include <memory>
 
+#include "memory/history/mirror.h"
+#include "memory/history/retention_holds.h"
+#include "memory/history/scrubber.h"
 #include "memory/key_attestation_service.h"
-#include "memory/mirror.h"
 #include "memory/operator_service.h"
-#include "memory/peer_exchange.h"
 #include "memory/read_service.h"
-#include "memory/retention_holds.h"
-#include "memory/scrubber.h"
-#include "memory/trim_service.h"
-#include "memory/watch_service.h"
-#include "memory/write_service.h"
+#include "memory/regions/trim_service.h"
+#include "memory/regions/watch_service.h"
+#include "memory/regions/write_service.h"
+#include "memory/rejoin/peer_exchange.h"
 
 namespace fenceline::memory {
 

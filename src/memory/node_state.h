@@ -10,9 +10,9 @@
 #include <deque>
 #include <memory>
 
-#include "memory/history_index.h"
-#include "memory/range_resolver.h"
-#include "memory/region_set.h"
+#include "memory/history/history_index.h"
+#include "memory/history/range_resolver.h"
+#include "memory/regions/region_set.h"
 #include "storage/store.h"
 
 namespace fenceline::memory {

@@ -6,8 +6,8 @@
 
 #include <deque>
 
-#include "memory/generation_service.h"
-#include "memory/rejoin.h"
+#include "memory/rejoin/generation_service.h"
+#include "memory/rejoin/rejoin.h"
 
 namespace fenceline::memory {
 

@@ -12,7 +12,7 @@
 #include <map>
 #include <variant>
 
-#include "memory/permissions.h"
+#include "memory/regions/permissions.h"
 
 namespace fenceline::memory {
 

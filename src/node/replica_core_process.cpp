@@ -1,6 +1,6 @@
+#include "ingress/link_demultiplexer.h"
 #include "node/replica_process.h"
-#include "sequencer/link_demultiplexer.h"
-#include "sequencer/replica_core.h"
+#include "replica/replica_core.h"
 
 namespace fenceline::node {
 

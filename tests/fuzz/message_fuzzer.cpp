@@ -1,8 +1,8 @@
 // Every message decoder. A frame that decodes must be the canonical encoding of its message.
 #include "consensus/operator_protocol.h"
 #include "consensus/replica_protocol.h"
-#include "memory/peer_protocol.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
+#include "memory/rejoin/peer_protocol.h"
 #include "sequencer/peer_protocol.h"
 #include "session/client_protocol.h"
 

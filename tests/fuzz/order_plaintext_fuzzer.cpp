@@ -2,7 +2,7 @@
 // encoding is exactly those bytes.
 #include <algorithm>
 
-#include "client/order_encoding.h"
+#include "client/session/order_encoding.h"
 #include "wire/codec.h"
 
 namespace fenceline::client {

@@ -2,7 +2,7 @@
 // Its crash is the loss of the link.
 #pragma once
 
-#include "client/carrier.h"
+#include "client/routing/carrier.h"
 #include "simulation/process.h"
 
 namespace fenceline::simulation {

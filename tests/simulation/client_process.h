@@ -2,7 +2,7 @@
 // resumes the order numbers of its previous process.
 #pragma once
 
-#include "client/shared_link_host.h"
+#include "client/routing/shared_link_host.h"
 #include "simulation/environment.h"
 
 namespace fenceline::simulation {

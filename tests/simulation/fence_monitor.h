@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 #include "simulation/history.h"
 
 namespace fenceline::simulation {

@@ -16,7 +16,7 @@
 #include "config/generation.h"
 #include "fenceline/client_types.h"
 #include "fenceline/subscriber_types.h"
-#include "memory_protocol/checkpoint.h"
+#include "memory/protocol/checkpoint.h"
 #include "simulation/scheduler.h"
 #include "simulation/session_checker.h"
 #include "simulation/wait_tracker.h"

@@ -1,7 +1,7 @@
 #include "simulation/replica_process.h"
 
 #include "consensus/replica_protocol.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::simulation {
 namespace {

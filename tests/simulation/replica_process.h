@@ -2,7 +2,7 @@
 #pragma once
 
 #include "faulty/faulty_replica.h"
-#include "sequencer/link_demultiplexer.h"
+#include "ingress/link_demultiplexer.h"
 #include "simulation/environment.h"
 
 namespace fenceline::simulation {

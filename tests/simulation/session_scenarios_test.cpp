@@ -1,7 +1,7 @@
 // Sessions and the client registry across crashes, restarts and overload.
 #include <gmock/gmock.h>
 
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 #include "simulation/promises.h"
 
 namespace fenceline::simulation {

@@ -2,7 +2,7 @@
 // at its next slot.
 #pragma once
 
-#include "client/subscriber_core.h"
+#include "client/subscriber/subscriber_core.h"
 #include "simulation/environment.h"
 
 namespace fenceline::simulation {

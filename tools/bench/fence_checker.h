@@ -8,7 +8,7 @@
 #include <map>
 
 #include "bench/history.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::bench {
 

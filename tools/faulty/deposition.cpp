@@ -1,7 +1,7 @@
 // "depose". Keeps requesting higher terms and claiming epochs that it does not lead. As the leader,
 // it also burns the rounds of its own term.
 #include "faulty/lie.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::faulty {
 namespace {

@@ -1,7 +1,7 @@
 #include "faulty/faulty_replica.h"
 
 #include "faulty/feigned_overload.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::faulty {
 

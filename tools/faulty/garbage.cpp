@@ -1,7 +1,7 @@
 // "garbage". Precedes some of its frames with a corrupted copy, sends random frames to every kind
 // of peer, and writes garbage to its echo region and to the log, which succeeds while it leads.
 #include "faulty/lie.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::faulty {
 namespace {

@@ -11,7 +11,7 @@
 #include <random>
 
 #include "faulty/behavior.h"
-#include "sequencer/replica_core.h"
+#include "replica/replica_core.h"
 
 namespace fenceline::faulty {
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 #include "session/batch.h"
 
 namespace fenceline::faulty {

@@ -6,8 +6,8 @@
 #include <CLI/CLI.hpp>
 
 #include "faulty/faulty_replica.h"
+#include "ingress/link_demultiplexer.h"
 #include "node/replica_process.h"
-#include "sequencer/link_demultiplexer.h"
 
 namespace fenceline::faulty {
 namespace {

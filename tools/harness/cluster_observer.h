@@ -8,7 +8,7 @@
 
 #include "base/metrics.h"
 #include "config/cluster_config.h"
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::harness {
 

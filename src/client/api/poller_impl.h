@@ -8,9 +8,9 @@
 #include <memory>
 #include <vector>
 
-#include "client/lease.h"
-#include "client/local_openings.h"
-#include "client/shared_link_host.h"
+#include "client/routing/shared_link_host.h"
+#include "client/session/lease.h"
+#include "client/session/local_openings.h"
 #include "fenceline/poller.h"
 #include "net/tls_host.h"
 

@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "client/api/cluster_impl.h"
 #include "client/api/poller_impl.h"
-#include "client/subscriber_core.h"
+#include "client/subscriber/subscriber_core.h"
 #include "config/cluster_directory.h"
 
 namespace fenceline {

@@ -1,4 +1,4 @@
-#include "client/order_queue.h"
+#include "client/session/order_queue.h"
 
 #include <deque>
 #include <random>

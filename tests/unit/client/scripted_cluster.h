@@ -7,7 +7,7 @@
 #include <set>
 
 #include "client/client_core.h"
-#include "client/stream_decoder.h"
+#include "client/subscriber/stream_decoder.h"
 #include "config/cluster_generator.h"
 
 namespace fenceline::client {

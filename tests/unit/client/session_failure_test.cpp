@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "client/session_nonce.h"
+#include "client/session/session_nonce.h"
 #include "client_fixture.h"
 #include "wire/key_refusal.h"
 

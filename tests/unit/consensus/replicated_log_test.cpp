@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "scripted_memory.h"
+#include "../learner/scripted_memory.h"
 
 namespace fenceline::consensus {
 namespace {

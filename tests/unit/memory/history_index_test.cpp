@@ -1,4 +1,4 @@
-#include "memory/history_index.h"
+#include "memory/history/history_index.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

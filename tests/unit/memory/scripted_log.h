@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "memory_protocol/protocol.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::memory {
 

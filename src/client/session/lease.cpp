@@ -1,0 +1,255 @@
+#include "client/session/lease.h"
+
+#include "session/lease_table.h"
+#include "session/session_crypto.h"
+
+namespace fenceline::client {
+namespace {
+
+using sequencer::kRenewalInterval;
+using sequencer::to_mask;
+
+// A release is repeated while the lease time advances this often, which takes over kLeaseDuration
+// unless renewals commit. So a renewal that holds it commits, or else the lease expires.
+constexpr uint64_t kAdvancesPerRelease = 32;
+// A link with a longer round trip cannot keep a lease, and its replacement still comes in time.
+constexpr Duration kLeaseSilenceTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+template <typename Message>
+void LeaseMember::send_message(ReplicaId replica, const Message& message) {
+  if (const std::optional<wire::LinkId> link = links_.find_link(replica)) {
+    context_.host.send_urgently(*link, message);
+    binding_.request_poll();
+  }
+}
+
+std::list<LeaseMember*>::iterator Lease::add_member(LeaseMember& member, uint64_t generation) {
+  if (members_.empty()) {
+    peers_.resize(member.context_.config.get_replica_count());
+    // The requests are staggered, so that only the first replica finds a renewal due.
+    first_dial_time_ = member.context_.host.get_time();
+    for (Peer& peer : peers_) {
+      first_dial_time_ += kRenewalInterval / std::ssize(peers_);
+      peer.request_time = first_dial_time_;
+    }
+  }
+  if (generation > generation_) {
+    generation_ = generation;
+    lease_time_ = {};
+    for (Peer& peer : peers_) {
+      peer.renewed_time = {};
+    }
+  }
+  return members_.insert(members_.end(), &member);
+}
+
+void Lease::remove_member(std::list<LeaseMember*>::iterator position) {
+  for (Peer& peer : peers_) {
+    if (peer.member == *position) {
+      peer = {.request_time = peer.request_time};
+    }
+  }
+  members_.erase(position);
+  if (members_.empty()) {
+    peers_.clear();
+  } else {
+    members_.front()->binding_.request_poll();
+  }
+}
+
+void Lease::release_session(const sequencer::SessionIdentity& session) {
+  releases_.push_back({session, advance_count_ + kAdvancesPerRelease});
+  ++unsent_release_count_;
+}
+
+TimePoint Lease::poll(TimePoint now) {
+  const size_t release_count = std::exchange(unsent_release_count_, 0);
+  TimePoint next_time = kNoDeadline;
+  for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {
+    Peer& peer = peers_[replica.value];
+    if (release_count > 0) {
+      send_renewals(peer.member != nullptr ? *peer.member : *members_.front(), replica, {},
+                    release_count);
+    }
+    if (now >= peer.request_time) {
+      peer.request_time = now + kRenewalInterval - (now - peer.request_time) % kRenewalInterval;
+      poll_replica(replica, now);
+    }
+    next_time = std::min(next_time, peer.request_time);
+  }
+  return next_time;
+}
+
+void Lease::poll_replica(ReplicaId replica, TimePoint now) {
+  Peer& peer = peers_[replica.value];
+  const auto has_link = [replica](const LeaseMember* member) {
+    return member != nullptr && member->has_link(replica);
+  };
+  peer.is_responsive &= has_link(peer.member) && !peer.has_pending_request;
+  if (has_link(peer.member)) {
+    send_request(replica);
+    return;
+  }
+  if (peer.member != nullptr) {
+    peer.member->links_.set_pinned(replica, false);
+  }
+  peer = {.request_time = peer.request_time};
+  if (has_enough_replicas()) {
+    return;
+  }
+  peer.member = select_member(has_link);
+  if (peer.member != nullptr) {
+    peer.member->links_.set_pinned(replica, true);
+    send_request(replica);
+  } else if (now > first_dial_time_) {
+    LeaseMember* authorized = select_authorized_member(replica);
+    dial_replica(replica, authorized != nullptr ? *authorized : *members_.back());
+  }
+}
+
+// A witness quorum of correct replicas is running, or else the lease time stands still.
+bool Lease::has_enough_replicas() const {
+  return std::ranges::count(peers_, false, &Peer::is_responsive) <
+         members_.front()->replicas_.get_quorum_size();
+}
+
+LeaseMember* Lease::select_member(const std::function<bool(const LeaseMember*)>& predicate) const {
+  std::vector<LeaseMember*> candidates;
+  std::ranges::copy_if(members_, std::back_inserter(candidates), predicate);
+  if (candidates.empty()) {
+    return nullptr;
+  }
+  return candidates[members_.front()->context_.host.generate_random<uint32_t>() %
+                    candidates.size()];
+}
+
+LeaseMember* Lease::select_authorized_member(ReplicaId replica) const {
+  return select_member([replica](const LeaseMember* member) {
+    return (member->refusing_replicas_ & to_mask(replica)) == 0;
+  });
+}
+
+void Lease::dial_replica(ReplicaId replica, LeaseMember& member) {
+  peers_[replica.value].member = &member;
+  member.links_.set_pinned(replica, true);
+  member.links_.dial_replica(replica);
+  member.binding_.request_poll();
+}
+
+void Lease::send_request(ReplicaId replica) {
+  Peer& peer = peers_[replica.value];
+  peer.has_pending_request = true;
+  peer.member->links_.start_silence_timer(replica, kLeaseSilenceTimeout);
+  peer.member->send_message(replica, sequencer::LeaseTimeRequest{key_.get_public_key()});
+}
+
+void Lease::handle_reply(ReplicaId replica, const sequencer::LeaseTimeReply& reply) {
+  Peer& peer = peers_[replica.value];
+  if (!std::exchange(peer.has_pending_request, false) || reply.clocks.size() > peers_.size()) {
+    return;
+  }
+  peer.is_responsive = true;
+  advance_lease_time(*peer.member, reply.clocks);
+  if (lease_time_ > peer.renewed_time && !(reply.clocks.empty() && releases_.empty())) {
+    peer.renewed_time = lease_time_;
+    send_renewals(*peer.member, replica, lease_time_, releases_.size());
+  }
+}
+
+void Lease::advance_lease_time(const LeaseMember& member,
+                               const std::vector<sequencer::ClockStatement>& clocks) {
+  sequencer::ReplicaMask signers = 0;
+  Duration signed_time = Duration::max();
+  for (const sequencer::ClockStatement& clock : clocks) {
+    if (clock.lease_time <= lease_time_ || clock.generation != generation_ ||
+        !member.replicas_.is_current_key(clock.replica, clock.signature.key) ||
+        !replica_keys_.verify_clock(member.context_.config, clock)) {
+      continue;
+    }
+    replica_keys_.record_key(clock.replica, clock.signature.key);
+    signers |= to_mask(clock.replica);
+    signed_time = std::min(signed_time, clock.lease_time);
+    if (member.replicas_.is_quorum(signers)) {
+      lease_time_ = signed_time;
+      ++advance_count_;
+      break;
+    }
+  }
+  while (releases_.size() > unsent_release_count_ &&
+         releases_.front().end_advance_count <= advance_count_) {
+    releases_.pop_front();
+  }
+}
+
+void Lease::send_renewals(LeaseMember& member, ReplicaId replica, Duration lease_time,
+                          size_t release_count) {
+  if (!member.has_link(replica)) {
+    return;
+  }
+  do {
+    // One renewal suffices to extend the lease, and only that one needs the ingress's priority.
+    sequencer::TimedRenewal renewal{key_.get_public_key(), std::exchange(lease_time, {})};
+    while (release_count > 0 &&
+           renewal.released_sessions.size() < sequencer::kMaxReleasesPerRenewal) {
+      renewal.released_sessions.push_back(releases_[releases_.size() - release_count--].session);
+    }
+    renewal.signature =
+        sequencer::sign_timed_renewal(key_, member.context_.config.id, generation_, renewal);
+    ++member.context_.counters.lease_renewals;
+    member.send_message(replica, sequencer::RenewalSubmission{std::move(renewal)});
+  } while (release_count > 0);
+}
+
+LeaseMember::LeaseMember(LeaseBinding binding, ClientContext& context, const ReplicaSet& replicas,
+                         ReplicaLinks& links, const sequencer::SessionIdentity& session,
+                         uint64_t generation)
+    : binding_(std::move(binding)),
+      lease_(*binding_.lease),
+      context_(context),
+      replicas_(replicas),
+      links_(links),
+      session_(session),
+      position_(lease_.add_member(*this, generation)) {}
+
+LeaseMember::~LeaseMember() {
+  if (!is_closed_) {
+    lease_.release_session(session_);
+  }
+  for (const ReplicaId replica : links_.get_order()) {
+    links_.set_pinned(replica, false);
+  }
+  lease_.remove_member(position_);
+}
+
+void LeaseMember::on_link_up(ReplicaId replica) {
+  refusing_replicas_ &= ~to_mask(replica);
+  if (Lease::Peer& peer = lease_.peers_[replica.value]; peer.member == this) {
+    peer.renewed_time = {};
+    lease_.send_request(replica);
+  }
+}
+
+void LeaseMember::on_connect_failed(ReplicaId replica, const Error& error) {
+  if (!wire::is_key_refusal(error)) {
+    return;
+  }
+  refusing_replicas_ |= to_mask(replica);
+  if (lease_.peers_[replica.value].member != this) {
+    return;
+  }
+  // Any number of members can be revoked, so the next one does not wait for the interval.
+  if (LeaseMember* authorized = lease_.select_authorized_member(replica)) {
+    links_.set_pinned(replica, false);
+    lease_.dial_replica(replica, *authorized);
+  }
+}
+
+void LeaseMember::on_reply(ReplicaId sender, const sequencer::LeaseTimeReply& reply) {
+  if (lease_.peers_[sender.value].member == this) {
+    lease_.handle_reply(sender, reply);
+  }
+}
+
+}  // namespace fenceline::client

@@ -1,0 +1,138 @@
+// The holder's side of a lease; docs/leases.md describes the protocol. Each session of the lease
+// has a LeaseMember, which lends the lease its client's links. No renewal depends on a session.
+//
+// Invariants: the lease renews through more replicas than can be faulty, so it needs no
+// acknowledgment. It signs only a lease time that a correct replica has reached. A session that may
+// be open has a member, or is released by the next renewals.
+// Thread: that of all the members' cores.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "client/routing/replica_links.h"
+#include "session/replica_signatures.h"
+
+namespace fenceline::client {
+
+class LeaseMember;
+
+// All members belong to one cluster.
+class Lease {
+ public:
+  // `key` is random, and never stored.
+  explicit Lease(const crypto::PrivateKey& key) : key_(key) {}
+
+ private:
+  friend class LeaseMember;
+
+  struct Peer {
+    // The member whose link to the replica the lease uses, or null.
+    LeaseMember* member = nullptr;
+    TimePoint request_time;
+    bool has_pending_request = false;
+    // Whether the replica has replied within the last renewal interval.
+    bool is_responsive = false;
+    // TimedRenewal::lease_time of the last renewal on the link.
+    Duration renewed_time{};
+  };
+
+  struct Release {
+    sequencer::SessionIdentity session;
+    // The value of `advance_count_` from which renewals omit the session.
+    uint64_t end_advance_count = 0;
+  };
+
+  std::list<LeaseMember*>::iterator add_member(LeaseMember& member, uint64_t generation);
+  void remove_member(std::list<LeaseMember*>::iterator position);
+  void release_session(const sequencer::SessionIdentity& session);
+
+  TimePoint poll(TimePoint now);
+  void poll_replica(ReplicaId replica, TimePoint now);
+  [[nodiscard]] bool has_enough_replicas() const;
+  // Returns a random member that satisfies `predicate`, or null. A fixed choice could always be the
+  // member that the application closes next.
+  [[nodiscard]] LeaseMember* select_member(
+      const std::function<bool(const LeaseMember*)>& predicate) const;
+  // Returns null if `replica` has refused the keys of all members.
+  [[nodiscard]] LeaseMember* select_authorized_member(ReplicaId replica) const;
+  void dial_replica(ReplicaId replica, LeaseMember& member);
+  void send_request(ReplicaId replica);
+  void handle_reply(ReplicaId replica, const sequencer::LeaseTimeReply& reply);
+  void advance_lease_time(const LeaseMember& member,
+                          const std::vector<sequencer::ClockStatement>& clocks);
+  // Renews the lease up to `lease_time`, and releases the last `release_count` of `releases_`.
+  void send_renewals(LeaseMember& member, ReplicaId replica, Duration lease_time,
+                     size_t release_count);
+
+  crypto::PrivateKey key_;
+  // The first one polls the lease.
+  std::list<LeaseMember*> members_;
+  // Indexed by replica; empty without members.
+  std::vector<Peer> peers_;
+  // Until then the lease only tries the links that its members already have.
+  TimePoint first_dial_time_;
+  uint64_t generation_ = 0;
+  // The highest that a witness quorum has signed in `generation_`, and how often that has risen.
+  Duration lease_time_{};
+  uint64_t advance_count_ = 0;
+  sequencer::ReplicaKeys replica_keys_;
+  // Sessions without an owner, oldest first.
+  std::deque<Release> releases_;
+  size_t unsent_release_count_ = 0;
+};
+
+struct LeaseBinding {
+  // Null for a session without a lease.
+  std::shared_ptr<Lease> lease;
+  // Makes the host poll the session's core. Other cores call it.
+  std::function<void()> request_poll;
+};
+
+class LeaseMember {
+ public:
+  // The opening of `session`, in the history generation `generation`, is about to be sent.
+  LeaseMember(LeaseBinding binding, ClientContext& context, const ReplicaSet& replicas,
+              ReplicaLinks& links, const sequencer::SessionIdentity& session, uint64_t generation);
+  LeaseMember(const LeaseMember&) = delete;
+  LeaseMember& operator=(const LeaseMember&) = delete;
+  // Releases the session, unless record_close was called.
+  ~LeaseMember();
+
+  [[nodiscard]] const crypto::PublicKey& get_key() const { return lease_.key_.get_public_key(); }
+  // A quorum has confirmed the end of the session.
+  void record_close() { is_closed_ = true; }
+
+  // These two follow the calls of the same name on ReplicaLinks.
+  void on_link_up(ReplicaId replica);
+  void on_connect_failed(ReplicaId replica, const Error& error);
+  void on_reply(ReplicaId sender, const sequencer::LeaseTimeReply& reply);
+  TimePoint poll() {
+    return position_ == lease_.members_.begin() ? lease_.poll(context_.host.get_time())
+                                                : kNoDeadline;
+  }
+
+ private:
+  friend class Lease;
+
+  [[nodiscard]] bool has_link(ReplicaId replica) const {
+    return links_.find_link(replica).has_value();
+  }
+  template <typename Message>
+  void send_message(ReplicaId replica, const Message& message);
+
+  LeaseBinding binding_;
+  Lease& lease_;
+  ClientContext& context_;
+  const ReplicaSet& replicas_;
+  ReplicaLinks& links_;
+  sequencer::SessionIdentity session_;
+  // The replicas that have refused the client's key since their last link.
+  sequencer::ReplicaMask refusing_replicas_ = 0;
+  bool is_closed_ = false;
+  std::list<LeaseMember*>::iterator position_;
+};
+
+}  // namespace fenceline::client

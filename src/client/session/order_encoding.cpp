@@ -1,0 +1,70 @@
+#include "client/session/order_encoding.h"
+
+#include "fenceline/client_types.h"
+#include "session/session_crypto.h"
+#include "wire/codec.h"
+
+namespace fenceline::client {
+
+void encode_order(const OrderContent& order, MutableByteView output) {
+  wire::Writer writer(output);
+  if (order.recipient) {
+    writer.write(static_cast<uint16_t>(order.payload.size() | kRecipientFlag), *order.recipient);
+  } else {
+    writer.write(static_cast<uint16_t>(order.payload.size()));
+  }
+  writer.write_raw(to_byte_view(order.payload));
+}
+
+void encrypt_orders(const crypto::AeadKey& key, uint64_t sequence,
+                    const crypto::Digest& previous_digest, const OrderRun& run, Bytes& payload) {
+  const size_t plaintext_size = sizeof(run.first_order_number) + run.encoded_orders.size();
+  payload.resize(plaintext_size + crypto::kAeadTagBytes);
+  wire::Writer writer(payload);
+  writer.write(run.first_order_number);
+  writer.write_raw(run.encoded_orders);
+  key.encrypt(sequence, sequencer::make_associated_data(previous_digest, run.order_count),
+              ByteView(payload).first(plaintext_size), payload);
+}
+
+bool OrderDecryptor::decrypt_entry(const crypto::AeadKey& key,
+                                   const sequencer::EntryRecord& record) {
+  if (record.payload.size() < crypto::kAeadTagBytes) {
+    return false;
+  }
+  buffer_.resize(std::max(buffer_.size(), record.payload.size()));
+  const MutableByteView plaintext(buffer_.data(), record.payload.size() - crypto::kAeadTagBytes);
+  return key.decrypt(record.entry.sequence,
+                     sequencer::make_associated_data(record.previous_digest, record.order_count),
+                     record.payload, plaintext) &&
+         parse_plaintext(plaintext, record);
+}
+
+bool OrderDecryptor::parse_plaintext(ByteView plaintext, const sequencer::EntryRecord& record) {
+  wire::Reader reader(plaintext);
+  if (!reader.read(first_order_number_) || first_order_number_ == 0 ||
+      first_order_number_ > UINT64_MAX - record.order_count) {
+    return false;
+  }
+  // A version 1 entry with the flag was void, and must stay so.
+  const bool can_have_recipient = record.binding.move_number > 0;
+  orders_.clear();
+  while (orders_.size() < record.order_count) {
+    OrderContent& order = orders_.emplace_back();
+    uint16_t size = 0;
+    if (!reader.read(size)) {
+      return false;
+    }
+    if (size >= kRecipientFlag && can_have_recipient && reader.read(order.recipient.emplace())) {
+      size -= kRecipientFlag;
+    }
+    ByteView payload;
+    if (size == 0 || size > kMaxOrderBytes || !reader.read_raw(size, payload)) {
+      return false;
+    }
+    order.payload = to_string_view(payload);
+  }
+  return reader.is_at_end();
+}
+
+}  // namespace fenceline::client

@@ -1,0 +1,113 @@
+// A client's orders from submission to final outcome. It keeps their plaintext, so that it can
+// encrypt them again after a move.
+//
+// Invariants: each order gets at most one final outcome, after at most one kUnknown. An order is
+// *sealed* once take_run has returned it; only an unsealed order is refused on a timeout.
+// Limit: ClientOptions::max_pending_orders and max_pending_bytes; add_order fails beyond them.
+// After expire_orders, refused orders take no more memory than pending ones.
+// Thread: the core's. on_outcome may call add_order.
+#pragma once
+
+#include "base/time.h"
+#include "client/session/fifo_buffer.h"
+#include "client/session/order_encoding.h"
+#include "fenceline/client_types.h"
+#include "wire/message.h"
+
+namespace fenceline::client {
+
+class OrderQueue {
+ public:
+  // `options` must outlive the queue.
+  explicit OrderQueue(const ClientOptions& options) : options_(options) {}
+
+  // Must precede the first order.
+  void set_last_committed_number(uint64_t order_number);
+  [[nodiscard]] Result<uint64_t> add_order(const OrderContent& order, TimePoint now,
+                                           Duration timeout);
+
+  [[nodiscard]] bool has_unsealed_orders() const { return orders_.contains_index(first_unsealed_); }
+  [[nodiscard]] bool has_unsealed_orders(TimePoint max_acceptance_time) const {
+    return has_unsealed_orders() && orders_[first_unsealed_].acceptance_time <= max_acceptance_time;
+  }
+  // Whether the next run could take no further order.
+  [[nodiscard]] bool has_full_run() const {
+    return next_number_ - get_number(first_unsealed_) >=
+           std::min(sequencer::kMaxOrdersPerEntry, options_.max_pending_orders);
+  }
+  // When an unsealed order will first have spent half of its timeout.
+  [[nodiscard]] TimePoint get_seal_deadline() const { return seal_deadline_; }
+  // Whether the next run would exceed the log's OrderNumberBound.
+  [[nodiscard]] bool needs_gap() const { return get_number(first_unsealed_) - 1 > sealed_bound_; }
+  // Seals the oldest unsealed orders up to `max_acceptance_time`, which must exist: as many as fit
+  // in one entry. The run is valid until the next call.
+  [[nodiscard]] OrderRun take_run(TimePoint max_acceptance_time);
+  // The number for a gap entry, if needs_gap(). It also allows for the refused orders after that
+  // run, because each gap entry costs a signature.
+  [[nodiscard]] std::optional<uint64_t> take_gap_bound();
+  // The caller has proof that no sealed order is or will be delivered from its current entry.
+  void unseal_orders();
+
+  // Reports the oldest sealed run, of `order_count` orders, as committed.
+  void commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path);
+  // Reports each order whose deadline has passed, as unknown if it is sealed and else as refused.
+  void expire_orders(TimePoint now, const Error& error);
+  void refuse_unsealed_orders(const Error& error);
+  // Removes all orders. The unsealed ones are refused, and the sealed ones stay unknown for ever.
+  void abandon_orders(const Error& error);
+
+  // When expire_orders should next run.
+  [[nodiscard]] TimePoint get_expiry_time() const { return expiry_time_; }
+  [[nodiscard]] uint64_t get_last_committed_number() const { return last_committed_number_; }
+  // All orders below this number have their final outcome.
+  [[nodiscard]] uint64_t get_oldest_number() const { return get_number(orders_.get_begin_index()); }
+  [[nodiscard]] uint64_t get_next_number() const { return next_number_; }
+  // When add_order took the order at `index` from the oldest, or kNoDeadline if there is none.
+  [[nodiscard]] TimePoint get_acceptance_time(size_t index) const {
+    return index < orders_.get_size() ? orders_[orders_.get_begin_index() + index].acceptance_time
+                                      : kNoDeadline;
+  }
+  [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
+
+ private:
+  enum class State : uint8_t { kPending, kUnknown, kRefused };
+
+  struct Order {
+    uint64_t number = 0;
+    TimePoint acceptance_time;
+    TimePoint deadline;
+    // Its encoding in encoded_orders_.
+    uint64_t offset = 0;
+    uint16_t size = 0;
+    State state = State::kPending;
+  };
+
+  // The number of the order at `index`, or of the next order if `index` is the end of orders_.
+  [[nodiscard]] uint64_t get_number(uint64_t index) const {
+    return orders_.contains_index(index) ? orders_[index].number : next_number_;
+  }
+  void refuse_order(uint64_t index, const Error& error);
+  void remove_oldest_order();
+  // Restores the invariant that neither the oldest order nor first_unsealed_ is a refused one.
+  void skip_refused_orders();
+  // Changes the indexes of the other orders.
+  void remove_refused_orders();
+  void report_outcome(const OrderOutcome& outcome) const;
+
+  const ClientOptions& options_;
+  // In ascending order number.
+  FifoBuffer<Order> orders_;
+  FifoBuffer<uint8_t> encoded_orders_;
+  // An index of orders_.
+  uint64_t first_unsealed_ = 0;
+  uint64_t next_number_ = 1;
+  uint64_t last_committed_number_ = 0;
+  // The runs and gaps that were taken raise the log's OrderNumberBound to at least this.
+  uint64_t sealed_bound_ = 0;
+  size_t pending_count_ = 0;
+  size_t pending_bytes_ = 0;
+  TimePoint expiry_time_ = kNoDeadline;
+  TimePoint seal_deadline_ = kNoDeadline;
+};
+
+}  // namespace fenceline::client

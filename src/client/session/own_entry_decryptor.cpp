@@ -1,0 +1,35 @@
+#include "client/session/own_entry_decryptor.h"
+
+#include "base/error.h"
+#include "session/session_crypto.h"
+
+namespace fenceline::client {
+
+Result<const OrderDecryptor*> OwnEntryDecryptor::decrypt_entry(
+    const sequencer::EntryRecord& record) {
+  const std::optional<crypto::Secret> stream_secret = find_stream_secret(record.client_key);
+  if (!stream_secret) {
+    return make_error(ErrorCode::kUnauthorized,
+                      "slot {0} was encrypted with a replaced key of client {1}; put that key at "
+                      "retired/keys/client-{1}.key in the cluster directory",
+                      record.get_last_slot(), context_.id.value);
+  }
+  const crypto::AeadKey key(sequencer::derive_order_secret(
+      sequencer::derive_session_secret(*stream_secret, context_.config.id, context_.id,
+                                       record.entry.session, record.binding.session_nonce),
+      record.binding.move_number));
+  return decryptor_.decrypt_entry(key, record) ? &decryptor_ : nullptr;
+}
+
+std::optional<crypto::Secret> OwnEntryDecryptor::find_stream_secret(const crypto::PublicKey& key) {
+  if (key == context_.key.get_public_key()) {
+    return context_.stream_secret;
+  }
+  std::optional<crypto::Secret>& secret = stream_secrets_[key];
+  if (!secret && context_.load_stream_secret) {
+    secret = context_.load_stream_secret(key);
+  }
+  return secret;
+}
+
+}  // namespace fenceline::client

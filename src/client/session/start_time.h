@@ -1,0 +1,99 @@
+// When a client started. This orders two processes of one identifier while the earlier one has
+// nothing in the log.
+//
+// A session that is older than the client is a predecessor's, whatever the wall clocks show.
+// Otherwise it is a successor's if the replicas' clock or the hosts' clocks say so: superseding a
+// successor can repeat orders, whereas yielding to a predecessor costs a new connection.
+//
+// Each status bounds the start on the replicas' clock: it is a stated time minus the client's age
+// at the statement. The host's clock selects a value within the bounds. They include those of a
+// correct replica, so liars cannot shift a correct value. Thread: the core's.
+#pragma once
+
+#include <algorithm>
+
+#include "client/session/session_nonce.h"
+#include "session/queries.h"
+
+namespace fenceline::client {
+
+class StartTime {
+ public:
+  StartTime(const wire::Host& host, std::optional<TimePoint> local_time)
+      : host_(host),
+        local_time_(std::min(local_time.value_or(kNoDeadline), host.get_time())),
+        uptime_(host.get_uptime() - (host.get_time() - local_time_)),
+        local_wall_time_(host.get_wall_time() - (host.get_time() - local_time_)),
+        time_(local_wall_time_) {}
+
+  // A quorum has stated times from `min_time` to `max_time` to a query that began at `query_time`.
+  void record_status(TimePoint query_time, WallTime min_time, WallTime max_time) {
+    ++status_count_;
+    latency_ = get_age() - (query_time - local_time_);
+    lower_bound_ = std::max(min_time, WallTime{}) - get_age();
+    upper_bound_ = std::max(max_time, WallTime{}) - (query_time - local_time_);
+    time_ = std::min(std::max(time_, lower_bound_), upper_bound_);
+  }
+
+  // Whether a faster status could change the result of is_successor, or correct a wrong clock.
+  [[nodiscard]] bool needs_another_status(const sequencer::ClientStatus& status) const {
+    const OpeningTime other = get_opening_time(status.session_nonce);
+    const bool is_time_uncertain = other.time > std::max(lower_bound_, time_ - latency_) &&
+                                   other.time < std::min(upper_bound_, time_ + latency_);
+    const bool is_age_uncertain = status.min_session_age > get_age() - latency_ && is_later(other);
+    const bool is_order_uncertain =
+        status.min_session_age <= get_age() && (is_time_uncertain || is_age_uncertain);
+    // An outage delays a status before the replicas state their clocks, so it leaves a correct
+    // clock near the lower bound, and hides a fast one below the upper bound.
+    const bool is_clock_suspect =
+        time_ != local_wall_time_ || time_ - lower_bound_ > kMaxPreciseLatency;
+    const bool is_imprecise = is_clock_suspect && latency_ > kMaxPreciseLatency;
+    return status_count_ < kMaxStatusCount && (is_order_uncertain || is_imprecise);
+  }
+
+  // Whether the latest session of `status` is of a client that started later. A time in the future
+  // counts only with `can_be_ahead`, so that it does not block the identifier.
+  [[nodiscard]] bool is_successor(const sequencer::ClientStatus& status, bool can_be_ahead) const {
+    const OpeningTime other = get_opening_time(status.session_nonce);
+    return status.min_session_age <= get_age() &&
+           (is_later(other) || (can_be_ahead && other.time > time_));
+  }
+
+  [[nodiscard]] TimePoint get_local_time() const { return local_time_; }
+
+  // The time for the nonce of a client that may have started up to `uncertainty` later. Others
+  // yield to its latest possible start, whereas it yields by its earliest.
+  [[nodiscard]] OpeningTime get_time(Duration uncertainty) const {
+    const auto offset = std::chrono::floor<std::chrono::milliseconds>(local_wall_time_ - time_);
+    return {time_ + uncertainty,
+            static_cast<int32_t>(std::clamp<int64_t>(offset.count(), INT32_MIN, INT32_MAX))};
+  }
+
+ private:
+  static constexpr Duration kMaxPreciseLatency = std::chrono::milliseconds(100);
+  static constexpr uint64_t kMaxStatusCount = 3;
+
+  [[nodiscard]] Duration get_age() const { return host_.get_uptime() - uptime_; }
+
+  [[nodiscard]] bool is_later(OpeningTime other) const {
+    const auto is_in_lifetime = [this](WallTime time, WallTime start_time) {
+      return time > start_time && time <= start_time + get_age();
+    };
+    return is_in_lifetime(other.time, time_) ||
+           is_in_lifetime(other.time,
+                          local_wall_time_ - std::chrono::milliseconds(other.host_offset_ms));
+  }
+
+  const wire::Host& host_;
+  TimePoint local_time_;
+  Duration uptime_;
+  WallTime local_wall_time_;
+  WallTime time_;
+  uint64_t status_count_ = 0;
+  // These three are of the last status.
+  Duration latency_{};
+  WallTime lower_bound_;
+  WallTime upper_bound_;
+};
+
+}  // namespace fenceline::client

@@ -1,0 +1,77 @@
+// Turns decided batches into a subscriber's callbacks: it assigns slots, decrypts the orders, and
+// drops what precedes SubscriberOptions::from_slot or delivered_batch_count.
+//
+// Limit: a pause buffers the rest of one batch; the owner passes no batch while is_blocked().
+// Thread: that of its owner. A callback may call set_paused.
+#pragma once
+
+#include <deque>
+#include <variant>
+
+#include "client/session/order_encoding.h"
+#include "client/subscriber/session_key_cache.h"
+#include "fenceline/subscriber_types.h"
+#include "session/state_machine.h"
+
+namespace fenceline::client {
+
+class StreamDecoder final : private sequencer::StateObserver {
+ public:
+  // `config` and `options` must outlive the decoder.
+  StreamDecoder(const config::ClusterConfig& config, const crypto::PrivateKey& stream_key,
+                const SubscriberOptions& options);
+
+  // Fails if `checkpoint` is malformed or lies beyond the next slot.
+  [[nodiscard]] Result<> restore_checkpoint(ByteView checkpoint);
+  // Drops the session events that `previous` has delivered after its last slot.
+  void continue_after(const StreamDecoder& previous);
+  // Only get_last_event_batch and continue_after need `number`, which counts from 1.
+  void apply_batch(uint64_t term, ByteView batch, uint64_t number = 0) {
+    batch_number_ = number;
+    state_.apply_batch(term, batch, *this);
+  }
+
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  void deliver_buffered_events();
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  [[nodiscard]] bool is_blocked() const { return is_paused_ || !buffered_events_.empty(); }
+
+  [[nodiscard]] uint64_t get_next_slot() const { return next_slot_; }
+  [[nodiscard]] uint64_t get_last_applied_slot() const { return state_.get_last_slot(); }
+  // The number of the batch of the last delivered session event, or 0.
+  [[nodiscard]] uint64_t get_last_event_batch() const { return last_event_batch_; }
+  [[nodiscard]] uint64_t get_void_slot_count() const { return void_slot_count_; }
+
+ private:
+  struct BufferedOrder {
+    // Its payload view is stale.
+    DeliveredOrder order;
+    std::string payload;
+  };
+
+  void on_upcoming_entry(ClientId client) override { keys_.prefetch_key(client); }
+  void on_entry(const sequencer::EntryRecord& record) override;
+  void on_session_closed(ClientId client, uint64_t session, sequencer::CloseCause cause) override;
+  void emit_orders(const sequencer::EntryRecord& record);
+  void emit_session_event(ClientId client, uint64_t session,
+                          std::optional<SessionCloseCause> cause);
+  void deliver_order(const DeliveredOrder& order);
+  void deliver_session_event(const SessionEvent& event);
+
+  const SubscriberOptions& options_;
+  sequencer::StateMachine state_;
+  SessionKeyCache keys_;
+  OrderDecryptor decryptor_;
+  uint64_t next_slot_;
+  uint64_t batch_number_ = 0;
+  uint64_t last_event_batch_ = 0;
+  // The session events of that batch that were delivered after the last slot, and those of them
+  // that continue_after has yet to drop.
+  uint64_t batch_event_count_ = 0;
+  uint64_t repeated_event_count_ = 0;
+  uint64_t void_slot_count_ = 0;
+  bool is_paused_ = false;
+  std::deque<std::variant<BufferedOrder, SessionEvent>> buffered_events_;
+};
+
+}  // namespace fenceline::client

@@ -1,0 +1,241 @@
+#include "client/subscriber/subscriber_core.h"
+
+#include <fmt/core.h>
+
+#include "config/lost_history.h"
+
+namespace fenceline::client {
+namespace {
+
+// The least distance from a checkpoint's last slot to `from_slot`. The stream includes the session
+// events after slot `from_slot` - 1, and a checkpoint at that slot could lie behind some of them.
+uint64_t get_checkpoint_distance(const SubscriberOptions& options) {
+  return options.on_session_event && !options.can_omit_leading_session_events ? 2 : 1;
+}
+
+consensus::LearnerOptions make_learner_options(const SubscriberOptions& options) {
+  return {.start_before_seek_key =
+              std::max<uint64_t>(options.from_slot, 1) - (get_checkpoint_distance(options) - 1),
+          .max_start_batch_count =
+              options.on_session_event ? options.delivered_batch_count : std::nullopt};
+}
+
+// For kUnknownGeneration, the shortest prefix that `current` shares with any earlier generation.
+config::SharedPrefix find_shared_prefix(const config::Generation& current, uint64_t generation) {
+  if (generation != kUnknownGeneration) {
+    return current.get_shared_prefix(generation);
+  }
+  config::SharedPrefix shortest = current.get_shared_prefix(0);
+  for (const config::SharedPrefix& prefix : config::list_generation_prefixes(current)) {
+    shortest = prefix.batch_count < shortest.batch_count ? prefix : shortest;
+  }
+  return shortest;
+}
+
+}  // namespace
+
+SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
+                               const crypto::PrivateKey& stream_key, SubscriberOptions options,
+                               config::LatestConfig* latest_config)
+    : host_(host),
+      config_(config),
+      latest_config_(latest_config),
+      stream_key_(stream_key),
+      options_(std::move(options)),
+      stream_(std::make_unique<Stream>(*this)),
+      last_event_batch_(options_.on_session_event ? options_.last_event_batch.value_or(
+                                                        options_.delivered_batch_count.value_or(0))
+                                                  : 0) {}
+
+SubscriberCore::Stream::Stream(SubscriberCore& core)
+    : decoder(core.config_, core.stream_key_, core.options_),
+      memory(core.host_,
+             core.latest_config_ != nullptr ? core.latest_config_->get_config() : core.config_,
+             /*reader_index=*/core.host_.generate_random<uint16_t>()),
+      learner(memory, core, make_learner_options(core.options_)) {}
+
+void SubscriberCore::resume_delivery() {
+  needs_poll_ = true;
+  stream_->decoder.set_paused(false);
+}
+
+void SubscriberCore::catch_up(CatchUpCallback callback) {
+  needs_poll_ = true;
+  catch_ups_.push_back({stream_->learner.start_barrier(), std::move(callback)});
+}
+
+uint64_t SubscriberCore::get_first_retained_slot() const {
+  const uint64_t seek_key = stream_->memory.get_remote().get_retained_seek_key();
+  // A checkpoint before the first order has the seek key 0 too.
+  return seek_key == 0 && !is_out_of_retention_ ? 1 : seek_key + get_checkpoint_distance(options_);
+}
+
+void SubscriberCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
+  connection_errors_.clear_error(peer);
+  stream_->memory.on_link_up(link, peer, is_outgoing);
+}
+
+void SubscriberCore::on_link_down(wire::LinkId link) { stream_->memory.on_link_down(link); }
+
+void SubscriberCore::on_connect_failed(Principal peer, const Error& error) {
+  connection_errors_.record_error(peer, error);
+}
+
+void SubscriberCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
+  stream_->memory.get_remote().on_unexpected_key(peer, key);
+  publish_nodes();
+}
+
+void SubscriberCore::on_frame(wire::LinkId link, ByteView frame) {
+  stream_->memory.on_frame(link, frame);
+}
+
+TimePoint SubscriberCore::poll() {
+  needs_poll_ = false;
+  if (stream_->memory.get_remote().get_membership().get_version() !=
+      stream_->published_membership_version) {
+    publish_nodes();
+  }
+  follow_generation();
+  stream_->decoder.deliver_buffered_events();
+  // A consumer that applies back-pressure pauses again during every poll of the learner.
+  finish_catch_ups();
+  update_learner_pause();
+  const TimePoint learner_time = stream_->learner.poll();
+  finish_catch_ups();
+  // No event precedes a change of the history, so a pause does not delay that error.
+  if (unreported_error_ &&
+      (!stream_->decoder.is_blocked() || unreported_error_->code == ErrorCode::kHistoryChanged) &&
+      options_.on_error) {
+    options_.on_error(*std::exchange(unreported_error_, std::nullopt));
+  }
+  const TimePoint memory_time = stream_->memory.poll();
+  return needs_poll_ ? host_.get_time() : std::min(learner_time, memory_time);
+}
+
+void SubscriberCore::follow_generation() {
+  if (has_failed_) {
+    return;
+  }
+  if (stream_->needs_restart || stream_->memory.get_remote().is_superseded()) {
+    restart_stream();
+  }
+  const config::Generation* current = stream_->memory.get_remote().find_generation();
+  if (current == nullptr || current->number == generation_) {
+    return;
+  }
+  const uint64_t previous = generation_.value_or(options_.generation);
+  const config::SharedPrefix shared = find_shared_prefix(*current, previous);
+  const bool has_position = previous != kCurrentGeneration && get_next_slot() != UINT64_MAX;
+  const bool are_slots_shared = !has_position || get_next_slot() - 1 <= shared.last_slot;
+  if (are_slots_shared && last_event_batch_ <= shared.batch_count) {
+    generation_ = current->number;
+    restart_batch_count_ = 0;
+    if (has_position && options_.delivered_batch_count > shared.batch_count) {
+      options_.delivered_batch_count = shared.batch_count;
+      restart_stream();
+    }
+    return;
+  }
+  on_learner_error(
+      {ErrorCode::kHistoryChanged,
+       fmt::format("cannot continue after {}slot {} of history generation {}: the "
+                   "cluster is in generation {}, which shares only the first {} slots "
+                   "with it; discard what followed them, and resume in generation {}",
+                   are_slots_shared ? "the session events that follow " : "", get_next_slot() - 1,
+                   shared.generation, current->number, shared.last_slot, current->number)});
+}
+
+void SubscriberCore::restart_stream() {
+  options_.from_slot = get_next_slot();
+  last_event_batch_ = std::max(last_event_batch_, stream_->decoder.get_last_event_batch());
+  stream_->memory.get_remote().close_links();
+  auto stream = std::make_unique<Stream>(*this);
+  stream->decoder.continue_after(stream_->decoder);
+  stream->decoder.set_paused(stream_->decoder.is_paused());
+  stream_ = std::move(stream);
+  for (CatchUp& catch_up : catch_ups_) {
+    catch_up.barrier = stream_->learner.start_barrier();
+  }
+}
+
+void SubscriberCore::publish_nodes() {
+  const consensus::Membership& membership = stream_->memory.get_remote().get_membership();
+  stream_->published_membership_version = membership.get_version();
+  if (latest_config_ != nullptr) {
+    for (const Principal node : config_.list_nodes()) {
+      latest_config_->record_node(node, membership.get_node(node));
+    }
+  }
+}
+
+void SubscriberCore::finish_catch_ups() {
+  while (!has_failed_ && !stream_->decoder.is_blocked() && !catch_ups_.empty() &&
+         stream_->learner.has_passed_barrier(catch_ups_.front().barrier)) {
+    const CatchUpCallback callback = std::move(catch_ups_.front().callback);
+    catch_ups_.pop_front();
+    callback(stream_->decoder.get_last_applied_slot());
+  }
+}
+
+void SubscriberCore::on_restore(uint64_t batch_count, ByteView state) {
+  const Result<> result = stream_->decoder.restore_checkpoint(state);
+  validate_position(batch_count);
+  if (!result) {
+    on_learner_error(result.error());
+  }
+  update_learner_pause();
+}
+
+void SubscriberCore::on_batch(const consensus::DecidedBatch& batch) {
+  ++applied_batch_count_;
+  if (!has_failed_) {
+    stream_->decoder.apply_batch(batch.term, batch.payload, batch.number);
+    validate_position(batch.number);
+    update_learner_pause();
+  }
+}
+
+void SubscriberCore::on_learner_error(const Error& error) {
+  // The removed batches may hold no slot. Otherwise the next stream fails without passing them.
+  if (error.code == ErrorCode::kOutOfRetention && !options_.on_session_event &&
+      stream_->learner.get_delivered_count() > restart_batch_count_) {
+    restart_batch_count_ = stream_->learner.get_delivered_count();
+    stream_->needs_restart = true;
+    needs_poll_ = true;
+  } else if (!std::exchange(has_failed_, true)) {
+    is_out_of_retention_ = error.code == ErrorCode::kOutOfRetention;
+    unreported_error_ = error;
+    update_learner_pause();
+  }
+}
+
+void SubscriberCore::validate_position(uint64_t batch_count) {
+  if (batch_count <= options_.delivered_batch_count &&
+      stream_->decoder.get_last_applied_slot() >= options_.from_slot) {
+    on_learner_error(
+        {ErrorCode::kInvalidArgument,
+         fmt::format(
+             "delivered_batch_count {} includes from_slot {}; pass values that were saved together",
+             *options_.delivered_batch_count, options_.from_slot)});
+  }
+}
+
+void SubscriberCore::update_learner_pause() {
+  const bool is_paused = has_failed_ || stream_->decoder.is_blocked();
+  stream_->learner.set_paused(is_paused);
+  if (!is_paused && stream_->learner.is_following() &&
+      stream_->decoder.get_last_applied_slot() + 1 >= options_.from_slot) {
+    options_.delivered_batch_count = std::max(options_.delivered_batch_count.value_or(0),
+                                              stream_->learner.get_delivered_count());
+  }
+}
+
+void SubscriberCore::collect_metrics(Metrics& metrics) const {
+  metrics.add_gauge("last_slot", stream_->decoder.get_last_applied_slot());
+  metrics.add_gauge("lag_batches", stream_->learner.get_lag_batches());
+  metrics.add_counter("void_slots_total", stream_->decoder.get_void_slot_count());
+  stream_->memory.collect_metrics(metrics);
+}
+
+}  // namespace fenceline::client

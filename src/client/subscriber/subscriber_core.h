@@ -1,0 +1,108 @@
+// The protocol core of fenceline::Subscriber, whose header documents the operations. It connects a
+// learner to a StreamDecoder.
+//
+// Invariant: the learner is paused whenever the decoder is blocked.
+// Thread: the host's. The host must poll the core after each operation.
+#pragma once
+
+#include <deque>
+
+#include "client/connection_errors.h"
+#include "client/subscriber/stream_decoder.h"
+#include "config/latest_config.h"
+#include "learner/learner.h"
+
+namespace fenceline::client {
+
+class SubscriberCore final : public wire::Endpoint, private consensus::LearnerListener {
+ public:
+  // `host`, `config` and `latest_config`, which can be null, must outlive the core.
+  SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
+                 const crypto::PrivateKey& stream_key, SubscriberOptions options,
+                 config::LatestConfig* latest_config = nullptr);
+
+  void pause_delivery() { stream_->decoder.set_paused(true); }
+  void resume_delivery();
+  void catch_up(CatchUpCallback callback);
+
+  // The highest decision that the memory nodes have shown, delivered or not.
+  [[nodiscard]] const consensus::Position& get_decided_position() const {
+    return stream_->memory.get_decision().position;
+  }
+  [[nodiscard]] uint64_t get_next_slot() const { return stream_->decoder.get_next_slot(); }
+  [[nodiscard]] uint64_t get_applied_batch_count() const { return applied_batch_count_; }
+  [[nodiscard]] std::optional<uint64_t> get_delivered_batch_count() const {
+    return options_.delivered_batch_count;
+  }
+  // During on_session_event: the number of the batch that holds the event.
+  [[nodiscard]] uint64_t get_event_batch() const { return stream_->decoder.get_last_event_batch(); }
+  [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
+  [[nodiscard]] uint64_t get_first_retained_slot() const;
+  [[nodiscard]] std::optional<Error> get_connection_error() const {
+    return connection_errors_.get_latest_error();
+  }
+
+  void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
+  void on_link_down(wire::LinkId link) override;
+  void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;
+  void on_connect_failed(Principal peer, const Error& error) override;
+  void on_frame(wire::LinkId link, ByteView frame) override;
+  TimePoint poll() override;
+  void collect_metrics(Metrics& metrics) const override;
+
+ private:
+  struct CatchUp {
+    uint64_t barrier = 0;
+    CatchUpCallback callback;
+  };
+
+  // Everything that is learned from the history of one generation.
+  struct Stream {
+    explicit Stream(SubscriberCore& core);
+
+    StreamDecoder decoder;
+    consensus::MemoryClient memory;
+    consensus::Learner learner;
+    size_t published_membership_version = 0;
+    bool needs_restart = false;
+  };
+
+  // Resumes at the next slot if the generation has changed, and fails if that position is lost.
+  void follow_generation();
+  void restart_stream();
+  // Passes the nodes' entries on to later streams, clients and subscribers.
+  void publish_nodes();
+  void on_restore(uint64_t batch_count, ByteView state) override;
+  void on_batch(const consensus::DecidedBatch& batch) override;
+  void on_learner_error(const Error& error) override;
+  // Fails if the decoder has reached `from_slot` within SubscriberOptions::delivered_batch_count.
+  void validate_position(uint64_t batch_count);
+  // Also advances SubscriberOptions::delivered_batch_count unless the learner must pause.
+  void update_learner_pause();
+  void finish_catch_ups();
+
+  wire::Host& host_;
+  const config::ClusterConfig& config_;
+  config::LatestConfig* latest_config_;
+  crypto::PrivateKey stream_key_;
+  SubscriberOptions options_;
+  std::unique_ptr<Stream> stream_;
+  // The latest generation that is known to contain every delivered slot.
+  std::optional<uint64_t> generation_;
+  // As StreamDecoder::get_last_event_batch, for the streams before the current one.
+  uint64_t last_event_batch_ = 0;
+  // One for each call of catch_up that is unanswered.
+  std::deque<CatchUp> catch_ups_;
+  ConnectionErrors connection_errors_;
+  uint64_t applied_batch_count_ = 0;
+  // The batch count after which removed history last caused a restart in this generation.
+  uint64_t restart_batch_count_ = 0;
+  bool has_failed_ = false;
+  bool is_out_of_retention_ = false;
+  // It waits for the events that precede it.
+  std::optional<Error> unreported_error_;
+  // A callback of the current poll has made work for another.
+  bool needs_poll_ = false;
+};
+
+}  // namespace fenceline::client

@@ -1,0 +1,1 @@
+fenceline_add_module(ingress DEPENDS fenceline_query)

@@ -1,0 +1,369 @@
+#include "ingress/ingress.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+// A follower spaces its bundles by this fraction of the oldest one's age. That adds 3% to a slow
+// commit, and keeps a stall from filling the window with tiny bundles, which are relayed one by
+// one.
+constexpr int kBundlesPerTurnaround = 16;
+// Spreads the handshakes and moves that a change of placement causes: 2,000 clients take 0.3 s.
+constexpr size_t kHintedClientsPerPeriod = 128;
+// A move to the leader only saves a message delay, so these hints get a sixteenth of that rate.
+constexpr size_t kLeaderHintCost = 16;
+// A DelayReply includes the last bundle for this long, so an idle ingress reports no past outage.
+constexpr Duration kTurnaroundLifetime = std::chrono::milliseconds(200);
+
+// The payload of the link's last move, or no bytes if a datagram has delayed `move` behind that.
+ByteView get_superseded_move(const ClientLink& client_link, const SessionMove& move) {
+  const auto previous = wire::decode<SessionMove>(client_link.move);
+  return previous &&
+                 std::tie(previous->session, previous->number) < std::tie(move.session, move.number)
+             ? ByteView(client_link.move)
+             : ByteView();
+}
+
+// Standby links, which have no session, get the hint too, because the session's ingress may hang.
+void send_end_hints(wire::Host& host, ClientTable& clients, ClientId client, uint64_t session) {
+  for (const wire::LinkId link : clients.get_links(client)) {
+    if (clients.find_link(link)->session <= session) {
+      host.send(link, SessionEndHint{session});
+    }
+  }
+}
+
+}  // namespace
+
+Ingress::Ingress(const ReplicaContext& context, const PeerTable& peers, ClientTable& clients,
+                 BundleSender& bundles, AcknowledgmentAssembler& assembler, QueryRelay& queries)
+    : context_(context),
+      clients_(clients),
+      bundles_(bundles),
+      assembler_(assembler),
+      queries_(queries),
+      scheduler_(context),
+      load_(context, peers),
+      builder_{.max_entry_count = context.config.tuning.max_batch_entries} {
+  assembler_.set_interval_source([this](ClientId client) {
+    return load_.get_submission_interval(
+        scheduler_.has_backlog(client) ? scheduler_.get_round_duration() : Duration::zero());
+  });
+}
+
+void Ingress::on_link_up(wire::LinkId link, ClientId client) {
+  clients_.add_link(link, client);
+  if (!context_.state.get_node_replacements().empty()) {
+    context_.host.send(link, NodeReplacements{context_.state.get_node_replacements()});
+  }
+  if (!moves_.moves.empty()) {
+    context_.host.send(link, moves_);
+  }
+  send_status(link, *clients_.find_link(link));
+}
+
+void Ingress::on_link_down(wire::LinkId link) {
+  const ClientLink& client_link = *clients_.find_link(link);
+  // A client that still runs sends another move on its next link.
+  scheduler_.remove_move(client_link.client, client_link.move);
+  early_runs_.discard_runs(client_link.client);
+  queries_.on_link_down(link);
+  clients_.remove_link(link);
+}
+
+void Ingress::on_frame(wire::LinkId link, ClientLink& client_link, ByteView frame) {
+  if (client_link.is_pending) {
+    clients_.admit_link(link);
+  }
+  const std::optional<ClientMessage> message = wire::decode_message<ClientMessage>(frame);
+  const auto handle = [&](const auto& body) { return handle_message(link, client_link, body); };
+  if (!message || !std::visit(handle, *message)) {
+    ++context_.counters.rejected_frames;
+    context_.host.close_link(link);
+  }
+}
+
+bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
+                             const Submission& submission) {
+  const bool is_move = submission.first_sequence == 0;
+  const auto is_permitted = [&](const Entry& entry) {
+    return entry.client == client_link.client && entry.kind <= EntryKind::kCloseSession &&
+           (entry.kind == EntryKind::kMove) == is_move;
+  };
+  if (submission.entries.empty() || submission.entries.size() > kMaxEntryRunBytes ||
+      !decode_entries(submission.entries, decoded_entries_) ||
+      !std::ranges::all_of(decoded_entries_, is_permitted) ||
+      (is_move && decoded_entries_.size() > 1)) {
+    return false;
+  }
+  load_.record_submission(submission.entries.size());
+  if (const ClientState* state = context_.state.find_client(client_link.client);
+      state != nullptr && !client_link.is_revoked &&
+      wait_meter_.record_submission(client_link.client, *state, context_.host.get_time()) >
+          kMaxIdleDuration) {
+    ++context_.counters.stalled_submissions;
+  }
+  if (client_link.is_revoked) {
+    ++context_.counters.refused_revoked_key;
+    context_.host.send(link, SessionEndHint{submission.session});
+  } else if (is_move) {
+    handle_move(link, client_link, submission);
+  } else {
+    handle_entries(link, client_link.client, submission);
+  }
+  return true;
+}
+
+void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
+                          const Submission& submission) {
+  const ClientId client = client_link.client;
+  const ClientState& state = context_.state.get_clients()[client.value];
+  const ByteView payload = decoded_entries_.front().payload;
+  const SessionMove move = wire::decode<SessionMove>(payload).value();
+  const bool is_own_session =
+      state.has_open_session(move.session) &&
+      (!move.authorization || move.authorization->nonce == state.binding.session_nonce);
+  client_link.excluded_replicas = submission.excluded_replicas;
+  if (!is_own_session && move.session <= state.last_entry.session) {
+    context_.host.send(link, SessionEndHint{move.session});
+  } else if (is_own_session && move.number == state.binding.move_number) {
+    ++context_.counters.resent_submissions;
+    assembler_.set_destination(client, link, submission.excluded_replicas);
+    assembler_.repeat_acknowledgments(client, submission, 1);
+  } else if (!std::ranges::equal(payload, client_link.move)) {
+    scheduler_.remove_move(client, get_superseded_move(client_link, move));
+    if (scheduler_.enqueue_move(client, submission.entries, submission.path)) {
+      client_link.move = copy_bytes(payload);
+      client_link.session = move.session;
+    }
+  }
+}
+
+void Ingress::handle_entries(wire::LinkId link, ClientId client, const Submission& submission) {
+  const ClientState& state = context_.state.get_clients()[client.value];
+  const bool is_latest_binding = state.last_entry.session == submission.session &&
+                                 state.binding.move_number == submission.move_number;
+  if (is_latest_binding) {
+    assembler_.set_destination(client, link, submission.excluded_replicas);
+    if (submission.first_sequence <= state.last_entry.sequence) {
+      assembler_.repeat_acknowledgments(client, submission, decoded_entries_.size());
+    }
+  }
+  if (!is_latest_binding || state.ingress != context_.self) {
+    if (state.has_passed(submission.session, UINT64_MAX)) {
+      context_.host.send(link, SessionEndHint{submission.session});
+    }
+    return;
+  }
+
+  if (submission.first_sequence > get_or_create(next_sequences_, client)) {
+    context_.counters.refused_sequence_gap += early_runs_.store_run(client, submission) ? 0 : 1;
+    return;
+  }
+  enqueue_new_entries(client, submission.first_sequence, submission.entries, submission.path);
+  while (const auto run = early_runs_.take_run(client, next_sequences_[client.value])) {
+    const bool is_well_formed = decode_entries(run->entries, decoded_entries_);
+    FENCELINE_CHECK(is_well_formed);
+    enqueue_new_entries(client, run->first_sequence, run->entries, run->path);
+  }
+}
+
+void Ingress::enqueue_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
+                                  wire::CausalPath path) {
+  uint64_t& next_sequence = next_sequences_[client.value];
+  const size_t known_count =
+      std::min<uint64_t>(next_sequence - first_sequence, decoded_entries_.size());
+  context_.counters.resent_submissions += known_count > 0 ? 1 : 0;
+  for (size_t index = 0; index < known_count; ++index) {
+    run = run.subspan(get_entry_size(decoded_entries_[index]));
+  }
+  if (!run.empty() && scheduler_.enqueue_entries(client, run, path)) {
+    next_sequence += decoded_entries_.size() - known_count;
+  }
+}
+
+bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
+                             const QueryRequest& request) {
+  if (!is_valid_query(request.query)) {
+    return false;
+  }
+  client_link.has_session_query |= request.query_class == QueryClass::kSession;
+  // A revoked key learns only the outcome of its pending entries.
+  if (client_link.is_revoked && (std::holds_alternative<SlotQuery>(request.query) ||
+                                 std::holds_alternative<SeriesQuery>(request.query))) {
+    ++context_.counters.refused_revoked_key;
+  } else {
+    queries_.on_request(link, client_link, request);
+  }
+  return true;
+}
+
+bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
+                             const IngressStatusRequest& /*request*/) {
+  send_status(link, client_link);
+  return true;
+}
+
+bool Ingress::handle_message(wire::LinkId link, ClientLink& /*client_link*/,
+                             const DelayRequest& request) {
+  const TimePoint now = context_.host.get_time();
+  const BundleTiming& timing = bundles_.get_timing(context_.self);
+  const bool is_recent = now < timing.decision_time + kTurnaroundLifetime;
+  const Duration delay = std::max(now - timing.oldest_start_time.value_or(now),
+                                  is_recent ? timing.turnaround : Duration::zero()) +
+                         load_.get_submission_interval(scheduler_.get_round_duration());
+  const auto delay_ms = static_cast<uint32_t>(delay / std::chrono::milliseconds(1));
+  context_.host.send(link, DelayReply{request.survey_number, delay_ms});
+  return true;
+}
+
+bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
+                             const LeaseTimeRequest& request) {
+  context_.host.send_urgently(link, renewals_.answer_request(client_link.client, request));
+  return true;
+}
+
+bool Ingress::handle_message(wire::LinkId /*link*/, ClientLink& client_link,
+                             const RenewalSubmission& submission) {
+  return renewals_.enqueue_renewal(client_link.client, submission.renewal);
+}
+
+void Ingress::on_move(const EntryRecord& record) {
+  get_or_create(next_sequences_, record.client) = record.entry.sequence + 1;
+  early_runs_.discard_runs(record.client);
+  assembler_.set_destination(record.client, {}, 0);
+  for (const wire::LinkId link : clients_.get_links(record.client)) {
+    const ClientLink& client_link = *clients_.find_link(link);
+    // A superseded move is acknowledged too, or the client would never raise a short timeout.
+    if (client_link.session == record.entry.session) {
+      assembler_.set_destination(record.client, link, client_link.excluded_replicas);
+    }
+    if (std::ranges::equal(record.payload, client_link.move)) {
+      break;
+    }
+  }
+}
+
+void Ingress::on_session_closed(ClientId client, uint64_t session, CloseCause cause) {
+  if (cause != CloseCause::kClosedByClient) {
+    send_end_hints(context_.host, clients_, client, session);
+  }
+}
+
+void Ingress::on_restore() {
+  synchronize_registry();
+  const std::vector<ClientState>& states = context_.state.get_clients();
+  for (ClientId client; client.value < states.size(); ++client.value) {
+    const ClientState& state = states[client.value];
+    if (const uint64_t session = state.last_entry.session - (state.is_session_open ? 1 : 0);
+        session != 0) {
+      send_end_hints(context_.host, clients_, client, session);
+    }
+  }
+}
+
+void Ingress::synchronize_registry() {
+  clients_.synchronize_registry();
+  const std::vector<config::SignedRegistryChange>& changes = context_.state.get_node_replacements();
+  if (!changes.empty() && changes.back().statement.number != published_replacement_number_) {
+    published_replacement_number_ = changes.back().statement.number;
+    clients_.broadcast_message(NodeReplacements{changes});
+  }
+}
+
+void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
+  const auto has_new_change = [&] {
+    return change != nullptr && change->statement.number != submitted_registry_number_;
+  };
+  while ((has_queued_entries() || has_new_change()) &&
+         bundles_.has_room(scheduler_.get_queued_bytes() >= kMaxBundleBytes) &&
+         !assembler_.is_backlogged()) {
+    builder_.clear_entries();
+    if (has_new_change()) {
+      submitted_registry_number_ = change->statement.number;
+      Bytes entry;
+      append_entry(entry, {.kind = EntryKind::kRegistryChange, .payload = wire::encode(*change)});
+      const bool has_room = builder_.append_entry(entry, /*is_signed=*/true);
+      FENCELINE_CHECK(has_room);
+    }
+    renewals_.fill_bundle(builder_);
+    scheduler_.fill_bundle(builder_);
+    if (builder_.entry_count > 0) {
+      last_bundle_time_ = context_.host.get_time();
+      bundles_.submit_bundle(builder_);
+    }
+  }
+}
+
+TimePoint Ingress::get_next_bundle_time() const {
+  const std::optional<TimePoint>& oldest = bundles_.get_timing(context_.self).oldest_start_time;
+  if (!oldest || scheduler_.get_queued_bytes() >= kMaxBundleBytes) {
+    return TimePoint::min();
+  }
+  return last_bundle_time_ + std::max(context_.config.tuning.min_batch_interval,
+                                      (last_bundle_time_ - *oldest) / kBundlesPerTurnaround);
+}
+
+void Ingress::update_hints(uint64_t term, bool is_storage_full) {
+  is_storage_full_ = is_storage_full;
+  if (const uint64_t previous_term = std::exchange(term_, term); previous_term != term) {
+    if (context_.state.get_entry_count() > 0) {
+      load_.on_term_change();
+    }
+    report_deposition(context_.config.get_leader(previous_term));
+  }
+  load_.update_interval(bundles_.get_timing(context_.self));
+  if (context_.host.get_time() < next_hint_time_) {
+    return;
+  }
+  next_hint_time_ = context_.host.get_time() + kLoadPeriod;
+  const size_t client_count = context_.state.get_clients().size();
+  const bool is_leader_attracting = load_.is_attracting_clients(context_.config.get_leader(term_));
+  size_t cost = 0;
+  for (size_t step = 0; step < client_count && cost < kHintedClientsPerPeriod; ++step, ++cost) {
+    hint_cursor_.value = (hint_cursor_.value + 1) % client_count;
+    const IngressStatus status = make_status(hint_cursor_);
+    for (const wire::LinkId link : clients_.get_links(hint_cursor_)) {
+      ClientLink& client_link = *clients_.find_link(link);
+      if (std::as_const(client_link.status).tie_fields() != status.tie_fields()) {
+        send_status(link, client_link);
+        cost += is_leader_attracting ? kLeaderHintCost : 0;
+      }
+    }
+  }
+}
+
+void Ingress::report_deposition(ReplicaId previous_leader) {
+  if (previous_leader == context_.self || previous_leader == context_.config.get_leader(term_)) {
+    return;
+  }
+  const std::vector<ClientState>& states = context_.state.get_clients();
+  for (ClientId client; client.value < states.size(); ++client.value) {
+    if (states[client.value].ingress == previous_leader) {
+      for (const wire::LinkId link : clients_.get_links(client)) {
+        context_.host.send(link, DepositionHint{previous_leader});
+      }
+    }
+  }
+}
+
+void Ingress::send_status(wire::LinkId link, ClientLink& client_link) {
+  client_link.status = make_status(client_link.client);
+  context_.host.send(link, client_link.status);
+}
+
+void Ingress::collect_metrics(Metrics& metrics) const {
+  metrics.add_gauge("client_links", clients_.get_link_count());
+  metrics.add_gauge("queued_submission_bytes", scheduler_.get_queued_bytes());
+  metrics.add_gauge("submission_interval_microseconds",
+                    load_.get_submission_interval(scheduler_.get_round_duration()) /
+                        std::chrono::microseconds(1));
+}
+
+void Ingress::publish_moves(const consensus::Membership& membership) {
+  if (std::exchange(membership_version_, membership.get_version()) != membership.get_version()) {
+    moves_ = membership.list_moves();
+    clients_.broadcast_message(moves_);
+  }
+}
+
+}  // namespace fenceline::sequencer

@@ -1,0 +1,112 @@
+#include "ingress/submission_scheduler.h"
+
+#include "sequencer/per_client.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+constexpr size_t kQuantumCost = kKiB;
+constexpr size_t kMaxFreeBytes = 4 * kMiB;
+
+}  // namespace
+
+bool SubmissionScheduler::enqueue_entries(ClientId client, ByteView run, wire::CausalPath path) {
+  ClientQueue& queue = get_or_create(queues_, client);
+  if (!std::exchange(queue.is_in_rotation, true)) {
+    if (!free_buffers_.empty()) {
+      queue.entries = std::move(free_buffers_.back());
+      free_buffers_.pop_back();
+      free_bytes_ -= queue.entries.get_capacity_bytes();
+    }
+    queue.used_cost = std::max(queue.used_cost, granted_cost_);
+    rotation_.push_back(client);
+  } else if (queue.entries.get_size_bytes() + run.size() > kClientQueueLimitBytes ||
+             (queued_bytes_ > kTotalQueueLimitBytes && !queue.entries.is_empty())) {
+    ++context_.counters.refused_queue_full;
+    return false;
+  }
+  queue.entries.push_run(run);
+  queue.path = path;
+  queue.last_move_bytes = 0;
+  queued_bytes_ += run.size();
+  return true;
+}
+
+bool SubmissionScheduler::enqueue_move(ClientId client, ByteView move, wire::CausalPath path) {
+  if (!enqueue_entries(client, move, path)) {
+    return false;
+  }
+  queues_[client.value].last_move_bytes = move.size();
+  return true;
+}
+
+void SubmissionScheduler::remove_move(ClientId client, ByteView payload) {
+  ClientQueue& queue = get_or_create(queues_, client);
+  if (!queue.entries.is_empty() && queue.last_move_bytes > 0 &&
+      queue.entries.remove_last_entry(queue.last_move_bytes, payload)) {
+    queued_bytes_ -= std::exchange(queue.last_move_bytes, 0);
+  }
+}
+
+void SubmissionScheduler::fill_bundle(BundleBuilder& builder) {
+  while (!rotation_.empty()) {
+    if (round_client_count_ == 0) {
+      start_round();
+    }
+    const ClientId client = rotation_.front();
+    if (!serve_queue(client, builder)) {
+      return;
+    }
+    rotation_.pop_front();
+    --round_client_count_;
+    if (ClientQueue& queue = queues_[client.value]; queue.entries.is_empty()) {
+      queue.is_in_rotation = false;
+      recycle_buffer(queue.entries);
+    } else {
+      rotation_.push_back(client);
+    }
+  }
+  // No client waits, so none has to make up for its excess.
+  granted_cost_ = std::max(granted_cost_, max_used_cost_);
+  round_start_time_.reset();
+  round_durations_ = {};
+}
+
+void SubmissionScheduler::start_round() {
+  const TimePoint now = context_.host.get_time();
+  round_durations_ = {round_durations_[1], now - round_start_time_.value_or(now)};
+  round_start_time_ = now;
+  round_client_count_ = rotation_.size();
+  granted_cost_ += kQuantumCost;
+}
+
+bool SubmissionScheduler::serve_queue(ClientId client, BundleBuilder& builder) {
+  ClientQueue& queue = queues_[client.value];
+  const bool is_bound = context_.state.get_clients()[client.value].ingress == context_.self;
+  while (queue.used_cost < granted_cost_ && !queue.entries.is_empty()) {
+    const QueuedEntry front = queue.entries.peek_entry();
+    if (is_bound || front.entry.kind == EntryKind::kMove ||
+        front.entry.kind == EntryKind::kTimedRenewal) {
+      const bool is_signed = has_signature(front.entry);
+      if (!builder.append_entry(front.encoded, is_signed)) {
+        return false;
+      }
+      builder.path = builder.path.join(queue.path);
+      queue.used_cost += front.encoded.size() + (is_signed ? kSignatureCost : 0);
+      max_used_cost_ = std::max(max_used_cost_, queue.used_cost);
+    }
+    queued_bytes_ -= front.encoded.size();
+    queue.entries.pop_entry(front);
+  }
+  return true;
+}
+
+void SubmissionScheduler::recycle_buffer(EntryQueue& entries) {
+  EntryQueue buffer = std::exchange(entries, {});
+  if (free_bytes_ + buffer.get_capacity_bytes() <= kMaxFreeBytes) {
+    free_bytes_ += buffer.get_capacity_bytes();
+    free_buffers_.push_back(std::move(buffer));
+  }
+}
+
+}  // namespace fenceline::sequencer

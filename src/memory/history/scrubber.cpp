@@ -1,0 +1,71 @@
+#include "memory/history/scrubber.h"
+
+namespace fenceline::memory {
+namespace {
+
+// 25 MB/s.
+constexpr Duration kDelayPerByte = std::chrono::nanoseconds(40);
+// The pause after a pass is kMinPause plus kPauseFactor times the duration of the pass.
+constexpr Duration kMinPause = std::chrono::seconds(2);
+constexpr int kPauseFactor = 10;
+
+}  // namespace
+
+TimePoint Scrubber::poll() {
+  while (context_.host.get_time() >= deadline_) {
+    read_next();
+  }
+  return deadline_;
+}
+
+void Scrubber::collect_metrics(Metrics& metrics) const {
+  metrics.add_counter("scrub_passes_total", pass_count_);
+}
+
+void Scrubber::read_next() {
+  const HistoryIndex& history = context_.state.get_history();
+  const std::vector<Interval>& intervals = history.get_intervals();
+  end_batch_ = end_batch_.value_or(intervals.back().batch_count);
+  next_batch_ = std::max(next_batch_, history.get_origin().batch_count);
+  const size_t index = history.find_interval(next_batch_);
+  const Interval& previous = intervals[index - 1];
+  if (context_.state.get_store().get_fault() == storage::DiskFault::kFailed) {
+    // Every read would make another interval suspect.
+    schedule_next(kMaxRunBytes);
+  } else if (previous.batch_count >= next_checkpoint_ && !previous.checkpoint_parts.is_empty()) {
+    next_checkpoint_ = previous.batch_count + 1;
+    deadline_ = kNoDeadline;
+    context_.reader.read_checkpoint(previous.checkpoint_parts,
+                                    [this](const Result<StoredCheckpoint>& stored) {
+                                      schedule_next(stored ? stored->state.size() : kMaxRunBytes);
+                                    });
+  } else if (next_batch_ >= *end_batch_) {
+    end_pass();
+  } else if (const std::optional<Extent> extent = history.locate_batch(next_batch_)) {
+    const uint64_t end = extent->batches.end;
+    deadline_ = kNoDeadline;
+    context_.reader.read_batches(*extent, end, kSmallReadBytes,
+                                 [this, end](const Result<ValueRun>& run) {
+                                   next_batch_ = run ? next_batch_ + run->count : end;
+                                   schedule_next(run ? run->values.bytes.size() : kMaxRunBytes);
+                                 });
+  } else {
+    next_batch_ = intervals[index].batch_count;
+  }
+}
+
+void Scrubber::schedule_next(size_t read_bytes) {
+  deadline_ = context_.host.get_time() + kDelayPerByte * static_cast<int64_t>(read_bytes);
+}
+
+void Scrubber::end_pass() {
+  const TimePoint now = context_.host.get_time();
+  ++pass_count_;
+  next_batch_ = 0;
+  next_checkpoint_ = 0;
+  end_batch_.reset();
+  deadline_ = now + kMinPause + kPauseFactor * (now - pass_start_time_);
+  pass_start_time_ = deadline_;
+}
+
+}  // namespace fenceline::memory

@@ -1,0 +1,474 @@
+// The remote-memory interface: every message between a memory node and a replica, subscriber or
+// operator. Messages between memory nodes are in peer_protocol.h.
+//
+// Invariant: a reply or report shows only writes and permission changes that are durable, and a
+// table at epoch e is shown only once everything that the node stored below e is. Logs that a node
+// abstains from are never shown.
+// Thread: any; these are values. Decoded views point into their frame.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "config/generation.h"
+#include "memory/protocol/checkpoint.h"
+#include "memory/protocol/permission_table.h"
+#include "memory/protocol/registers.h"
+
+namespace fenceline::memory {
+
+// A run of registers or batches in a reply ends with the one that reaches this size.
+inline constexpr size_t kMaxRunBytes = 256 * kKiB;
+// Rounds that a leader can claim in its term without a trim in between.
+inline constexpr uint32_t kMaxUntrimmedRounds = 64;
+// Unanswered Read, Checkpoint and History requests per link. Further ones get kUnavailable.
+inline constexpr size_t kMaxQueuedReads = 64;
+
+// ---- Writes (replicas). Success has no reply: the writer sees it through its watch. ----
+
+// Appends to log[epoch]. Registers that repeat stored or trimmed ones are skipped. A log accepts
+// Tuning::region_window_bytes beyond its trim point, not counting the certificate.
+struct WriteRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType;
+  Epoch epoch;
+  Incarnation incarnation;
+  uint64_t first_index = 0;
+  wire::CausalPath path;
+  PackedRegisters registers;
+  FENCELINE_FIELDS(epoch, incarnation, first_index, path, registers)
+};
+
+// Writes prefix.digest at index prefix.length - 1 of the sender's echo region of prefix.epoch. A
+// refused echo has no reply either, because the next one covers it.
+struct EchoRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 1;
+  LogPrefix prefix;
+  wire::CausalPath path;
+  // In a backup epoch, how much of `prefix` the sender has decided. The node does not store it.
+  uint64_t decided_length = 0;
+  FENCELINE_FIELDS(prefix, path, decided_length)
+};
+
+// For monitoring only. It holds for its link until the next one.
+struct StallReport {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 55;
+  // The sender may still write, but its clients get no acknowledgment.
+  bool is_stalled = false;
+  FENCELINE_FIELDS(is_stalled)
+};
+
+enum class RefusalCause : uint8_t {
+  kFenced,        // The epoch is sealed.
+  kNoPermission,  // The node has not granted the epoch to this replica and incarnation.
+  kAbstaining,    // The node restarted and needs a higher epoch.
+  kGap,           // The index is beyond the next one.
+  kConflict,      // The register holds other bytes.
+  kWindowFull,    // The writer must wait for a trim.
+  kTooLarge,      // The register exceeds kMaxRegisterBytes or kMaxCertificateBytes.
+  kDiskFull,
+  kBadTag,  // The register starts with a term above the epoch's.
+  kMaxValue = kBadTag
+};
+
+// The registers of a WriteRequest from `next_index` on were not stored.
+struct WriteRefusal {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 2;
+  Epoch epoch;
+  // Of the request.
+  uint64_t first_index = 0;
+  RefusalCause cause = RefusalCause::kFenced;
+  // Where the grant holder resumes; 0 for the first three causes. It is not a vote.
+  uint64_t next_index = 0;
+  FENCELINE_FIELDS(epoch, first_index, cause, next_index)
+};
+
+// ---- Permission changes (replicas). The outcome is a TableReport to every watcher. ----
+
+// Sets the sender's requested term; a lower value withdraws an earlier request.
+struct TermRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 3;
+  uint64_t term = 0;
+  FENCELINE_FIELDS(term)
+};
+
+// From the leader of epoch.term: enters `epoch` and claims its grant. A node that cannot apply it
+// yet (lower term, kWaiting, round limit, full disk) keeps each replica's last one until it can.
+struct FenceRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 4;
+  Epoch epoch;
+  Incarnation incarnation;
+  FENCELINE_FIELDS(epoch, incarnation)
+};
+
+// ---- Watches ----
+
+enum class WatchMode : uint8_t {
+  // No LogReport.
+  kTableOnly,
+  kDigests,
+  kBytes,
+  kMaxValue = kBytes
+};
+
+// Starts the link's watch. The node sends a NodeChangesReport and a CheckpointReport (each if it
+// has one), then a TableReport, and each again when it changes. LogReports cover every untrimmed
+// register of every epoch, in order, and register 0 always with its bytes. They are paced by the
+// link's backlog, so the other reports can overtake them.
+//
+// A further request changes the settings only. A change to kBytes applies to the registers that are
+// stored afterwards.
+struct WatchRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 5;
+  WatchMode mode = WatchMode::kDigests;
+  FENCELINE_FIELDS(mode)
+  bool operator==(const WatchRequest&) const = default;
+};
+
+// The recovery read and the fresh read, for a link with a watch. The reply follows the reports of
+// everything that the node had applied when the request arrived. A later request replaces it.
+struct SyncRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 6;
+  uint64_t request_id = 0;
+  FENCELINE_FIELDS(request_id)
+};
+
+struct SyncReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 7;
+  uint64_t request_id = 0;
+  FENCELINE_FIELDS(request_id)
+};
+
+// From a reader, which measures its link. The node replies at once, and ignores `padding`.
+struct PingRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 50;
+  uint64_t request_id = 0;
+  ByteView padding;
+  FENCELINE_FIELDS(request_id, padding)
+};
+
+struct PingReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 51;
+  uint64_t request_id = 0;
+  // The node's own clock.
+  WallTime wall_time;
+  FENCELINE_FIELDS(request_id, wall_time)
+};
+
+struct GenerationState {
+  config::SignedGeneration current;
+  // The highest generation for which the node was sealed. It enters no lower one.
+  uint64_t min_next_number = 0;
+  FENCELINE_FIELDS(current, min_next_number)
+
+  [[nodiscard]] uint64_t get_number() const { return current.statement.number; }
+};
+
+// Precedes all other reports of a watch, unless the node was never sealed: it is then in generation
+// 0. A node closes its links when its generation changes.
+struct GenerationReport {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 30;
+  GenerationState generation;
+  // The node knows of no missing batch or checkpoint below its trim point.
+  bool has_complete_history = false;
+  // Replicas wrote all its untrimmed logs to this node, so none is a copy from a backup.
+  bool has_original_logs = false;
+  FENCELINE_FIELDS(generation, has_complete_history, has_original_logs)
+};
+
+struct TableReport {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 8;
+  PermissionTable table;
+  FENCELINE_FIELDS(table)
+};
+
+// New registers (possibly none) and the echo regions of run.epoch that changed. A kBytes watch gets
+// only digests for a sealed log that has left RAM. Echoes of a fast epoch wait a few milliseconds
+// for registers to travel with. An echo's matched_length can be ahead of the registers reported.
+// An epoch without registers has no report.
+struct LogReport {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 9;
+  LogRun run;
+  std::vector<EchoState> echoes;
+  // In a backup epoch, how much of this node's log a witness quorum has reported as decided.
+  uint64_t decided_length = 0;
+  FENCELINE_FIELDS(run, echoes, decided_length)
+};
+
+// The node installed `checkpoint`: lower epochs are gone, log[prefix.epoch] now starts after the
+// prefix, and a watch that was behind continues there.
+struct CheckpointReport {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 10;
+  Checkpoint checkpoint;
+  // The node's log[prefix.epoch] was shorter than the prefix or differed from it. The watcher
+  // discards the registers and echoes that this node reported for that epoch.
+  bool is_log_replaced = false;
+  FENCELINE_FIELDS(checkpoint, is_log_replaced)
+};
+
+struct NodeChange {
+  config::SignedRegistryChange change;
+  // The node's epoch when it applied the change. The replaced key verifies the certificates of this
+  // node's logs up to and including that epoch.
+  Epoch applied_epoch;
+  FENCELINE_FIELDS(change, applied_epoch)
+};
+
+// Every config::ReplaceNode change that the node knows, by ascending number.
+struct NodeChangesReport {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 11;
+  std::vector<NodeChange> changes;
+  FENCELINE_FIELDS(changes)
+};
+
+// ---- Reads. Each reply repeats its request's `request_id`. ----
+
+enum class ReadStatus : uint8_t {
+  kOk,
+  kUnknown,         // The node abstains from the epoch.
+  kTrimmed,         // The registers are below the node's checkpoint; read the history.
+  kUnavailable,     // This node cannot serve the data now; ask another.
+  kOutOfRetention,  // The retention rule removed the data.
+  kReadError,       // As kUnavailable, because the disk failed a read. The data may be intact.
+  kDamaged,         // As kUnavailable, because the data failed its checksum.
+  kMaxValue = kDamaged
+};
+
+// An atomic summary of the node, answered at once. Replicas may not ask: it has no flow control.
+struct SummaryRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 12;
+  uint64_t request_id = 0;
+  FENCELINE_FIELDS(request_id)
+};
+
+struct EpochSummary {
+  // The whole log.
+  LogPrefix log;
+  // Register 0, also after a trim; empty if the log is.
+  Bytes certificate;
+  // The echo regions that are not empty.
+  std::vector<EchoState> echoes;
+  FENCELINE_FIELDS(log, certificate, echoes)
+};
+
+struct SummaryReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 13;
+  uint64_t request_id = 0;
+  PermissionTable table;
+  std::optional<Checkpoint> checkpoint;
+  // Ascending. An absent epoch is empty, unless it is trimmed or table.abstains_from it.
+  std::vector<EpochSummary> epochs;
+  FENCELINE_FIELDS(request_id, table, checkpoint, epochs)
+};
+
+// Reads untrimmed registers of log[epoch].
+struct ReadRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 14;
+  uint64_t request_id = 0;
+  Epoch epoch;
+  uint64_t first_index = 0;
+  uint64_t max_count = 0;
+  bool include_bytes = false;
+  // The bytes come from the disk even if they are in RAM.
+  bool must_read_disk = false;
+  FENCELINE_FIELDS(request_id, epoch, first_index, max_count, include_bytes, must_read_disk)
+};
+
+// With kOk the run can be shorter than requested; it is empty only at the end of the log.
+struct ReadReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 15;
+  uint64_t request_id = 0;
+  ReadStatus status = ReadStatus::kOk;
+  LogRun run;
+  FENCELINE_FIELDS(request_id, status, run)
+};
+
+enum class CheckpointSelector : uint8_t {
+  kNewest,
+  kSeekKeyAtMost,      // The newest with seek_key <= value.
+  kBatchCountAtMost,   // The newest with batch_count <= value.
+  kBatchCountAtLeast,  // The oldest with batch_count >= value.
+  kMaxValue = kBatchCountAtLeast
+};
+
+// Reads a retained checkpoint with its state.
+struct CheckpointRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 16;
+  uint64_t request_id = 0;
+  CheckpointSelector selector = CheckpointSelector::kNewest;
+  uint64_t value = 0;
+  FENCELINE_FIELDS(request_id, selector, value)
+};
+
+struct CheckpointReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 17;
+  uint64_t request_id = 0;
+  ReadStatus status = ReadStatus::kOk;
+  // Absent with kOk: no checkpoint qualifies, so start from the empty history.
+  std::optional<CertifiedCheckpoint> certified;
+  ByteView state;
+  // The seek key at which the retained history starts; 0 if nothing was removed.
+  uint64_t retained_seek_key = 0;
+  FENCELINE_FIELDS(request_id, status, certified, state, retained_seek_key)
+};
+
+// Reads the batches [first_batch, end_batch) of the history below the node's checkpoint. The node
+// streams consecutive replies and stops early after `max_bytes`, at its checkpoint or at a gap.
+struct HistoryRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 18;
+  uint64_t request_id = 0;
+  uint64_t first_batch = 0;
+  uint64_t end_batch = 0;
+  uint64_t max_bytes = 0;
+  FENCELINE_FIELDS(request_id, first_batch, end_batch, max_bytes)
+};
+
+// With kOk it holds at least one batch. Any other status ends the request.
+struct HistoryReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 19;
+  uint64_t request_id = 0;
+  ReadStatus status = ReadStatus::kOk;
+  uint64_t first_batch = 0;
+  PackedRegisters batches;
+  bool is_last = true;
+  FENCELINE_FIELDS(request_id, status, first_batch, batches, is_last)
+};
+
+// ---- Trims (replicas) ----
+
+// A node remembers this many TrimRequests per replica, and a replica as many states.
+inline constexpr size_t kMaxPendingTrims = 4;
+
+// Once w replicas have sent the same checkpoint, the node pulls its state from one of them and
+// installs it. A node that misses a trim copies the checkpoint from a peer. Requests are not
+// stored: a replica repeats its last one on each new link.
+struct TrimRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 20;
+  Checkpoint checkpoint;
+  // From sign_checkpoint.
+  crypto::Signature signature{};
+  FENCELINE_FIELDS(checkpoint, signature)
+};
+
+// From the node, on the link that carried the TrimRequest.
+struct StateRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 21;
+  crypto::Digest state_digest{};
+  FENCELINE_FIELDS(state_digest)
+};
+
+// A replica that no longer has the state does not reply.
+struct StateReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 22;
+  // The state arrives in consecutive parts, because a large frame would stall both nodes.
+  ByteView part;
+  uint32_t offset = 0;
+  bool is_last = true;
+  FENCELINE_FIELDS(part, offset, is_last)
+};
+
+// ---- Operator commands. Each gets one OperatorReply, after its effect is durable. ----
+
+// History is removed, oldest first, while it exceeds either limit. 0 is no limit.
+struct RetentionRule {
+  uint64_t max_bytes = 0;
+  Duration max_age{};
+  FENCELINE_FIELDS(max_bytes, max_age)
+
+  friend bool operator==(const RetentionRule&, const RetentionRule&) = default;
+};
+
+// Follows a RetentionRule that q nodes have accepted. It then spreads from any one node.
+struct ConfirmRetention {
+  RetentionRule rule;
+  // Above that of every earlier confirmation.
+  uint32_t number = 0;
+  FENCELINE_FIELDS(rule, number)
+};
+
+// From the operator: what would `rule` remove now?
+struct RetentionQuery {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 40;
+  RetentionRule rule;
+  FENCELINE_FIELDS(rule)
+};
+
+// The start of the retained history, without and with the rule.
+struct RetentionEstimate {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 41;
+  uint64_t seek_key_before = 0;
+  uint64_t seek_key_after = 0;
+  // Of the last ConfirmRetention that the node knows.
+  uint32_t confirmation_number = 0;
+  FENCELINE_FIELDS(seek_key_before, seek_key_after, confirmation_number)
+
+  [[nodiscard]] uint64_t get_removed_count() const { return seek_key_after - seek_key_before; }
+};
+
+// A restarted node whose disk was synced votes without waiting for its peers.
+struct VoteFromDisk {};
+
+// Ends the node's part in its generation, for good. It then shows all that its disk holds to the
+// operator, and serves nobody else until it enters generation `next_number` or a later one.
+struct SealGeneration {
+  uint64_t next_number = 0;
+  FENCELINE_FIELDS(next_number)
+};
+
+// Installs a checkpoint of the kept history on a node that is sealed for `generation`.
+struct CopyCheckpoint {
+  uint64_t generation = 0;
+  // The generation of the kept history. The node takes it, and stays sealed.
+  config::SignedGeneration parent;
+  CertifiedCheckpoint certified;
+  ByteView state;
+  FENCELINE_FIELDS(generation, parent, certified, state)
+};
+
+// Stores the next batches of the kept history after such a node's checkpoint. It is idempotent.
+struct CopyBatches {
+  uint64_t generation = 0;
+  uint64_t first_batch = 0;
+  // As in PackedRegisters.
+  ByteView batches;
+  FENCELINE_FIELDS(generation, first_batch, batches)
+};
+
+// Makes such a node vote in `generation`, from the checkpoint to which the copied batches lead.
+struct EnterGeneration {
+  config::SignedGeneration generation;
+  Checkpoint checkpoint;
+  ByteView state;
+  FENCELINE_FIELDS(generation, checkpoint, state)
+};
+
+struct OperatorRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 23;
+  // A registry change must be a ReplaceNode.
+  std::variant<RetentionRule, VoteFromDisk, SealGeneration, CopyCheckpoint, CopyBatches,
+               EnterGeneration, config::SignedRegistryChange, ConfirmRetention>
+      command;
+  FENCELINE_FIELDS(command)
+};
+
+struct OperatorReply {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 24;
+  bool is_accepted = false;
+  // The cause and remedy of a refusal.
+  std::string message;
+  FENCELINE_FIELDS(is_accepted, message)
+};
+
+// Everything that a replica, subscriber or operator receives from a memory node.
+using NodeMessage =
+    std::variant<LogReport, TableReport, CheckpointReport, NodeChangesReport, WriteRefusal,
+                 SummaryReply, ReadReply, CheckpointReply, HistoryReply, StateRequest,
+                 OperatorReply, SyncReply, GenerationReport, PingReply>;
+
+// Everything that they send to one.
+using Request =
+    std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest, SummaryRequest,
+                 ReadRequest, CheckpointRequest, HistoryRequest, TrimRequest, StateReply,
+                 OperatorRequest, RetentionQuery, SyncRequest, PingRequest, StallReport>;
+
+}  // namespace fenceline::memory

@@ -1,0 +1,1 @@
+fenceline_add_module(query DEPENDS fenceline_sequencer)

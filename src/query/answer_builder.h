@@ -1,0 +1,46 @@
+// Computes the answer to a query by visiting the records of applied entries, newest first.
+//
+// Invariant: the answer depends only on the query and the decided history, and not on how far
+// beyond can_answer_query the replica is. Thread: that of its owner.
+#pragma once
+
+#include "query/history_replay.h"
+#include "session/queries.h"
+
+namespace fenceline::sequencer {
+
+// Whether a correct client can send `query`.
+[[nodiscard]] bool is_valid_query(const Query& query);
+// Whether `state` knows `client`, and has applied all that the valid `query` names.
+[[nodiscard]] bool can_answer_query(const StateMachine& state, ClientId client, const Query& query);
+
+class AnswerBuilder {
+ public:
+  // Requires can_answer_query, and a query other than a StatusQuery.
+  AnswerBuilder(const StateMachine& state, ClientId client, const Query& query);
+
+  // The record that add_record needs next, or nullopt once the answer is complete.
+  [[nodiscard]] const std::optional<EntryLocation>& get_next_location() const { return next_; }
+  // The client whose records must have their payloads.
+  [[nodiscard]] std::optional<ClientId> get_payload_client() const;
+  void add_record(const EntryRecord& record);
+  // An incomplete answer is OutOfRetention.
+  [[nodiscard]] Bytes encode_answer() const;
+
+ private:
+  // Visits `entry` next, unless it precedes `range`.
+  void continue_attestation(const AttestationQuery& range, const EntryReference& entry);
+  void set_next_location(const EntryPosition& position);
+  void keep_record(const EntryRecord& record, bool should_keep_payload);
+
+  ClientId client_;
+  Query query_;
+  std::optional<EntryLocation> next_;
+  std::vector<Attestation> attestations_;
+  // The records point into `payloads_`.
+  std::vector<EntryRecord> records_;
+  std::vector<Bytes> payloads_;
+  size_t record_bytes_ = 0;
+};
+
+}  // namespace fenceline::sequencer

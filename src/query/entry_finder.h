@@ -1,0 +1,39 @@
+// Finds the records of applied entries: in the cache of recent ones, or else by replaying history.
+//
+// Lookups run round robin, and one poll visits a bounded number of records. A lookup that misses
+// all caches waits in the ReplayQueue of its slot. The owner bounds the number of lookups.
+// Thread: the core thread.
+#pragma once
+
+#include "query/recent_entries.h"
+#include "query/replay_queue.h"
+#include "query/retention_boundary.h"
+
+namespace fenceline::sequencer {
+
+class EntryFinder {
+ public:
+  EntryFinder(const ReplicaContext& context, const RecentEntries& recent_entries,
+              HistorySource history);
+
+  // Returns null unless the entry is in the cache of recent ones, and retained.
+  [[nodiscard]] const EntryRecord* find_recent_record(EntryLocation location,
+                                                      std::optional<ClientId> payload_client);
+  void start_lookup(Lookup lookup);
+  TimePoint poll();
+
+ private:
+  [[nodiscard]] const EntryRecord* find_record(const Lookup& lookup) const;
+  void run_lookups(std::deque<Lookup>& queue);
+
+  const ReplicaContext& context_;
+  HistorySource history_;
+  RetentionBoundary retention_{context_, history_};
+  const RecentEntries& recent_entries_;
+  std::deque<Lookup> runnable_;
+  // Consecutive ranges of `slots_per_range_` slots belong to the queues in turn.
+  std::deque<ReplayQueue> replay_queues_;
+  uint64_t slots_per_range_;
+};
+
+}  // namespace fenceline::sequencer

@@ -1,0 +1,50 @@
+// The records that a replica serves without a replay: those of the latest entries, and at any age
+// each client's last entry and last entry of orders, which its resumption reads.
+//
+// Limit: the older records hold at most twice the cache's payload bytes; further ones are dropped.
+// Thread: the core thread.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "query/history_replay.h"
+#include "sequencer/replica_context.h"
+
+namespace fenceline::sequencer {
+
+class RecentEntries {
+ public:
+  explicit RecentEntries(const ReplicaContext& context);
+
+  void append_record(const EntryRecord& record);
+  // The state has been replaced by a checkpoint.
+  void on_restore();
+  // Like EntryLocation::find_record.
+  [[nodiscard]] const EntryRecord* find_record(EntryLocation location,
+                                               std::optional<ClientId> payload_client) const;
+
+ private:
+  struct RetainedRecord {
+    // It points into `payload`.
+    EntryRecord record;
+    Bytes payload;
+  };
+
+  // The entry numbers of one client's elements of `retained_records_`, or 0.
+  struct RetainedNumbers {
+    uint64_t orders_entry = 0;
+    uint64_t other_entry = 0;
+  };
+
+  void retain_if_last(const EntryRecord& record);
+
+  const StateMachine& state_;
+  CacheCapacity capacity_;
+  EntryCache cache_;
+  // By entry number.
+  absl::node_hash_map<uint64_t, RetainedRecord> retained_records_;
+  std::vector<RetainedNumbers> retained_numbers_;
+  size_t retained_bytes_ = 0;
+};
+
+}  // namespace fenceline::sequencer

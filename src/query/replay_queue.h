@@ -1,0 +1,94 @@
+// Replays history for lookups that missed all caches.
+//
+// It serves the waiting lookups in a *sweep* of ascending slots, so one replay continues from each
+// to the next. A lookup that arrives during a sweep joins the next one. After a burst, replays run
+// at most half of the time. Thread: the core thread.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "query/history_replay.h"
+#include "sequencer/replica_context.h"
+
+namespace fenceline::sequencer {
+
+// The callbacks run inside EntryFinder::poll.
+struct Lookup {
+  // An entry that this replica has applied.
+  EntryLocation location;
+  // Returns the next entry to visit, or nullopt to end the lookup.
+  std::function<std::optional<EntryLocation>(const EntryRecord&)> on_record;
+  // Ends the lookup. Either retention has removed the entry, or `location` names none.
+  std::function<void(bool is_out_of_retention)> on_failure;
+  // The client whose records need their payloads. Other records may lack them.
+  std::optional<ClientId> payload_client;
+  // Where the walk began. EntryFinder sets it.
+  EntryLocation origin;
+  // A replay from before this slot has failed, so its entries need a CheckpointSearch.
+  std::optional<uint64_t> removed_slot;
+};
+
+class ReplayQueue {
+ public:
+  ReplayQueue(const ReplicaContext& context, const HistorySource& history)
+      : context_(context), history_(history) {}
+
+  void add_lookup(Lookup lookup) {
+    const std::pair position(lookup.location.slot, lookup.location.number);
+    next_sweep_.emplace(position, std::move(lookup));
+  }
+  // Lookups that a replay has reached. It waits until the owner has taken them.
+  [[nodiscard]] std::deque<Lookup>& get_resumed_lookups() { return resumed_; }
+  // Returns null unless the last replay has cached the record at `lookup.location`.
+  [[nodiscard]] const EntryRecord* find_record(const Lookup& lookup) const {
+    return cache_ ? lookup.location.find_record(*cache_, lookup.payload_client) : nullptr;
+  }
+  TimePoint poll() {
+    // Every replay has a cache.
+    return sweep_.empty() && next_sweep_.empty() && !cache_ ? kNoDeadline : poll_replay();
+  }
+
+ private:
+  struct Replay {
+    Replay(const config::ClusterConfig& config, EntryCache& cache) : listener(config, cache) {}
+
+    // Whether it started at the last checkpoint before its target. Otherwise, a failure may only
+    // concern earlier history.
+    bool is_conclusive = false;
+    HistoryReplay listener;
+    HistoryReader reader;
+    TimePoint start_time;
+    TimePoint last_poll_time;
+  };
+
+  // By slot and entry number.
+  using Sweep = std::multimap<std::pair<uint64_t, uint64_t>, Lookup>;
+
+  TimePoint poll_replay();
+  [[nodiscard]] uint64_t choose_first_slot(const Lookup& lookup) const;
+  // Continues the suspended replay, or replaces it.
+  void start_replay(const Lookup& lookup);
+  TimePoint advance_replay();
+  void resume_lookups();
+  void suspend_replay();
+  // Adds the pause for the time since Replay::start_time, and resets that.
+  void charge_replay_time();
+
+  const ReplicaContext& context_;
+  const HistorySource& history_;
+  // Allocated while history is in use.
+  std::unique_ptr<EntryCache> cache_;
+  // Of the lookup that started `replay_`. Its walk needs these payloads from the whole replay.
+  std::optional<ClientId> payload_client_;
+  std::unique_ptr<Replay> replay_;
+  // Whether `replay_` is on its way to the first lookup of `sweep_`.
+  bool is_replaying_ = false;
+  TimePoint next_replay_time_ = TimePoint::min();
+  TimePoint cache_expiry_;
+  Sweep sweep_;
+  Sweep next_sweep_;
+  std::deque<Lookup> resumed_;
+};
+
+}  // namespace fenceline::sequencer

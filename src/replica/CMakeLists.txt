@@ -1,0 +1,1 @@
+fenceline_add_module(replica DEPENDS fenceline_ingress)

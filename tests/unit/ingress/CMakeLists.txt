@@ -1,0 +1,1 @@
+fenceline_add_test(ingress_test LABEL unit DEPENDS fenceline_ingress)

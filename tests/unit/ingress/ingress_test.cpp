@@ -1,0 +1,322 @@
+#include "ingress/ingress.h"
+
+#include "../sequencer/sequencer_fixture.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+constexpr size_t kRingCapacity = 16;
+
+wire::LinkId get_peer_link(uint32_t replica) { return {10 + replica}; }
+
+// Replica 1 leads, and Alice has opened her session here with entry number 1.
+class IngressTest : public SequencerTest {
+ protected:
+  IngressTest() {
+    for (uint32_t replica = 1; replica < config.get_replica_count(); ++replica) {
+      peers.on_link_up(get_peer_link(replica), {replica}, /*is_outgoing=*/true);
+    }
+    bundles.poll({.epoch = {1, 1}, .leader_link = get_peer_link(1)}, 0);
+    ingress.on_link_up(kAliceLink, kAlice);
+    ingress.on_link_up(kBobLink, kBob);
+    submit_entries(0, opening);
+    apply_entries({take_bundled_entries()});
+  }
+
+  void on_entry(const EntryRecord& record) override {
+    service.on_entry(record);
+    if (record.kind == EntryKind::kMove) {
+      ingress.on_move(record);
+    }
+    assembler.add_entry(record, {}, {});
+  }
+
+  template <typename Message>
+  void receive_message(const Message& message, wire::LinkId link = kAliceLink) {
+    ingress.on_frame(link, *clients.find_link(link), wire::encode_message(message));
+  }
+  void submit_entries(uint64_t first_sequence, ByteView run, ReplicaMask excluded_replicas = 0) {
+    receive_message(Submission{{}, excluded_replicas, 1, 1, first_sequence, run});
+  }
+  Bytes take_bundled_entries() {
+    host.frames.erase(get_peer_link(1));
+    ingress.submit_bundles(nullptr);
+    Bytes entries;
+    for (const auto& submission : host.get_messages<BundleSubmission>(get_peer_link(1))) {
+      append_bytes(entries, submission.bundle.entries);
+    }
+    return entries;
+  }
+  void add_macs(const std::vector<uint32_t>& replicas, uint64_t first_number, size_t mac_count) {
+    for (const uint32_t replica : replicas) {
+      const Bytes macs(mac_count * sizeof(crypto::Mac), replica);
+      ASSERT_TRUE(assembler.add_mac_run({replica}, {{}, first_number, macs}));
+    }
+  }
+  std::vector<uint64_t> take_acknowledged_sequences() {
+    std::vector<uint64_t> sequences;
+    for (const Acknowledgment& acknowledgment : host.get_messages<Acknowledgment>(kAliceLink)) {
+      sequences.push_back(acknowledgment.sequence);
+    }
+    host.frames.erase(kAliceLink);
+    return sequences;
+  }
+  std::vector<PeerQuery> forward_queries() {
+    relay.poll();
+    service.poll();
+    return host.get_messages<PeerQuery>(get_peer_link(2));
+  }
+
+  const Bytes opening = alice.make_move();
+  PeerTable peers{context};
+  ProposalQueue proposals{context};
+  BundleSender bundles{context, peers, proposals};
+  MacKeys mac_keys{context};
+  QueryService service{context,
+                       mac_keys,
+                       {},
+                       {[] { return 1; }, [](uint64_t /*barrier*/) { return true; }},
+                       std::bind_front(&QueryRelay::on_answer, &relay)};
+  ClientTable clients{context};
+  AcknowledgmentAssembler assembler{context, kRingCapacity};
+  QueryRelay relay{context, peers, service};
+  Ingress ingress{context, peers, clients, bundles, assembler, relay};
+};
+
+TEST_F(IngressTest, BundlesEachEntryOnceAndInSequence) {
+  const std::vector<Bytes> entries = {alice.make_orders(), alice.make_orders(),
+                                      alice.make_orders()};
+  submit_entries(1, entries[0]);
+  submit_entries(3, entries[2]);
+  submit_entries(1, entries[0]);
+  submit_entries(1, join_bytes(entries));
+  submit_entries(0, opening);
+  EXPECT_EQ(take_bundled_entries(), join_bytes(entries));
+}
+
+TEST_F(IngressTest, BundlesAnEarlyEntryOnlyOnceItsPredecessorArrives) {
+  const std::vector<Bytes> entries = {alice.make_orders(), alice.make_orders()};
+  submit_entries(2, entries[1]);
+  EXPECT_FALSE(ingress.has_queued_entries());
+  submit_entries(1, entries[0]);
+  EXPECT_EQ(take_bundled_entries(), join_bytes(entries));
+}
+
+TEST_F(IngressTest, RefusesEarlyEntriesBeyondTheLimitAndBundlesThemOnlyIfResent) {
+  std::vector<Bytes> entries = {alice.make_orders()};
+  for (size_t index = 1; counters.refused_sequence_gap == 0; ++index) {
+    ASSERT_LE(index, kMaxAttestationCount + 1);
+    submit_entries(index + 1, entries.emplace_back(alice.make_orders()));
+  }
+  const Bytes refused_entry = entries.back();
+  entries.pop_back();
+  submit_entries(1, entries[0]);
+  EXPECT_EQ(take_bundled_entries(), join_bytes(entries));
+  submit_entries(entries.size() + 1, refused_entry);
+  EXPECT_EQ(take_bundled_entries(), refused_entry);
+}
+
+TEST_F(IngressTest, ClosesALinkThatSubmitsForAnotherClientOrTheOperator) {
+  for (const Bytes& entry : {bob.make_orders(), alice.make_move(),
+                             make_registry_entry({1, config::RevokeClient{kBob}})}) {
+    host.closed_links.clear();
+    submit_entries(1, entry);
+    EXPECT_THAT(host.closed_links, ElementsAre(kAliceLink));
+  }
+  EXPECT_THAT(take_bundled_entries(), IsEmpty());
+}
+
+TEST_F(IngressTest, AcknowledgesOnceWithEarlyAndLateMacsOfAWitnessQuorum) {
+  add_macs({1, 1}, 2, 3);
+  apply_entries({make_run(alice, 3)});
+  assembler.apply_early_macs();
+  EXPECT_THAT(take_acknowledged_sequences(), IsEmpty());
+  add_macs({2, 3}, 1, 3);
+  EXPECT_THAT(take_acknowledged_sequences(), ElementsAre(1, 2, 0));
+}
+
+TEST_F(IngressTest, RepeatsAnAcknowledgmentWithoutTheExcludedReplicas) {
+  add_macs({1, 2}, 1, 1);
+  submit_entries(0, opening, to_mask({1}));
+  add_macs({4}, 1, 1);
+  const auto acknowledgments = host.get_messages<Acknowledgment>(kAliceLink);
+  ASSERT_THAT(acknowledgments, ElementsAre(Field(&Acknowledgment::replicas, 0b00111),
+                                           Field(&Acknowledgment::replicas, 0b10101)));
+  EXPECT_EQ(copy_bytes(acknowledgments[1].macs),
+            join_bytes({Bytes(16), Bytes(16, 2), Bytes(16, 4)}));
+}
+
+TEST_F(IngressTest, RepeatsOnlyTheAcknowledgmentsThatItsRingStillHolds) {
+  const Bytes run = make_run(alice, 6);
+  apply_entries({run, make_run(alice, kRingCapacity - 2)});
+  add_macs({1, 2}, 1, kRingCapacity + 5);
+  host.frames.clear();
+  submit_entries(1, run);
+  EXPECT_THAT(take_acknowledged_sequences(), ElementsAre(5, 6));
+}
+
+TEST_F(IngressTest, DoesNotOutrunTheMacsOfAWitnessQuorum) {
+  apply_entries({make_run(alice, kRingCapacity / 4)});
+  const Bytes entry = alice.make_orders();
+  submit_entries(1, entry);
+  add_macs({1}, 1, 2);
+  EXPECT_THAT(take_bundled_entries(), IsEmpty());
+  assembler.record_progress({2}, 2);
+  EXPECT_EQ(take_bundled_entries(), entry);
+}
+
+TEST_F(IngressTest, RelaysAnAnswerOnlyWithAWitnessQuorumOfEqualOnes) {
+  receive_message(QueryRequest{7, 0, SlotQuery{1}});
+  EXPECT_THAT(forward_queries(), IsEmpty());
+  apply_entries({alice.make_orders()});
+  const uint64_t query_id = forward_queries().at(0).query_id;
+  for (const uint32_t replica : {0, 1, 2}) {
+    relay.on_answer({replica}, {query_id, crypto::Digest{replica == 1}}, {});
+  }
+  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink), IsEmpty());
+  relay.on_answer({3}, {query_id}, {});
+  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink),
+              ElementsAre(Field(&QueryReply::replicas, 0b01101)));
+}
+
+TEST_F(IngressTest, SendsALargeAnswerOncePerLinkAndRequest) {
+  apply_entries({alice.make_orders()});
+  const Bytes answer(4 * kKiB);
+  const auto count_replies = [&](const QueryRequest& request, wire::LinkId link) {
+    host.frames.clear();
+    receive_message(request, link);
+    relay.poll();
+    for (const PeerQuery& query : host.get_messages<PeerQuery>(get_peer_link(2))) {
+      for (const uint32_t replica : {0, 1, 2}) {
+        relay.on_answer({replica}, {query.query_id}, answer);
+      }
+    }
+    return host.get_messages<QueryReply>(link).size();
+  };
+  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kAliceLink), 1U);
+  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kAliceLink), 0U);
+  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kBobLink), 1U);
+  EXPECT_EQ(count_replies({8, 0, SlotQuery{1}}, kAliceLink), 1U);
+  EXPECT_EQ(count_replies({7, 0b10000, SlotQuery{1}}, kAliceLink), 1U);
+}
+
+TEST_F(IngressTest, RelaysNoStatusAboveItsOwnLastSlot) {
+  receive_message(QueryRequest{7, 0, StatusQuery{}});
+  const uint64_t query_id = forward_queries().at(0).query_id;
+  for (const uint32_t replica : {1, 2, 3}) {
+    relay.on_answer({replica}, {.query_id = query_id, .status = ClientStatus{replica}}, {});
+  }
+  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink), IsEmpty());
+  apply_entries({alice.make_orders(2)});
+  relay.poll();
+  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink),
+              ElementsAre(Field(&QueryReply::replicas, 1), Field(&QueryReply::replicas, 2),
+                          Field(&QueryReply::replicas, 4)));
+}
+
+TEST_F(IngressTest, FloodOfQueriesDelaysNoOtherLinkAndEndsWithItsLink) {
+  for (uint64_t request_id = 0; request_id < 1000; ++request_id) {
+    receive_message(QueryRequest{request_id, 0, StatusQuery{}});
+  }
+  receive_message(QueryRequest{1, 0, StatusQuery{}}, kBobLink);
+  EXPECT_EQ(forward_queries().at(1).client, kBob);
+  host.frames.clear();
+  ingress.on_link_down(kAliceLink);
+  EXPECT_THAT(forward_queries(), IsEmpty());
+}
+
+TEST_F(IngressTest, ForwardsNoQueryOfABackloggedLink) {
+  host.backlog_bytes = 2 * kMiB;
+  receive_message(QueryRequest{1, 0, EntryQuery{1, 0}});
+  EXPECT_THAT(forward_queries(), IsEmpty());
+  host.backlog_bytes = 0;
+  EXPECT_EQ(forward_queries().size(), 1U);
+}
+
+TEST_F(IngressTest, BoundedNumberOfRenewalsOvertakesTheOrdersOfTheirClient) {
+  const crypto::PrivateKey lease_key{crypto::Secret{7}};
+  apply_entries(
+      {SessionWriter(kBob, 1, Numbering::kContinue, 1, lease_key.get_public_key()).make_move()});
+  const Bytes orders = make_run(alice, 20);
+  submit_entries(1, orders);
+  const TimedRenewal renewal = make_timed_renewal(lease_key, 1s);
+  std::vector<Bytes> expected_entries(kMaxLinksPerClient + 1, encode_renewal_entry(renewal));
+  for (size_t index = 0; index < expected_entries.size(); ++index) {
+    receive_message(RenewalSubmission{renewal});
+  }
+  expected_entries.insert(expected_entries.end() - 1, orders);
+  EXPECT_EQ(take_bundled_entries(), join_bytes(expected_entries));
+}
+
+TEST_F(IngressTest, RestoreReportsOnlyTheSessionsThatHaveEnded) {
+  ingress.on_restore();
+  EXPECT_THAT(host.get_messages<SessionEndHint>(kAliceLink), IsEmpty());
+  // The fixture does not pass the close on to the ingress.
+  apply_entries({SessionWriter(kAlice, 2).make_move()});
+  ingress.on_restore();
+  EXPECT_THAT(host.get_messages<SessionEndHint>(kAliceLink),
+              ElementsAre(Field(&SessionEndHint::session, 1)));
+  EXPECT_THAT(host.get_messages<SessionEndHint>(kBobLink), IsEmpty());
+}
+
+TEST_F(IngressTest, StandbyLinkLearnsOfAnEndedSession) {
+  const wire::LinkId standby_link{3};
+  ingress.on_link_up(standby_link, kAlice);
+  apply_entries({SessionWriter(kAlice, 2).make_move()});
+  ingress.on_session_closed(kAlice, 1, CloseCause::kSuperseded);
+  apply_entries({SessionWriter(kAlice, 3).make_move()});
+  ingress.on_restore();
+  EXPECT_THAT(host.get_messages<SessionEndHint>(standby_link),
+              ElementsAre(Field(&SessionEndHint::session, 1), Field(&SessionEndHint::session, 2)));
+}
+
+TEST_F(IngressTest, ReadersEvictNoLinkBeforeItsOpening) {
+  const wire::LinkId trader_link{99};
+  uint64_t reader_count = 0;
+  const auto connect_readers = [&] {
+    for (size_t index = 0; index < 2 * kMaxLinksPerClient; ++index) {
+      const wire::LinkId link{100 + reader_count++};
+      ingress.on_link_up(link, kAlice);
+      receive_message(QueryRequest{.query_class = QueryClass::kRead}, link);
+    }
+  };
+  connect_readers();
+  ingress.on_link_up(trader_link, kAlice);
+  connect_readers();
+  receive_message(QueryRequest{.query_class = QueryClass::kSession}, trader_link);
+  connect_readers();
+  EXPECT_THAT(host.closed_links, testing::Not(testing::Contains(trader_link)));
+  EXPECT_EQ(host.closed_links.size(), reader_count + 2 - kMaxLinksPerClient);
+}
+
+TEST_F(IngressTest, QueuedMoveIsReplacedOnlyByALaterOneOfItsLink) {
+  const Bytes delayed_move = alice.make_move();
+  submit_entries(0, alice.make_move());
+  const Bytes latest_move = alice.make_move();
+  submit_entries(0, latest_move);
+  submit_entries(0, delayed_move);
+  const wire::LinkId other_link{3};
+  ingress.on_link_up(other_link, kAlice);
+  const Bytes next_opening = SessionWriter(kAlice, 2).make_move();
+  receive_message(Submission{.entries = next_opening}, other_link);
+  EXPECT_EQ(take_bundled_entries(), join_bytes({latest_move, delayed_move, next_opening}));
+}
+
+TEST_F(IngressTest, QueuedOpeningEndsWithItsLink) {
+  Bytes next_opening;
+  for (const wire::LinkId link : {wire::LinkId{3}, {4}, {5}}) {
+    ingress.on_link_up(link, kAlice);
+    next_opening = SessionWriter(kAlice, link.value).make_move();
+    receive_message(Submission{.entries = next_opening}, link);
+    ingress.on_link_down(link.value == 5 ? kAliceLink : link);
+  }
+  EXPECT_EQ(take_bundled_entries(), next_opening);
+  EXPECT_FALSE(ingress.has_queued_entries());
+}
+
+}  // namespace
+}  // namespace fenceline::sequencer

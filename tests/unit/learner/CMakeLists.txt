@@ -1,0 +1,1 @@
+fenceline_add_test(learner_test LABEL unit DEPENDS fenceline_learner)

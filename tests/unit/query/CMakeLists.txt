@@ -1,0 +1,1 @@
+fenceline_add_test(query_test LABEL unit DEPENDS fenceline_query)

@@ -1,0 +1,485 @@
+#include "query/query_service.h"
+
+#include "../sequencer/sequencer_fixture.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ReplicaId kLiar{4};
+
+class QueryServiceTest : public SequencerTest {
+ protected:
+  struct Checkpoint {
+    uint64_t last_slot = 0;
+    size_t batch_count = 0;
+    Bytes state;
+  };
+
+  QueryServiceTest() {
+    // The caches hold 256 records.
+    config.tuning.checkpoint_interval_bytes = 16 * kKiB;
+    queries = std::make_unique<QueryService>(
+        context, mac_keys,
+        HistorySource{.create_reader = std::bind_front(&QueryServiceTest::create_reader, this),
+                      .get_last_removed_slot = [this] { return last_removed_slot; },
+                      .create_reader_at_batch =
+                          std::bind_front(&QueryServiceTest::create_reader_at_batch, this)},
+        BarrierSource{[this] { return ++started_barrier; },
+                      [this](uint64_t barrier) { return barrier <= passed_barrier; }},
+        [this](ReplicaId /*ingress*/, const PeerAnswer& answer, ByteView encoded) {
+          last_mac = answer.mac;
+          answers.push_back(copy_bytes(encoded));
+        });
+    apply_entries({alice.make_move(), bob.make_move()});
+  }
+
+  HistoryReader create_reader(uint64_t slot, consensus::LearnerListener& listener) {
+    return create_reader_at(listener, [&](const Checkpoint& checkpoint) {
+      return checkpoint.last_slot < slot || checkpoint.batch_count == 0;
+    });
+  }
+  HistoryReader create_reader_at_batch(uint64_t batch_count, consensus::LearnerListener& listener) {
+    return create_reader_at(listener, [&](const Checkpoint& checkpoint) {
+      return checkpoint.batch_count <= batch_count;
+    });
+  }
+  HistoryReader create_reader_at(consensus::LearnerListener& listener,
+                                 const std::function<bool(const Checkpoint&)>& is_candidate) {
+    ++checkpoint_read_count;
+    const auto start = std::find_if(checkpoints.rbegin(), checkpoints.rend(), is_candidate);
+    if (start == checkpoints.rend()) {
+      listener.on_learner_error({ErrorCode::kOutOfRetention, "removed"});
+      return [] { return kNoDeadline; };
+    }
+    listener.on_restore(start->batch_count, start->state);
+    return [this, &listener, index = start->batch_count,
+            arrival_time = host.time + batch_delay]() mutable {
+      if (index == batches.size()) {
+        return kNoDeadline;
+      }
+      if (host.time < arrival_time) {
+        return arrival_time;
+      }
+      arrival_time += batch_delay;
+      ++replayed_batch_count;
+      listener.on_batch({index + 1, term, batches.at(index)});
+      ++index;
+      return host.time;
+    };
+  }
+
+  void on_entry(const EntryRecord& record) override {
+    SequencerTest::on_entry(record);
+    queries->on_entry(record);
+  }
+
+  // Evicts every earlier record from the cache, and adds a checkpoint.
+  void apply_other_traffic() {
+    apply_entries({make_run(bob, 600)});
+    checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+  }
+  void poll_until_idle() {
+    for (TimePoint deadline = host.time; deadline != kNoDeadline; deadline = queries->poll()) {
+      host.time = std::max(host.time, deadline);
+    }
+  }
+  void enqueue_query(const Query& query, ReplicaId ingress = kIngress) {
+    queries->enqueue_query(ingress, {++query_id, kAlice, get_key(kAlice).get_public_key(), query});
+  }
+  // Returns no bytes if Alice gets no answer.
+  Bytes run_query(const Query& query) {
+    answers.clear();
+    enqueue_query(query);
+    poll_until_idle();
+    return answers.empty() ? Bytes() : answers.front();
+  }
+  void poll_until_answered(size_t answer_count) {
+    for (TimePoint deadline = host.time; answers.size() < answer_count;
+         deadline = queries->poll()) {
+      host.time = deadline;
+    }
+  }
+  Bytes encode_record(size_t index, bool has_payload) const {
+    EntryRecord record = records.at(index);
+    record.payload = has_payload ? record.payload : ByteView();
+    return wire::encode(Answer(record));
+  }
+  Bytes encode_attestations(const std::vector<size_t>& indexes) const {
+    Attestations attestations;
+    for (const size_t index : indexes) {
+      attestations.values.push_back(records.at(index).get_attestation());
+    }
+    return wire::encode(Answer(attestations));
+  }
+
+  const Bytes out_of_retention = wire::encode(Answer(OutOfRetention{}));
+  MacKeys mac_keys{context};
+  uint64_t query_id = 0;
+  uint64_t started_barrier = 0;
+  uint64_t passed_barrier = 0;
+  std::vector<Bytes> answers;
+  crypto::Mac last_mac{};
+  std::vector<Checkpoint> checkpoints{1};
+  uint64_t last_removed_slot = 0;
+  // The time that a replay waits for each batch.
+  Duration batch_delay{};
+  size_t replayed_batch_count = 0;
+  size_t checkpoint_read_count = 0;
+  std::unique_ptr<QueryService> queries;
+};
+
+TEST_F(QueryServiceTest, DoesNotServeACachedSlotThatRetentionRemoved) {
+  apply_entries({make_run(alice, 3)});
+  last_removed_slot = 1;
+  EXPECT_EQ(run_query(SlotQuery{3}), encode_record(4, true));
+  EXPECT_EQ(run_query(SlotQuery{1}), out_of_retention);
+}
+
+TEST_F(QueryServiceTest, AttestsARangeOnceAllOfItIsApplied) {
+  apply_entries({make_run(alice, 3)});
+  EXPECT_THAT(run_query(AttestationQuery{1, 2, 4}), IsEmpty());
+  apply_entries({make_run(alice, 5)});
+  poll_until_idle();
+  EXPECT_THAT(answers, ElementsAre(encode_attestations({3, 4, 5, 6})));
+  EXPECT_EQ(counters.history_replays, 0U);
+}
+
+TEST_F(QueryServiceTest, AttestsFromSeveralIntervalsOfHistoryDespiteRetries) {
+  for (int interval = 0; interval < 3; ++interval) {
+    apply_entries({alice.make_orders()});
+    apply_other_traffic();
+  }
+  queries->on_restore();
+  for (int retry = 0; retry < 20 && answers.empty(); ++retry) {
+    query_id = 0;
+    enqueue_query(AttestationQuery{1, 0, 4});
+    queries->poll();
+  }
+  EXPECT_THAT(answers, ElementsAre(encode_attestations({0, 2, 603, 1204})));
+  EXPECT_GE(counters.history_replays, 3U);
+}
+
+TEST_F(QueryServiceTest, ReportsWhereEachEarlierSessionEnded) {
+  apply_entries({make_run(alice, 2)});
+  for (uint64_t session = 2; session <= 5; ++session) {
+    apply_entries({SessionWriter(kAlice, session).make_move()});
+  }
+  apply_other_traffic();
+  EXPECT_EQ(run_query(EntryQuery{1, 1}), encode_record(2, false));
+  EXPECT_EQ(run_query(EntryQuery{1, 9}), encode_record(3, false));
+  EXPECT_EQ(run_query(EntryQuery{4, 9}), encode_record(6, false));
+  EXPECT_THAT(run_query(EntryQuery{5, 1}), IsEmpty());
+}
+
+TEST_F(QueryServiceTest, FollowsASeriesBelowTheGivenSlot) {
+  apply_entries({make_run(alice, 5)});
+  EXPECT_EQ(run_query(SeriesQuery{records[6].entry.position, 3, 2}),
+            wire::encode(Answer(SeriesRecords{{records[4], records[3]}})));
+  apply_entries({bob.make_orders()});
+  EXPECT_EQ(run_query(SeriesQuery{records[7].entry.position, 9, 2}),
+            wire::encode(Answer(SeriesRecords{})));
+}
+
+TEST_F(QueryServiceTest, ReadsSlotsAndWithholdsOtherClientsPayloads) {
+  apply_entries({alice.make_orders(3)});
+  apply_other_traffic();
+  EXPECT_EQ(run_query(SlotQuery{2}), encode_record(2, true));
+  EXPECT_EQ(run_query(SlotQuery{603}), encode_record(602, false));
+  EXPECT_THAT(run_query(SlotQuery{604}), IsEmpty());
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
+TEST_F(QueryServiceTest, InconsistentReferenceEndsAfterOneReplay) {
+  for (int interval = 0; interval < 3; ++interval) {
+    apply_other_traffic();
+  }
+  EXPECT_THAT(run_query(SeriesQuery{{.number = 3, .last_slot = 1000}}), IsEmpty());
+  EXPECT_THAT(run_query(SeriesQuery{{.number = 1000, .last_slot = 1}}), IsEmpty());
+  EXPECT_EQ(counters.history_replays, 2U);
+}
+
+TEST_F(QueryServiceTest, StatusWaitsForAReadThatBeganAfterTheQuery) {
+  passed_barrier = started_barrier = 7;
+  EXPECT_THAT(run_query(StatusQuery{}), IsEmpty());
+  apply_entries({bob.make_orders(3)});
+  passed_barrier = 8;
+  poll_until_idle();
+  EXPECT_THAT(answers, ElementsAre(wire::encode(Answer(ClientStatus{3, 1, {1}, true, false}))));
+}
+
+TEST_F(QueryServiceTest, IngressCannotPassOffOneClientsAnswerAsAnothers) {
+  const Query query = EntryQuery{1, 0};
+  queries->enqueue_query(kLiar, {1, kAlice, get_key(kBob).get_public_key(), query});
+  poll_until_idle();
+  const auto key = derive_mac_key(get_key(kBob), get_key(kIngress).get_public_key(), config.id);
+  const auto is_valid_for = [&](ClientId client) {
+    return key->verify_mac(compute_answer_digest(client, wire::encode(query), answers.at(0)),
+                           last_mac);
+  };
+  EXPECT_TRUE(is_valid_for(kAlice));
+  EXPECT_FALSE(is_valid_for(kBob));
+}
+
+TEST_F(QueryServiceTest, LyingIngressDelaysOnlyItsOwnQueries) {
+  for (uint64_t id = 0; id < 100; ++id) {
+    queries->enqueue_query(kLiar, {id, kAlice, get_key(kBob).get_public_key(), EntryQuery{1, 0}});
+  }
+  enqueue_query(SlotQuery{UINT64_MAX}, kOtherIngress);
+  enqueue_query(AttestationQuery{1, 0, 1});
+  queries->poll();
+  EXPECT_THAT(answers, testing::Contains(encode_attestations({0})));
+  EXPECT_LE(mac_keys.get_key_agreement_count(), 5U);
+}
+
+TEST_F(QueryServiceTest, ReportsRemovedHistory) {
+  apply_other_traffic();
+  checkpoints.erase(checkpoints.begin());
+  EXPECT_EQ(run_query(SlotQuery{1}), out_of_retention);
+}
+
+TEST_F(QueryServiceTest, OneReplayServesABoundedNumberOfReads) {
+  apply_other_traffic();
+  for (uint64_t slot = 1; slot <= kMaxPendingQueries + 1; ++slot) {
+    enqueue_query(SlotQuery{slot});
+  }
+  poll_until_idle();
+  EXPECT_EQ(answers.size(), kMaxPendingQueries);
+  EXPECT_EQ(counters.refused_queue_full, 1U);
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
+TEST_F(QueryServiceTest, QueryOfASessionWaitsForNoReadAndSharesNoLimit) {
+  apply_other_traffic();
+  apply_entries({make_run(alice, 2)});
+  apply_other_traffic();
+  for (uint64_t slot = 1; slot <= kMaxPendingQueries; ++slot) {
+    enqueue_query(SlotQuery{slot});
+  }
+  enqueue_query(SlotQuery{UINT64_MAX});
+  queries->enqueue_query(kIngress, {++query_id, kAlice, get_key(kAlice).get_public_key(),
+                                    AttestationQuery{1, 1, 2}, QueryClass::kSession});
+  poll_until_idle();
+  EXPECT_THAT(answers, testing::Contains(encode_attestations({602, 603})));
+}
+
+TEST_F(QueryServiceTest, ResumptionNeedsNoReplayAtAnyAge) {
+  apply_entries({alice.make_orders(), SessionWriter(kAlice, 2).make_move()});
+  apply_other_traffic();
+  EXPECT_EQ(run_query(EntryQuery{2, 0}), encode_record(3, false));
+  EXPECT_EQ(run_query(SeriesQuery{records[2].entry.position, 1, 1}),
+            wire::encode(Answer(SeriesRecords{{records[2]}})));
+  EXPECT_EQ(counters.history_replays, 0U);
+}
+
+TEST_F(QueryServiceTest, AttestsThatASessionEndedEvenIfItsEntriesAreRemoved) {
+  apply_entries({alice.make_orders(), SessionWriter(kAlice, 2).make_move()});
+  last_removed_slot = 1;
+  EXPECT_EQ(run_query(AttestationQuery{1, 2, 1}), encode_attestations({}));
+  EXPECT_EQ(run_query(AttestationQuery{1, 1, 2}), out_of_retention);
+}
+
+TEST_F(QueryServiceTest, BacklogOfOtherClientsDoesNotEvictTheEndOfASession) {
+  apply_entries({make_run(alice, 20)});
+  for (int index = 0; index < 20; ++index) {
+    apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
+  }
+  EXPECT_EQ(run_query(SlotQuery{20}), encode_record(21, true));
+  EXPECT_EQ(counters.history_replays, 0U);
+  EXPECT_EQ(run_query(SlotQuery{1}), encode_record(2, true));
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
+TEST_F(QueryServiceTest, EvictedPayloadNeedsAReplayOnlyForAReadByItsOwnClient) {
+  apply_entries({alice.make_orders()});
+  for (int index = 0; index < 32; ++index) {
+    apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
+  }
+  EXPECT_EQ(run_query(AttestationQuery{1, 1, 1}), encode_attestations({2}));
+  EXPECT_EQ(run_query(SlotQuery{2}), encode_record(3, false));
+  EXPECT_EQ(counters.history_replays, 0U);
+  EXPECT_EQ(run_query(SlotQuery{1}), encode_record(2, true));
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
+TEST_F(QueryServiceTest, OneReplayAlsoCoversThePayloadsThatAreEvictedNext) {
+  const auto apply_large_entries = [&](int entry_count) {
+    for (int index = 0; index < entry_count; ++index) {
+      apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
+    }
+  };
+  apply_entries({alice.make_orders()});
+  apply_large_entries(2);
+  apply_entries({alice.make_orders()});
+  const uint64_t second_slot = state.get_last_slot();
+  // Neither entry is then at the end of the session.
+  apply_entries({make_run(alice, 16)});
+  // The cache holds eight such payloads, so this evicts only the first of Alice's.
+  apply_large_entries(6);
+  enqueue_query(SlotQuery{1});
+  // No time passes, so the replay's cache does not expire.
+  while (queries->poll() <= host.time) {
+  }
+  EXPECT_THAT(answers, ElementsAre(encode_record(2, true)));
+  EXPECT_EQ(counters.history_replays, 1U);
+  apply_large_entries(8);
+  EXPECT_EQ(run_query(SlotQuery{second_slot}), encode_record(5, true));
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
+TEST_F(QueryServiceTest, SeriesAmongLargeEntriesReplaysTheHistoryOnce) {
+  SeriesRecords series;
+  for (int round = 0; round < 60; ++round) {
+    apply_entries({alice.make_orders(), bob.make_orders(1, kMaxEntryPayloadBytes)});
+    checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+  }
+  for (size_t index = records.size() - 2; index >= 2; index -= 2) {
+    series.values.push_back(records[index]);
+  }
+  apply_other_traffic();
+  EXPECT_EQ(run_query(SeriesQuery{series.values.front().entry.position, UINT64_MAX, 60}),
+            wire::encode(Answer(series)));
+  EXPECT_LE(replayed_batch_count, batches.size() + counters.history_replays);
+}
+
+// Alice's entries span 40 checkpoint intervals, and no cache holds them.
+class LongWalkTest : public QueryServiceTest {
+ protected:
+  static constexpr uint32_t kEntryCount = 120;
+
+  LongWalkTest() {
+    for (uint32_t sequence = 1; sequence <= kEntryCount; ++sequence) {
+      indexes.push_back(records.size());
+      apply_entries({alice.make_orders()});
+      if (sequence % 3 == 0) {
+        checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+      }
+    }
+    apply_other_traffic();
+  }
+
+  std::vector<size_t> indexes;
+};
+
+TEST_F(LongWalkTest, EachReplayDoublesTheLengthOfTheWalk) {
+  EXPECT_EQ(run_query(AttestationQuery{1, 1, kEntryCount}), encode_attestations(indexes));
+  EXPECT_LE(counters.history_replays, 7U);
+}
+
+TEST_F(LongWalkTest, QueryThatIsRepeatedAtAnotherIngressJoinsTheWalk) {
+  const AttestationQuery query{1, 1, kEntryCount};
+  enqueue_query(query);
+  while (counters.history_replays < 5) {
+    queries->poll();
+  }
+  enqueue_query(query, kOtherIngress);
+  poll_until_idle();
+  EXPECT_THAT(answers, ElementsAre(encode_attestations(indexes), encode_attestations(indexes)));
+  EXPECT_LE(counters.history_replays, 7U);
+}
+
+TEST_F(LongWalkTest, RemovedHistoryBeforeTheEndOfTheWalkDoesNotFailIt) {
+  // The replica has not yet learned that slots 1 to 30 are removed.
+  checkpoints.erase(checkpoints.begin(), checkpoints.begin() + 10);
+  EXPECT_EQ(run_query(AttestationQuery{1, 31, kEntryCount - 30}),
+            encode_attestations({indexes.begin() + 30, indexes.end()}));
+  EXPECT_EQ(run_query(AttestationQuery{1, 30, 1}), out_of_retention);
+}
+
+// The parameter is the number of orders before the idle period.
+class IdleLogTest : public QueryServiceTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  static constexpr uint64_t kMoveCount = 40;
+
+  // Each checkpoint interval holds one move of Alice.
+  IdleLogTest() {
+    for (; last_removed_slot < GetParam(); ++last_removed_slot) {
+      apply_entries({bob.make_orders()});
+    }
+    checkpoints.clear();
+    while (checkpoints.size() < kMoveCount) {
+      checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+      apply_entries({alice.make_move()});
+    }
+  }
+
+  Bytes encode_move(uint64_t sequence) const {
+    return encode_record(records.size() - kMoveCount + sequence - 1, false);
+  }
+};
+
+TEST_P(IdleLogTest, RestartedReplicaFindsEveryRetainedEntry) {
+  queries->on_restore();
+  for (uint64_t sequence = 1; sequence <= kMoveCount; ++sequence) {
+    EXPECT_EQ(run_query(EntryQuery{1, sequence}), encode_move(sequence)) << sequence;
+  }
+  EXPECT_EQ(run_query(EntryQuery{1, 0}), out_of_retention);
+}
+
+TEST_P(IdleLogTest, RepeatedQueryGetsNoCachedEntryThatRetentionRemoved) {
+  const WallTime time = kStartTime + std::chrono::seconds(2);
+  apply_clocks({time, time, time}, time);
+  checkpoints.erase(checkpoints.begin());
+  run_query(EntryQuery{1, 1});
+  EXPECT_LT(checkpoint_read_count, kMoveCount / 2);
+  EXPECT_EQ(run_query(EntryQuery{1, 1}), out_of_retention);
+  EXPECT_EQ(run_query(EntryQuery{1, 2}), encode_move(2));
+}
+
+INSTANTIATE_TEST_SUITE_P(OrderCounts, IdleLogTest, testing::Values(0, 1));
+
+class SlowReplayTest : public QueryServiceTest {
+ protected:
+  static constexpr uint64_t kSlotsPerInterval = 50;
+  static constexpr Duration kBatchDelay = std::chrono::milliseconds(10);
+
+  // Four checkpoint intervals, with one slot per batch.
+  SlowReplayTest() {
+    for (uint64_t sequence = 1; sequence <= 4 * kSlotsPerInterval; ++sequence) {
+      apply_entries({alice.make_orders()});
+      if (sequence % kSlotsPerInterval == 0) {
+        checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+      }
+    }
+    apply_other_traffic();
+    batch_delay = kBatchDelay;
+  }
+};
+
+TEST_F(SlowReplayTest, ReadsWaitForNoBatchBeyondTheirSlotsAndForNoPause) {
+  const TimePoint start_time = host.time;
+  for (const uint64_t interval : {2, 1, 0}) {
+    enqueue_query(SlotQuery{interval * kSlotsPerInterval + 10});
+  }
+  poll_until_answered(3);
+  // The first interval also holds the batches with the clocks and the openings.
+  EXPECT_EQ(host.time - start_time, (3 * 10 + 2) * kBatchDelay);
+}
+
+TEST_F(SlowReplayTest, OneSweepServesScatteredReadsInAnyOrder) {
+  for (uint64_t slot = 4 * kSlotsPerInterval; slot > 0; slot -= 10) {
+    enqueue_query(SlotQuery{slot});
+  }
+  poll_until_answered(4 * kSlotsPerInterval / 10);
+  // The first sweep starts before all reads have been looked up.
+  EXPECT_EQ(counters.history_replays, 2U);
+}
+
+TEST_F(SlowReplayTest, SustainedReplaysRunHalfOfTheTime) {
+  const TimePoint start_time = host.time;
+  // No entry has this position, so each distinct query needs a replay.
+  const EntryPosition start{.number = 1, .last_slot = 4 * kSlotsPerInterval + 1};
+  for (size_t query_count = 1; query_count <= 10000; ++query_count) {
+    enqueue_query(SeriesQuery{start, /*max_slot=*/query_count});
+    for (TimePoint deadline = host.time; counters.history_replays < query_count;
+         deadline = queries->poll()) {
+      host.time = deadline == kNoDeadline ? host.time : deadline;
+    }
+  }
+  EXPECT_NEAR(1.0 * replayed_batch_count * kBatchDelay / (host.time - start_time), 0.5, 0.01);
+}
+
+}  // namespace
+}  // namespace fenceline::sequencer

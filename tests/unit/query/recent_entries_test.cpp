@@ -1,0 +1,39 @@
+#include "query/recent_entries.h"
+
+#include "../sequencer/sequencer_fixture.h"
+
+namespace fenceline::sequencer {
+namespace {
+
+class RecentEntriesTest : public SequencerTest {
+ protected:
+  RecentEntriesTest() {
+    // The cache holds 256 records and 320 KiB of payloads.
+    config.tuning.checkpoint_interval_bytes = 16 * kKiB;
+    entries = std::make_unique<RecentEntries>(context);
+  }
+
+  void on_entry(const EntryRecord& record) override {
+    SequencerTest::on_entry(record);
+    EntryRecord enlarged = record;
+    enlarged.payload = record.client == kBob ? ByteView(large_payload) : record.payload;
+    entries->append_record(enlarged);
+  }
+
+  const Bytes large_payload = Bytes(kMaxEntryPayloadBytes);
+  std::unique_ptr<RecentEntries> entries;
+};
+
+TEST_F(RecentEntriesTest, LastOrderOutlivesTheLargeOrdersOfAnotherClient) {
+  apply_entries({alice.make_move(), bob.make_move(), alice.make_orders()});
+  const Bytes expected = wire::encode(records.back());
+  for (int entry_count = 1; entry_count <= 300; ++entry_count) {
+    apply_entries({bob.make_orders()});
+    const EntryRecord* record = entries->find_record({3, 1}, kAlice);
+    ASSERT_NE(record, nullptr) << "after " << entry_count << " large entries";
+    ASSERT_EQ(wire::encode(*record), expected);
+  }
+}
+
+}  // namespace
+}  // namespace fenceline::sequencer

@@ -1,0 +1,1 @@
+fenceline_add_test(replica_test LABEL unit DEPENDS fenceline_replica)
