@@ -99,7 +99,7 @@ Result<> set_durability(const OperatorClient& client, const AdminOptions& option
 
 // With a new key, a memory node's disk counts as old, so it rejoins from a majority of its peers.
 Result<> require_voting_peers(const OperatorClient& client, Principal node) {
-  const Result<consensus::Membership> membership = client.read_membership();
+  const Result<learner::Membership> membership = client.read_membership();
   FENCELINE_RETURN_IF_ERROR(membership);
   uint32_t voting_count = 0;
   std::string other_peers;

@@ -35,7 +35,7 @@ struct Registration {
   bool should_replace_key;
   std::filesystem::path key_path;
   PendingKey pending_key;
-  sequencer::ClientRegistration current;
+  session::ClientRegistration current;
   history::KeyHolders holders;
 
   [[nodiscard]] bool is_in_effect(const crypto::PublicKey& key) const {
@@ -108,7 +108,7 @@ struct Registration {
 Result<> add_client(const OperatorClient& client, const std::filesystem::path& directory,
                     const RegistrationOptions& options) {
   const ClientId id{options.client_id};
-  const Result<sequencer::ClientRegistration> current = client.read_registration(id);
+  const Result<session::ClientRegistration> current = client.read_registration(id);
   FENCELINE_RETURN_IF_ERROR(current);
   const Result<history::OperatorLog> log =
       history::load_operator_log(directory, client.get_config());
@@ -132,7 +132,7 @@ Result<> add_client(const OperatorClient& client, const std::filesystem::path& d
 }
 
 Result<> revoke_client(const OperatorClient& client, ClientId id) {
-  const Result<sequencer::ClientRegistration> current = client.read_registration(id);
+  const Result<session::ClientRegistration> current = client.read_registration(id);
   FENCELINE_RETURN_IF_ERROR(current);
   if (!current->has_key()) {
     return make_error(ErrorCode::kNotFound,

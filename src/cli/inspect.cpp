@@ -19,7 +19,7 @@ struct InspectOptions {
 void print_nodes(const history::ClusterSnapshot& snapshot) {
   for (size_t node = 0; node < snapshot.get_sources().size(); ++node) {
     const Result<history::NodeSource>& source = snapshot.get_sources()[node];
-    const consensus::NodeView& view = snapshot.get_views()[node];
+    const learner::NodeView& view = snapshot.get_views()[node];
     if (source) {
       write_diagnostic("memory-{}: {}, epoch {}, trimmed at slot {}{}\n", node,
                        source->is_offline ? "read from disk" : "running",

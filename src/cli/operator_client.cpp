@@ -23,7 +23,7 @@ std::optional<std::string> get_refusal(const memory::OperatorReply& reply) {
   return reply.is_accepted ? std::nullopt : std::optional(reply.message);
 }
 
-std::optional<std::string> get_refusal(const sequencer::OperatorReply& reply) {
+std::optional<std::string> get_refusal(const session::OperatorReply& reply) {
   return reply.error.empty() ? std::nullopt : std::optional(fmt::format("{:?}", reply.error));
 }
 
@@ -166,11 +166,11 @@ Result<ReplicaId> OperatorClient::transfer_leadership(std::optional<ReplicaId> s
                     kCommandTimeout.count());
 }
 
-Result<sequencer::ClientRegistration> OperatorClient::read_registration(ClientId id) const {
-  using Reply = sequencer::ClientRegistration;
+Result<session::ClientRegistration> OperatorClient::read_registration(ClientId id) const {
+  using Reply = session::ClientRegistration;
   FENCELINE_RETURN_IF_ERROR(require_quorums());
   const net::NodeQuery query{.nodes = status_.list_reachable_nodes(Role::kReplica),
-                             .request = wire::encode_message(sequencer::RegistrationQuery{id}),
+                             .request = wire::encode_message(session::RegistrationQuery{id}),
                              .reply_type = Reply::kType};
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
@@ -197,14 +197,14 @@ Result<sequencer::ClientRegistration> OperatorClient::read_registration(ClientId
                     get_config().get_quorums().witness, id.value, kCommandTimeout.count());
 }
 
-Result<consensus::Membership> OperatorClient::read_membership() const {
-  using Reply = sequencer::NodeReplacements;
+Result<learner::Membership> OperatorClient::read_membership() const {
+  using Reply = session::NodeReplacements;
   FENCELINE_RETURN_IF_ERROR(require_quorums());
   // The replacements follow the registration of any client.
   const net::NodeQuery query{.nodes = status_.list_reachable_nodes(Role::kReplica),
-                             .request = wire::encode_message(sequencer::RegistrationQuery{}),
+                             .request = wire::encode_message(session::RegistrationQuery{}),
                              .reply_type = Reply::kType};
-  consensus::Membership membership(get_config());
+  learner::Membership membership(get_config());
   uint32_t reply_count = 0;
   for (const Result<Bytes>& frame : net::query_nodes(get_config(), get_key(), query)) {
     const auto reply = wire::decode_message<std::variant<Reply>>(frame.value_or(Bytes()));
@@ -229,8 +229,8 @@ Result<config::SignedRegistryChange> OperatorClient::change_registry(const Regis
   FENCELINE_RETURN_IF_ERROR(require_quorums());
   const config::SignedRegistryChange change = config::sign_statement(
       config::RegistryChange{last_number + 1, action}, get_config().id, reader_.get_key());
-  if (const Result<> sent = send_command<sequencer::OperatorReply>(
-          Role::kReplica, sequencer::RegistryChangeRequest{change},
+  if (const Result<> sent = send_command<session::OperatorReply>(
+          Role::kReplica, session::RegistryChangeRequest{change},
           get_config().get_quorums().witness);
       !sent) {
     return make_error(sent.error().code, "{}\nUnless it was refused, the change can still apply.",

@@ -25,9 +25,9 @@ class OperatorClient {
   // Returns once `successor` commits as the leader. Without one, it picks the next follower.
   [[nodiscard]] Result<ReplicaId> transfer_leadership(std::optional<ReplicaId> successor) const;
   // The newest registration on which a witness quorum agrees.
-  [[nodiscard]] Result<sequencer::ClientRegistration> read_registration(ClientId id) const;
+  [[nodiscard]] Result<session::ClientRegistration> read_registration(ClientId id) const;
   // The nodes of get_config(), with every authentic replacement that a replica reports.
-  [[nodiscard]] Result<consensus::Membership> read_membership() const;
+  [[nodiscard]] Result<learner::Membership> read_membership() const;
   // Returns once a witness quorum has applied the change, and it is in the operator's log. Fails
   // unless `last_number` is that of the last change before it.
   [[nodiscard]] Result<config::SignedRegistryChange> change_registry(const RegistryAction& action,

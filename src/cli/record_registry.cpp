@@ -49,9 +49,9 @@ Result<> record_registry(const OperatorClient& client, const std::filesystem::pa
   size_t added_count = 0;
   uint64_t last_number = replay.get_state().get_registry_number();
   std::vector<config::SignedRegistryChange> changes = replay.get_state().get_node_replacements();
-  const std::vector<sequencer::ClientState>& clients = replay.get_state().get_clients();
+  const std::vector<session::ClientState>& clients = replay.get_state().get_clients();
   for (ClientId id; id.value < clients.size(); ++id.value) {
-    const sequencer::ClientState& state = clients[id.value];
+    const session::ClientState& state = clients[id.value];
     if (state.key_number > 0) {
       changes.push_back(config::sign_statement(
           config::RegistryChange{state.key_number, config::AddClient{id, state.key}}, config.id,

@@ -6,7 +6,7 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::Numbering;
+using session::Numbering;
 
 Numbering select_numbering(const ClientOptions& options) {
   if (options.has_permanent_order_numbers) {
@@ -29,10 +29,10 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
       links_(context_, replicas_),
       selector_(context_, replicas_, links_, options_.has_standby_connections),
       read_router_(context_, replicas_, links_, selector_),
-      session_queries_(context_, replicas_, selector_, selector_, sequencer::QueryClass::kSession),
+      session_queries_(context_, replicas_, selector_, selector_, session::QueryClass::kSession),
       read_queries_(context_, replicas_, selector_,
                     options_.is_read_only ? static_cast<QueryRoute&>(selector_) : read_router_,
-                    sequencer::QueryClass::kRead),
+                    session::QueryClass::kRead),
       queries_(options_.is_read_only ? read_queries_ : session_queries_),
       orders_(options_),
       reads_(context_, selector_, read_queries_, orders_, options_) {
@@ -122,13 +122,13 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
     return;
   }
   const ReplicaId sender = *replica;
-  const auto message = wire::decode_message<sequencer::ReplicaMessage>(frame);
+  const auto message = wire::decode_message<session::ReplicaMessage>(frame);
   if (!message) {
     ++context_.counters.rejected_frames;
     return;
   }
-  const auto* reply = std::get_if<sequencer::QueryReply>(&*message);
-  if (reply != nullptr || std::holds_alternative<sequencer::Acknowledgment>(*message)) {
+  const auto* reply = std::get_if<session::QueryReply>(&*message);
+  if (reply != nullptr || std::holds_alternative<session::Acknowledgment>(*message)) {
     const LinkVerifier::HoldResult result = verifier_.hold_frame(sender, frame);
     if (reply != nullptr && result == LinkVerifier::HoldResult::kDropped) {
       (reply->request_id >= kFirstReadRequestId ? read_queries_ : session_queries_)
@@ -140,42 +140,42 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
   }
   std::visit(
       Overloaded{
-          [&](const sequencer::Acknowledgment& body) {
+          [&](const session::Acknowledgment& body) {
             selector_.get_timer().record_reply(sender);
             if (session_) {
               session_->on_acknowledgment(sender, body);
             }
           },
-          [&](const sequencer::QueryReply& body) {
+          [&](const session::QueryReply& body) {
             if (body.request_id == kProbeRequestId) {
               selector_.on_probe_reply(sender, body);
             } else {
               handle_query_reply(sender, link, body);
             }
           },
-          [&](const sequencer::SessionEndHint& body) {
+          [&](const session::SessionEndHint& body) {
             if (session_) {
               session_->on_end_hint(sender, body);
             }
           },
-          [&](const sequencer::IngressStatus& body) {
+          [&](const session::IngressStatus& body) {
             selector_.on_status(sender, body);
             queries_.on_generation_hint(sender, body.generation);
           },
-          [&](const sequencer::DelayReply& body) { selector_.on_delay_reply(sender, body); },
-          [&](const sequencer::LeaseTimeReply& body) {
+          [&](const session::DelayReply& body) { selector_.on_delay_reply(sender, body); },
+          [&](const session::LeaseTimeReply& body) {
             if (LeaseMember* lease = get_lease()) {
               lease->on_reply(sender, body);
             }
           },
-          [&](const sequencer::DepositionHint& body) {
+          [&](const session::DepositionHint& body) {
             selector_.on_deposition(sender, body.leader);
           },
           [&](const config::KeyAttestationReply& body) { handle_attestations(sender, link, body); },
           [&](const config::ReplicaMoves& body) {
             links_.redial_replicas(replicas_.apply_moves(body));
           },
-          [&](const sequencer::NodeReplacements& body) {
+          [&](const session::NodeReplacements& body) {
             links_.redial_replicas(replicas_.apply_replacements(body));
           }},
       *message);
@@ -195,7 +195,7 @@ void ClientCore::handle_attestations(ReplicaId sender, wire::LinkId link,
 }
 
 void ClientCore::handle_query_reply(ReplicaId sender, wire::LinkId link,
-                                    const sequencer::QueryReply& reply) {
+                                    const session::QueryReply& reply) {
   if (session_ && reply.request_id >= kFirstReadRequestId) {
     read_queries_.on_reply(sender, link, reply);
     return;

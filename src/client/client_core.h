@@ -85,7 +85,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] LeaseMember* get_lease() const {
     return session_ ? session_->get_lease() : nullptr;
   }
-  void handle_query_reply(ReplicaId sender, wire::LinkId link, const sequencer::QueryReply& reply);
+  void handle_query_reply(ReplicaId sender, wire::LinkId link, const session::QueryReply& reply);
   void handle_attestations(ReplicaId sender, wire::LinkId link,
                            const config::KeyAttestationReply& reply);
   TimePoint poll_routed_reads();

@@ -12,7 +12,7 @@ TimePoint EchoWriter::poll() {
 }
 
 void EchoWriter::echo_delivered(Epoch epoch) {
-  const auto delivered = collect_stored_votes(context_.remote.get_views(), epoch)
+  const auto delivered = learner::collect_stored_votes(context_.remote.get_views(), epoch)
                              .find_longest_prefix(context_.get_quorums().memory_majority);
   if (delivered && echoed_.is_before(delivered->get_prefix())) {
     write_echo(delivered->get_prefix(), delivered->copy->get_path(delivered->extent.length));
@@ -31,7 +31,7 @@ TimePoint EchoWriter::echo_decided(Epoch epoch) {
   // Below the heartbeat interval, so that in an idle cluster all echoes follow the heartbeat at
   // once and every node can sleep until the next.
   next_lazy_echo_ = now + context_.timeouts.get_heartbeat_interval() * 3 / 4;
-  const LogView* log = find_log(context_.remote.get_views(), decided);
+  const learner::LogView* log = learner::find_log(context_.remote.get_views(), decided);
   write_echo(decided, log == nullptr ? wire::CausalPath{} : log->copy.get_path(decided.length));
   return kNoDeadline;
 }

@@ -17,7 +17,7 @@ constexpr Duration kRequestRepeatInterval = std::chrono::milliseconds(500);
 // Whether a memory majority answers, but fewer nodes have entered this replica's term. That lasts
 // if the requests of a witness quorum meet only at nodes which the other replicas do not reach.
 bool is_term_pending(const ReplicaContext& context) {
-  const NodeSet entered = context.remote.select_nodes([&](const NodeView& node) {
+  const learner::NodeSet entered = context.remote.select_nodes([&](const learner::NodeView& node) {
     return node.is_active() && node.get_table().epoch.term == context.remote.get_epoch().term;
   });
   return context.remote.has_active_majority() &&
@@ -39,7 +39,7 @@ std::optional<uint64_t> Election::poll_term() {
   term_ = term;
   term_start_time_ = context_.host.get_time();
   candidacy_ping_id_ = context_.remote.start_ping(ByteView{});
-  pinged_nodes_ = context_.remote.select_nodes(&NodeView::is_active);
+  pinged_nodes_ = context_.remote.select_nodes(&learner::NodeView::is_active);
   suspicions_.reset();
   transfer_term_.reset();
   first_decided_count_.reset();
@@ -153,7 +153,7 @@ void Election::poll_candidacy() {
   if (!candidacy_ping_id_) {
     return;
   }
-  const NodeSet active = context_.remote.select_nodes(&NodeView::is_active);
+  const learner::NodeSet active = context_.remote.select_nodes(&learner::NodeView::is_active);
   if ((active & ~std::exchange(pinged_nodes_, active)).any()) {
     context_.remote.start_ping(ByteView{});
   }
@@ -190,8 +190,8 @@ void Election::update_suspicions() {
 
 bool Election::has_equivocation() const {
   const broadcast::RegionCopy* longest = nullptr;
-  for (const NodeView& node : context_.remote.get_views()) {
-    const LogView* log = node.find_log(context_.remote.get_epoch());
+  for (const learner::NodeView& node : context_.remote.get_views()) {
+    const learner::LogView* log = node.find_log(context_.remote.get_epoch());
     if (log == nullptr) {
       continue;
     }
@@ -208,7 +208,7 @@ bool Election::has_equivocation() const {
 // The layer above attributes a batch to the leader of the term that it names, so a leader that
 // names an earlier term would escape the checks there.
 bool Election::poll_stale_term() {
-  if (const Position& decided = context_.get_decided();
+  if (const learner::Position& decided = context_.get_decided();
       !first_decided_count_ && decided.prefix.epoch.term == term_) {
     first_decided_count_ = decided.batch_count;
   }
@@ -218,9 +218,10 @@ bool Election::poll_stale_term() {
 
 // A leader that commits but never raises the round would keep a restarted node faulty for ever.
 bool Election::poll_exclusion() {
-  const NodeSet excluded = context_.remote.select_nodes([&](const NodeView& node) {
-    return node.is_active() && node.get_table().needs_epoch_above(context_.remote.get_epoch());
-  });
+  const learner::NodeSet excluded =
+      context_.remote.select_nodes([&](const learner::NodeView& node) {
+        return node.is_active() && node.get_table().needs_epoch_above(context_.remote.get_epoch());
+      });
   if (excluded.none()) {
     exclusion_time_.reset();
     return false;
@@ -229,7 +230,7 @@ bool Election::poll_exclusion() {
   return detector_.get_last_decision_time() > *exclusion_time_ + kReadmissionTimeout;
 }
 
-NodeSet Election::select_successors() const {
+learner::NodeSet Election::select_successors() const {
   if (context_.config.max_byzantine_replicas == 0) {
     // One request ends a term, so it must come from a replica that could serve in the next.
     if (!context_.remote.has_active_majority()) {
@@ -238,17 +239,17 @@ NodeSet Election::select_successors() const {
     // Any other successor may be as unreachable for this replica's bundles as the leader is.
     if (suspicions_[static_cast<size_t>(Suspicion::kCensorship)] &&
         !context_.links.has_resigned(context_.self)) {
-      return NodeSet().set(context_.self.value);
+      return learner::NodeSet().set(context_.self.value);
     }
   }
-  NodeSet successors = context_.links.get_available_replicas();
+  learner::NodeSet successors = context_.links.get_available_replicas();
   // In a young term, the candidacies of correct replicas may still be in transit.
-  if (const NodeSet candidates = context_.links.get_candidates(*term_);
+  if (const learner::NodeSet candidates = context_.links.get_candidates(*term_);
       candidates.count() >= context_.get_quorums().witness &&
       context_.host.get_time() >= term_start_time_ + context_.timeouts.get_leader_timeout() / 2) {
     successors = candidates;
   }
-  NodeSet preferred = NodeSet(successors).reset(get_leader().value);
+  learner::NodeSet preferred = learner::NodeSet(successors).reset(get_leader().value);
   for (const ReplicaId replica : deposed_replicas_) {
     preferred.reset(replica.value);
   }
@@ -260,7 +261,7 @@ uint64_t Election::choose_term() const {
     return *transfer_term_;
   }
   if (suspicions_.any()) {
-    const NodeSet successors = select_successors();
+    const learner::NodeSet successors = select_successors();
     for (uint32_t step = 1; step <= context_.config.get_replica_count(); ++step) {
       if (successors[context_.config.get_leader(*term_ + step).value]) {
         return *term_ + step;

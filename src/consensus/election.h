@@ -14,7 +14,7 @@ namespace fenceline::consensus {
 
 class Election {
  public:
-  Election(ReplicaContext& context, const Learner& learner)
+  Election(ReplicaContext& context, const learner::Learner& learner)
       : context_(context), learner_(learner), detector_(context), replication_monitor_(context) {}
 
   // Joins the highest term that a memory node has entered. Returns it if it is new.
@@ -49,11 +49,11 @@ class Election {
   [[nodiscard]] bool has_equivocation() const;
   [[nodiscard]] bool poll_stale_term();
   [[nodiscard]] bool poll_exclusion();
-  [[nodiscard]] NodeSet select_successors() const;
+  [[nodiscard]] learner::NodeSet select_successors() const;
   [[nodiscard]] uint64_t choose_term() const;
 
   ReplicaContext& context_;
-  const Learner& learner_;
+  const learner::Learner& learner_;
   FailureDetector detector_;
   ReplicationMonitor replication_monitor_;
   // Unset until a memory majority has reported.
@@ -61,7 +61,7 @@ class Election {
   TimePoint term_start_time_;
   // The ping that precedes this term's Candidacy, until a memory majority has answered it.
   std::optional<uint64_t> candidacy_ping_id_;
-  NodeSet pinged_nodes_;
+  learner::NodeSet pinged_nodes_;
   std::optional<uint64_t> requested_term_;
   // When to send a request for a later term again.
   TimePoint repeat_time_ = kNoDeadline;

@@ -48,8 +48,8 @@ std::optional<CertifiedOpening> EpochOpener::poll_opening() {
   if (!has_quorum(attempt)) {
     return std::nullopt;
   }
-  Certificate certificate = assemble_certificate(*own);
-  RegisterQueue registers;
+  learner::Certificate certificate = assemble_certificate(*own);
+  learner::RegisterQueue registers;
   registers.append_register(wire::encode(certificate));
   for (uint64_t index = 0; index < tail_.get_end_index(); ++index) {
     tail_.trim_below(index);
@@ -64,26 +64,27 @@ TimePoint EpochOpener::get_deadline() const {
 }
 
 bool EpochOpener::is_granted() const {
-  const NodeSet granted = context_.remote.select_nodes(
-      [&](const NodeView& node) { return node.is_writable(epoch_, context_.incarnation); });
+  const learner::NodeSet granted = context_.remote.select_nodes([&](const learner::NodeView& node) {
+    return node.is_writable(epoch_, context_.incarnation);
+  });
   return granted.count() >= context_.get_quorums().memory_majority;
 }
 
-void EpochOpener::update_plan(NodeSet synced) {
-  const std::span<const NodeView> nodes = context_.remote.get_views();
+void EpochOpener::update_plan(learner::NodeSet synced) {
+  const std::span<const learner::NodeView> nodes = context_.remote.get_views();
   const TimePoint now = context_.host.get_time();
   resume_signed_attempt(synced);
   if (signer_ && now < next_attempt_time_) {
     // A trim that was in flight moves the anchor, for the witnesses too.
-    const auto plan =
-        plan_recovery(context_.config, nodes, attempts_.back().plan.read_set & synced, epoch_);
+    const auto plan = learner::plan_recovery(context_.config, nodes,
+                                             attempts_.back().plan.read_set & synced, epoch_);
     if (plan && !signer_->covers(*plan)) {
       request_signatures(*plan);
     }
     return;
   }
 
-  const std::vector<RecoveryPlan> plans = rank_plans(synced);
+  const std::vector<learner::RecoveryPlan> plans = rank_plans(synced);
   if (plans.empty()) {
     return;
   }
@@ -98,16 +99,17 @@ void EpochOpener::update_plan(NodeSet synced) {
 }
 
 // The plans to try, best first.
-std::vector<RecoveryPlan> EpochOpener::rank_plans(NodeSet synced) const {
-  std::vector<RecoveryPlan> plans =
-      list_recovery_plans(context_.config, context_.remote.get_views(), synced, epoch_);
+std::vector<learner::RecoveryPlan> EpochOpener::rank_plans(learner::NodeSet synced) const {
+  std::vector<learner::RecoveryPlan> plans =
+      learner::list_recovery_plans(context_.config, context_.remote.get_views(), synced, epoch_);
   // After a site restart a disk can be old without showing it, so the highest base is the safest.
-  if (!plans.empty() && context_.remote.select_nodes(&NodeView::is_rejoining).any()) {
-    const Position highest = plans.front().base;
-    std::erase_if(plans, [&](const RecoveryPlan& plan) { return plan.base.is_before(highest); });
+  if (!plans.empty() && context_.remote.select_nodes(&learner::NodeView::is_rejoining).any()) {
+    const learner::Position highest = plans.front().base;
+    std::erase_if(plans,
+                  [&](const learner::RecoveryPlan& plan) { return plan.base.is_before(highest); });
   }
   // A short tail avoids copying the undecided batches that a lying leader left on a few nodes.
-  std::ranges::stable_sort(plans, {}, &RecoveryPlan::get_tail_length);
+  std::ranges::stable_sort(plans, {}, &learner::RecoveryPlan::get_tail_length);
   return plans;
 }
 
@@ -116,7 +118,7 @@ bool EpochOpener::has_quorum(const Attempt& attempt) const {
 }
 
 // On slow links, the replies to one attempt arrive during a later one.
-void EpochOpener::resume_signed_attempt(NodeSet synced) {
+void EpochOpener::resume_signed_attempt(learner::NodeSet synced) {
   if (attempts_.empty() || has_quorum(attempts_.back())) {
     return;
   }
@@ -124,7 +126,7 @@ void EpochOpener::resume_signed_attempt(NodeSet synced) {
     if (!has_quorum(attempt)) {
       continue;
     }
-    const std::vector<RecoveryPlan> plans = rank_plans(synced);
+    const std::vector<learner::RecoveryPlan> plans = rank_plans(synced);
     if (const auto plan = std::ranges::find(plans, attempt.plan); plan != plans.end()) {
       request_signatures(*plan);
       next_attempt_time_ = context_.host.get_time() + get_attempt_timeout();
@@ -137,8 +139,10 @@ void EpochOpener::resume_signed_attempt(NodeSet synced) {
 // must fit in the leader timeout.
 Duration EpochOpener::get_attempt_timeout() const {
   const Duration timeout = context_.timeouts.get_leader_timeout() / 4;
-  const NodeSet read_set = attempts_.back().plan.read_set;
-  const auto lacks_node = [&](NodeSet nodes) { return nodes.any() && (read_set & ~nodes).any(); };
+  const learner::NodeSet read_set = attempts_.back().plan.read_set;
+  const auto lacks_node = [&](learner::NodeSet nodes) {
+    return nodes.any() && (read_set & ~nodes).any();
+  };
   const bool depends_on_reports = attempt_count_ > 0 &&
                                   attempt_count_ <= context_.config.max_byzantine_replicas &&
                                   std::ranges::any_of(reachable_nodes_, lacks_node);
@@ -146,10 +150,10 @@ Duration EpochOpener::get_attempt_timeout() const {
                             : timeout * (1 << std::min(attempt_count_, kMaxDoublingCount));
 }
 
-NodeSet EpochOpener::select_unresponsive_witnesses() const {
-  NodeSet unresponsive;
+learner::NodeSet EpochOpener::select_unresponsive_witnesses() const {
+  learner::NodeSet unresponsive;
   for (const Attempt& attempt : attempts_) {
-    NodeSet missing = attempt.expected_witnesses;
+    learner::NodeSet missing = attempt.expected_witnesses;
     for (const auto& [witness, signature] : attempt.signatures) {
       missing.reset(witness.value);
     }
@@ -160,11 +164,12 @@ NodeSet EpochOpener::select_unresponsive_witnesses() const {
 
 // The first attempt does not wait for the witnesses' reports. Those may be false, so they only
 // order the later attempts, and every read set is tried before any is repeated.
-const RecoveryPlan& EpochOpener::select_plan(const std::vector<RecoveryPlan>& plans) const {
+const learner::RecoveryPlan& EpochOpener::select_plan(
+    const std::vector<learner::RecoveryPlan>& plans) const {
   const size_t required_count = attempt_count_ == 0 ? 0 : context_.get_quorums().witness - 1;
-  const NodeSet unresponsive = select_unresponsive_witnesses();
-  return *std::ranges::min_element(plans, {}, [&](const RecoveryPlan& plan) {
-    const NodeSet witnesses = select_witnesses(plan.read_set);
+  const learner::NodeSet unresponsive = select_unresponsive_witnesses();
+  return *std::ranges::min_element(plans, {}, [&](const learner::RecoveryPlan& plan) {
+    const learner::NodeSet witnesses = select_witnesses(plan.read_set);
     const auto has_read_set = [&](const Attempt& attempt) {
       return attempt.plan.read_set == plan.read_set;
     };
@@ -174,8 +179,8 @@ const RecoveryPlan& EpochOpener::select_plan(const std::vector<RecoveryPlan>& pl
   });
 }
 
-NodeSet EpochOpener::select_witnesses(NodeSet read_set) const {
-  NodeSet witnesses;
+learner::NodeSet EpochOpener::select_witnesses(learner::NodeSet read_set) const {
+  learner::NodeSet witnesses;
   for (size_t index = 0; index < reachable_nodes_.size(); ++index) {
     witnesses[index] = (read_set & ~reachable_nodes_[index]).none();
   }
@@ -183,11 +188,12 @@ NodeSet EpochOpener::select_witnesses(NodeSet read_set) const {
 }
 
 // How long to wait for the remaining nodes, which may yield a better plan than `best`.
-Duration EpochOpener::get_grace_period(NodeSet synced, const RecoveryPlan& best) const {
-  if (synced == context_.remote.select_nodes(&NodeView::is_active)) {
+Duration EpochOpener::get_grace_period(learner::NodeSet synced,
+                                       const learner::RecoveryPlan& best) const {
+  if (synced == context_.remote.select_nodes(&learner::NodeView::is_active)) {
     return {};
   }
-  if (context_.remote.select_nodes(&NodeView::is_rejoining).any()) {
+  if (context_.remote.select_nodes(&learner::NodeView::is_rejoining).any()) {
     return context_.timeouts.get_leader_timeout() / 4;
   }
   const bool has_lagging_member =
@@ -195,7 +201,7 @@ Duration EpochOpener::get_grace_period(NodeSet synced, const RecoveryPlan& best)
   return has_lagging_member ? context_.timeouts.get_abort_timeout() / 8 : Duration{};
 }
 
-void EpochOpener::request_signatures(const RecoveryPlan& plan) {
+void EpochOpener::request_signatures(const learner::RecoveryPlan& plan) {
   Attempt attempt{plan};
   for (const Attempt& earlier : attempts_) {
     if (earlier.plan.base == plan.base && earlier.plan.anchor == plan.anchor) {
@@ -231,7 +237,7 @@ void EpochOpener::match_replies() {
       return false;
     }
     const auto& key = context_.remote.get_membership().get_node(to_principal(sender)).key;
-    if (!verify_opening(reply.opening, context_.config.id, key, reply.signature)) {
+    if (!learner::verify_opening(reply.opening, context_.config.id, key, reply.signature)) {
       ignored_replicas_.set(sender.value);
       return true;
     }
@@ -244,12 +250,12 @@ void EpochOpener::match_replies() {
   });
 }
 
-Certificate EpochOpener::assemble_certificate(const CertifyReply& own) const {
-  std::vector<OpeningSignature> signatures = {{context_.self, own.signature}};
+learner::Certificate EpochOpener::assemble_certificate(const CertifyReply& own) const {
+  std::vector<learner::OpeningSignature> signatures = {{context_.self, own.signature}};
   for (const auto& [witness, signature] : attempts_.back().signatures) {
     signatures.push_back({witness, signature});
   }
-  std::ranges::sort(signatures, {}, &OpeningSignature::replica);
+  std::ranges::sort(signatures, {}, &learner::OpeningSignature::replica);
   return {.opening = own.opening, .signatures = std::move(signatures)};
 }
 

@@ -11,10 +11,10 @@
 namespace fenceline::consensus {
 
 struct CertifiedOpening {
-  Certificate certificate;
+  learner::Certificate certificate;
   Epoch base_epoch;
   // The certificate, then the tail.
-  RegisterQueue registers;
+  learner::RegisterQueue registers;
 };
 
 class EpochOpener {
@@ -33,34 +33,36 @@ class EpochOpener {
  private:
   // One CertifyRequest. Its replies count even after later attempts.
   struct Attempt {
-    RecoveryPlan plan;
+    learner::RecoveryPlan plan;
     // Set once this replica has read the tail.
-    std::optional<Opening> opening;
+    std::optional<learner::Opening> opening;
     // The verified signatures of other witnesses.
     std::map<ReplicaId, crypto::Signature> signatures;
     // The witnesses that reported all nodes of the read set during the attempt.
-    NodeSet expected_witnesses;
+    learner::NodeSet expected_witnesses;
   };
 
   [[nodiscard]] bool is_granted() const;
-  void update_plan(NodeSet synced);
-  [[nodiscard]] std::vector<RecoveryPlan> rank_plans(NodeSet synced) const;
+  void update_plan(learner::NodeSet synced);
+  [[nodiscard]] std::vector<learner::RecoveryPlan> rank_plans(learner::NodeSet synced) const;
   [[nodiscard]] bool has_quorum(const Attempt& attempt) const;
-  void resume_signed_attempt(NodeSet synced);
+  void resume_signed_attempt(learner::NodeSet synced);
   [[nodiscard]] Duration get_attempt_timeout() const;
   // The witnesses that have reported the nodes of an attempt's read set, and not signed it.
-  [[nodiscard]] NodeSet select_unresponsive_witnesses() const;
-  [[nodiscard]] const RecoveryPlan& select_plan(const std::vector<RecoveryPlan>& plans) const;
+  [[nodiscard]] learner::NodeSet select_unresponsive_witnesses() const;
+  [[nodiscard]] const learner::RecoveryPlan& select_plan(
+      const std::vector<learner::RecoveryPlan>& plans) const;
   // The witnesses that have reported all nodes of `read_set`.
-  [[nodiscard]] NodeSet select_witnesses(NodeSet read_set) const;
-  [[nodiscard]] Duration get_grace_period(NodeSet synced, const RecoveryPlan& best) const;
-  void request_signatures(const RecoveryPlan& plan);
+  [[nodiscard]] learner::NodeSet select_witnesses(learner::NodeSet read_set) const;
+  [[nodiscard]] Duration get_grace_period(learner::NodeSet synced,
+                                          const learner::RecoveryPlan& best) const;
+  void request_signatures(const learner::RecoveryPlan& plan);
   void match_replies();
-  [[nodiscard]] Certificate assemble_certificate(const CertifyReply& own) const;
+  [[nodiscard]] learner::Certificate assemble_certificate(const CertifyReply& own) const;
 
   ReplicaContext& context_;
   Epoch epoch_;
-  FreshRead read_;
+  learner::FreshRead read_;
   // When a plan first existed.
   std::optional<TimePoint> first_plan_time_;
   // When to choose a read set, or another one.
@@ -70,13 +72,13 @@ class EpochOpener {
   // The last is that of `signer_`.
   std::vector<Attempt> attempts_;
   // Indexed by witness.
-  std::array<NodeSet, kMaxNodeCount> reachable_nodes_{};
-  RegisterQueue tail_;
+  std::array<learner::NodeSet, kMaxNodeCount> reachable_nodes_{};
+  learner::RegisterQueue tail_;
   std::optional<OpeningSigner> signer_;
   // Each witness's last reply, until it matches an attempt.
   std::map<ReplicaId, CertifyReply> replies_;
   // Witnesses that sent a bad signature.
-  NodeSet ignored_replicas_;
+  learner::NodeSet ignored_replicas_;
 };
 
 }  // namespace fenceline::consensus

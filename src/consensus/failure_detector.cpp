@@ -71,16 +71,16 @@ bool FailureDetector::poll_progress() {
 
 // The part of the current epoch's certificate and tail that a majority stores.
 memory::LogPrefix FailureDetector::find_copied_tail() const {
-  const std::span<const NodeView> nodes = context_.remote.get_views();
-  const auto stored = collect_stored_votes(nodes, context_.remote.get_epoch())
+  const std::span<const learner::NodeView> nodes = context_.remote.get_views();
+  const auto stored = learner::collect_stored_votes(nodes, context_.remote.get_epoch())
                           .find_longest_prefix(context_.get_quorums().memory_majority);
   if (!stored) {
     return {};
   }
   const memory::LogPrefix prefix = stored->get_prefix();
-  const LogView& log = *find_log(nodes, prefix);
-  const bool is_certified =
-      log.status == OpeningStatus::kCertified || log.status == OpeningStatus::kOpen;
+  const learner::LogView& log = *learner::find_log(nodes, prefix);
+  const bool is_certified = log.status == learner::OpeningStatus::kCertified ||
+                            log.status == learner::OpeningStatus::kOpen;
   return is_certified && prefix.length <= log.certificate.opening.get_open_length()
              ? prefix
              : memory::LogPrefix{};
@@ -88,7 +88,8 @@ memory::LogPrefix FailureDetector::find_copied_tail() const {
 
 TimePoint FailureDetector::estimate_copy_end() const {
   const std::vector<uint64_t>& offsets = context_.signed_tail_offsets;
-  const Opening& opening = find_log(context_.remote.get_views(), copied_)->certificate.opening;
+  const learner::Opening& opening =
+      learner::find_log(context_.remote.get_views(), copied_)->certificate.opening;
   if (offsets.size() != opening.get_open_length() || offsets[copied_.length - 1] == 0) {
     return kNoDeadline;
   }

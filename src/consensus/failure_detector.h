@@ -56,7 +56,7 @@ class FailureDetector {
   TimePoint timeout_start_;
   int completed_stage_count_ = 0;
   TimePoint stage_start_;
-  std::optional<FreshRead> probe_;
+  std::optional<learner::FreshRead> probe_;
   // Unset if the probe has had to wait for a majority to connect.
   std::optional<TimePoint> probe_start_;
   // Of the last probe in this term, if it completed a stage.

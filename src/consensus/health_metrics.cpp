@@ -5,7 +5,8 @@
 namespace fenceline::consensus {
 namespace {
 
-void add_tolerable_failures(Metrics& metrics, std::string role, NodeSet available, size_t quorum) {
+void add_tolerable_failures(Metrics& metrics, std::string role, learner::NodeSet available,
+                            size_t quorum) {
   metrics.add_gauge("tolerable_failures", std::max(available.count(), quorum) - quorum,
                     {"role", std::move(role)});
 }
@@ -15,8 +16,8 @@ void add_tolerable_failures(Metrics& metrics, std::string role, NodeSet availabl
 void collect_health_metrics(const ReplicaContext& context,
                             std::optional<TimePoint> last_decision_time, Metrics& metrics) {
   const config::Quorums quorums = context.get_quorums();
-  NodeSet active_replicas;
-  for (const NodeView& node : context.remote.get_views()) {
+  learner::NodeSet active_replicas;
+  for (const learner::NodeView& node : context.remote.get_views()) {
     active_replicas |= node.get_table().health.active_replicas;
   }
   const bool has_recent_decision =
@@ -24,14 +25,14 @@ void collect_health_metrics(const ReplicaContext& context,
   metrics.add_gauge("committing", has_recent_decision && active_replicas[context.self.value] &&
                                       active_replicas.count() >= quorums.witness);
 
-  NodeSet replicas = context.links.get_available_replicas();
+  learner::NodeSet replicas = context.links.get_available_replicas();
   // Without decisions a working follower has nothing to echo.
   if (has_recent_decision) {
     replicas &= active_replicas;
   }
   add_tolerable_failures(metrics, "replica", replicas, quorums.witness);
-  const NodeSet memory_nodes = context.remote.select_nodes(
-      [](const NodeView& node) { return node.get_table().health.is_healthy; });
+  const learner::NodeSet memory_nodes = context.remote.select_nodes(
+      [](const learner::NodeView& node) { return node.get_table().health.is_healthy; });
   add_tolerable_failures(metrics, "memory", memory_nodes, quorums.memory_majority);
 
   for (const Principal peer : context.config.list_nodes()) {

@@ -83,7 +83,7 @@ bool Leader::can_propose() const {
 void Leader::propose(ByteView payload, wire::CausalPath path) {
   auto* writer = std::get_if<LogWriter>(&state_);
   FENCELINE_CHECK(writer != nullptr);
-  encode_batch_register({epoch_.term, payload}, register_buffer_);
+  learner::encode_batch_register({epoch_.term, payload}, register_buffer_);
   writer->append_register(register_buffer_, path);
   last_write_time_ = context_.host.get_time();
 }
@@ -112,7 +112,7 @@ void Leader::start_round(std::optional<RoundCause> cause) {
 }
 
 void Leader::start_writing(CertifiedOpening opened) {
-  const Opening& opening = opened.certificate.opening;
+  const learner::Opening& opening = opened.certificate.opening;
   ++opening_count_;
   copied_batch_count_ += opening.tail_length;
   context_.host.write_log(
@@ -138,8 +138,8 @@ void Leader::start_writing(CertifiedOpening opened) {
 // Appends the proposals that the base does not include. If another process wrote the base, batch
 // numbers no longer identify them, and the listener starts over.
 void Leader::carry_proposals(Epoch base_epoch, LogWriter& writer) {
-  const Opening& previous = previous_writer_->get_opening();
-  const RegisterQueue& registers = previous_writer_->get_registers();
+  const learner::Opening& previous = previous_writer_->get_opening();
+  const learner::RegisterQueue& registers = previous_writer_->get_registers();
   const uint64_t base_count = writer.get_opening().get_base_batch_count();
   if (std::ranges::find(written_epochs_, base_epoch) == written_epochs_.end() ||
       base_count < previous.anchor_batch_count ||
@@ -173,7 +173,7 @@ TimePoint Leader::poll_writer(LogWriter& writer) {
 // Whether so many nodes granted this epoch, or a later one, to another process that no majority is
 // left. Raising the round in reply would make the two processes fence each other for ever.
 bool Leader::is_superseded() const {
-  const NodeSet taken = context_.remote.select_nodes([&](const NodeView& node) {
+  const learner::NodeSet taken = context_.remote.select_nodes([&](const learner::NodeView& node) {
     const memory::PermissionTable& table = node.get_table();
     return node.is_active() && table.epoch >= epoch_ && table.grant_holder.value != 0 &&
            table.grant_holder != context_.incarnation;

@@ -16,7 +16,8 @@ namespace fenceline::consensus {
 
 class Leader {
  public:
-  Leader(ReplicaContext& context, const Learner& learner, ReplicaListener& listener)
+  Leader(ReplicaContext& context, const learner::Learner& learner,
+         learner::ReplicaListener& listener)
       : context_(context), learner_(learner), listener_(listener), path_selector_(context) {}
 
   void on_term_change(uint64_t term);
@@ -46,8 +47,8 @@ class Leader {
   void set_leading(bool is_leading);
 
   ReplicaContext& context_;
-  const Learner& learner_;
-  ReplicaListener& listener_;
+  const learner::Learner& learner_;
+  learner::ReplicaListener& listener_;
   PathSelector path_selector_;
 
   std::variant<Following, Elected, EpochOpener, LogWriter> state_;

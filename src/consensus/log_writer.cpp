@@ -65,7 +65,7 @@ TimePoint LogWriter::poll_stream(MemoryNodeId node, Stream& stream) {
     stream.next_index -= std::min<uint64_t>(stream.next_index, 1);
     stream.link = link;
   }
-  const LogView* log = context_->remote.get_view(node).find_log(opening_.epoch);
+  const learner::LogView* log = context_->remote.get_view(node).find_log(opening_.epoch);
   const uint64_t stored_length = log == nullptr ? 0 : log->copy.get_length();
   if (stream.probe_time && stored_length > stream.next_index) {
     stream.probe_time.reset();
@@ -77,7 +77,7 @@ TimePoint LogWriter::poll_stream(MemoryNodeId node, Stream& stream) {
   if (stream.probe_time) {
     return poll_probe(node, stream.next_index, *stream.probe_time);
   }
-  const RegisterQueue::Run run = registers_.get_run(stream.next_index);
+  const learner::RegisterQueue::Run run = registers_.get_run(stream.next_index);
   send_registers(node, stream.next_index, run.registers);
   stream.next_index += run.count;
   return can_send(node, stream) ? context_->host.get_time() : kNoDeadline;

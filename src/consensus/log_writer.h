@@ -13,7 +13,8 @@ namespace fenceline::consensus {
 class LogWriter {
  public:
   // `registers` holds the certificate of `opening` and its tail.
-  LogWriter(ReplicaContext& context, const Opening& opening, RegisterQueue registers)
+  LogWriter(ReplicaContext& context, const learner::Opening& opening,
+            learner::RegisterQueue registers)
       : context_(&context), opening_(opening), registers_(std::move(registers)) {}
 
   // Sends `value` at once to every node that has been sent all earlier registers.
@@ -22,8 +23,8 @@ class LogWriter {
   // Sends to the nodes that are behind.
   TimePoint poll();
 
-  [[nodiscard]] const Opening& get_opening() const { return opening_; }
-  [[nodiscard]] const RegisterQueue& get_registers() const { return registers_; }
+  [[nodiscard]] const learner::Opening& get_opening() const { return opening_; }
+  [[nodiscard]] const learner::RegisterQueue& get_registers() const { return registers_; }
   // The registers that are not yet decided.
   [[nodiscard]] uint64_t get_in_flight_count() const;
   [[nodiscard]] size_t get_in_flight_bytes() const;
@@ -43,8 +44,8 @@ class LogWriter {
   void send_registers(MemoryNodeId node, uint64_t first_index, memory::PackedRegisters registers);
 
   ReplicaContext* context_;
-  Opening opening_;
-  RegisterQueue registers_;
+  learner::Opening opening_;
+  learner::RegisterQueue registers_;
   // Of the newest register, the write included.
   wire::CausalPath path_;
   std::array<Stream, kMaxNodeCount> streams_{};

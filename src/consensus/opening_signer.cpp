@@ -7,14 +7,14 @@ const std::optional<CertifyReply>& OpeningSigner::poll_signature() {
     return signed_opening_;
   }
   if (const auto tail_digest = reader_.poll_digest()) {
-    const Opening opening{.anchor = plan_.anchor.prefix,
-                          .epoch = epoch_,
-                          .anchor_batch_count = plan_.anchor.batch_count,
-                          .tail_length = plan_.get_tail_length(),
-                          .tail_digest = *tail_digest};
+    const learner::Opening opening{.anchor = plan_.anchor.prefix,
+                                   .epoch = epoch_,
+                                   .anchor_batch_count = plan_.anchor.batch_count,
+                                   .tail_length = plan_.get_tail_length(),
+                                   .tail_digest = *tail_digest};
     context_.signed_tail_offsets = reader_.get_offsets();
     signed_opening_ =
-        CertifyReply{opening, sign_opening(opening, context_.config.id, context_.key)};
+        CertifyReply{opening, learner::sign_opening(opening, context_.config.id, context_.key)};
   }
   return signed_opening_;
 }

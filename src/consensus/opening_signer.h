@@ -12,7 +12,8 @@ class OpeningSigner {
  public:
   // `plan` must come from a recovery read for `epoch`. The tail is appended to `tail` unless it is
   // null.
-  OpeningSigner(ReplicaContext& context, Epoch epoch, const RecoveryPlan& plan, RegisterQueue* tail)
+  OpeningSigner(ReplicaContext& context, Epoch epoch, const learner::RecoveryPlan& plan,
+                learner::RegisterQueue* tail)
       : context_(context),
         epoch_(epoch),
         plan_(plan),
@@ -20,18 +21,18 @@ class OpeningSigner {
 
   // Returns nullopt until the tail has been read.
   [[nodiscard]] const std::optional<CertifyReply>& poll_signature();
-  [[nodiscard]] const RecoveryPlan& get_plan() const { return plan_; }
+  [[nodiscard]] const learner::RecoveryPlan& get_plan() const { return plan_; }
   [[nodiscard]] uint64_t get_unread_count() const { return reader_.get_unread_count(); }
   // Whether `plan` leads to the same opening.
-  [[nodiscard]] bool covers(const RecoveryPlan& plan) const {
+  [[nodiscard]] bool covers(const learner::RecoveryPlan& plan) const {
     return plan.base == plan_.base && plan.anchor == plan_.anchor;
   }
 
  private:
   ReplicaContext& context_;
   Epoch epoch_;
-  RecoveryPlan plan_;
-  TailReader reader_;
+  learner::RecoveryPlan plan_;
+  learner::TailReader reader_;
   std::optional<CertifyReply> signed_opening_;
 };
 

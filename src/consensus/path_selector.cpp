@@ -19,7 +19,7 @@ uint64_t find_echoed_length(const ReplicaContext& context, Epoch epoch) {
   Lengths confirmed_lengths{};
   std::array<Lengths, kMaxNodeCount> lengths_by_replica{};
   for (const MemoryNodeId node : context.remote.get_node_ids()) {
-    if (const LogView* log = context.remote.get_view(node).find_log(epoch)) {
+    if (const learner::LogView* log = context.remote.get_view(node).find_log(epoch)) {
       confirmed_lengths[node.value] =
           broadcast::find_confirmed_extent(log->copy, context.self, quorums).length;
       for (size_t replica = 0; replica < kMaxNodeCount; ++replica) {
@@ -114,11 +114,12 @@ void PathSelector::collect_metrics(Metrics& metrics) const {
 }
 
 bool PathSelector::has_fast_quorum() const {
-  return context_.remote.select_nodes(&NodeView::is_active).count() >= context_.get_quorums().fast;
+  return context_.remote.select_nodes(&learner::NodeView::is_active).count() >=
+         context_.get_quorums().fast;
 }
 
 bool PathSelector::has_excluded_node() const {
-  const auto is_excluded = [&](const NodeView& node) {
+  const auto is_excluded = [&](const learner::NodeView& node) {
     // A node can learn of the epoch from its peers. It then grants it when the fence arrives.
     const memory::PermissionTable& table = node.get_table();
     const bool is_fence_pending =
@@ -127,9 +128,9 @@ bool PathSelector::has_excluded_node() const {
       return false;
     }
     // The certificate is invalid on a node that learned of a signer's new key too late.
-    const LogView* log = node.find_log(epoch_);
+    const learner::LogView* log = node.find_log(epoch_);
     return !node.is_writable(epoch_, context_.incarnation) ||
-           (log != nullptr && log->status == OpeningStatus::kInvalid);
+           (log != nullptr && log->status == learner::OpeningStatus::kInvalid);
   };
   return context_.remote.select_nodes(is_excluded).any();
 }
@@ -146,7 +147,8 @@ Duration PathSelector::poll_follower_lag() {
 // Lag is measured against the majority, not against the write, so that load which slows all nodes
 // alike causes no abort.
 std::optional<bool> PathSelector::poll_lag_sample() {
-  const broadcast::VoteSet votes = collect_stored_votes(context_.remote.get_views(), epoch_);
+  const broadcast::VoteSet votes =
+      learner::collect_stored_votes(context_.remote.get_views(), epoch_);
   const config::Quorums quorums = context_.get_quorums();
   const TimePoint now = context_.host.get_time();
   const Duration timeout = context_.timeouts.get_abort_timeout();

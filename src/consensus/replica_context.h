@@ -10,7 +10,7 @@ namespace fenceline::consensus {
 
 struct ReplicaContext {
   ReplicaContext(wire::Host& core_host, const config::ClusterConfig& cluster_config, ReplicaId id,
-                 const crypto::PrivateKey& private_key, WriterListener& writer)
+                 const crypto::PrivateKey& private_key, learner::WriterListener& writer)
       : host(core_host),
         config(cluster_config),
         self(id),
@@ -21,7 +21,9 @@ struct ReplicaContext {
         links(remote, self),
         timeouts(config.tuning, config.max_byzantine_replicas) {}
 
-  [[nodiscard]] const Position& get_decided() const { return memory.get_decision().position; }
+  [[nodiscard]] const learner::Position& get_decided() const {
+    return memory.get_decision().position;
+  }
   [[nodiscard]] config::Quorums get_quorums() const { return config.get_quorums(); }
 
   wire::Host& host;
@@ -29,8 +31,8 @@ struct ReplicaContext {
   const ReplicaId self;
   const crypto::PrivateKey& key;
   const memory::Incarnation incarnation;
-  MemoryClient memory;
-  RemoteMemory& remote;
+  learner::MemoryClient memory;
+  learner::RemoteMemory& remote;
   ReplicaLinks links;
   AdaptiveTimeouts timeouts;
   HoldDown hold_down;

@@ -4,7 +4,7 @@
 
 namespace fenceline::consensus {
 
-ReplicaLinks::ReplicaLinks(const RemoteMemory& memory, ReplicaId self)
+ReplicaLinks::ReplicaLinks(const learner::RemoteMemory& memory, ReplicaId self)
     : memory_(memory), self_(self) {
   dial_replicas();
 }
@@ -53,7 +53,7 @@ std::optional<ReplicaId> ReplicaLinks::on_link_down(wire::LinkId link) {
 }
 
 void ReplicaLinks::poll() {
-  const Membership& membership = memory_.get_membership();
+  const learner::Membership& membership = memory_.get_membership();
   if (membership_version_ == membership.get_version()) {
     return;
   }
@@ -91,8 +91,8 @@ bool ReplicaLinks::has_resigned(ReplicaId replica) const {
   });
 }
 
-NodeSet ReplicaLinks::get_available_replicas() const {
-  NodeSet available;
+learner::NodeSet ReplicaLinks::get_available_replicas() const {
+  learner::NodeSet available;
   for (ReplicaId replica; replica.value < outgoing_links_.size(); ++replica.value) {
     available[replica.value] = (replica == self_ || get_link(replica)) && !has_resigned(replica);
   }
@@ -105,8 +105,8 @@ void ReplicaLinks::send_candidacy(uint64_t term) {
   send_on_incoming_links(Candidacy{term});
 }
 
-NodeSet ReplicaLinks::get_candidates(uint64_t min_term) const {
-  NodeSet candidates;
+learner::NodeSet ReplicaLinks::get_candidates(uint64_t min_term) const {
+  learner::NodeSet candidates;
   for (const auto& [link, peer] : peers_) {
     if (peer.candidacy_term >= min_term) {
       candidates.set(peer.principal.index);

@@ -14,7 +14,7 @@ class ReplicaLinks {
   // Per replica. Each link holds a descriptor and buffers, so a further one closes the oldest.
   static constexpr int kMaxIncomingLinks = 4;
 
-  ReplicaLinks(const RemoteMemory& memory, ReplicaId self);
+  ReplicaLinks(const learner::RemoteMemory& memory, ReplicaId self);
 
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing);
   // Returns the replica whose outgoing link this was, if any.
@@ -51,13 +51,13 @@ class ReplicaLinks {
   // replica's address overrides the others.
   [[nodiscard]] bool has_resigned(ReplicaId replica) const;
   // This replica and the connected ones, except those that resigned.
-  [[nodiscard]] NodeSet get_available_replicas() const;
+  [[nodiscard]] learner::NodeSet get_available_replicas() const;
 
   // Sends a Candidacy on every current and future link to a replica.
   void send_candidacy(uint64_t term);
   void on_candidacy(wire::LinkId link, uint64_t term) { peers_.at(link).candidacy_term = term; }
   // The available replicas that have sent a Candidacy in `min_term` or later.
-  [[nodiscard]] NodeSet get_candidates(uint64_t min_term) const;
+  [[nodiscard]] learner::NodeSet get_candidates(uint64_t min_term) const;
 
  private:
   struct Peer {
@@ -71,7 +71,7 @@ class ReplicaLinks {
   void close_excess_link(Principal replica);
   void dial_replicas();
 
-  const RemoteMemory& memory_;
+  const learner::RemoteMemory& memory_;
   ReplicaId self_;
   std::map<wire::LinkId, Peer> peers_;
   std::array<std::optional<wire::LinkId>, kMaxNodeCount> outgoing_links_;

@@ -23,7 +23,7 @@ struct CertifyRequest {
 
 struct CertifyReply {
   static constexpr wire::MessageType kType = wire::kFirstConsensusType + 3;
-  Opening opening;
+  learner::Opening opening;
   crypto::Signature signature{};
   FENCELINE_FIELDS(opening, signature)
 };

@@ -9,7 +9,7 @@
 namespace fenceline::consensus {
 
 ReplicatedLog::ReplicatedLog(wire::Host& host, const config::ClusterConfig& config, ReplicaId self,
-                             const crypto::PrivateKey& key, ReplicaListener& listener)
+                             const crypto::PrivateKey& key, learner::ReplicaListener& listener)
     : context_(host, config, self, key, *this),
       listener_(listener),
       checkpointer_(context_.memory, key, listener),

@@ -11,12 +11,12 @@
 
 namespace fenceline::consensus {
 
-class ReplicatedLog final : private WriterListener {
+class ReplicatedLog final : private learner::WriterListener {
  public:
   // Dials every memory node and every other replica. `config`, `key` and `listener` must outlive
   // this object. The constructor makes no callback.
   ReplicatedLog(wire::Host& host, const config::ClusterConfig& config, ReplicaId self,
-                const crypto::PrivateKey& key, ReplicaListener& listener);
+                const crypto::PrivateKey& key, learner::ReplicaListener& listener);
 
   // Identifies nodes, subscribers and the operator, taking replaced keys into account.
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const;
@@ -72,7 +72,7 @@ class ReplicatedLog final : private WriterListener {
     return learner_.has_passed_barrier(barrier);
   }
   // For further Learners that replay history.
-  [[nodiscard]] MemoryClient& get_memory_client() { return context_.memory; }
+  [[nodiscard]] learner::MemoryClient& get_memory_client() { return context_.memory; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -82,9 +82,9 @@ class ReplicatedLog final : private WriterListener {
   bool apply_message(wire::LinkId link, Principal peer, const PeerMessage& message);
 
   ReplicaContext context_;
-  ReplicaListener& listener_;
-  Checkpointer checkpointer_;
-  Learner learner_;
+  learner::ReplicaListener& listener_;
+  learner::Checkpointer checkpointer_;
+  learner::Learner learner_;
   EchoWriter echo_writer_;
   RoundTripProbe round_trip_probe_;
   Witness witness_;

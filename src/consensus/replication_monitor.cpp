@@ -23,11 +23,12 @@ bool ReplicationMonitor::poll_suspicion() {
   const config::Quorums quorums = context_.get_quorums();
   size_t lagging_count = 0;
   for (const MemoryNodeId node : context_.remote.get_node_ids()) {
-    const NodeView& view = context_.remote.get_view(node);
-    const LogView* log = view.find_log(sample->decided.epoch);
-    const bool is_open = log != nullptr && log->status == OpeningStatus::kOpen;
+    const learner::NodeView& view = context_.remote.get_view(node);
+    const learner::LogView* log = view.find_log(sample->decided.epoch);
+    const bool is_open = log != nullptr && log->status == learner::OpeningStatus::kOpen;
     LagMeter& meter = meters_[node.value];
-    meter.record_length(*sample, is_open ? find_witnessed_extent(*log, quorums.witness).length : 0);
+    meter.record_length(*sample,
+                        is_open ? learner::find_witnessed_extent(*log, quorums.witness).length : 0);
     if (!view.is_active() || view.get_table().is_disk_full || !context_.starvation.has_report()) {
       meter.reset_lag();
     }

@@ -26,7 +26,7 @@ void RoundTripProbe::poll(const memory::LogPrefix& last_echo, uint64_t delivered
   }
   if (!target_count_) {
     const config::Quorums quorums = context_.get_quorums();
-    const size_t active_count = context_.remote.select_nodes(&NodeView::is_active).count();
+    const size_t active_count = context_.remote.select_nodes(&learner::NodeView::is_active).count();
     const bool is_fast = context_.remote.get_epoch().is_fast() && active_count >= quorums.fast;
     if (read_->poll_synced_nodes().count() < (is_fast ? quorums.fast : quorums.memory_majority)) {
       return;

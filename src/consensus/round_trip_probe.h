@@ -32,7 +32,7 @@ class RoundTripProbe {
   ReplicaContext& context_;
   std::optional<TimePoint> request_time_;
   memory::LogPrefix last_echo_;
-  std::optional<FreshRead> read_;
+  std::optional<learner::FreshRead> read_;
   TimePoint start_time_ = TimePoint::min();
   // The batches that were decided when the read completed.
   std::optional<uint64_t> target_count_;

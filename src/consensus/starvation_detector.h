@@ -10,12 +10,12 @@ namespace fenceline::consensus {
 
 class StarvationDetector {
  public:
-  StarvationDetector(const MemoryClient& memory, const AdaptiveTimeouts& timeouts)
+  StarvationDetector(const learner::MemoryClient& memory, const AdaptiveTimeouts& timeouts)
       : memory_(memory), timeouts_(timeouts) {}
 
   // Whether this replica should send a StarvationReport now.
   [[nodiscard]] bool poll_starvation() {
-    const RemoteMemory& remote = memory_.get_remote();
+    const learner::RemoteMemory& remote = memory_.get_remote();
     if (remote.get_time() < next_check_time_) {
       return false;
     }
@@ -27,7 +27,7 @@ class StarvationDetector {
     const uint32_t node_count =
         epoch.is_fast() ? remote.get_config().get_quorums().fast_recovery : 1;
     const auto vote =
-        collect_stored_votes(remote.get_views(), epoch).find_longest_prefix(node_count);
+        learner::collect_stored_votes(remote.get_views(), epoch).find_longest_prefix(node_count);
     stored_ = vote ? vote->get_prefix() : memory::LogPrefix{};
     if (is_starving) {
       record_report();
@@ -42,7 +42,7 @@ class StarvationDetector {
   [[nodiscard]] bool has_report() const { return memory_.get_remote().get_time() < report_expiry_; }
 
  private:
-  const MemoryClient& memory_;
+  const learner::MemoryClient& memory_;
   const AdaptiveTimeouts& timeouts_;
   // What may have been decided at the last check.
   memory::LogPrefix stored_;

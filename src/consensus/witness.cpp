@@ -10,7 +10,7 @@ bool Witness::on_request(ReplicaId sender, wire::LinkId link, const CertifyReque
   if (known != jobs_.end() && known->second.request == request) {
     known->second.link = link;
   } else {
-    const FreshRead read(context_.remote, request.epoch, request.read_set);
+    const learner::FreshRead read(context_.remote, request.epoch, request.read_set);
     jobs_.insert_or_assign(sender, Job{link, request, read, nullptr});
   }
   return true;
@@ -38,8 +38,9 @@ void Witness::report_reachability() {
   if (epoch.round == 0 || epoch <= context_.get_decided().prefix.epoch) {
     return;
   }
-  const NodeSet fenced = context_.remote.select_nodes(
-      [&](const NodeView& node) { return node.is_active() && node.get_table().epoch == epoch; });
+  const learner::NodeSet fenced = context_.remote.select_nodes([&](const learner::NodeView& node) {
+    return node.is_active() && node.get_table().epoch == epoch;
+  });
   const auto link = context_.links.get_link(context_.config.get_leader(epoch.term));
   if (!link || fenced.count() < context_.get_quorums().memory_majority) {
     return;
@@ -52,12 +53,12 @@ void Witness::report_reachability() {
 }
 
 bool Witness::poll_job(Job& job) {
-  const NodeSet read_set = job.request.read_set;
+  const learner::NodeSet read_set = job.request.read_set;
   if (job.read.poll_synced_nodes() != read_set) {
     return false;
   }
-  const auto plan =
-      plan_recovery(context_.config, context_.remote.get_views(), read_set, job.request.epoch);
+  const auto plan = learner::plan_recovery(context_.config, context_.remote.get_views(), read_set,
+                                           job.request.epoch);
   if (!plan) {
     return false;
   }

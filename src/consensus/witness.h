@@ -24,7 +24,7 @@ class Witness {
   struct Job {
     wire::LinkId link;
     CertifyRequest request;
-    FreshRead read;
+    learner::FreshRead read;
     std::unique_ptr<OpeningSigner> signer;
 
     [[nodiscard]] uint64_t get_unread_count() const {

@@ -86,8 +86,8 @@ Result<> copy_history(NodeSource& node, SurvivingHistory& history, const Generat
 // A snapshot of the logs of `nodes` that a replay can reach.
 Result<ClusterSnapshot> create_tail_snapshot(const config::ClusterConfig& config,
                                              std::vector<Result<NodeSource>> sources,
-                                             consensus::NodeSet nodes) {
-  std::vector<consensus::NodeView> views(sources.size());
+                                             learner::NodeSet nodes) {
+  std::vector<learner::NodeView> views(sources.size());
   for (size_t id = 0; id < sources.size(); ++id) {
     if (!nodes[id]) {
       sources[id] = make_error(ErrorCode::kHistoryChanged, "its logs continue another history");
@@ -211,7 +211,7 @@ class GenerationChange {
     Result<std::unique_ptr<NodeLink>> link = options_.open_link(id);
     FENCELINE_RETURN_IF_ERROR(link);
     NodeReader reader(std::move(*link));
-    Result<consensus::NodeView> view = reader.read_view();
+    Result<learner::NodeView> view = reader.read_view();
     FENCELINE_RETURN_IF_ERROR(view);
     const bool is_waiting = !view->is_active();
     return NodeSource{
@@ -333,7 +333,7 @@ class GenerationChange {
   // Excludes every node whose link fails meanwhile.
   Result<GenerationPlan> read_plan(SurvivingHistory& history, uint64_t number) {
     std::deque<Result<ClusterSnapshot>> snapshots;
-    const auto take_snapshot = [&](consensus::NodeSet nodes) -> Result<ClusterSnapshot>& {
+    const auto take_snapshot = [&](learner::NodeSet nodes) -> Result<ClusterSnapshot>& {
       std::vector<Result<NodeSource>> sources = reopen_nodes();
       exclude_failed_nodes(sources);
       return snapshots.emplace_back(

@@ -100,7 +100,7 @@ Result<std::vector<CopiedLog>> read_untrimmed_logs(ClusterSnapshot& snapshot,
 memory::ControlState make_control(const ClusterSnapshot& snapshot, Epoch checkpoint_epoch) {
   memory::ControlState control{.epoch = checkpoint_epoch, .is_waiting = false};
   control.met_nodes = (1U << snapshot.get_views().size()) - 1;
-  for (const consensus::NodeView& view : snapshot.get_views()) {
+  for (const learner::NodeView& view : snapshot.get_views()) {
     control.enter_epoch(view.get_table().epoch);
     if (view.get_changes().size() > control.node_changes.size()) {
       control.node_changes = view.get_changes();

@@ -9,6 +9,6 @@
 namespace fenceline::history {
 
 // The result points into `loaded`.
-[[nodiscard]] Result<consensus::CheckpointState> decode_state(const LoadedCheckpoint& loaded);
+[[nodiscard]] Result<learner::CheckpointState> decode_state(const LoadedCheckpoint& loaded);
 
 }  // namespace fenceline::history

@@ -13,9 +13,9 @@
 namespace fenceline::history {
 namespace {
 
-using consensus::LogView;
-using consensus::NodeView;
-using consensus::OpeningStatus;
+using learner::LogView;
+using learner::NodeView;
+using learner::OpeningStatus;
 
 // A running cluster can trim a tail before it is checked.
 constexpr int kMaxAttemptCount = 10;
@@ -59,13 +59,13 @@ bool is_closer(memory::CheckpointSelector selector, uint64_t value,
 
 // A backup marks its decided prefix with the echoes of all replicas. In a backup epoch no replica
 // can forge that mark, because the nodes refuse the leader's echo.
-consensus::Decision find_backup_decision(const config::ClusterConfig& config,
-                                         std::span<const NodeView> views,
-                                         consensus::NodeSet lossy_nodes) {
-  consensus::Position decided;
+learner::Decision find_backup_decision(const config::ClusterConfig& config,
+                                       std::span<const NodeView> views,
+                                       learner::NodeSet lossy_nodes) {
+  learner::Position decided;
   for (size_t node = 0; node < views.size(); ++node) {
     for (const auto& [epoch, log] : views[node].get_logs()) {
-      const consensus::Opening& opening = log.certificate.opening;
+      const learner::Opening& opening = log.certificate.opening;
       const uint64_t length =
           broadcast::find_echoed_extent(log.copy, config.get_replica_count()).length;
       if (lossy_nodes[node] && log.status == OpeningStatus::kOpen &&
@@ -81,19 +81,19 @@ consensus::Decision find_backup_decision(const config::ClusterConfig& config,
 // Nodes that may lack writes can be copies of one backup, whose undecided tail a later epoch has
 // replaced. So at most one of them counts towards a quorum.
 uint64_t count_decided_batches(const config::ClusterConfig& config, std::span<const NodeView> views,
-                               consensus::NodeSet lossy_nodes) {
+                               learner::NodeSet lossy_nodes) {
   std::vector<NodeView> voters(views.size());
   for (size_t node = 0; node < views.size(); ++node) {
     if (!lossy_nodes[node]) {
       voters[node] = views[node];
     }
   }
-  consensus::Decision decision =
-      consensus::find_decision(config, voters, find_backup_decision(config, views, lossy_nodes));
+  learner::Decision decision =
+      learner::find_decision(config, voters, find_backup_decision(config, views, lossy_nodes));
   for (size_t node = 0; node < views.size(); ++node) {
     if (lossy_nodes[node]) {
       voters[node] = views[node];
-      decision = consensus::find_decision(config, voters, decision);
+      decision = learner::find_decision(config, voters, decision);
       voters[node] = {};
     }
   }
@@ -145,8 +145,7 @@ const memory::Checkpoint& ClusterSnapshot::get_newest_checkpoint() const {
 
 // Nodes differ in what they retain and have installed, so the closest answer wins.
 Result<LoadedCheckpoint> ClusterSnapshot::read_checkpoint(memory::CheckpointSelector selector,
-                                                          uint64_t value,
-                                                          consensus::NodeSet nodes) {
+                                                          uint64_t value, learner::NodeSet nodes) {
   std::optional<LoadedCheckpoint> best;
   std::map<size_t, Error> errors;
   for (size_t node = 0; node < sources_.size(); ++node) {
@@ -170,7 +169,7 @@ Result<LoadedCheckpoint> ClusterSnapshot::read_checkpoint(memory::CheckpointSele
 }
 
 Result<> ClusterSnapshot::visit_batches(uint64_t first_batch, uint64_t end_batch,
-                                        const ValueVisitor& visit, consensus::NodeSet nodes) {
+                                        const ValueVisitor& visit, learner::NodeSet nodes) {
   const auto read_run = [&](size_t node, uint64_t first) {
     return read_batch_run(node, first, end_batch).map_error([&](const Error& error) {
       return Error{error.code, fmt::format("cannot read batch {}: {}", first, error.message)};
@@ -215,7 +214,7 @@ Result<> ClusterSnapshot::set_sources(std::vector<Result<NodeSource>> sources) {
 }
 
 Result<> ClusterSnapshot::check_openings() {
-  consensus::Membership membership(config_);
+  learner::Membership membership(config_);
   for (const NodeView& view : views_) {
     for (const memory::NodeChange& entry : view.get_changes()) {
       std::ignore = membership.add_change(entry.change);
@@ -238,7 +237,7 @@ Result<> ClusterSnapshot::check_openings() {
 }
 
 Result<> ClusterSnapshot::check_tail(LogView& log) {
-  const consensus::Opening& opening = log.certificate.opening;
+  const learner::Opening& opening = log.certificate.opening;
   crypto::Digest digest{};
   const auto extend_digest = [&](ByteView batch) {
     digest = crypto::extend_digest(digest, batch);
@@ -251,32 +250,32 @@ Result<> ClusterSnapshot::check_tail(LogView& log) {
 }
 
 void ClusterSnapshot::choose_history() {
-  std::optional<consensus::Position> lowest_base;
-  consensus::NodeSet readable_nodes;
-  consensus::NodeSet lossy_nodes;
-  consensus::NodeSet outdated_nodes;
-  consensus::NodeSet unmarked_nodes;
+  std::optional<learner::Position> lowest_base;
+  learner::NodeSet readable_nodes;
+  learner::NodeSet lossy_nodes;
+  learner::NodeSet outdated_nodes;
+  learner::NodeSet unmarked_nodes;
   for (size_t node = 0; node < sources_.size(); ++node) {
     readable_nodes[node] = views_[node].is_active();
     lossy_nodes[node] = sources_[node] && sources_[node]->may_lack_writes;
     outdated_nodes[node] = sources_[node] && sources_[node]->may_be_outdated;
     unmarked_nodes[node] = sources_[node] && sources_[node]->lacks_mark;
   }
-  const consensus::Position decided =
-      consensus::find_decision(config_, views_, find_backup_decision(config_, views_, lossy_nodes))
+  const learner::Position decided =
+      learner::find_decision(config_, views_, find_backup_decision(config_, views_, lossy_nodes))
           .position;
-  consensus::Position end = decided;
+  learner::Position end = decided;
   decided_batch_count_ = count_decided_batches(config_, views_, lossy_nodes);
   bool has_intact_majority = false;
-  const std::vector<consensus::RecoveryPlan> plans =
-      consensus::list_recovery_plans(config_, views_, readable_nodes, consensus::kMaxEpoch);
-  is_complete_ = std::ranges::any_of(plans, [&](const consensus::RecoveryPlan& plan) {
+  const std::vector<learner::RecoveryPlan> plans =
+      learner::list_recovery_plans(config_, views_, readable_nodes, learner::kMaxEpoch);
+  is_complete_ = std::ranges::any_of(plans, [&](const learner::RecoveryPlan& plan) {
     return (plan.read_set & (lossy_nodes | outdated_nodes)).none();
   });
   // A former store lacks acknowledged orders, so it must not shorten a complete history.
-  const consensus::NodeSet unproven_nodes =
-      lossy_nodes | unmarked_nodes | (is_complete_ ? outdated_nodes : consensus::NodeSet());
-  for (const consensus::RecoveryPlan& plan : plans) {
+  const learner::NodeSet unproven_nodes =
+      lossy_nodes | unmarked_nodes | (is_complete_ ? outdated_nodes : learner::NodeSet());
+  for (const learner::RecoveryPlan& plan : plans) {
     has_intact_majority |= (plan.read_set & lossy_nodes).none();
     if ((plan.read_set & unproven_nodes).none()) {
       lowest_base = plan.base.is_before(decided) ? decided : plan.base;
@@ -294,7 +293,7 @@ void ClusterSnapshot::choose_history() {
 
 void ClusterSnapshot::remove_undecided_tail() { set_history_end(acknowledged_end_); }
 
-void ClusterSnapshot::set_history_end(const consensus::Position& end) {
+void ClusterSnapshot::set_history_end(const learner::Position& end) {
   preserved_batch_count_ = end.batch_count;
   untrimmed_logs_.clear();
   for (memory::LogPrefix prefix = end.prefix; const LogView* log = find_log(views_, prefix);) {
@@ -316,7 +315,7 @@ uint64_t ClusterSnapshot::get_shared_batch_count(const NodeReader& reader) const
   return get_generation().statement.get_shared_prefix(number).batch_count;
 }
 
-Result<> ClusterSnapshot::visit_runs(uint64_t first, uint64_t end, consensus::NodeSet nodes,
+Result<> ClusterSnapshot::visit_runs(uint64_t first, uint64_t end, learner::NodeSet nodes,
                                      const RunReader& read_run, const ValueVisitor& visit) {
   // Stays with one node, whose seek hints make the next read cheap, until that node fails.
   for (size_t node = 0; first < end;) {

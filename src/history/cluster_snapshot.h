@@ -19,7 +19,7 @@ class ClusterSnapshot {
   // One epoch's part of the history: `prefix` of the log that `opening` starts.
   struct UntrimmedLog {
     memory::LogPrefix prefix;
-    consensus::Opening opening;
+    learner::Opening opening;
   };
 
   // Fails if no node is readable.
@@ -32,7 +32,7 @@ class ClusterSnapshot {
   [[nodiscard]] const config::ClusterConfig& get_config() const { return config_; }
   // These are indexed by node identifier. An unreadable node has an empty view.
   [[nodiscard]] const std::vector<Result<NodeSource>>& get_sources() const { return sources_; }
-  [[nodiscard]] const std::vector<consensus::NodeView>& get_views() const { return views_; }
+  [[nodiscard]] const std::vector<learner::NodeView>& get_views() const { return views_; }
 
   // That of all readable nodes. A node in an earlier generation counts as unreadable, but supplies
   // the checkpoints and batches of the shared prefix.
@@ -62,29 +62,29 @@ class ClusterSnapshot {
   // if no node ever stored it.
   [[nodiscard]] Result<LoadedCheckpoint> read_checkpoint(memory::CheckpointSelector selector,
                                                          uint64_t value,
-                                                         consensus::NodeSet nodes = kAllNodes);
+                                                         learner::NodeSet nodes = kAllNodes);
   [[nodiscard]] Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
                                        const ValueVisitor& visit,
-                                       consensus::NodeSet nodes = kAllNodes);
+                                       learner::NodeSet nodes = kAllNodes);
   // Fails if the registers were trimmed after the snapshot was taken.
   [[nodiscard]] Result<> visit_registers(const memory::LogPrefix& prefix, uint64_t first_index,
                                          const ValueVisitor& visit);
 
  private:
-  static constexpr consensus::NodeSet kAllNodes{UINT64_MAX};
+  static constexpr learner::NodeSet kAllNodes{UINT64_MAX};
   using RunReader = std::function<Result<memory::PackedRegisters>(size_t node, uint64_t first)>;
 
   explicit ClusterSnapshot(config::ClusterConfig config) : config_(std::move(config)) {}
 
   [[nodiscard]] Result<> set_sources(std::vector<Result<NodeSource>> sources);
   [[nodiscard]] Result<> check_openings();
-  [[nodiscard]] Result<> check_tail(consensus::LogView& log);
+  [[nodiscard]] Result<> check_tail(learner::LogView& log);
   void choose_history();
-  void set_history_end(const consensus::Position& end);
+  void set_history_end(const learner::Position& end);
   // Null if `node` is unreadable in every generation.
   [[nodiscard]] NodeReader* find_reader(size_t node);
   [[nodiscard]] uint64_t get_shared_batch_count(const NodeReader& reader) const;
-  [[nodiscard]] Result<> visit_runs(uint64_t first, uint64_t end, consensus::NodeSet nodes,
+  [[nodiscard]] Result<> visit_runs(uint64_t first, uint64_t end, learner::NodeSet nodes,
                                     const RunReader& read_run, const ValueVisitor& visit);
   [[nodiscard]] Result<memory::PackedRegisters> read_batch_run(size_t node, uint64_t first_batch,
                                                                uint64_t end_batch);
@@ -96,11 +96,11 @@ class ClusterSnapshot {
   std::vector<Result<NodeSource>> sources_;
   // By node identifier.
   std::map<size_t, NodeReader> earlier_generation_readers_;
-  std::vector<consensus::NodeView> views_;
+  std::vector<learner::NodeView> views_;
   uint64_t decided_batch_count_ = 0;
   uint64_t preserved_batch_count_ = 0;
   // Every order that was acknowledged before the snapshot precedes this position.
-  consensus::Position acknowledged_end_;
+  learner::Position acknowledged_end_;
   bool is_complete_ = false;
   std::vector<UntrimmedLog> untrimmed_logs_;
 };

@@ -15,8 +15,8 @@ class CheckpointBuilder {
       : config_(config), machine_(config) {}
 
   Result<> restore_checkpoint(const LoadedCheckpoint& base) {
-    const auto state = base.state.empty() ? consensus::CheckpointState{}
-                                          : consensus::decode_checkpoint_state(base.state);
+    const auto state = base.state.empty() ? learner::CheckpointState{}
+                                          : learner::decode_checkpoint_state(base.state);
     if (!state || !machine_.restore_checkpoint(state->listener_state)) {
       return make_error(ErrorCode::kCorrupt,
                         "the checkpoint has an unknown format; use the cluster's release");
@@ -28,12 +28,12 @@ class CheckpointBuilder {
   }
 
   void apply_batch(ByteView value) {
-    const consensus::BatchRegister batch = consensus::decode_batch_register(value);
+    const learner::BatchRegister batch = learner::decode_batch_register(value);
     term_ = std::max(term_, batch.term);
     history_bytes_ += value.size() + memory::kRegisterOverheadBytes;
     ++checkpoint_.batch_count;
     checkpoint_.history_digest = crypto::extend_digest(checkpoint_.history_digest, value);
-    sequencer::StateObserver observer;
+    session::StateObserver observer;
     machine_.apply_batch(term_, batch.payload, observer);
   }
 
@@ -42,10 +42,10 @@ class CheckpointBuilder {
     const Bytes machine_state = machine_.encode_checkpoint();
     LoadedCheckpoint result{
         {checkpoint_},
-        wire::encode(consensus::CheckpointState{
+        wire::encode(learner::CheckpointState{
             .term = term_, .history_bytes = history_bytes_, .listener_state = machine_state})};
     memory::Checkpoint& checkpoint = result.certified.checkpoint;
-    checkpoint.certificate = wire::encode(consensus::Certificate{
+    checkpoint.certificate = wire::encode(learner::Certificate{
         .opening = {.epoch = epoch, .anchor_batch_count = checkpoint.batch_count}});
     checkpoint.prefix = {
         epoch, 1,
@@ -56,7 +56,7 @@ class CheckpointBuilder {
     return result;
   }
 
-  [[nodiscard]] const sequencer::StateMachine& get_machine() const { return machine_; }
+  [[nodiscard]] const session::StateMachine& get_machine() const { return machine_; }
   [[nodiscard]] uint64_t get_batch_count() const { return checkpoint_.batch_count; }
   [[nodiscard]] const crypto::Digest& get_history_digest() const {
     return checkpoint_.history_digest;
@@ -64,7 +64,7 @@ class CheckpointBuilder {
 
  private:
   const config::ClusterConfig& config_;
-  sequencer::StateMachine machine_;
+  session::StateMachine machine_;
   memory::Checkpoint checkpoint_;
   uint64_t term_ = 0;
   uint64_t history_bytes_ = 0;
@@ -83,7 +83,7 @@ Result<> check_read(const Result<>& read_status, const PlanOptions& options) {
 
 // A sealed node may lack writes, but those that replicas made to it are votes.
 uint64_t count_decided_batches(const ClusterSnapshot& snapshot) {
-  std::vector<consensus::NodeView> voters(snapshot.get_views().size());
+  std::vector<learner::NodeView> voters(snapshot.get_views().size());
   for (size_t node = 0; node < voters.size(); ++node) {
     const Result<NodeSource>& source = snapshot.get_sources()[node];
     if (source && source->reader.get_generation_report().has_original_logs) {
@@ -91,11 +91,11 @@ uint64_t count_decided_batches(const ClusterSnapshot& snapshot) {
     }
   }
   return std::max(snapshot.get_decided_batch_count(),
-                  consensus::find_decision(snapshot.get_config(), voters, {}).position.batch_count);
+                  learner::find_decision(snapshot.get_config(), voters, {}).position.batch_count);
 }
 
 // A SurvivingHistory::TailReader. A damaged register ends the result.
-Result<std::vector<Bytes>> read_decided_tail(const PlanOptions& options, consensus::NodeSet nodes,
+Result<std::vector<Bytes>> read_decided_tail(const PlanOptions& options, learner::NodeSet nodes,
                                              uint64_t first_batch) {
   Result<ClusterSnapshot>& snapshot = options.take_snapshot(nodes);
   FENCELINE_RETURN_IF_ERROR(snapshot);
@@ -128,7 +128,7 @@ Result<config::SharedPrefix> replay_history(SurvivingHistory& history, const Pla
                                 builder.get_batch_count(), builder.get_machine().get_last_slot()};
   };
   config::SharedPrefix decided = get_prefix();
-  const consensus::NodeSet nodes = history.select_tail_nodes(
+  const learner::NodeSet nodes = history.select_tail_nodes(
       history.get_generation().statement.number, builder.get_batch_count());
   if (nodes.none()) {
     return decided;
@@ -220,7 +220,7 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   store_lost_ranges(ranges->lost, generation);
   plan.generation = config::sign_statement(generation, config.id, operator_key);
 
-  const sequencer::StateMachine& machine = builder.get_machine();
+  const session::StateMachine& machine = builder.get_machine();
   plan.kept_registry_number = machine.get_registry_number();
   plan.report = {.generation = number,
                  .last_kept_slot = machine.get_last_slot(),
@@ -237,7 +237,7 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   const auto append_change = [&](const config::RegistryChange& change) {
     const Bytes batch =
         config::encode_operator_batch(config::sign_statement(change, config.id, operator_key));
-    consensus::encode_batch_register({generation.first_term, batch}, plan.tail.emplace_back());
+    learner::encode_batch_register({generation.first_term, batch}, plan.tail.emplace_back());
     builder.apply_batch(plan.tail.back());
   };
   std::ranges::for_each(list_missing_changes(log, machine.get_registry_number(), plan.report),

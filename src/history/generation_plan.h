@@ -34,7 +34,7 @@ struct PlanOptions {
   // As in AcceptLossOptions.
   bool can_skip_unreadable_data = false;
   // Opens a snapshot of the given nodes, which outlives the call.
-  std::function<Result<ClusterSnapshot>&(consensus::NodeSet)> take_snapshot;
+  std::function<Result<ClusterSnapshot>&(learner::NodeSet)> take_snapshot;
 };
 
 [[nodiscard]] Result<GenerationPlan> plan_generation(SurvivingHistory& history,

@@ -18,7 +18,7 @@ Result<LoadedCheckpoint> read_newest_origin(ClusterSnapshot& snapshot) {
     Result<LoadedCheckpoint> origin =
         snapshot.read_checkpoint(CheckpointSelector::kBatchCountAtLeast,
                                  snapshot.get_generation().statement.surviving_origin.batch_count,
-                                 consensus::NodeSet().set(node));
+                                 learner::NodeSet().set(node));
     if (origin && (!newest || newest->get_batch_count() < origin->get_batch_count())) {
       newest = std::move(*origin);
     }

@@ -17,7 +17,7 @@ Result<InspectionSummary> decode_range(ClusterSnapshot& snapshot,
                                        const LoadedCheckpoint& start, uint64_t from_slot,
                                        const OrderVisitor& on_order) {
   const memory::Checkpoint& checkpoint = start.certified.checkpoint;
-  const Result<consensus::CheckpointState> state = decode_state(start);
+  const Result<learner::CheckpointState> state = decode_state(start);
   FENCELINE_RETURN_IF_ERROR(state);
 
   bool is_decided = true;
@@ -31,7 +31,7 @@ Result<InspectionSummary> decode_range(ClusterSnapshot& snapshot,
   uint64_t batch_count = checkpoint.batch_count;
   uint64_t term = state->term;
   const auto apply_batch = [&](ByteView value) {
-    const consensus::BatchRegister batch = consensus::decode_batch_register(value);
+    const learner::BatchRegister batch = learner::decode_batch_register(value);
     term = std::max(term, batch.term);
     is_decided = ++batch_count <= snapshot.get_decided_batch_count();
     decoder.apply_batch(term, batch.payload);

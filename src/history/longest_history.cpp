@@ -3,9 +3,9 @@
 namespace fenceline::history {
 namespace {
 
-using consensus::LogView;
-using consensus::NodeView;
-using consensus::Position;
+using learner::LogView;
+using learner::NodeView;
+using learner::Position;
 
 bool has_all_anchors(std::span<const NodeView> views, const memory::LogPrefix& trim_point,
                      memory::LogPrefix prefix) {
@@ -26,7 +26,7 @@ Position extend_position(std::span<const NodeView> views, const Position& end, E
   for (const NodeView& view : views) {
     const LogView* log =
         epoch == end.prefix.epoch ? view.find_log(end.prefix) : view.find_log(epoch);
-    if (log != nullptr && log->status == consensus::OpeningStatus::kOpen) {
+    if (log != nullptr && log->status == learner::OpeningStatus::kOpen) {
       votes.add_vote(log->copy, {log->copy.get_length(), {}});
     }
   }
@@ -35,7 +35,7 @@ Position extend_position(std::span<const NodeView> views, const Position& end, E
     return end;
   }
   const memory::LogPrefix prefix = vote->get_prefix();
-  const consensus::Opening& opening = find_log(views, prefix)->certificate.opening;
+  const learner::Opening& opening = find_log(views, prefix)->certificate.opening;
   return prefix.length < opening.get_open_length()
              ? end
              : Position{prefix, opening.get_batch_count(prefix.length)};
@@ -46,7 +46,7 @@ Position extend_position(std::span<const NodeView> views, const Position& end, E
 Position find_longest_history(std::span<const NodeView> views, const memory::LogPrefix& trim_point,
                               const Position& decided) {
   // An open log contains all that earlier epochs decided, so the highest usable epoch suffices.
-  for (auto epoch = find_epoch_below(views, consensus::kMaxEpoch);
+  for (auto epoch = find_epoch_below(views, learner::kMaxEpoch);
        epoch && *epoch >= decided.prefix.epoch; epoch = find_epoch_below(views, *epoch)) {
     Position end = decided;
     for (uint32_t quorum = views.size(); quorum > 0; --quorum) {

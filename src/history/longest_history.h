@@ -10,11 +10,11 @@ namespace fenceline::history {
 
 // The end of the highest open log that extends `decided` and that `views` hold back to
 // `trim_point`. Where a leader wrote different batches, the copy on more nodes wins.
-[[nodiscard]] consensus::Position find_longest_history(std::span<const consensus::NodeView> views,
-                                                       const memory::LogPrefix& trim_point,
-                                                       const consensus::Position& decided);
+[[nodiscard]] learner::Position find_longest_history(std::span<const learner::NodeView> views,
+                                                     const memory::LogPrefix& trim_point,
+                                                     const learner::Position& decided);
 
 // Removes the logs that follow a batch which `views` lack, since no replay can reach them.
-void remove_unreachable_logs(std::span<consensus::NodeView> views);
+void remove_unreachable_logs(std::span<learner::NodeView> views);
 
 }  // namespace fenceline::history

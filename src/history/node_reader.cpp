@@ -40,7 +40,7 @@ Result<LoadedCheckpoint> load_checkpoint(const memory::CheckpointReply& reply) {
 }
 
 // Returns false if `message` contradicts the protocol.
-bool apply_to_view(const memory::NodeMessage& message, consensus::NodeView& view) {
+bool apply_to_view(const memory::NodeMessage& message, learner::NodeView& view) {
   bool is_valid = true;
   std::visit(
       Overloaded{
@@ -93,12 +93,12 @@ Result<Reply> NodeReader::request_reply(const Request& request) {
   return reply;
 }
 
-Result<consensus::NodeView> NodeReader::read_view() {
+Result<learner::NodeView> NodeReader::read_view() {
   FENCELINE_RETURN_IF_ERROR(
       link_->send_frame(wire::encode_message(memory::WatchRequest{memory::WatchMode::kDigests})));
   FENCELINE_RETURN_IF_ERROR(link_->send_frame(wire::encode_message(memory::SyncRequest{1})));
   restart_timeout();
-  consensus::NodeView view;
+  learner::NodeView view;
   for (bool is_synced = false; !is_synced;) {
     const Result<memory::NodeMessage> message = receive_message();
     FENCELINE_RETURN_IF_ERROR(message);

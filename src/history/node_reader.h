@@ -31,7 +31,7 @@ class NodeReader {
   explicit NodeReader(std::unique_ptr<NodeLink> link) : link_(std::move(link)) {}
 
   // The node's untrimmed metadata, with all that was durable there at the call. Call it once.
-  [[nodiscard]] Result<consensus::NodeView> read_view();
+  [[nodiscard]] Result<learner::NodeView> read_view();
   [[nodiscard]] Result<memory::PermissionTable> read_table();
   // The checkpoint that `selector` and `value` select, or else the oldest retained one.
   [[nodiscard]] Result<LoadedCheckpoint> read_checkpoint(memory::CheckpointSelector selector,

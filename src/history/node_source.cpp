@@ -10,7 +10,7 @@ namespace fenceline::history {
 namespace {
 
 Result<NodeSource> read_source(NodeSource source) {
-  Result<consensus::NodeView> view = source.reader.read_view();
+  Result<learner::NodeView> view = source.reader.read_view();
   FENCELINE_RETURN_IF_ERROR(view);
   source.view = std::move(*view);
   return source;
@@ -67,7 +67,7 @@ Result<NodeSource> open_source(const config::ClusterConfig& config, MemoryNodeId
 // A process that the operator has locked out still answers to the key in an old cluster.toml.
 void reject_replaced_nodes(const config::ClusterConfig& config,
                            std::vector<Result<NodeSource>>& sources) {
-  consensus::NodeSet replaced_nodes;
+  learner::NodeSet replaced_nodes;
   for (const Result<NodeSource>& source : sources) {
     for (const memory::NodeChange& entry :
          source ? source->view.get_changes() : std::vector<memory::NodeChange>()) {

@@ -15,7 +15,7 @@ struct SourceOptions {
 
 struct NodeSource {
   NodeReader reader;
-  consensus::NodeView view;
+  learner::NodeView view;
   bool is_offline = false;
   // Nothing shows that this store is the node's current one: the node does not answer, or its peers
   // have not confirmed it since its start.

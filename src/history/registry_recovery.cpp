@@ -19,9 +19,9 @@ std::optional<Principal> get_subject(const config::RegistryChange& change) {
 }
 
 // Also true if a later change has replaced the key of the same client or node.
-bool is_in_effect(const config::RegistryChange& change, const sequencer::StateMachine& machine) {
+bool is_in_effect(const config::RegistryChange& change, const session::StateMachine& machine) {
   const auto is_added = [&](const config::AddClient& action) {
-    const sequencer::ClientState* client = machine.find_client(action.client);
+    const session::ClientState* client = machine.find_client(action.client);
     return client != nullptr && (client->key == action.key || client->key_number > change.number);
   };
   const Overloaded is_applied{
@@ -30,7 +30,7 @@ bool is_in_effect(const config::RegistryChange& change, const sequencer::StateMa
         return !action.replacement || is_added(*action.replacement);
       },
       [&](const config::RevokeClient& action) {
-        const sequencer::ClientState* client = machine.find_client(action.client);
+        const session::ClientState* client = machine.find_client(action.client);
         return client == nullptr || !client->is_registered || client->key_number > change.number;
       },
       [&](const config::ReplaceNode& action) {
@@ -110,7 +110,7 @@ std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
 }
 
 std::vector<config::RegistryChange> list_displaced_changes(const OperatorLog& log,
-                                                           const sequencer::StateMachine& machine,
+                                                           const session::StateMachine& machine,
                                                            const KeptHistory& history,
                                                            LossReport& report) {
   std::map<std::optional<Principal>, uint64_t> last_numbers;
@@ -142,11 +142,11 @@ KeyHolders list_key_holders(const config::ClusterConfig& config, const OperatorL
   return holders;
 }
 
-std::vector<config::RegistryChange> list_missing_retirements(
-    const config::ClusterConfig& config, const OperatorLog& log,
-    const sequencer::StateMachine& machine) {
+std::vector<config::RegistryChange> list_missing_retirements(const config::ClusterConfig& config,
+                                                             const OperatorLog& log,
+                                                             const session::StateMachine& machine) {
   KeyHolders holders = list_key_holders(config, log);
-  for (const sequencer::ClientState& client : machine.get_clients()) {
+  for (const session::ClientState& client : machine.get_clients()) {
     holders.erase(client.key);
   }
   std::vector<config::RegistryChange> changes;

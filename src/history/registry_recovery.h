@@ -29,7 +29,7 @@ struct KeptHistory {
 // `machine`, or a replay of `history` shows that it once was. That history can have given its
 // number to another change.
 [[nodiscard]] std::vector<config::RegistryChange> list_displaced_changes(
-    const OperatorLog& log, const sequencer::StateMachine& machine, const KeptHistory& history,
+    const OperatorLog& log, const session::StateMachine& machine, const KeptHistory& history,
     LossReport& report);
 
 using KeyHolders = std::map<crypto::PublicKey, ClientId>;
@@ -42,6 +42,6 @@ using KeyHolders = std::map<crypto::PublicKey, ClientId>;
 // client's latest key nor as a retired one.
 [[nodiscard]] std::vector<config::RegistryChange> list_missing_retirements(
     const config::ClusterConfig& config, const OperatorLog& log,
-    const sequencer::StateMachine& machine);
+    const session::StateMachine& machine);
 
 }  // namespace fenceline::history

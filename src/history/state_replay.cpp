@@ -6,7 +6,7 @@
 namespace fenceline::history {
 
 Result<> StateReplay::restore_checkpoint(const LoadedCheckpoint& loaded) {
-  const Result<consensus::CheckpointState> decoded = decode_state(loaded);
+  const Result<learner::CheckpointState> decoded = decode_state(loaded);
   FENCELINE_RETURN_IF_ERROR(decoded);
   term_ = decoded->term;
   batch_count_ = loaded.certified.checkpoint.batch_count;
@@ -19,9 +19,9 @@ Result<> StateReplay::restore_checkpoint(const LoadedCheckpoint& loaded) {
 }
 
 void StateReplay::apply_batch(ByteView batch_register) {
-  const consensus::BatchRegister batch = consensus::decode_batch_register(batch_register);
+  const learner::BatchRegister batch = learner::decode_batch_register(batch_register);
   term_ = std::max(term_, batch.term);
-  sequencer::StateObserver observer;
+  session::StateObserver observer;
   state_.apply_batch(term_, batch.payload, observer);
   ++batch_count_;
   history_digest_ = crypto::extend_digest(history_digest_, batch_register);
@@ -29,7 +29,7 @@ void StateReplay::apply_batch(ByteView batch_register) {
 
 Result<> StateReplay::check_checkpoint(const LoadedCheckpoint& loaded) const {
   const memory::Checkpoint& checkpoint = loaded.certified.checkpoint;
-  const Result<consensus::CheckpointState> decoded = decode_state(loaded);
+  const Result<learner::CheckpointState> decoded = decode_state(loaded);
   FENCELINE_RETURN_IF_ERROR(decoded);
   if (checkpoint.history_digest != history_digest_ ||
       checkpoint.seek_key != state_.get_last_slot() ||

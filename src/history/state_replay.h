@@ -19,12 +19,12 @@ class StateReplay {
   // Fails with kCorrupt unless `loaded` is the checkpoint of the batches so far.
   [[nodiscard]] Result<> check_checkpoint(const LoadedCheckpoint& loaded) const;
 
-  [[nodiscard]] const sequencer::StateMachine& get_state() const { return state_; }
+  [[nodiscard]] const session::StateMachine& get_state() const { return state_; }
   [[nodiscard]] uint64_t get_batch_count() const { return batch_count_; }
   [[nodiscard]] const crypto::Digest& get_history_digest() const { return history_digest_; }
 
  private:
-  sequencer::StateMachine state_;
+  session::StateMachine state_;
   uint64_t term_ = 0;
   uint64_t batch_count_ = 0;
   crypto::Digest history_digest_{};

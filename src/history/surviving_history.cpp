@@ -8,7 +8,7 @@
 namespace fenceline::history {
 namespace {
 
-using consensus::NodeSet;
+using learner::NodeSet;
 
 const config::SignedGeneration& get_node_generation(const NodeSource& node) {
   return node.reader.get_generation_report().generation.current;
@@ -62,8 +62,8 @@ SurvivingHistory::SurvivingHistory(const config::ClusterConfig& config,
       newest_checkpoint_ = checkpoint;
     }
     for (const auto& [epoch, log] : sources_[node]->view.get_logs()) {
-      const consensus::Opening& opening = log.certificate.opening;
-      if (log.status != consensus::OpeningStatus::kInvalid && opening.epoch == epoch) {
+      const learner::Opening& opening = log.certificate.opening;
+      if (log.status != learner::OpeningStatus::kInvalid && opening.epoch == epoch) {
         logs_.push_back({node, opening,
                          std::max(opening.anchor_batch_count, checkpoint.batch_count),
                          opening.get_batch_count(log.copy.get_length())});

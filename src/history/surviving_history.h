@@ -24,7 +24,7 @@ class SurvivingHistory {
   // Returns the untrimmed batches from `first_batch` on that `nodes`, which are in one generation,
   // prove decided.
   using TailReader =
-      std::function<Result<std::vector<Bytes>>(consensus::NodeSet nodes, uint64_t first_batch)>;
+      std::function<Result<std::vector<Bytes>>(learner::NodeSet nodes, uint64_t first_batch)>;
 
   // The batches from a checkpoint up to `end_batch`.
   struct CopyRange {
@@ -56,8 +56,7 @@ class SurvivingHistory {
   [[nodiscard]] Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
                                        const BatchVisitor& visit);
   // The nodes of `generation` whose untrimmed logs can continue the first `batch_count` batches.
-  [[nodiscard]] consensus::NodeSet select_tail_nodes(uint64_t generation,
-                                                     uint64_t batch_count) const;
+  [[nodiscard]] learner::NodeSet select_tail_nodes(uint64_t generation, uint64_t batch_count) const;
   // Reads every batch before `end`. `next` decides which nodes can serve their batches afterwards.
   [[nodiscard]] Result<Ranges> find_ranges(const memory::Checkpoint& end,
                                            const config::Generation& next,
@@ -70,7 +69,7 @@ class SurvivingHistory {
   // The batches of one node's untrimmed log, which can be undecided.
   struct UntrimmedLog {
     size_t node = 0;
-    consensus::Opening opening;
+    learner::Opening opening;
     uint64_t first_batch = 0;
     uint64_t end_batch = 0;
   };
@@ -78,7 +77,7 @@ class SurvivingHistory {
   struct KnownCheckpoint {
     memory::Checkpoint checkpoint;
     // The nodes that can read it.
-    consensus::NodeSet holders;
+    learner::NodeSet holders;
   };
 
   // How much of one checkpoint interval survives.
@@ -93,11 +92,11 @@ class SurvivingHistory {
   // Unless `can_copy`, only the trimmed batches of `members` count.
   [[nodiscard]] IntervalPrefix read_interval(const memory::Checkpoint& start,
                                              const memory::Checkpoint& end,
-                                             consensus::NodeSet members, bool can_copy,
+                                             learner::NodeSet members, bool can_copy,
                                              const TailReader& read_tail);
   // These return the end of the consecutive batches that they can read, at most `end_batch`.
   [[nodiscard]] uint64_t read_trimmed_prefix(uint64_t first_batch, uint64_t end_batch,
-                                             consensus::NodeSet nodes);
+                                             learner::NodeSet nodes);
   [[nodiscard]] uint64_t read_decided_prefix(uint64_t first_batch, uint64_t end_batch,
                                              const TailReader& read_tail);
   // Fails if the checkpoint at `batch_count` has become unreadable.
@@ -106,11 +105,11 @@ class SurvivingHistory {
   [[nodiscard]] Result<uint64_t> compute_last_slot(const memory::Checkpoint& start,
                                                    uint64_t end_batch);
   [[nodiscard]] bool verify_interval(const memory::Checkpoint& start, const memory::Checkpoint& end,
-                                     consensus::NodeSet nodes, std::span<const UntrimmedLog> logs);
+                                     learner::NodeSet nodes, std::span<const UntrimmedLog> logs);
   // These return at least one batch. The result is valid until the next read.
   [[nodiscard]] Result<memory::PackedRegisters> read_trimmed_run(uint64_t first_batch,
                                                                  uint64_t end_batch,
-                                                                 consensus::NodeSet nodes);
+                                                                 learner::NodeSet nodes);
   [[nodiscard]] std::optional<ByteView> read_untrimmed_batch(uint64_t batch,
                                                              std::span<const UntrimmedLog> logs,
                                                              size_t preferred_index);
@@ -118,7 +117,7 @@ class SurvivingHistory {
 
   const config::ClusterConfig& config_;
   std::vector<Result<NodeSource>> sources_;
-  consensus::NodeSet readable_nodes_;
+  learner::NodeSet readable_nodes_;
   config::SignedGeneration generation_;
   memory::Checkpoint newest_checkpoint_;
   // These are by batch count: the readable checkpoints with the empty history, and the I/O errors

@@ -137,7 +137,7 @@ class NodeVerifier {
       return check_claims(history_.batch_count, history_.history_digest, claims_);
     };
     return snapshot_.visit_batches(history_.batch_count, end_batch, apply_batch,
-                                   consensus::NodeSet().set(node_));
+                                   learner::NodeSet().set(node_));
   }
 
   Result<> continue_replay() {
@@ -204,7 +204,7 @@ uint64_t count_removed_slots(ClusterSnapshot& snapshot, size_t node,
 
 // The nodes that start later than a majority does, although their retention rule keeps more.
 std::map<size_t, Error> find_short_histories(ClusterSnapshot& snapshot,
-                                             consensus::NodeSet readable_nodes) {
+                                             learner::NodeSet readable_nodes) {
   std::map<size_t, memory::PermissionTable> tables;
   std::vector<uint64_t> removed_slot_counts(snapshot.get_views().size(), UINT64_MAX);
   for (size_t node = 0; node < removed_slot_counts.size(); ++node) {
@@ -234,7 +234,7 @@ std::map<size_t, Error> find_short_histories(ClusterSnapshot& snapshot,
 // Fails each node whose history stays shorter than that of a majority.
 void compare_retained_ranges(ClusterSnapshot& snapshot,
                              std::vector<Result<VerifiedHistory>>& histories) {
-  consensus::NodeSet readable_nodes;
+  learner::NodeSet readable_nodes;
   for (size_t node = 0; node < histories.size(); ++node) {
     readable_nodes[node] = histories[node].has_value();
   }

@@ -3,13 +3,14 @@
 #include "ingress/mac_quorum.h"
 #include "sequencer/per_client.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 size_t compute_assembler_capacity(const config::Tuning& tuning) {
   return std::bit_ceil(std::clamp<size_t>(tuning.checkpoint_interval_bytes / 32, 4096, 131072));
 }
 
-AcknowledgmentAssembler::AcknowledgmentAssembler(const ReplicaContext& context, size_t capacity)
+AcknowledgmentAssembler::AcknowledgmentAssembler(const sequencer::ReplicaContext& context,
+                                                 size_t capacity)
     : context_(context),
       witness_quorum_(static_cast<int>(context.config.get_quorums().witness)),
       peers_(context.config.get_replica_count()),
@@ -20,34 +21,34 @@ AcknowledgmentAssembler::AcknowledgmentAssembler(const ReplicaContext& context, 
 }
 
 void AcknowledgmentAssembler::set_destination(ClientId client, wire::LinkId link,
-                                              ReplicaMask excluded_replicas) {
-  Destination& destination = get_or_create(destinations_, client);
+                                              session::ReplicaMask excluded_replicas) {
+  Destination& destination = sequencer::get_or_create(destinations_, client);
   context_.counters.record_rejected_macs(excluded_replicas);
   destination.link = link;
   destination.excluded_replicas = excluded_replicas;
 }
 
-void AcknowledgmentAssembler::add_entry(const EntryRecord& record, const crypto::Mac& own_mac,
-                                        wire::CausalPath path) {
+void AcknowledgmentAssembler::add_entry(const session::EntryRecord& record,
+                                        const crypto::Mac& own_mac, wire::CausalPath path) {
   ++context_.counters.awaited_acknowledgments;
   const uint64_t index = end_index_++;
   const uint64_t previous_index =
-      std::exchange(get_or_create(destinations_, record.client).last_index, index);
-  const bool is_move = record.kind == EntryKind::kMove;
+      std::exchange(sequencer::get_or_create(destinations_, record.client).last_index, index);
+  const bool is_move = record.kind == session::EntryKind::kMove;
   entries_[get_offset(index)] = {.reference = record.entry,
                                  .timestamp = record.timestamp,
                                  .previous_index = is_move ? 0 : previous_index,
                                  .move_number = record.binding.move_number,
-                                 .digest_tag = get_digest_tag(record.digest),
+                                 .digest_tag = session::get_digest_tag(record.digest),
                                  .client = record.client,
-                                 .replicas = to_mask(context_.self),
+                                 .replicas = session::to_mask(context_.self),
                                  .path = path,
                                  .is_move = is_move};
   get_macs(index)[context_.self.value] = own_mac;
   send_if_complete(index);
 }
 
-bool AcknowledgmentAssembler::add_mac_run(ReplicaId peer, const MacRun& run) {
+bool AcknowledgmentAssembler::add_mac_run(ReplicaId peer, const sequencer::MacRun& run) {
   const size_t mac_count = run.macs.size() / sizeof(crypto::Mac);
   if (mac_count == 0 || run.macs.size() % sizeof(crypto::Mac) != 0 || run.first_entry_number == 0 ||
       run.first_entry_number > UINT64_MAX - mac_count) {
@@ -89,11 +90,12 @@ void AcknowledgmentAssembler::record_progress(ReplicaId peer, uint64_t entry_cou
   peers_[peer.value].entry_count = std::max(peers_[peer.value].entry_count, entry_count);
 }
 
-void AcknowledgmentAssembler::repeat_acknowledgments(ClientId client, const Submission& submission,
+void AcknowledgmentAssembler::repeat_acknowledgments(ClientId client,
+                                                     const session::Submission& submission,
                                                      size_t entry_count) {
-  std::array<uint64_t, kMaxAttestationCount> indexes;
+  std::array<uint64_t, session::kMaxAttestationCount> indexes;
   size_t index_count = 0;
-  uint64_t index = get_or_create(destinations_, client).last_index;
+  uint64_t index = sequencer::get_or_create(destinations_, client).last_index;
   for (size_t step = 0; step < indexes.size() && index >= get_first_index(); ++step) {
     const AppliedEntry& entry = entries_[get_offset(index)];
     if (entry.reference.session != submission.session ||
@@ -138,14 +140,14 @@ bool AcknowledgmentAssembler::has_incomplete_entries(size_t entry_count) const {
   return std::ranges::count_if(peers_, has_passed) < witness_quorum_;
 }
 
-void AcknowledgmentAssembler::apply_macs(ReplicaId peer, const MacRun& run) {
+void AcknowledgmentAssembler::apply_macs(ReplicaId peer, const sequencer::MacRun& run) {
   for (uint64_t index = find_index(run.first_entry_number); index < end_index_; ++index) {
     const size_t offset = (get_entry_number(index) - run.first_entry_number) * sizeof(crypto::Mac);
     if (offset >= run.macs.size()) {
       return;
     }
     AppliedEntry& entry = entries_[get_offset(index)];
-    entry.replicas |= to_mask(peer);
+    entry.replicas |= session::to_mask(peer);
     entry.path = entry.path.join(run.path);
     std::memcpy(get_macs(index)[peer.value].data(), &run.macs[offset], sizeof(crypto::Mac));
     send_if_complete(index);
@@ -158,7 +160,7 @@ void AcknowledgmentAssembler::send_if_complete(uint64_t index) {
     return;
   }
   const Destination& destination = destinations_[entry.client.value];
-  const ReplicaMask candidates = entry.replicas & ~destination.excluded_replicas;
+  const session::ReplicaMask candidates = entry.replicas & ~destination.excluded_replicas;
   if (std::popcount(candidates) < witness_quorum_) {
     context_.counters.rejected_acknowledgments +=
         std::popcount(entry.replicas) >= witness_quorum_ ? 1 : 0;
@@ -172,9 +174,9 @@ void AcknowledgmentAssembler::send_if_complete(uint64_t index) {
   ++context_.counters.relayed_acknowledgments;
   context_.host.send_unreliably(
       destination.link,
-      Acknowledgment{entry.path.add_message(), entry.move_number, entry.reference.sequence,
-                     entry.reference.position.last_slot, entry.timestamp, entry.digest_tag,
-                     interval_us, quorum.get_replicas(), quorum.get_macs()});
+      session::Acknowledgment{entry.path.add_message(), entry.move_number, entry.reference.sequence,
+                              entry.reference.position.last_slot, entry.timestamp, entry.digest_tag,
+                              interval_us, quorum.get_replicas(), quorum.get_macs()});
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -12,7 +12,7 @@
 #include "sequencer/peer_protocol.h"
 #include "sequencer/replica_context.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 // A power of two from 4,096 to 131,072 that grows with the checkpoint interval.
 [[nodiscard]] size_t compute_assembler_capacity(const config::Tuning& tuning);
@@ -20,18 +20,19 @@ namespace fenceline::sequencer {
 class AcknowledgmentAssembler {
  public:
   // `capacity` is a power of two.
-  AcknowledgmentAssembler(const ReplicaContext& context, size_t capacity);
+  AcknowledgmentAssembler(const sequencer::ReplicaContext& context, size_t capacity);
 
   // Sends the client's further acknowledgments on `link`, without the MACs of `excluded_replicas`.
-  void set_destination(ClientId client, wire::LinkId link, ReplicaMask excluded_replicas);
+  void set_destination(ClientId client, wire::LinkId link, session::ReplicaMask excluded_replicas);
   // `get_interval` gives Acknowledgment::submission_interval_us for a client.
   void set_interval_source(std::function<Duration(ClientId)> get_interval) {
     get_submission_interval_ = std::move(get_interval);
   }
 
-  void add_entry(const EntryRecord& record, const crypto::Mac& own_mac, wire::CausalPath path);
+  void add_entry(const session::EntryRecord& record, const crypto::Mac& own_mac,
+                 wire::CausalPath path);
   // Returns false if `run` is malformed.
-  [[nodiscard]] bool add_mac_run(ReplicaId peer, const MacRun& run);
+  [[nodiscard]] bool add_mac_run(ReplicaId peer, const sequencer::MacRun& run);
   // Call after each batch.
   void apply_early_macs();
   // `peer` sends no further MAC for an entry up to `entry_count`.
@@ -40,7 +41,8 @@ class AcknowledgmentAssembler {
   void reset_progress(ReplicaId peer) { peers_[peer.value].entry_count = 0; }
 
   // Acknowledges again what is applied of `submission`, which has `entry_count` entries.
-  void repeat_acknowledgments(ClientId client, const Submission& submission, size_t entry_count);
+  void repeat_acknowledgments(ClientId client, const session::Submission& submission,
+                              size_t entry_count);
 
   // Whether the newest entry still waits for the MACs of a witness quorum.
   [[nodiscard]] bool is_waiting_for_macs() const { return has_incomplete_entries(1); }
@@ -50,14 +52,14 @@ class AcknowledgmentAssembler {
 
  private:
   struct AppliedEntry {
-    EntryReference reference;
+    session::EntryReference reference;
     WallTime timestamp;
     // The index of the client's previous entry since its move; 0 for the move.
     uint64_t previous_index = 0;
     uint32_t move_number = 0;
-    DigestTag digest_tag = 0;
+    session::DigestTag digest_tag = 0;
     ClientId client;
-    ReplicaMask replicas = 0;
+    session::ReplicaMask replicas = 0;
     wire::CausalPath path;
     bool is_move = false;
     bool is_acknowledged = false;
@@ -66,7 +68,7 @@ class AcknowledgmentAssembler {
   struct Destination {
     wire::LinkId link;
     uint64_t last_index = 0;
-    ReplicaMask excluded_replicas = 0;
+    session::ReplicaMask excluded_replicas = 0;
   };
 
   struct EarlyRun {
@@ -93,10 +95,10 @@ class AcknowledgmentAssembler {
   // The first index whose entry number is at least `entry_number`.
   [[nodiscard]] uint64_t find_index(uint64_t entry_number) const;
   [[nodiscard]] bool has_incomplete_entries(size_t entry_count) const;
-  void apply_macs(ReplicaId peer, const MacRun& run);
+  void apply_macs(ReplicaId peer, const sequencer::MacRun& run);
   void send_if_complete(uint64_t index);
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   int witness_quorum_;
   // Indexed by replica.
   std::vector<Peer> peers_;
@@ -107,4 +109,4 @@ class AcknowledgmentAssembler {
   std::function<Duration(ClientId)> get_submission_interval_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

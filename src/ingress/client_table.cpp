@@ -2,7 +2,7 @@
 
 #include "sequencer/per_client.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 constexpr Duration kRevocationGracePeriod = std::chrono::seconds(2);
@@ -11,7 +11,9 @@ constexpr Duration kAdmissionGracePeriod = std::chrono::seconds(1);
 
 }  // namespace
 
-ClientTable::ClientTable(const ReplicaContext& context) : context_(context) { rebuild_key_index(); }
+ClientTable::ClientTable(const sequencer::ReplicaContext& context) : context_(context) {
+  rebuild_key_index();
+}
 
 std::optional<Principal> ClientTable::identify_client(const crypto::PublicKey& key) const {
   const auto found = clients_by_key_.find(key);
@@ -22,9 +24,9 @@ std::optional<Principal> ClientTable::identify_client(const crypto::PublicKey& k
 }
 
 void ClientTable::add_link(wire::LinkId link, ClientId client) {
-  const ClientState* state = context_.state.find_client(client);
+  const session::ClientState* state = context_.state.find_client(client);
   links_[link] = {.client = client, .key = state != nullptr ? state->key : crypto::PublicKey{}};
-  get_or_create(links_by_client_, client).push_back(link);
+  sequencer::get_or_create(links_by_client_, client).push_back(link);
   revoke_if_unregistered(link);
   if (count_admitted_links(client) > kMaxLinksPerClient) {
     links_[link].is_pending = true;
@@ -43,7 +45,7 @@ void ClientTable::admit_link(wire::LinkId link) {
   if (count_admitted_links(client_link.client) <= kMaxLinksPerClient) {
     return;
   }
-  const ClientState* state = context_.state.find_client(client_link.client);
+  const session::ClientState* state = context_.state.find_client(client_link.client);
   const uint64_t latest_session =
       std::max<uint64_t>(state != nullptr ? state->last_entry.session : 0, 1);
   LinkList& links = links_by_client_[client_link.client.value];
@@ -121,7 +123,7 @@ TimePoint ClientTable::poll() {
 void ClientTable::rebuild_key_index() {
   registry_number_ = context_.state.get_registry_number();
   clients_by_key_.clear();
-  const std::vector<ClientState>& clients = context_.state.get_clients();
+  const std::vector<session::ClientState>& clients = context_.state.get_clients();
   for (uint32_t index = 0; index < clients.size(); ++index) {
     if (clients[index].is_registered) {
       clients_by_key_.emplace(clients[index].key, ClientId{index});
@@ -131,7 +133,7 @@ void ClientTable::rebuild_key_index() {
 
 void ClientTable::revoke_if_unregistered(wire::LinkId link) {
   ClientLink& client_link = links_[link];
-  const ClientState* state = context_.state.find_client(client_link.client);
+  const session::ClientState* state = context_.state.find_client(client_link.client);
   const bool is_registered =
       state != nullptr && state->is_registered && state->key == client_link.key;
   if (!is_registered && !std::exchange(client_link.is_revoked, true)) {
@@ -139,4 +141,4 @@ void ClientTable::revoke_if_unregistered(wire::LinkId link) {
   }
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -13,7 +13,7 @@
 #include "sequencer/replica_context.h"
 #include "session/client_protocol.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 // A further link is *pending* until its first frame shows its purpose, or for at most 1 s. It then
 // closes the client's oldest one, and spares those that carry or open a session if it can.
@@ -31,14 +31,14 @@ struct ClientLink {
   // Of the last move that came on this link: its payload, its session and its exclusions.
   Bytes move;
   uint64_t session = 0;
-  ReplicaMask excluded_replicas = 0;
+  session::ReplicaMask excluded_replicas = 0;
   // The last one that was sent.
-  IngressStatus status;
+  session::IngressStatus status;
 };
 
 class ClientTable {
  public:
-  explicit ClientTable(const ReplicaContext& context);
+  explicit ClientTable(const sequencer::ReplicaContext& context);
 
   [[nodiscard]] std::optional<Principal> identify_client(const crypto::PublicKey& key) const;
   void add_link(wire::LinkId link, ClientId client);
@@ -82,7 +82,7 @@ class ClientTable {
   void rebuild_key_index();
   void revoke_if_unregistered(wire::LinkId link);
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   uint64_t registry_number_ = 0;
   absl::flat_hash_map<crypto::PublicKey, ClientId> clients_by_key_;
   absl::flat_hash_map<wire::LinkId, ClientLink> links_;
@@ -92,4 +92,4 @@ class ClientTable {
   std::deque<PendingLink> pending_links_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -5,10 +5,10 @@
 #include "session/entry.h"
 #include "wire/codec.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 struct QueuedEntry {
-  Entry entry;
+  session::Entry entry;
   ByteView encoded;
 };
 
@@ -28,7 +28,7 @@ class EntryQueue {
     const ByteView remaining = ByteView(buffer_).subspan(offset_);
     wire::Reader reader(remaining);
     QueuedEntry front;
-    const bool is_decoded = read_entry(reader, front.entry);
+    const bool is_decoded = session::read_entry(reader, front.entry);
     FENCELINE_CHECK(is_decoded);
     front.encoded = remaining.first(remaining.size() - reader.get_remaining().size());
     return front;
@@ -38,8 +38,8 @@ class EntryQueue {
 
   // Removes the last entry, which has `entry_bytes`, if its payload equals `payload`.
   bool remove_last_entry(size_t entry_bytes, ByteView payload) {
-    const bool is_equal =
-        std::ranges::equal(ByteView(buffer_).last(entry_bytes - kEntryHeaderBytes), payload);
+    const bool is_equal = std::ranges::equal(
+        ByteView(buffer_).last(entry_bytes - session::kEntryHeaderBytes), payload);
     buffer_.resize(buffer_.size() - (is_equal ? entry_bytes : 0));
     return is_equal;
   }
@@ -53,4 +53,4 @@ class EntryQueue {
   size_t offset_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -1,6 +1,6 @@
 #include "ingress/ingress.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 // A follower spaces its bundles by this fraction of the oldest one's age. That adds 3% to a slow
@@ -15,8 +15,8 @@ constexpr size_t kLeaderHintCost = 16;
 constexpr Duration kTurnaroundLifetime = std::chrono::milliseconds(200);
 
 // The payload of the link's last move, or no bytes if a datagram has delayed `move` behind that.
-ByteView get_superseded_move(const ClientLink& client_link, const SessionMove& move) {
-  const auto previous = wire::decode<SessionMove>(client_link.move);
+ByteView get_superseded_move(const ClientLink& client_link, const session::SessionMove& move) {
+  const auto previous = wire::decode<session::SessionMove>(client_link.move);
   return previous &&
                  std::tie(previous->session, previous->number) < std::tie(move.session, move.number)
              ? ByteView(client_link.move)
@@ -27,15 +27,16 @@ ByteView get_superseded_move(const ClientLink& client_link, const SessionMove& m
 void send_end_hints(wire::Host& host, ClientTable& clients, ClientId client, uint64_t session) {
   for (const wire::LinkId link : clients.get_links(client)) {
     if (clients.find_link(link)->session <= session) {
-      host.send(link, SessionEndHint{session});
+      host.send(link, session::SessionEndHint{session});
     }
   }
 }
 
 }  // namespace
 
-Ingress::Ingress(const ReplicaContext& context, const PeerTable& peers, ClientTable& clients,
-                 BundleSender& bundles, AcknowledgmentAssembler& assembler, QueryRelay& queries)
+Ingress::Ingress(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers,
+                 ClientTable& clients, sequencer::BundleSender& bundles,
+                 AcknowledgmentAssembler& assembler, QueryRelay& queries)
     : context_(context),
       clients_(clients),
       bundles_(bundles),
@@ -53,7 +54,7 @@ Ingress::Ingress(const ReplicaContext& context, const PeerTable& peers, ClientTa
 void Ingress::on_link_up(wire::LinkId link, ClientId client) {
   clients_.add_link(link, client);
   if (!context_.state.get_node_replacements().empty()) {
-    context_.host.send(link, NodeReplacements{context_.state.get_node_replacements()});
+    context_.host.send(link, session::NodeReplacements{context_.state.get_node_replacements()});
   }
   if (!moves_.moves.empty()) {
     context_.host.send(link, moves_);
@@ -74,7 +75,8 @@ void Ingress::on_frame(wire::LinkId link, ClientLink& client_link, ByteView fram
   if (client_link.is_pending) {
     clients_.admit_link(link);
   }
-  const std::optional<ClientMessage> message = wire::decode_message<ClientMessage>(frame);
+  const std::optional<session::ClientMessage> message =
+      wire::decode_message<session::ClientMessage>(frame);
   const auto handle = [&](const auto& body) { return handle_message(link, client_link, body); };
   if (!message || !std::visit(handle, *message)) {
     ++context_.counters.rejected_frames;
@@ -83,28 +85,28 @@ void Ingress::on_frame(wire::LinkId link, ClientLink& client_link, ByteView fram
 }
 
 bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
-                             const Submission& submission) {
+                             const session::Submission& submission) {
   const bool is_move = submission.first_sequence == 0;
-  const auto is_permitted = [&](const Entry& entry) {
-    return entry.client == client_link.client && entry.kind <= EntryKind::kCloseSession &&
-           (entry.kind == EntryKind::kMove) == is_move;
+  const auto is_permitted = [&](const session::Entry& entry) {
+    return entry.client == client_link.client && entry.kind <= session::EntryKind::kCloseSession &&
+           (entry.kind == session::EntryKind::kMove) == is_move;
   };
-  if (submission.entries.empty() || submission.entries.size() > kMaxEntryRunBytes ||
-      !decode_entries(submission.entries, decoded_entries_) ||
+  if (submission.entries.empty() || submission.entries.size() > session::kMaxEntryRunBytes ||
+      !session::decode_entries(submission.entries, decoded_entries_) ||
       !std::ranges::all_of(decoded_entries_, is_permitted) ||
       (is_move && decoded_entries_.size() > 1)) {
     return false;
   }
   load_.record_submission(submission.entries.size());
-  if (const ClientState* state = context_.state.find_client(client_link.client);
+  if (const session::ClientState* state = context_.state.find_client(client_link.client);
       state != nullptr && !client_link.is_revoked &&
       wait_meter_.record_submission(client_link.client, *state, context_.host.get_time()) >
-          kMaxIdleDuration) {
+          sequencer::kMaxIdleDuration) {
     ++context_.counters.stalled_submissions;
   }
   if (client_link.is_revoked) {
     ++context_.counters.refused_revoked_key;
-    context_.host.send(link, SessionEndHint{submission.session});
+    context_.host.send(link, session::SessionEndHint{submission.session});
   } else if (is_move) {
     handle_move(link, client_link, submission);
   } else {
@@ -114,17 +116,17 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
 }
 
 void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
-                          const Submission& submission) {
+                          const session::Submission& submission) {
   const ClientId client = client_link.client;
-  const ClientState& state = context_.state.get_clients()[client.value];
+  const session::ClientState& state = context_.state.get_clients()[client.value];
   const ByteView payload = decoded_entries_.front().payload;
-  const SessionMove move = wire::decode<SessionMove>(payload).value();
+  const session::SessionMove move = wire::decode<session::SessionMove>(payload).value();
   const bool is_own_session =
       state.has_open_session(move.session) &&
       (!move.authorization || move.authorization->nonce == state.binding.session_nonce);
   client_link.excluded_replicas = submission.excluded_replicas;
   if (!is_own_session && move.session <= state.last_entry.session) {
-    context_.host.send(link, SessionEndHint{move.session});
+    context_.host.send(link, session::SessionEndHint{move.session});
   } else if (is_own_session && move.number == state.binding.move_number) {
     ++context_.counters.resent_submissions;
     assembler_.set_destination(client, link, submission.excluded_replicas);
@@ -138,8 +140,9 @@ void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
   }
 }
 
-void Ingress::handle_entries(wire::LinkId link, ClientId client, const Submission& submission) {
-  const ClientState& state = context_.state.get_clients()[client.value];
+void Ingress::handle_entries(wire::LinkId link, ClientId client,
+                             const session::Submission& submission) {
+  const session::ClientState& state = context_.state.get_clients()[client.value];
   const bool is_latest_binding = state.last_entry.session == submission.session &&
                                  state.binding.move_number == submission.move_number;
   if (is_latest_binding) {
@@ -150,18 +153,18 @@ void Ingress::handle_entries(wire::LinkId link, ClientId client, const Submissio
   }
   if (!is_latest_binding || state.ingress != context_.self) {
     if (state.has_passed(submission.session, UINT64_MAX)) {
-      context_.host.send(link, SessionEndHint{submission.session});
+      context_.host.send(link, session::SessionEndHint{submission.session});
     }
     return;
   }
 
-  if (submission.first_sequence > get_or_create(next_sequences_, client)) {
+  if (submission.first_sequence > sequencer::get_or_create(next_sequences_, client)) {
     context_.counters.refused_sequence_gap += early_runs_.store_run(client, submission) ? 0 : 1;
     return;
   }
   enqueue_new_entries(client, submission.first_sequence, submission.entries, submission.path);
   while (const auto run = early_runs_.take_run(client, next_sequences_[client.value])) {
-    const bool is_well_formed = decode_entries(run->entries, decoded_entries_);
+    const bool is_well_formed = session::decode_entries(run->entries, decoded_entries_);
     FENCELINE_CHECK(is_well_formed);
     enqueue_new_entries(client, run->first_sequence, run->entries, run->path);
   }
@@ -174,7 +177,7 @@ void Ingress::enqueue_new_entries(ClientId client, uint64_t first_sequence, Byte
       std::min<uint64_t>(next_sequence - first_sequence, decoded_entries_.size());
   context_.counters.resent_submissions += known_count > 0 ? 1 : 0;
   for (size_t index = 0; index < known_count; ++index) {
-    run = run.subspan(get_entry_size(decoded_entries_[index]));
+    run = run.subspan(session::get_entry_size(decoded_entries_[index]));
   }
   if (!run.empty() && scheduler_.enqueue_entries(client, run, path)) {
     next_sequence += decoded_entries_.size() - known_count;
@@ -182,14 +185,14 @@ void Ingress::enqueue_new_entries(ClientId client, uint64_t first_sequence, Byte
 }
 
 bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
-                             const QueryRequest& request) {
-  if (!is_valid_query(request.query)) {
+                             const session::QueryRequest& request) {
+  if (!query::is_valid_query(request.query)) {
     return false;
   }
-  client_link.has_session_query |= request.query_class == QueryClass::kSession;
+  client_link.has_session_query |= request.query_class == session::QueryClass::kSession;
   // A revoked key learns only the outcome of its pending entries.
-  if (client_link.is_revoked && (std::holds_alternative<SlotQuery>(request.query) ||
-                                 std::holds_alternative<SeriesQuery>(request.query))) {
+  if (client_link.is_revoked && (std::holds_alternative<session::SlotQuery>(request.query) ||
+                                 std::holds_alternative<session::SeriesQuery>(request.query))) {
     ++context_.counters.refused_revoked_key;
   } else {
     queries_.on_request(link, client_link, request);
@@ -198,37 +201,37 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
 }
 
 bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
-                             const IngressStatusRequest& /*request*/) {
+                             const session::IngressStatusRequest& /*request*/) {
   send_status(link, client_link);
   return true;
 }
 
 bool Ingress::handle_message(wire::LinkId link, ClientLink& /*client_link*/,
-                             const DelayRequest& request) {
+                             const session::DelayRequest& request) {
   const TimePoint now = context_.host.get_time();
-  const BundleTiming& timing = bundles_.get_timing(context_.self);
+  const sequencer::BundleTiming& timing = bundles_.get_timing(context_.self);
   const bool is_recent = now < timing.decision_time + kTurnaroundLifetime;
   const Duration delay = std::max(now - timing.oldest_start_time.value_or(now),
                                   is_recent ? timing.turnaround : Duration::zero()) +
                          load_.get_submission_interval(scheduler_.get_round_duration());
   const auto delay_ms = static_cast<uint32_t>(delay / std::chrono::milliseconds(1));
-  context_.host.send(link, DelayReply{request.survey_number, delay_ms});
+  context_.host.send(link, session::DelayReply{request.survey_number, delay_ms});
   return true;
 }
 
 bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
-                             const LeaseTimeRequest& request) {
+                             const session::LeaseTimeRequest& request) {
   context_.host.send_urgently(link, renewals_.answer_request(client_link.client, request));
   return true;
 }
 
 bool Ingress::handle_message(wire::LinkId /*link*/, ClientLink& client_link,
-                             const RenewalSubmission& submission) {
+                             const session::RenewalSubmission& submission) {
   return renewals_.enqueue_renewal(client_link.client, submission.renewal);
 }
 
-void Ingress::on_move(const EntryRecord& record) {
-  get_or_create(next_sequences_, record.client) = record.entry.sequence + 1;
+void Ingress::on_move(const session::EntryRecord& record) {
+  sequencer::get_or_create(next_sequences_, record.client) = record.entry.sequence + 1;
   early_runs_.discard_runs(record.client);
   assembler_.set_destination(record.client, {}, 0);
   for (const wire::LinkId link : clients_.get_links(record.client)) {
@@ -243,17 +246,17 @@ void Ingress::on_move(const EntryRecord& record) {
   }
 }
 
-void Ingress::on_session_closed(ClientId client, uint64_t session, CloseCause cause) {
-  if (cause != CloseCause::kClosedByClient) {
+void Ingress::on_session_closed(ClientId client, uint64_t session, session::CloseCause cause) {
+  if (cause != session::CloseCause::kClosedByClient) {
     send_end_hints(context_.host, clients_, client, session);
   }
 }
 
 void Ingress::on_restore() {
   synchronize_registry();
-  const std::vector<ClientState>& states = context_.state.get_clients();
+  const std::vector<session::ClientState>& states = context_.state.get_clients();
   for (ClientId client; client.value < states.size(); ++client.value) {
-    const ClientState& state = states[client.value];
+    const session::ClientState& state = states[client.value];
     if (const uint64_t session = state.last_entry.session - (state.is_session_open ? 1 : 0);
         session != 0) {
       send_end_hints(context_.host, clients_, client, session);
@@ -266,7 +269,7 @@ void Ingress::synchronize_registry() {
   const std::vector<config::SignedRegistryChange>& changes = context_.state.get_node_replacements();
   if (!changes.empty() && changes.back().statement.number != published_replacement_number_) {
     published_replacement_number_ = changes.back().statement.number;
-    clients_.broadcast_message(NodeReplacements{changes});
+    clients_.broadcast_message(session::NodeReplacements{changes});
   }
 }
 
@@ -275,13 +278,14 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
     return change != nullptr && change->statement.number != submitted_registry_number_;
   };
   while ((has_queued_entries() || has_new_change()) &&
-         bundles_.has_room(scheduler_.get_queued_bytes() >= kMaxBundleBytes) &&
+         bundles_.has_room(scheduler_.get_queued_bytes() >= sequencer::kMaxBundleBytes) &&
          !assembler_.is_backlogged()) {
     builder_.clear_entries();
     if (has_new_change()) {
       submitted_registry_number_ = change->statement.number;
       Bytes entry;
-      append_entry(entry, {.kind = EntryKind::kRegistryChange, .payload = wire::encode(*change)});
+      session::append_entry(
+          entry, {.kind = session::EntryKind::kRegistryChange, .payload = wire::encode(*change)});
       const bool has_room = builder_.append_entry(entry, /*is_signed=*/true);
       FENCELINE_CHECK(has_room);
     }
@@ -296,7 +300,7 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
 
 TimePoint Ingress::get_next_bundle_time() const {
   const std::optional<TimePoint>& oldest = bundles_.get_timing(context_.self).oldest_start_time;
-  if (!oldest || scheduler_.get_queued_bytes() >= kMaxBundleBytes) {
+  if (!oldest || scheduler_.get_queued_bytes() >= sequencer::kMaxBundleBytes) {
     return TimePoint::min();
   }
   return last_bundle_time_ + std::max(context_.config.tuning.min_batch_interval,
@@ -321,7 +325,7 @@ void Ingress::update_hints(uint64_t term, bool is_storage_full) {
   size_t cost = 0;
   for (size_t step = 0; step < client_count && cost < kHintedClientsPerPeriod; ++step, ++cost) {
     hint_cursor_.value = (hint_cursor_.value + 1) % client_count;
-    const IngressStatus status = make_status(hint_cursor_);
+    const session::IngressStatus status = make_status(hint_cursor_);
     for (const wire::LinkId link : clients_.get_links(hint_cursor_)) {
       ClientLink& client_link = *clients_.find_link(link);
       if (std::as_const(client_link.status).tie_fields() != status.tie_fields()) {
@@ -336,11 +340,11 @@ void Ingress::report_deposition(ReplicaId previous_leader) {
   if (previous_leader == context_.self || previous_leader == context_.config.get_leader(term_)) {
     return;
   }
-  const std::vector<ClientState>& states = context_.state.get_clients();
+  const std::vector<session::ClientState>& states = context_.state.get_clients();
   for (ClientId client; client.value < states.size(); ++client.value) {
     if (states[client.value].ingress == previous_leader) {
       for (const wire::LinkId link : clients_.get_links(client)) {
-        context_.host.send(link, DepositionHint{previous_leader});
+        context_.host.send(link, session::DepositionHint{previous_leader});
       }
     }
   }
@@ -359,11 +363,11 @@ void Ingress::collect_metrics(Metrics& metrics) const {
                         std::chrono::microseconds(1));
 }
 
-void Ingress::publish_moves(const consensus::Membership& membership) {
+void Ingress::publish_moves(const learner::Membership& membership) {
   if (std::exchange(membership_version_, membership.get_version()) != membership.get_version()) {
     moves_ = membership.list_moves();
     clients_.broadcast_message(moves_);
   }
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

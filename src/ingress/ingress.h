@@ -16,23 +16,26 @@
 #include "sequencer/bundle_sender.h"
 #include "sequencer/client_wait_meter.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 class Ingress {
  public:
-  Ingress(const ReplicaContext& context, const PeerTable& peers, ClientTable& clients,
-          BundleSender& bundles, AcknowledgmentAssembler& assembler, QueryRelay& queries);
+  Ingress(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers,
+          ClientTable& clients, sequencer::BundleSender& bundles,
+          AcknowledgmentAssembler& assembler, QueryRelay& queries);
 
   void on_link_up(wire::LinkId link, ClientId client);
   void on_link_down(wire::LinkId link);
   // Sends the replicas' moves to every client if `membership` has changed.
-  void publish_moves(const consensus::Membership& membership);
+  void publish_moves(const learner::Membership& membership);
   void on_frame(wire::LinkId link, ClientLink& client_link, ByteView frame);
 
-  void on_clock_statement(const ClockStatement& statement) { renewals_.record_clock(statement); }
+  void on_clock_statement(const session::ClockStatement& statement) {
+    renewals_.record_clock(statement);
+  }
   // A move to this ingress was applied.
-  void on_move(const EntryRecord& record);
-  void on_session_closed(ClientId client, uint64_t session, CloseCause cause);
+  void on_move(const session::EntryRecord& record);
+  void on_session_closed(ClientId client, uint64_t session, session::CloseCause cause);
   // The state has been replaced by a checkpoint, which can skip any number of closes.
   void on_restore();
   // Call after the state's registry may have changed.
@@ -52,30 +55,35 @@ class Ingress {
 
  private:
   // Each returns false if the message is malformed.
-  bool handle_message(wire::LinkId link, ClientLink& client_link, const Submission& submission);
-  bool handle_message(wire::LinkId link, ClientLink& client_link, const QueryRequest& request);
   bool handle_message(wire::LinkId link, ClientLink& client_link,
-                      const IngressStatusRequest& request);
-  bool handle_message(wire::LinkId link, ClientLink& client_link, const DelayRequest& request);
-  bool handle_message(wire::LinkId link, ClientLink& client_link, const LeaseTimeRequest& request);
+                      const session::Submission& submission);
   bool handle_message(wire::LinkId link, ClientLink& client_link,
-                      const RenewalSubmission& submission);
+                      const session::QueryRequest& request);
+  bool handle_message(wire::LinkId link, ClientLink& client_link,
+                      const session::IngressStatusRequest& request);
+  bool handle_message(wire::LinkId link, ClientLink& client_link,
+                      const session::DelayRequest& request);
+  bool handle_message(wire::LinkId link, ClientLink& client_link,
+                      const session::LeaseTimeRequest& request);
+  bool handle_message(wire::LinkId link, ClientLink& client_link,
+                      const session::RenewalSubmission& submission);
   // These three take the submission's entries from `decoded_entries_`.
-  void handle_move(wire::LinkId link, ClientLink& client_link, const Submission& submission);
-  void handle_entries(wire::LinkId link, ClientId client, const Submission& submission);
+  void handle_move(wire::LinkId link, ClientLink& client_link,
+                   const session::Submission& submission);
+  void handle_entries(wire::LinkId link, ClientId client, const session::Submission& submission);
   void enqueue_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
                            wire::CausalPath path);
 
-  [[nodiscard]] IngressStatus make_status(ClientId client) const {
+  [[nodiscard]] session::IngressStatus make_status(ClientId client) const {
     return {load_.choose_ingress(client, context_.config.get_leader(term_)), is_storage_full_,
             context_.state.get_generation()};
   }
   void report_deposition(ReplicaId previous_leader);
   void send_status(wire::LinkId link, ClientLink& client_link);
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   ClientTable& clients_;
-  BundleSender& bundles_;
+  sequencer::BundleSender& bundles_;
   AcknowledgmentAssembler& assembler_;
   QueryRelay& queries_;
   SubmissionScheduler scheduler_;
@@ -85,9 +93,9 @@ class Ingress {
   // For each client that is bound to this ingress, the sequence number after its last queued entry.
   std::vector<uint64_t> next_sequences_;
   ReorderBuffer early_runs_;
-  std::vector<Entry> decoded_entries_;
-  ClientWaitMeter wait_meter_;
-  BundleBuilder builder_;
+  std::vector<session::Entry> decoded_entries_;
+  sequencer::ClientWaitMeter wait_meter_;
+  sequencer::BundleBuilder builder_;
   TimePoint last_bundle_time_;
   uint64_t submitted_registry_number_ = 0;
 
@@ -102,4 +110,4 @@ class Ingress {
   std::optional<size_t> membership_version_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

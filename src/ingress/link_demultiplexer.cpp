@@ -1,6 +1,6 @@
 #include "ingress/link_demultiplexer.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 // A carrier's further requests are refused.
@@ -11,7 +11,7 @@ constexpr uint64_t kKeyAgreementsPerPoll = 2;
 
 }  // namespace
 
-void LinkDemultiplexer::attach_replica(wire::Endpoint& replica, MacKeys& mac_keys) {
+void LinkDemultiplexer::attach_replica(wire::Endpoint& replica, sequencer::MacKeys& mac_keys) {
   set_endpoint(replica);
   mac_keys_ = &mac_keys;
 }
@@ -21,7 +21,7 @@ void LinkDemultiplexer::close_link(wire::LinkId link) {
     get_host().close_link(link);
   } else if (const auto found = channels_.find(link); found != channels_.end()) {
     const Channel channel = found->second;
-    channel.carrier->sender.send_control_message(ChannelClose{channel.id});
+    channel.carrier->sender.send_control_message(session::ChannelClose{channel.id});
     remove_channel(*channel.carrier, channel.id);
   }
 }
@@ -94,12 +94,12 @@ void LinkDemultiplexer::on_link_down(wire::LinkId link) {
 
 void LinkDemultiplexer::on_frame(wire::LinkId link, ByteView frame) {
   if (Carrier* carrier = find_carrier(link)) {
-    const auto message = wire::decode_message<CarrierClientMessage>(frame);
+    const auto message = wire::decode_message<session::CarrierClientMessage>(frame);
     const auto handle = [&](const auto& body) { return handle_message(*carrier, body); };
     if (!message || !std::visit(handle, *message)) {
       get_host().close_link(link);
     }
-  } else if (frame.size() == 1 && frame[0] == CarrierRequest::kType &&
+  } else if (frame.size() == 1 && frame[0] == session::CarrierRequest::kType &&
              client_links_.contains(link)) {
     add_carrier(link);
   } else {
@@ -113,7 +113,7 @@ TimePoint LinkDemultiplexer::poll() {
   TimePoint deadline = get_endpoint().poll();
   deadline = std::min(deadline, poll_admissions());
   for (auto link = backlogged_carriers_.begin(); link != backlogged_carriers_.end();) {
-    ChannelSender& sender = carriers_.at(*link)->sender;
+    session::ChannelSender& sender = carriers_.at(*link)->sender;
     deadline = std::min(deadline, sender.send_queued_frames());
     link = sender.has_queued_frames() ? std::next(link) : backlogged_carriers_.erase(link);
   }
@@ -132,13 +132,13 @@ LinkDemultiplexer::Carrier* LinkDemultiplexer::find_carrier(wire::LinkId link) {
 }
 
 void LinkDemultiplexer::add_carrier(wire::LinkId link) {
-  auto carrier = std::make_unique<Carrier>(
-      Carrier{link, generate_random<Challenge>(), ChannelSender(get_host(), link)});
-  carrier->sender.send_control_message(CarrierChallenge{carrier->challenge});
+  auto carrier = std::make_unique<Carrier>(Carrier{link, generate_random<session::Challenge>(),
+                                                   session::ChannelSender(get_host(), link)});
+  carrier->sender.send_control_message(session::CarrierChallenge{carrier->challenge});
   carriers_.emplace(link, std::move(carrier));
 }
 
-bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelFrame& message) {
+bool LinkDemultiplexer::handle_message(Carrier& carrier, const session::ChannelFrame& message) {
   if (const auto found = carrier.channel_links.find(message.channel);
       found != carrier.channel_links.end()) {
     get_endpoint().on_frame(found->second, message.frame);
@@ -146,7 +146,7 @@ bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelFrame& mes
   return true;
 }
 
-bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelRequest& request) {
+bool LinkDemultiplexer::handle_message(Carrier& carrier, const session::ChannelRequest& request) {
   if (carrier.channel_links.contains(request.channel) ||
       carrier.requests.contains(request.channel) ||
       carrier.pending_channels.contains(request.channel)) {
@@ -154,7 +154,7 @@ bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelRequest& r
   }
   if (carrier.requests.size() == kMaxPendingRequests) {
     ++refused_channel_count_;
-    carrier.sender.send_control_message(ChannelClose{request.channel});
+    carrier.sender.send_control_message(session::ChannelClose{request.channel});
     return true;
   }
   carrier.requests.emplace(request.channel, request);
@@ -164,7 +164,7 @@ bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelRequest& r
   return true;
 }
 
-bool LinkDemultiplexer::handle_message(Carrier& carrier, const ChannelClose& message) {
+bool LinkDemultiplexer::handle_message(Carrier& carrier, const session::ChannelClose& message) {
   carrier.requests.erase(message.channel);
   carrier.pending_channels.erase(message.channel);
   remove_channel(carrier, message.channel);
@@ -189,14 +189,14 @@ void LinkDemultiplexer::answer_requests() {
   }
 }
 
-void LinkDemultiplexer::start_admission(Carrier& carrier, const ChannelRequest& request) {
+void LinkDemultiplexer::start_admission(Carrier& carrier, const session::ChannelRequest& request) {
   if (admissions_.is_full() || identify_peer(request.client_key)) {
     answer_request(carrier, request, /*can_refuse_key=*/false);
     return;
   }
   carrier.pending_channels.insert(request.channel);
   admissions_.add_attempt(get_endpoint(), get_time(), {carrier.link, request});
-  carrier.sender.send_control_message(ChannelPending{});
+  carrier.sender.send_control_message(session::ChannelPending{});
 }
 
 TimePoint LinkDemultiplexer::poll_admissions() {
@@ -212,15 +212,16 @@ TimePoint LinkDemultiplexer::poll_admissions() {
   return needs_poll ? get_time() : deadline;
 }
 
-void LinkDemultiplexer::answer_request(Carrier& carrier, const ChannelRequest& request,
+void LinkDemultiplexer::answer_request(Carrier& carrier, const session::ChannelRequest& request,
                                        bool can_refuse_key) {
   const std::optional<Principal> peer = identify_peer(request.client_key);
   if (!peer || peer->role != Role::kClient ||
-      !mac_keys_->verify_mac({peer->index}, make_proof_input(carrier.challenge, request.channel),
+      !mac_keys_->verify_mac({peer->index},
+                             session::make_proof_input(carrier.challenge, request.channel),
                              request.proof)) {
     ++refused_channel_count_;
     carrier.sender.send_control_message(
-        ChannelClose{request.channel, /*is_key_refused=*/!peer && can_refuse_key});
+        session::ChannelClose{request.channel, /*is_key_refused=*/!peer && can_refuse_key});
     close_if_unused(carrier);
     return;
   }
@@ -230,11 +231,11 @@ void LinkDemultiplexer::answer_request(Carrier& carrier, const ChannelRequest& r
   const wire::LinkId link{next_channel_link_.value++};
   carrier.channel_links.emplace(request.channel, link);
   channels_.emplace(link, Channel{&carrier, request.channel});
-  carrier.sender.send_control_message(ChannelAccept{request.channel});
+  carrier.sender.send_control_message(session::ChannelAccept{request.channel});
   get_endpoint().on_link_up(link, *peer, /*is_outgoing=*/false);
 }
 
-void LinkDemultiplexer::remove_channel(Carrier& carrier, ChannelId channel) {
+void LinkDemultiplexer::remove_channel(Carrier& carrier, session::ChannelId channel) {
   if (const auto removed = carrier.channel_links.extract(channel)) {
     carrier.sender.discard_frames(channel);
     channels_.erase(removed.mapped());
@@ -256,4 +257,4 @@ void LinkDemultiplexer::report_closed_links() {
   }
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -16,14 +16,14 @@
 #include "wire/admission_queue.h"
 #include "wire/link_adapter.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 class LinkDemultiplexer : public wire::LinkAdapter {
  public:
   explicit LinkDemultiplexer(wire::Host& host) : LinkAdapter(host) {}
 
   // `replica` uses this object as its host, and owns `mac_keys`.
-  void attach_replica(wire::Endpoint& replica, MacKeys& mac_keys);
+  void attach_replica(wire::Endpoint& replica, sequencer::MacKeys& mac_keys);
 
   void close_link(wire::LinkId link) override;
   [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;
@@ -45,45 +45,46 @@ class LinkDemultiplexer : public wire::LinkAdapter {
 
   struct Carrier {
     wire::LinkId link;
-    Challenge challenge;
-    ChannelSender sender;
+    session::Challenge challenge;
+    session::ChannelSender sender;
     // Whether the replica still knows `link` as a link of the client that dialed it.
     bool is_client_link = true;
     // Whether `link` is in `requesting_carriers_`.
     bool is_scheduled = false;
-    std::map<ChannelId, ChannelRequest> requests;
+    std::map<session::ChannelId, session::ChannelRequest> requests;
     // The channels whose requests wait in `admissions_`.
-    std::set<ChannelId> pending_channels;
-    absl::flat_hash_map<ChannelId, wire::LinkId> channel_links;
+    std::set<session::ChannelId> pending_channels;
+    absl::flat_hash_map<session::ChannelId, wire::LinkId> channel_links;
   };
 
   struct Channel {
     Carrier* carrier = nullptr;
-    ChannelId id;
+    session::ChannelId id;
   };
 
   struct ChannelAttempt {
     wire::LinkId carrier_link;
-    ChannelRequest request;
+    session::ChannelRequest request;
   };
 
   [[nodiscard]] static bool is_channel(wire::LinkId link) { return link >= kFirstChannelLink; }
   [[nodiscard]] Carrier* find_carrier(wire::LinkId link);
   void add_carrier(wire::LinkId link);
   // Each returns false if the message violates the protocol.
-  bool handle_message(Carrier& carrier, const ChannelFrame& message);
-  bool handle_message(Carrier& carrier, const ChannelRequest& request);
-  bool handle_message(Carrier& carrier, const ChannelClose& message);
+  bool handle_message(Carrier& carrier, const session::ChannelFrame& message);
+  bool handle_message(Carrier& carrier, const session::ChannelRequest& request);
+  bool handle_message(Carrier& carrier, const session::ChannelClose& message);
   void answer_requests();
-  void start_admission(Carrier& carrier, const ChannelRequest& request);
+  void start_admission(Carrier& carrier, const session::ChannelRequest& request);
   TimePoint poll_admissions();
   // Without `can_refuse_key`, the channel of an unknown key is closed with no cause.
-  void answer_request(Carrier& carrier, const ChannelRequest& request, bool can_refuse_key);
-  void remove_channel(Carrier& carrier, ChannelId channel);
+  void answer_request(Carrier& carrier, const session::ChannelRequest& request,
+                      bool can_refuse_key);
+  void remove_channel(Carrier& carrier, session::ChannelId channel);
   void close_if_unused(const Carrier& carrier);
   void report_closed_links();
 
-  MacKeys* mac_keys_ = nullptr;
+  sequencer::MacKeys* mac_keys_ = nullptr;
   // The host's links that can become carriers.
   absl::flat_hash_set<wire::LinkId> client_links_;
   absl::flat_hash_map<wire::LinkId, std::unique_ptr<Carrier>> carriers_;
@@ -115,4 +116,4 @@ class Demultiplexed final : public LinkDemultiplexer {
   Replica replica_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -1,6 +1,6 @@
 #include "ingress/load_controller.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
@@ -22,12 +22,12 @@ void LoadController::record_commit(Duration commit_time) {
   slow_commit_start_ = commit_time < context_.config.tuning.leader_ingress_commit_time
                            ? kNoDeadline
                            : std::min(slow_commit_start_, now);
-  if (slow_commit_start_ < now - 2 * kStatusInterval) {
+  if (slow_commit_start_ < now - 2 * sequencer::kStatusInterval) {
     hold_down_end_ = now + kPlacementHoldDown;
   }
 }
 
-void LoadController::update_interval(const BundleTiming& own_bundles) {
+void LoadController::update_interval(const sequencer::BundleTiming& own_bundles) {
   const TimePoint now = context_.host.get_time();
   const Duration elapsed = now - sample_start_;
   if (elapsed < (submission_count_ < kSubmissionsPerSample ? kLoadPeriod : kMinSampleDuration)) {
@@ -58,7 +58,7 @@ bool LoadController::can_serve_all_clients() const {
 
 bool LoadController::is_attracting_clients(ReplicaId leader) const {
   return context_.config.tuning.leader_ingress_commit_time > Duration::zero() &&
-         peers_.get_capacity(leader) == ClientCapacity::kAllClients;
+         peers_.get_capacity(leader) == sequencer::ClientCapacity::kAllClients;
 }
 
 ReplicaId LoadController::choose_ingress(ClientId client, ReplicaId leader) const {
@@ -66,7 +66,8 @@ ReplicaId LoadController::choose_ingress(ClientId client, ReplicaId leader) cons
     return leader;
   }
   const ReplicaId assigned{client.value % context_.config.get_replica_count()};
-  return peers_.get_capacity(assigned) == ClientCapacity::kNone ? context_.self : assigned;
+  return peers_.get_capacity(assigned) == sequencer::ClientCapacity::kNone ? context_.self
+                                                                           : assigned;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -10,7 +10,7 @@
 #include "sequencer/delay_meter.h"
 #include "sequencer/peer_table.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 // Long enough to count hundreds of packets at the rates that matter, and short against a queue's
 // growth.
@@ -23,7 +23,7 @@ inline constexpr Duration kPlacementHoldDown = std::chrono::seconds(10);
 
 class LoadController {
  public:
-  LoadController(const ReplicaContext& context, const PeerTable& peers)
+  LoadController(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers)
       : context_(context), peers_(peers), sample_start_(context.host.get_time()) {}
 
   // A large submission counts as up to 2.5, because the core thread also hashes and copies it.
@@ -34,7 +34,7 @@ class LoadController {
   void record_commit(Duration commit_time);
   void on_term_change() { hold_down_end_ = context_.host.get_time() + kPlacementHoldDown; }
   // Call in every round.
-  void update_interval(const BundleTiming& own_bundles);
+  void update_interval(const sequencer::BundleTiming& own_bundles);
 
   // `round_duration` is that of the scheduler: submitting more often only lengthens the queue.
   [[nodiscard]] Duration get_submission_interval(Duration round_duration) const {
@@ -48,8 +48,8 @@ class LoadController {
   [[nodiscard]] ReplicaId choose_ingress(ClientId client, ReplicaId leader) const;
 
  private:
-  const ReplicaContext& context_;
-  const PeerTable& peers_;
+  const sequencer::ReplicaContext& context_;
+  const sequencer::PeerTable& peers_;
   TimePoint sample_start_;
   // Of this ingress, since sample_start_.
   double submission_count_ = 0;
@@ -62,4 +62,4 @@ class LoadController {
   Duration packet_interval_{};
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

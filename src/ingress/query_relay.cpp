@@ -2,24 +2,25 @@
 
 #include "ingress/mac_quorum.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 constexpr size_t kLinksPerPoll = 64;
 // A peer with this backlog has stopped reading, and gets no queries.
 constexpr size_t kMaxPeerBacklogBytes = kMiB;
 // A reply can be 2,000 times the size of its request. A client with this backlog gets none.
-constexpr size_t kMaxClientBacklogBytes = 32 * kMaxEntryPayloadBytes;
+constexpr size_t kMaxClientBacklogBytes = 32 * session::kMaxEntryPayloadBytes;
 
 // Reads alone cannot reach the backlog at which the queries of sessions stop.
-size_t scale_limit(size_t backlog_bytes, QueryClass query_class) {
-  return query_class == QueryClass::kRead ? backlog_bytes : backlog_bytes + kMaxQueuedReplyBytes;
+size_t scale_limit(size_t backlog_bytes, session::QueryClass query_class) {
+  return query_class == session::QueryClass::kRead ? backlog_bytes
+                                                   : backlog_bytes + kMaxQueuedReplyBytes;
 }
 
 }  // namespace
 
-QueryRelay::QueryRelay(const ReplicaContext& context, const PeerTable& peers,
-                       QueryService& local_service)
+QueryRelay::QueryRelay(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers,
+                       query::QueryService& local_service)
     : context_(context),
       peers_(peers),
       local_service_(local_service),
@@ -27,7 +28,7 @@ QueryRelay::QueryRelay(const ReplicaContext& context, const PeerTable& peers,
       next_query_id_(context.host.generate_random<uint64_t>() / 2) {}
 
 void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
-                            const QueryRequest& request) {
+                            const session::QueryRequest& request) {
   if (replies_.is_repetition(link, request)) {
     return;
   }
@@ -35,7 +36,7 @@ void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
   LinkQueries& queries = queues.links[link];
   PendingQuery* pending = match_request(queries, request);
   if (pending == nullptr) {
-    if (queries.pending.size() > get_max_pending_queries(request.query_class)) {
+    if (queries.pending.size() > session::get_max_pending_queries(request.query_class)) {
       ++context_.counters.refused_queue_full;
       remove_query(queries.pending.front());
     }
@@ -61,8 +62,8 @@ void QueryRelay::on_request(wire::LinkId link, const ClientLink& client_link,
 }
 
 QueryRelay::PendingQuery* QueryRelay::match_request(const LinkQueries& queries,
-                                                    const QueryRequest& request) {
-  const bool is_status = std::holds_alternative<StatusQuery>(request.query);
+                                                    const session::QueryRequest& request) {
+  const bool is_status = std::holds_alternative<session::StatusQuery>(request.query);
   for (size_t index = queries.pending.size(); index-- > 0;) {
     PendingQuery& pending = queries_.at(queries.pending[index]);
     const bool has_same_id = pending.request_id == request.request_id;
@@ -96,8 +97,8 @@ TimePoint QueryRelay::poll() {
     relay_statuses(queries_.at(held_statuses_.extract(held_statuses_.begin()).value().second));
   }
   repeat_status_query();
-  const TimePoint session_time = forward_queries(classes_[QueryClass::kSession]);
-  return std::min(session_time, forward_queries(classes_[QueryClass::kRead]));
+  const TimePoint session_time = forward_queries(classes_[session::QueryClass::kSession]);
+  return std::min(session_time, forward_queries(classes_[session::QueryClass::kRead]));
 }
 
 // StallDetector must not blame the replicas for a query that its client has abandoned, or whose
@@ -105,8 +106,8 @@ TimePoint QueryRelay::poll() {
 void QueryRelay::repeat_status_query() {
   const TimePoint now = context_.host.get_time();
   if (unanswered_status_query_ && now >= status_repeat_time_) {
-    status_repeat_time_ = now + kStatusInterval;
-    const PeerQuery query = *unanswered_status_query_;
+    status_repeat_time_ = now + sequencer::kStatusInterval;
+    const sequencer::PeerQuery query = *unanswered_status_query_;
     on_request({}, {.client = query.client, .key = query.client_key},
                {.query = query.query, .query_class = query.query_class});
   }
@@ -138,19 +139,19 @@ TimePoint QueryRelay::forward_queries(ClassQueues& queues) {
 
 bool QueryRelay::forward_next_query(LinkQueries& queries) {
   PendingQuery& pending = queries_.at(queries.unsent.front());
-  const PeerQuery& query = pending.query;
+  const sequencer::PeerQuery& query = pending.query;
   std::rotate(queries.unsent.begin(), queries.unsent.begin() + 1, queries.unsent.end());
-  if (!can_answer_query(context_.state, query.client, query.query) ||
+  if (!query::can_answer_query(context_.state, query.client, query.query) ||
       context_.host.get_backlog_bytes(pending.link) >
           scale_limit(kMaxClientBacklogBytes, query.query_class)) {
     return false;
   }
   queries.unsent.pop_back();
-  if (std::holds_alternative<StatusQuery>(query.query)) {
+  if (std::holds_alternative<session::StatusQuery>(query.query)) {
     ++context_.counters.forwarded_status_queries;
     if (!unanswered_status_query_) {
       unanswered_status_query_ = query;
-      status_repeat_time_ = context_.host.get_time() + kStatusInterval;
+      status_repeat_time_ = context_.host.get_time() + sequencer::kStatusInterval;
     }
   }
   pending.repeat_time = context_.host.get_time() + 2 * peers_.get_round_trip(context_.self);
@@ -169,13 +170,14 @@ bool QueryRelay::forward_next_query(LinkQueries& queries) {
   return true;
 }
 
-void QueryRelay::on_answer(ReplicaId replica, const PeerAnswer& answer, ByteView encoded) {
+void QueryRelay::on_answer(ReplicaId replica, const sequencer::PeerAnswer& answer,
+                           ByteView encoded) {
   const auto found = queries_.find(answer.query_id);
   if (found == queries_.end()) {
     return;
   }
   PendingQuery& pending = found->second;
-  std::optional<PeerAnswer>& stored = pending.answers[replica.value];
+  std::optional<sequencer::PeerAnswer>& stored = pending.answers[replica.value];
   // Any other answer can change, when retention removes its entries.
   if (stored && stored->status) {
     return;
@@ -191,15 +193,15 @@ void QueryRelay::on_answer(ReplicaId replica, const PeerAnswer& answer, ByteView
 }
 
 void QueryRelay::relay_answer(PendingQuery& pending) {
-  if (std::holds_alternative<StatusQuery>(pending.query.query)) {
+  if (std::holds_alternative<session::StatusQuery>(pending.query.query)) {
     relay_statuses(pending);
     return;
   }
-  const std::optional<PeerAnswer>& own = pending.answers[context_.self.value];
-  ReplicaMask candidates = 0;
+  const std::optional<sequencer::PeerAnswer>& own = pending.answers[context_.self.value];
+  session::ReplicaMask candidates = 0;
   for (ReplicaId replica; replica.value < pending.answers.size(); ++replica.value) {
-    const std::optional<PeerAnswer>& answer = pending.answers[replica.value];
-    candidates |= own && answer && answer->digest == own->digest ? to_mask(replica) : 0;
+    const std::optional<sequencer::PeerAnswer>& answer = pending.answers[replica.value];
+    candidates |= own && answer && answer->digest == own->digest ? session::to_mask(replica) : 0;
   }
   candidates &= ~pending.excluded_replicas;
   if (std::popcount(candidates) < witness_quorum_) {
@@ -210,29 +212,30 @@ void QueryRelay::relay_answer(PendingQuery& pending) {
   if (context_.host.get_backlog_bytes(pending.link) <=
       scale_limit(kMaxClientBacklogBytes, pending.query.query_class)) {
     replies_.send_reply(pending.link, pending.query.query_class, pending.excluded_replicas,
-                        QueryReply{pending.request_id, pending.own_answer, quorum.get_replicas(),
-                                   quorum.get_macs()});
+                        session::QueryReply{pending.request_id, pending.own_answer,
+                                            quorum.get_replicas(), quorum.get_macs()});
   }
   remove_query(pending.query.query_id);
 }
 
 void QueryRelay::relay_statuses(PendingQuery& pending) {
-  ReplicaMask candidates = 0;
+  session::ReplicaMask candidates = 0;
   for (ReplicaId replica; replica.value < pending.answers.size(); ++replica.value) {
-    const std::optional<PeerAnswer>& answer = pending.answers[replica.value];
+    const std::optional<sequencer::PeerAnswer>& answer = pending.answers[replica.value];
     if (answer && answer->status && answer->status->last_slot <= context_.state.get_last_slot()) {
-      candidates |= to_mask(replica) & ~pending.excluded_replicas;
+      candidates |= session::to_mask(replica) & ~pending.excluded_replicas;
     }
   }
   if (std::popcount(candidates) < witness_quorum_) {
     return;
   }
   for (ReplicaId replica; replica.value < pending.answers.size(); ++replica.value) {
-    if ((candidates & ~pending.relayed_replicas & to_mask(replica)) != 0) {
-      const PeerAnswer& answer = *pending.answers[replica.value];
+    if ((candidates & ~pending.relayed_replicas & session::to_mask(replica)) != 0) {
+      const sequencer::PeerAnswer& answer = *pending.answers[replica.value];
       context_.host.send_unreliably(
-          pending.link, QueryReply{pending.request_id, wire::encode(Answer(*answer.status)),
-                                   to_mask(replica), answer.mac});
+          pending.link,
+          session::QueryReply{pending.request_id, wire::encode(session::Answer(*answer.status)),
+                              session::to_mask(replica), answer.mac});
     }
   }
   ++context_.counters.relayed_statuses;
@@ -246,7 +249,7 @@ void QueryRelay::relay_statuses(PendingQuery& pending) {
 
 void QueryRelay::remove_query(uint64_t query_id) {
   const auto node = queries_.extract(query_id);
-  for (const std::optional<PeerAnswer>& answer : node.mapped().answers) {
+  for (const std::optional<sequencer::PeerAnswer>& answer : node.mapped().answers) {
     if (answer && answer->status) {
       held_statuses_.erase({answer->status->last_slot, query_id});
     }
@@ -258,4 +261,4 @@ void QueryRelay::remove_query(uint64_t query_id) {
   queues.window.erase(query_id);
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

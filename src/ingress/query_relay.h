@@ -14,19 +14,21 @@
 #include "query/query_service.h"
 #include "sequencer/peer_table.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 inline constexpr size_t kQueryWindow = 1024;
 
 class QueryRelay {
  public:
-  QueryRelay(const ReplicaContext& context, const PeerTable& peers, QueryService& local_service);
+  QueryRelay(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers,
+             query::QueryService& local_service);
 
   // Requires is_valid_query.
-  void on_request(wire::LinkId link, const ClientLink& client_link, const QueryRequest& request);
+  void on_request(wire::LinkId link, const ClientLink& client_link,
+                  const session::QueryRequest& request);
   void on_link_down(wire::LinkId link);
   // `encoded` is empty unless `replica` is this one.
-  void on_answer(ReplicaId replica, const PeerAnswer& answer, ByteView encoded);
+  void on_answer(ReplicaId replica, const sequencer::PeerAnswer& answer, ByteView encoded);
   TimePoint poll();
   // Call after QueryService::poll, which can complete replies.
   TimePoint send_replies() { return replies_.poll(); }
@@ -35,15 +37,15 @@ class QueryRelay {
   struct PendingQuery {
     wire::LinkId link;
     uint64_t request_id = 0;
-    ReplicaMask excluded_replicas = 0;
-    PeerQuery query;
+    session::ReplicaMask excluded_replicas = 0;
+    sequencer::PeerQuery query;
     // Answers may be in flight until then, and their replicas would repeat the work.
     TimePoint repeat_time = TimePoint::min();
     // Indexed by replica.
-    std::vector<std::optional<PeerAnswer>> answers;
+    std::vector<std::optional<sequencer::PeerAnswer>> answers;
     Bytes own_answer;
     // The replicas whose statuses the client has been sent.
-    ReplicaMask relayed_replicas = 0;
+    session::ReplicaMask relayed_replicas = 0;
   };
 
   struct LinkQueries {
@@ -65,7 +67,7 @@ class QueryRelay {
   using HeldStatus = std::pair<uint64_t, uint64_t>;
 
   // Returns the pending query that `request` repeats, or nullptr. Removes those that it replaces.
-  PendingQuery* match_request(const LinkQueries& queries, const QueryRequest& request);
+  PendingQuery* match_request(const LinkQueries& queries, const session::QueryRequest& request);
   void repeat_status_query();
   TimePoint forward_queries(ClassQueues& queues);
   // Returns false if the link's next query names something that is not applied yet.
@@ -74,20 +76,20 @@ class QueryRelay {
   void relay_statuses(PendingQuery& pending);
   void remove_query(uint64_t query_id);
 
-  const ReplicaContext& context_;
-  const PeerTable& peers_;
-  QueryService& local_service_;
+  const sequencer::ReplicaContext& context_;
+  const sequencer::PeerTable& peers_;
+  query::QueryService& local_service_;
   ReplySender replies_{context_};
   int witness_quorum_;
   // It starts at random, so that an answer to an earlier process matches no query.
   uint64_t next_query_id_;
   std::map<uint64_t, PendingQuery> queries_;
-  PerQueryClass<ClassQueues> classes_;
+  session::PerQueryClass<ClassQueues> classes_;
   // A status above the applied slot may be a lie, which the client would wait for in vain.
   std::set<HeldStatus> held_statuses_;
   // The first status query since the last that got a quorum, and when to repeat it.
-  std::optional<PeerQuery> unanswered_status_query_;
+  std::optional<sequencer::PeerQuery> unanswered_status_query_;
   TimePoint status_repeat_time_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -3,47 +3,50 @@
 #include "ingress/client_table.h"
 #include "sequencer/per_client.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 // A statement of an earlier generation or key proves nothing to a holder.
-auto get_rank(const ClockStatement& statement) {
+auto get_rank(const session::ClockStatement& statement) {
   return std::tie(statement.generation, statement.signature.key.version, statement.lease_time);
 }
 
 }  // namespace
 
-void RenewalService::record_clock(const ClockStatement& statement) {
-  const auto recorded = std::ranges::find(clocks_, statement.replica, &ClockStatement::replica);
+void RenewalService::record_clock(const session::ClockStatement& statement) {
+  const auto recorded =
+      std::ranges::find(clocks_, statement.replica, &session::ClockStatement::replica);
   if (recorded == clocks_.end()) {
     clocks_.push_back(statement);
   } else if (get_rank(statement) > get_rank(*recorded)) {
     *recorded = statement;
   }
-  std::ranges::sort(clocks_, std::greater(), &ClockStatement::lease_time);
+  std::ranges::sort(clocks_, std::greater(), &session::ClockStatement::lease_time);
 }
 
-LeaseTimeReply RenewalService::answer_request(ClientId client, const LeaseTimeRequest& request) {
-  const LeaseTable::Lease* lease = context_.state.get_leases().find_lease(request.lease_key);
-  const bool is_due =
-      lease != nullptr && lease->proven_time <= context_.state.get_lease_time() - kRenewalInterval;
+session::LeaseTimeReply RenewalService::answer_request(ClientId client,
+                                                       const session::LeaseTimeRequest& request) {
+  const session::LeaseTable::Lease* lease =
+      context_.state.get_leases().find_lease(request.lease_key);
+  const bool is_due = lease != nullptr && lease->proven_time <= context_.state.get_lease_time() -
+                                                                    session::kRenewalInterval;
   if (!is_due || ++get_usage(client).proof_count > kMaxLinksPerClient) {
     return {};
   }
   return {clocks_};
 }
 
-bool RenewalService::enqueue_renewal(ClientId client, const TimedRenewal& renewal) {
-  if (renewal.released_sessions.size() > kMaxReleasesPerRenewal) {
+bool RenewalService::enqueue_renewal(ClientId client, const session::TimedRenewal& renewal) {
+  if (renewal.released_sessions.size() > session::kMaxReleasesPerRenewal) {
     return false;
   }
   if (!context_.state.has_effect(renewal)) {
     return true;
   }
   Bytes entry;
-  append_entry(
-      entry,
-      {.kind = EntryKind::kTimedRenewal, .client = client, .payload = wire::encode(renewal)});
+  session::append_entry(entry, {.kind = session::EntryKind::kTimedRenewal,
+                                .client = client,
+                                .payload = wire::encode(renewal)});
   if (renewal.lease_time > Duration::zero() && entries_.get_size_bytes() < kTotalQueueLimitBytes &&
       ++get_usage(client).renewal_count <= kMaxLinksPerClient) {
     entries_.push_run(entry);
@@ -54,7 +57,7 @@ bool RenewalService::enqueue_renewal(ClientId client, const TimedRenewal& renewa
   return true;
 }
 
-void RenewalService::fill_bundle(BundleBuilder& builder) {
+void RenewalService::fill_bundle(sequencer::BundleBuilder& builder) {
   while (!entries_.is_empty()) {
     const QueuedEntry front = entries_.peek_entry();
     if (!builder.append_entry(front.encoded, /*is_signed=*/true)) {
@@ -65,12 +68,12 @@ void RenewalService::fill_bundle(BundleBuilder& builder) {
 }
 
 RenewalService::ClientUsage& RenewalService::get_usage(ClientId client) {
-  ClientUsage& usage = get_or_create(usages_, client);
-  const int64_t interval_index = context_.state.get_lease_time() / kRenewalInterval;
+  ClientUsage& usage = sequencer::get_or_create(usages_, client);
+  const int64_t interval_index = context_.state.get_lease_time() / session::kRenewalInterval;
   if (usage.interval_index != interval_index) {
     usage = {interval_index};
   }
   return usage;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -9,19 +9,20 @@
 #include "ingress/submission_scheduler.h"
 #include "session/client_protocol.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 class RenewalService {
  public:
-  RenewalService(const ReplicaContext& context, SubmissionScheduler& scheduler)
+  RenewalService(const sequencer::ReplicaContext& context, SubmissionScheduler& scheduler)
       : context_(context), scheduler_(scheduler) {}
 
   // `statement` is authentic, and in the log.
-  void record_clock(const ClockStatement& statement);
-  [[nodiscard]] LeaseTimeReply answer_request(ClientId client, const LeaseTimeRequest& request);
+  void record_clock(const session::ClockStatement& statement);
+  [[nodiscard]] session::LeaseTimeReply answer_request(ClientId client,
+                                                       const session::LeaseTimeRequest& request);
   // Returns false if `renewal` is malformed.
-  [[nodiscard]] bool enqueue_renewal(ClientId client, const TimedRenewal& renewal);
-  void fill_bundle(BundleBuilder& builder);
+  [[nodiscard]] bool enqueue_renewal(ClientId client, const session::TimedRenewal& renewal);
+  void fill_bundle(sequencer::BundleBuilder& builder);
 
   [[nodiscard]] bool has_queued_entries() const { return !entries_.is_empty(); }
 
@@ -36,12 +37,12 @@ class RenewalService {
   // Of the current interval.
   [[nodiscard]] ClientUsage& get_usage(ClientId client);
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   SubmissionScheduler& scheduler_;
   // Each replica's statement with the highest lease time, in descending lease time.
-  std::vector<ClockStatement> clocks_;
+  std::vector<session::ClockStatement> clocks_;
   std::vector<ClientUsage> usages_;
   EntryQueue entries_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

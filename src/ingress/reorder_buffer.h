@@ -11,12 +11,12 @@
 
 #include "session/client_protocol.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 class ReorderBuffer {
  public:
   // Above a correct client's window. With less, each resend would advance it by only one run.
-  static constexpr size_t kMaxBytesPerClient = 8 * kMaxEntryRunBytes;
+  static constexpr size_t kMaxBytesPerClient = 8 * session::kMaxEntryRunBytes;
   static constexpr size_t kMaxTotalBytes = 32 * kMiB;
 
   struct EarlyRun {
@@ -26,12 +26,12 @@ class ReorderBuffer {
   };
 
   // Returns false if it discards `submission`, whose entries have at most kMaxBytesPerClient.
-  bool store_run(ClientId client, const Submission& submission) {
+  bool store_run(ClientId client, const session::Submission& submission) {
     if (total_bytes_ + submission.entries.size() > kMaxTotalBytes) {
       return false;
     }
     ClientRuns& stored = clients_[client];
-    if (stored.runs.size() == kMaxAttestationCount ||
+    if (stored.runs.size() == session::kMaxAttestationCount ||
         stored.byte_count + submission.entries.size() > kMaxBytesPerClient) {
       return false;
     }
@@ -77,4 +77,4 @@ class ReorderBuffer {
   size_t total_bytes_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

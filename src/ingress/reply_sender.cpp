@@ -1,6 +1,6 @@
 #include "ingress/reply_sender.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 // The cost of the query limits the rate of smaller ones.
@@ -16,8 +16,9 @@ constexpr Duration kSentRequestLifetime = std::chrono::seconds(10);
 
 }  // namespace
 
-void ReplySender::send_reply(wire::LinkId link, QueryClass query_class,
-                             ReplicaMask excluded_replicas, const QueryReply& reply) {
+void ReplySender::send_reply(wire::LinkId link, session::QueryClass query_class,
+                             session::ReplicaMask excluded_replicas,
+                             const session::QueryReply& reply) {
   Queue& queue = queues_[query_class];
   if (reply.answer.size() < kMinLargeAnswerBytes) {
     context_.host.send_unreliably(link, reply);
@@ -30,7 +31,7 @@ void ReplySender::send_reply(wire::LinkId link, QueryClass query_class,
   }
 }
 
-bool ReplySender::is_repetition(wire::LinkId link, const QueryRequest& request) {
+bool ReplySender::is_repetition(wire::LinkId link, const session::QueryRequest& request) {
   expire_sent_requests();
   const RequestKey key{link, request.request_id, request.excluded_replicas};
   return queued_requests_.contains(key) || sent_requests_.contains(key);
@@ -73,4 +74,4 @@ void ReplySender::send_oldest_frame(Queue& queue) {
   queue.frames.pop_front();
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -15,24 +15,24 @@
 #include "sequencer/replica_context.h"
 #include "session/client_protocol.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 inline constexpr size_t kMaxQueuedReplyBytes = 8 * kMiB;
 
 class ReplySender {
  public:
-  explicit ReplySender(const ReplicaContext& context) : context_(context) {}
+  explicit ReplySender(const sequencer::ReplicaContext& context) : context_(context) {}
 
   // `excluded_replicas` is that of the request.
-  void send_reply(wire::LinkId link, QueryClass query_class, ReplicaMask excluded_replicas,
-                  const QueryReply& reply);
+  void send_reply(wire::LinkId link, session::QueryClass query_class,
+                  session::ReplicaMask excluded_replicas, const session::QueryReply& reply);
   // Whether the reply to `request` is queued, or was recently sent on the stream of `link`.
-  [[nodiscard]] bool is_repetition(wire::LinkId link, const QueryRequest& request);
+  [[nodiscard]] bool is_repetition(wire::LinkId link, const session::QueryRequest& request);
   TimePoint poll();
 
  private:
   // The link, QueryRequest::request_id and QueryRequest::excluded_replicas.
-  using RequestKey = std::tuple<wire::LinkId, uint64_t, ReplicaMask>;
+  using RequestKey = std::tuple<wire::LinkId, uint64_t, session::ReplicaMask>;
 
   struct Queue {
     std::deque<std::pair<RequestKey, Bytes>> frames;
@@ -42,8 +42,8 @@ class ReplySender {
   void send_oldest_frame(Queue& queue);
   void expire_sent_requests();
 
-  const ReplicaContext& context_;
-  PerQueryClass<Queue> queues_;
+  const sequencer::ReplicaContext& context_;
+  session::PerQueryClass<Queue> queues_;
   std::multiset<RequestKey> queued_requests_;
   // The rate limit bounds these two. The second holds the expiry times, oldest first.
   std::set<RequestKey> sent_requests_;
@@ -51,4 +51,4 @@ class ReplySender {
   TimePoint next_send_time_ = TimePoint::min();
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

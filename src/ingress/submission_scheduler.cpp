@@ -2,7 +2,7 @@
 
 #include "sequencer/per_client.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 constexpr size_t kQuantumCost = kKiB;
@@ -11,7 +11,7 @@ constexpr size_t kMaxFreeBytes = 4 * kMiB;
 }  // namespace
 
 bool SubmissionScheduler::enqueue_entries(ClientId client, ByteView run, wire::CausalPath path) {
-  ClientQueue& queue = get_or_create(queues_, client);
+  ClientQueue& queue = sequencer::get_or_create(queues_, client);
   if (!std::exchange(queue.is_in_rotation, true)) {
     if (!free_buffers_.empty()) {
       queue.entries = std::move(free_buffers_.back());
@@ -41,14 +41,14 @@ bool SubmissionScheduler::enqueue_move(ClientId client, ByteView move, wire::Cau
 }
 
 void SubmissionScheduler::remove_move(ClientId client, ByteView payload) {
-  ClientQueue& queue = get_or_create(queues_, client);
+  ClientQueue& queue = sequencer::get_or_create(queues_, client);
   if (!queue.entries.is_empty() && queue.last_move_bytes > 0 &&
       queue.entries.remove_last_entry(queue.last_move_bytes, payload)) {
     queued_bytes_ -= std::exchange(queue.last_move_bytes, 0);
   }
 }
 
-void SubmissionScheduler::fill_bundle(BundleBuilder& builder) {
+void SubmissionScheduler::fill_bundle(sequencer::BundleBuilder& builder) {
   while (!rotation_.empty()) {
     if (round_client_count_ == 0) {
       start_round();
@@ -80,19 +80,19 @@ void SubmissionScheduler::start_round() {
   granted_cost_ += kQuantumCost;
 }
 
-bool SubmissionScheduler::serve_queue(ClientId client, BundleBuilder& builder) {
+bool SubmissionScheduler::serve_queue(ClientId client, sequencer::BundleBuilder& builder) {
   ClientQueue& queue = queues_[client.value];
   const bool is_bound = context_.state.get_clients()[client.value].ingress == context_.self;
   while (queue.used_cost < granted_cost_ && !queue.entries.is_empty()) {
     const QueuedEntry front = queue.entries.peek_entry();
-    if (is_bound || front.entry.kind == EntryKind::kMove ||
-        front.entry.kind == EntryKind::kTimedRenewal) {
-      const bool is_signed = has_signature(front.entry);
+    if (is_bound || front.entry.kind == session::EntryKind::kMove ||
+        front.entry.kind == session::EntryKind::kTimedRenewal) {
+      const bool is_signed = session::has_signature(front.entry);
       if (!builder.append_entry(front.encoded, is_signed)) {
         return false;
       }
       builder.path = builder.path.join(queue.path);
-      queue.used_cost += front.encoded.size() + (is_signed ? kSignatureCost : 0);
+      queue.used_cost += front.encoded.size() + (is_signed ? sequencer::kSignatureCost : 0);
       max_used_cost_ = std::max(max_used_cost_, queue.used_cost);
     }
     queued_bytes_ -= front.encoded.size();
@@ -109,4 +109,4 @@ void SubmissionScheduler::recycle_buffer(EntryQueue& entries) {
   }
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

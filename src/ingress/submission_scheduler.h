@@ -14,7 +14,7 @@
 #include "sequencer/bundle_builder.h"
 #include "sequencer/replica_context.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 
 // Above a correct client's window of unacknowledged entries.
 inline constexpr size_t kClientQueueLimitBytes = 384 * kKiB;
@@ -22,7 +22,7 @@ inline constexpr size_t kTotalQueueLimitBytes = 64 * kMiB;
 
 class SubmissionScheduler {
  public:
-  explicit SubmissionScheduler(const ReplicaContext& context) : context_(context) {}
+  explicit SubmissionScheduler(const sequencer::ReplicaContext& context) : context_(context) {}
 
   // `run` must have passed decode_entries, and hold at least one entry, all of a known `client`.
   [[nodiscard]] bool enqueue_entries(ClientId client, ByteView run, wire::CausalPath path);
@@ -32,7 +32,7 @@ class SubmissionScheduler {
   // not accumulate.
   void remove_move(ClientId client, ByteView payload);
   // Drops the entries of sessions that have left this ingress.
-  void fill_bundle(BundleBuilder& builder);
+  void fill_bundle(sequencer::BundleBuilder& builder);
 
   [[nodiscard]] bool is_empty() const { return rotation_.empty(); }
   [[nodiscard]] bool has_backlog(ClientId client) const {
@@ -57,10 +57,10 @@ class SubmissionScheduler {
 
   void start_round();
   // Returns false if the bundle is full.
-  bool serve_queue(ClientId client, BundleBuilder& builder);
+  bool serve_queue(ClientId client, sequencer::BundleBuilder& builder);
   void recycle_buffer(EntryQueue& entries);
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   std::vector<ClientQueue> queues_;
   std::deque<ClientId> rotation_;
   // The clients at the front of `rotation_` that belong to the current round.
@@ -76,4 +76,4 @@ class SubmissionScheduler {
   size_t queued_bytes_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

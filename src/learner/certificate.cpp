@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 constexpr std::string_view kOpeningDomain = "fenceline opening v1";
@@ -50,4 +50,4 @@ bool verify_certificate(const Certificate& certificate, Epoch epoch,
          std::ranges::all_of(certificate.signatures, is_valid);
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

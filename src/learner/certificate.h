@@ -9,7 +9,7 @@
 #include "config/operator_statements.h"
 #include "memory/protocol/registers.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 // Indexed by replica.
 using ReplicaKeys = std::vector<crypto::PublicKey>;
@@ -70,4 +70,4 @@ struct Certificate {
 [[nodiscard]] bool verify_certificate(const Certificate& certificate, Epoch epoch,
                                       const config::ClusterConfig& config, const ReplicaKeys& keys);
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 // Hashing or sending this much takes about 20 microseconds.
@@ -138,4 +138,4 @@ bool Checkpointer::continue_signing() {
   return false;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

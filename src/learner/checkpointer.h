@@ -14,7 +14,7 @@
 #include "learner/log_listener.h"
 #include "learner/memory_client.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class Checkpointer {
  public:
@@ -80,4 +80,4 @@ class Checkpointer {
   uint64_t signed_count_ = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -2,7 +2,7 @@
 
 #include "wire/codec.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 void encode_batch_register(const BatchRegister& batch, Bytes& output) {
   output.clear();
@@ -21,4 +21,4 @@ std::optional<CheckpointState> decode_checkpoint_state(ByteView bytes) {
   return state && state->version == CheckpointState::kVersion ? state : std::nullopt;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

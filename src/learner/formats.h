@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/fields.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 // Every log register after the certificate: a uint64 term, then the payload up to the end. Memory
 // nodes refuse a term above the epoch's.
@@ -37,4 +37,4 @@ struct CheckpointState {
 
 [[nodiscard]] std::optional<CheckpointState> decode_checkpoint_state(ByteView bytes);
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 NodeSet FreshRead::poll_synced_nodes() {
   const NodeSet fenced = candidates_ & memory_->select_nodes([&](const NodeView& node) {
@@ -30,4 +30,4 @@ NodeSet FreshRead::poll_synced_nodes() {
   return synced;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

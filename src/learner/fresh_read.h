@@ -9,7 +9,7 @@
 
 #include "learner/remote_memory.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class FreshRead {
  public:
@@ -33,4 +33,4 @@ class FreshRead {
   std::array<Sync, kMaxNodeCount> syncs_{};
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

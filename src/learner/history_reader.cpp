@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 // The bounds on the size of one request, which is also the buffered size below which the next one
@@ -155,4 +155,4 @@ void HistoryReader::fail_read(ReadChannel& channel, memory::ReadStatus status) {
   channel.fail_read();
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -9,7 +9,7 @@
 #include "learner/formats.h"
 #include "learner/read_channel.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 // The default value is the start of the log.
 struct RestorePoint {
@@ -55,4 +55,4 @@ class HistoryReader {
   NodeSet out_of_retention_nodes_;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -4,7 +4,7 @@
 
 #include <fmt/core.h>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 // Charged against LearnerOptions::max_bytes_per_poll, so that it also bounds a run of tiny batches.
@@ -168,4 +168,4 @@ void Learner::fail_out_of_retention() {
            missing)});
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -14,7 +14,7 @@
 #include "learner/memory_client.h"
 #include "learner/read_barrier.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 struct LearnerOptions {
   // Starts at the newest checkpoint whose seek key is below this value, or at the start of the log.
@@ -90,4 +90,4 @@ class Learner {
   uint64_t restore_count_ = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

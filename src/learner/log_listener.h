@@ -9,7 +9,7 @@
 #include "fenceline/result.h"
 #include "wire/message.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 struct DecidedBatch {
   // The position in the decided history, from 1.
@@ -59,4 +59,4 @@ class ReplicaListener : public LearnerListener {
   virtual void on_leadership_lost() = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

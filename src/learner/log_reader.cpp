@@ -1,6 +1,6 @@
 #include "learner/log_reader.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 std::optional<ByteView> LogReader::read_register(const memory::LogPrefix& prefix, uint64_t index) {
   std::optional<memory::LogPrefix> target;
@@ -87,4 +87,4 @@ std::optional<crypto::Digest> TailReader::poll_digest() {
   return digest_;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -8,7 +8,7 @@
 
 #include "learner/read_channel.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class LogReader {
  public:
@@ -58,4 +58,4 @@ class TailReader {
   std::vector<uint64_t> offsets_ = {0};
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -4,7 +4,7 @@
 
 #include "config/config_signatures.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 bool Membership::add_change(const config::SignedRegistryChange& change) {
   const auto* replacement = std::get_if<config::ReplaceNode>(&change.statement.action);
@@ -116,4 +116,4 @@ const crypto::PublicKey& Membership::get_initial_key(ReplicaId replica) const {
   return config_.replicas[replica.value].key;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -10,7 +10,7 @@
 #include "learner/certificate.h"
 #include "memory/protocol/protocol.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class Membership {
  public:
@@ -51,4 +51,4 @@ class Membership {
   size_t added_move_count_ = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -1,6 +1,6 @@
 #include "learner/memory_client.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 TimePoint MemoryClient::poll() {
   update_decision();
@@ -24,4 +24,4 @@ void MemoryClient::collect_metrics(Metrics& metrics) const {
   verifier_.collect_metrics(metrics);
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -10,7 +10,7 @@
 #include "learner/quorum_rules.h"
 #include "learner/remote_memory.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class MemoryClient {
  public:
@@ -47,4 +47,4 @@ class MemoryClient {
   uint64_t evaluated_version_ = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 // A learner that needs an evicted payload reads it from a node.
@@ -141,4 +141,4 @@ const LogView* find_log(std::span<const NodeView> nodes, const memory::LogPrefix
   return nullptr;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

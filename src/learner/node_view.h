@@ -15,7 +15,7 @@
 #include "learner/register_queue.h"
 #include "memory/protocol/protocol.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 // Indexed by node identifier.
 using NodeSet = std::bitset<kMaxNodeCount>;
@@ -114,4 +114,4 @@ inline constexpr Epoch kMaxEpoch{UINT64_MAX, UINT32_MAX};
 [[nodiscard]] const LogView* find_log(std::span<const NodeView> nodes,
                                       const memory::LogPrefix& prefix);
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

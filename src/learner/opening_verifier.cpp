@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 void OpeningVerifier::check_logs() {
   // A cluster file that already holds a replaced key hides the initial one until a change names it.
@@ -83,4 +83,4 @@ void OpeningVerifier::set_status(LogView& log, OpeningStatus status) {
   memory_.mark_views_changed();
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -7,7 +7,7 @@
 
 #include "learner/log_reader.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class OpeningVerifier {
  public:
@@ -36,4 +36,4 @@ class OpeningVerifier {
   uint64_t bad_tail_count_ = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

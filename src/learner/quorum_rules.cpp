@@ -4,7 +4,7 @@
 
 #include "broadcast/broadcast.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 using broadcast::Extent;
@@ -232,4 +232,4 @@ std::vector<RecoveryPlan> list_recovery_plans(const config::ClusterConfig& confi
   return plans;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

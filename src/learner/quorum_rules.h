@@ -12,7 +12,7 @@
 
 #include "learner/node_view.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 // An open prefix and the length of its history. The default value is the empty history.
 struct Position {
@@ -61,4 +61,4 @@ struct RecoveryPlan {
                                                             std::span<const NodeView> nodes,
                                                             NodeSet candidates, Epoch epoch);
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -1,6 +1,6 @@
 #include "learner/read_barrier.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 void ReadBarrier::poll(uint64_t delivered_count) {
   while (last_passed_ < last_started_) {
@@ -41,4 +41,4 @@ bool ReadBarrier::poll_round(Round& round, uint64_t delivered_count) {
   return delivered_count >= round.target->batch_count;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

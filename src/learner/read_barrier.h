@@ -8,7 +8,7 @@
 #include "learner/fresh_read.h"
 #include "learner/memory_client.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class ReadBarrier {
  public:
@@ -35,4 +35,4 @@ class ReadBarrier {
   uint64_t last_passed_ = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

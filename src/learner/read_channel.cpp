@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 constexpr Duration kMinTimeout = std::chrono::milliseconds(50);
@@ -120,4 +120,4 @@ bool ReadChannel::take_frame() {
   return true;
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

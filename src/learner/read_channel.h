@@ -10,7 +10,7 @@
 
 #include "learner/remote_memory.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class ReadChannel {
  public:
@@ -71,4 +71,4 @@ class ReadChannel {
   Duration last_latency_{};
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 // Below malloc's mmap threshold, so that chunks are recycled without page faults.
@@ -70,4 +70,4 @@ const RegisterQueue::Chunk& RegisterQueue::find_chunk(uint64_t index) const {
   return *std::prev(std::ranges::upper_bound(chunks_, index, {}, &Chunk::first_index));
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -8,7 +8,7 @@
 
 #include "memory/protocol/registers.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 class RegisterQueue {
  public:
@@ -55,4 +55,4 @@ class RegisterQueue {
   uint64_t appended_bytes_ = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

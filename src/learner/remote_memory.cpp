@@ -6,7 +6,7 @@
 
 #include "base/overloaded.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 RemoteMemory::RemoteMemory(wire::Host& host, const config::ClusterConfig& config,
                            uint32_t reader_index, WriterListener* writer)
@@ -323,4 +323,4 @@ void RemoteMemory::store_reply(MemoryNodeId node, uint64_t request_id, ByteView 
   }
 }
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

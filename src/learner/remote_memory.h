@@ -12,7 +12,7 @@
 #include "learner/node_view.h"
 #include "wire/endpoint.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 // Receives the messages that only a replica expects.
 class WriterListener {
@@ -190,4 +190,4 @@ class RemoteMemory {
   uint64_t rejected_frame_count_ = 0;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -7,40 +7,42 @@
 #include "query/history_replay.h"
 #include "session/queries.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 // Whether a correct client can send `query`.
-[[nodiscard]] bool is_valid_query(const Query& query);
+[[nodiscard]] bool is_valid_query(const session::Query& query);
 // Whether `state` knows `client`, and has applied all that the valid `query` names.
-[[nodiscard]] bool can_answer_query(const StateMachine& state, ClientId client, const Query& query);
+[[nodiscard]] bool can_answer_query(const session::StateMachine& state, ClientId client,
+                                    const session::Query& query);
 
 class AnswerBuilder {
  public:
   // Requires can_answer_query, and a query other than a StatusQuery.
-  AnswerBuilder(const StateMachine& state, ClientId client, const Query& query);
+  AnswerBuilder(const session::StateMachine& state, ClientId client, const session::Query& query);
 
   // The record that add_record needs next, or nullopt once the answer is complete.
   [[nodiscard]] const std::optional<EntryLocation>& get_next_location() const { return next_; }
   // The client whose records must have their payloads.
   [[nodiscard]] std::optional<ClientId> get_payload_client() const;
-  void add_record(const EntryRecord& record);
+  void add_record(const session::EntryRecord& record);
   // An incomplete answer is OutOfRetention.
   [[nodiscard]] Bytes encode_answer() const;
 
  private:
   // Visits `entry` next, unless it precedes `range`.
-  void continue_attestation(const AttestationQuery& range, const EntryReference& entry);
-  void set_next_location(const EntryPosition& position);
-  void keep_record(const EntryRecord& record, bool should_keep_payload);
+  void continue_attestation(const session::AttestationQuery& range,
+                            const session::EntryReference& entry);
+  void set_next_location(const session::EntryPosition& position);
+  void keep_record(const session::EntryRecord& record, bool should_keep_payload);
 
   ClientId client_;
-  Query query_;
+  session::Query query_;
   std::optional<EntryLocation> next_;
-  std::vector<Attestation> attestations_;
+  std::vector<session::Attestation> attestations_;
   // The records point into `payloads_`.
-  std::vector<EntryRecord> records_;
+  std::vector<session::EntryRecord> records_;
   std::vector<Bytes> payloads_;
   size_t record_bytes_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -1,9 +1,9 @@
 #include "query/checkpoint_search.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
-CheckpointSearch::CheckpointSearch(const ReplicaContext& context, const HistorySource& history,
-                                   EntryLocation target)
+CheckpointSearch::CheckpointSearch(const sequencer::ReplicaContext& context,
+                                   const HistorySource& history, EntryLocation target)
     : context_(context), history_(history), target_(target) {}
 
 TimePoint CheckpointSearch::poll() {
@@ -23,7 +23,7 @@ TimePoint CheckpointSearch::poll() {
 
 void CheckpointSearch::on_restore(uint64_t batch_count, ByteView state) {
   has_reply_ = true;
-  StateMachine restored(context_.config);
+  session::StateMachine restored(context_.config);
   if (restored.restore_checkpoint(state) && restored.get_last_slot() == target_.slot) {
     reply_ = {batch_count, restored.get_entry_count()};
   }
@@ -43,8 +43,9 @@ void CheckpointSearch::handle_reply(const std::optional<Checkpoint>& checkpoint)
   }
 }
 
-HistoryReader create_reader_by_search(const ReplicaContext& context, const HistorySource& history,
-                                      EntryLocation target, consensus::LearnerListener& listener) {
+HistoryReader create_reader_by_search(const sequencer::ReplicaContext& context,
+                                      const HistorySource& history, EntryLocation target,
+                                      learner::LearnerListener& listener) {
   return [&history, &listener, reader = HistoryReader(),
           search = std::make_shared<CheckpointSearch>(context, history, target)]() mutable {
     if (!reader) {
@@ -62,4 +63,4 @@ HistoryReader create_reader_by_search(const ReplicaContext& context, const Histo
   };
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -9,9 +9,9 @@
 #include "query/history_replay.h"
 #include "sequencer/replica_context.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
-class CheckpointSearch final : public consensus::LearnerListener {
+class CheckpointSearch final : public learner::LearnerListener {
  public:
   struct Outcome {
     // Of the checkpoint before the entry. Absent if retention has removed it.
@@ -21,7 +21,7 @@ class CheckpointSearch final : public consensus::LearnerListener {
   };
 
   // `target` must have a number.
-  CheckpointSearch(const ReplicaContext& context, const HistorySource& history,
+  CheckpointSearch(const sequencer::ReplicaContext& context, const HistorySource& history,
                    EntryLocation target);
   CheckpointSearch(const CheckpointSearch&) = delete;
   CheckpointSearch& operator=(const CheckpointSearch&) = delete;
@@ -31,7 +31,7 @@ class CheckpointSearch final : public consensus::LearnerListener {
   [[nodiscard]] const std::optional<Outcome>& get_outcome() const { return outcome_; }
 
   void on_restore(uint64_t batch_count, ByteView state) override;
-  void on_batch(const consensus::DecidedBatch& /*batch*/) override {}
+  void on_batch(const learner::DecidedBatch& /*batch*/) override {}
   void on_learner_error(const Error& /*error*/) override { has_reply_ = true; }
 
  private:
@@ -42,7 +42,7 @@ class CheckpointSearch final : public consensus::LearnerListener {
 
   void handle_reply(const std::optional<Checkpoint>& checkpoint);
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   const HistorySource& history_;
   EntryLocation target_;
   // The oldest known checkpoint that includes the target.
@@ -57,9 +57,9 @@ class CheckpointSearch final : public consensus::LearnerListener {
 };
 
 // As HistorySource::create_reader, from the checkpoint that a CheckpointSearch finds for `target`.
-[[nodiscard]] HistoryReader create_reader_by_search(const ReplicaContext& context,
+[[nodiscard]] HistoryReader create_reader_by_search(const sequencer::ReplicaContext& context,
                                                     const HistorySource& history,
                                                     EntryLocation target,
-                                                    consensus::LearnerListener& listener);
+                                                    learner::LearnerListener& listener);
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <bit>
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 CacheCapacity compute_cache_capacity(const config::Tuning& tuning) {
   constexpr size_t kTypicalEntryBytes = 128;
   constexpr size_t kMinRecordCount = 256;
   const size_t log_bytes = std::min<size_t>(tuning.checkpoint_interval_bytes, 32 * kMiB);
   return {.record_count = std::bit_ceil(std::max(log_bytes / kTypicalEntryBytes, kMinRecordCount)),
-          .payload_bytes = std::max(log_bytes, 8 * kMaxEntryPayloadBytes)};
+          .payload_bytes = std::max(log_bytes, 8 * session::kMaxEntryPayloadBytes)};
 }
 
 EntryCache::EntryCache(CacheCapacity capacity, RecordPredicate should_retain_payload)
@@ -28,7 +28,7 @@ void EntryCache::reset(uint64_t entry_count) {
   retained_bytes_ = 0;
 }
 
-void EntryCache::append_record(const EntryRecord& record) {
+void EntryCache::append_record(const session::EntryRecord& record) {
   FENCELINE_CHECK(record.entry.position.number == end_number_);
   const size_t size = record.payload.size();
   if (payload_offset_ + size > capacity_.payload_bytes) {
@@ -61,7 +61,7 @@ void EntryCache::append_record(const EntryRecord& record) {
 
 void EntryCache::evict_oldest_payload() {
   const uint64_t number = first_payload_number_++;
-  EntryRecord& record = records_[get_index(number)];
+  session::EntryRecord& record = records_[get_index(number)];
   if (should_retain_payload_ && should_retain_payload_(record)) {
     retained_payloads_.push_back({number, copy_bytes(record.payload)});
     retained_bytes_ += record.payload.size();
@@ -82,11 +82,11 @@ void EntryCache::trim_retained_payloads() {
   }
 }
 
-const EntryRecord* EntryCache::find_by_number(uint64_t number) const {
+const session::EntryRecord* EntryCache::find_by_number(uint64_t number) const {
   return number >= first_number_ && number < end_number_ ? &records_[get_index(number)] : nullptr;
 }
 
-const EntryRecord* EntryCache::find_by_slot(uint64_t slot) const {
+const session::EntryRecord* EntryCache::find_by_slot(uint64_t slot) const {
   // Binary search for the first record whose last slot is at least `slot`.
   uint64_t low = first_number_;
   uint64_t high = end_number_;
@@ -98,8 +98,8 @@ const EntryRecord* EntryCache::find_by_slot(uint64_t slot) const {
       high = middle;
     }
   }
-  const EntryRecord* record = find_by_number(low);
+  const session::EntryRecord* record = find_by_number(low);
   return record != nullptr && record->contains_slot(slot) ? record : nullptr;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

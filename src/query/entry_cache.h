@@ -13,7 +13,7 @@
 #include "config/cluster_config.h"
 #include "session/entry_record.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 struct CacheCapacity {
   // A power of two.
@@ -27,17 +27,17 @@ struct CacheCapacity {
 
 class EntryCache {
  public:
-  using RecordPredicate = std::function<bool(const EntryRecord&)>;
+  using RecordPredicate = std::function<bool(const session::EntryRecord&)>;
 
   explicit EntryCache(CacheCapacity capacity, RecordPredicate should_retain_payload = {});
 
   // Empties the cache. The next record has the number `entry_count` + 1.
   void reset(uint64_t entry_count);
-  void append_record(const EntryRecord& record);
+  void append_record(const session::EntryRecord& record);
 
   // These return nullptr on a miss. The pointer is valid until the next append_record.
-  [[nodiscard]] const EntryRecord* find_by_number(uint64_t number) const;
-  [[nodiscard]] const EntryRecord* find_by_slot(uint64_t slot) const;
+  [[nodiscard]] const session::EntryRecord* find_by_number(uint64_t number) const;
+  [[nodiscard]] const session::EntryRecord* find_by_slot(uint64_t slot) const;
   // `number` is that of a cached record. An evicted payload appears empty.
   [[nodiscard]] bool has_payload(uint64_t number) const {
     return number >= first_payload_number_ || !records_[get_index(number)].payload.empty();
@@ -57,7 +57,7 @@ class EntryCache {
 
   CacheCapacity capacity_;
   RecordPredicate should_retain_payload_;
-  std::vector<EntryRecord> records_;
+  std::vector<session::EntryRecord> records_;
   // For each record, the value of payload_position_ at the start of its payload.
   std::vector<uint64_t> payload_positions_;
   std::unique_ptr<uint8_t[]> payloads_;
@@ -74,4 +74,4 @@ class EntryCache {
   size_t retained_bytes_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

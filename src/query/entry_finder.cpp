@@ -1,6 +1,6 @@
 #include "query/entry_finder.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 namespace {
 
 constexpr size_t kLookupsPerPoll = 8;
@@ -17,8 +17,8 @@ uint64_t compute_replay_count(const config::Tuning& tuning) {
 
 }  // namespace
 
-EntryFinder::EntryFinder(const ReplicaContext& context, const RecentEntries& recent_entries,
-                         HistorySource history)
+EntryFinder::EntryFinder(const sequencer::ReplicaContext& context,
+                         const RecentEntries& recent_entries, HistorySource history)
     : context_(context),
       history_(std::move(history)),
       recent_entries_(recent_entries),
@@ -45,17 +45,18 @@ TimePoint EntryFinder::poll() {
   return std::min(deadline, retention_.poll());
 }
 
-const EntryRecord* EntryFinder::find_record(const Lookup& lookup) const {
-  const EntryRecord* record = recent_entries_.find_record(lookup.location, lookup.payload_client);
+const session::EntryRecord* EntryFinder::find_record(const Lookup& lookup) const {
+  const session::EntryRecord* record =
+      recent_entries_.find_record(lookup.location, lookup.payload_client);
   for (size_t index = 0; record == nullptr && index < replay_queues_.size(); ++index) {
     record = replay_queues_[index].find_record(lookup);
   }
   return record;
 }
 
-const EntryRecord* EntryFinder::find_recent_record(EntryLocation location,
-                                                   std::optional<ClientId> payload_client) {
-  const EntryRecord* record = recent_entries_.find_record(location, payload_client);
+const session::EntryRecord* EntryFinder::find_recent_record(
+    EntryLocation location, std::optional<ClientId> payload_client) {
+  const session::EntryRecord* record = recent_entries_.find_record(location, payload_client);
   return record != nullptr && retention_.admit_record(*record) ? record : nullptr;
 }
 
@@ -66,7 +67,7 @@ void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
     std::optional<EntryLocation> next = lookup.location;
     for (size_t record_count = 0; next; ++record_count) {
       lookup.location = *next;
-      const EntryRecord* record = find_record(lookup);
+      const session::EntryRecord* record = find_record(lookup);
       if (record != nullptr
               ? !retention_.admit_record(*record)
               : next->slot < history_.get_last_removed_slot() &&
@@ -88,4 +89,4 @@ void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
   }
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -9,24 +9,24 @@
 #include "query/replay_queue.h"
 #include "query/retention_boundary.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 class EntryFinder {
  public:
-  EntryFinder(const ReplicaContext& context, const RecentEntries& recent_entries,
+  EntryFinder(const sequencer::ReplicaContext& context, const RecentEntries& recent_entries,
               HistorySource history);
 
   // Returns null unless the entry is in the cache of recent ones, and retained.
-  [[nodiscard]] const EntryRecord* find_recent_record(EntryLocation location,
-                                                      std::optional<ClientId> payload_client);
+  [[nodiscard]] const session::EntryRecord* find_recent_record(
+      EntryLocation location, std::optional<ClientId> payload_client);
   void start_lookup(Lookup lookup);
   TimePoint poll();
 
  private:
-  [[nodiscard]] const EntryRecord* find_record(const Lookup& lookup) const;
+  [[nodiscard]] const session::EntryRecord* find_record(const Lookup& lookup) const;
   void run_lookups(std::deque<Lookup>& queue);
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   HistorySource history_;
   RetentionBoundary retention_{context_, history_};
   const RecentEntries& recent_entries_;
@@ -36,4 +36,4 @@ class EntryFinder {
   uint64_t slots_per_range_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

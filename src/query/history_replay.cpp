@@ -1,10 +1,11 @@
 #include "query/history_replay.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
-const EntryRecord* EntryLocation::find_record(const EntryCache& cache,
-                                              std::optional<ClientId> payload_client) const {
-  const EntryRecord* record = number != 0 ? cache.find_by_number(number) : cache.find_by_slot(slot);
+const session::EntryRecord* EntryLocation::find_record(
+    const EntryCache& cache, std::optional<ClientId> payload_client) const {
+  const session::EntryRecord* record =
+      number != 0 ? cache.find_by_number(number) : cache.find_by_slot(slot);
   const bool lacks_payload = record != nullptr && record->client == payload_client &&
                              !cache.has_payload(record->entry.position.number);
   return lacks_payload ? nullptr : record;
@@ -43,7 +44,7 @@ void HistoryReplay::on_restore(uint64_t /*batch_count*/, ByteView state) {
   start_slot_ = state_.get_last_slot();
 }
 
-void HistoryReplay::on_batch(const consensus::DecidedBatch& batch) {
+void HistoryReplay::on_batch(const learner::DecidedBatch& batch) {
   if (!is_finished_) {
     state_.apply_batch(batch.term, batch.payload, *this);
     replayed_bytes_ += batch.payload.size();
@@ -56,18 +57,19 @@ void HistoryReplay::on_learner_error(const Error& /*error*/) {
   is_out_of_retention_ = true;
 }
 
-void HistoryReplay::on_entry(const EntryRecord& record) {
+void HistoryReplay::on_entry(const session::EntryRecord& record) {
   if (is_finished_) {
     return;
   }
   cache_.append_record(record);
-  const EntryPosition& entry = record.entry.position;
+  const session::EntryPosition& entry = record.entry.position;
   has_reached_target_ |= target_.is_reached_at(entry) || entry.number >= last_number_;
   if (has_reached_target_) {
     --remaining_.record_count;
     remaining_.payload_bytes -= record.payload.size();
   }
-  is_finished_ = remaining_.record_count == 0 || remaining_.payload_bytes < kMaxEntryPayloadBytes;
+  is_finished_ =
+      remaining_.record_count == 0 || remaining_.payload_bytes < session::kMaxEntryPayloadBytes;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -11,7 +11,7 @@
 #include "query/entry_cache.h"
 #include "session/state_machine.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 // An entry, named by its number and last slot, or by one of its slots if `number` is 0.
 struct EntryLocation {
@@ -22,12 +22,12 @@ struct EntryLocation {
 
   // Whether the log holds this entry once it has reached `position`. Comparing slots too bounds a
   // replay when a client names a number that does not fit its slot.
-  [[nodiscard]] bool is_reached_at(EntryPosition position) const {
+  [[nodiscard]] bool is_reached_at(session::EntryPosition position) const {
     return number == 0 ? position.last_slot >= slot
                        : position.number >= number || position.last_slot > slot;
   }
   // Returns null on a miss. A record of `payload_client` must have its payload.
-  [[nodiscard]] const EntryRecord* find_record(
+  [[nodiscard]] const session::EntryRecord* find_record(
       const EntryCache& cache, std::optional<ClientId> payload_client = std::nullopt) const;
 };
 
@@ -36,13 +36,13 @@ using HistoryReader = std::function<TimePoint()>;
 
 struct HistorySource {
   // Starts reading the decided log at the newest checkpoint whose last slot is below `slot`.
-  std::function<HistoryReader(uint64_t slot, consensus::LearnerListener& listener)> create_reader;
+  std::function<HistoryReader(uint64_t slot, learner::LearnerListener& listener)> create_reader;
   // The last slot that a loss or the retention rule has removed, or 0.
   std::function<uint64_t()> get_last_removed_slot = [] { return 0; };
   // Whether the entries after `slot` are stored although a loss has removed later ones.
   std::function<bool(uint64_t slot)> is_before_loss = [](uint64_t /*slot*/) { return false; };
   // As create_reader, at the newest checkpoint that covers at most `batch_count` batches.
-  std::function<HistoryReader(uint64_t batch_count, consensus::LearnerListener& listener)>
+  std::function<HistoryReader(uint64_t batch_count, learner::LearnerListener& listener)>
       create_reader_at_batch;
 
   [[nodiscard]] bool is_removed_after(uint64_t slot) const {
@@ -50,7 +50,7 @@ struct HistorySource {
   }
 };
 
-class HistoryReplay final : public consensus::LearnerListener, private StateObserver {
+class HistoryReplay final : public learner::LearnerListener, private session::StateObserver {
  public:
   HistoryReplay(const config::ClusterConfig& config, EntryCache& cache)
       : tuning_(config.tuning), state_(config), cache_(cache) {}
@@ -61,7 +61,7 @@ class HistoryReplay final : public consensus::LearnerListener, private StateObse
   [[nodiscard]] bool is_close_behind(EntryLocation target) const;
 
   void on_restore(uint64_t batch_count, ByteView state) override;
-  void on_batch(const consensus::DecidedBatch& batch) override;
+  void on_batch(const learner::DecidedBatch& batch) override;
   void on_learner_error(const Error& error) override;
 
   [[nodiscard]] bool needs_batches() const { return !is_finished_ && !has_reached_target_; }
@@ -75,10 +75,10 @@ class HistoryReplay final : public consensus::LearnerListener, private StateObse
   [[nodiscard]] bool is_out_of_retention() const { return is_out_of_retention_; }
 
  private:
-  void on_entry(const EntryRecord& record) override;
+  void on_entry(const session::EntryRecord& record) override;
 
   const config::Tuning& tuning_;
-  StateMachine state_;
+  session::StateMachine state_;
   EntryCache& cache_;
   EntryLocation target_;
   uint64_t last_number_ = 0;
@@ -94,4 +94,4 @@ class HistoryReplay final : public consensus::LearnerListener, private StateObse
   bool is_out_of_retention_ = false;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

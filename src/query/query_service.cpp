@@ -4,20 +4,20 @@
 #include "sequencer/per_client.h"
 #include "session/status_nonce.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 namespace {
 
 // All of these are per ingress and class. Every client may open its session at once.
 constexpr size_t kMaxQueuedQueries = config::kMaxClientCount;
 constexpr size_t kMaxLookups = 4096;
 // About 200 microseconds of the core thread.
-constexpr size_t kCostPerPoll = 4 * kSignatureCost;
+constexpr size_t kCostPerPoll = 4 * sequencer::kSignatureCost;
 constexpr size_t kRecordCost = 16;
 constexpr size_t kAnswerCost = 64;
 
 }  // namespace
 
-QueryService::QueryService(const ReplicaContext& context, MacKeys& mac_keys,
+QueryService::QueryService(const sequencer::ReplicaContext& context, sequencer::MacKeys& mac_keys,
                            const HistorySource& history, BarrierSource barriers,
                            AnswerSink send_answer)
     : context_(context),
@@ -38,12 +38,12 @@ void QueryService::on_link_down(ReplicaId ingress) {
   }
 }
 
-void QueryService::enqueue_query(ReplicaId ingress, const PeerQuery& query) {
+void QueryService::enqueue_query(ReplicaId ingress, const sequencer::PeerQuery& query) {
   IngressQueries& queues = classes_[query.query_class].ingresses[ingress.value];
-  const auto* status_query = std::get_if<StatusQuery>(&query.query);
+  const auto* status_query = std::get_if<session::StatusQuery>(&query.query);
   const bool can_precede_opening = status_query != nullptr &&
-                                   query.query_class == QueryClass::kSession &&
-                                   !has_open_session_mark(*status_query);
+                                   query.query_class == session::QueryClass::kSession &&
+                                   !session::has_open_session_mark(*status_query);
   auto& status_reads = can_precede_opening ? queues.opening_status_reads : queues.status_reads;
   if (queues.queries.size() + status_reads.size() >= kMaxQueuedQueries) {
     ++context_.counters.refused_queue_full;
@@ -96,10 +96,10 @@ bool QueryService::serve_status_read(ReplicaId ingress, std::deque<StatusRead>& 
   return true;
 }
 
-void QueryService::on_entry(const EntryRecord& record) {
+void QueryService::on_entry(const session::EntryRecord& record) {
   recent_entries_.append_record(record);
   if (record.entry.sequence == 0) {
-    get_or_create(opening_times_, record.client) = context_.host.get_time();
+    sequencer::get_or_create(opening_times_, record.client) = context_.host.get_time();
   }
 }
 
@@ -108,12 +108,12 @@ void QueryService::on_restore() {
   restore_time_ = context_.host.get_time();
 }
 
-void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
-  const ClientState* client = context_.state.find_client(query.client);
+void QueryService::answer_status(ReplicaId ingress, const sequencer::PeerQuery& query) {
+  const session::ClientState* client = context_.state.find_client(query.client);
   if (client == nullptr) {
     return;
   }
-  const ClientStatus status{
+  const session::ClientStatus status{
       .last_slot = context_.state.get_last_slot(),
       .latest_session = client->last_entry.session,
       .session_nonce = client->binding.session_nonce,
@@ -123,17 +123,18 @@ void QueryService::answer_status(ReplicaId ingress, const PeerQuery& query) {
       .generation = context_.state.get_generation(),
       .latency_margin_us = latency_margin_us_,
       .wall_time = stated_time_,
-      .min_session_age = context_.host.get_time() -
-                         std::max(get_or_create(opening_times_, query.client), restore_time_)};
-  send_answer(ingress, query, wire::encode(Answer(status)), status);
+      .min_session_age =
+          context_.host.get_time() -
+          std::max(sequencer::get_or_create(opening_times_, query.client), restore_time_)};
+  send_answer(ingress, query, wire::encode(session::Answer(status)), status);
 }
 
-void QueryService::answer_from_records(ReplicaId ingress, const PeerQuery& query) {
+void QueryService::answer_from_records(ReplicaId ingress, const sequencer::PeerQuery& query) {
   AnswerBuilder builder(context_.state, query.client, query.query);
   for (size_t record_count = 0; const auto location = builder.get_next_location(); ++record_count) {
-    const EntryRecord* record = classes_[query.query_class].finder.find_recent_record(
+    const session::EntryRecord* record = classes_[query.query_class].finder.find_recent_record(
         *location, builder.get_payload_client());
-    if (record == nullptr || record_count == size_t{2} * kMaxAttestationCount) {
+    if (record == nullptr || record_count == size_t{2} * session::kMaxAttestationCount) {
       start_lookup(ingress, query, *location, std::move(builder));
       return;
     }
@@ -143,14 +144,14 @@ void QueryService::answer_from_records(ReplicaId ingress, const PeerQuery& query
   send_answer(ingress, query, builder.encode_answer());
 }
 
-void QueryService::start_lookup(ReplicaId ingress, const PeerQuery& query, EntryLocation location,
-                                AnswerBuilder builder) {
+void QueryService::start_lookup(ReplicaId ingress, const sequencer::PeerQuery& query,
+                                EntryLocation location, AnswerBuilder builder) {
   ClassQueues& queues = classes_[query.query_class];
   auto& lookups = queues.ingresses[ingress.value].lookups;
   const size_t client_lookup_count = std::distance(lookups.lower_bound({query.client, 0}),
                                                    lookups.upper_bound({query.client, UINT64_MAX}));
   if (lookups.size() >= kMaxLookups ||
-      client_lookup_count >= get_max_pending_queries(query.query_class)) {
+      client_lookup_count >= session::get_max_pending_queries(query.query_class)) {
     ++context_.counters.refused_queue_full;
     return;
   }
@@ -165,7 +166,7 @@ void QueryService::start_lookup(ReplicaId ingress, const PeerQuery& query, Entry
     return;
   }
   const auto add_record = [this, query_class = query.query_class,
-                           position = shared](const EntryRecord& record) {
+                           position = shared](const session::EntryRecord& record) {
     position->second.builder.add_record(record);
     const std::optional<EntryLocation> next = position->second.builder.get_next_location();
     if (!next) {
@@ -179,7 +180,7 @@ void QueryService::start_lookup(ReplicaId ingress, const PeerQuery& query, Entry
        shared->second.builder.get_payload_client()});
 }
 
-void QueryService::finish_lookup(QueryClass query_class, SharedLookups::iterator position,
+void QueryService::finish_lookup(session::QueryClass query_class, SharedLookups::iterator position,
                                  bool has_answer) {
   ClassQueues& queues = classes_[query_class];
   const SharedLookup lookup = std::move(queues.shared_lookups.extract(position).mapped());
@@ -192,11 +193,12 @@ void QueryService::finish_lookup(QueryClass query_class, SharedLookups::iterator
   }
 }
 
-void QueryService::send_answer(ReplicaId ingress, const PeerQuery& query, ByteView encoded,
-                               const std::optional<ClientStatus>& status) {
+void QueryService::send_answer(ReplicaId ingress, const sequencer::PeerQuery& query,
+                               ByteView encoded,
+                               const std::optional<session::ClientStatus>& status) {
   const crypto::Digest digest =
-      compute_answer_digest(query.client, wire::encode(query.query), encoded,
-                            status ? 0 : context_.state.get_generation());
+      session::compute_answer_digest(query.client, wire::encode(query.query), encoded,
+                                     status ? 0 : context_.state.get_generation());
   const bool is_current_key =
       context_.state.get_clients()[query.client.value].key == query.client_key;
   const crypto::Mac mac = is_current_key ? mac_keys_.compute_mac(query.client, digest)
@@ -207,7 +209,7 @@ void QueryService::send_answer(ReplicaId ingress, const PeerQuery& query, ByteVi
 }
 
 uint64_t QueryService::get_total_cost() const {
-  return cost_ + mac_keys_.get_key_agreement_count() * kSignatureCost;
+  return cost_ + mac_keys_.get_key_agreement_count() * sequencer::kSignatureCost;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

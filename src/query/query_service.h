@@ -17,7 +17,7 @@
 #include "sequencer/mac_keys.h"
 #include "sequencer/peer_protocol.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 // A learner's fresh reads; see consensus::Learner.
 struct BarrierSource {
@@ -27,19 +27,19 @@ struct BarrierSource {
 
 // Sends `answer` to `ingress`. `encoded` is the Answer that it covers.
 using AnswerSink =
-    std::function<void(ReplicaId ingress, const PeerAnswer& answer, ByteView encoded)>;
+    std::function<void(ReplicaId ingress, const sequencer::PeerAnswer& answer, ByteView encoded)>;
 
 class QueryService {
  public:
-  QueryService(const ReplicaContext& context, MacKeys& mac_keys, const HistorySource& history,
-               BarrierSource barriers, AnswerSink send_answer);
+  QueryService(const sequencer::ReplicaContext& context, sequencer::MacKeys& mac_keys,
+               const HistorySource& history, BarrierSource barriers, AnswerSink send_answer);
 
   // Requires is_valid_query.
-  void enqueue_query(ReplicaId ingress, const PeerQuery& query);
+  void enqueue_query(ReplicaId ingress, const sequencer::PeerQuery& query);
   // Drops the queued queries of `ingress`, whose process may have ended.
   void on_link_down(ReplicaId ingress);
 
-  void on_entry(const EntryRecord& record);
+  void on_entry(const session::EntryRecord& record);
   void on_restore();
   // Sets ClientStatus::wall_time. It must precede each poll.
   void set_stated_time(WallTime time) { stated_time_ = time; }
@@ -55,11 +55,11 @@ class QueryService {
  private:
   struct StatusRead {
     uint64_t barrier = 0;
-    PeerQuery query;
+    sequencer::PeerQuery query;
   };
 
   struct IngressQueries {
-    std::deque<PeerQuery> queries;
+    std::deque<sequencer::PeerQuery> queries;
     std::deque<StatusRead> status_reads;
     // These can precede an opening. They have their own limit, because they can be held for long.
     std::deque<StatusRead> opening_status_reads;
@@ -70,7 +70,7 @@ class QueryService {
   // The equal queries of one client, each with its ingress.
   struct SharedLookup {
     AnswerBuilder builder;
-    std::vector<std::pair<ReplicaId, PeerQuery>> queries;
+    std::vector<std::pair<ReplicaId, sequencer::PeerQuery>> queries;
   };
   // By client and encoded query.
   using SharedLookups = std::map<std::pair<ClientId, Bytes>, SharedLookup>;
@@ -86,21 +86,22 @@ class QueryService {
   // Returns false if no query of `ingress` can be answered now.
   bool serve_ingress(ReplicaId ingress, IngressQueries& queues);
   bool serve_status_read(ReplicaId ingress, std::deque<StatusRead>& status_reads);
-  void answer_status(ReplicaId ingress, const PeerQuery& query);
-  void answer_from_records(ReplicaId ingress, const PeerQuery& query);
-  void start_lookup(ReplicaId ingress, const PeerQuery& query, EntryLocation location,
+  void answer_status(ReplicaId ingress, const sequencer::PeerQuery& query);
+  void answer_from_records(ReplicaId ingress, const sequencer::PeerQuery& query);
+  void start_lookup(ReplicaId ingress, const sequencer::PeerQuery& query, EntryLocation location,
                     AnswerBuilder builder);
-  void finish_lookup(QueryClass query_class, SharedLookups::iterator position, bool has_answer);
-  void send_answer(ReplicaId ingress, const PeerQuery& query, ByteView encoded,
-                   const std::optional<ClientStatus>& status = std::nullopt);
+  void finish_lookup(session::QueryClass query_class, SharedLookups::iterator position,
+                     bool has_answer);
+  void send_answer(ReplicaId ingress, const sequencer::PeerQuery& query, ByteView encoded,
+                   const std::optional<session::ClientStatus>& status = std::nullopt);
   [[nodiscard]] uint64_t get_total_cost() const;
 
-  const ReplicaContext& context_;
-  MacKeys& mac_keys_;
+  const sequencer::ReplicaContext& context_;
+  sequencer::MacKeys& mac_keys_;
   RecentEntries recent_entries_;
   BarrierSource barriers_;
   AnswerSink send_answer_;
-  PerQueryClass<ClassQueues> classes_;
+  session::PerQueryClass<ClassQueues> classes_;
   // The learner begins a barrier's read in its next poll.
   bool has_new_barrier_ = false;
   // The work so far, other than key agreements, in the unit of bundle_limits.h.
@@ -113,4 +114,4 @@ class QueryService {
   TimePoint restore_time_ = context_.host.get_time();
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -2,7 +2,7 @@
 
 #include "sequencer/per_client.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 namespace {
 
 // Covers the moves that follow a session's last orders while it waits.
@@ -11,40 +11,40 @@ constexpr uint64_t kSessionTailEntryCount = 16;
 // A resumption reads the end of the previous session, and a client reads its latest orders. Under
 // overload, one round over all clients' backlogs exceeds the cache, and replays for these reads
 // would take the bandwidth that drains the backlogs.
-bool is_session_tail(const StateMachine& state, const EntryRecord& record) {
-  const EntryReference& last_entry = state.get_clients()[record.client.value].last_entry;
+bool is_session_tail(const session::StateMachine& state, const session::EntryRecord& record) {
+  const session::EntryReference& last_entry = state.get_clients()[record.client.value].last_entry;
   return record.entry.session != last_entry.session ||
          last_entry.sequence - record.entry.sequence < kSessionTailEntryCount;
 }
 
 }  // namespace
 
-RecentEntries::RecentEntries(const ReplicaContext& context)
+RecentEntries::RecentEntries(const sequencer::ReplicaContext& context)
     : state_(context.state),
       capacity_(compute_cache_capacity(context.config.tuning)),
-      cache_(capacity_, [this](const EntryRecord& record) {
+      cache_(capacity_, [this](const session::EntryRecord& record) {
         // Beside large orders, a payload leaves the cache long before its record.
         retain_if_last(record);
         return is_session_tail(state_, record);
       }) {}
 
-void RecentEntries::append_record(const EntryRecord& record) {
-  if (const EntryRecord* evicted =
+void RecentEntries::append_record(const session::EntryRecord& record) {
+  if (const session::EntryRecord* evicted =
           cache_.find_by_number(record.entry.position.number - capacity_.record_count)) {
     retain_if_last(*evicted);
   }
   cache_.append_record(record);
 }
 
-void RecentEntries::retain_if_last(const EntryRecord& record) {
-  const ClientState& client = state_.get_clients()[record.client.value];
+void RecentEntries::retain_if_last(const session::EntryRecord& record) {
+  const session::ClientState& client = state_.get_clients()[record.client.value];
   const uint64_t number = record.entry.position.number;
-  const bool has_orders = record.kind == EntryKind::kOrders;
+  const bool has_orders = record.kind == session::EntryKind::kOrders;
   if (number != (has_orders ? client.series.last_entry : client.last_entry.position).number ||
       retained_records_.contains(number)) {
     return;
   }
-  RetainedNumbers& numbers = get_or_create(retained_numbers_, record.client);
+  RetainedNumbers& numbers = sequencer::get_or_create(retained_numbers_, record.client);
   if (const auto previous = retained_records_.extract(
           std::exchange(has_orders ? numbers.orders_entry : numbers.other_entry, number))) {
     retained_bytes_ -= previous.mapped().payload.size();
@@ -64,13 +64,13 @@ void RecentEntries::on_restore() {
   retained_bytes_ = 0;
 }
 
-const EntryRecord* RecentEntries::find_record(EntryLocation location,
-                                              std::optional<ClientId> payload_client) const {
-  if (const EntryRecord* record = location.find_record(cache_, payload_client)) {
+const session::EntryRecord* RecentEntries::find_record(
+    EntryLocation location, std::optional<ClientId> payload_client) const {
+  if (const session::EntryRecord* record = location.find_record(cache_, payload_client)) {
     return record;
   }
   const auto retained = retained_records_.find(location.number);
   return retained == retained_records_.end() ? nullptr : &retained->second.record;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -10,23 +10,23 @@
 #include "query/history_replay.h"
 #include "sequencer/replica_context.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 class RecentEntries {
  public:
-  explicit RecentEntries(const ReplicaContext& context);
+  explicit RecentEntries(const sequencer::ReplicaContext& context);
 
-  void append_record(const EntryRecord& record);
+  void append_record(const session::EntryRecord& record);
   // The state has been replaced by a checkpoint.
   void on_restore();
   // Like EntryLocation::find_record.
-  [[nodiscard]] const EntryRecord* find_record(EntryLocation location,
-                                               std::optional<ClientId> payload_client) const;
+  [[nodiscard]] const session::EntryRecord* find_record(
+      EntryLocation location, std::optional<ClientId> payload_client) const;
 
  private:
   struct RetainedRecord {
     // It points into `payload`.
-    EntryRecord record;
+    session::EntryRecord record;
     Bytes payload;
   };
 
@@ -36,9 +36,9 @@ class RecentEntries {
     uint64_t other_entry = 0;
   };
 
-  void retain_if_last(const EntryRecord& record);
+  void retain_if_last(const session::EntryRecord& record);
 
-  const StateMachine& state_;
+  const session::StateMachine& state_;
   CacheCapacity capacity_;
   EntryCache cache_;
   // By entry number.
@@ -47,4 +47,4 @@ class RecentEntries {
   size_t retained_bytes_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -2,7 +2,7 @@
 
 #include "query/checkpoint_search.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 namespace {
 
 // Replaying to a target costs its duration and a pause of equal length, up to kMaxReplayPause. Idle
@@ -73,7 +73,7 @@ void ReplayQueue::start_replay(const Lookup& lookup) {
     if (!cache_) {
       cache_ = std::make_unique<EntryCache>(
           compute_cache_capacity(context_.config.tuning),
-          [this](const EntryRecord& record) { return record.client == payload_client_; });
+          [this](const session::EntryRecord& record) { return record.client == payload_client_; });
     }
     payload_client_ = lookup.payload_client;
     replay_ = std::make_unique<Replay>(context_.config, *cache_);
@@ -138,4 +138,4 @@ void ReplayQueue::suspend_replay() {
   resume_lookups();
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

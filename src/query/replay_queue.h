@@ -11,14 +11,14 @@
 #include "query/history_replay.h"
 #include "sequencer/replica_context.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 // The callbacks run inside EntryFinder::poll.
 struct Lookup {
   // An entry that this replica has applied.
   EntryLocation location;
   // Returns the next entry to visit, or nullopt to end the lookup.
-  std::function<std::optional<EntryLocation>(const EntryRecord&)> on_record;
+  std::function<std::optional<EntryLocation>(const session::EntryRecord&)> on_record;
   // Ends the lookup. Either retention has removed the entry, or `location` names none.
   std::function<void(bool is_out_of_retention)> on_failure;
   // The client whose records need their payloads. Other records may lack them.
@@ -31,7 +31,7 @@ struct Lookup {
 
 class ReplayQueue {
  public:
-  ReplayQueue(const ReplicaContext& context, const HistorySource& history)
+  ReplayQueue(const sequencer::ReplicaContext& context, const HistorySource& history)
       : context_(context), history_(history) {}
 
   void add_lookup(Lookup lookup) {
@@ -41,7 +41,7 @@ class ReplayQueue {
   // Lookups that a replay has reached. It waits until the owner has taken them.
   [[nodiscard]] std::deque<Lookup>& get_resumed_lookups() { return resumed_; }
   // Returns null unless the last replay has cached the record at `lookup.location`.
-  [[nodiscard]] const EntryRecord* find_record(const Lookup& lookup) const {
+  [[nodiscard]] const session::EntryRecord* find_record(const Lookup& lookup) const {
     return cache_ ? lookup.location.find_record(*cache_, lookup.payload_client) : nullptr;
   }
   TimePoint poll() {
@@ -75,7 +75,7 @@ class ReplayQueue {
   // Adds the pause for the time since Replay::start_time, and resets that.
   void charge_replay_time();
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   const HistorySource& history_;
   // Allocated while history is in use.
   std::unique_ptr<EntryCache> cache_;
@@ -91,4 +91,4 @@ class ReplayQueue {
   std::deque<Lookup> resumed_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -1,6 +1,6 @@
 #include "query/retention_boundary.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 namespace {
 
 // The least time between two searches, and from an entry to the first search for it.
@@ -8,7 +8,7 @@ constexpr Duration kSearchInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-bool RetentionBoundary::admit_record(const EntryRecord& record) {
+bool RetentionBoundary::admit_record(const session::EntryRecord& record) {
   const auto [number, slot] = record.entry.position;
   if (record.order_count > 0 || slot != history_.get_last_removed_slot()) {
     return !history_.is_removed_after(slot - record.order_count);
@@ -39,4 +39,4 @@ TimePoint RetentionBoundary::poll() {
   return deadline;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

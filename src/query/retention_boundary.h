@@ -9,19 +9,19 @@
 
 #include "query/checkpoint_search.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 
 class RetentionBoundary {
  public:
-  RetentionBoundary(const ReplicaContext& context, const HistorySource& history)
+  RetentionBoundary(const sequencer::ReplicaContext& context, const HistorySource& history)
       : context_(context), history_(history) {}
 
   // Returns whether `record` may be served.
-  [[nodiscard]] bool admit_record(const EntryRecord& record);
+  [[nodiscard]] bool admit_record(const session::EntryRecord& record);
   TimePoint poll();
 
  private:
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   const HistorySource& history_;
   // The oldest undetermined entry that was used since the last search began.
   std::optional<EntryLocation> next_target_;
@@ -31,4 +31,4 @@ class RetentionBoundary {
   uint64_t removed_entry_count_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -2,11 +2,11 @@
 
 #include "sequencer/per_client.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 
-void IngressStatistics::record_move(ReplicaId ingress, const EntryRecord& record) {
+void IngressStatistics::record_move(ReplicaId ingress, const session::EntryRecord& record) {
   const std::optional<ReplicaId> previous =
-      std::exchange(get_or_create(ingresses_, record.client), ingress);
+      std::exchange(sequencer::get_or_create(ingresses_, record.client), ingress);
   if (previous && previous != ingress && !record.is_opening()) {
     ++departure_counts_[previous->value];
   }
@@ -14,14 +14,14 @@ void IngressStatistics::record_move(ReplicaId ingress, const EntryRecord& record
 
 void IngressStatistics::on_restore() {
   ingresses_.clear();
-  for (const ClientState& client : state_.get_clients()) {
+  for (const session::ClientState& client : state_.get_clients()) {
     ingresses_.push_back(client.ingress);
   }
 }
 
 void IngressStatistics::collect_metrics(Metrics& metrics) const {
   std::vector<uint64_t> session_counts(entry_counts_.size());
-  for (const ClientState& client : state_.get_clients()) {
+  for (const session::ClientState& client : state_.get_clients()) {
     if (client.ingress) {
       ++session_counts.at(client.ingress->value);
     }
@@ -37,4 +37,4 @@ void IngressStatistics::collect_metrics(Metrics& metrics) const {
   add_samples("ingress_departures_total", MetricKind::kCounter, departure_counts_);
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

@@ -6,22 +6,22 @@
 #include "base/metrics.h"
 #include "session/state_machine.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 
 class IngressStatistics {
  public:
-  IngressStatistics(const StateMachine& state, uint32_t replica_count)
+  IngressStatistics(const session::StateMachine& state, uint32_t replica_count)
       : state_(state), entry_counts_(replica_count), departure_counts_(replica_count) {}
 
   void record_entries(ReplicaId ingress, uint64_t entry_count) {
     entry_counts_[ingress.value] += entry_count;
   }
-  void record_move(ReplicaId ingress, const EntryRecord& record);
+  void record_move(ReplicaId ingress, const session::EntryRecord& record);
   void on_restore();
   void collect_metrics(Metrics& metrics) const;
 
  private:
-  const StateMachine& state_;
+  const session::StateMachine& state_;
   // Indexed by replica.
   std::vector<uint64_t> entry_counts_;
   std::vector<uint64_t> departure_counts_;
@@ -29,4 +29,4 @@ class IngressStatistics {
   std::vector<std::optional<ReplicaId>> ingresses_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

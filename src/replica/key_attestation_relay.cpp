@@ -1,6 +1,6 @@
 #include "replica/key_attestation_relay.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 namespace {
 
 using config::KeyAttestation;
@@ -86,4 +86,4 @@ TimePoint KeyAttestationRelay::poll() {
   return kNoDeadline;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

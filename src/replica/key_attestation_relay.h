@@ -10,11 +10,11 @@
 #include "config/key_attestation.h"
 #include "learner/remote_memory.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 
 class KeyAttestationRelay {
  public:
-  explicit KeyAttestationRelay(consensus::RemoteMemory& memory) : memory_(memory) {}
+  explicit KeyAttestationRelay(learner::RemoteMemory& memory) : memory_(memory) {}
 
   // Returns false unless `frame` is the first request of `link`.
   [[nodiscard]] bool handle_client_frame(wire::LinkId link, ByteView frame);
@@ -34,11 +34,11 @@ class KeyAttestationRelay {
   // Answers the round's clients if `attestation` completes a majority.
   void add_attestation(Round& round, const config::KeyAttestation& attestation);
 
-  consensus::RemoteMemory& memory_;
+  learner::RemoteMemory& memory_;
   absl::flat_hash_set<wire::LinkId> requesting_links_;
   std::map<wire::LinkId, crypto::Digest> waiting_nonces_;
   std::vector<Round> rounds_;
   TimePoint last_round_time_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

@@ -6,18 +6,18 @@
 
 #include "sequencer/peer_table.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 
 class MacSender {
  public:
-  MacSender(wire::Host& host, const PeerTable& peers) : host_(host), peers_(peers) {}
+  MacSender(wire::Host& host, const sequencer::PeerTable& peers) : host_(host), peers_(peers) {}
 
-  void send_run(ReplicaId ingress, const MacRun& run) {
+  void send_run(ReplicaId ingress, const sequencer::MacRun& run) {
     release_runs();
     host_.send(peers_.get_reply_link(ingress), run);
   }
 
-  void hold_run(ReplicaId ingress, const MacRun& run) {
+  void hold_run(ReplicaId ingress, const sequencer::MacRun& run) {
     if (held_bytes_ < kMaxHeldBytes) {
       held_bytes_ += sizeof(HeldRun) + run.macs.size();
       held_runs_.push_back({ingress, run.path, run.first_entry_number, copy_bytes(run.macs)});
@@ -27,7 +27,7 @@ class MacSender {
   void release_runs() {
     for (const HeldRun& run : std::exchange(held_runs_, {})) {
       host_.send(peers_.get_reply_link(run.ingress),
-                 MacRun{run.path, run.first_entry_number, run.macs});
+                 sequencer::MacRun{run.path, run.first_entry_number, run.macs});
     }
     held_bytes_ = 0;
   }
@@ -43,9 +43,9 @@ class MacSender {
   };
 
   wire::Host& host_;
-  const PeerTable& peers_;
+  const sequencer::PeerTable& peers_;
   std::vector<HeldRun> held_runs_;
   size_t held_bytes_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

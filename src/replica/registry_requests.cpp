@@ -2,12 +2,12 @@
 
 #include <fmt/core.h>
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 namespace {
 
 // Why `retired_keys` keeps `change` from taking effect; empty if it does not.
 std::string describe_conflict(const config::RegistryChange& change,
-                              const RetiredKeys& retired_keys) {
+                              const session::RetiredKeys& retired_keys) {
   if (const config::AddClient* addition = change.find_addition();
       addition != nullptr && retired_keys.contains_key(addition->key)) {
     return "this key was replaced earlier and stays locked out; the member must move its key file "
@@ -19,7 +19,7 @@ std::string describe_conflict(const config::RegistryChange& change,
     return fmt::format(
         "the limit of {} replaced client keys is reached; revoke the client, and "
         "register the new key with another --client",
-        kMaxRetiredKeys);
+        session::kMaxRetiredKeys);
   }
   return {};
 }
@@ -28,7 +28,7 @@ std::string describe_conflict(const config::RegistryChange& change,
 
 void RegistryRequests::on_request(wire::LinkId link, const config::SignedRegistryChange& change) {
   if (std::string error = validate_change(change); !error.empty()) {
-    context_.host.send(link, OperatorReply{std::move(error)});
+    context_.host.send(link, session::OperatorReply{std::move(error)});
     return;
   }
   requests_.push_back({link, change});
@@ -36,13 +36,13 @@ void RegistryRequests::on_request(wire::LinkId link, const config::SignedRegistr
 }
 
 void RegistryRequests::on_query(wire::LinkId link, ClientId client, bool is_current) const {
-  ClientRegistration reply{is_current, context_.state.get_registry_number()};
+  session::ClientRegistration reply{is_current, context_.state.get_registry_number()};
   if (const auto& clients = context_.state.get_clients(); client.value < clients.size()) {
     reply.key = clients[client.value].key;
     reply.is_registered = clients[client.value].is_registered;
   }
   context_.host.send(link, reply);
-  context_.host.send(link, NodeReplacements{context_.state.get_node_replacements()});
+  context_.host.send(link, session::NodeReplacements{context_.state.get_node_replacements()});
 }
 
 std::string RegistryRequests::validate_change(const config::SignedRegistryChange& change) const {
@@ -54,9 +54,9 @@ std::string RegistryRequests::validate_change(const config::SignedRegistryChange
     return fmt::format("client identifier {} is out of range; use one below {}",
                        addition->client.value, config::kMaxClientCount);
   }
-  if (wire::get_encoded_size(change) > kMaxEntryPayloadBytes) {
+  if (wire::get_encoded_size(change) > session::kMaxEntryPayloadBytes) {
     return fmt::format("the registry change exceeds {} bytes; use a shorter host name",
-                       kMaxEntryPayloadBytes);
+                       session::kMaxEntryPayloadBytes);
   }
   if (requests_.size() == kMaxPendingRegistryChanges) {
     return fmt::format("{} registry changes are pending; retry after they are applied",
@@ -75,7 +75,7 @@ void RegistryRequests::reply_to_finished() {
     if (request.change.statement.number > applied_number) {
       return false;
     }
-    context_.host.send(request.link, OperatorReply{describe_failure(request.change)});
+    context_.host.send(request.link, session::OperatorReply{describe_failure(request.change)});
     return true;
   });
 }
@@ -90,9 +90,9 @@ std::string RegistryRequests::describe_failure(const config::SignedRegistryChang
     return conflict;
   }
   if (const config::AddClient* addition = change.statement.find_addition()) {
-    const std::vector<ClientState>& clients = context_.state.get_clients();
+    const std::vector<session::ClientState>& clients = context_.state.get_clients();
     const size_t holder =
-        std::ranges::find(clients, addition->key, &ClientState::key) - clients.begin();
+        std::ranges::find(clients, addition->key, &session::ClientState::key) - clients.begin();
     if (holder != addition->client.value) {
       return fmt::format("client {} already has this key; create another with `fenceline keygen`",
                          holder);
@@ -119,4 +119,4 @@ const config::SignedRegistryChange* RegistryRequests::find_next_change() const {
   return nullptr;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

@@ -7,13 +7,13 @@
 #include "sequencer/replica_context.h"
 #include "session/client_protocol.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 
 inline constexpr size_t kMaxPendingRegistryChanges = 64;
 
 class RegistryRequests {
  public:
-  explicit RegistryRequests(const ReplicaContext& context) : context_(context) {}
+  explicit RegistryRequests(const sequencer::ReplicaContext& context) : context_(context) {}
 
   void on_request(wire::LinkId link, const config::SignedRegistryChange& change);
   void on_query(wire::LinkId link, ClientId client, bool is_current) const;
@@ -34,8 +34,8 @@ class RegistryRequests {
   // Why `change`, whose number the state has reached, is not in effect; empty if it is.
   [[nodiscard]] std::string describe_failure(const config::SignedRegistryChange& change) const;
 
-  const ReplicaContext& context_;
+  const sequencer::ReplicaContext& context_;
   std::vector<Request> requests_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

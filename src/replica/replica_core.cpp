@@ -6,7 +6,7 @@
 #include "config/change_description.h"
 #include "config/lost_history.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::milliseconds(200);
@@ -14,7 +14,7 @@ constexpr Duration kResignTimeout = std::chrono::milliseconds(500);
 // A history replay shares the core thread with trading. This much takes about 30 microseconds.
 constexpr size_t kReplayBytesPerPoll = 16 * kKiB;
 
-bool is_before_loss(const consensus::RemoteMemory& remote, uint64_t slot) {
+bool is_before_loss(const learner::RemoteMemory& remote, uint64_t slot) {
   const config::Generation* generation = remote.find_generation();
   if (generation == nullptr ||
       remote.get_retained_seek_key() > generation->surviving_origin.last_slot) {
@@ -26,25 +26,25 @@ bool is_before_loss(const consensus::RemoteMemory& remote, uint64_t slot) {
   });
 }
 
-HistorySource make_history_source(consensus::MemoryClient& memory) {
-  const auto create_reader = [&memory](consensus::LearnerOptions options,
-                                       consensus::LearnerListener& listener) -> HistoryReader {
+query::HistorySource make_history_source(learner::MemoryClient& memory) {
+  const auto create_reader = [&memory](learner::LearnerOptions options,
+                                       learner::LearnerListener& listener) -> query::HistoryReader {
     options.max_bytes_per_poll = kReplayBytesPerPoll;
-    return [learner = std::make_shared<consensus::Learner>(memory, listener, options)] {
+    return [learner = std::make_shared<learner::Learner>(memory, listener, options)] {
       return learner->poll();
     };
   };
-  return {[create_reader](uint64_t slot, consensus::LearnerListener& listener) {
+  return {[create_reader](uint64_t slot, learner::LearnerListener& listener) {
             return create_reader({.start_before_seek_key = slot}, listener);
           },
           [&memory] { return memory.get_remote().get_retained_seek_key(); },
           [&memory](uint64_t slot) { return is_before_loss(memory.get_remote(), slot); },
-          [create_reader](uint64_t batch_count, consensus::LearnerListener& listener) {
+          [create_reader](uint64_t batch_count, learner::LearnerListener& listener) {
             return create_reader({.max_start_batch_count = batch_count}, listener);
           }};
 }
 
-BarrierSource make_barrier_source(consensus::ReplicatedLog& log) {
+query::BarrierSource make_barrier_source(consensus::ReplicatedLog& log) {
   return {[&log] { return log.start_barrier(); },
           [&log](uint64_t barrier) { return log.has_passed_barrier(barrier); }};
 }
@@ -68,7 +68,7 @@ ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, 
                      make_barrier_source(log_), std::bind_front(&ReplicaCore::send_answer, this)),
       registry_requests_(context_),
       clients_(context_),
-      assembler_(context_, compute_assembler_capacity(config_.tuning)),
+      assembler_(context_, ingress::compute_assembler_capacity(config_.tuning)),
       query_relay_(context_, peers_, query_service_),
       ingress_(context_, peers_, clients_, bundles_, assembler_, query_relay_),
       statistics_(state_, config_.get_replica_count()) {
@@ -120,10 +120,10 @@ void ReplicaCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& ke
 }
 
 void ReplicaCore::on_frame(wire::LinkId link, ByteView frame) {
-  if (ClientLink* client_link = clients_.find_link(link)) {
+  if (ingress::ClientLink* client_link = clients_.find_link(link)) {
     // Without a memory majority this replica acknowledges nothing, so any delay that it stated
     // would be false. A client avoids a replica that ignores its survey while others reply.
-    const bool is_ignored = !frame.empty() && frame.front() == DelayRequest::kType &&
+    const bool is_ignored = !frame.empty() && frame.front() == session::DelayRequest::kType &&
                             !log_.get_memory_client().get_remote().has_active_majority();
     if (!is_ignored && !attestations_.handle_client_frame(link, frame)) {
       ingress_.on_frame(link, *client_link, frame);
@@ -143,29 +143,32 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
   if (peer.role == Role::kReplica) {
     return handle_replica_frame(link, ReplicaId{peer.index}, frame);
   }
-  const std::optional<OperatorMessage> message = wire::decode_message<OperatorMessage>(frame);
+  const std::optional<session::OperatorMessage> message =
+      wire::decode_message<session::OperatorMessage>(frame);
   if (peer.role != Role::kOperator || !message) {
     return false;
   }
-  if (const auto* query = std::get_if<RegistrationQuery>(&*message)) {
+  if (const auto* query = std::get_if<session::RegistrationQuery>(&*message)) {
     registry_requests_.on_query(link, query->client, !log_.is_catching_up());
   } else {
-    registry_requests_.on_request(link, std::get<RegistryChangeRequest>(*message).change);
+    registry_requests_.on_request(link, std::get<session::RegistryChangeRequest>(*message).change);
   }
   return true;
 }
 
 bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame) {
   const Overloaded handle{
-      [&](const MacRun& run) { return assembler_.add_mac_run(sender, run); },
-      [&](const BundleSubmission& submission) {
+      [&](const sequencer::MacRun& run) { return assembler_.add_mac_run(sender, run); },
+      [&](const sequencer::BundleSubmission& submission) {
         if (submission.bundle.ingress != sender && log_.is_leading()) {
           rate_limiter_.on_forwarded_bundle();
         }
         return proposals_.add_bundle(sender, submission);
       },
-      [&](const BundleRelay& relay) { return bundles_.on_relay(link, sender, relay.bundle); },
-      [&](const PeerStatus& status) {
+      [&](const sequencer::BundleRelay& relay) {
+        return bundles_.on_relay(link, sender, relay.bundle);
+      },
+      [&](const sequencer::PeerStatus& status) {
         if (status.clock.replica != sender) {
           return false;
         }
@@ -174,22 +177,24 @@ bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, Byte
         assembler_.record_progress(sender, status.entry_count);
         return true;
       },
-      [&](const PeerQuery& query) {
-        if (!is_valid_query(query.query)) {
+      [&](const sequencer::PeerQuery& query) {
+        if (!query::is_valid_query(query.query)) {
           return false;
         }
         query_service_.enqueue_query(sender, query);
         return true;
       },
-      [&](const PeerAnswer& answer) {
+      [&](const sequencer::PeerAnswer& answer) {
         query_relay_.on_answer(sender, answer, {});
         return true;
       }};
-  const std::optional<PeerMessage> message = wire::decode_message<PeerMessage>(frame);
+  const std::optional<sequencer::PeerMessage> message =
+      wire::decode_message<sequencer::PeerMessage>(frame);
   return message && std::visit(handle, *message);
 }
 
-void ReplicaCore::send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteView encoded) {
+void ReplicaCore::send_answer(ReplicaId ingress, const sequencer::PeerAnswer& answer,
+                              ByteView encoded) {
   if (ingress == context_.self) {
     query_relay_.on_answer(ingress, answer, encoded);
   } else {
@@ -200,7 +205,7 @@ void ReplicaCore::send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteV
 TimePoint ReplicaCore::poll() {
   ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
   if (config_.max_byzantine_replicas == 0 && peers_.get_clock_limiter().needs_memory_sample()) {
-    if (const std::optional<ClockLimiter::Sample> sample = memory_clocks_.poll()) {
+    if (const std::optional<sequencer::ClockLimiter::Sample> sample = memory_clocks_.poll()) {
       peers_.get_clock_limiter().record_memory_sample(*sample);
     }
   }
@@ -256,7 +261,7 @@ void ReplicaCore::report_stall() {
       is_key_replaced();
   stall_start_time_ = is_stalled ? std::optional(stall_start_time_.value_or(now)) : std::nullopt;
   // A replica that has just started or resumed needs a status interval to hear from its peers.
-  const bool should_report = now - stall_start_time_.value_or(now) > kStatusInterval;
+  const bool should_report = now - stall_start_time_.value_or(now) > sequencer::kStatusInterval;
   if (std::exchange(is_stall_reported_, should_report) != should_report) {
     log_.get_memory_client().get_remote().set_standing_request(memory::StallReport{should_report});
   }
@@ -265,11 +270,11 @@ void ReplicaCore::report_stall() {
 }
 
 TimePoint ReplicaCore::publish_status() {
-  ClientCapacity capacity = ClientCapacity::kOwnShare;
+  sequencer::ClientCapacity capacity = sequencer::ClientCapacity::kOwnShare;
   if (phase_ != Phase::kRunning || log_.is_catching_up()) {
-    capacity = ClientCapacity::kNone;
+    capacity = sequencer::ClientCapacity::kNone;
   } else if (log_.is_leading() && ingress_.get_load().can_serve_all_clients()) {
-    capacity = ClientCapacity::kAllClients;
+    capacity = sequencer::ClientCapacity::kAllClients;
   }
   if (const auto clock = peers_.publish_status(log_.get_decided_batch_count(),
                                                lease_timer_.get_lease_time(), capacity)) {
@@ -309,7 +314,7 @@ TimePoint ReplicaCore::propose_batches() {
     // Without a witness quorum, subscribers would get orders that nobody can acknowledge.
     const bool can_append_bundles =
         peers_.has_witness_quorum() && state_.has_clock_quorum() && !is_time_stale();
-    const std::optional<Proposal> proposal = proposals_.build_batch(
+    const std::optional<sequencer::Proposal> proposal = proposals_.build_batch(
         log_.get_decided_batch_count(), can_append_bundles ? rate_limiter_.get_budget_bytes() : 0);
     if (!proposal) {
       break;
@@ -366,7 +371,7 @@ void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
   ++restore_count_;
 }
 
-void ReplicaCore::on_batch(const consensus::DecidedBatch& batch) {
+void ReplicaCore::on_batch(const learner::DecidedBatch& batch) {
   if (!batch.payload.empty()) {
     apply_batch(batch);
   }
@@ -378,7 +383,7 @@ void ReplicaCore::on_batch(const consensus::DecidedBatch& batch) {
   }
 }
 
-void ReplicaCore::apply_batch(const consensus::DecidedBatch& batch) {
+void ReplicaCore::apply_batch(const learner::DecidedBatch& batch) {
   batch_term_ = batch.term;
   batch_path_ = batch.path;
   const uint64_t previous_slot = state_.get_last_slot();
@@ -387,7 +392,7 @@ void ReplicaCore::apply_batch(const consensus::DecidedBatch& batch) {
   if (!state_.apply_batch(batch.term, batch.payload, *this)) {
     leader_monitor_.on_malformed_batch(batch.term);
   }
-  bundles_.record_decided_cost(state_.get_batch_signature_count() * kSignatureCost);
+  bundles_.record_decided_cost(state_.get_batch_signature_count() * sequencer::kSignatureCost);
   assembler_.apply_early_macs();
   count_commit(state_.get_last_slot() - previous_slot, batch.path);
   if (const std::optional<Duration> commit_time = proposals_.on_batch_decided()) {
@@ -404,9 +409,9 @@ void ReplicaCore::count_commit(uint64_t order_count, wire::CausalPath path) {
   ++counters_.commits[std::min<size_t>(path.memory_round_trips, counters_.commits.size()) - 1];
 }
 
-consensus::Snapshot ReplicaCore::create_snapshot() {
+learner::Snapshot ReplicaCore::create_snapshot() {
   return {state_.get_last_slot(), state_.get_timestamp(),
-          std::bind_front(&CheckpointEncoder::append_part, state_.create_encoder())};
+          std::bind_front(&session::CheckpointEncoder::append_part, state_.create_encoder())};
 }
 
 void ReplicaCore::on_term_change(uint64_t /*term*/) {
@@ -420,14 +425,14 @@ void ReplicaCore::on_leadership_gained() {}
 
 void ReplicaCore::on_leadership_lost() { proposals_.on_leadership_lost(); }
 
-void ReplicaCore::on_clock_statement(const ClockStatement& statement) {
+void ReplicaCore::on_clock_statement(const session::ClockStatement& statement) {
   ingress_.on_clock_statement(statement);
   if (statement.batch_count > start_batch_count_) {
     peers_.on_clock_statement(statement, start_time_);
   }
 }
 
-void ReplicaCore::on_bundle_begin(const Bundle& bundle) {
+void ReplicaCore::on_bundle_begin(const session::Bundle& bundle) {
   bundle_ingress_ = bundle.ingress;
   entry_count_before_bundle_ = state_.get_entry_count();
   bundle_macs_.clear();
@@ -435,7 +440,7 @@ void ReplicaCore::on_bundle_begin(const Bundle& bundle) {
 
 void ReplicaCore::on_upcoming_entry(ClientId client) { mac_keys_.prefetch_key(client); }
 
-void ReplicaCore::on_entry(const EntryRecord& record) {
+void ReplicaCore::on_entry(const session::EntryRecord& record) {
   query_service_.on_entry(record);
   // An entry of a version 1 history has no ingress.
   if (record.binding.move_number == 0) {
@@ -443,14 +448,14 @@ void ReplicaCore::on_entry(const EntryRecord& record) {
   }
   stall_detector_.record_entry(record.client, record.kind);
   const bool is_own = bundle_ingress_ == context_.self;
-  if (record.kind == EntryKind::kMove) {
+  if (record.kind == session::EntryKind::kMove) {
     statistics_.record_move(bundle_ingress_, record);
     if (is_own) {
       ingress_.on_move(record);
     }
   }
   const crypto::Mac mac = mac_keys_.compute_mac(
-      record.client, make_mac_input(record.get_attestation(), record.timestamp));
+      record.client, session::make_mac_input(record.get_attestation(), record.timestamp));
   if (is_own) {
     assembler_.add_entry(record, mac, batch_path_);
   } else {
@@ -458,9 +463,10 @@ void ReplicaCore::on_entry(const EntryRecord& record) {
   }
 }
 
-void ReplicaCore::on_bundle_end(const Bundle& bundle) {
+void ReplicaCore::on_bundle_end(const session::Bundle& bundle) {
   if (!bundle_macs_.empty()) {
-    const MacRun run{batch_path_.add_message(), entry_count_before_bundle_ + 1, bundle_macs_};
+    const sequencer::MacRun run{batch_path_.add_message(), entry_count_before_bundle_ + 1,
+                                bundle_macs_};
     if (is_time_stale()) {
       mac_sender_.hold_run(bundle.ingress, run);
     } else {
@@ -472,7 +478,7 @@ void ReplicaCore::on_bundle_end(const Bundle& bundle) {
   bundles_.on_bundle_decided(batch_term_, bundle, entry_count > 0);
 }
 
-void ReplicaCore::on_session_closed(ClientId client, uint64_t session, CloseCause cause) {
+void ReplicaCore::on_session_closed(ClientId client, uint64_t session, session::CloseCause cause) {
   ingress_.on_session_closed(client, session, cause);
 }
 
@@ -496,4 +502,4 @@ void ReplicaCore::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("skipped_entries_total", state_.get_skipped_entry_count());
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

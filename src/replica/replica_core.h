@@ -15,11 +15,11 @@
 #include "sequencer/link_rate_limiter.h"
 #include "sequencer/memory_clock_sampler.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 
 class ReplicaCore final : public wire::Endpoint,
-                          private consensus::ReplicaListener,
-                          private StateObserver {
+                          private learner::ReplicaListener,
+                          private session::StateObserver {
  public:
   // Copies `config` and `key`. `host` must outlive the core.
   ReplicaCore(wire::Host& host, const config::ClusterConfig& config, ReplicaId id,
@@ -44,33 +44,33 @@ class ReplicaCore final : public wire::Endpoint,
   void begin_shutdown();
   [[nodiscard]] bool is_shutdown_complete() const;
 
-  [[nodiscard]] const StateMachine& get_state_machine() const { return state_; }
-  [[nodiscard]] MacKeys& get_mac_keys() { return mac_keys_; }
+  [[nodiscard]] const session::StateMachine& get_state_machine() const { return state_; }
+  [[nodiscard]] sequencer::MacKeys& get_mac_keys() { return mac_keys_; }
 
  private:
   enum class Phase : uint8_t { kRunning, kDraining, kResigned, kStopped };
 
   void on_restore(uint64_t batch_count, ByteView state) override;
-  void on_batch(const consensus::DecidedBatch& batch) override;
-  consensus::Snapshot create_snapshot() override;
+  void on_batch(const learner::DecidedBatch& batch) override;
+  learner::Snapshot create_snapshot() override;
   void on_term_change(uint64_t term) override;
   void on_leadership_gained() override;
   void on_leadership_lost() override;
 
-  void on_clock_statement(const ClockStatement& statement) override;
-  void on_bundle_begin(const Bundle& bundle) override;
-  void on_bundle_end(const Bundle& bundle) override;
+  void on_clock_statement(const session::ClockStatement& statement) override;
+  void on_bundle_begin(const session::Bundle& bundle) override;
+  void on_bundle_end(const session::Bundle& bundle) override;
   void on_upcoming_entry(ClientId client) override;
-  void on_entry(const EntryRecord& record) override;
-  void on_session_closed(ClientId client, uint64_t session, CloseCause cause) override;
+  void on_entry(const session::EntryRecord& record) override;
+  void on_session_closed(ClientId client, uint64_t session, session::CloseCause cause) override;
   void on_registry_change(const config::SignedRegistryChange& change) override;
 
   // Each returns false if the frame is malformed or its sender may not send it.
   bool handle_node_frame(wire::LinkId link, ByteView frame);
   bool handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame);
 
-  void send_answer(ReplicaId ingress, const PeerAnswer& answer, ByteView encoded);
-  void apply_batch(const consensus::DecidedBatch& batch);
+  void send_answer(ReplicaId ingress, const sequencer::PeerAnswer& answer, ByteView encoded);
+  void apply_batch(const learner::DecidedBatch& batch);
   void count_commit(uint64_t order_count, wire::CausalPath path);
   [[nodiscard]] bool is_key_replaced() const;
   [[nodiscard]] Duration get_clock_lag() const;
@@ -84,29 +84,29 @@ class ReplicaCore final : public wire::Endpoint,
 
   const config::ClusterConfig config_;
   const crypto::PrivateKey key_;
-  StateMachine state_;
-  Counters counters_;
-  const ReplicaContext context_;
+  session::StateMachine state_;
+  sequencer::Counters counters_;
+  const sequencer::ReplicaContext context_;
   consensus::ReplicatedLog log_;
 
-  PeerTable peers_;
-  ProposalQueue proposals_;
-  LinkRateLimiter rate_limiter_;
-  BundleSender bundles_;
-  LeaseTimer lease_timer_;
-  ClockRecovery clock_recovery_{config_};
-  MemoryClockSampler memory_clocks_{log_.get_memory_client().get_remote()};
+  sequencer::PeerTable peers_;
+  sequencer::ProposalQueue proposals_;
+  sequencer::LinkRateLimiter rate_limiter_;
+  sequencer::BundleSender bundles_;
+  sequencer::LeaseTimer lease_timer_;
+  sequencer::ClockRecovery clock_recovery_{config_};
+  sequencer::MemoryClockSampler memory_clocks_{log_.get_memory_client().get_remote()};
   MacSender mac_sender_{context_.host, peers_};
-  LeaderMonitor leader_monitor_;
-  MacKeys mac_keys_;
-  QueryService query_service_;
+  sequencer::LeaderMonitor leader_monitor_;
+  sequencer::MacKeys mac_keys_;
+  query::QueryService query_service_;
   RegistryRequests registry_requests_;
   KeyAttestationRelay attestations_{log_.get_memory_client().get_remote()};
 
-  ClientTable clients_;
-  AcknowledgmentAssembler assembler_;
-  QueryRelay query_relay_;
-  Ingress ingress_;
+  ingress::ClientTable clients_;
+  ingress::AcknowledgmentAssembler assembler_;
+  ingress::QueryRelay query_relay_;
+  ingress::Ingress ingress_;
   IngressStatistics statistics_;
   StallDetector stall_detector_{config_};
   TimePoint stall_sample_time_;
@@ -133,4 +133,4 @@ class ReplicaCore final : public wire::Endpoint,
   TimePoint phase_deadline_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

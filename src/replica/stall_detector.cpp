@@ -5,7 +5,7 @@
 #include "memory/protocol/permission_table.h"
 #include "sequencer/per_client.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 
 bool StallDetector::UnansweredPeriod::add_sample(TimePoint now, uint64_t request_count,
                                                  uint64_t answer_count) {
@@ -21,14 +21,14 @@ bool StallDetector::UnansweredPeriod::add_sample(TimePoint now, uint64_t request
   return first_time_ && last_time_ - *first_time_ > memory::kActivityWindow;
 }
 
-void StallDetector::record_entry(ClientId client, EntryKind kind) {
-  OrderPeriod& period = get_or_create(order_periods_, client);
-  if (kind == EntryKind::kOrders) {
+void StallDetector::record_entry(ClientId client, session::EntryKind kind) {
+  OrderPeriod& period = sequencer::get_or_create(order_periods_, client);
+  if (kind == session::EntryKind::kOrders) {
     period.first_time = std::min(period.first_time, sample_time_);
     period.last_time = sample_time_;
     accepted_move_time_ = std::max(accepted_move_time_, period.move_time);
   } else {
-    period = {.move_time = kind == EntryKind::kMove ? sample_time_ : TimePoint::min()};
+    period = {.move_time = kind == session::EntryKind::kMove ? sample_time_ : TimePoint::min()};
   }
 }
 
@@ -41,11 +41,12 @@ bool StallDetector::has_trading_client(TimePoint now) const {
          });
 }
 
-bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
-                               std::optional<TimePoint> oldest_bundle_time, Counters& counters) {
+bool StallDetector::add_sample(TimePoint now, session::ReplicaMask running_replicas,
+                               std::optional<TimePoint> oldest_bundle_time,
+                               sequencer::Counters& counters) {
   sample_time_ = now;
   // A replica that has returned may supply the missing MACs.
-  const ReplicaMask returned_replicas =
+  const session::ReplicaMask returned_replicas =
       running_replicas & ~std::exchange(running_replicas_, running_replicas);
   if (returned_replicas != 0) {
     std::erase_if(rejection_times_, [&](const auto& rejection) {
@@ -62,7 +63,7 @@ bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
       status_queries_.add_sample(now, counters.forwarded_status_queries, counters.relayed_statuses);
 
   auto& rejected_sets = counters.rejected_mac_sets;
-  for (ReplicaMask replicas = 0; rejected_sets.any(); rejected_sets.reset(replicas++)) {
+  for (session::ReplicaMask replicas = 0; rejected_sets.any(); rejected_sets.reset(replicas++)) {
     if (rejected_sets[replicas] &&
         std::cmp_less_equal(std::popcount(replicas), config_.max_byzantine_replicas)) {
       rejection_times_[replicas] = now;
@@ -71,7 +72,7 @@ bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
   // Without any rejection, a witness quorum must still be running.
   rejection_times_[0] = now;
   const auto prevents_quorum = [&](const auto& rejection) {
-    const ReplicaMask remaining = running_replicas & ~rejection.first;
+    const session::ReplicaMask remaining = running_replicas & ~rejection.first;
     return now - rejection.second <= kEvidenceLifetime && rejection.second >= accepted_move_time_ &&
            std::cmp_less(std::popcount(remaining), config_.get_quorums().witness) &&
            (rejection.first == 0 || !has_trading_client(now));
@@ -81,4 +82,4 @@ bool StallDetector::add_sample(TimePoint now, ReplicaMask running_replicas,
          now - oldest_bundle_time.value_or(now) > memory::kActivityWindow;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

@@ -12,7 +12,7 @@
 #include "sequencer/counters.h"
 #include "session/client_protocol.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 
 class StallDetector {
  public:
@@ -23,11 +23,12 @@ class StallDetector {
   explicit StallDetector(const config::ClusterConfig& config) : config_(config) {}
 
   // The log has applied an entry of `client`, through any ingress.
-  void record_entry(ClientId client, EntryKind kind);
+  void record_entry(ClientId client, session::EntryKind kind);
   // Returns whether the replica is stalled, and clears counters.rejected_mac_sets.
   // `oldest_bundle_time` is when its oldest undecided bundle was submitted.
-  [[nodiscard]] bool add_sample(TimePoint now, ReplicaMask running_replicas,
-                                std::optional<TimePoint> oldest_bundle_time, Counters& counters);
+  [[nodiscard]] bool add_sample(TimePoint now, session::ReplicaMask running_replicas,
+                                std::optional<TimePoint> oldest_bundle_time,
+                                sequencer::Counters& counters);
 
  private:
   // The period in which requests of one kind have arrived and none has got a quorum of MACs.
@@ -61,11 +62,11 @@ class StallDetector {
   TimePoint accepted_move_time_ = TimePoint::min();
   // Indexed by client.
   std::vector<OrderPeriod> order_periods_;
-  ReplicaMask running_replicas_ = 0;
+  session::ReplicaMask running_replicas_ = 0;
   UnansweredPeriod entries_;
   UnansweredPeriod status_queries_;
   // When a client last rejected the MACs of each set of replicas.
-  std::map<ReplicaMask, TimePoint> rejection_times_;
+  std::map<session::ReplicaMask, TimePoint> rejection_times_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

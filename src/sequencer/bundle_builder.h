@@ -9,7 +9,7 @@ struct BundleBuilder {
   // Returns false, and appends nothing, if the bundle has no room for `encoded_entry`.
   [[nodiscard]] bool append_entry(ByteView encoded_entry, bool is_signed) {
     if (entry_count == max_entry_count || entries.size() + encoded_entry.size() > kMaxBundleBytes ||
-        (is_signed && signature_count == kMaxSignedEntriesPerBundle)) {
+        (is_signed && signature_count == session::kMaxSignedEntriesPerBundle)) {
       return false;
     }
     append_bytes(entries, encoded_entry);

@@ -19,7 +19,7 @@ inline constexpr size_t kEmptyBundleCost = 512;
 }
 
 inline constexpr size_t kMaxBundleCost =
-    compute_bundle_cost(kMaxBundleBytes, kMaxSignedEntriesPerBundle + 1);
+    compute_bundle_cost(kMaxBundleBytes, session::kMaxSignedEntriesPerBundle + 1);
 
 // A further bundle may follow while the undecided ones cost less than this. It is one full batch,
 // and grows with the leader's pipeline beyond the default.

@@ -157,9 +157,9 @@ void BundleSender::relay_oldest_bundle() {
   }
 }
 
-bool BundleSender::on_relay(wire::LinkId link, ReplicaId sender, const Bundle& bundle) {
+bool BundleSender::on_relay(wire::LinkId link, ReplicaId sender, const session::Bundle& bundle) {
   if (bundle.ingress != sender || !bundle.signature || bundle.entries.size() > kMaxBundleBytes ||
-      !count_bundle(bundle, peers_.size())) {
+      !session::count_bundle(bundle, peers_.size())) {
     return false;
   }
   Peer& peer = peers_[sender.value];
@@ -208,7 +208,7 @@ void BundleSender::record_decided_cost(size_t cost) {
   }
 }
 
-void BundleSender::on_bundle_decided(uint64_t term, const Bundle& bundle,
+void BundleSender::on_bundle_decided(uint64_t term, const session::Bundle& bundle,
                                      bool has_applied_entries) {
   if (bundle.ingress == context_.self) {
     on_own_bundle_decided(term, bundle, has_applied_entries);
@@ -230,7 +230,7 @@ void BundleSender::on_bundle_decided(uint64_t term, const Bundle& bundle,
   }
 }
 
-void BundleSender::on_own_bundle_decided(uint64_t term, const Bundle& bundle,
+void BundleSender::on_own_bundle_decided(uint64_t term, const session::Bundle& bundle,
                                          bool has_applied_entries) {
   const uint64_t index = bundle.number - (next_number_ - own_bundles_.size());
   if (index >= own_bundles_.size() || !own_bundles_[index].has_content_of(bundle)) {

@@ -44,11 +44,11 @@ class BundleSender {
   void submit_bundle(const BundleBuilder& builder);
 
   // Returns false unless `bundle` is a well-formed, signed bundle of `sender`.
-  [[nodiscard]] bool on_relay(wire::LinkId link, ReplicaId sender, const Bundle& bundle);
+  [[nodiscard]] bool on_relay(wire::LinkId link, ReplicaId sender, const session::Bundle& bundle);
   void on_link_down(wire::LinkId link);
   // The log has decided work of `cost`, of any ingress.
   void record_decided_cost(size_t cost);
-  void on_bundle_decided(uint64_t term, const Bundle& bundle, bool has_applied_entries);
+  void on_bundle_decided(uint64_t term, const session::Bundle& bundle, bool has_applied_entries);
 
   [[nodiscard]] const BundleTiming& get_timing(ReplicaId ingress) const {
     return timings_[ingress.value];
@@ -57,7 +57,7 @@ class BundleSender {
  private:
   struct StoredBundle {
     uint64_t number = 0;
-    std::optional<BundleSignature> signature;
+    std::optional<session::BundleSignature> signature;
     Bytes entries;
     // These five are set for own bundles only.
     wire::CausalPath path;
@@ -68,10 +68,10 @@ class BundleSender {
     // See CompetingWork.
     size_t max_competing_cost = 0;
 
-    [[nodiscard]] Bundle get_bundle(ReplicaId ingress) const {
+    [[nodiscard]] session::Bundle get_bundle(ReplicaId ingress) const {
       return {ingress, number, signature, entries};
     }
-    [[nodiscard]] bool has_content_of(const Bundle& bundle) const {
+    [[nodiscard]] bool has_content_of(const session::Bundle& bundle) const {
       return number == bundle.number && std::ranges::equal(entries, bundle.entries);
     }
   };
@@ -99,7 +99,8 @@ class BundleSender {
   void sign_bundle(StoredBundle& bundle) const;
   void relay_oldest_bundle();
   void forward_next_bundle(ReplicaId ingress);
-  void on_own_bundle_decided(uint64_t term, const Bundle& bundle, bool has_applied_entries);
+  void on_own_bundle_decided(uint64_t term, const session::Bundle& bundle,
+                             bool has_applied_entries);
   void record_decision(ReplicaId ingress);
 
   const ReplicaContext& context_;

@@ -17,7 +17,7 @@ inline constexpr Duration kMaxIdleDuration = std::chrono::milliseconds(1500);
 class ClientWaitMeter {
  public:
   // Returns the client's wait so far.
-  Duration record_submission(ClientId client, const ClientState& state, TimePoint now) {
+  Duration record_submission(ClientId client, const session::ClientState& state, TimePoint now) {
     Wait& wait = get_or_create(waits_, client);
     if (const Progress progress(state.last_entry.session, state.series.last_entry.number);
         wait.progress != progress) {

@@ -59,7 +59,7 @@ class ClockLimiter {
     for (const auto& [replica, sample] : samples_) {
       max_time = std::max(max_time, sample.get_upper_bound(now));
     }
-    return wall_time > max_time + kMaxClockLead ? max_time : wall_time;
+    return wall_time > max_time + session::kMaxClockLead ? max_time : wall_time;
   }
 
  private:

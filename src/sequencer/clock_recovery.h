@@ -16,8 +16,8 @@ class ClockRecovery {
   // The statements of stopped replicas may have to expire first, and a vote against a leader that
   // withholds statements takes five leader timeouts.
   explicit ClockRecovery(const config::ClusterConfig& config)
-      : max_wait_per_term_(
-            std::max(kStatementLifetime + 3 * kStatusInterval, 6 * config.tuning.leader_timeout)),
+      : max_wait_per_term_(std::max(session::kStatementLifetime + 3 * kStatusInterval,
+                                    6 * config.tuning.leader_timeout)),
         max_restart_count_(config.max_byzantine_replicas) {}
 
   // This replica has applied a recent batch or heartbeat, and a witness quorum is running.
@@ -39,12 +39,12 @@ class ClockRecovery {
   }
 
   [[nodiscard]] bool should_wait(TimePoint now, Duration lag) const {
-    return lag > kMaxClockLag && (is_interrupted(now) || now < deadline_);
+    return lag > session::kMaxClockLag && (is_interrupted(now) || now < deadline_);
   }
 
  private:
   [[nodiscard]] bool is_interrupted(TimePoint now) const {
-    return now > last_service_time_ + kMaxClockLead;
+    return now > last_service_time_ + session::kMaxClockLead;
   }
 
   Duration max_wait_per_term_;

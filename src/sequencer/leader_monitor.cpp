@@ -221,8 +221,9 @@ Duration LeaderMonitor::get_excess_clock_lag() const {
   if (context_.config.max_byzantine_replicas == 0 || !peers_.has_witness_quorum()) {
     return Duration::zero();
   }
-  return std::max(context_.host.get_wall_time() - context_.state.get_timestamp() - kMaxClockLag,
-                  lease_timer_.get_excess_lead());
+  return std::max(
+      context_.host.get_wall_time() - context_.state.get_timestamp() - session::kMaxClockLag,
+      lease_timer_.get_excess_lead());
 }
 
 void LeaderMonitor::collect_metrics(Metrics& metrics) const {

@@ -13,7 +13,7 @@ namespace fenceline::sequencer {
 
 class LinkRateLimiter {
  public:
-  explicit LinkRateLimiter(consensus::RemoteMemory& memory)
+  explicit LinkRateLimiter(learner::RemoteMemory& memory)
       : memory_(memory), poll_time_(memory.get_time()), period_start_(poll_time_) {}
 
   // A follower has forwarded a relayed bundle to this replica.
@@ -33,7 +33,7 @@ class LinkRateLimiter {
   void poll_ping(Duration elapsed, Duration interval);
   void finish_period(bool has_relays);
 
-  consensus::RemoteMemory& memory_;
+  learner::RemoteMemory& memory_;
   TimePoint poll_time_;
   // The end of the last period that decided at least half of the lowest limit.
   TimePoint busy_time_ = TimePoint::min();

@@ -15,7 +15,7 @@ void LinkRateProbe::poll(bool is_enabled) {
   if (ping_) {
     const config::Quorums quorums = memory_.get_config().get_quorums();
     const auto node_count =
-        static_cast<uint32_t>(memory_.select_nodes(&consensus::NodeView::is_active).count());
+        static_cast<uint32_t>(memory_.select_nodes(&learner::NodeView::is_active).count());
     const bool is_fast = memory_.get_epoch().is_fast() && node_count >= quorums.fast;
     const uint32_t quorum = is_fast ? quorums.fast : quorums.memory_majority;
     const Duration age = ping_->get_age();

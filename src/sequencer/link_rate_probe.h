@@ -9,7 +9,7 @@ namespace fenceline::sequencer {
 
 class LinkRateProbe {
  public:
-  explicit LinkRateProbe(consensus::RemoteMemory& memory) : memory_(memory) {}
+  explicit LinkRateProbe(learner::RemoteMemory& memory) : memory_(memory) {}
 
   // Takes four samples a second while `is_enabled`, or fewer on a slow link.
   void poll(bool is_enabled);
@@ -23,7 +23,7 @@ class LinkRateProbe {
  private:
   [[nodiscard]] Duration get_recent_sample() const;
 
-  consensus::RemoteMemory& memory_;
+  learner::RemoteMemory& memory_;
   std::optional<MemoryPing> ping_;
   TimePoint next_ping_time_ = TimePoint::min();
   std::array<Duration, 4> samples_{};

@@ -41,7 +41,7 @@ class MacKeys {
   };
 
   const std::optional<crypto::MacKey>& get_cached_key(ClientId client) {
-    const ClientState& state = context_.state.get_clients()[client.value];
+    const session::ClientState& state = context_.state.get_clients()[client.value];
     CachedKey& cached = get_or_create(keys_, client);
     if (cached.key_number != state.key_number) {
       cached = {state.key_number, derive_key(state.key)};
@@ -51,7 +51,7 @@ class MacKeys {
 
   std::optional<crypto::MacKey> derive_key(const crypto::PublicKey& client_key) {
     ++key_agreement_count_;
-    return derive_mac_key(context_.key, client_key, context_.config.id);
+    return session::derive_mac_key(context_.key, client_key, context_.config.id);
   }
 
   const ReplicaContext& context_;

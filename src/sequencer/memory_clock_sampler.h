@@ -12,14 +12,14 @@ namespace fenceline::sequencer {
 
 class MemoryClockSampler {
  public:
-  explicit MemoryClockSampler(consensus::RemoteMemory& memory) : memory_(memory) {}
+  explicit MemoryClockSampler(learner::RemoteMemory& memory) : memory_(memory) {}
 
   // Requires a call at least every kStatusInterval, and after each frame from a memory node.
   [[nodiscard]] std::optional<ClockLimiter::Sample> poll() {
     const TimePoint now = memory_.get_time();
-    const bool is_expired = now >= request_time_ + kMaxClockLead;
+    const bool is_expired = now >= request_time_ + session::kMaxClockLead;
     const std::optional<ClockLimiter::Sample> sample = is_expired ? std::nullopt : find_median(now);
-    const consensus::NodeSet active_nodes = memory_.select_nodes(&consensus::NodeView::is_active);
+    const learner::NodeSet active_nodes = memory_.select_nodes(&learner::NodeView::is_active);
     if (std::exchange(active_nodes_, active_nodes) != active_nodes || is_expired ||
         (sample && now >= request_time_ + kStatusInterval)) {
       request_id_ = memory_.start_ping(ByteView{});
@@ -47,15 +47,15 @@ class MemoryClockSampler {
     // The log's time never decreases, so a lead needs over half of the reachable nodes. While the
     // replies disagree, any other node can change the median, even one that is still connecting.
     const WallTime median = times.at((count - 1) / 2);
-    if (times.at(count - 1) > times.front() + kMaxClockLead && is_reply_pending &&
+    if (times.at(count - 1) > times.front() + session::kMaxClockLead && is_reply_pending &&
         now < request_time_ + kStatusInterval) {
       return std::nullopt;
     }
     return ClockLimiter::Sample{median, request_time_};
   }
 
-  consensus::RemoteMemory& memory_;
-  consensus::NodeSet active_nodes_;
+  learner::RemoteMemory& memory_;
+  learner::NodeSet active_nodes_;
   uint64_t request_id_ = 0;
   TimePoint request_time_ = TimePoint::min();
 };

@@ -9,14 +9,14 @@ namespace fenceline::sequencer {
 
 class MemoryPing {
  public:
-  MemoryPing(consensus::RemoteMemory& memory, ByteView padding)
+  MemoryPing(learner::RemoteMemory& memory, ByteView padding)
       : memory_(&memory), start_time_(memory.get_time()), id_(memory.start_ping(padding)) {}
 
   [[nodiscard]] size_t count_replies() const { return memory_->count_ping_replies(id_); }
   [[nodiscard]] Duration get_age() const { return memory_->get_time() - start_time_; }
 
  private:
-  consensus::RemoteMemory* memory_;
+  learner::RemoteMemory* memory_;
   TimePoint start_time_;
   uint64_t id_;
 };

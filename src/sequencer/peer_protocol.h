@@ -25,14 +25,14 @@ struct BundleSubmission {
   bool is_oldest = false;
   // The sender has not yet seen a copy of the bundle in a batch above this number.
   uint64_t applied_batch_count = 0;
-  Bundle bundle;
+  session::Bundle bundle;
   FENCELINE_FIELDS(path, is_oldest, applied_batch_count, bundle)
 };
 
 // To the other followers: the sender's oldest bundle, signed, for them to submit and to time.
 struct BundleRelay {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 50;
-  Bundle bundle;
+  session::Bundle bundle;
   FENCELINE_FIELDS(bundle)
 };
 
@@ -42,7 +42,7 @@ enum class ClientCapacity : uint8_t { kNone, kOwnShare, kAllClients, kMaxValue =
 // To every replica, periodically.
 struct PeerStatus {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 51;
-  ClockStatement clock;
+  session::ClockStatement clock;
   // The sender computes no further MAC for an entry up to this number.
   uint64_t entry_count = 0;
   ClientCapacity capacity = ClientCapacity::kNone;
@@ -62,8 +62,8 @@ struct PeerQuery {
   ClientId client;
   // The key of the client's link, which the operator may have replaced since.
   crypto::PublicKey client_key{};
-  Query query;
-  QueryClass query_class = QueryClass::kRead;
+  session::Query query;
+  session::QueryClass query_class = session::QueryClass::kRead;
   FENCELINE_FIELDS(query_id, client, client_key, query, query_class)
 };
 
@@ -73,7 +73,7 @@ struct PeerAnswer {
   // What `mac` covers. The ingress computes the answer itself, unless it is a status.
   crypto::Digest digest{};
   crypto::Mac mac{};
-  std::optional<ClientStatus> status;
+  std::optional<session::ClientStatus> status;
   FENCELINE_FIELDS(query_id, digest, mac, status)
 };
 

@@ -52,7 +52,8 @@ void PeerTable::on_status(wire::LinkId link, ReplicaId replica, const PeerStatus
   }
 }
 
-void PeerTable::on_clock_statement(const ClockStatement& statement, TimePoint min_signing_time) {
+void PeerTable::on_clock_statement(const session::ClockStatement& statement,
+                                   TimePoint min_signing_time) {
   if (statement.replica != context_.self) {
     clock_limiter_.record_log_sample(statement.replica, statement.time, min_signing_time);
   }
@@ -89,10 +90,10 @@ bool PeerTable::has_reachable_majority() const {
   return 2 * count > peers_.size();
 }
 
-ReplicaMask PeerTable::get_running_replicas() const {
-  ReplicaMask replicas = 0;
+session::ReplicaMask PeerTable::get_running_replicas() const {
+  session::ReplicaMask replicas = 0;
   for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {
-    replicas |= is_running(peers_[replica.value]) ? to_mask(replica) : 0;
+    replicas |= is_running(peers_[replica.value]) ? session::to_mask(replica) : 0;
   }
   return replicas;
 }
@@ -128,9 +129,9 @@ void PeerTable::send_status(wire::LinkId link, const Peer& peer) {
   context_.host.send(link, status);
 }
 
-std::optional<ClockStatement> PeerTable::publish_status(uint64_t decided_batch_count,
-                                                        Duration lease_time,
-                                                        ClientCapacity capacity) {
+std::optional<session::ClockStatement> PeerTable::publish_status(uint64_t decided_batch_count,
+                                                                 Duration lease_time,
+                                                                 ClientCapacity capacity) {
   const TimePoint now = context_.host.get_time();
   const WallTime wall_time = get_stated_time();
   const bool has_new_decision = decided_batch_count > (status_ ? status_->clock.batch_count : 0);
@@ -141,7 +142,7 @@ std::optional<ClockStatement> PeerTable::publish_status(uint64_t decided_batch_c
     return std::nullopt;
   }
   const Duration lead = context_.host.get_wall_time() - wall_time;
-  if (!std::exchange(is_clock_limited_, lead > kMaxClockLead) && is_clock_limited_) {
+  if (!std::exchange(is_clock_limited_, lead > session::kMaxClockLead) && is_clock_limited_) {
     context_.host.write_log(
         wire::LogLevel::kWarning,
         fmt::format(

@@ -9,7 +9,7 @@
 namespace fenceline::sequencer {
 
 // A status carries a clock statement, so several must fit in kMaxClockLead.
-inline constexpr Duration kStatusInterval = kMaxClockLead / 4;
+inline constexpr Duration kStatusInterval = session::kMaxClockLead / 4;
 
 class PeerTable {
  public:
@@ -20,7 +20,7 @@ class PeerTable {
   void on_link_down(wire::LinkId link, ReplicaId replica);
   void on_status(wire::LinkId link, ReplicaId replica, const PeerStatus& status);
   // The log holds `statement`, which was signed at `min_signing_time` or later.
-  void on_clock_statement(const ClockStatement& statement, TimePoint min_signing_time);
+  void on_clock_statement(const session::ClockStatement& statement, TimePoint min_signing_time);
 
   // Requests prefer the link that this replica dialled, and replies the one that the peer did: a
   // restarted process dials before its peers notice the restart. Both return 0 without any link.
@@ -29,7 +29,7 @@ class PeerTable {
 
   // Whether a witness quorum, this replica included, is known to be running.
   [[nodiscard]] bool has_witness_quorum() const;
-  [[nodiscard]] ReplicaMask get_running_replicas() const;
+  [[nodiscard]] session::ReplicaMask get_running_replicas() const;
   [[nodiscard]] ClientCapacity get_capacity(ReplicaId replica) const;
   // Whether statuses pass in both directions.
   [[nodiscard]] bool is_reachable(ReplicaId replica) const {
@@ -45,9 +45,9 @@ class PeerTable {
 
   // Sends this replica's status if it is due, and then returns its clock statement. A step of the
   // wall clock, a change of `capacity` and the first decision after an outage make it due at once.
-  [[nodiscard]] std::optional<ClockStatement> publish_status(uint64_t decided_batch_count,
-                                                             Duration lease_time,
-                                                             ClientCapacity capacity);
+  [[nodiscard]] std::optional<session::ClockStatement> publish_status(uint64_t decided_batch_count,
+                                                                      Duration lease_time,
+                                                                      ClientCapacity capacity);
   [[nodiscard]] TimePoint get_deadline() const { return next_status_time_; }
 
  private:

@@ -20,11 +20,12 @@ ProposalQueue::ProposalQueue(const ReplicaContext& context)
 }
 
 bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submission) {
-  const Bundle& bundle = submission.bundle;
+  const session::Bundle& bundle = submission.bundle;
   if (bundle.entries.size() > kMaxBundleBytes || (bundle.ingress != sender && !bundle.signature)) {
     return false;
   }
-  const std::optional<BundleCounts> counts = count_bundle(bundle, replicas_.size());
+  const std::optional<session::BundleCounts> counts =
+      session::count_bundle(bundle, replicas_.size());
   if (!counts) {
     return false;
   }
@@ -51,15 +52,15 @@ bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submiss
   return true;
 }
 
-void ProposalQueue::add_clock(const ClockStatement& statement) {
+void ProposalQueue::add_clock(const session::ClockStatement& statement) {
   ReplicaInput& replica = replicas_[statement.replica.value];
   replica.clock = statement;
-  replica.clock_expiry = context_.host.get_time() + kStatementLifetime;
+  replica.clock_expiry = context_.host.get_time() + session::kStatementLifetime;
 }
 
 std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
                                                    size_t budget_bytes) {
-  BatchHeader header{.timestamp = context_.host.get_wall_time()};
+  session::BatchHeader header{.timestamp = context_.host.get_wall_time()};
   collect_clocks(header.clocks);
   batch_.clear();
   wire::append_encoded(batch_, header);
@@ -86,7 +87,7 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
   return Proposal{batch_, std::exchange(path_, {})};
 }
 
-void ProposalQueue::collect_clocks(std::vector<ClockStatement>& clocks) {
+void ProposalQueue::collect_clocks(std::vector<session::ClockStatement>& clocks) {
   const TimePoint now = context_.host.get_time();
   for (ReplicaInput& replica : replicas_) {
     if (!replica.clock || now >= replica.clock_expiry || now < replica.next_clock_time) {
@@ -100,7 +101,7 @@ void ProposalQueue::collect_clocks(std::vector<ClockStatement>& clocks) {
   }
   // The first statements count only together, so they wait for each other.
   if (!context_.state.has_clock_quorum()) {
-    for (const ClockStatement& statement : std::exchange(clocks, {})) {
+    for (const session::ClockStatement& statement : std::exchange(clocks, {})) {
       first_clocks_[statement.replica] = statement;
     }
     std::erase_if(first_clocks_, [&](const auto& entry) {
@@ -196,7 +197,8 @@ const ProposedBundle* ProposalQueue::find_proposed_copy(const BundleQueue& queue
 bool ProposalQueue::has_room(const QueuedBundle& bundle, size_t max_bytes) const {
   const config::Tuning& tuning = context_.config.tuning;
   return batch_.size() + bundle.encoded.size() <= max_bytes &&
-         batch_counts_.signature_count + bundle.counts.signature_count <= kMaxSignaturesPerBatch &&
+         batch_counts_.signature_count + bundle.counts.signature_count <=
+             session::kMaxSignaturesPerBatch &&
          (batch_counts_.entry_count == 0 ||
           batch_counts_.entry_count + bundle.counts.entry_count <= tuning.max_batch_entries);
 }

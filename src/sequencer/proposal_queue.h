@@ -31,7 +31,7 @@ class ProposalQueue {
   // Returns false if the bundle is malformed, or unsigned and not the sender's own.
   [[nodiscard]] bool add_bundle(ReplicaId sender, const BundleSubmission& submission);
   // `statement.replica` is the sender. The signature is checked when a batch takes the statement.
-  void add_clock(const ClockStatement& statement);
+  void add_clock(const session::ClockStatement& statement);
 
   void set_term(uint64_t term) { term_ = term; }
   void set_own_window_demand(size_t cost) { own_window_demand_ = cost; }
@@ -60,7 +60,7 @@ class ProposalQueue {
     ReplicaId ingress;
     uint64_t number = 0;
     bool has_signing_term = false;
-    BundleCounts counts;
+    session::BundleCounts counts;
     size_t cost = 0;
     uint64_t applied_batch_count = 0;
 
@@ -93,7 +93,7 @@ class ProposalQueue {
   };
 
   struct ReplicaInput {
-    std::optional<ClockStatement> clock;
+    std::optional<session::ClockStatement> clock;
     // A follower holds `clock` until it leads, when the sender may long have stopped.
     TimePoint clock_expiry;
     TimePoint next_clock_time = TimePoint::min();
@@ -102,7 +102,7 @@ class ProposalQueue {
     bool has_signing_term = false;
   };
 
-  void collect_clocks(std::vector<ClockStatement>& clocks);
+  void collect_clocks(std::vector<session::ClockStatement>& clocks);
   // Returns false if the batch is full.
   bool append_bundles(size_t max_bytes);
   // Returns the queue whose first bundle would finish first if all were served at equal rates.
@@ -123,7 +123,7 @@ class ProposalQueue {
   uint64_t preceding_batch_count_ = 0;
   std::vector<ReplicaInput> replicas_;
   // Authentic and not yet proposed, until StateMachine::has_clock_quorum.
-  std::map<ReplicaId, ClockStatement> first_clocks_;
+  std::map<ReplicaId, session::ClockStatement> first_clocks_;
 
   std::deque<UndecidedBundle> undecided_bundles_;
   std::deque<UndecidedBatch> undecided_batches_;
@@ -131,7 +131,7 @@ class ProposalQueue {
   TimePoint last_signed_entry_time_ = TimePoint::min();
 
   Bytes batch_;
-  BundleCounts batch_counts_;
+  session::BundleCounts batch_counts_;
   // The join of the paths that have arrived since the last batch that emptied the queues.
   wire::CausalPath path_;
 };

@@ -30,8 +30,8 @@ const ProposedBundle* ProposedBundles::find_copy(uint64_t number, ByteView encod
     return &copy;
   }
   // An ingress signs a bundle only to relay it. Any other signature of the copy may be invalid.
-  const Bundle proposed = wire::decode<Bundle>(copy.encoded).value();
-  const Bundle bundle = wire::decode<Bundle>(encoded).value();
+  const session::Bundle proposed = wire::decode<session::Bundle>(copy.encoded).value();
+  const session::Bundle bundle = wire::decode<session::Bundle>(encoded).value();
   const bool is_equivalent = allows_unsigned && !proposed.signature && bundle.signature &&
                              !bundle.signature->signing_term &&
                              std::ranges::equal(proposed.entries, bundle.entries);

@@ -13,10 +13,10 @@ struct ReplicaContext {
   const config::ClusterConfig& config;
   ReplicaId self;
   const crypto::PrivateKey& key;
-  const StateMachine& state;
+  const session::StateMachine& state;
   Counters& counters;
 
-  [[nodiscard]] ReplicaSigner get_signer() const { return {config, self, key}; }
+  [[nodiscard]] session::ReplicaSigner get_signer() const { return {config, self, key}; }
 };
 
 }  // namespace fenceline::sequencer

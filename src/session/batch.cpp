@@ -2,7 +2,7 @@
 
 #include "session/version2.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 // Like count_bundle, and passes each entry to `on_entry`.
@@ -61,4 +61,4 @@ bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
   return signature_count_ <= kMaxSignaturesPerBatch;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

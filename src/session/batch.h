@@ -8,7 +8,7 @@
 #include "session/entry.h"
 #include "wire/endpoint.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 inline constexpr uint8_t kBatchFormatVersion = 3;
 // These bound the time that a bundle and a batch cost a learner. The first counts entries only.
@@ -100,4 +100,4 @@ class BatchDecoder {
   std::vector<size_t> entry_offsets_;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

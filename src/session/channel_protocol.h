@@ -10,7 +10,7 @@
 #include "session/session_crypto.h"
 #include "wire/message.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // The client side chooses it, and never reuses it on a carrier.
 using ChannelId = Id<struct ChannelTag, uint64_t>;
@@ -81,4 +81,4 @@ static_assert(sizeof(ProofInput) != sizeof(MacInput) &&
   return input;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

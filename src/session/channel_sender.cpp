@@ -1,6 +1,6 @@
 #include "session/channel_sender.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 constexpr size_t kMaxQueueBytes = 16 * kMiB;
@@ -51,4 +51,4 @@ MutableByteView ChannelSender::allocate_urgent_frame(ChannelId channel, size_t s
   return output.subspan(header_size);
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

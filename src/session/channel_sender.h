@@ -12,7 +12,7 @@
 #include "session/channel_protocol.h"
 #include "wire/endpoint.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // The carrier's backlog from which frames are queued.
 inline constexpr size_t kMaxCarrierBacklogBytes = 256 * kKiB;
@@ -59,4 +59,4 @@ class ChannelSender {
   bool has_new_output_ = false;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -2,7 +2,7 @@
 
 #include "base/overloaded.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 // About 15 microseconds.
@@ -38,4 +38,4 @@ bool CheckpointEncoder::append_part(Bytes& output) {
   return false;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -6,7 +6,7 @@
 
 #include "session/log_state.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 class CheckpointEncoder {
  public:
@@ -23,4 +23,4 @@ class CheckpointEncoder {
   size_t encoded_count_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -14,7 +14,7 @@
 #include "session/queries.h"
 #include "wire/message.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // Bit r stands for replica r.
 using ReplicaMask = uint16_t;
@@ -222,4 +222,4 @@ struct OperatorReply {
   FENCELINE_FIELDS(error)
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

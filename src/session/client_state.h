@@ -3,7 +3,7 @@
 
 #include "session/entry_record.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // The lease of an open session. Its times are values of LogClock::lease_time.
 struct SessionLease {
@@ -58,4 +58,4 @@ struct ClientState {
   }
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -2,7 +2,7 @@
 
 #include "config/cluster_config.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 static_assert(config::kMaxClientCount <= UINT16_MAX && kMaxEntryPayloadBytes <= UINT16_MAX);
@@ -76,4 +76,4 @@ bool decode_entries(ByteView run, std::vector<Entry>& entries) {
   return true;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -13,7 +13,7 @@
 #include "crypto/keys.h"
 #include "wire/codec.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 inline constexpr size_t kMaxOrdersPerEntry = 256;
 inline constexpr size_t kMaxEntryPayloadBytes = 40 * kKiB;
@@ -158,4 +158,4 @@ void append_entry(Bytes& output, const Entry& entry);
 // and leaves `entries` empty, if read_entry rejects any of them.
 [[nodiscard]] bool decode_entries(ByteView run, std::vector<Entry>& entries);
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

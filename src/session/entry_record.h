@@ -5,7 +5,7 @@
 #include "base/time.h"
 #include "session/entry.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // Locates an applied entry in the log.
 struct EntryPosition {
@@ -105,4 +105,4 @@ struct EntryRecord {
   }
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 using Leases = std::vector<LeaseTable::Lease>;
@@ -59,4 +59,4 @@ std::vector<ClientId> LeaseTable::find_expired_sessions(
   return expired_clients;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

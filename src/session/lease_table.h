@@ -7,7 +7,7 @@
 
 #include "session/client_state.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // A session closes this long after its opening, or after the last time at which the holder of its
 // lease was provably alive, whichever is later. It covers a renewal interval and two P5 waits.
@@ -41,4 +41,4 @@ struct LeaseTable {
       Duration lease_time, const std::vector<ClientState>& clients) const;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 using StatedClock = LogClock::StatedClock;
@@ -90,4 +90,4 @@ void LogClock::advance_time(WallTime proposed_time, std::span<const StatedClock>
   time = std::max({WallTime{}, time, quorum_time, std::min(proposed_time, max_time)});
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -10,7 +10,7 @@
 
 #include "session/batch.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // Covers the interval between a replica's statements, their commit, and the skew of correct clocks.
 inline constexpr Duration kMaxClockLead = std::chrono::seconds(2);
@@ -53,4 +53,4 @@ struct LogClock {
   void advance_time(WallTime proposed_time, std::span<const StatedClock> voters, size_t quorum);
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

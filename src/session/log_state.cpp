@@ -3,7 +3,7 @@
 #include "base/overloaded.h"
 #include "config/generation.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 // Returns nullptr unless `change` replaces `node`.
@@ -191,4 +191,4 @@ LogState make_initial_state(const config::ClusterConfig& config) {
   return state;
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -10,7 +10,7 @@
 #include "session/state_observer.h"
 #include "session/version2.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 struct LogState {
   // It rises with the first batch of a later format that takes effect. The layout is the same.
@@ -63,4 +63,4 @@ struct LogState {
 // The state before the first batch.
 [[nodiscard]] LogState make_initial_state(const config::ClusterConfig& config);
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 constexpr std::string_view kChainDomain = "fenceline move tokens v2";
@@ -102,4 +102,4 @@ bool verify_authorization(const crypto::PublicKey& client_key, const config::Clu
                                   move.authorization->signature);
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

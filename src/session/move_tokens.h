@@ -9,7 +9,7 @@
 #include "config/cluster_config.h"
 #include "session/entry.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // Bounds the hashes that a move costs a learner. Each further block costs one signature.
 inline constexpr uint32_t kMovesPerBlock = 32;
@@ -59,4 +59,4 @@ class MoveIssuer {
                                         const SessionMove& move, const crypto::Digest& token_root,
                                         uint64_t generation);
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -8,7 +8,7 @@
 
 #include "session/entry_record.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // The limit on AttestationQuery::count, and so on a client's unacknowledged entries.
 inline constexpr uint32_t kMaxAttestationCount = 256;
@@ -113,4 +113,4 @@ struct OutOfRetention {};
 
 using Answer = std::variant<ClientStatus, EntryRecord, Attestations, SeriesRecords, OutOfRetention>;
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

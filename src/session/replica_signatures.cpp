@@ -3,7 +3,7 @@
 #include "config/config_signatures.h"
 #include "session/version2.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 constexpr std::string_view kClockDomain = "fenceline clock v3";
@@ -90,4 +90,4 @@ bool ReplicaKeys::verify_message(const config::ClusterConfig& config, ReplicaId 
          crypto::verify_signature(signature.key.key, domain, message, signature.value);
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -4,7 +4,7 @@
 #include "config/cluster_config.h"
 #include "session/batch.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 class ReplicaSigner {
  public:
@@ -54,4 +54,4 @@ class ReplicaKeys {
   FENCELINE_FIELDS(keys_)
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -11,7 +11,7 @@
 #include "base/fields.h"
 #include "crypto/keys.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // They add 2 MiB to a checkpoint.
 inline constexpr size_t kMaxRetiredKeys = 262'144;
@@ -39,4 +39,4 @@ struct RetiredKeys {
   }
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

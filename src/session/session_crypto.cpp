@@ -1,6 +1,6 @@
 #include "session/session_crypto.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 constexpr std::string_view kMoveDigestDomain = "fenceline move digest v2";
@@ -124,4 +124,4 @@ crypto::Digest compute_answer_digest(ClientId client, ByteView encoded_query,
       .finish();
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

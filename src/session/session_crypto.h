@@ -9,7 +9,7 @@
 #include "crypto/mac.h"
 #include "session/entry_record.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 // The session digest after a move. It does not depend on earlier entries, so the client knows it
 // even if a liar has altered them.
@@ -77,4 +77,4 @@ using MacInput = std::array<uint8_t, sizeof(Attestation) + sizeof(WallTime)>;
                                                    ByteView encoded_answer,
                                                    uint64_t generation = 0);
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

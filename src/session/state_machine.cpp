@@ -8,7 +8,7 @@
 #include "session/session_crypto.h"
 #include "session/version1.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 constexpr size_t kPrefetchDistance = 3;
@@ -355,4 +355,4 @@ void StateMachine::append_session_entry(const Entry& entry, StateObserver& obser
                       observer);
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

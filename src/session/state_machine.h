@@ -8,7 +8,7 @@
 
 #include "session/checkpoint_encoder.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 class StateMachine {
  public:
@@ -103,4 +103,4 @@ class StateMachine {
   uint64_t skipped_entry_count_ = 0;
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -6,7 +6,7 @@
 #include "session/batch.h"
 #include "session/entry_record.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 using CloseCause = SessionCloseCause;
 
@@ -30,4 +30,4 @@ class StateObserver {
   virtual void on_registry_change(const config::SignedRegistryChange& /*change*/) {}
 };
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

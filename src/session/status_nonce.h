@@ -10,7 +10,7 @@
 
 #include "session/queries.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 
 inline constexpr std::array<uint8_t, 4> kOpenSessionMark{'o', 'p', 'e', 'n'};
 static_assert(sizeof(Nonce) >= kOpenSessionMark.size() + 12);
@@ -23,4 +23,4 @@ inline void add_open_session_mark(StatusQuery& query) {
   return std::equal(kOpenSessionMark.begin(), kOpenSessionMark.end(), query.nonce.begin());
 }
 
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

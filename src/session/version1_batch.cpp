@@ -2,7 +2,7 @@
 
 #include "session/version1.h"
 
-namespace fenceline::sequencer::version1 {
+namespace fenceline::session::version1 {
 namespace {
 
 constexpr std::string_view kDigestDomain = "fenceline session digest v1";
@@ -195,4 +195,4 @@ void apply_batch(const config::ClusterConfig& config, uint64_t term, ByteView ba
   }
 }
 
-}  // namespace fenceline::sequencer::version1
+}  // namespace fenceline::session::version1

@@ -1,6 +1,6 @@
 #include "session/version1.h"
 
-namespace fenceline::sequencer::version1 {
+namespace fenceline::session::version1 {
 namespace {
 
 struct StoredClient {
@@ -71,4 +71,4 @@ std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config,
   return state;
 }
 
-}  // namespace fenceline::sequencer::version1
+}  // namespace fenceline::session::version1

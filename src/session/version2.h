@@ -5,7 +5,7 @@
 
 #include "session/log_clock.h"
 
-namespace fenceline::sequencer::version2 {
+namespace fenceline::session::version2 {
 
 inline constexpr uint8_t kFormatVersion = 2;
 inline constexpr std::string_view kClockDomain = "fenceline clock v2";
@@ -19,4 +19,4 @@ void record_statement(LogClock& clock, const ClockStatement& statement);
 void discard_statement(LogClock& clock, ReplicaId replica);
 void advance_times(LogClock& clock, const BatchHeader& header, uint32_t witness_quorum);
 
-}  // namespace fenceline::sequencer::version2
+}  // namespace fenceline::session::version2

@@ -2,7 +2,7 @@
 
 #include "session/version2.h"
 
-namespace fenceline::sequencer::version2 {
+namespace fenceline::session::version2 {
 
 using StatedClock = LogClock::StatedClock;
 
@@ -30,4 +30,4 @@ void advance_times(LogClock& clock, const BatchHeader& header, uint32_t witness_
   }
 }
 
-}  // namespace fenceline::sequencer::version2
+}  // namespace fenceline::session::version2

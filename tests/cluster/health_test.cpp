@@ -123,9 +123,9 @@ TEST_F(HealthTest, ReplicaWhoseKeyTheLogHasReplacedDoesNotCount) {
                                   operator_key)};
   std::ignore = net::query_nodes(config, operator_key,
                                  {list_nodes(Role::kReplica),
-                                  wire::encode_message(sequencer::RegistryChangeRequest{
+                                  wire::encode_message(session::RegistryChangeRequest{
                                       config::sign_statement(change, config.id, operator_key)}),
-                                  sequencer::OperatorReply::kType, harness::kDefaultTimeout});
+                                  session::OperatorReply::kType, harness::kDefaultTimeout});
   ASSERT_TRUE(wait_until([&] { return read_status()["replicas"][0]["state"] == "replaced"; }));
   EXPECT_LE(read_status()["tolerable_failures"]["replicas"], 1);
   EXPECT_TRUE(wait_until([&] { return fetch_page(kReplica, "/health").status == 503; }));

@@ -263,9 +263,9 @@ TEST_P(MemoryUpgradeTest, SupersededRevocationIsNotRepeatedAfterRetention) {
                                       config::AddClient{{3}, config.initial_client_keys[3]}};
   std::ignore = net::query_nodes(config, key,
                                  {.nodes = list_nodes(Role::kReplica),
-                                  .request = wire::encode_message(sequencer::RegistryChangeRequest{
+                                  .request = wire::encode_message(session::RegistryChangeRequest{
                                       config::sign_statement(change, config.id, key)}),
-                                  .reply_type = sequencer::OperatorReply::kType});
+                                  .reply_type = session::OperatorReply::kType});
   for (const Principal node : list_nodes(Role::kReplica)) {
     wait_for_metric(node, "registry_number", change.number);
   }

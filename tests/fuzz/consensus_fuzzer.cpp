@@ -1,9 +1,9 @@
 // Feeds frames from memory nodes, replicas and the operator to a replica's consensus layer, which
 // starts with an open epoch, and the whole input to the layer's stored formats.
 #include "consensus/replicated_log.h"
-#include "unit/consensus/scripted_memory.h"
+#include "unit/learner/scripted_memory.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 // Links 1 to 5 lead to memory nodes, 6 to 10 to replicas, and the last to the operator.
@@ -31,7 +31,8 @@ void feed_frames(ByteView input) {
   const ReplicaId self{is_follower ? 1U : 0U};
   RecordingHost host;
   RecordingListener listener;
-  ReplicatedLog log(host, get_test_cluster().config, self, get_replica_key(self.value), listener);
+  consensus::ReplicatedLog log(host, get_test_cluster().config, self, get_replica_key(self.value),
+                               listener);
   for (uint32_t node = 0; node < kNodeCount; ++node) {
     const wire::LinkId link = get_memory_link(node);
     log.on_link_up(link, to_principal(MemoryNodeId{node}), true);
@@ -55,10 +56,10 @@ void feed_frames(ByteView input) {
 }
 
 }  // namespace
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  fenceline::consensus::decode_formats({data, size});
-  fenceline::consensus::feed_frames({data, size});
+  fenceline::learner::decode_formats({data, size});
+  fenceline::learner::feed_frames({data, size});
   return 0;
 }

@@ -29,10 +29,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   check_round_trip<memory::NodeMessage>(frame);
   check_round_trip<memory::PeerMessage>(frame);
   check_round_trip<consensus::PeerMessage>(frame);
-  check_round_trip<sequencer::ClientMessage>(frame);
-  check_round_trip<sequencer::ReplicaMessage>(frame);
+  check_round_trip<session::ClientMessage>(frame);
+  check_round_trip<session::ReplicaMessage>(frame);
   check_round_trip<sequencer::PeerMessage>(frame);
-  check_round_trip<std::variant<sequencer::RegistryChangeRequest, sequencer::OperatorReply,
+  check_round_trip<std::variant<session::RegistryChangeRequest, session::OperatorReply,
                                 consensus::TransferLeadership, consensus::TransferLeadershipReply>>(
       frame);
   return 0;

@@ -15,16 +15,16 @@ class FuzzedCluster {
  public:
   FuzzedCluster() {
     FENCELINE_CHECK(simulation_.wait_until_ready());
-    sequencer::MoveIssuer issuer(simulation_.get_config(), senders_[0]->get_key(), kScriptedClient,
-                                 /*session=*/1, {}, sequencer::Numbering::kRestart, {});
+    session::MoveIssuer issuer(simulation_.get_config(), senders_[0]->get_key(), kScriptedClient,
+                               /*session=*/1, {}, session::Numbering::kRestart, {});
     Bytes opening;
-    sequencer::append_entry(opening, {.kind = sequencer::EntryKind::kMove,
-                                      .client = kScriptedClient,
-                                      .payload = wire::encode(issuer.issue_move(ReplicaId{3}))});
+    session::append_entry(opening, {.kind = session::EntryKind::kMove,
+                                    .client = kScriptedClient,
+                                    .payload = wire::encode(issuer.issue_move(ReplicaId{3}))});
     // For the other senders, this only dials the replicas.
     for (ScriptedPeer* sender : senders_) {
       sender->send_to(simulation_.get_replicas({0, 1, 2, 3}),
-                      sequencer::Submission{.session = 1, .move_number = 1, .entries = opening});
+                      session::Submission{.session = 1, .move_number = 1, .entries = opening});
     }
   }
 

@@ -2,7 +2,7 @@
 #include "session/version1.h"
 #include "unit/session/log_fixture.h"
 
-namespace fenceline::sequencer::log_fixture {
+namespace fenceline::session::log_fixture {
 namespace {
 
 Bytes make_checkpoint_with_sessions() {
@@ -33,9 +33,9 @@ void check_input(ByteView input) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer::log_fixture
+}  // namespace fenceline::session::log_fixture
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  fenceline::sequencer::log_fixture::check_input({data, size});
+  fenceline::session::log_fixture::check_input({data, size});
   return 0;
 }

@@ -144,7 +144,7 @@ TEST(ClientScenario, DelayedOpeningOfAProcessWithALaterClockDoesNotCloseItsSucce
   const auto& state = simulation.get_leader().get_core().get_state_machine().get_clients()[0];
   Bytes delayed_frame;
   simulation.get_network().set_frame_filter([&](Process& sender, Process&, ByteView frame) {
-    const auto submission = faulty::decode_frame<sequencer::Submission>(frame);
+    const auto submission = faulty::decode_frame<session::Submission>(frame);
     if (&sender != &client || !submission || !state.can_open_session(submission->session)) {
       return FrameAction::kDeliver;
     }

@@ -9,9 +9,9 @@ namespace fenceline::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using sequencer::EntryKind;
-using sequencer::QueryReply;
-using sequencer::Submission;
+using session::EntryKind;
+using session::QueryReply;
+using session::Submission;
 using testing::IsEmpty;
 
 constexpr uint32_t kLiar = 3;
@@ -38,19 +38,19 @@ class ForgingIngressScenario : public testing::Test {
     }
   }
 
-  const sequencer::ClientState& get_client_state() {
+  const session::ClientState& get_client_state() {
     return liar.get_core().get_state_machine().get_clients().at(0);
   }
 
   // The liar appends `entry_count` copies of `entry` to the session, and the client crashes.
-  void append_forged_entries(sequencer::Entry entry, size_t entry_count) {
-    const sequencer::ClientState state = get_client_state();
+  void append_forged_entries(session::Entry entry, size_t entry_count) {
+    const session::ClientState state = get_client_state();
     crypto::Digest digest = state.digest;
     Bytes run;
     for (size_t index = 0; index < entry_count; ++index) {
-      entry.previous_tag = sequencer::get_digest_tag(digest);
-      digest = sequencer::extend_session_digest(digest, entry);
-      sequencer::append_entry(run, entry);
+      entry.previous_tag = session::get_digest_tag(digest);
+      digest = session::extend_session_digest(digest, entry);
+      session::append_entry(run, entry);
     }
     const Bytes forged_frame =
         wire::encode_message(Submission{.session = state.last_entry.session,
@@ -74,39 +74,39 @@ class ForgingIngressScenario : public testing::Test {
 
   // The liar and replica 4 claim `last_slot`, and the liar relays one correct replica's statement.
   void claim_last_slot(uint64_t last_slot) {
-    const auto query = std::make_shared<sequencer::QueryRequest>();
+    const auto query = std::make_shared<session::QueryRequest>();
     const auto reply_count = std::make_shared<size_t>();
     const auto record_query = [=](Bytes& frame) {
-      if (const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame)) {
+      if (const auto request = faulty::decode_frame<session::QueryRequest>(frame)) {
         *query = *request;
       }
     };
     const auto forge_statement = [=, this](Bytes& frame) {
       auto reply = faulty::decode_frame<QueryReply>(frame);
-      auto answer = reply ? wire::decode<sequencer::Answer>(reply->answer) : std::nullopt;
-      if (!reply || !answer || !std::holds_alternative<sequencer::ClientStatus>(*answer)) {
+      auto answer = reply ? wire::decode<session::Answer>(reply->answer) : std::nullopt;
+      if (!reply || !answer || !std::holds_alternative<session::ClientStatus>(*answer)) {
         return;
       }
       const bool is_false = (*reply_count)++ == 0;
       if (is_false) {
-        std::get<sequencer::ClientStatus>(*answer).last_slot = last_slot;
+        std::get<session::ClientStatus>(*answer).last_slot = last_slot;
       }
       frame = make_reply(*query, *answer, is_false ? std::vector{kLiar, 4U} : std::vector{0U});
     };
     set_ingress_script(liar, {.rewrite_request = record_query, .rewrite_reply = forge_statement});
   }
 
-  Bytes make_reply(const sequencer::QueryRequest& request, const sequencer::Answer& answer,
+  Bytes make_reply(const session::QueryRequest& request, const session::Answer& answer,
                    const std::vector<uint32_t>& replicas) {
     const Bytes encoded_answer = wire::encode(answer);
-    sequencer::ReplicaMask mask = 0;
+    session::ReplicaMask mask = 0;
     Bytes macs;
     for (const uint32_t index : replicas) {
       const auto key =
-          sequencer::derive_mac_key(simulation.get_replica(index).get_key(),
-                                    client.get_key().get_public_key(), simulation.get_config().id);
-      mask |= sequencer::to_mask({index});
-      append_bytes(macs, key.value().compute_mac(sequencer::compute_answer_digest(
+          session::derive_mac_key(simulation.get_replica(index).get_key(),
+                                  client.get_key().get_public_key(), simulation.get_config().id);
+      mask |= session::to_mask({index});
+      append_bytes(macs, key.value().compute_mac(session::compute_answer_digest(
                              {0}, wire::encode(request.query), encoded_answer)));
     }
     return wire::encode_message(QueryReply{request.request_id, encoded_answer, mask, macs});
@@ -138,8 +138,8 @@ TEST_F(ForgingIngressScenario, OrdersThatCommittedUnacknowledgedAreNotRepeatedAf
 
 TEST_F(ForgingIngressScenario, TwoLiarsCannotDenyACommittedEntry) {
   const auto deny_entries = [this](ByteView frame) {
-    const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame);
-    return request ? make_reply(*request, sequencer::Attestations{}, {1, kLiar}) : Bytes();
+    const auto request = faulty::decode_frame<session::QueryRequest>(frame);
+    return request ? make_reply(*request, session::Attestations{}, {1, kLiar}) : Bytes();
   };
   set_ingress_script(liar, {.reply_delay = Duration::max()});
   set_ingress_script(simulation.get_replica(1), {.invent_reply = deny_entries});
@@ -150,8 +150,8 @@ TEST_F(ForgingIngressScenario, TwoLiarsCannotDenyACommittedEntry) {
 
 TEST_F(ForgingIngressScenario, FalseEndHintEndsNoSession) {
   set_ingress_script(liar, {.rewrite_reply = [](Bytes& frame) {
-                       if (faulty::decode_frame<sequencer::Acknowledgment>(frame)) {
-                         frame = wire::encode_message(sequencer::SessionEndHint{1});
+                       if (faulty::decode_frame<session::Acknowledgment>(frame)) {
+                         frame = wire::encode_message(session::SessionEndHint{1});
                        }
                      }});
   const uint64_t query_count = client.get_metric("answered_queries_total");
@@ -164,10 +164,9 @@ TEST_F(ForgingIngressScenario, FalseEndHintEndsNoSession) {
 TEST_F(ForgingIngressScenario, ClientDoesNotBelieveTheOnlyReplicaThatItReaches) {
   std::ranges::for_each(simulation.get_replicas({0, 1, 2, 4}), &Process::crash);
   const auto claim_session_end = [this](ByteView frame) {
-    const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame);
-    return request
-               ? make_reply(*request, sequencer::ClientStatus{.is_key_revoked = true}, {kLiar, 4})
-               : wire::encode_message(sequencer::SessionEndHint{1});
+    const auto request = faulty::decode_frame<session::QueryRequest>(frame);
+    return request ? make_reply(*request, session::ClientStatus{.is_key_revoked = true}, {kLiar, 4})
+                   : wire::encode_message(session::SessionEndHint{1});
   };
   set_ingress_script(liar, {.invent_reply = claim_session_end});
   client.read_latest_slot();
@@ -209,7 +208,7 @@ TEST_F(ForgingIngressScenario, DistantClientResumesInTimeBehindThousandsOfVoidEn
 }
 
 TEST_F(ForgingIngressScenario, ForgedGapDoesNotRaiseTheBoundOnOrderNumbers) {
-  const Bytes statement = wire::encode(sequencer::sign_order_number(
+  const Bytes statement = wire::encode(session::sign_order_number(
       liar.get_key(), EntryKind::kOrderNumberGap, get_client_state().digest, 1'000'000));
   append_forged_entries({.kind = EntryKind::kOrderNumberGap, .payload = statement}, 1);
   EXPECT_GT(liar.get_metric("skipped_entries_total"), 0U);

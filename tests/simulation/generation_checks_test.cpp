@@ -74,10 +74,10 @@ TEST_F(GenerationCheck, ResumptionThatEndsAfterItsGenerationIsJudgedByThatGenera
   ClientProcess& client = simulation.get_client(0);
   bool is_answer_held = false;
   simulation.get_network().set_frame_filter([&](Process&, Process& receiver, ByteView frame) {
-    const auto reply = faulty::decode_frame<sequencer::QueryReply>(frame);
+    const auto reply = faulty::decode_frame<session::QueryReply>(frame);
     if (&receiver != &client || !reply ||
-        !std::holds_alternative<sequencer::SeriesRecords>(
-            wire::decode<sequencer::Answer>(reply->answer).value())) {
+        !std::holds_alternative<session::SeriesRecords>(
+            wire::decode<session::Answer>(reply->answer).value())) {
       return FrameAction::kDeliver;
     }
     is_answer_held = true;

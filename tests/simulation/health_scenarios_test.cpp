@@ -17,11 +17,10 @@ class HealthScenario : public testing::Test {
   }
 
   // Queries every replica for 4 s.
-  void send_status_queries(sequencer::ReplicaMask excluded_replicas) {
+  void send_status_queries(session::ReplicaMask excluded_replicas) {
     for (uint64_t request_id = 1; request_id <= 20; ++request_id) {
-      client.send_to(
-          simulation.get_replicas(),
-          sequencer::QueryRequest{request_id, excluded_replicas, sequencer::StatusQuery{}});
+      client.send_to(simulation.get_replicas(),
+                     session::QueryRequest{request_id, excluded_replicas, session::StatusQuery{}});
       simulation.run_for(200ms);
     }
   }

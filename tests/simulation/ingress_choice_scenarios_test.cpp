@@ -57,10 +57,10 @@ TEST_F(IngressChoiceScenario, CrashOfTheIngressCostsNoHandshakeAndNoSignature) {
   network.cut_both_ways({&client}, simulation.get_replicas({0, 1, 2}));
   size_t signature_count = 0;
   network.set_frame_filter([&](Process&, Process&, ByteView frame) {
-    std::vector<sequencer::Entry> entries;
-    const auto submission = faulty::decode_frame<sequencer::Submission>(frame);
+    std::vector<session::Entry> entries;
+    const auto submission = faulty::decode_frame<session::Submission>(frame);
     if (submission && decode_entries(submission->entries, entries)) {
-      signature_count += std::ranges::count_if(entries, sequencer::has_signature);
+      signature_count += std::ranges::count_if(entries, session::has_signature);
     }
     return FrameAction::kDeliver;
   });
@@ -210,7 +210,7 @@ TEST(SingleIngressScenario, ClientRecoversALostAcknowledgmentFromTheLastReplica)
   Simulation simulation(options);
   std::ranges::for_each(simulation.get_replicas({1, 2, 3, 4}), &Process::crash);
   const auto discard_first_acknowledgment = [](Bytes& frame) {
-    const auto acknowledgment = faulty::decode_frame<sequencer::Acknowledgment>(frame);
+    const auto acknowledgment = faulty::decode_frame<session::Acknowledgment>(frame);
     frame.resize(acknowledgment && acknowledgment->sequence == 1 ? 0 : frame.size());
   };
   set_ingress_script(simulation.get_replica(0), {.rewrite_reply = discard_first_acknowledgment});

@@ -22,7 +22,7 @@ TEST_P(KeyRefusalScenario, ReplicasThatLagBehindARegistrationNeverRefuseItsKey) 
 
   const crypto::PrivateKey key({77});
   administrator.send_to(simulation.get_replicas(),
-                        sequencer::RegistryChangeRequest{config::sign_statement(
+                        session::RegistryChangeRequest{config::sign_statement(
                             config::RegistryChange{1, config::AddClient{{4}, key.get_public_key()}},
                             simulation.get_config().id, administrator.get_key())});
   ASSERT_TRUE(simulation.wait_until([&] { return leader.get_metric("registry_number") == 1; }));

@@ -41,16 +41,16 @@ class FalseLeaseTime final : public faulty::Lie {
       return copy_bytes(value);
     }
     std::erase_if(batch->header.clocks, [](const auto& clock) { return clock.replica.value > 2; });
-    for (sequencer::ClockStatement& clock : batch->header.clocks) {
+    for (session::ClockStatement& clock : batch->header.clocks) {
       replace_own_statement(clock);
     }
     return batch->encode_register();
   }
 
-  void replace_own_statement(sequencer::ClockStatement& clock) const {
+  void replace_own_statement(session::ClockStatement& clock) const {
     const faulty::LieContext& context = get_context();
     if (clock.replica == context.self) {
-      clock = sequencer::ReplicaSigner(context.config, context.self, context.key)
+      clock = session::ReplicaSigner(context.config, context.self, context.key)
                   .sign_clock(clock.batch_count, clock.time, lease_time_, clock.generation);
     }
   }
@@ -308,7 +308,7 @@ TEST(LeaseTimeScenario, TimeBeforeTheFirstBatchDoesNotCount) {
     replica->set_clock_skew(1s);
   }
   check_leases_end(simulation, simulation.get_subscriber(0), simulation.get_clients());
-  EXPECT_GE(simulation.get_time() - start_time, sequencer::kLeaseDuration);
+  EXPECT_GE(simulation.get_time() - start_time, session::kLeaseDuration);
   EXPECT_THAT(simulation.get_history().get_violations(), IsEmpty());
 }
 
@@ -380,7 +380,7 @@ TEST_F(LargeLeaseScenario, LastsAlthoughTheOlderClientsNeverLearnOfTheirRevocati
   for (ClientId id; id.value < kClientCount - 1; ++id.value) {
     const config::RegistryChange change{id.value + 1, config::RevokeClient{id}};
     operator_peer.send_to(simulation.get_replicas(),
-                          sequencer::RegistryChangeRequest{config::sign_statement(
+                          session::RegistryChangeRequest{config::sign_statement(
                               change, simulation.get_config().id, operator_peer.get_key())});
     ASSERT_TRUE(simulation.wait_until(
         [&] { return simulation.get_leader().get_metric("registry_number") == change.number; }));

@@ -46,7 +46,7 @@ class LogTimeScenario : public testing::Test {
 TEST_F(LogTimeScenario, LeaderWhoseClockStepsADayNeitherFreezesTheTimeNorLosesItsTerm) {
   for (const Duration skew : {24h, 0h, -24h, 0h}) {
     simulation.get_replica(0).set_clock_skew(skew);
-    run_and_check_time(1s, sequencer::kMaxClockLead);
+    run_and_check_time(1s, session::kMaxClockLead);
   }
   run_and_check_time(1s, 100ms);
   check_term(simulation, 0);
@@ -55,7 +55,7 @@ TEST_F(LogTimeScenario, LeaderWhoseClockStepsADayNeitherFreezesTheTimeNorLosesIt
 
 TEST_F(LogTimeScenario, FutureBatchesAndTwoFalseClocksAdvanceTheTimeByTwoSecondsAtMost) {
   set_two_liars(faulty::Behavior::kFutureTime);
-  run_and_check_time(3s, sequencer::kMaxClockLead);
+  run_and_check_time(3s, session::kMaxClockLead);
   EXPECT_GT(simulation.get_replica(4).get_core().get_state_machine().get_timestamp(),
             simulation.get_replica(4).get_wall_time() + 1s);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
@@ -224,7 +224,7 @@ TEST_F(LogTimeScenario, NoBackdatingOfARevocationsClose) {
   ScriptedPeer& administrator = simulation.add_scripted_peer(kOperatorPrincipal);
   const int64_t lag_ms = measure_close_lag_ms([&] {
     administrator.send_to(simulation.get_replicas(),
-                          sequencer::RegistryChangeRequest{config::sign_statement(
+                          session::RegistryChangeRequest{config::sign_statement(
                               config::RegistryChange{1, config::RevokeClient{ClientId{0}}},
                               simulation.get_config().id, simulation.get_key(kOperatorPrincipal))});
   });

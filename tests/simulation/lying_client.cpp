@@ -38,10 +38,10 @@ void LyingClient::send_random_lie() {
   }
 }
 
-sequencer::ClientState LyingClient::get_state() {
+session::ClientState LyingClient::get_state() {
   ReplicaProcess& leader = simulation_.get_leader();
   return leader.is_running() ? *leader.get_core().get_state_machine().find_client(id_)
-                             : sequencer::ClientState{};
+                             : session::ClientState{};
 }
 
 void LyingClient::open_session() {
@@ -49,49 +49,48 @@ void LyingClient::open_session() {
   const uint64_t session =
       random_.draw_chance(80) ? get_state().last_entry.session + 1 : draw_field_value();
   issuer_.emplace(simulation_.get_config(), peer_.get_key(), id_, session,
-                  peer_.generate_random<sequencer::Nonce>(),
-                  static_cast<sequencer::Numbering>(random_.draw_below(3)),
+                  peer_.generate_random<session::Nonce>(),
+                  static_cast<session::Numbering>(random_.draw_below(3)),
                   peer_.generate_random<crypto::Secret>());
 }
 
 void LyingClient::send_moves(const ProcessGroup& replicas) {
   for (Process* replica : replicas) {
-    sequencer::SessionMove move = issuer_.value().issue_move({replica->get_index()});
+    session::SessionMove move = issuer_.value().issue_move({replica->get_index()});
     if (random_.draw_chance(20)) {
       random_.fill_bytes(move.tokens.front());
     }
     Bytes entries;
-    sequencer::append_entry(
-        entries,
-        {.kind = sequencer::EntryKind::kMove, .client = id_, .payload = wire::encode(move)});
+    session::append_entry(
+        entries, {.kind = session::EntryKind::kMove, .client = id_, .payload = wire::encode(move)});
     peer_.send_to({replica},
-                  sequencer::Submission{
+                  session::Submission{
                       .session = move.session, .move_number = move.number, .entries = entries});
   }
 }
 
 void LyingClient::send_conflicting_entries(const ProcessGroup& replicas, uint64_t sequence_offset) {
-  const sequencer::ClientState state = get_state();
+  const session::ClientState state = get_state();
   for (Process* replica : replicas) {
-    sequencer::Entry entry{.client = random_.draw_chance(90) ? id_ : ClientId{0},
-                           .order_count = 2,
-                           .previous_tag = sequencer::get_digest_tag(state.digest)};
+    session::Entry entry{.client = random_.draw_chance(90) ? id_ : ClientId{0},
+                         .order_count = 2,
+                         .previous_tag = session::get_digest_tag(state.digest)};
     Bytes payload(64);
     random_.fill_bytes(payload);
     if (random_.draw_chance(30)) {
-      entry.kind = random_.draw_chance(80) ? sequencer::EntryKind::kOrderNumberGap
-                                           : sequencer::EntryKind::kCloseSession;
+      entry.kind = random_.draw_chance(80) ? session::EntryKind::kOrderNumberGap
+                                           : session::EntryKind::kCloseSession;
       entry.order_count = 0;
-      payload = wire::encode(sequencer::sign_order_number(peer_.get_key(), entry.kind, state.digest,
-                                                          draw_field_value()));
+      payload = wire::encode(session::sign_order_number(peer_.get_key(), entry.kind, state.digest,
+                                                        draw_field_value()));
       payload.back() ^= random_.draw_chance(20) ? 1 : 0;
     }
     entry.payload = payload;
     Bytes entries;
-    sequencer::append_entry(entries, entry);
+    session::append_entry(entries, entry);
     peer_.send_to({replica},
-                  sequencer::Submission{
-                      .excluded_replicas = static_cast<sequencer::ReplicaMask>(draw_field_value()),
+                  session::Submission{
+                      .excluded_replicas = static_cast<session::ReplicaMask>(draw_field_value()),
                       .session = state.last_entry.session,
                       .move_number = state.binding.move_number,
                       .first_sequence = state.last_entry.sequence + sequence_offset,
@@ -101,16 +100,16 @@ void LyingClient::send_conflicting_entries(const ProcessGroup& replicas, uint64_
 
 void LyingClient::send_random_queries(const ProcessGroup& replicas) {
   const auto draw_count = [this] { return static_cast<uint32_t>(draw_field_value()); };
-  const std::vector<sequencer::Query> queries = {
-      sequencer::StatusQuery{}, sequencer::SlotQuery{draw_field_value()},
-      sequencer::AttestationQuery{draw_field_value(), draw_field_value(), draw_count()},
-      sequencer::EntryQuery{draw_field_value(), draw_field_value()},
-      sequencer::SeriesQuery{
+  const std::vector<session::Query> queries = {
+      session::StatusQuery{}, session::SlotQuery{draw_field_value()},
+      session::AttestationQuery{draw_field_value(), draw_field_value(), draw_count()},
+      session::EntryQuery{draw_field_value(), draw_field_value()},
+      session::SeriesQuery{
           {draw_field_value(), draw_field_value()}, draw_field_value(), draw_count()}};
-  for (const sequencer::Query& query : queries) {
-    peer_.send_to(replicas, sequencer::QueryRequest{
+  for (const session::Query& query : queries) {
+    peer_.send_to(replicas, session::QueryRequest{
                                 draw_field_value(),
-                                static_cast<sequencer::ReplicaMask>(draw_field_value()), query});
+                                static_cast<session::ReplicaMask>(draw_field_value()), query});
   }
 }
 

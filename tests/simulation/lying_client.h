@@ -27,7 +27,7 @@ class LyingClient {
   void send_random_queries(const ProcessGroup& replicas);
   void send_malformed_frames(const ProcessGroup& replicas);
   // The leader's view of this client.
-  [[nodiscard]] sequencer::ClientState get_state();
+  [[nodiscard]] session::ClientState get_state();
   // Returns a value that is small, near the maximum, or arbitrary.
   [[nodiscard]] uint64_t draw_field_value();
 
@@ -35,7 +35,7 @@ class LyingClient {
   Random& random_;
   ClientId id_;
   ScriptedPeer& peer_;
-  std::optional<sequencer::MoveIssuer> issuer_;
+  std::optional<session::MoveIssuer> issuer_;
 };
 
 }  // namespace fenceline::simulation

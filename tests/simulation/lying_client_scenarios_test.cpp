@@ -11,26 +11,26 @@ namespace fenceline::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using sequencer::Entry;
-using sequencer::EntryKind;
+using session::Entry;
+using session::EntryKind;
 using testing::IsEmpty;
 
 constexpr ClientId kLiar{3};
 
 // A scripted client's first session.
 struct ScriptedSession {
-  void send_move(Process& replica, const sequencer::SessionMove& move) {
+  void send_move(Process& replica, const session::SessionMove& move) {
     Bytes run;
-    sequencer::append_entry(
-        run, {.kind = EntryKind::kMove, .client = id, .payload = wire::encode(move)});
+    session::append_entry(run,
+                          {.kind = EntryKind::kMove, .client = id, .payload = wire::encode(move)});
     peer.send_to(
         {&replica},
-        sequencer::Submission{.session = move.session, .move_number = move.number, .entries = run});
+        session::Submission{.session = move.session, .move_number = move.number, .entries = run});
   }
   [[nodiscard]] bool open_session() {
     send_move(simulation.get_leader(), issuer.issue_move({simulation.get_leader().get_index()}));
     return simulation.wait_until(
-        [&] { return !peer.get_received<sequencer::Acknowledgment>().empty(); });
+        [&] { return !peer.get_received<session::Acknowledgment>().empty(); });
   }
   // Sends the leader void entries of `client` that continue the digest of the first move.
   void submit_run(uint64_t first_sequence, size_t entry_count, ClientId client = kLiar,
@@ -38,22 +38,22 @@ struct ScriptedSession {
     const Bytes payload(payload_bytes);
     Bytes run;
     for (size_t index = 0; index < entry_count; ++index) {
-      const Entry entry{EntryKind::kOrders, client, 1, sequencer::get_digest_tag(digest), payload};
-      digest = sequencer::extend_session_digest(digest, entry);
-      sequencer::append_entry(run, entry);
+      const Entry entry{EntryKind::kOrders, client, 1, session::get_digest_tag(digest), payload};
+      digest = session::extend_session_digest(digest, entry);
+      session::append_entry(run, entry);
     }
     peer.send_to(
         {&simulation.get_leader()},
-        sequencer::Submission{
+        session::Submission{
             .session = 1, .move_number = 1, .first_sequence = first_sequence, .entries = run});
   }
 
   Simulation& simulation;
   ClientId id;
   ScriptedPeer& peer = simulation.add_scripted_peer(to_principal(id));
-  sequencer::MoveIssuer issuer{
-      simulation.get_config(), peer.get_key(), id, 1, {}, sequencer::Numbering::kRestart, {}};
-  crypto::Digest digest = sequencer::compute_move_digest(simulation.get_config().id, id, 1, {}, 1);
+  session::MoveIssuer issuer{
+      simulation.get_config(), peer.get_key(), id, 1, {}, session::Numbering::kRestart, {}};
+  crypto::Digest digest = session::compute_move_digest(simulation.get_config().id, id, 1, {}, 1);
 };
 
 class LyingClientScenario : public testing::Test {
@@ -65,7 +65,7 @@ class LyingClientScenario : public testing::Test {
     simulation.start_load();
   }
 
-  const sequencer::ClientState& get_client_state(ClientId client) {
+  const session::ClientState& get_client_state(ClientId client) {
     return simulation.get_leader().get_core().get_state_machine().get_clients().at(client.value);
   }
   void expect_others_unharmed() {
@@ -103,7 +103,7 @@ TEST_F(LyingClientScenario, EntryInAnotherClientsNameIsRefused) {
 TEST_F(LyingClientScenario, EndlessMovesDeposeNoLeader) {
   for (int attempt = 0; attempt < 300; ++attempt) {
     for (Process* replica : simulation.get_replicas()) {
-      sequencer::SessionMove move = liar.issuer.issue_move({replica->get_index()});
+      session::SessionMove move = liar.issuer.issue_move({replica->get_index()});
       // Every other move has a signature that does not cover its tokens.
       move.tokens.front().front() ^= attempt % 2;
       liar.send_move(*replica, move);
@@ -164,7 +164,7 @@ TEST(ReadFloodScenario, LargeAnswersOnTheLeadersLinkChangeNoLeader) {
   for (ClientId id{5}; id.value < options.cluster.client_count; ++id.value) {
     readers.push_back({simulation, id});
     ASSERT_TRUE(readers.back().open_session());
-    readers.back().submit_run(1, 1, id, sequencer::kMaxEntryPayloadBytes);
+    readers.back().submit_run(1, 1, id, session::kMaxEntryPayloadBytes);
     simulation.run_for(10ms);
     slots.push_back(leader.get_metric("last_slot"));
   }
@@ -172,15 +172,15 @@ TEST(ReadFloodScenario, LargeAnswersOnTheLeadersLinkChangeNoLeader) {
   simulation.start_load();
   for (uint64_t request_id = 1; request_id <= 1500; ++request_id) {
     for (size_t index = 0; index < readers.size(); ++index) {
-      readers[index].peer.send_to(
-          {&leader}, sequencer::QueryRequest{.request_id = request_id,
-                                             .query = sequencer::SlotQuery{slots[index]}});
+      readers[index].peer.send_to({&leader},
+                                  session::QueryRequest{.request_id = request_id,
+                                                        .query = session::SlotQuery{slots[index]}});
     }
     simulation.run_for(1ms);
   }
-  const auto replies = readers.front().peer.get_received<sequencer::QueryReply>();
+  const auto replies = readers.front().peer.get_received<session::QueryReply>();
   ASSERT_GT(replies.size(), 10U);
-  EXPECT_GT(replies.back().answer.size(), sequencer::kMaxEntryPayloadBytes);
+  EXPECT_GT(replies.back().answer.size(), session::kMaxEntryPayloadBytes);
   check_term(simulation, 0);
   check_waits(simulation, kMaxWait);
   EXPECT_THAT(check_promises(simulation), IsEmpty());
@@ -194,8 +194,8 @@ class LyingCrowdScenario : public testing::TestWithParam<std::tuple<uint32_t, Bo
 
 TEST_P(LyingCrowdScenario, ChangesNoLeaderAndGetsAtMostAFairShare) {
   constexpr uint32_t kCorrectCount = 5;
-  constexpr size_t kPayloadBytes = sequencer::kMaxEntryPayloadBytes;
-  constexpr size_t kWindowEntryCount = sequencer::kClientQueueLimitBytes / kPayloadBytes;
+  constexpr size_t kPayloadBytes = session::kMaxEntryPayloadBytes;
+  constexpr size_t kWindowEntryCount = ingress::kClientQueueLimitBytes / kPayloadBytes;
   const auto [flooder_count, bottleneck] = GetParam();
   SimulationOptions options{.cluster = {}, .scripted_client_count = 2 * flooder_count};
   options.cluster.client_count = kCorrectCount + options.scripted_client_count;

@@ -22,7 +22,7 @@ class StaleHeartbeats final : public faulty::Lie {
   void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
     const auto write = decode_frame<memory::WriteRequest>(frame);
     const auto replace_batch = [](uint64_t index, ByteView value) {
-      const bool is_new_batch = index > 0 && consensus::decode_batch_register(value).term > 0;
+      const bool is_new_batch = index > 0 && learner::decode_batch_register(value).term > 0;
       return is_new_batch ? wire::encode(uint64_t{0}) : copy_bytes(value);
     };
     send_frame(link, write ? faulty::rewrite_registers(*write, replace_batch) : copy_bytes(frame));
@@ -60,7 +60,7 @@ class Withholding final : public faulty::Lie {
   using Lie::Lie;
 
   void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    if (!decode_frame<sequencer::Acknowledgment>(frame)) {
+    if (!decode_frame<session::Acknowledgment>(frame)) {
       send_frame(link, frame);
     }
   }
@@ -73,9 +73,9 @@ class HiddenTampering final : public faulty::Lie {
 
   void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
     Bytes altered_frame = copy_bytes(frame);
-    std::vector<sequencer::Entry> entries;
-    const auto submission = decode_frame<sequencer::Submission>(frame);
-    if (submission && sequencer::decode_entries(submission->entries, entries) &&
+    std::vector<session::Entry> entries;
+    const auto submission = decode_frame<session::Submission>(frame);
+    if (submission && session::decode_entries(submission->entries, entries) &&
         submission->first_sequence == 5) {
       altered_frame[entries[0].payload.data() - frame.data()] ^= 1U;
     }
@@ -83,7 +83,7 @@ class HiddenTampering final : public faulty::Lie {
   }
 
   void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    const auto acknowledgment = decode_frame<sequencer::Acknowledgment>(frame);
+    const auto acknowledgment = decode_frame<session::Acknowledgment>(frame);
     if (!acknowledgment || acknowledgment->sequence < 3 || acknowledgment->sequence > 6) {
       send_frame(link, frame);
     }
@@ -164,7 +164,7 @@ TEST_F(LyingLeaderScenario, LeaderThatIgnoresARegistryChangeIsDeposed) {
   const auto change = config::sign_statement(config::RegistryChange{1, config::RevokeClient{{9}}},
                                              simulation.get_config().id, operator_peer.get_key());
   operator_peer.send_to(simulation.get_replicas({1, 2, 3, 4}),
-                        sequencer::RegistryChangeRequest{change});
+                        session::RegistryChangeRequest{change});
   ASSERT_TRUE(simulation.wait_until(
       [&] { return get_later_leader(2).get_metric("registry_number") == 1; }));
   run_load(2s);
@@ -208,7 +208,7 @@ TEST_F(LyingLeaderScenario, OpeningsWithFalseSignaturesEndNoSession) {
   simulation.get_leader().set_behavior(Behavior::kRewriteHistory);
   run_load(500ms);
   EXPECT_GT(get_later_leader(1).get_metric("skipped_entries_total"), 0U);
-  const sequencer::StateMachine& state = get_later_leader(1).get_core().get_state_machine();
+  const session::StateMachine& state = get_later_leader(1).get_core().get_state_machine();
   for (const Process* client : simulation.get_clients()) {
     EXPECT_TRUE(state.get_clients()[client->get_index()].has_open_session(1));
   }

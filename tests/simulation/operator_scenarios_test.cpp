@@ -27,7 +27,7 @@ class OperatorScenario : public testing::Test {
     const config::ReplaceNode action = simulation.make_replacement(node, new_key);
     const auto change = sign_as_operator(config::RegistryChange{change_count, action});
     operator_peer.restart();
-    operator_peer.send_to(simulation.get_replicas(), sequencer::RegistryChangeRequest{change});
+    operator_peer.send_to(simulation.get_replicas(), session::RegistryChangeRequest{change});
     ASSERT_TRUE(simulation.wait_until(
         [&] { return simulation.get_leader().get_metric("registry_number") == change_count; }));
     operator_peer.send_to(simulation.get_memory_nodes(), memory::OperatorRequest{change});
@@ -63,7 +63,7 @@ TEST_F(OperatorScenario, HolderOfAVersion1GrantCannotReplaceTheHistory) {
 
   // The certificate claims the empty history.
   ScriptedPeer& liar = simulation.add_scripted_peer(holder.get_principal());
-  consensus::Certificate certificate{.opening = {.epoch = epoch}};
+  learner::Certificate certificate{.opening = {.epoch = epoch}};
   certificate.signatures = {
       {{holder.get_index()},
        sign_opening(certificate.opening, simulation.get_config().id, liar.get_key())}};

@@ -120,7 +120,7 @@ TEST(PlacementScenario, ClientsLeaveABusyLeaderAndReturnAfterTheHoldDown) {
   EXPECT_TRUE(simulation.wait_until([&] { return count_sessions() == 1; }));
   simulation.heal();
   simulation.start_load({.mean_interval = 50ms});
-  simulation.run_for(sequencer::kPlacementHoldDown - 1s);
+  simulation.run_for(ingress::kPlacementHoldDown - 1s);
   EXPECT_EQ(count_sessions(), 1U);
   EXPECT_TRUE(simulation.wait_until([&] { return count_sessions() == 5; }));
   check_waits(simulation, 20ms);

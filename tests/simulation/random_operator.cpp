@@ -117,7 +117,7 @@ bool RandomOperator::poll_replicas() {
   uint64_t applied_number = 0;
   for (const Process* replica : replicas) {
     // During an outage the retries fill a replica's request queue, which refuses no change.
-    if (const auto replies = peer_.get_received<sequencer::OperatorReply>(replica);
+    if (const auto replies = peer_.get_received<session::OperatorReply>(replica);
         !replies.empty() && !replies.back().error.ends_with("retry after they are applied")) {
       (replies.back().error.empty() ? confirming_replicas : refusing_replicas)
           .insert(replica->get_principal());
@@ -133,7 +133,7 @@ bool RandomOperator::poll_replicas() {
     }
     sign_change({applied_number + 1, pending_change_->statement.action});
   }
-  peer_.send_to(replicas, sequencer::RegistryChangeRequest{*pending_change_});
+  peer_.send_to(replicas, session::RegistryChangeRequest{*pending_change_});
   return confirming_replicas.size() >= quorum && refusing_replicas.size() < quorum;
 }
 

@@ -89,8 +89,8 @@ TEST_F(ReadBacklogAtScale, OrdersAndReadsRecoverFromRepeatedOutages) {
 
 TEST_F(ReadBacklogAtScale, OrdersAndReadsRecoverAlthoughTwoIngressesDiscardReads) {
   const auto discard_slot_query = [](Bytes& frame) {
-    const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame);
-    if (request && std::holds_alternative<sequencer::SlotQuery>(request->query)) {
+    const auto request = faulty::decode_frame<session::QueryRequest>(frame);
+    if (request && std::holds_alternative<session::SlotQuery>(request->query)) {
       frame.clear();
     }
   };

@@ -18,17 +18,17 @@ class ReplyReplay final : public faulty::Lie {
       : Lie(context), is_enabled_(is_enabled) {}
 
   void filter_outgoing(wire::LinkId link, Principal peer, ByteView frame) override {
-    if (faulty::decode_frame<sequencer::QueryReply>(frame)) {
+    if (faulty::decode_frame<session::QueryReply>(frame)) {
       replies_[peer].push_back(copy_bytes(frame));
     }
     send_frame(link, frame);
   }
 
   void filter_incoming(wire::LinkId link, Principal peer, ByteView frame) override {
-    if (const auto request = faulty::decode_frame<sequencer::QueryRequest>(frame);
+    if (const auto request = faulty::decode_frame<session::QueryRequest>(frame);
         request && is_enabled_) {
       for (const Bytes& reply_frame : replies_[peer]) {
-        auto reply = faulty::decode_frame<sequencer::QueryReply>(reply_frame).value();
+        auto reply = faulty::decode_frame<session::QueryReply>(reply_frame).value();
         reply.request_id = request->request_id;
         send_lie(link, reply);
       }
@@ -83,7 +83,7 @@ TEST(ReadScenario, LaggingIngressServesNoStaleReadAndDeposesNoLeader) {
 TEST(ReadScenario, ReadsPutNothingInTheLog) {
   Simulation simulation;
   simulation.run_for(1s);
-  const sequencer::StateMachine& state = simulation.get_leader().get_core().get_state_machine();
+  const session::StateMachine& state = simulation.get_leader().get_core().get_state_machine();
   const uint64_t entry_count = state.get_entry_count();
   simulation.get_client(0).read_latest_slot();
   simulation.get_client(1).read_slot(1);
@@ -114,10 +114,10 @@ class QueryFloodScenario : public testing::TestWithParam<uint32_t> {
   void run_flood(Duration duration) {
     for (const TimePoint end = simulation.get_time() + duration; simulation.get_time() < end;) {
       ScriptedPeer& flooder = *flooders[++request_count % flooders.size()];
-      sequencer::QueryRequest request{.request_id = request_count,
-                                      .query = sequencer::SlotQuery{UINT32_MAX}};
+      session::QueryRequest request{.request_id = request_count,
+                                    .query = session::SlotQuery{UINT32_MAX}};
       if (simulation.get_random().draw_chance(50)) {
-        request.query = sequencer::StatusQuery{flooder.generate_random<sequencer::Nonce>()};
+        request.query = session::StatusQuery{flooder.generate_random<session::Nonce>()};
       }
       flooder.send_to(simulation.get_replicas(), request);
       simulation.run_for(100us);

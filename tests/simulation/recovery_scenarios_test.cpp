@@ -38,7 +38,7 @@ TEST(RecoveryScenario, TimeoutThatLyingLeadersRaisedIsNotSpentAtLyingIngresses) 
   for (const uint32_t index : {0, 1}) {
     set_delay(simulation.get_replica(index), [](const faulty::Request& request) {
       const bool is_move =
-          !request.entries.empty() && request.entries.front().kind == sequencer::EntryKind::kMove;
+          !request.entries.empty() && request.entries.front().kind == session::EntryKind::kMove;
       return request.ingress ? 520ms : (is_move ? 0ms : faulty::kDropFrame);
     });
   }
@@ -124,7 +124,7 @@ TEST_F(RaisedTimeoutScenario, LiarsGetTheConfiguredTimeoutOnceTheNetworkIsFast) 
   for (uint32_t index = 0; index < 5; ++index) {
     // The first two replicas that receive the order are the liars.
     const auto discard_orders = [&liars, index](Bytes& frame) {
-      const auto submission = faulty::decode_frame<sequencer::Submission>(frame);
+      const auto submission = faulty::decode_frame<session::Submission>(frame);
       if (submission && submission->first_sequence != 0 &&
           (liars.size() < 2 || liars.contains(index))) {
         liars.insert(index);

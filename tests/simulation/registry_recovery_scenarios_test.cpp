@@ -24,11 +24,11 @@ class RegistryRecoveryScenario : public testing::Test {
   // Returns each replica's error, which is empty if it confirms `change`.
   std::vector<std::string> submit_change(const config::SignedRegistryChange& change) {
     ScriptedPeer& peer = simulation_.add_scripted_peer(kOperatorPrincipal);
-    peer.send_to(simulation_.get_replicas(), sequencer::RegistryChangeRequest{change});
+    peer.send_to(simulation_.get_replicas(), session::RegistryChangeRequest{change});
     EXPECT_TRUE(simulation_.wait_until(
-        [&] { return peer.get_received<sequencer::OperatorReply>().size() == 5; }));
+        [&] { return peer.get_received<session::OperatorReply>().size() == 5; }));
     std::vector<std::string> errors;
-    for (const sequencer::OperatorReply& reply : peer.get_received<sequencer::OperatorReply>()) {
+    for (const session::OperatorReply& reply : peer.get_received<session::OperatorReply>()) {
       errors.push_back(reply.error);
     }
     return errors;
@@ -68,11 +68,11 @@ TEST_F(RegistryRecoveryScenario, ChangeThatIsPendingDuringAcceptLossIsNotConfirm
   restore_nodes();
   const config::SignedRegistryChange change = sign_revocation(1, 0);
   ScriptedPeer& peer = simulation_.add_scripted_peer(kOperatorPrincipal);
-  peer.send_to(simulation_.get_replicas(), sequencer::RegistryChangeRequest{change});
+  peer.send_to(simulation_.get_replicas(), session::RegistryChangeRequest{change});
   simulation_.run_for(100ms);
   accept_loss();
-  EXPECT_THAT(peer.get_received<sequencer::OperatorReply>(),
-              Each(testing::Field(&sequencer::OperatorReply::error, HasSubstr("already used"))));
+  EXPECT_THAT(peer.get_received<session::OperatorReply>(),
+              Each(testing::Field(&session::OperatorReply::error, HasSubstr("already used"))));
   EXPECT_THAT(submit_change(change), Each(HasSubstr("already used")));
   EXPECT_TRUE(can_open_session(0));
 }

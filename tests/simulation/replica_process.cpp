@@ -7,13 +7,13 @@ namespace fenceline::simulation {
 namespace {
 
 // A witness sends its signature in a reply, and a leader in the certificate.
-std::optional<consensus::Opening> find_signed_opening(ByteView frame) {
+std::optional<learner::Opening> find_signed_opening(ByteView frame) {
   if (const auto reply = faulty::decode_frame<consensus::CertifyReply>(frame)) {
     return reply->opening;
   }
   const auto write = faulty::decode_frame<memory::WriteRequest>(frame);
   if (write && write->first_index == 0) {
-    return wire::decode<consensus::Certificate>(*write->registers.begin()).value().opening;
+    return wire::decode<learner::Certificate>(*write->registers.begin()).value().opening;
   }
   return std::nullopt;
 }
@@ -40,7 +40,7 @@ void ReplicaProcess::set_lie(faulty::LieFactory create_lie) {
 wire::Endpoint* ReplicaProcess::create_endpoint() {
   config_ = environment_.config;
   is_restart_requested_ = false;
-  endpoint_ = std::make_unique<sequencer::Demultiplexed<faulty::FaultyReplica>>(
+  endpoint_ = std::make_unique<ingress::Demultiplexed<faulty::FaultyReplica>>(
       *this, config_, ReplicaId{get_index()}, get_key(), environment_.liar_keys);
   endpoint_->get_replica().set_lie(create_lie_);
   has_lied_ = create_lie_ != nullptr;
@@ -62,20 +62,20 @@ void ReplicaProcess::on_frame_sent(ByteView frame) {
   }
   if (const auto trim = faulty::decode_frame<memory::TrimRequest>(frame)) {
     environment_.history.record_checkpoint(get_name(), trim->checkpoint);
-  } else if (const std::optional<consensus::Opening> opening = find_signed_opening(frame)) {
+  } else if (const std::optional<learner::Opening> opening = find_signed_opening(frame)) {
     environment_.history.record_signed_base(opening->epoch, opening->get_base_batch_count());
   }
 }
 
 void ReplicaProcess::on_round_end() {
-  const sequencer::StateMachine& state = get_core().get_state_machine();
+  const session::StateMachine& state = get_core().get_state_machine();
   if (has_lied_ || state.get_entry_count() == recorded_entry_count_) {
     return;
   }
   // The session digests cover every applied entry, and each session names its last slot.
   recorded_entry_count_ = state.get_entry_count();
   Bytes sessions;
-  for (const sequencer::ClientState& client : state.get_clients()) {
+  for (const session::ClientState& client : state.get_clients()) {
     if (client.last_entry.position.number != 0) {
       wire::append_encoded(sessions, client.last_entry, client.digest);
     }

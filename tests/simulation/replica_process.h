@@ -18,7 +18,7 @@ class ReplicaProcess final : public Process {
   void set_lie(faulty::LieFactory create_lie);
 
   // Requires is_running().
-  [[nodiscard]] sequencer::ReplicaCore& get_core() { return endpoint_->get_replica().get_core(); }
+  [[nodiscard]] replica::ReplicaCore& get_core() { return endpoint_->get_replica().get_core(); }
 
  private:
   wire::Endpoint* create_endpoint() override;
@@ -34,7 +34,7 @@ class ReplicaProcess final : public Process {
   bool has_lied_ = false;
   bool is_restart_requested_ = false;
   uint64_t recorded_entry_count_ = 0;
-  std::unique_ptr<sequencer::Demultiplexed<faulty::FaultyReplica>> endpoint_;
+  std::unique_ptr<ingress::Demultiplexed<faulty::FaultyReplica>> endpoint_;
 };
 
 }  // namespace fenceline::simulation

@@ -165,8 +165,8 @@ class FalseRelays final : public faulty::Lie {
   TimePoint poll() override {
     if (get_time() >= next_time_) {
       const faulty::LieContext& context = get_context();
-      sequencer::Bundle bundle{.ingress = context.self, .number = ++bundle_count_};
-      bundle.signature = sequencer::ReplicaSigner(context.config, context.self, context.key)
+      session::Bundle bundle{.ingress = context.self, .number = ++bundle_count_};
+      bundle.signature = session::ReplicaSigner(context.config, context.self, context.key)
                              .sign_bundle(bundle, std::nullopt);
       broadcast_lie(Role::kReplica, sequencer::BundleRelay{bundle});
       next_time_ = get_time() + 10ms;

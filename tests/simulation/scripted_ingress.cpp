@@ -23,10 +23,10 @@ class ScriptedIngress final : public faulty::Lie {
   }
 
   void filter_outgoing(wire::LinkId link, Principal peer, ByteView frame) override {
-    const auto answer = faulty::decode_frame<sequencer::QueryReply>(frame);
+    const auto answer = faulty::decode_frame<session::QueryReply>(frame);
     if (peer.role != Role::kClient || (answer && answer->request_id == client::kProbeRequestId)) {
       send_frame(link, frame);
-    } else if (faulty::decode_frame<sequencer::IngressStatus>(frame)) {
+    } else if (faulty::decode_frame<session::IngressStatus>(frame)) {
       send_lie(link, make_hint());
     } else if (Bytes reply = rewrite_frame(script_.rewrite_reply, frame);
                !reply.empty() && script_.reply_delay != Duration::max()) {
@@ -53,7 +53,7 @@ class ScriptedIngress final : public faulty::Lie {
     Bytes frame;
   };
 
-  [[nodiscard]] sequencer::IngressStatus make_hint() const {
+  [[nodiscard]] session::IngressStatus make_hint() const {
     return {script_.hint.value_or(get_context().self)};
   }
 

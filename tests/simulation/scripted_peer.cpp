@@ -23,7 +23,7 @@ void ScriptedPeer::record_revocation(ByteView frame) {
       sessions_.record_cause(action.client.value, SessionCloseCause::kRevoked);
     }
   };
-  if (const auto request = faulty::decode_frame<sequencer::RegistryChangeRequest>(frame)) {
+  if (const auto request = faulty::decode_frame<session::RegistryChangeRequest>(frame)) {
     std::visit(record_action, request->change.statement.action);
   }
 }

@@ -19,7 +19,7 @@ void SessionChecker::record_start(uint32_t client, bool has_lease) {
     record_cause(client, SessionCloseCause::kSuperseded);
   }
   if (has_lease) {
-    record_cause(client, SessionCloseCause::kLeaseExpired, sequencer::kLeaseDuration);
+    record_cause(client, SessionCloseCause::kLeaseExpired, session::kLeaseDuration);
   }
 }
 

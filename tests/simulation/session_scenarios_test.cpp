@@ -37,11 +37,11 @@ class SessionScenario : public testing::Test {
     administrator.clear_received();
     administrator.send_to(
         simulation.get_replicas(),
-        sequencer::RegistryChangeRequest{config::sign_statement(
+        session::RegistryChangeRequest{config::sign_statement(
             change, simulation.get_config().id, simulation.get_key(kOperatorPrincipal))});
     ASSERT_TRUE(simulation.wait_until(
-        [&] { return administrator.get_received<sequencer::OperatorReply>().size() >= 3; }));
-    EXPECT_EQ(administrator.get_received<sequencer::OperatorReply>()[0].error, "");
+        [&] { return administrator.get_received<session::OperatorReply>().size() >= 3; }));
+    EXPECT_EQ(administrator.get_received<session::OperatorReply>()[0].error, "");
   }
 
   void wait_until_trimmed(uint64_t slot) {

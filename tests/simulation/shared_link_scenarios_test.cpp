@@ -87,7 +87,7 @@ TEST_F(SharedLinkScenario, RevokedDialerLosesOnlyItsOwnAccess) {
   const uint64_t move_count = count_moves({&first_client});
   ScriptedPeer& operator_peer = simulation.add_scripted_peer(kOperatorPrincipal);
   operator_peer.send_to(simulation.get_replicas(),
-                        sequencer::RegistryChangeRequest{config::sign_statement(
+                        session::RegistryChangeRequest{config::sign_statement(
                             config::RegistryChange{1, config::RevokeClient{}},
                             simulation.get_config().id, operator_peer.get_key())});
   simulation.run_for(3s);

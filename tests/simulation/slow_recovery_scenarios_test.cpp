@@ -17,7 +17,7 @@ void raise_timeout(Simulation& simulation) {
   for (size_t index = 0; index < simulation.get_replicas().size(); ++index) {
     set_ingress_script(
         simulation.get_replica(index), {.rewrite_reply = [](Bytes& frame) {
-          frame.resize(faulty::decode_frame<sequencer::QueryReply>(frame) ? 0 : frame.size());
+          frame.resize(faulty::decode_frame<session::QueryReply>(frame) ? 0 : frame.size());
         }});
   }
   // The order needs an attestation. Every ingress acknowledges its move, so the timeout grows.
@@ -39,7 +39,7 @@ void claim_long_delays(Simulation& simulation) {
   for (uint32_t index = 0; index < simulation.get_replicas().size(); ++index) {
     if (client.get_core().get_ingress() != ReplicaId{index}) {
       set_ingress_script(simulation.get_replica(index), {.rewrite_reply = [](Bytes& frame) {
-                           if (auto reply = faulty::decode_frame<sequencer::DelayReply>(frame)) {
+                           if (auto reply = faulty::decode_frame<session::DelayReply>(frame)) {
                              reply->delay_ms = 2000;
                              frame = wire::encode_message(*reply);
                            }

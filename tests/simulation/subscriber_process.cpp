@@ -58,7 +58,7 @@ void SubscriberProcess::destroy_endpoint() {
 
 void SubscriberProcess::on_round_end() {
   generation_ = core_->get_generation().value_or(generation_);
-  const consensus::Position& decided = core_->get_decided_position();
+  const learner::Position& decided = core_->get_decided_position();
   environment_.history.record_decided_length(decided.prefix.epoch, decided.batch_count);
 }
 

@@ -27,11 +27,11 @@ class Provocation final : public faulty::Lie {
     const faulty::LieContext& context = get_context();
     broadcast_lie(Role::kMemoryNode, memory::TermRequest{context.epoch.term + 1});
     step_count_ += has_new_bundles_ ? 1 : 0;
-    sequencer::Bundle bundle{.ingress = context.self, .number = step_count_ / 4};
+    session::Bundle bundle{.ingress = context.self, .number = step_count_ / 4};
     for (int copy = 0; has_new_bundles_ && copy < 200; ++copy) {
       broadcast_lie(Role::kReplica, sequencer::BundleSubmission{.bundle = bundle});
     }
-    bundle.signature = sequencer::ReplicaSigner(context.config, context.self, context.key)
+    bundle.signature = session::ReplicaSigner(context.config, context.self, context.key)
                            .sign_bundle(bundle, std::nullopt);
     bundle.number += step_count_ > 40 ? 1 : 0;
     broadcast_lie(Role::kReplica, sequencer::BundleRelay{bundle});

@@ -41,10 +41,10 @@ class Delay final : public Lie {
       run = bundle->bundle.entries;
     } else if (peer.role != Role::kClient) {
       return std::nullopt;
-    } else if (const auto submission = decode_frame<sequencer::Submission>(frame)) {
+    } else if (const auto submission = decode_frame<session::Submission>(frame)) {
       run = submission->entries;
     }
-    if (!sequencer::decode_entries(run, request.entries)) {
+    if (!session::decode_entries(run, request.entries)) {
       return std::nullopt;
     }
     return request;

@@ -18,7 +18,7 @@ struct Request {
   // Set for a bundle.
   std::optional<ReplicaId> ingress;
   // Of a submission or a bundle.
-  std::vector<sequencer::Entry> entries;
+  std::vector<session::Entry> entries;
   // The time since the lie began.
   Duration lie_age{};
 };

@@ -14,14 +14,14 @@ Bytes make_second_version(uint64_t index, ByteView value) {
     return copy_bytes(value);
   }
   batch->header.timestamp += Duration(1);
-  std::ranges::stable_sort(batch->bundles, std::greater(), &sequencer::Bundle::ingress);
+  std::ranges::stable_sort(batch->bundles, std::greater(), &session::Bundle::ingress);
   // The first bundle also has its clients reversed.
-  std::vector<sequencer::Entry> entries;
+  std::vector<session::Entry> entries;
   Bytes run;
-  if (sequencer::decode_entries(batch->bundles.front().entries, entries)) {
-    std::ranges::stable_sort(entries, std::greater(), &sequencer::Entry::client);
-    for (const sequencer::Entry& entry : entries) {
-      sequencer::append_entry(run, entry);
+  if (session::decode_entries(batch->bundles.front().entries, entries)) {
+    std::ranges::stable_sort(entries, std::greater(), &session::Entry::client);
+    for (const session::Entry& entry : entries) {
+      session::append_entry(run, entry);
     }
     batch->bundles.front().entries = run;
   }

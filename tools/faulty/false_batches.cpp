@@ -48,17 +48,17 @@ class FalseBatches final : public Lie {
       batch->header = {};
     } else {
       batch->header.timestamp = start_time_ + kClockLead;
-      for (sequencer::ClockStatement& clock : batch->header.clocks) {
+      for (session::ClockStatement& clock : batch->header.clocks) {
         advance_own_clock(clock);
       }
     }
     return batch->encode_register();
   }
 
-  void advance_own_clock(sequencer::ClockStatement& clock) const {
+  void advance_own_clock(session::ClockStatement& clock) const {
     const LieContext& context = get_context();
     if (clock.replica == context.self) {
-      clock = sequencer::ReplicaSigner(context.config, context.self, context.key)
+      clock = session::ReplicaSigner(context.config, context.self, context.key)
                   .sign_clock(clock.batch_count, clock.time + kClockLead, {}, clock.generation);
     }
   }

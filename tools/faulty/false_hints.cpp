@@ -13,20 +13,20 @@ class FalseHints final : public Lie {
   using Lie::Lie;
 
   void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    if (const auto submission = decode_frame<sequencer::Submission>(frame)) {
-      send_lie(link, sequencer::SessionEndHint{submission->session});
+    if (const auto submission = decode_frame<session::Submission>(frame)) {
+      send_lie(link, session::SessionEndHint{submission->session});
     }
     deliver_frame(link, frame);
   }
 
   void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
-    if (auto acknowledgment = decode_frame<sequencer::Acknowledgment>(frame)) {
+    if (auto acknowledgment = decode_frame<session::Acknowledgment>(frame)) {
       acknowledgment->submission_interval_us = UINT32_MAX;
       send_lie(link, *acknowledgment);
     } else if (auto status = decode_frame<sequencer::PeerStatus>(frame)) {
       status->capacity = sequencer::ClientCapacity::kAllClients;
       send_lie(link, *status);
-    } else if (auto reply = decode_frame<sequencer::DelayReply>(frame)) {
+    } else if (auto reply = decode_frame<session::DelayReply>(frame)) {
       reply->delay_ms = draw_below(2) == 0 ? 0 : UINT32_MAX;
       send_lie(link, *reply);
     } else {
@@ -41,8 +41,8 @@ class FalseHints final : public Lie {
       const ReplicaId other{
           static_cast<uint32_t>(draw_below(get_context().config.get_replica_count() + 1))};
       broadcast_lie(Role::kClient,
-                    sequencer::IngressStatus{draw_below(2) == 0 ? get_context().self : other,
-                                             /*is_storage_full=*/true, /*generation=*/0});
+                    session::IngressStatus{draw_below(2) == 0 ? get_context().self : other,
+                                           /*is_storage_full=*/true, /*generation=*/0});
     }
     return next_hint_time_;
   }

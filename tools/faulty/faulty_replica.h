@@ -24,7 +24,7 @@ class FaultyReplica : public wire::Endpoint {
 
   // Replaces the current lie at the end of the next poll; nullptr makes the replica honest.
   void set_lie(LieFactory create_lie) { next_lie_ = std::move(create_lie); }
-  [[nodiscard]] sequencer::ReplicaCore& get_core() { return core_; }
+  [[nodiscard]] replica::ReplicaCore& get_core() { return core_; }
   [[nodiscard]] sequencer::MacKeys& get_mac_keys() { return core_.get_mac_keys(); }
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
@@ -50,7 +50,7 @@ class FaultyReplica : public wire::Endpoint {
   void replace_lie(const LieFactory& create_lie);
 
   CapturingHost capturing_host_;
-  sequencer::ReplicaCore core_;
+  replica::ReplicaCore core_;
   LieContext context_;
   // Null while the replica is honest.
   std::unique_ptr<Lie> lie_;

@@ -31,10 +31,10 @@ class FeignedOverload final : public Lie {
   // Learners skip the entries, so `ingress` detects no forgery.
   void submit_padding(wire::LinkId link, ReplicaId ingress, size_t byte_count) {
     while (byte_count > 0) {
-      const Bytes payload(std::clamp<size_t>(byte_count, 64, sequencer::kMaxEntryPayloadBytes));
+      const Bytes payload(std::clamp<size_t>(byte_count, 64, session::kMaxEntryPayloadBytes));
       byte_count -= std::min(byte_count, payload.size());
       Bytes entries;
-      sequencer::append_entry(entries, {.order_count = 1, .payload = payload});
+      session::append_entry(entries, {.order_count = 1, .payload = payload});
       deliver_frame(link, wire::encode_message(sequencer::BundleSubmission{
                               .bundle = {.ingress = ingress, .entries = entries}}));
     }

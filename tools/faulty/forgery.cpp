@@ -28,7 +28,7 @@ class Forgery final : public Lie {
 
   void filter_incoming(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
     Bytes forged_run;
-    if (auto submission = decode_frame<sequencer::Submission>(frame);
+    if (auto submission = decode_frame<session::Submission>(frame);
         targets_.has_own_clients && submission && forge_run(submission->entries, forged_run)) {
       submission->entries = forged_run;
       deliver_frame(link, wire::encode_message(*submission));
@@ -66,13 +66,13 @@ class Forgery final : public Lie {
  private:
   // Returns false if it leaves `run` alone.
   bool forge_run(ByteView run, Bytes& forged_run) {
-    std::vector<sequencer::Entry> entries;
-    if (draw_below(kForgeryPeriod) != 0 || !sequencer::decode_entries(run, entries) ||
-        entries.empty() || entries.back().kind != sequencer::EntryKind::kOrders) {
+    std::vector<session::Entry> entries;
+    if (draw_below(kForgeryPeriod) != 0 || !session::decode_entries(run, entries) ||
+        entries.empty() || entries.back().kind != session::EntryKind::kOrders) {
       return false;
     }
     count_lie();
-    sequencer::Entry entry = entries.back();
+    session::Entry entry = entries.back();
     entries.pop_back();
     Bytes payload = std::exchange(previous_payload_, copy_bytes(entry.payload));
     switch (draw_below(payload.size() < entry.order_count ? 3 : 4)) {
@@ -88,15 +88,15 @@ class Forgery final : public Lie {
         entries.push_back(entry);
         if (const auto* client = get_context().core.get_state_machine().find_client(entry.client)) {
           entry.previous_tag =
-              sequencer::get_digest_tag(sequencer::extend_session_digest(client->digest, entry));
+              session::get_digest_tag(session::extend_session_digest(client->digest, entry));
         }
         break;
       default:  // Replays the ciphertext of the previously forged entry.
         entry.payload = payload;
     }
     entries.push_back(entry);
-    for (const sequencer::Entry& element : entries) {
-      sequencer::append_entry(forged_run, element);
+    for (const session::Entry& element : entries) {
+      session::append_entry(forged_run, element);
     }
     return true;
   }
@@ -116,12 +116,12 @@ class Forgery final : public Lie {
     if (!batch || batch->bundles.empty()) {
       return copy_bytes(value);
     }
-    sequencer::SessionMove move{.number = 1, .authorization = sequencer::SessionAuthorization{}};
+    session::SessionMove move{.number = 1, .authorization = session::SessionAuthorization{}};
     move.tokens.resize(get_context().config.get_replica_count());
     Bytes run;
     for (move.session = 1; move.session <= 3; ++move.session) {
-      sequencer::append_entry(run,
-                              {.kind = sequencer::EntryKind::kMove, .payload = wire::encode(move)});
+      session::append_entry(run,
+                            {.kind = session::EntryKind::kMove, .payload = wire::encode(move)});
     }
     batch->bundles.push_back({.ingress = get_context().self, .entries = run});
     return batch->encode_register();
@@ -131,7 +131,7 @@ class Forgery final : public Lie {
   // is left short, filled with copies, or filled with the correct replicas' genuine signatures.
   [[nodiscard]] Bytes forge_certificate(ByteView value) const {
     const LieContext& context = get_context();
-    consensus::Certificate certificate = wire::decode<consensus::Certificate>(value).value();
+    learner::Certificate certificate = wire::decode<learner::Certificate>(value).value();
     certificate.opening = {.epoch = certificate.opening.epoch};
     const auto genuine_signatures = std::exchange(certificate.signatures, {});
     const SharedKeys keys = collect_keys();
@@ -140,20 +140,20 @@ class Forgery final : public Lie {
           {replica, sign_opening(certificate.opening, context.config.id, key)});
     }
     const uint64_t variant = certificate.opening.epoch.term % 3;
-    for (const consensus::OpeningSignature& genuine : genuine_signatures) {
+    for (const learner::OpeningSignature& genuine : genuine_signatures) {
       if (variant != 0 && certificate.signatures.size() < genuine_signatures.size() &&
           !keys.contains(genuine.replica)) {
         certificate.signatures.push_back(variant == 1 ? certificate.signatures.front() : genuine);
       }
     }
     std::ranges::stable_sort(certificate.signatures, std::less(),
-                             &consensus::OpeningSignature::replica);
+                             &learner::OpeningSignature::replica);
     return wire::encode(certificate);
   }
 
   ForgeryTargets targets_;
   // A well-formed state that would reset every session and slot.
-  Bytes initial_state_ = sequencer::StateMachine(get_context().config).encode_checkpoint();
+  Bytes initial_state_ = session::StateMachine(get_context().config).encode_checkpoint();
   Bytes previous_payload_;
 };
 

@@ -20,7 +20,7 @@ using SharedKeys = std::map<ReplicaId, crypto::PrivateKey>;
 struct LieContext {
   // The real host: frames sent here bypass the lie.
   wire::Host& host;
-  sequencer::ReplicaCore& core;
+  replica::ReplicaCore& core;
   const config::ClusterConfig& config;
   ReplicaId self;
   const crypto::PrivateKey& key;

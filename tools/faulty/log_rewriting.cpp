@@ -14,7 +14,7 @@ std::optional<EditableBatch> EditableBatch::decode_register(ByteView value) {
 
 Bytes EditableBatch::encode_register() const {
   Bytes value = wire::encode(term, header);
-  for (const sequencer::Bundle& bundle : bundles) {
+  for (const session::Bundle& bundle : bundles) {
     wire::append_encoded(value, bundle);
   }
   return value;

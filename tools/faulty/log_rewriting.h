@@ -11,8 +11,8 @@ namespace fenceline::faulty {
 // A batch register, taken apart. The bundles point into the register.
 struct EditableBatch {
   uint64_t term = 0;
-  sequencer::BatchHeader header;
-  std::vector<sequencer::Bundle> bundles;
+  session::BatchHeader header;
+  std::vector<session::Bundle> bundles;
 
   // A heartbeat gives a batch without bundles whose timestamp is zero, and a malformed batch
   // nullopt.

@@ -77,7 +77,7 @@ int run_command_line(int argc, char** argv) {
   const SharedKeys no_shared_keys;
   const Result<> result =
       node::run_replica(cluster_directory, id, [&](const node::ReplicaContext& context) {
-        return node::ReplicaEndpoint{std::make_unique<sequencer::Demultiplexed<ControlledReplica>>(
+        return node::ReplicaEndpoint{std::make_unique<ingress::Demultiplexed<ControlledReplica>>(
             context.host, context, no_shared_keys, *behavior)};
       });
   if (!result) {

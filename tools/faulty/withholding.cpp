@@ -9,9 +9,9 @@ using namespace std::chrono_literals;
 std::unique_ptr<Lie> make_censorship(LieContext& context) {
   return make_delay(context, [](const Request& request) {
     const auto is_censored = [](ClientId client) { return client.value % 4 == 0; };
-    const bool should_drop = request.ingress ? std::ranges::any_of(request.entries, is_censored,
-                                                                   &sequencer::Entry::client)
-                                             : is_censored(ClientId{request.sender.index});
+    const bool should_drop =
+        request.ingress ? std::ranges::any_of(request.entries, is_censored, &session::Entry::client)
+                        : is_censored(ClientId{request.sender.index});
     return should_drop ? kDropFrame : 0ns;
   });
 }
@@ -65,7 +65,7 @@ std::unique_ptr<Lie> make_move_withholding(LieContext& context) {
   const Duration delay = 2 * context.config.tuning.ingress_timeout;
   return make_delay(context, [delay](const Request& request) {
     const bool is_move =
-        !request.entries.empty() && request.entries.front().kind == sequencer::EntryKind::kMove;
+        !request.entries.empty() && request.entries.front().kind == session::EntryKind::kMove;
     return !request.ingress && is_move ? delay : 0ns;
   });
 }

@@ -7,7 +7,7 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::ClientStatus;
+using session::ClientStatus;
 
 bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
   return left.latest_session == right.latest_session && left.session_nonce == right.session_nonce &&
@@ -27,9 +27,9 @@ const ClientStatus* QueryChannel::Request::find_unconfirmed_status(ReplicaId ing
   return status ? &*status : nullptr;
 }
 
-sequencer::Query QueryChannel::Request::get_current_query(ReplicaId ingress) const {
+session::Query QueryChannel::Request::get_current_query(ReplicaId ingress) const {
   const ClientStatus* status = find_unconfirmed_status(ingress);
-  return status != nullptr ? sequencer::SlotQuery{status->last_slot} : query;
+  return status != nullptr ? session::SlotQuery{status->last_slot} : query;
 }
 
 uint64_t QueryChannel::Request::get_wire_id(uint64_t request_id, ReplicaId ingress) const {
@@ -48,7 +48,7 @@ void QueryChannel::start_latest_slot_query(Callback<ClientStatus> callback) {
 }
 
 void QueryChannel::on_generation_hint(ReplicaId sender, uint64_t generation) {
-  const sequencer::ReplicaMask sender_mask = sequencer::to_mask(sender);
+  const session::ReplicaMask sender_mask = session::to_mask(sender);
   if (context_.log.generation && generation > *context_.log.generation &&
       (generation_hint_senders_ & sender_mask) == 0) {
     generation_hint_senders_ |= sender_mask;
@@ -75,7 +75,7 @@ void QueryChannel::add_request(Request request) {
 
 void QueryChannel::activate_requests() {
   const size_t max_count =
-      is_checking_generation_ ? 1 : sequencer::get_max_pending_queries(query_class_);
+      is_checking_generation_ ? 1 : session::get_max_pending_queries(query_class_);
   while (!waiting_requests_.empty() && active_requests_.size() < max_count) {
     waiting_requests_.front().start_time = context_.host.get_time();
     active_requests_.emplace(next_request_id_++, std::move(waiting_requests_.front()));
@@ -89,29 +89,28 @@ void QueryChannel::fail_queries(const Error& error) {
   }
 }
 
-void QueryChannel::on_reply(ReplicaId sender, wire::LinkId link,
-                            const sequencer::QueryReply& reply) {
+void QueryChannel::on_reply(ReplicaId sender, wire::LinkId link, const session::QueryReply& reply) {
   const auto position = active_requests_.find(reply.request_id & ~kRejectionCountMask);
-  const auto answer = wire::decode<sequencer::Answer>(reply.answer);
+  const auto answer = wire::decode<session::Answer>(reply.answer);
   context_.counters.rejected_frames += answer ? 0 : 1;
   if (position == active_requests_.end() || !answer) {
     return;
   }
   Request& request = position->second;
-  const sequencer::Query query = request.get_current_query(sender);
+  const session::Query query = request.get_current_query(sender);
   const auto* status = std::get_if<ClientStatus>(&*answer);
   // A statement can arrive after the SlotQuery has replaced its query.
-  if (std::holds_alternative<sequencer::StatusQuery>(query) != (status != nullptr)) {
+  if (std::holds_alternative<session::StatusQuery>(query) != (status != nullptr)) {
     return;
   }
-  const sequencer::ReplicaMask valid_replicas = route_.verify_macs(
+  const session::ReplicaMask valid_replicas = route_.verify_macs(
       sender,
-      sequencer::compute_answer_digest(context_.id, wire::encode(query), reply.answer,
-                                       status != nullptr ? 0 : context_.log.generation.value_or(0)),
+      session::compute_answer_digest(context_.id, wire::encode(query), reply.answer,
+                                     status != nullptr ? 0 : context_.log.generation.value_or(0)),
       reply.replicas, reply.macs);
   if (status != nullptr) {
     for (uint32_t index = 0; index < kMaxNodeCount; ++index) {
-      if ((valid_replicas & sequencer::to_mask({index})) != 0) {
+      if ((valid_replicas & session::to_mask({index})) != 0) {
         request.replies[sender].statements[{index}] = *status;
       }
     }
@@ -183,8 +182,8 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
       request.is_sent = false;
     } else {
       context_.host.send(
-          link, sequencer::QueryRequest{position->first, 0, request.get_current_query(sender),
-                                        query_class_});
+          link, session::QueryRequest{position->first, 0, request.get_current_query(sender),
+                                      query_class_});
     }
   } else {
     finish_request(position, *status);
@@ -192,7 +191,7 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
 }
 
 void QueryChannel::finish_request(Requests::iterator position,
-                                  const Result<sequencer::Answer>& result) {
+                                  const Result<session::Answer>& result) {
   const Request request = std::move(active_requests_.extract(position).mapped());
   activate_requests();
   if (result) {
@@ -210,13 +209,13 @@ void QueryChannel::restart_queries() {
   for (auto& [request_id, request] : active_requests_) {
     request.is_restarted |= std::exchange(request.is_sent, false);
   }
-  is_probing_ingress_ = query_class_ == sequencer::QueryClass::kRead;
+  is_probing_ingress_ = query_class_ == session::QueryClass::kRead;
 }
 
 void QueryChannel::hedge_queries(wire::LinkId link) {
   for (const auto& [request_id, request] : active_requests_) {
     ++context_.counters.retransmissions;
-    context_.host.send(link, sequencer::QueryRequest{request_id, 0, request.query, query_class_});
+    context_.host.send(link, session::QueryRequest{request_id, 0, request.query, query_class_});
   }
 }
 
@@ -238,12 +237,12 @@ TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id
   if (request.is_sent && now < request.timer.get_deadline()) {
     return request.timer.get_deadline();
   }
-  const sequencer::QueryRequest message{request.get_wire_id(request_id, ingress.replica),
-                                        ingress.excluded_replicas,
-                                        request.get_current_query(ingress.replica), query_class_};
+  const session::QueryRequest message{request.get_wire_id(request_id, ingress.replica),
+                                      ingress.excluded_replicas,
+                                      request.get_current_query(ingress.replica), query_class_};
   const bool is_queue_advancing = std::exchange(request.is_queue_advancing, false);
   const bool is_receiving =
-      query_class_ == sequencer::QueryClass::kRead && take_receive_progress(ingress.link, request);
+      query_class_ == session::QueryClass::kRead && take_receive_progress(ingress.link, request);
   if (!std::exchange(request.is_sent, true)) {
     request.timer.start_timer(context_, now, latency_);
     context_.host.send_unreliably(ingress.link, message);

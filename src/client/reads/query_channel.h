@@ -24,31 +24,31 @@ class QueryChannel {
 
   // `route` chooses the ingress, and `selector` describes timeouts.
   QueryChannel(ClientContext& context, const ReplicaSet& replicas, const IngressSelector& selector,
-               QueryRoute& route, sequencer::QueryClass query_class)
+               QueryRoute& route, session::QueryClass query_class)
       : context_(context),
         replicas_(replicas),
         selector_(selector),
         route_(route),
         query_class_(query_class),
-        next_request_id_(query_class == sequencer::QueryClass::kRead ? kFirstReadRequestId
-                                                                     : kProbeRequestId + 1) {}
+        next_request_id_(query_class == session::QueryClass::kRead ? kFirstReadRequestId
+                                                                   : kProbeRequestId + 1) {}
 
   // `Answer` is the type that answers `query`. The query fails at `deadline`, or with
   // kOutOfRetention. ClientStatus::last_slot is not stale, but a liar can have overstated it.
   template <typename Answer>
-  void start_query(const sequencer::Query& query, TimePoint deadline, Callback<Answer> callback) {
+  void start_query(const session::Query& query, TimePoint deadline, Callback<Answer> callback) {
     add_request({query, deadline, wrap_callback(std::move(callback))});
   }
   // Reports a ClientStatus whose `last_slot` is neither stale nor overstated.
-  void start_latest_slot_query(Callback<sequencer::ClientStatus> callback);
-  [[nodiscard]] sequencer::StatusQuery make_status_query() const {
-    return {context_.host.generate_random<sequencer::Nonce>()};
+  void start_latest_slot_query(Callback<session::ClientStatus> callback);
+  [[nodiscard]] session::StatusQuery make_status_query() const {
+    return {context_.host.generate_random<session::Nonce>()};
   }
   // The lowest and the highest ClientStatus::wall_time in the last quorum of statements.
   [[nodiscard]] std::pair<WallTime, WallTime> get_stated_times() const { return stated_times_; }
   void fail_queries(const Error& error);
 
-  void on_reply(ReplicaId sender, wire::LinkId link, const sequencer::QueryReply& reply);
+  void on_reply(ReplicaId sender, wire::LinkId link, const session::QueryReply& reply);
   // The next repetition of the request gets a new identifier, so that `sender` answers it again.
   void record_dropped_reply(ReplicaId sender, uint64_t request_id);
   // Sends the active queries again. Answers from earlier ingresses still count, and can be filling
@@ -74,9 +74,9 @@ class QueryChannel {
   // What one ingress has relayed for a StatusQuery.
   struct StatusReplies {
     // Each replica's latest statement.
-    std::map<ReplicaId, sequencer::ClientStatus> statements;
+    std::map<ReplicaId, session::ClientStatus> statements;
     // The result, while a SlotQuery to that ingress confirms that its last slot exists.
-    std::optional<sequencer::ClientStatus> unconfirmed_status;
+    std::optional<session::ClientStatus> unconfirmed_status;
   };
 
   struct ReceiveCounts {
@@ -91,9 +91,9 @@ class QueryChannel {
       kFirstReadRequestId - (uint64_t{1} << kRejectionCountShift);
 
   struct Request {
-    sequencer::Query query;
+    session::Query query;
     TimePoint deadline;
-    Callback<sequencer::Answer> callback;
+    Callback<session::Answer> callback;
     bool needs_assigned_slot = false;
     bool is_sent = false;
     // Whether restart_queries has reset `is_sent`.
@@ -109,16 +109,16 @@ class QueryChannel {
     std::array<uint16_t, kMaxNodeCount> rejection_counts{};
 
     // Returns null unless a SlotQuery to `ingress` has replaced `query`.
-    [[nodiscard]] const sequencer::ClientStatus* find_unconfirmed_status(ReplicaId ingress) const;
-    [[nodiscard]] sequencer::Query get_current_query(ReplicaId ingress) const;
+    [[nodiscard]] const session::ClientStatus* find_unconfirmed_status(ReplicaId ingress) const;
+    [[nodiscard]] session::Query get_current_query(ReplicaId ingress) const;
     [[nodiscard]] uint64_t get_wire_id(uint64_t request_id, ReplicaId ingress) const;
   };
   // By request identifier.
   using Requests = std::map<uint64_t, Request>;
 
   template <typename Answer>
-  [[nodiscard]] static Callback<sequencer::Answer> wrap_callback(Callback<Answer> callback) {
-    return [callback = std::move(callback)](const Result<sequencer::Answer>& result) {
+  [[nodiscard]] static Callback<session::Answer> wrap_callback(Callback<Answer> callback) {
+    return [callback = std::move(callback)](const Result<session::Answer>& result) {
       if (const Answer* answer = result ? std::get_if<Answer>(&*result) : nullptr) {
         callback(*answer);
       } else {
@@ -137,16 +137,16 @@ class QueryChannel {
   // Returns the time of the next attempt.
   TimePoint send_request(const Ingress& ingress, uint64_t request_id, Request& request);
   void handle_statements(ReplicaId sender, wire::LinkId link, Requests::iterator position);
-  void finish_request(Requests::iterator position, const Result<sequencer::Answer>& result);
+  void finish_request(Requests::iterator position, const Result<session::Answer>& result);
 
   ClientContext& context_;
   const ReplicaSet& replicas_;
   const IngressSelector& selector_;
   QueryRoute& route_;
-  sequencer::QueryClass query_class_;
+  session::QueryClass query_class_;
   bool is_probing_ingress_ = false;
   bool is_checking_generation_ = false;
-  sequencer::ReplicaMask generation_hint_senders_ = 0;
+  session::ReplicaMask generation_hint_senders_ = 0;
   Requests active_requests_;
   std::deque<Request> waiting_requests_;
   uint64_t next_request_id_;

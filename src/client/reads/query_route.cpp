@@ -2,7 +2,7 @@
 
 namespace fenceline::client {
 
-using sequencer::ReplicaMask;
+using session::ReplicaMask;
 
 ReplicaMask QueryRoute::verify_macs(ReplicaId sender, ByteView message, ReplicaMask replicas,
                                     ByteView macs) {

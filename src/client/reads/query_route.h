@@ -9,7 +9,7 @@ namespace fenceline::client {
 struct Ingress {
   ReplicaId replica;
   wire::LinkId link;
-  sequencer::ReplicaMask excluded_replicas = 0;
+  session::ReplicaMask excluded_replicas = 0;
   bool is_rejected = false;
   // Whether the timeout has grown during this stay.
   bool is_extended = false;
@@ -25,8 +25,8 @@ class QueryRoute {
  public:
   // Returns the replicas whose MAC on `message` is valid. If `sender` is the ingress, the others
   // join Ingress::excluded_replicas.
-  [[nodiscard]] sequencer::ReplicaMask verify_macs(ReplicaId sender, ByteView message,
-                                                   sequencer::ReplicaMask replicas, ByteView macs);
+  [[nodiscard]] session::ReplicaMask verify_macs(ReplicaId sender, ByteView message,
+                                                 session::ReplicaMask replicas, ByteView macs);
 
   [[nodiscard]] IngressTimer& get_timer() { return timer_; }
   [[nodiscard]] const std::optional<Ingress>& get_ingress() const { return ingress_; }

@@ -38,7 +38,7 @@ TimePoint ReadRouter::poll(TimePoint oldest_read_time) {
     enter_ingress(session_ingress->replica);
   }
   if (ingress_ && return_time_) {
-    used_replicas_ |= failed_replicas_ | sequencer::to_mask(ingress_->replica);
+    used_replicas_ |= failed_replicas_ | session::to_mask(ingress_->replica);
   }
   links_.set_read_replicas(used_replicas_);
   return std::min(ingress_ ? timer_.get_deadline() : kNoDeadline,
@@ -58,7 +58,7 @@ bool ReadRouter::is_downlink_slow(wire::LinkId link, TimePoint oldest_read_time)
 
 void ReadRouter::leave_ingress(Ingress ingress, TimePoint now) {
   ++context_.counters.read_ingress_changes;
-  failed_replicas_ |= sequencer::to_mask(ingress.replica);
+  failed_replicas_ |= session::to_mask(ingress.replica);
   return_time_ = now + AvoidanceList::kMinDuration;
   timer_.restart_timer(now);
   links_.probe_link(ingress.replica);

@@ -23,7 +23,7 @@ class ReadRouter final : public QueryRoute {
 
  private:
   [[nodiscard]] bool has_failed(ReplicaId replica) const {
-    return (failed_replicas_ & sequencer::to_mask(replica)) != 0;
+    return (failed_replicas_ & session::to_mask(replica)) != 0;
   }
   // At a timeout: whether the client's own link is the probable cause.
   [[nodiscard]] bool is_downlink_slow(wire::LinkId link, TimePoint oldest_read_time);
@@ -33,9 +33,9 @@ class ReadRouter final : public QueryRoute {
   ReplicaLinks& links_;
   IngressSelector& selector_;
   // Since the oldest read last completed.
-  sequencer::ReplicaMask failed_replicas_ = 0;
+  session::ReplicaMask failed_replicas_ = 0;
   // The ingresses since the reads left that of the session.
-  sequencer::ReplicaMask used_replicas_ = 0;
+  session::ReplicaMask used_replicas_ = 0;
   TimePoint stay_start_time_;
   // Of the ingress's link, at the start of the stay or at its last timeout.
   uint64_t received_byte_count_ = 0;

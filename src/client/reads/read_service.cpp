@@ -6,7 +6,7 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::EntryRecord;
+using session::EntryRecord;
 
 template <typename Read>
 Read take_oldest_read(std::deque<Read>& reads) {
@@ -116,7 +116,7 @@ void ReadService::read_order_history(uint64_t first_order_number, OrderHistoryCa
   }
 }
 
-void ReadService::start_history_read(HistoryRead read, const sequencer::EntryQuery& last_entry) {
+void ReadService::start_history_read(HistoryRead read, const session::EntryQuery& last_entry) {
   if (read.first_order_number > orders_.get_last_committed_number()) {
     deferred_callbacks_.emplace_back(
         [callback = std::move(read.callback)] { callback(std::vector<OrderRange>()); });
@@ -128,7 +128,7 @@ void ReadService::start_history_read(HistoryRead read, const sequencer::EntryQue
               });
 }
 
-void ReadService::walk_series(QueryChannel& queries, const sequencer::EntryQuery& last_entry,
+void ReadService::walk_series(QueryChannel& queries, const session::EntryQuery& last_entry,
                               uint64_t first_order_number, Duration step_timeout,
                               WalkCallback callback) {
   queries.start_query<EntryRecord>(
@@ -146,14 +146,14 @@ void ReadService::walk_series(QueryChannel& queries, const sequencer::EntryQuery
 
 void ReadService::continue_walk(QueryChannel& queries, const std::shared_ptr<SeriesWalk>& walk,
                                 Duration step_timeout, const WalkCallback& callback) {
-  const std::optional<sequencer::SeriesQuery> next_query = walk->make_query();
+  const std::optional<session::SeriesQuery> next_query = walk->make_query();
   if (!next_query) {
     callback(walk.get());
     return;
   }
-  queries.start_query<sequencer::SeriesRecords>(
+  queries.start_query<session::SeriesRecords>(
       *next_query, compute_deadline(context_.host.get_time(), step_timeout),
-      [=, this, &queries, query = *next_query](const Result<sequencer::SeriesRecords>& answer) {
+      [=, this, &queries, query = *next_query](const Result<session::SeriesRecords>& answer) {
         walk->apply_answer(query, answer);
         if (close_error_) {
           callback(tl::make_unexpected(*close_error_));
@@ -194,7 +194,7 @@ void ReadService::expire_reads(TimePoint time, const Error& error) {
   slots_.expire_reads(time, error);
 }
 
-TimePoint ReadService::poll(const std::optional<sequencer::EntryQuery>& last_entry) {
+TimePoint ReadService::poll(const std::optional<session::EntryQuery>& last_entry) {
   const TimePoint now = context_.host.get_time();
   for (const auto& report_result : std::exchange(deferred_callbacks_, {})) {
     report_result();

@@ -28,7 +28,7 @@ class ReadService {
   void read_latest_slot(LatestSlotCallback callback);
   void read_order_history(uint64_t first_order_number, OrderHistoryCallback callback);
   // Walks the series of the client's entry `last_entry`, from that entry back.
-  void walk_series(QueryChannel& queries, const sequencer::EntryQuery& last_entry,
+  void walk_series(QueryChannel& queries, const session::EntryQuery& last_entry,
                    uint64_t first_order_number, Duration step_timeout, WalkCallback callback);
   void reset_window() { slots_.reset_window(); }
   // Fails all future reads, and the present ones that wait for no query.
@@ -38,7 +38,7 @@ class ReadService {
 
   [[nodiscard]] bool is_idle() const { return pending_count_ == 0 && deferred_callbacks_.empty(); }
   // `last_entry` is the session's latest confirmed entry, once the client is ready.
-  TimePoint poll(const std::optional<sequencer::EntryQuery>& last_entry);
+  TimePoint poll(const std::optional<session::EntryQuery>& last_entry);
 
  private:
   struct LatestSlotRead {
@@ -67,7 +67,7 @@ class ReadService {
   [[nodiscard]] TimePoint get_expiry_time() const;
   void expire_reads(TimePoint time, const Error& error);
   void query_latest_slot();
-  void start_history_read(HistoryRead read, const sequencer::EntryQuery& last_entry);
+  void start_history_read(HistoryRead read, const session::EntryQuery& last_entry);
   void continue_walk(QueryChannel& queries, const std::shared_ptr<SeriesWalk>& walk,
                      Duration step_timeout, const WalkCallback& callback);
 

@@ -7,11 +7,11 @@ namespace fenceline::client {
 namespace {
 
 // Leaves room for a query of the latest slot.
-constexpr size_t kMaxActiveQueries = sequencer::kMaxPendingQueries - 1;
+constexpr size_t kMaxActiveQueries = session::kMaxPendingQueries - 1;
 // Equal to the window of orders, so a client can read its entries as fast as it submits them.
 constexpr size_t kMaxWindowBytes = 256 * kKiB;
 // For each answer. Smaller answers double the window in each round trip.
-constexpr size_t kMaxGrowthBytes = sequencer::kMaxEntryPayloadBytes / 8;
+constexpr size_t kMaxGrowthBytes = session::kMaxEntryPayloadBytes / 8;
 // The smallest cache of a replica holds this many entries.
 constexpr uint64_t kRecentSlotCount = 256;
 
@@ -50,10 +50,10 @@ void SlotReader::start_queries() {
       continue;
     }
     ++active_query_count_;
-    queries_.start_query<sequencer::EntryRecord>(
-        sequencer::SlotQuery{slot}, compute_deadline(context_.host.get_time(), timeout_),
+    queries_.start_query<session::EntryRecord>(
+        session::SlotQuery{slot}, compute_deadline(context_.host.get_time(), timeout_),
         [this, first_slot, slot,
-         start_time = context_.host.get_time()](const Result<sequencer::EntryRecord>& record) {
+         start_time = context_.host.get_time()](const Result<session::EntryRecord>& record) {
           --active_query_count_;
           if (record) {
             grow_window(record->payload.size(), context_.host.get_time() - start_time);
@@ -78,7 +78,7 @@ void SlotReader::grow_window(size_t payload_bytes, Duration latency) {
   }
 }
 
-void SlotReader::handle_record(const sequencer::EntryRecord& record) {
+void SlotReader::handle_record(const session::EntryRecord& record) {
   if (!std::exchange(has_answer_, true)) {
     expected_payload_bytes_ = record.payload.size();
   }

@@ -49,7 +49,7 @@ class SlotReader {
   using Queries = std::map<uint64_t, uint64_t>;
 
   void grow_window(size_t payload_bytes, Duration latency);
-  void handle_record(const sequencer::EntryRecord& record);
+  void handle_record(const session::EntryRecord& record);
   // Reports `get_result(slot)` to the present reads of the slots from `first_slot` to `last_slot`.
   void finish_reads(uint64_t first_slot, uint64_t last_slot,
                     const std::function<Result<SlotContent>(uint64_t slot)>& get_result);
@@ -70,7 +70,7 @@ class SlotReader {
   size_t window_bytes_ = kMinWindowBytes;
   bool has_answer_ = false;
   // A moving average, which starts at the first answer.
-  size_t expected_payload_bytes_ = sequencer::kMaxEntryPayloadBytes;
+  size_t expected_payload_bytes_ = session::kMaxEntryPayloadBytes;
 };
 
 }  // namespace fenceline::client

@@ -7,7 +7,7 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::ChannelId;
+using session::ChannelId;
 
 // Idle channels would keep a dead link open, so a carrier fails if no frame follows a request for
 // 1 s. That time takes several checks, so that one long round of this thread cannot exhaust it.
@@ -38,7 +38,7 @@ void Carrier::remove_channel(ChannelId channel) {
     end_carrier();
   } else if (challenge_) {
     sender_->discard_frames(channel);
-    sender_->send_control_message(sequencer::ChannelClose{channel});
+    sender_->send_control_message(session::ChannelClose{channel});
     host_.request_poll();
   }
 }
@@ -61,8 +61,8 @@ void Carrier::on_link_up(wire::LinkId link, Principal /*peer*/, bool /*is_outgoi
   // The host redials, but a second link comes too late for the channels.
   if (!sender_) {
     link_ = link;
-    sender_ = std::make_unique<sequencer::ChannelSender>(*host_.host, link);
-    sender_->send_control_message(sequencer::CarrierRequest{});
+    sender_ = std::make_unique<session::ChannelSender>(*host_.host, link);
+    sender_->send_control_message(session::CarrierRequest{});
     start_silence_timer();
   }
 }
@@ -81,19 +81,19 @@ void Carrier::on_unexpected_key(Principal /*peer*/, const wire::CertifiedKey& ke
 void Carrier::on_frame(wire::LinkId /*link*/, ByteView frame) {
   silence_check_time_ = kNoDeadline;
   // The ingress sends its own messages on the link until the first channel opens.
-  if (const auto message = wire::decode_message<sequencer::CarrierReplicaMessage>(frame)) {
+  if (const auto message = wire::decode_message<session::CarrierReplicaMessage>(frame)) {
     std::visit([this](const auto& body) { handle_message(body); }, *message);
   }
 }
 
-void Carrier::handle_message(const sequencer::ChannelFrame& message) {
+void Carrier::handle_message(const session::ChannelFrame& message) {
   const auto channel = channels_.find(message.channel.value);
   if (channel != channels_.end() && channel->second.is_open) {
     channel->second.owner->on_channel_frame(message.channel, message.frame);
   }
 }
 
-void Carrier::handle_message(const sequencer::CarrierChallenge& message) {
+void Carrier::handle_message(const session::CarrierChallenge& message) {
   if (challenge_) {
     record_failure("the replica sent a second challenge");
     return;
@@ -104,14 +104,14 @@ void Carrier::handle_message(const sequencer::CarrierChallenge& message) {
   }
 }
 
-void Carrier::handle_message(const sequencer::ChannelAccept& message) {
+void Carrier::handle_message(const session::ChannelAccept& message) {
   const auto channel = channels_.find(message.channel.value);
   if (challenge_ && channel != channels_.end() && !std::exchange(channel->second.is_open, true)) {
     channel->second.owner->on_channel_open(target_.replica);
   }
 }
 
-void Carrier::handle_message(const sequencer::ChannelClose& message) {
+void Carrier::handle_message(const session::ChannelClose& message) {
   if (const auto removed = channels_.extract(message.channel.value)) {
     if (channels_.empty()) {
       end_carrier();
@@ -139,11 +139,11 @@ TimePoint Carrier::poll() {
                                 : kNoDeadline;
 }
 
-void Carrier::request_channel(const sequencer::Challenge& challenge, ChannelId channel,
+void Carrier::request_channel(const session::Challenge& challenge, ChannelId channel,
                               const ChannelOwner& owner) {
-  sender_->send_control_message(sequencer::ChannelRequest{
+  sender_->send_control_message(session::ChannelRequest{
       channel, owner.get_public_key(),
-      owner.compute_proof(target_.replica, sequencer::make_proof_input(challenge, channel))});
+      owner.compute_proof(target_.replica, session::make_proof_input(challenge, channel))});
   start_silence_timer();
 }
 

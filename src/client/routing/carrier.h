@@ -42,9 +42,9 @@ class ChannelOwner {
 
   [[nodiscard]] virtual const crypto::PublicKey& get_public_key() const = 0;
   [[nodiscard]] virtual crypto::Mac compute_proof(ReplicaId replica,
-                                                  const sequencer::ProofInput& input) const = 0;
+                                                  const session::ProofInput& input) const = 0;
   virtual void on_channel_open(ReplicaId replica) = 0;
-  virtual void on_channel_frame(sequencer::ChannelId channel, ByteView frame) = 0;
+  virtual void on_channel_frame(session::ChannelId channel, ByteView frame) = 0;
   // The carrier has removed the channel. Without `failure`, the channel never opened, and the cause
   // concerns the dial for another channel.
   virtual void on_channel_end(ReplicaId replica, const std::optional<ChannelFailure>& failure) = 0;
@@ -61,13 +61,13 @@ class Carrier final : public wire::Endpoint {
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
   // None of these six calls on_channel_open, on_channel_frame or on_channel_end.
-  void add_channel(sequencer::ChannelId channel, ChannelOwner& owner);
-  void remove_channel(sequencer::ChannelId channel);
+  void add_channel(session::ChannelId channel, ChannelOwner& owner);
+  void remove_channel(session::ChannelId channel);
   // `channel` must be open.
-  [[nodiscard]] MutableByteView allocate_frame(sequencer::ChannelId channel, size_t size);
-  [[nodiscard]] MutableByteView allocate_urgent_frame(sequencer::ChannelId channel, size_t size);
-  [[nodiscard]] size_t get_backlog_bytes(sequencer::ChannelId channel) const;
-  [[nodiscard]] wire::SendProgress get_send_progress(sequencer::ChannelId channel) const {
+  [[nodiscard]] MutableByteView allocate_frame(session::ChannelId channel, size_t size);
+  [[nodiscard]] MutableByteView allocate_urgent_frame(session::ChannelId channel, size_t size);
+  [[nodiscard]] size_t get_backlog_bytes(session::ChannelId channel) const;
+  [[nodiscard]] wire::SendProgress get_send_progress(session::ChannelId channel) const {
     return sender_->get_send_progress(channel);
   }
 
@@ -89,12 +89,12 @@ class Carrier final : public wire::Endpoint {
     bool is_open = false;
   };
 
-  void handle_message(const sequencer::ChannelFrame& message);
-  void handle_message(const sequencer::CarrierChallenge& message);
-  void handle_message(const sequencer::ChannelAccept& message);
-  void handle_message(const sequencer::ChannelClose& message);
-  void handle_message(const sequencer::ChannelPending& /*message*/) {}
-  void request_channel(const sequencer::Challenge& challenge, sequencer::ChannelId channel,
+  void handle_message(const session::ChannelFrame& message);
+  void handle_message(const session::CarrierChallenge& message);
+  void handle_message(const session::ChannelAccept& message);
+  void handle_message(const session::ChannelClose& message);
+  void handle_message(const session::ChannelPending& /*message*/) {}
+  void request_channel(const session::Challenge& challenge, session::ChannelId channel,
                        const ChannelOwner& owner);
   void start_silence_timer();
   [[nodiscard]] ChannelFailure make_failure(ErrorCode code, std::string_view cause) const;
@@ -104,12 +104,12 @@ class Carrier final : public wire::Endpoint {
 
   CarrierTarget target_;
   // The first channel. A refusal of the dial concerns another key than a later one, or predates it.
-  std::optional<sequencer::ChannelId> dial_channel_;
+  std::optional<session::ChannelId> dial_channel_;
   CarrierHost host_;
   wire::LinkId link_;
   // Null until the link is up.
-  std::unique_ptr<sequencer::ChannelSender> sender_;
-  std::optional<sequencer::Challenge> challenge_;
+  std::unique_ptr<session::ChannelSender> sender_;
+  std::optional<session::Challenge> challenge_;
   // By ChannelId::value.
   std::unordered_map<uint64_t, Channel> channels_;
   // The next poll reports it to the channels.

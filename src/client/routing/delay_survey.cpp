@@ -8,24 +8,23 @@ void DelaySurvey::send_requests(wire::Host& host, const ReplicaLinks& links) {
   replies_.clear();
   for (const ReplicaId replica : links.get_order()) {
     if (const std::optional<wire::LinkId> link = links.find_link(replica)) {
-      host.send(*link, sequencer::DelayRequest{number_});
+      host.send(*link, session::DelayRequest{number_});
     }
   }
 }
 
-void DelaySurvey::record_reply(ReplicaId sender, const sequencer::DelayReply& reply,
-                               TimePoint now) {
+void DelaySurvey::record_reply(ReplicaId sender, const session::DelayReply& reply, TimePoint now) {
   if (number_ == 0 || reply.survey_number != number_ ||
-      (select_replicas({}) & sequencer::to_mask(sender)) != 0) {
+      (select_replicas({}) & session::to_mask(sender)) != 0) {
     return;
   }
   replies_.push_back({sender, now - start_time_ + std::chrono::milliseconds(reply.delay_ms)});
 }
 
-sequencer::ReplicaMask DelaySurvey::select_replicas(Duration min_delay) const {
-  sequencer::ReplicaMask replicas = 0;
+session::ReplicaMask DelaySurvey::select_replicas(Duration min_delay) const {
+  session::ReplicaMask replicas = 0;
   for (const Reply& reply : replies_) {
-    replicas |= reply.delay >= min_delay ? sequencer::to_mask(reply.sender) : 0;
+    replicas |= reply.delay >= min_delay ? session::to_mask(reply.sender) : 0;
   }
   return replicas;
 }

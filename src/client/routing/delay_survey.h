@@ -13,11 +13,11 @@ class DelaySurvey {
  public:
   // Discards the replies to earlier requests, including those that are still in flight.
   void send_requests(wire::Host& host, const ReplicaLinks& links);
-  void record_reply(ReplicaId sender, const sequencer::DelayReply& reply, TimePoint now);
+  void record_reply(ReplicaId sender, const session::DelayReply& reply, TimePoint now);
 
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   // The replicas whose stated delay plus round trip is at least `min_delay`.
-  [[nodiscard]] sequencer::ReplicaMask select_replicas(Duration min_delay) const;
+  [[nodiscard]] session::ReplicaMask select_replicas(Duration min_delay) const;
 
  private:
   struct Reply {

@@ -9,8 +9,8 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::ReplicaMask;
-using sequencer::to_mask;
+using session::ReplicaMask;
+using session::to_mask;
 
 // The difference in latency that is worth a move, and so the most that a lying ingress can add to
 // a client's median. It exceeds a durable write, which an order needs and a probe does not.
@@ -41,7 +41,7 @@ void IngressSelector::on_link_up(ReplicaId replica) {
   }
 }
 
-void IngressSelector::on_status(ReplicaId sender, const sequencer::IngressStatus& status) {
+void IngressSelector::on_status(ReplicaId sender, const session::IngressStatus& status) {
   if (status.preferred_ingress.value >= context_.config.get_replica_count()) {
     ++context_.counters.rejected_frames;
     return;
@@ -349,11 +349,10 @@ void IngressSelector::try_candidate() {
     links_.dial_replica(candidate_->replica);
   } else if (!candidate_->is_hinted) {
     candidate_->probe_time = now;
-    candidate_->probe = {context_.host.generate_random<sequencer::Nonce>()};
-    context_.host.send(*link,
-                       sequencer::QueryRequest{.request_id = kProbeRequestId,
-                                               .query = candidate_->probe,
-                                               .query_class = sequencer::QueryClass::kSession});
+    candidate_->probe = {context_.host.generate_random<session::Nonce>()};
+    context_.host.send(*link, session::QueryRequest{.request_id = kProbeRequestId,
+                                                    .query = candidate_->probe,
+                                                    .query_class = session::QueryClass::kSession});
   } else if (select_hinted_replica(now) == candidate_->replica &&
              timer_.get_deadline() - now > timer_.get_timeout() / 2) {
     ++context_.counters.followed_hints;
@@ -366,17 +365,17 @@ void IngressSelector::try_candidate() {
 
 // A read waits for no interval, queue or disk, so under load it would beat every ingress. Each
 // replica therefore states that difference, which also spares the client a handshake with it.
-void IngressSelector::on_probe_reply(ReplicaId sender, const sequencer::QueryReply& reply) {
-  const auto answer = wire::decode<sequencer::Answer>(reply.answer);
-  const auto* status = answer ? std::get_if<sequencer::ClientStatus>(&*answer) : nullptr;
+void IngressSelector::on_probe_reply(ReplicaId sender, const session::QueryReply& reply) {
+  const auto answer = wire::decode<session::Answer>(reply.answer);
+  const auto* status = answer ? std::get_if<session::ClientStatus>(&*answer) : nullptr;
   if (!ingress_ || !candidate_ || candidate_->replica != sender || !candidate_->probe_time ||
       status == nullptr) {
     return;
   }
   const TimePoint now = context_.host.get_time();
   const ReplicaMask repliers = replicas_.verify_macs(
-      sequencer::compute_answer_digest(
-          context_.id, wire::encode(sequencer::Query(candidate_->probe)), reply.answer, 0),
+      session::compute_answer_digest(context_.id, wire::encode(session::Query(candidate_->probe)),
+                                     reply.answer, 0),
       reply.replicas, reply.macs);
   const Duration margin = std::chrono::microseconds(status->latency_margin_us);
   for (const ReplicaId id : links_.get_order()) {

@@ -28,10 +28,10 @@ class IngressSelector final : public QueryRoute {
   // These two follow the calls of the same name on ReplicaLinks.
   void on_link_up(ReplicaId replica);
   void on_link_down() { schedule_review(); }
-  void on_status(ReplicaId sender, const sequencer::IngressStatus& status);
+  void on_status(ReplicaId sender, const session::IngressStatus& status);
   void on_deposition(ReplicaId sender, ReplicaId leader);
-  void on_probe_reply(ReplicaId sender, const sequencer::QueryReply& reply);
-  void on_delay_reply(ReplicaId sender, const sequencer::DelayReply& reply) {
+  void on_probe_reply(ReplicaId sender, const session::QueryReply& reply);
+  void on_delay_reply(ReplicaId sender, const session::DelayReply& reply) {
     survey_.record_reply(sender, reply, context_.host.get_time());
   }
   // `oldest_request_time` is when the client accepted its oldest pending request, or kNoDeadline.
@@ -55,7 +55,7 @@ class IngressSelector final : public QueryRoute {
   // After each check that keeps a stalled ingress, returns a link to another replica, in turn.
   [[nodiscard]] std::optional<wire::LinkId> take_hedge_link();
   [[nodiscard]] bool is_storage_full() const {
-    return ingress_ && (storage_full_reporters_ & sequencer::to_mask(ingress_->replica)) != 0;
+    return ingress_ && (storage_full_reporters_ & session::to_mask(ingress_->replica)) != 0;
   }
   // The most likely cause of a timeout at this moment.
   [[nodiscard]] Error describe_timeout() const;
@@ -66,8 +66,8 @@ class IngressSelector final : public QueryRoute {
     ReplicaId replica;
     bool is_hinted = false;
     std::optional<TimePoint> probe_time;
-    sequencer::StatusQuery probe;
-    sequencer::ReplicaMask probe_repliers = 0;
+    session::StatusQuery probe;
+    session::ReplicaMask probe_repliers = 0;
     // The candidate's own ClientStatus::latency_margin_us.
     Duration latency_margin{};
   };
@@ -76,12 +76,12 @@ class IngressSelector final : public QueryRoute {
   [[nodiscard]] TimePoint get_survey_time() const;
   [[nodiscard]] TimePoint get_survey_start_time() const;
   // The replicas whose reply for this check shows that they need at least `timeout`.
-  [[nodiscard]] sequencer::ReplicaMask select_slow_replicas(Duration timeout) const;
+  [[nodiscard]] session::ReplicaMask select_slow_replicas(Duration timeout) const;
   void check_ingress(Ingress& ingress, TimePoint oldest_request_time, TimePoint now);
   // Returns whether the timeout has grown.
   [[nodiscard]] bool record_timeout(Ingress& ingress, TimePoint oldest_request_time, TimePoint now);
   void leave_failed_ingress(ReplicaId replica, TimePoint now,
-                            sequencer::ReplicaMask preferred_replicas = 0);
+                            session::ReplicaMask preferred_replicas = 0);
   void enter_ingress(ReplicaId replica, bool is_hinted = false);
   void restart_timers(TimePoint now, bool keeps_deadline = false);
   void record_median(Duration median, TimePoint now);
@@ -108,9 +108,9 @@ class IngressSelector final : public QueryRoute {
   ReplicaId hedge_replica_;
   // The moves that surveys have caused since the last timeout.
   uint8_t early_move_count_ = 0;
-  sequencer::ReplicaMask storage_full_reporters_ = 0;
+  session::ReplicaMask storage_full_reporters_ = 0;
   // The ingresses that have failed since the last review.
-  sequencer::ReplicaMask failed_replicas_ = 0;
+  session::ReplicaMask failed_replicas_ = 0;
   TimePoint review_time_ = kNoDeadline;
   // The lowest latency of any request so far.
   Duration min_latency_ = Duration::max();

@@ -22,9 +22,9 @@ std::optional<Duration> IngressTimer::update_requests(TimePoint oldest_request_t
   return latency;
 }
 
-bool IngressTimer::record_timeout(ReplicaId ingress, sequencer::ReplicaMask slow_replicas) {
+bool IngressTimer::record_timeout(ReplicaId ingress, session::ReplicaMask slow_replicas) {
   request_time_ = kNoDeadline;
-  late_replicas_ |= sequencer::to_mask(ingress);
+  late_replicas_ |= session::to_mask(ingress);
   // All replicas report long delays in an outage too.
   if (!replicas_.is_quorum((late_replicas_ & replying_replicas_) |
                            (has_progress_ ? slow_replicas : 0))) {

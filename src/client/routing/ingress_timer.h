@@ -21,7 +21,7 @@ class IngressTimer {
       : replicas_(replicas), min_timeout_(min_timeout), timeout_(min_timeout) {}
 
   // `sender` has sent an acknowledgment or an answer, which may be late or invalid.
-  void record_reply(ReplicaId sender) { replying_replicas_ |= sequencer::to_mask(sender); }
+  void record_reply(ReplicaId sender) { replying_replicas_ |= session::to_mask(sender); }
   // A superseded move has committed. The slower moves before it are then skipped without a reply.
   void record_late_commit() {
     replying_replicas_ |= late_replicas_;
@@ -36,7 +36,7 @@ class IngressTimer {
   std::optional<Duration> update_requests(TimePoint oldest_request_time, TimePoint now);
   // The deadline has passed at `ingress`. `slow_replicas` have just reported delays for which the
   // timeout is too short. Returns whether the timeout has grown.
-  [[nodiscard]] bool record_timeout(ReplicaId ingress, sequencer::ReplicaMask slow_replicas);
+  [[nodiscard]] bool record_timeout(ReplicaId ingress, session::ReplicaMask slow_replicas);
   // When the unacknowledged move was sent, or kNoDeadline.
   void set_move_time(TimePoint time) { move_time_ = time; }
   void restart_timer(TimePoint now) { start_time_ = now; }
@@ -88,8 +88,8 @@ class IngressTimer {
   bool was_moving_ = false;
   bool has_completion_ = false;
   // These three cover the time since the timeout last grew, or a request last met it.
-  sequencer::ReplicaMask replying_replicas_ = 0;
-  sequencer::ReplicaMask late_replicas_ = 0;
+  session::ReplicaMask replying_replicas_ = 0;
+  session::ReplicaMask late_replicas_ = 0;
   // Whether an entry or a move has committed.
   bool has_progress_ = false;
 };

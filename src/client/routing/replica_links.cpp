@@ -5,7 +5,7 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::to_mask;
+using session::to_mask;
 
 // The wait for a handshake before the next replica is dialed too, and the wait before a replica
 // that failed is dialed again. It covers a handshake over 100 ms of round trip, and two replicas
@@ -128,7 +128,7 @@ void ReplicaLinks::request_link() {
   }
 }
 
-void ReplicaLinks::redial_replicas(sequencer::ReplicaMask replicas) {
+void ReplicaLinks::redial_replicas(session::ReplicaMask replicas) {
   for (const ReplicaId replica : order_) {
     if ((replicas & to_mask(replica)) != 0 && std::exchange(peers_[replica.value], {}).is_dialed) {
       context_.host.disconnect(to_principal(replica));
@@ -137,7 +137,7 @@ void ReplicaLinks::redial_replicas(sequencer::ReplicaMask replicas) {
   }
 }
 
-void ReplicaLinks::retain_replicas(sequencer::ReplicaMask replicas) {
+void ReplicaLinks::retain_replicas(session::ReplicaMask replicas) {
   dial_time_ = kNoDeadline;
   connection_errors_ = {};
   for (uint32_t index = 0; index < order_.size(); ++index) {
@@ -155,7 +155,7 @@ void ReplicaLinks::demote_replica(ReplicaId replica) {
 void ReplicaLinks::probe_link(ReplicaId replica) {
   const Peer& peer = peers_[replica.value];
   if (peer.link && peer.silence_deadline > context_.host.get_time() + kSilenceTimeout) {
-    context_.host.send_urgently(*peer.link, sequencer::IngressStatusRequest{});
+    context_.host.send_urgently(*peer.link, session::IngressStatusRequest{});
     start_silence_timer(replica, kSilenceTimeout);
   }
 }

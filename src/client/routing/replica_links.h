@@ -28,9 +28,9 @@ class ReplicaLinks {
   // Dials the replicas in order until one more link is up.
   void request_link();
   // Replaces the links to `replicas`, and the attempts to dial them.
-  void redial_replicas(sequencer::ReplicaMask replicas);
+  void redial_replicas(session::ReplicaMask replicas);
   // Disconnects all other replicas that are not pinned, and ends request_link.
-  void retain_replicas(sequencer::ReplicaMask replicas);
+  void retain_replicas(session::ReplicaMask replicas);
   // Moves `replica` to the end of the order, and probes its link.
   void demote_replica(ReplicaId replica);
   // Closes the link to `replica` unless it still carries frames. A working link stays, so that an
@@ -44,7 +44,7 @@ class ReplicaLinks {
     pinned_replicas_[replica.value] = is_pinned;
   }
   // retain_replicas also keeps the links to `replicas`, which may have answers under way.
-  void set_read_replicas(sequencer::ReplicaMask replicas) { read_replicas_ = replicas; }
+  void set_read_replicas(session::ReplicaMask replicas) { read_replicas_ = replicas; }
 
   [[nodiscard]] std::optional<wire::LinkId> find_link(ReplicaId replica) const {
     return peers_[replica.value].link;
@@ -88,7 +88,7 @@ class ReplicaLinks {
   TimePoint silence_check_time_ = kNoDeadline;
   std::array<Peer, kMaxNodeCount> peers_;
   std::bitset<kMaxNodeCount> pinned_replicas_;
-  sequencer::ReplicaMask read_replicas_ = 0;
+  session::ReplicaMask read_replicas_ = 0;
   std::vector<ReplicaId> order_;
   ConnectionErrors connection_errors_;
   KeyRefusals key_refusals_;

@@ -5,8 +5,8 @@
 
 namespace fenceline::client {
 
-using sequencer::ReplicaMask;
-using sequencer::to_mask;
+using session::ReplicaMask;
+using session::to_mask;
 
 ReplicaSet::ReplicaSet(ClientContext& context)
     : context_(context),
@@ -18,7 +18,7 @@ ReplicaSet::ReplicaSet(ClientContext& context)
   }
 }
 
-ReplicaMask ReplicaSet::apply_replacements(const sequencer::NodeReplacements& replacements) {
+ReplicaMask ReplicaSet::apply_replacements(const session::NodeReplacements& replacements) {
   if (replacements.changes.size() > 2 * kMaxNodeCount) {
     ++context_.counters.rejected_frames;
     return 0;
@@ -85,7 +85,7 @@ void ReplicaSet::publish_node(Principal node, const config::NodeConfig& entry) c
 void ReplicaSet::set_node(ReplicaId id, const config::NodeConfig& node) {
   publish_node(to_principal(id), node);
   nodes_[id.value] = node;
-  mac_keys_[id.value] = sequencer::derive_mac_key(context_.key, node.key, context_.config.id);
+  mac_keys_[id.value] = session::derive_mac_key(context_.key, node.key, context_.config.id);
   replaced_replicas_ &= ~to_mask(id);
   exclude_keys_below(id, node.key_version);
   if (context_.replaced_keys != nullptr &&

@@ -18,25 +18,24 @@ class ReplicaSet {
   explicit ReplicaSet(ClientContext& context);
 
   // These three return the replicas that have changed.
-  sequencer::ReplicaMask apply_replacements(const sequencer::NodeReplacements& replacements);
-  sequencer::ReplicaMask apply_moves(const config::ReplicaMoves& message);
-  sequencer::ReplicaMask apply_presented_key(Principal peer, const wire::CertifiedKey& key);
+  session::ReplicaMask apply_replacements(const session::NodeReplacements& replacements);
+  session::ReplicaMask apply_moves(const config::ReplicaMoves& message);
+  session::ReplicaMask apply_presented_key(Principal peer, const wire::CertifiedKey& key);
   // The operator has installed `key_version` of `replica`, whose address may be unknown.
   void exclude_keys_below(ReplicaId replica, uint64_t key_version);
 
   [[nodiscard]] const config::NodeConfig& get_node(ReplicaId id) const { return nodes_[id.value]; }
   [[nodiscard]] uint32_t get_quorum_size() const { return quorum_size_; }
   // Whether `replicas` is a witness quorum, and so includes a correct replica.
-  [[nodiscard]] bool is_quorum(sequencer::ReplicaMask replicas) const {
+  [[nodiscard]] bool is_quorum(session::ReplicaMask replicas) const {
     return static_cast<uint32_t>(std::popcount(replicas)) >= quorum_size_;
   }
   // False if `replica` does not exist, or the client knows that the operator has replaced `key`.
   [[nodiscard]] bool is_current_key(ReplicaId replica, const wire::CertifiedKey& key) const;
   [[nodiscard]] crypto::Mac compute_mac(ReplicaId replica, ByteView message) const;
   // Returns those of `replicas` whose element of `macs` is valid for `message`.
-  [[nodiscard]] sequencer::ReplicaMask verify_macs(ByteView message,
-                                                   sequencer::ReplicaMask replicas,
-                                                   ByteView macs) const;
+  [[nodiscard]] session::ReplicaMask verify_macs(ByteView message, session::ReplicaMask replicas,
+                                                 ByteView macs) const;
 
  private:
   // Returns nullptr for a node whose replacements are of no use to the process.
@@ -48,7 +47,7 @@ class ReplicaSet {
   ClientContext& context_;
   uint32_t quorum_size_;
   // Their keys in `nodes_` are known to be replaced.
-  sequencer::ReplicaMask replaced_replicas_ = 0;
+  session::ReplicaMask replaced_replicas_ = 0;
   std::array<std::optional<crypto::MacKey>, kMaxNodeCount> mac_keys_;
   std::vector<config::NodeConfig> nodes_;
   std::array<uint64_t, kMaxNodeCount> min_key_versions_{};

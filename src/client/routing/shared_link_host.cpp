@@ -96,7 +96,7 @@ TimePoint SharedLinkHost::poll() {
 }
 
 crypto::Mac SharedLinkHost::compute_proof(ReplicaId replica,
-                                          const sequencer::ProofInput& input) const {
+                                          const session::ProofInput& input) const {
   return replicas_->compute_mac(replica, input);
 }
 
@@ -107,7 +107,7 @@ void SharedLinkHost::on_channel_open(ReplicaId replica) {
   request_poll_();
 }
 
-void SharedLinkHost::on_channel_frame(sequencer::ChannelId channel, ByteView frame) {
+void SharedLinkHost::on_channel_frame(session::ChannelId channel, ByteView frame) {
   get_endpoint().on_frame({channel.value}, frame);
   request_poll_();
 }
@@ -132,7 +132,7 @@ std::vector<SharedLinkHost::Peer>::iterator SharedLinkHost::find_peer(ReplicaId 
 }
 
 const SharedLinkHost::Peer* SharedLinkHost::find_open_link(wire::LinkId link) const {
-  const auto found = std::ranges::find(peers_, sequencer::ChannelId{link.value}, &Peer::channel);
+  const auto found = std::ranges::find(peers_, session::ChannelId{link.value}, &Peer::channel);
   return found != peers_.end() && found->is_open ? &*found : nullptr;
 }
 

@@ -21,7 +21,7 @@ class CarrierPool {
   // Dials `target` with `key` unless it has a carrier.
   [[nodiscard]] Carrier& get_or_create_carrier(const CarrierTarget& target,
                                                const crypto::PrivateKey& key);
-  [[nodiscard]] sequencer::ChannelId allocate_channel_id() { return {++channel_count_}; }
+  [[nodiscard]] session::ChannelId allocate_channel_id() { return {++channel_count_}; }
 
  private:
   CarrierHostFactory create_host_;
@@ -62,7 +62,7 @@ class SharedLinkHost final : public wire::LinkAdapter, ChannelOwner {
     // Null until the next poll adds the channel.
     Carrier* carrier = nullptr;
     // Also identifies the core's link.
-    sequencer::ChannelId channel;
+    session::ChannelId channel;
     bool is_open = false;
   };
 
@@ -70,9 +70,9 @@ class SharedLinkHost final : public wire::LinkAdapter, ChannelOwner {
     return key_.get_public_key();
   }
   [[nodiscard]] crypto::Mac compute_proof(ReplicaId replica,
-                                          const sequencer::ProofInput& input) const override;
+                                          const session::ProofInput& input) const override;
   void on_channel_open(ReplicaId replica) override;
-  void on_channel_frame(sequencer::ChannelId channel, ByteView frame) override;
+  void on_channel_frame(session::ChannelId channel, ByteView frame) override;
   void on_channel_end(ReplicaId replica, const std::optional<ChannelFailure>& failure) override;
 
   [[nodiscard]] std::vector<Peer>::iterator find_peer(ReplicaId replica);

@@ -6,8 +6,8 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::kRenewalInterval;
-using sequencer::to_mask;
+using session::kRenewalInterval;
+using session::to_mask;
 
 // A release is repeated while the lease time advances this often, which takes over kLeaseDuration
 // unless renewals commit. So a renewal that holds it commits, or else the lease expires.
@@ -59,7 +59,7 @@ void Lease::remove_member(std::list<LeaseMember*>::iterator position) {
   }
 }
 
-void Lease::release_session(const sequencer::SessionIdentity& session) {
+void Lease::release_session(const session::SessionIdentity& session) {
   releases_.push_back({session, advance_count_ + kAdvancesPerRelease});
   ++unsent_release_count_;
 }
@@ -142,10 +142,10 @@ void Lease::send_request(ReplicaId replica) {
   Peer& peer = peers_[replica.value];
   peer.has_pending_request = true;
   peer.member->links_.start_silence_timer(replica, kLeaseSilenceTimeout);
-  peer.member->send_message(replica, sequencer::LeaseTimeRequest{key_.get_public_key()});
+  peer.member->send_message(replica, session::LeaseTimeRequest{key_.get_public_key()});
 }
 
-void Lease::handle_reply(ReplicaId replica, const sequencer::LeaseTimeReply& reply) {
+void Lease::handle_reply(ReplicaId replica, const session::LeaseTimeReply& reply) {
   Peer& peer = peers_[replica.value];
   if (!std::exchange(peer.has_pending_request, false) || reply.clocks.size() > peers_.size()) {
     return;
@@ -159,10 +159,10 @@ void Lease::handle_reply(ReplicaId replica, const sequencer::LeaseTimeReply& rep
 }
 
 void Lease::advance_lease_time(const LeaseMember& member,
-                               const std::vector<sequencer::ClockStatement>& clocks) {
-  sequencer::ReplicaMask signers = 0;
+                               const std::vector<session::ClockStatement>& clocks) {
+  session::ReplicaMask signers = 0;
   Duration signed_time = Duration::max();
-  for (const sequencer::ClockStatement& clock : clocks) {
+  for (const session::ClockStatement& clock : clocks) {
     if (clock.lease_time <= lease_time_ || clock.generation != generation_ ||
         !member.replicas_.is_current_key(clock.replica, clock.signature.key) ||
         !replica_keys_.verify_clock(member.context_.config, clock)) {
@@ -190,20 +190,20 @@ void Lease::send_renewals(LeaseMember& member, ReplicaId replica, Duration lease
   }
   do {
     // One renewal suffices to extend the lease, and only that one needs the ingress's priority.
-    sequencer::TimedRenewal renewal{key_.get_public_key(), std::exchange(lease_time, {})};
+    session::TimedRenewal renewal{key_.get_public_key(), std::exchange(lease_time, {})};
     while (release_count > 0 &&
-           renewal.released_sessions.size() < sequencer::kMaxReleasesPerRenewal) {
+           renewal.released_sessions.size() < session::kMaxReleasesPerRenewal) {
       renewal.released_sessions.push_back(releases_[releases_.size() - release_count--].session);
     }
     renewal.signature =
-        sequencer::sign_timed_renewal(key_, member.context_.config.id, generation_, renewal);
+        session::sign_timed_renewal(key_, member.context_.config.id, generation_, renewal);
     ++member.context_.counters.lease_renewals;
-    member.send_message(replica, sequencer::RenewalSubmission{std::move(renewal)});
+    member.send_message(replica, session::RenewalSubmission{std::move(renewal)});
   } while (release_count > 0);
 }
 
 LeaseMember::LeaseMember(LeaseBinding binding, ClientContext& context, const ReplicaSet& replicas,
-                         ReplicaLinks& links, const sequencer::SessionIdentity& session,
+                         ReplicaLinks& links, const session::SessionIdentity& session,
                          uint64_t generation)
     : binding_(std::move(binding)),
       lease_(*binding_.lease),
@@ -246,7 +246,7 @@ void LeaseMember::on_connect_failed(ReplicaId replica, const Error& error) {
   }
 }
 
-void LeaseMember::on_reply(ReplicaId sender, const sequencer::LeaseTimeReply& reply) {
+void LeaseMember::on_reply(ReplicaId sender, const session::LeaseTimeReply& reply) {
   if (lease_.peers_[sender.value].member == this) {
     lease_.handle_reply(sender, reply);
   }

@@ -40,14 +40,14 @@ class Lease {
   };
 
   struct Release {
-    sequencer::SessionIdentity session;
+    session::SessionIdentity session;
     // The value of `advance_count_` from which renewals omit the session.
     uint64_t end_advance_count = 0;
   };
 
   std::list<LeaseMember*>::iterator add_member(LeaseMember& member, uint64_t generation);
   void remove_member(std::list<LeaseMember*>::iterator position);
-  void release_session(const sequencer::SessionIdentity& session);
+  void release_session(const session::SessionIdentity& session);
 
   TimePoint poll(TimePoint now);
   void poll_replica(ReplicaId replica, TimePoint now);
@@ -60,9 +60,9 @@ class Lease {
   [[nodiscard]] LeaseMember* select_authorized_member(ReplicaId replica) const;
   void dial_replica(ReplicaId replica, LeaseMember& member);
   void send_request(ReplicaId replica);
-  void handle_reply(ReplicaId replica, const sequencer::LeaseTimeReply& reply);
+  void handle_reply(ReplicaId replica, const session::LeaseTimeReply& reply);
   void advance_lease_time(const LeaseMember& member,
-                          const std::vector<sequencer::ClockStatement>& clocks);
+                          const std::vector<session::ClockStatement>& clocks);
   // Renews the lease up to `lease_time`, and releases the last `release_count` of `releases_`.
   void send_renewals(LeaseMember& member, ReplicaId replica, Duration lease_time,
                      size_t release_count);
@@ -78,7 +78,7 @@ class Lease {
   // The highest that a witness quorum has signed in `generation_`, and how often that has risen.
   Duration lease_time_{};
   uint64_t advance_count_ = 0;
-  sequencer::ReplicaKeys replica_keys_;
+  session::ReplicaKeys replica_keys_;
   // Sessions without an owner, oldest first.
   std::deque<Release> releases_;
   size_t unsent_release_count_ = 0;
@@ -95,7 +95,7 @@ class LeaseMember {
  public:
   // The opening of `session`, in the history generation `generation`, is about to be sent.
   LeaseMember(LeaseBinding binding, ClientContext& context, const ReplicaSet& replicas,
-              ReplicaLinks& links, const sequencer::SessionIdentity& session, uint64_t generation);
+              ReplicaLinks& links, const session::SessionIdentity& session, uint64_t generation);
   LeaseMember(const LeaseMember&) = delete;
   LeaseMember& operator=(const LeaseMember&) = delete;
   // Releases the session, unless record_close was called.
@@ -108,7 +108,7 @@ class LeaseMember {
   // These two follow the calls of the same name on ReplicaLinks.
   void on_link_up(ReplicaId replica);
   void on_connect_failed(ReplicaId replica, const Error& error);
-  void on_reply(ReplicaId sender, const sequencer::LeaseTimeReply& reply);
+  void on_reply(ReplicaId sender, const session::LeaseTimeReply& reply);
   TimePoint poll() {
     return position_ == lease_.members_.begin() ? lease_.poll(context_.host.get_time())
                                                 : kNoDeadline;
@@ -128,9 +128,9 @@ class LeaseMember {
   ClientContext& context_;
   const ReplicaSet& replicas_;
   ReplicaLinks& links_;
-  sequencer::SessionIdentity session_;
+  session::SessionIdentity session_;
   // The replicas that have refused the client's key since their last link.
-  sequencer::ReplicaMask refusing_replicas_ = 0;
+  session::ReplicaMask refusing_replicas_ = 0;
   bool is_closed_ = false;
   std::list<LeaseMember*>::iterator position_;
 };

@@ -30,7 +30,7 @@ class LocalOpenings {
  public:
   [[nodiscard]] uint64_t assign_client_number() { return ++client_count_; }
 
-  void record_opening(const sequencer::Nonce& nonce, const LocalStart& start) {
+  void record_opening(const session::Nonce& nonce, const LocalStart& start) {
     if (openings_.size() == kMaxOpeningCount) {
       openings_.erase(openings_.begin());
     }
@@ -38,7 +38,7 @@ class LocalOpenings {
   }
 
   // The start of the client that signed the opening with `nonce`.
-  [[nodiscard]] std::optional<LocalStart> find_start(const sequencer::Nonce& nonce) const {
+  [[nodiscard]] std::optional<LocalStart> find_start(const session::Nonce& nonce) const {
     const auto found = std::ranges::find(openings_, nonce, &Opening::nonce);
     return found != openings_.end() ? std::optional(found->start) : std::nullopt;
   }
@@ -47,7 +47,7 @@ class LocalOpenings {
   static constexpr size_t kMaxOpeningCount = 16;
 
   struct Opening {
-    sequencer::Nonce nonce{};
+    session::Nonce nonce{};
     LocalStart start;
   };
 

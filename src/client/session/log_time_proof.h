@@ -14,7 +14,7 @@
 namespace fenceline::client {
 
 inline constexpr Duration kMaxBackdating = std::chrono::seconds(5);
-static_assert(kMaxBackdating > sequencer::kMaxClockLag);
+static_assert(kMaxBackdating > session::kMaxClockLag);
 
 // The replicas' clock, continued on the monotonic clock. It shows a lag of the log's time that the
 // host's clock hides, because it is behind or has stepped back.
@@ -33,7 +33,7 @@ class ClockBound {
   // By how much the clock at `local_time` exceeds `timestamp`, up to kMaxClockLag.
   [[nodiscard]] Duration get_lag(TimePoint local_time, WallTime timestamp) const {
     const WallTime min_time = timestamp - (local_time - local_time_);
-    return std::clamp(time_, min_time, min_time + sequencer::kMaxClockLag) - min_time;
+    return std::clamp(time_, min_time, min_time + session::kMaxClockLag) - min_time;
   }
 
  private:
@@ -50,7 +50,7 @@ struct LogTimeProof {
     const WallTime send_wall_time = host.get_wall_time() - (host.get_time() - send_time);
     return send_time + kMaxBackdating -
            std::clamp(send_wall_time - timestamp, bound.get_lag(send_time, timestamp),
-                      sequencer::kMaxClockLag);
+                      session::kMaxClockLag);
   }
 };
 

@@ -23,24 +23,23 @@ void encrypt_orders(const crypto::AeadKey& key, uint64_t sequence,
   wire::Writer writer(payload);
   writer.write(run.first_order_number);
   writer.write_raw(run.encoded_orders);
-  key.encrypt(sequence, sequencer::make_associated_data(previous_digest, run.order_count),
+  key.encrypt(sequence, session::make_associated_data(previous_digest, run.order_count),
               ByteView(payload).first(plaintext_size), payload);
 }
 
-bool OrderDecryptor::decrypt_entry(const crypto::AeadKey& key,
-                                   const sequencer::EntryRecord& record) {
+bool OrderDecryptor::decrypt_entry(const crypto::AeadKey& key, const session::EntryRecord& record) {
   if (record.payload.size() < crypto::kAeadTagBytes) {
     return false;
   }
   buffer_.resize(std::max(buffer_.size(), record.payload.size()));
   const MutableByteView plaintext(buffer_.data(), record.payload.size() - crypto::kAeadTagBytes);
   return key.decrypt(record.entry.sequence,
-                     sequencer::make_associated_data(record.previous_digest, record.order_count),
+                     session::make_associated_data(record.previous_digest, record.order_count),
                      record.payload, plaintext) &&
          parse_plaintext(plaintext, record);
 }
 
-bool OrderDecryptor::parse_plaintext(ByteView plaintext, const sequencer::EntryRecord& record) {
+bool OrderDecryptor::parse_plaintext(ByteView plaintext, const session::EntryRecord& record) {
   wire::Reader reader(plaintext);
   if (!reader.read(first_order_number_) || first_order_number_ == 0 ||
       first_order_number_ > UINT64_MAX - record.order_count) {

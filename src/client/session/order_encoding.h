@@ -42,8 +42,7 @@ class OrderDecryptor {
  public:
   // Returns false if the entry is void: it fails authentication, or its client encrypted something
   // other than `record.order_count` valid orders.
-  [[nodiscard]] bool decrypt_entry(const crypto::AeadKey& key,
-                                   const sequencer::EntryRecord& record);
+  [[nodiscard]] bool decrypt_entry(const crypto::AeadKey& key, const session::EntryRecord& record);
 
   // These describe the entry of the last call, if it returned true.
   [[nodiscard]] uint64_t get_first_order_number() const { return first_order_number_; }
@@ -53,7 +52,7 @@ class OrderDecryptor {
   }
 
  private:
-  [[nodiscard]] bool parse_plaintext(ByteView plaintext, const sequencer::EntryRecord& record);
+  [[nodiscard]] bool parse_plaintext(ByteView plaintext, const session::EntryRecord& record);
 
   Bytes buffer_;
   uint64_t first_order_number_ = 0;

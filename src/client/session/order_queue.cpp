@@ -13,7 +13,7 @@ constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(1);
 constexpr size_t kMaxRunBytes = 32 * kKiB;
 static_assert(sizeof(uint16_t) + sizeof(ClientId) + kMaxOrderBytes <= kMaxRunBytes);
 static_assert(sizeof(uint64_t) + kMaxRunBytes + crypto::kAeadTagBytes <=
-              sequencer::kMaxEntryPayloadBytes);
+              session::kMaxEntryPayloadBytes);
 
 }  // namespace
 
@@ -58,8 +58,7 @@ OrderRun OrderQueue::take_run(TimePoint max_acceptance_time) {
   OrderRun run{.first_order_number = orders_[first_unsealed_].number};
   const uint64_t run_offset = orders_[first_unsealed_].offset;
   size_t run_bytes = 0;
-  for (;
-       has_unsealed_orders(max_acceptance_time) && run.order_count < sequencer::kMaxOrdersPerEntry;
+  for (; has_unsealed_orders(max_acceptance_time) && run.order_count < session::kMaxOrdersPerEntry;
        ++first_unsealed_, ++run.order_count) {
     const Order& order = orders_[first_unsealed_];
     if (order.state == State::kRefused ||

@@ -33,7 +33,7 @@ class OrderQueue {
   // Whether the next run could take no further order.
   [[nodiscard]] bool has_full_run() const {
     return next_number_ - get_number(first_unsealed_) >=
-           std::min(sequencer::kMaxOrdersPerEntry, options_.max_pending_orders);
+           std::min(session::kMaxOrdersPerEntry, options_.max_pending_orders);
   }
   // When an unsealed order will first have spent half of its timeout.
   [[nodiscard]] TimePoint get_seal_deadline() const { return seal_deadline_; }

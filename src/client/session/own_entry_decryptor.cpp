@@ -5,8 +5,7 @@
 
 namespace fenceline::client {
 
-Result<const OrderDecryptor*> OwnEntryDecryptor::decrypt_entry(
-    const sequencer::EntryRecord& record) {
+Result<const OrderDecryptor*> OwnEntryDecryptor::decrypt_entry(const session::EntryRecord& record) {
   const std::optional<crypto::Secret> stream_secret = find_stream_secret(record.client_key);
   if (!stream_secret) {
     return make_error(ErrorCode::kUnauthorized,
@@ -14,9 +13,9 @@ Result<const OrderDecryptor*> OwnEntryDecryptor::decrypt_entry(
                       "retired/keys/client-{1}.key in the cluster directory",
                       record.get_last_slot(), context_.id.value);
   }
-  const crypto::AeadKey key(sequencer::derive_order_secret(
-      sequencer::derive_session_secret(*stream_secret, context_.config.id, context_.id,
-                                       record.entry.session, record.binding.session_nonce),
+  const crypto::AeadKey key(session::derive_order_secret(
+      session::derive_session_secret(*stream_secret, context_.config.id, context_.id,
+                                     record.entry.session, record.binding.session_nonce),
       record.binding.move_number));
   return decryptor_.decrypt_entry(key, record) ? &decryptor_ : nullptr;
 }

@@ -15,7 +15,7 @@ class OwnEntryDecryptor {
 
   // Returns the orders, valid until the next call, or nullptr if `record` is void. Fails if the
   // process has no key that could decrypt `record`.
-  [[nodiscard]] Result<const OrderDecryptor*> decrypt_entry(const sequencer::EntryRecord& record);
+  [[nodiscard]] Result<const OrderDecryptor*> decrypt_entry(const session::EntryRecord& record);
 
  private:
   [[nodiscard]] std::optional<crypto::Secret> find_stream_secret(const crypto::PublicKey& key);

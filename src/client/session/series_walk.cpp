@@ -3,8 +3,8 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::EntryKind;
-using sequencer::EntryRecord;
+using session::EntryKind;
+using session::EntryRecord;
 
 // About as many small records as fit one answer.
 constexpr uint32_t kMaxRecordCount = 256;
@@ -30,7 +30,7 @@ bool SeriesWalk::has_ended() const {
                              : remainder_.bound.max_value < first_order_number_);
 }
 
-std::optional<sequencer::SeriesQuery> SeriesWalk::make_query() const {
+std::optional<session::SeriesQuery> SeriesWalk::make_query() const {
   if (has_ended()) {
     return std::nullopt;
   }
@@ -39,12 +39,12 @@ std::optional<sequencer::SeriesQuery> SeriesWalk::make_query() const {
       slot > search_.floor_slot
           ? std::min(search_.start_slot - slot, (slot - search_.floor_slot) / 2)
           : 0;
-  return sequencer::SeriesQuery{remainder_.last_entry, slot - skipped_slot_count,
-                                skipped_slot_count == 0 ? record_count_ : 1};
+  return session::SeriesQuery{remainder_.last_entry, slot - skipped_slot_count,
+                              skipped_slot_count == 0 ? record_count_ : 1};
 }
 
-void SeriesWalk::apply_answer(const sequencer::SeriesQuery& query,
-                              const Result<sequencer::SeriesRecords>& answer) {
+void SeriesWalk::apply_answer(const session::SeriesQuery& query,
+                              const Result<session::SeriesRecords>& answer) {
   const bool is_removed = !answer && answer.error().code == ErrorCode::kOutOfRetention;
   const bool is_skipping = query.max_slot < query.start.last_slot;
   if (is_skipping && (answer || is_removed)) {

@@ -18,13 +18,13 @@ class SeriesWalk {
   static constexpr uint64_t kLastOrderOnly = UINT64_MAX;
 
   // Finds the orders from `first_order_number` up to and including the entry `last_record`.
-  SeriesWalk(OwnEntryDecryptor& decryptor, const sequencer::EntryRecord& last_record,
+  SeriesWalk(OwnEntryDecryptor& decryptor, const session::EntryRecord& last_record,
              uint64_t first_order_number);
 
   // The next query, or nullopt once the walk has ended.
-  [[nodiscard]] std::optional<sequencer::SeriesQuery> make_query() const;
-  void apply_answer(const sequencer::SeriesQuery& query,
-                    const Result<sequencer::SeriesRecords>& answer);
+  [[nodiscard]] std::optional<session::SeriesQuery> make_query() const;
+  void apply_answer(const session::SeriesQuery& query,
+                    const Result<session::SeriesRecords>& answer);
 
   // These describe a walk that has ended.
 
@@ -45,21 +45,21 @@ class SeriesWalk {
     // No entry of the move that ends at or below this slot can be skipped.
     uint64_t floor_slot = 0;
 
-    [[nodiscard]] bool covers_record(const sequencer::EntryRecord& record) const {
+    [[nodiscard]] bool covers_record(const session::EntryRecord& record) const {
       return record.entry.session == session && record.binding.move_number == move_number;
     }
   };
 
   [[nodiscard]] bool has_ended() const;
   // `record` is the last entry of `remainder_`.
-  void visit_next_record(const sequencer::EntryRecord& record);
+  void visit_next_record(const session::EntryRecord& record);
   // Skips `record` and all entries after it, if it is a void entry of the search.
-  [[nodiscard]] bool skip_to_record(const sequencer::EntryRecord& record);
+  [[nodiscard]] bool skip_to_record(const session::EntryRecord& record);
 
   OwnEntryDecryptor& decryptor_;
   uint64_t first_order_number_;
   // The part of the series that is not yet visited.
-  sequencer::SeriesEnd remainder_;
+  session::SeriesEnd remainder_;
   VoidSearch search_{.floor_slot = UINT64_MAX};
   // Doubles with each answer, so a short walk makes the replicas read little history.
   uint32_t record_count_ = 1;

@@ -10,7 +10,7 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::EntryKind;
+using session::EntryKind;
 
 // A move sends the whole window again.
 constexpr size_t kCongestedWindowBytes = 16 * kKiB;
@@ -41,7 +41,7 @@ Error make_session_closed_error() {
 
 Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
                  IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
-                 SessionObserver& observer, sequencer::Numbering numbering,
+                 SessionObserver& observer, session::Numbering numbering,
                  LeaseBinding lease_binding, std::optional<TimePoint> start_time,
                  std::optional<TimePoint> max_start_time)
     : context_(context),
@@ -64,14 +64,14 @@ Session::Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLink
 
 // ---- Opening and ending ----
 
-void Session::on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint) {
+void Session::on_end_hint(ReplicaId sender, const session::SessionEndHint& hint) {
   if (!issuer_ || hint.session < number_ || end_cause_) {
     return;
   }
   // A query that starts after a correct replica's hint confirms it, so only the first hint of each
   // replica holds back orders.
-  if ((end_hint_senders_ & sequencer::to_mask(sender)) == 0) {
-    end_hint_senders_ |= sequencer::to_mask(sender);
+  if ((end_hint_senders_ & session::to_mask(sender)) == 0) {
+    end_hint_senders_ |= session::to_mask(sender);
     ++unchecked_hint_count_;
     query_status();
   } else if (selector_.is_ingress(sender)) {
@@ -98,14 +98,14 @@ void Session::query_status() {
       query_status();
     }
   };
-  sequencer::StatusQuery query = queries_.make_status_query();
+  session::StatusQuery query = queries_.make_status_query();
   if (is_open_) {
-    sequencer::add_open_session_mark(query);
+    session::add_open_session_mark(query);
   }
-  queries_.start_query<sequencer::ClientStatus>(query, kNoDeadline, on_status);
+  queries_.start_query<session::ClientStatus>(query, kNoDeadline, on_status);
 }
 
-void Session::handle_status(const sequencer::ClientStatus& status) {
+void Session::handle_status(const session::ClientStatus& status) {
   const bool is_own_session =
       issuer_ && status.latest_session == number_ && status.session_nonce == nonce_;
   if (status.is_key_revoked) {
@@ -125,7 +125,7 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
         {ErrorCode::kTimeout,
          fmt::format("the lease of client {} expired: its Poller was not polled or could not "
                      "reach the cluster for {} s; connect again",
-                     context_.id.value, sequencer::kLeaseDuration / std::chrono::seconds(1))});
+                     context_.id.value, session::kLeaseDuration / std::chrono::seconds(1))});
   } else if (!is_open_ && !should_yield_to(status)) {
     resolve_opening(status);
   } else {
@@ -133,7 +133,7 @@ void Session::handle_status(const sequencer::ClientStatus& status) {
   }
 }
 
-void Session::resolve_opening(const sequencer::ClientStatus& status) {
+void Session::resolve_opening(const session::ClientStatus& status) {
   is_querying_status_ = true;
   const auto on_record = [this, status](const auto& record) {
     is_querying_status_ = false;
@@ -146,11 +146,11 @@ void Session::resolve_opening(const sequencer::ClientStatus& status) {
     unchecked_hint_count_ = 0;
     handle_status(status);
   };
-  queries_.start_query<sequencer::EntryRecord>(sequencer::EntryQuery{number_, 0}, kNoDeadline,
-                                               on_record);
+  queries_.start_query<session::EntryRecord>(session::EntryQuery{number_, 0}, kNoDeadline,
+                                             on_record);
 }
 
-bool Session::should_yield_to(const sequencer::ClientStatus& status) const {
+bool Session::should_yield_to(const session::ClientStatus& status) const {
   if (context_.local_openings != nullptr) {
     if (const auto start = context_.local_openings->find_start(status.session_nonce)) {
       return start->can_follow(local_start_);
@@ -158,13 +158,13 @@ bool Session::should_yield_to(const sequencer::ClientStatus& status) const {
   }
   // With `issuer_`, the session is known to be new, and a client that does not resume may have
   // queued orders.
-  return start_time_.is_successor(status, issuer_ && numbering_ == sequencer::Numbering::kRestart);
+  return start_time_.is_successor(status, issuer_ && numbering_ == session::Numbering::kRestart);
 }
 
 void Session::open_session(uint64_t number) {
   number_ = number;
   nonce_ = make_session_nonce(start_time_.get_time(local_start_.max_time - local_start_.min_time),
-                              context_.host.generate_random<sequencer::Nonce>());
+                              context_.host.generate_random<session::Nonce>());
   if (context_.local_openings != nullptr) {
     context_.local_openings->record_opening(nonce_, local_start_);
   }
@@ -174,7 +174,7 @@ void Session::open_session(uint64_t number) {
   if (lease_binding_.lease) {
     lease_ =
         std::make_unique<LeaseMember>(lease_binding_, context_, replicas_, links_,
-                                      sequencer::SessionIdentity{context_.id, nonce_}, generation);
+                                      session::SessionIdentity{context_.id, nonce_}, generation);
   }
   issuer_.emplace(context_.config, context_.key, context_.id, number_, nonce_, numbering_,
                   context_.host.generate_random<crypto::Secret>(),
@@ -216,12 +216,12 @@ void Session::move_session() {
     return;
   }
   const TimePoint now = context_.host.get_time();
-  const sequencer::SessionMove payload = issuer_->issue_move(ingress->replica);
+  const session::SessionMove payload = issuer_->issue_move(ingress->replica);
   Move move{.number = payload.number,
-            .digest = sequencer::compute_move_digest(context_.config.id, context_.id, number_,
-                                                     nonce_, payload.number),
+            .digest = session::compute_move_digest(context_.config.id, context_.id, number_, nonce_,
+                                                   payload.number),
             .send_time = now};
-  sequencer::append_entry(
+  session::append_entry(
       move.encoded_entry,
       {.kind = EntryKind::kMove, .client = context_.id, .payload = wire::encode(payload)});
   send_entries(move.number, 0, move.encoded_entry);
@@ -242,18 +242,18 @@ void Session::resolve_entries(uint64_t fence_sequence) {
     return;
   }
   is_resolving_ = true;
-  queries_.start_query<sequencer::Attestations>(
-      sequencer::AttestationQuery{number_, first_sequence,
-                                  static_cast<uint32_t>(end_sequence - first_sequence)},
+  queries_.start_query<session::Attestations>(
+      session::AttestationQuery{number_, first_sequence,
+                                static_cast<uint32_t>(end_sequence - first_sequence)},
       kNoDeadline, [this](const auto& attestations) { handle_attestations(attestations); });
 }
 
-void Session::handle_attestations(const Result<sequencer::Attestations>& attestations) {
+void Session::handle_attestations(const Result<session::Attestations>& attestations) {
   if (!attestations) {
     observer_.on_session_ended(make_lost_evidence_error());
     return;
   }
-  for (const sequencer::Attestation& attestation : attestations->values) {
+  for (const session::Attestation& attestation : attestations->values) {
     PendingEntry* entry = log_ ? log_->find_entry(attestation.sequence) : nullptr;
     if (entry != nullptr && entry->digest == attestation.digest) {
       ++context_.counters.attested_entries;
@@ -271,12 +271,12 @@ void Session::finish_resolution() {
   if (end_cause_) {
     observer_.on_session_ended(*end_cause_);
   } else if (move_ && move_->attestation) {
-    const crypto::Secret session_secret = sequencer::derive_session_secret(
+    const crypto::Secret session_secret = session::derive_session_secret(
         context_.stream_secret, context_.config.id, context_.id, number_, nonce_);
     log_move_number_ = move_->number;
     last_confirmed_sequence_ = move_->attestation->sequence;
     log_.emplace(context_, *move_->attestation,
-                 sequencer::derive_order_secret(session_secret, log_move_number_));
+                 session::derive_order_secret(session_secret, log_move_number_));
     move_.reset();
     move_start_time_ = kNoDeadline;
     if (std::exchange(is_open_, true)) {
@@ -290,7 +290,7 @@ void Session::finish_resolution() {
 
 // ---- Acknowledgments ----
 
-void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment) {
+void Session::on_acknowledgment(ReplicaId sender, const session::Acknowledgment& acknowledgment) {
   const TimePoint now = context_.host.get_time();
   if (log_ && acknowledgment.move_number == log_move_number_) {
     PendingEntry* entry = log_->find_entry(acknowledgment.sequence);
@@ -324,15 +324,15 @@ void Session::on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgmen
   }
 }
 
-void Session::handle_late_acknowledgment(const sequencer::Acknowledgment& acknowledgment) {
+void Session::handle_late_acknowledgment(const session::Acknowledgment& acknowledgment) {
   if (!move_ || acknowledgment.move_number < first_fresh_move_number_ ||
       acknowledgment.move_number >= move_->number) {
     return;
   }
-  const sequencer::MacInput input = sequencer::make_mac_input(
+  const session::MacInput input = session::make_mac_input(
       {acknowledgment.sequence, acknowledgment.last_slot,
-       sequencer::compute_move_digest(context_.config.id, context_.id, number_, nonce_,
-                                      acknowledgment.move_number)},
+       session::compute_move_digest(context_.config.id, context_.id, number_, nonce_,
+                                    acknowledgment.move_number)},
       acknowledgment.timestamp);
   if (replicas_.is_quorum(
           replicas_.verify_macs(input, acknowledgment.replicas, acknowledgment.macs))) {
@@ -341,10 +341,9 @@ void Session::handle_late_acknowledgment(const sequencer::Acknowledgment& acknow
   }
 }
 
-bool Session::verify_acknowledgment(ReplicaId sender,
-                                    const sequencer::Acknowledgment& acknowledgment,
+bool Session::verify_acknowledgment(ReplicaId sender, const session::Acknowledgment& acknowledgment,
                                     const crypto::Digest& digest) {
-  if (acknowledgment.digest_tag != sequencer::get_digest_tag(digest)) {
+  if (acknowledgment.digest_tag != session::get_digest_tag(digest)) {
     ++context_.counters.altered_digests;
     // A pending move already repairs the session.
     if (!move_) {
@@ -352,9 +351,9 @@ bool Session::verify_acknowledgment(ReplicaId sender,
     }
     return false;
   }
-  const sequencer::MacInput input = sequencer::make_mac_input(
+  const session::MacInput input = session::make_mac_input(
       {acknowledgment.sequence, acknowledgment.last_slot, digest}, acknowledgment.timestamp);
-  const sequencer::ReplicaMask valid_replicas =
+  const session::ReplicaMask valid_replicas =
       selector_.verify_macs(sender, input, acknowledgment.replicas, acknowledgment.macs);
   if (!replicas_.is_quorum(valid_replicas)) {
     return false;
@@ -482,7 +481,7 @@ TimePoint Session::append_entries(SessionLog& log, TimePoint now) {
 void Session::retransmit_entries(const Ingress& ingress) {
   const wire::LinkId link = ingress.link;
   // Frames that have not left the host are not lost.
-  if (context_.host.get_backlog_bytes(link) >= sequencer::kMaxEntryRunBytes ||
+  if (context_.host.get_backlog_bytes(link) >= session::kMaxEntryRunBytes ||
       context_.host.get_send_progress(link).unsent_bytes > 0) {
     return;
   }
@@ -503,8 +502,8 @@ void Session::send_entries(uint32_t move_number, uint64_t first_sequence, ByteVi
   }
 }
 
-sequencer::Submission Session::make_submission(const Ingress& ingress, uint32_t move_number,
-                                               uint64_t first_sequence, ByteView entries) const {
+session::Submission Session::make_submission(const Ingress& ingress, uint32_t move_number,
+                                             uint64_t first_sequence, ByteView entries) const {
   return {.path = wire::CausalPath{}.add_message(),
           .excluded_replicas = ingress.excluded_replicas,
           .session = number_,

@@ -34,18 +34,18 @@ class SessionObserver {
 class Session {
  public:
   // One AttestationQuery covers them all.
-  static constexpr size_t kMaxPendingEntries = sequencer::kMaxAttestationCount;
+  static constexpr size_t kMaxPendingEntries = session::kMaxAttestationCount;
   // An ingress queues this much, and one more entry, for each client.
   static constexpr size_t kMaxPendingBytes = 256 * kKiB;
 
   // Starts to open the session.
   Session(ClientContext& context, const ReplicaSet& replicas, ReplicaLinks& links,
           IngressSelector& selector, QueryChannel& queries, OrderQueue& orders,
-          SessionObserver& observer, sequencer::Numbering numbering, LeaseBinding lease_binding,
+          SessionObserver& observer, session::Numbering numbering, LeaseBinding lease_binding,
           std::optional<TimePoint> start_time, std::optional<TimePoint> max_start_time);
 
-  void on_acknowledgment(ReplicaId sender, const sequencer::Acknowledgment& acknowledgment);
-  void on_end_hint(ReplicaId sender, const sequencer::SessionEndHint& hint);
+  void on_acknowledgment(ReplicaId sender, const session::Acknowledgment& acknowledgment);
+  void on_end_hint(ReplicaId sender, const session::SessionEndHint& hint);
   // Issues a move to the current ingress.
   void move_session();
   void request_retransmission() { retransmission_timer_.force_expiry(); }
@@ -70,7 +70,7 @@ class Session {
     return move_ && !move_->attestation ? move_->send_time : kNoDeadline;
   }
   // Names the latest confirmed entry or move. Requires on_session_opened.
-  [[nodiscard]] sequencer::EntryQuery make_last_entry_query() const {
+  [[nodiscard]] session::EntryQuery make_last_entry_query() const {
     return {number_, last_confirmed_sequence_};
   }
 
@@ -80,39 +80,39 @@ class Session {
     Bytes encoded_entry;
     crypto::Digest digest{};
     TimePoint send_time;
-    std::optional<sequencer::Attestation> attestation;
+    std::optional<session::Attestation> attestation;
   };
 
   void query_status();
-  void handle_status(const sequencer::ClientStatus& status);
+  void handle_status(const session::ClientStatus& status);
   // Whether the latest session is of a later process, whose orders this one could repeat.
-  [[nodiscard]] bool should_yield_to(const sequencer::ClientStatus& status) const;
+  [[nodiscard]] bool should_yield_to(const session::ClientStatus& status) const;
   // Another process has opened a session above `number_`. Opens the next one only if this client's
   // unacknowledged opening did not commit.
-  void resolve_opening(const sequencer::ClientStatus& status);
+  void resolve_opening(const session::ClientStatus& status);
   void open_session(uint64_t number);
   void end_session(const Error& cause);
   // A quorum has confirmed that the session is not open.
   void leave_lease();
 
   [[nodiscard]] bool verify_acknowledgment(ReplicaId sender,
-                                           const sequencer::Acknowledgment& acknowledgment,
+                                           const session::Acknowledgment& acknowledgment,
                                            const crypto::Digest& digest);
-  void handle_late_acknowledgment(const sequencer::Acknowledgment& acknowledgment);
+  void handle_late_acknowledgment(const session::Acknowledgment& acknowledgment);
   void commit_confirmed_entries();
   // Determines the outcome of the pending entries, none of which can be applied at or above
   // `fence_sequence`.
   void resolve_entries(uint64_t fence_sequence);
-  void handle_attestations(const Result<sequencer::Attestations>& attestations);
+  void handle_attestations(const Result<session::Attestations>& attestations);
   void finish_resolution();
 
   // Returns the time of the next attempt.
   TimePoint append_entries(SessionLog& log, TimePoint now);
   void send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries);
   void retransmit_entries(const Ingress& ingress);
-  [[nodiscard]] sequencer::Submission make_submission(const Ingress& ingress, uint32_t move_number,
-                                                      uint64_t first_sequence,
-                                                      ByteView entries) const;
+  [[nodiscard]] session::Submission make_submission(const Ingress& ingress, uint32_t move_number,
+                                                    uint64_t first_sequence,
+                                                    ByteView entries) const;
   [[nodiscard]] bool has_pending_entries() const { return log_ && log_->get_entry_count() > 0; }
 
   ClientContext& context_;
@@ -127,7 +127,7 @@ class Session {
   bool is_querying_status_ = false;
   bool is_resolving_ = false;
   // The replicas that have reported the end of session `number_`.
-  sequencer::ReplicaMask end_hint_senders_ = 0;
+  session::ReplicaMask end_hint_senders_ = 0;
   // Their first hints that no status query has both followed and answered.
   uint32_t unchecked_hint_count_ = 0;
   // The move that `log_` follows.
@@ -156,13 +156,13 @@ class Session {
   std::optional<Error> end_cause_;
 
   std::optional<uint64_t> uncertain_order_number_;
-  sequencer::Numbering numbering_;
+  session::Numbering numbering_;
   StartTime start_time_;
   LocalStart local_start_;
   uint64_t number_ = 0;
-  sequencer::Nonce nonce_{};
+  session::Nonce nonce_{};
   // Empty until the session has its number.
-  std::optional<sequencer::MoveIssuer> issuer_;
+  std::optional<session::MoveIssuer> issuer_;
   LeaseBinding lease_binding_;
   std::unique_ptr<LeaseMember> lease_;
 };

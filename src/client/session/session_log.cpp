@@ -5,7 +5,7 @@
 
 namespace fenceline::client {
 
-using sequencer::EntryKind;
+using session::EntryKind;
 
 void SessionLog::append_orders(const OrderRun& run) {
   encrypt_orders(key_, get_end_sequence(), digest_, run, payload_buffer_);
@@ -14,20 +14,19 @@ void SessionLog::append_orders(const OrderRun& run) {
 
 void SessionLog::append_statement(EntryKind kind, std::optional<uint64_t> order_number) {
   statement_sequence_ = get_end_sequence();
-  append_entry(
-      kind, 0,
-      wire::encode(sequencer::sign_order_number(context_.key, kind, digest_, order_number)));
+  append_entry(kind, 0,
+               wire::encode(session::sign_order_number(context_.key, kind, digest_, order_number)));
   has_close_entry_ = kind == EntryKind::kCloseSession;
 }
 
 void SessionLog::append_entry(EntryKind kind, uint16_t order_count, ByteView payload) {
-  const sequencer::Entry entry{.kind = kind,
-                               .client = context_.id,
-                               .order_count = order_count,
-                               .previous_tag = sequencer::get_digest_tag(digest_),
-                               .payload = payload};
-  digest_ = sequencer::extend_session_digest(digest_, entry);
-  const auto size = static_cast<uint32_t>(sequencer::get_entry_size(entry));
+  const session::Entry entry{.kind = kind,
+                             .client = context_.id,
+                             .order_count = order_count,
+                             .previous_tag = session::get_digest_tag(digest_),
+                             .payload = payload};
+  digest_ = session::extend_session_digest(digest_, entry);
+  const auto size = static_cast<uint32_t>(session::get_entry_size(entry));
   entries_.push_back({.kind = kind,
                       .order_count = order_count,
                       .size = size,
@@ -35,7 +34,7 @@ void SessionLog::append_entry(EntryKind kind, uint16_t order_count, ByteView pay
                       .digest = digest_,
                       .append_time = context_.host.get_time()});
   wire::Writer writer(encoded_entries_.append_elements(size));
-  sequencer::write_entry(writer, entry);
+  session::write_entry(writer, entry);
 }
 
 void SessionLog::remove_oldest_entry() {
@@ -47,7 +46,7 @@ EntryRun SessionLog::get_run(uint64_t first_sequence) const {
   uint64_t sequence = first_sequence;
   size_t run_bytes = 0;
   while (sequence < get_end_sequence() &&
-         run_bytes + entries_[sequence].size <= sequencer::kMaxEntryRunBytes) {
+         run_bytes + entries_[sequence].size <= session::kMaxEntryRunBytes) {
     run_bytes += entries_[sequence++].size;
   }
   return {encoded_entries_.get_span(entries_[first_sequence].offset, run_bytes), sequence};

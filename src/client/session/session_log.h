@@ -19,7 +19,7 @@ struct Confirmation {
 };
 
 struct PendingEntry {
-  sequencer::EntryKind kind = sequencer::EntryKind::kOrders;
+  session::EntryKind kind = session::EntryKind::kOrders;
   uint16_t order_count = 0;
   // Its encoding in the log's buffer.
   uint32_t size = 0;
@@ -39,13 +39,13 @@ struct EntryRun {
 class SessionLog {
  public:
   // `move` is the attestation of the move, and `order_secret` its secret.
-  SessionLog(ClientContext& context, const sequencer::Attestation& move,
+  SessionLog(ClientContext& context, const session::Attestation& move,
              const crypto::Secret& order_secret)
       : context_(context), digest_(move.digest), entries_(move.sequence + 1), key_(order_secret) {}
 
   void append_orders(const OrderRun& run);
   // `kind` is kOrderNumberGap or kCloseSession.
-  void append_statement(sequencer::EntryKind kind, std::optional<uint64_t> order_number);
+  void append_statement(session::EntryKind kind, std::optional<uint64_t> order_number);
   void remove_oldest_entry();
 
   [[nodiscard]] uint64_t get_first_sequence() const { return entries_.get_begin_index(); }
@@ -62,7 +62,7 @@ class SessionLog {
   [[nodiscard]] EntryRun get_run(uint64_t first_sequence) const;
 
  private:
-  void append_entry(sequencer::EntryKind kind, uint16_t order_count, ByteView payload);
+  void append_entry(session::EntryKind kind, uint16_t order_count, ByteView payload);
 
   ClientContext& context_;
   crypto::Digest digest_;

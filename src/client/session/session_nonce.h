@@ -15,13 +15,13 @@ struct OpeningTime {
   FENCELINE_FIELDS(time, host_offset_ms)
 };
 
-[[nodiscard]] inline sequencer::Nonce make_session_nonce(OpeningTime time,
-                                                         sequencer::Nonce random_nonce) {
+[[nodiscard]] inline session::Nonce make_session_nonce(OpeningTime time,
+                                                       session::Nonce random_nonce) {
   wire::Writer(random_nonce).write(time);
   return random_nonce;
 }
 
-[[nodiscard]] inline OpeningTime get_opening_time(const sequencer::Nonce& nonce) {
+[[nodiscard]] inline OpeningTime get_opening_time(const session::Nonce& nonce) {
   constexpr size_t kSize = sizeof(OpeningTime::time) + sizeof(OpeningTime::host_offset_ms);
   return wire::decode<OpeningTime>(ByteView(nonce).first(kSize)).value_or(OpeningTime{});
 }

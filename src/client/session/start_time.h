@@ -36,7 +36,7 @@ class StartTime {
   }
 
   // Whether a faster status could change the result of is_successor, or correct a wrong clock.
-  [[nodiscard]] bool needs_another_status(const sequencer::ClientStatus& status) const {
+  [[nodiscard]] bool needs_another_status(const session::ClientStatus& status) const {
     const OpeningTime other = get_opening_time(status.session_nonce);
     const bool is_time_uncertain = other.time > std::max(lower_bound_, time_ - latency_) &&
                                    other.time < std::min(upper_bound_, time_ + latency_);
@@ -53,7 +53,7 @@ class StartTime {
 
   // Whether the latest session of `status` is of a client that started later. A time in the future
   // counts only with `can_be_ahead`, so that it does not block the identifier.
-  [[nodiscard]] bool is_successor(const sequencer::ClientStatus& status, bool can_be_ahead) const {
+  [[nodiscard]] bool is_successor(const session::ClientStatus& status, bool can_be_ahead) const {
     const OpeningTime other = get_opening_time(status.session_nonce);
     return status.min_session_age <= get_age() &&
            (is_later(other) || (can_be_ahead && other.time > time_));

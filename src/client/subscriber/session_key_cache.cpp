@@ -4,7 +4,7 @@
 
 namespace fenceline::client {
 
-const crypto::AeadKey* SessionKeyCache::load_key(const sequencer::EntryRecord& record) {
+const crypto::AeadKey* SessionKeyCache::load_key(const session::EntryRecord& record) {
   if (record.client.value >= keys_.size()) {
     keys_.resize(record.client.value + 1);
   }
@@ -12,13 +12,13 @@ const crypto::AeadKey* SessionKeyCache::load_key(const sequencer::EntryRecord& r
   if (cached.session != record.entry.session) {
     cached = {record.entry.session};
     if (const auto stream_secret = stream_key_.compute_shared_secret(record.client_key)) {
-      cached.session_secret = sequencer::derive_session_secret(
+      cached.session_secret = session::derive_session_secret(
           *stream_secret, cluster_id_, record.client, cached.session, record.binding.session_nonce);
     }
   }
   if ((!cached.key || cached.move_number != record.binding.move_number) && cached.session_secret) {
     cached.move_number = record.binding.move_number;
-    cached.key.emplace(sequencer::derive_order_secret(*cached.session_secret, cached.move_number));
+    cached.key.emplace(session::derive_order_secret(*cached.session_secret, cached.move_number));
   }
   return cached.key ? &*cached.key : nullptr;
 }

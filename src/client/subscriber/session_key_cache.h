@@ -18,7 +18,7 @@ class SessionKeyCache {
       : cluster_id_(cluster_id), stream_key_(stream_key) {}
 
   // The key of `record`, or nullptr if `record.client_key` is not a valid public key.
-  [[nodiscard]] const crypto::AeadKey* load_key(const sequencer::EntryRecord& record);
+  [[nodiscard]] const crypto::AeadKey* load_key(const session::EntryRecord& record);
 
   void prefetch_key(ClientId client) const;
 

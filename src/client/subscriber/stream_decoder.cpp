@@ -49,9 +49,9 @@ void StreamDecoder::deliver_buffered_events() {
   }
 }
 
-void StreamDecoder::on_entry(const sequencer::EntryRecord& record) {
+void StreamDecoder::on_entry(const session::EntryRecord& record) {
   const uint64_t last_slot = record.get_last_slot();
-  if (record.kind == sequencer::EntryKind::kOrders && last_slot >= options_.from_slot) {
+  if (record.kind == session::EntryKind::kOrders && last_slot >= options_.from_slot) {
     emit_orders(record);
   } else if (record.is_opening() && last_slot + 1 >= options_.from_slot) {
     // Keeps the key agreement out of the latency of the session's first order.
@@ -61,13 +61,13 @@ void StreamDecoder::on_entry(const sequencer::EntryRecord& record) {
 }
 
 void StreamDecoder::on_session_closed(ClientId client, uint64_t session,
-                                      sequencer::CloseCause cause) {
+                                      session::CloseCause cause) {
   if (state_.get_last_slot() + 1 >= options_.from_slot) {
     emit_session_event(client, session, cause);
   }
 }
 
-void StreamDecoder::emit_orders(const sequencer::EntryRecord& record) {
+void StreamDecoder::emit_orders(const session::EntryRecord& record) {
   const crypto::AeadKey* key = keys_.load_key(record);
   const uint64_t first_slot = record.get_first_slot();
   const bool is_authentic = key != nullptr && decryptor_.decrypt_entry(*key, record);

@@ -15,7 +15,7 @@
 
 namespace fenceline::client {
 
-class StreamDecoder final : private sequencer::StateObserver {
+class StreamDecoder final : private session::StateObserver {
  public:
   // `config` and `options` must outlive the decoder.
   StreamDecoder(const config::ClusterConfig& config, const crypto::PrivateKey& stream_key,
@@ -50,16 +50,16 @@ class StreamDecoder final : private sequencer::StateObserver {
   };
 
   void on_upcoming_entry(ClientId client) override { keys_.prefetch_key(client); }
-  void on_entry(const sequencer::EntryRecord& record) override;
-  void on_session_closed(ClientId client, uint64_t session, sequencer::CloseCause cause) override;
-  void emit_orders(const sequencer::EntryRecord& record);
+  void on_entry(const session::EntryRecord& record) override;
+  void on_session_closed(ClientId client, uint64_t session, session::CloseCause cause) override;
+  void emit_orders(const session::EntryRecord& record);
   void emit_session_event(ClientId client, uint64_t session,
                           std::optional<SessionCloseCause> cause);
   void deliver_order(const DeliveredOrder& order);
   void deliver_session_event(const SessionEvent& event);
 
   const SubscriberOptions& options_;
-  sequencer::StateMachine state_;
+  session::StateMachine state_;
   SessionKeyCache keys_;
   OrderDecryptor decryptor_;
   uint64_t next_slot_;

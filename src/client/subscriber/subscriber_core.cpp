@@ -13,7 +13,7 @@ uint64_t get_checkpoint_distance(const SubscriberOptions& options) {
   return options.on_session_event && !options.can_omit_leading_session_events ? 2 : 1;
 }
 
-consensus::LearnerOptions make_learner_options(const SubscriberOptions& options) {
+learner::LearnerOptions make_learner_options(const SubscriberOptions& options) {
   return {.start_before_seek_key =
               std::max<uint64_t>(options.from_slot, 1) - (get_checkpoint_distance(options) - 1),
           .max_start_batch_count =
@@ -160,7 +160,7 @@ void SubscriberCore::restart_stream() {
 }
 
 void SubscriberCore::publish_nodes() {
-  const consensus::Membership& membership = stream_->memory.get_remote().get_membership();
+  const learner::Membership& membership = stream_->memory.get_remote().get_membership();
   stream_->published_membership_version = membership.get_version();
   if (latest_config_ != nullptr) {
     for (const Principal node : config_.list_nodes()) {
@@ -187,7 +187,7 @@ void SubscriberCore::on_restore(uint64_t batch_count, ByteView state) {
   update_learner_pause();
 }
 
-void SubscriberCore::on_batch(const consensus::DecidedBatch& batch) {
+void SubscriberCore::on_batch(const learner::DecidedBatch& batch) {
   ++applied_batch_count_;
   if (!has_failed_) {
     stream_->decoder.apply_batch(batch.term, batch.payload, batch.number);

@@ -14,7 +14,7 @@
 
 namespace fenceline::client {
 
-class SubscriberCore final : public wire::Endpoint, private consensus::LearnerListener {
+class SubscriberCore final : public wire::Endpoint, private learner::LearnerListener {
  public:
   // `host`, `config` and `latest_config`, which can be null, must outlive the core.
   SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
@@ -26,7 +26,7 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   void catch_up(CatchUpCallback callback);
 
   // The highest decision that the memory nodes have shown, delivered or not.
-  [[nodiscard]] const consensus::Position& get_decided_position() const {
+  [[nodiscard]] const learner::Position& get_decided_position() const {
     return stream_->memory.get_decision().position;
   }
   [[nodiscard]] uint64_t get_next_slot() const { return stream_->decoder.get_next_slot(); }
@@ -61,8 +61,8 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
     explicit Stream(SubscriberCore& core);
 
     StreamDecoder decoder;
-    consensus::MemoryClient memory;
-    consensus::Learner learner;
+    learner::MemoryClient memory;
+    learner::Learner learner;
     size_t published_membership_version = 0;
     bool needs_restart = false;
   };
@@ -73,7 +73,7 @@ class SubscriberCore final : public wire::Endpoint, private consensus::LearnerLi
   // Passes the nodes' entries on to later streams, clients and subscribers.
   void publish_nodes();
   void on_restore(uint64_t batch_count, ByteView state) override;
-  void on_batch(const consensus::DecidedBatch& batch) override;
+  void on_batch(const learner::DecidedBatch& batch) override;
   void on_learner_error(const Error& error) override;
   // Fails if the decoder has reached `from_slot` within SubscriberOptions::delivered_batch_count.
   void validate_position(uint64_t batch_count);

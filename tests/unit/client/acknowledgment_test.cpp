@@ -8,7 +8,7 @@ namespace fenceline::client {
 namespace {
 
 using namespace std::chrono_literals;
-using sequencer::Submission;
+using session::Submission;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
@@ -29,7 +29,7 @@ TEST_F(AcknowledgmentTest, NeedsAWitnessQuorumOfMacs) {
 }
 
 TEST_F(AcknowledgmentTest, RejectsEveryAlteredByteOutsideTheHints) {
-  const sequencer::EntryRecord record = decide_orders({"a"})[0];
+  const session::EntryRecord record = decide_orders({"a"})[0];
   const Bytes frame = cluster.encode_acknowledgment(record, {0, 1, 2});
   cluster.submission_interval_us = UINT32_MAX;
   const Bytes frame_with_interval = cluster.encode_acknowledgment(record, {0, 1, 2});
@@ -63,8 +63,8 @@ TEST_F(AcknowledgmentTest, ReportsInSequenceAndRetransmitsAfterALostAcknowledgme
 }
 
 TEST_F(AcknowledgmentTest, TwoLiarsCannotAttestAnotherSlot) {
-  const sequencer::EntryRecord record = decide_orders({"a"})[0];
-  sequencer::EntryRecord false_record = record;
+  const session::EntryRecord record = decide_orders({"a"})[0];
+  session::EntryRecord false_record = record;
   false_record.entry.position.last_slot = 9;
   cluster.send_acknowledgment(false_record, {0, 1});
   cluster.send_acknowledgment(record, {2, 3});
@@ -74,7 +74,7 @@ TEST_F(AcknowledgmentTest, TwoLiarsCannotAttestAnotherSlot) {
 }
 
 TEST_F(AcknowledgmentTest, ExcludesFailedMacsAndLeavesOnceAQuorumHasFailed) {
-  const sequencer::EntryRecord record = decide_orders({"a"})[0];
+  const session::EntryRecord record = decide_orders({"a"})[0];
   const auto corrupt_mac = [&](uint32_t replica) {
     Bytes frame = cluster.encode_acknowledgment(record, {0, 1, replica});
     frame.back() ^= 1;
@@ -91,8 +91,8 @@ TEST_F(AcknowledgmentTest, ExcludesFailedMacsAndLeavesOnceAQuorumHasFailed) {
 }
 
 TEST_F(AcknowledgmentTest, StandbyCannotDiscreditOrThrottleTheIngress) {
-  const sequencer::EntryRecord record = decide_orders({"a"})[0];
-  sequencer::EntryRecord false_record = record;
+  const session::EntryRecord record = decide_orders({"a"})[0];
+  session::EntryRecord false_record = record;
   false_record.digest.back() ^= 1;
   cluster.deliver_frame(1, cluster.encode_acknowledgment(false_record, {0, 1, 2}));
   false_record.digest.front() ^= 1;
@@ -117,7 +117,7 @@ class ReplacedKeysTest : public ClientTest {
       cluster.connect_dialed_replicas();
       cluster.get_client().poll();
       cluster.deliver_message({cluster.get_ingress()},
-                              sequencer::NodeReplacements{{sign_as(kOperatorPrincipal, change)}});
+                              session::NodeReplacements{{sign_as(kOperatorPrincipal, change)}});
     }
   }
 

@@ -34,21 +34,21 @@ class ClientTest : public testing::Test {
 
   // Submits and decides `payloads`, and acknowledges nothing. The ingress alters the entry at
   // `tampered_index`, and the tags of the later ones so that they apply too.
-  std::vector<sequencer::EntryRecord> decide_orders(
+  std::vector<session::EntryRecord> decide_orders(
       const std::vector<std::string>& payloads,
       std::optional<size_t> tampered_index = std::nullopt) {
     submit_orders(payloads);
-    std::vector<sequencer::Entry> entries = cluster.take_submitted_entries();
+    std::vector<session::Entry> entries = cluster.take_submitted_entries();
     Bytes altered_payload;
     if (tampered_index) {
       altered_payload = copy_bytes(entries.at(*tampered_index).payload);
       altered_payload.front() ^= 1;
       entries[*tampered_index].payload = altered_payload;
     }
-    std::vector<sequencer::EntryRecord> records;
-    for (sequencer::Entry& entry : entries) {
+    std::vector<session::EntryRecord> records;
+    for (session::Entry& entry : entries) {
       if (!records.empty()) {
-        entry.previous_tag = sequencer::get_digest_tag(records.back().digest);
+        entry.previous_tag = session::get_digest_tag(records.back().digest);
       }
       std::ranges::copy(cluster.decide_entries({entry}), std::back_inserter(records));
     }

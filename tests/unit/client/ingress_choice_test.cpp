@@ -5,8 +5,8 @@ namespace fenceline::client {
 namespace {
 
 using namespace std::chrono_literals;
-using sequencer::IngressStatus;
-using sequencer::QueryRequest;
+using session::IngressStatus;
+using session::QueryRequest;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Key;
@@ -29,7 +29,7 @@ class IngressChoiceTest : public ClientTest {
       cluster.advance_time(latency);
       for (const auto& [replica, probe] : probes) {
         probed_replicas.push_back(replica);
-        cluster.send_answer(probe, sequencer::ClientStatus{.latency_margin_us = latency_margin_us},
+        cluster.send_answer(probe, session::ClientStatus{.latency_margin_us = latency_margin_us},
                             {0, 1, 2, 3, 4}, replica);
       }
       cluster.serve_requests();

@@ -5,8 +5,8 @@ namespace fenceline::client {
 namespace {
 
 using namespace std::chrono_literals;
-using sequencer::ClientStatus;
-using sequencer::QueryRequest;
+using session::ClientStatus;
+using session::QueryRequest;
 using testing::FieldsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -31,7 +31,7 @@ class ReadTest : public ClientTest {
   }
   // Commits one entry for each query of a full window.
   void commit_many_entries() {
-    submit_orders(std::vector<std::string>(sequencer::kMaxPendingQueries, "c"));
+    submit_orders(std::vector<std::string>(session::kMaxPendingQueries, "c"));
     cluster.serve_requests();
   }
 
@@ -42,8 +42,8 @@ class ReadTest : public ClientTest {
 TEST_F(ReadTest, TwoLiarsCannotDenyOrFalsifyASlot) {
   read_slot(2);
   const QueryRequest request = take_request();
-  cluster.send_answer(request, sequencer::OutOfRetention{}, {0, 1});
-  cluster.send_answer(request, sequencer::EntryRecord{}, {0, 1});
+  cluster.send_answer(request, session::OutOfRetention{}, {0, 1});
+  cluster.send_answer(request, session::EntryRecord{}, {0, 1});
   EXPECT_THAT(contents, IsEmpty());
   cluster.send_answer(request, cluster.compute_answer(request.query), {2, 3, 4});
   EXPECT_THAT(contents.at(0).value().own_order, testing::Optional(FieldsAre(2, "b")));
@@ -167,7 +167,7 @@ TEST_F(ReadTest, ReadsAreBoundedAndTimeOut) {
     read_slot(1 + index % 200);
   }
   EXPECT_THAT(contents, IsEmpty());
-  EXPECT_THAT(cluster.take_messages<QueryRequest>(0), SizeIs(sequencer::kMaxPendingQueries));
+  EXPECT_THAT(cluster.take_messages<QueryRequest>(0), SizeIs(session::kMaxPendingQueries));
   cluster.advance_time(6s);
   ASSERT_THAT(contents, SizeIs(ReadService::kMaxPendingReads + 1));
   EXPECT_EQ(contents.front().error().code, ErrorCode::kBackPressure);
@@ -183,7 +183,7 @@ TEST_F(ReadTest, QueryOfAMoveOvertakesAllPendingReads) {
   cluster.close_replica_link(0);
   cluster.send_acknowledgment(decide_orders({}).at(0));
   for (const QueryRequest& request : cluster.take_messages<QueryRequest>(1)) {
-    if (std::holds_alternative<sequencer::AttestationQuery>(request.query)) {
+    if (std::holds_alternative<session::AttestationQuery>(request.query)) {
       cluster.send_answer(request, cluster.compute_answer(request.query));
     }
   }
@@ -215,7 +215,7 @@ TEST_F(ReadTest, QueriesAscendAndOneServesAllReadsOfAnEntry) {
   for (auto requests = cluster.take_messages<QueryRequest>(0); !requests.empty();
        requests = cluster.take_messages<QueryRequest>(0)) {
     for (const QueryRequest& request : requests) {
-      queried_slots.push_back(std::get<sequencer::SlotQuery>(request.query).slot);
+      queried_slots.push_back(std::get<session::SlotQuery>(request.query).slot);
       cluster.send_answer(request, cluster.compute_answer(request.query));
     }
   }

@@ -38,11 +38,11 @@ class ResumptionTest : public ClientTest {
 
   // Commits one order, after which the ingress invents `entry_count` entries.
   void append_void_entries(size_t entry_count) {
-    sequencer::EntryRecord record = decide_orders({"x"}).at(0);
+    session::EntryRecord record = decide_orders({"x"}).at(0);
     for (size_t index = 0; index < entry_count; ++index) {
       record = cluster
                    .decide_entries({{.order_count = 1,
-                                     .previous_tag = sequencer::get_digest_tag(record.digest),
+                                     .previous_tag = session::get_digest_tag(record.digest),
                                      .payload = record.payload}})
                    .at(0);
     }
@@ -52,7 +52,7 @@ class ResumptionTest : public ClientTest {
 TEST_F(ResumptionTest, ResumeSkipsVoidEntriesAndFencesThePreviousProcess) {
   decide_orders({"c", "d", "e"}, /*tampered_index=*/1);
   submit_orders({"f"});
-  const std::vector<sequencer::Entry> delayed_entries = cluster.take_submitted_entries();
+  const std::vector<session::Entry> delayed_entries = cluster.take_submitted_entries();
   restart_client(/*should_resume=*/true);
   EXPECT_EQ(cluster.resumed_order_number, 3);
   EXPECT_THAT(cluster.decide_entries(delayed_entries), IsEmpty());

@@ -6,9 +6,9 @@
 namespace fenceline::client {
 namespace {
 
-using sequencer::Answer;
-using sequencer::Entry;
-using sequencer::EntryRecord;
+using session::Answer;
+using session::Entry;
+using session::EntryRecord;
 
 constexpr ClientId kClient{0};
 
@@ -22,8 +22,8 @@ const crypto::MacKey& get_mac_key(uint32_t replica, const crypto::PublicKey& cli
   std::optional<crypto::MacKey>& key = keys[{replica, client_key}];
   if (!key) {
     const config::GeneratedCluster& cluster = get_generated_cluster();
-    key = sequencer::derive_mac_key(cluster.keys.at(to_principal(ReplicaId{replica})), client_key,
-                                    cluster.config.id);
+    key = session::derive_mac_key(cluster.keys.at(to_principal(ReplicaId{replica})), client_key,
+                                  cluster.config.id);
   }
   return key.value();
 }
@@ -43,9 +43,9 @@ ScriptedCluster::ScriptedCluster()
   };
   // The log takes no entry before a quorum has stated its clocks.
   static const Bytes first_batch = [this] {
-    sequencer::BatchHeader header;
+    session::BatchHeader header;
     for (ReplicaId id; id.value < get_config().get_quorums().witness; ++id.value) {
-      header.clocks.push_back(sequencer::ReplicaSigner(get_config(), id, get_key(to_principal(id)))
+      header.clocks.push_back(session::ReplicaSigner(get_config(), id, get_key(to_principal(id)))
                                   .sign_clock(0, wall_time));
     }
     return wire::encode(header);
@@ -154,10 +154,10 @@ void ScriptedCluster::deliver_frame(uint32_t sender, ByteView frame) {
 std::vector<Entry> ScriptedCluster::take_submitted_entries() {
   client_->poll();
   std::vector<Entry> entries;
-  for (const auto& submission : take_messages<sequencer::Submission>(get_ingress())) {
+  for (const auto& submission : take_messages<session::Submission>(get_ingress())) {
     std::vector<Entry> run;
-    FENCELINE_CHECK(submission.entries.size() <= sequencer::kMaxEntryRunBytes);
-    FENCELINE_CHECK(sequencer::decode_entries(submission.entries, run));
+    FENCELINE_CHECK(submission.entries.size() <= session::kMaxEntryRunBytes);
+    FENCELINE_CHECK(session::decode_entries(submission.entries, run));
     entries.insert(entries.end(), run.begin(), run.end());
   }
   return entries;
@@ -173,12 +173,12 @@ std::vector<EntryRecord> ScriptedCluster::decide_entries(const std::vector<Entry
                                                          std::optional<uint32_t> ingress) {
   Bytes run;
   for (const Entry& entry : entries) {
-    sequencer::append_entry(run, entry);
+    session::append_entry(run, entry);
   }
   const size_t first_index = records_.size();
   apply_batch(wire::encode(
-      sequencer::BatchHeader{.timestamp = wall_time},
-      sequencer::Bundle{.ingress = {ingress ? *ingress : get_ingress()}, .entries = run}));
+      session::BatchHeader{.timestamp = wall_time},
+      session::Bundle{.ingress = {ingress ? *ingress : get_ingress()}, .entries = run}));
   return {records_.begin() + first_index, records_.end()};
 }
 
@@ -186,7 +186,7 @@ void ScriptedCluster::change_registry(const decltype(config::RegistryChange::act
   const Bytes change = wire::encode(
       config::sign_statement(config::RegistryChange{state_.get_registry_number() + 1, action},
                              get_config().id, get_key(kOperatorPrincipal)));
-  decide_entries({{.kind = sequencer::EntryKind::kRegistryChange, .payload = change}}, 0);
+  decide_entries({{.kind = session::EntryKind::kRegistryChange, .payload = change}}, 0);
 }
 
 void ScriptedCluster::replace_client_key() {
@@ -198,12 +198,12 @@ void ScriptedCluster::remove_history(uint64_t last_slot) {
   std::erase_if(records_, [&](const auto& record) { return record.get_last_slot() <= last_slot; });
 }
 
-std::pair<sequencer::ReplicaMask, Bytes> ScriptedCluster::compute_macs(
+std::pair<session::ReplicaMask, Bytes> ScriptedCluster::compute_macs(
     ByteView message, const ReplicaIndexes& witnesses) const {
-  sequencer::ReplicaMask replicas = 0;
+  session::ReplicaMask replicas = 0;
   Bytes macs;
   for (const uint32_t witness : witnesses) {
-    replicas |= sequencer::to_mask({witness});
+    replicas |= session::to_mask({witness});
     append_bytes(macs, get_mac_key(witness, process_key_).compute_mac(message));
   }
   return {replicas, macs};
@@ -211,18 +211,18 @@ std::pair<sequencer::ReplicaMask, Bytes> ScriptedCluster::compute_macs(
 
 Bytes ScriptedCluster::encode_acknowledgment(const EntryRecord& record,
                                              const ReplicaIndexes& witnesses) const {
-  const auto [replicas, macs] = compute_macs(
-      sequencer::make_mac_input(record.get_attestation(), record.timestamp), witnesses);
+  const auto [replicas, macs] =
+      compute_macs(session::make_mac_input(record.get_attestation(), record.timestamp), witnesses);
   return wire::encode_message(
-      sequencer::Acknowledgment{.path = {5, 1},
-                                .move_number = record.binding.move_number,
-                                .sequence = record.entry.sequence,
-                                .last_slot = record.get_last_slot(),
-                                .timestamp = record.timestamp,
-                                .digest_tag = sequencer::get_digest_tag(record.digest),
-                                .submission_interval_us = submission_interval_us,
-                                .replicas = replicas,
-                                .macs = macs});
+      session::Acknowledgment{.path = {5, 1},
+                              .move_number = record.binding.move_number,
+                              .sequence = record.entry.sequence,
+                              .last_slot = record.get_last_slot(),
+                              .timestamp = record.timestamp,
+                              .digest_tag = session::get_digest_tag(record.digest),
+                              .submission_interval_us = submission_interval_us,
+                              .replicas = replicas,
+                              .macs = macs});
 }
 
 void ScriptedCluster::send_acknowledgment(const EntryRecord& record,
@@ -232,30 +232,30 @@ void ScriptedCluster::send_acknowledgment(const EntryRecord& record,
 
 Answer ScriptedCluster::find_record(const std::function<bool(const EntryRecord&)>& is_match) const {
   const auto found = std::find_if(records_.rbegin(), records_.rend(), is_match);
-  return found == records_.rend() ? Answer(sequencer::OutOfRetention{}) : *found;
+  return found == records_.rend() ? Answer(session::OutOfRetention{}) : *found;
 }
 
-Answer ScriptedCluster::find_attestations(const sequencer::AttestationQuery& query) const {
-  sequencer::Attestations result;
+Answer ScriptedCluster::find_attestations(const session::AttestationQuery& query) const {
+  session::Attestations result;
   for (const EntryRecord& record : records_) {
     if (record.entry.session == query.session &&
         record.entry.sequence - query.first_sequence < query.count) {
       result.values.push_back(record.get_attestation());
     }
   }
-  const sequencer::ClientState& client = *state_.find_client(kClient);
-  const sequencer::EntryReference& last_entry =
+  const session::ClientState& client = *state_.find_client(kClient);
+  const session::EntryReference& last_entry =
       client.last_entry.session > query.session ? client.previous_session_end : client.last_entry;
   const uint64_t end_sequence =
       std::min(query.first_sequence + query.count, last_entry.sequence + 1);
   return query.first_sequence + result.values.size() < end_sequence
-             ? Answer(sequencer::OutOfRetention{})
+             ? Answer(session::OutOfRetention{})
              : result;
 }
 
-Answer ScriptedCluster::find_series(const sequencer::SeriesQuery& query) const {
-  sequencer::SeriesRecords result;
-  sequencer::EntryPosition position = query.start;
+Answer ScriptedCluster::find_series(const session::SeriesQuery& query) const {
+  session::SeriesRecords result;
+  session::EntryPosition position = query.start;
   for (auto record = records_.rbegin(); record != records_.rend(); ++record) {
     if (record->entry.position != position) {
       continue;
@@ -268,15 +268,15 @@ Answer ScriptedCluster::find_series(const sequencer::SeriesQuery& query) const {
       return result;
     }
   }
-  return sequencer::OutOfRetention{};
+  return session::OutOfRetention{};
 }
 
-Answer ScriptedCluster::compute_answer(const sequencer::Query& query) const {
-  const sequencer::ClientState& client = *state_.find_client(kClient);
+Answer ScriptedCluster::compute_answer(const session::Query& query) const {
+  const session::ClientState& client = *state_.find_client(kClient);
   return std::visit(
       Overloaded{
-          [&](const sequencer::StatusQuery& /*body*/) -> Answer {
-            return sequencer::ClientStatus{
+          [&](const session::StatusQuery& /*body*/) -> Answer {
+            return session::ClientStatus{
                 .last_slot = state_.get_last_slot(),
                 .latest_session = client.last_entry.session,
                 .session_nonce = client.binding.session_nonce,
@@ -284,33 +284,33 @@ Answer ScriptedCluster::compute_answer(const sequencer::Query& query) const {
                 .is_key_revoked = !client.is_registered || client.key != process_key_,
                 .wall_time = wall_time};
           },
-          [&](const sequencer::SlotQuery& body) {
+          [&](const session::SlotQuery& body) {
             return find_record([&](const auto& record) { return record.contains_slot(body.slot); });
           },
-          [&](const sequencer::EntryQuery& body) {
+          [&](const session::EntryQuery& body) {
             return find_record([&](const auto& record) {
               return record.entry.session == body.session && record.entry.sequence <= body.sequence;
             });
           },
-          [&](const sequencer::AttestationQuery& body) { return find_attestations(body); },
-          [&](const sequencer::SeriesQuery& body) { return find_series(body); }},
+          [&](const session::AttestationQuery& body) { return find_attestations(body); },
+          [&](const session::SeriesQuery& body) { return find_series(body); }},
       query);
 }
 
-void ScriptedCluster::send_answer(const sequencer::QueryRequest& request, const Answer& answer,
+void ScriptedCluster::send_answer(const session::QueryRequest& request, const Answer& answer,
                                   const ReplicaIndexes& witnesses, std::optional<uint32_t> sender) {
   const Bytes encoded_answer = wire::encode(answer);
   const auto [replicas, macs] = compute_macs(
-      sequencer::compute_answer_digest(kClient, wire::encode(request.query), encoded_answer),
+      session::compute_answer_digest(kClient, wire::encode(request.query), encoded_answer),
       witnesses);
   deliver_message({sender ? *sender : get_ingress()},
-                  sequencer::QueryReply{request.request_id, encoded_answer, replicas, macs});
+                  session::QueryReply{request.request_id, encoded_answer, replicas, macs});
 }
 
 bool ScriptedCluster::answer_queries() {
   client_->poll();
-  const auto requests = take_messages<sequencer::QueryRequest>(get_ingress());
-  for (const sequencer::QueryRequest& request : requests) {
+  const auto requests = take_messages<session::QueryRequest>(get_ingress());
+  for (const session::QueryRequest& request : requests) {
     send_answer(request, compute_answer(request.query));
   }
   return !requests.empty();
@@ -318,14 +318,14 @@ bool ScriptedCluster::answer_queries() {
 
 bool ScriptedCluster::serve_submissions() {
   const uint32_t ingress = get_ingress();
-  const auto submissions = take_messages<sequencer::Submission>(ingress);
-  for (const sequencer::Submission& submission : submissions) {
+  const auto submissions = take_messages<session::Submission>(ingress);
+  for (const session::Submission& submission : submissions) {
     std::vector<Entry> entries;
-    FENCELINE_CHECK(sequencer::decode_entries(submission.entries, entries));
+    FENCELINE_CHECK(session::decode_entries(submission.entries, entries));
     decide_entries(entries, ingress);
     for (const EntryRecord& record : records_) {
       const uint64_t sequence =
-          record.kind == sequencer::EntryKind::kMove ? 0 : record.entry.sequence;
+          record.kind == session::EntryKind::kMove ? 0 : record.entry.sequence;
       if (record.entry.session == submission.session &&
           record.binding.move_number == submission.move_number &&
           sequence - submission.first_sequence < entries.size()) {
@@ -333,7 +333,7 @@ bool ScriptedCluster::serve_submissions() {
       }
     }
     if (!state_.find_client(kClient)->has_open_session(submission.session)) {
-      deliver_message({ingress}, sequencer::SessionEndHint{submission.session});
+      deliver_message({ingress}, session::SessionEndHint{submission.session});
     }
   }
   return !submissions.empty();

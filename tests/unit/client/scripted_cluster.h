@@ -20,7 +20,7 @@ struct StreamSlot {
   std::string payload;
 };
 
-class ScriptedCluster final : public wire::Host, private sequencer::StateObserver {
+class ScriptedCluster final : public wire::Host, private session::StateObserver {
  public:
   static constexpr uint32_t kReplicaCount = 5;
 
@@ -67,25 +67,25 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   }
 
   // The entries of the submissions to the ingress.
-  std::vector<sequencer::Entry> take_submitted_entries();
+  std::vector<session::Entry> take_submitted_entries();
   // Decides `entries` as one bundle, by default of the client's ingress. Returns those that
   // applied.
-  std::vector<sequencer::EntryRecord> decide_entries(
-      const std::vector<sequencer::Entry>& entries, std::optional<uint32_t> ingress = std::nullopt);
+  std::vector<session::EntryRecord> decide_entries(const std::vector<session::Entry>& entries,
+                                                   std::optional<uint32_t> ingress = std::nullopt);
   void change_registry(const decltype(config::RegistryChange::action)& action);
   // Later processes use the new key.
   void replace_client_key();
   // Removes the entries that end at or below `last_slot`, as retention does.
   void remove_history(uint64_t last_slot = UINT64_MAX);
 
-  [[nodiscard]] Bytes encode_acknowledgment(const sequencer::EntryRecord& record,
+  [[nodiscard]] Bytes encode_acknowledgment(const session::EntryRecord& record,
                                             const ReplicaIndexes& witnesses) const;
-  void send_acknowledgment(const sequencer::EntryRecord& record,
+  void send_acknowledgment(const session::EntryRecord& record,
                            const ReplicaIndexes& witnesses = {0, 1, 2});
   // What a correct replica answers.
-  [[nodiscard]] sequencer::Answer compute_answer(const sequencer::Query& query) const;
+  [[nodiscard]] session::Answer compute_answer(const session::Query& query) const;
   // `sender` defaults to the ingress.
-  void send_answer(const sequencer::QueryRequest& request, const sequencer::Answer& answer,
+  void send_answer(const session::QueryRequest& request, const session::Answer& answer,
                    const ReplicaIndexes& witnesses = {0, 1, 2},
                    std::optional<uint32_t> sender = std::nullopt);
   // Returns whether the client had sent any query.
@@ -143,13 +143,13 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   std::vector<SessionEventKind> session_events;
 
  private:
-  void on_entry(const sequencer::EntryRecord& record) override { records_.push_back(record); }
-  [[nodiscard]] std::pair<sequencer::ReplicaMask, Bytes> compute_macs(
+  void on_entry(const session::EntryRecord& record) override { records_.push_back(record); }
+  [[nodiscard]] std::pair<session::ReplicaMask, Bytes> compute_macs(
       ByteView message, const ReplicaIndexes& witnesses) const;
-  [[nodiscard]] sequencer::Answer find_record(
-      const std::function<bool(const sequencer::EntryRecord&)>& is_match) const;
-  [[nodiscard]] sequencer::Answer find_attestations(const sequencer::AttestationQuery& query) const;
-  [[nodiscard]] sequencer::Answer find_series(const sequencer::SeriesQuery& query) const;
+  [[nodiscard]] session::Answer find_record(
+      const std::function<bool(const session::EntryRecord&)>& is_match) const;
+  [[nodiscard]] session::Answer find_attestations(const session::AttestationQuery& query) const;
+  [[nodiscard]] session::Answer find_series(const session::SeriesQuery& query) const;
   void apply_batch(Bytes batch);
   bool serve_submissions();
 
@@ -164,8 +164,8 @@ class ScriptedCluster final : public wire::Host, private sequencer::StateObserve
   uint64_t link_generation_ = 0;
   std::deque<Bytes> frames_;
   std::array<std::vector<const Bytes*>, kReplicaCount> inboxes_;
-  sequencer::StateMachine state_;
-  std::vector<sequencer::EntryRecord> records_;
+  session::StateMachine state_;
+  std::vector<session::EntryRecord> records_;
   SubscriberOptions subscriber_options_;
   StreamDecoder decoder_;
   std::unique_ptr<ClientCore> client_;

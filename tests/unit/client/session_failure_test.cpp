@@ -10,7 +10,7 @@ namespace fenceline::client {
 namespace {
 
 using namespace std::chrono_literals;
-using sequencer::Entry;
+using session::Entry;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -19,12 +19,12 @@ class SessionFailureTest : public ClientTest {
  protected:
   // Acts as another process with the client's key.
   void open_rival_session(uint64_t number, WallTime connect_time = {}, int32_t host_offset_ms = 0) {
-    sequencer::MoveIssuer issuer(
-        cluster.get_config(), cluster.get_key(to_principal(ClientId{0})), {0}, number,
-        make_session_nonce({connect_time, host_offset_ms}, {}), sequencer::Numbering::kRestart, {});
+    session::MoveIssuer issuer(cluster.get_config(), cluster.get_key(to_principal(ClientId{0})),
+                               {0}, number, make_session_nonce({connect_time, host_offset_ms}, {}),
+                               session::Numbering::kRestart, {});
     const Bytes payload = wire::encode(issuer.issue_move({0}));
     ASSERT_THAT(
-        cluster.decide_entries({{.kind = sequencer::EntryKind::kMove, .payload = payload}}, 0),
+        cluster.decide_entries({{.kind = session::EntryKind::kMove, .payload = payload}}, 0),
         SizeIs(1));
   }
 
@@ -52,10 +52,9 @@ class SessionFailureTest : public ClientTest {
   // other.
   void answer_with_false_clocks(Duration offset, Duration session_age = {},
                                 Duration false_session_age = {}) {
-    for (auto requests = cluster.take_messages<sequencer::QueryRequest>(0); !requests.empty();
-         requests = cluster.take_messages<sequencer::QueryRequest>(0)) {
-      auto status =
-          std::get<sequencer::ClientStatus>(cluster.compute_answer(requests.back().query));
+    for (auto requests = cluster.take_messages<session::QueryRequest>(0); !requests.empty();
+         requests = cluster.take_messages<session::QueryRequest>(0)) {
+      auto status = std::get<session::ClientStatus>(cluster.compute_answer(requests.back().query));
       status.min_session_age = session_age;
       cluster.send_answer(requests.back(), status, {0});
       status.min_session_age = false_session_age;
@@ -113,7 +112,7 @@ TEST_F(SessionFailureTest, SequenceNumberThatRecursAfterAMoveHasAnotherKeystream
   const Entry lost_entry = cluster.take_submitted_entries().at(1);
   cluster.close_replica_link(0);
   cluster.send_acknowledgment(decide_orders({}).at(0));
-  const sequencer::EntryRecord record = decide_orders({}).at(0);
+  const session::EntryRecord record = decide_orders({}).at(0);
   ASSERT_EQ(record.entry.sequence, 2);
   EXPECT_NE(copy_bytes(record.payload.subspan(16, 16)),
             copy_bytes(lost_entry.payload.subspan(16, 16)));
@@ -121,10 +120,10 @@ TEST_F(SessionFailureTest, SequenceNumberThatRecursAfterAMoveHasAnotherKeystream
 
 TEST_F(SessionFailureTest, TwoLiarsCannotEndASession) {
   cluster.start_ready_client();
-  const sequencer::EntryRecord record = decide_orders({"a"})[0];
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
-  const auto request = cluster.take_messages<sequencer::QueryRequest>(0).at(0);
-  cluster.send_answer(request, sequencer::ClientStatus{.is_key_revoked = true}, {3, 4});
+  const session::EntryRecord record = decide_orders({"a"})[0];
+  cluster.deliver_message({0}, session::SessionEndHint{1});
+  const auto request = cluster.take_messages<session::QueryRequest>(0).at(0);
+  cluster.send_answer(request, session::ClientStatus{.is_key_revoked = true}, {3, 4});
   cluster.send_answer(request, cluster.compute_answer(request.query), {0});
   cluster.send_acknowledgment(record);
   cluster.serve_requests();
@@ -156,7 +155,7 @@ TEST_F(SessionFailureTest, SupersededOpeningIsNotRepeatedAlthoughItWasNotAcknowl
   cluster.start_client();
   cluster.answer_queries();
   open_rival_session(decide_orders({"a"}).at(0).entry.session + 1);
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({0}, session::SessionEndHint{1});
   cluster.serve_requests();
   EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
@@ -168,7 +167,7 @@ TEST_F(SessionFailureTest, LostOpeningDoesNotSupersedeTheSuccessorThatTookItsNum
   submit_orders({"a"});
   ASSERT_THAT(cluster.take_submitted_entries(), SizeIs(1));
   open_rival_session(1, cluster.wall_time + 1s);
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({0}, session::SessionEndHint{1});
   cluster.serve_requests();
   EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
   EXPECT_THAT(cluster.session_events, ElementsAre(SessionEventKind::kOpened));
@@ -208,7 +207,7 @@ TEST_P(ClockOffsetTest, RestartedClientFollowsTheLateOpeningOfItsPredecessor) {
   cluster.start_client();
   cluster.answer_queries();
   ASSERT_THAT(cluster.decide_entries(opening), SizeIs(1));
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({0}, session::SessionEndHint{1});
   cluster.serve_requests();
   EXPECT_TRUE(cluster.get_client().is_ready());
 }
@@ -254,7 +253,7 @@ TEST_F(SessionFailureTest, OldClientYieldsAlthoughADisjointQuorumIsBehind) {
   StartTime start_time(cluster, std::nullopt);
   cluster.start_client();
   cluster.advance_time(20ms);
-  const sequencer::Nonce nonce = make_session_nonce({cluster.wall_time - 1s, 1000}, {});
+  const session::Nonce nonce = make_session_nonce({cluster.wall_time - 1s, 1000}, {});
   cluster.advance_time(20ms);
   start_time.record_status(cluster.get_time(), cluster.wall_time, cluster.wall_time);
   EXPECT_TRUE(start_time.is_successor({.session_nonce = nonce}, /*can_be_ahead=*/false));
@@ -265,7 +264,7 @@ TEST_F(SessionFailureTest, NonceHoldsTheLatestPossibleStart) {
   cluster.start_ready_client(
       {.start_time = cluster.get_time() - 3s, .max_start_time = cluster.get_time() - 1s});
   const auto status =
-      std::get<sequencer::ClientStatus>(cluster.compute_answer(sequencer::StatusQuery{}));
+      std::get<session::ClientStatus>(cluster.compute_answer(session::StatusQuery{}));
   EXPECT_EQ(get_opening_time(status.session_nonce).time, max_start_time);
 }
 
@@ -288,7 +287,7 @@ TEST_F(SessionFailureTest, OutageDoesNotHideAFastClock) {
   cluster.advance_time(300ms);
   cluster.serve_requests();
   const auto status =
-      std::get<sequencer::ClientStatus>(cluster.compute_answer(sequencer::StatusQuery{}));
+      std::get<session::ClientStatus>(cluster.compute_answer(session::StatusQuery{}));
   EXPECT_EQ(get_opening_time(status.session_nonce).time, start_time);
 }
 
@@ -321,10 +320,10 @@ TEST_F(SessionFailureTest, SessionThatIsOlderThanTheClientIsSupersededWhateverIt
 TEST_F(SessionFailureTest, DistantClientYieldsToASuccessorThatOpenedWithinItsLatency) {
   start_client_before_successor({});
   const WallTime opening_time = cluster.wall_time - 20ms;
-  for (auto requests = cluster.take_messages<sequencer::QueryRequest>(0); !requests.empty();
-       requests = cluster.take_messages<sequencer::QueryRequest>(0)) {
+  for (auto requests = cluster.take_messages<session::QueryRequest>(0); !requests.empty();
+       requests = cluster.take_messages<session::QueryRequest>(0)) {
     cluster.advance_time(30ms);
-    auto status = std::get<sequencer::ClientStatus>(cluster.compute_answer(requests.back().query));
+    auto status = std::get<session::ClientStatus>(cluster.compute_answer(requests.back().query));
     status.min_session_age = cluster.wall_time - opening_time;
     cluster.send_answer(requests.back(), status);
   }
@@ -349,7 +348,7 @@ TEST_F(SessionFailureTest, ClockThatSteppedBackDoesNotBlockAResumption) {
   cluster.start_client({.should_resume = true});
   cluster.answer_queries();
   open_rival_session(1, cluster.wall_time + 1s);
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({0}, session::SessionEndHint{1});
   cluster.serve_requests();
   EXPECT_TRUE(cluster.get_client().is_ready());
 }
@@ -366,11 +365,11 @@ TEST_F(SessionFailureTest, LostOpeningIsRepeatedAfterTwoSessionsOfOlderClients) 
 
 TEST_F(SessionFailureTest, EndHintDuringAStatusQueryCausesAnotherQuery) {
   cluster.start_ready_client();
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
-  const auto request = cluster.take_messages<sequencer::QueryRequest>(0).at(0);
-  const sequencer::Answer stale_status = cluster.compute_answer(request.query);
+  cluster.deliver_message({0}, session::SessionEndHint{1});
+  const auto request = cluster.take_messages<session::QueryRequest>(0).at(0);
+  const session::Answer stale_status = cluster.compute_answer(request.query);
   open_rival_session(2);
-  cluster.deliver_message({1}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({1}, session::SessionEndHint{1});
   cluster.send_answer(request, stale_status);
   cluster.serve_requests();
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
@@ -379,7 +378,7 @@ TEST_F(SessionFailureTest, EndHintDuringAStatusQueryCausesAnotherQuery) {
 TEST_F(SessionFailureTest, StandbyReportsTheEndThatASilentIngressOmits) {
   cluster.start_ready_client();
   open_rival_session(2);
-  cluster.deliver_message({1}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({1}, session::SessionEndHint{1});
   serve_next_ingress();
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
 }
@@ -387,7 +386,7 @@ TEST_F(SessionFailureTest, StandbyReportsTheEndThatASilentIngressOmits) {
 TEST_F(SessionFailureTest, OrderAfterAnEndHintIsRefusedWithoutHistory) {
   cluster.start_ready_client();
   open_rival_session(2);
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({0}, session::SessionEndHint{1});
   submit_orders({"a"});
   EXPECT_THAT(cluster.take_submitted_entries(), IsEmpty());
   cluster.answer_queries();
@@ -396,11 +395,11 @@ TEST_F(SessionFailureTest, OrderAfterAnEndHintIsRefusedWithoutHistory) {
 
 TEST_F(SessionFailureTest, RepeatedFalseEndHintsDelayNoOrder) {
   cluster.start_ready_client();
-  cluster.deliver_message({0, 1}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({0, 1}, session::SessionEndHint{1});
   cluster.serve_requests();
-  cluster.deliver_message({1}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({1}, session::SessionEndHint{1});
   EXPECT_FALSE(cluster.answer_queries());
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
+  cluster.deliver_message({0}, session::SessionEndHint{1});
   submit_orders({"a"});
   EXPECT_THAT(cluster.take_submitted_entries(), SizeIs(1));
 }
@@ -454,7 +453,7 @@ TEST_F(SessionFailureTest, LiarsThatAcceptARevokedKeyCannotDelayTheClose) {
   for (Duration time{}; time < 5s; time += 100ms) {
     fail_dials_for(100ms, /*refusing_replicas=*/{2, 3, 4});
     cluster.connect_dialed_replicas();
-    cluster.deliver_message({0, 1}, sequencer::IngressStatus{});
+    cluster.deliver_message({0, 1}, session::IngressStatus{});
   }
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnauthorized);
 }
@@ -509,9 +508,9 @@ TEST_F(SessionFailureTest, TakenSessionNumberCostsOneRetryAndLiarsCannotRaiseIt)
   cluster.answer_queries();
   open_rival_session(1);
   EXPECT_THAT(decide_orders({}), IsEmpty());
-  cluster.deliver_message({0}, sequencer::SessionEndHint{1});
-  const auto request = cluster.take_messages<sequencer::QueryRequest>(0).at(0);
-  cluster.send_answer(request, sequencer::ClientStatus{.latest_session = 9}, {3, 4});
+  cluster.deliver_message({0}, session::SessionEndHint{1});
+  const auto request = cluster.take_messages<session::QueryRequest>(0).at(0);
+  cluster.send_answer(request, session::ClientStatus{.latest_session = 9}, {3, 4});
   for (const uint32_t replica : {0, 1, 2}) {
     cluster.send_answer(request, cluster.compute_answer(request.query), {replica});
   }
@@ -556,10 +555,10 @@ void run_lying_ingress(ScriptedCluster& cluster,
     if (action == 0) {
       std::tie(entry, ingress) = earlier;
     } else if (action == 1) {
-      const sequencer::DigestTag previous_tag = std::exchange(entry, earlier.first).previous_tag;
+      const session::DigestTag previous_tag = std::exchange(entry, earlier.first).previous_tag;
       entry.previous_tag = previous_tag;
     }
-    for (const sequencer::EntryRecord& record : cluster.decide_entries({entry}, ingress)) {
+    for (const session::EntryRecord& record : cluster.decide_entries({entry}, ingress)) {
       if (draw_below(3) != 0) {
         cluster.send_acknowledgment(record);
       }

@@ -93,8 +93,8 @@ TEST_F(StreamDecoderTest, AddressedMessageIsNoOrderAndSurvivesAPause) {
 }
 
 TEST_F(StreamDecoderTest, CheckpointBeyondTheNextSlotIsAnErrorAndNotAGap) {
-  sequencer::StateMachine state(cluster.get_config());
-  sequencer::StateObserver observer;
+  session::StateMachine state(cluster.get_config());
+  session::StateObserver observer;
   for (const Bytes& batch : cluster.batches) {
     state.apply_batch(0, batch, observer);
   }

@@ -5,7 +5,7 @@ namespace fenceline::client {
 namespace {
 
 using namespace std::chrono_literals;
-using sequencer::Submission;
+using session::Submission;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
@@ -14,12 +14,12 @@ using SubmissionTest = ClientTest;
 
 TEST_F(SubmissionTest, OrdersBetweenTwoPollsShareEntries) {
   ClientCore& client = cluster.start_ready_client();
-  for (size_t index = 0; index <= sequencer::kMaxOrdersPerEntry; ++index) {
+  for (size_t index = 0; index <= session::kMaxOrdersPerEntry; ++index) {
     ASSERT_EQ(client.submit("secret").value(), index + 1);
   }
-  const std::vector<sequencer::Entry> entries = cluster.take_submitted_entries();
+  const std::vector<session::Entry> entries = cluster.take_submitted_entries();
   ASSERT_THAT(entries, SizeIs(2));
-  EXPECT_EQ(entries[0].order_count, sequencer::kMaxOrdersPerEntry);
+  EXPECT_EQ(entries[0].order_count, session::kMaxOrdersPerEntry);
   EXPECT_EQ(to_string_view(entries[0].payload).find("secret"), std::string::npos);
 }
 
@@ -103,7 +103,7 @@ TEST_F(SubmissionTest, SentOrderIsUnknownAtItsDeadlineAndResolvedLater) {
 
 TEST_F(SubmissionTest, FullDisksRefuseOrdersAndAFalseReportCostsOneTimeout) {
   ClientCore& client = cluster.start_ready_client();
-  cluster.deliver_message({0}, sequencer::IngressStatus{.is_storage_full = true});
+  cluster.deliver_message({0}, session::IngressStatus{.is_storage_full = true});
   ASSERT_TRUE(client.submit("a", 100ms) && client.submit("b"));
   cluster.advance_time(ingress_timeout);
   cluster.serve_requests();
@@ -145,8 +145,8 @@ TEST_F(SubmissionTest, FullEntryDoesNotWaitForTheInterval) {
   cluster.submission_interval_us = 100'000;
   cluster.send_acknowledgment(decide_orders({"a"})[0]);
   EXPECT_EQ(
-      decide_orders(std::vector<std::string>(sequencer::kMaxOrdersPerEntry, "b")).at(0).order_count,
-      sequencer::kMaxOrdersPerEntry);
+      decide_orders(std::vector<std::string>(session::kMaxOrdersPerEntry, "b")).at(0).order_count,
+      session::kMaxOrdersPerEntry);
 }
 
 TEST_F(SubmissionTest, OrderWaitsForTheIntervalOnlyHalfOfItsTimeout) {
@@ -197,7 +197,7 @@ TEST_F(SubmissionTest, FollowsOnlyAuthenticAndNewerReplicaReplacements) {
                                   .key_version = version};
     const config::RegistryChange change{version,
                                         config::ReplaceNode{to_principal(ReplicaId{0}), node}};
-    cluster.deliver_message({1}, sequencer::NodeReplacements{{sign_as(signer, change)}});
+    cluster.deliver_message({1}, session::NodeReplacements{{sign_as(signer, change)}});
     return cluster.dialed_keys[0] == node.key;
   };
   EXPECT_FALSE(announce_key(to_principal(ReplicaId{1}), 3));
@@ -215,7 +215,7 @@ TEST_F(SubmissionTest, OneSignatureBoundsTheNumbersAcrossAllRefusedOrders) {
   cluster.advance_time(10ms);
   cluster.answer_queries();
   cluster.send_acknowledgment(decide_orders({}).at(0));
-  const std::vector<sequencer::EntryRecord> records = decide_orders({});
+  const std::vector<session::EntryRecord> records = decide_orders({});
   ASSERT_THAT(records, SizeIs(11));
   EXPECT_EQ(records.back().series.bound.max_value + records.back().order_count, 20);
 }

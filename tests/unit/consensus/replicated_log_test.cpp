@@ -20,13 +20,13 @@ wire::LinkId get_replica_link(uint32_t replica) { return {replica + 10}; }
 struct Follower : testing::Test {
   Follower() {
     for (uint32_t node = 0; node < kNodeCount; ++node) {
-      log.on_link_up(get_memory_link(node), to_principal(MemoryNodeId{node}), true);
+      log.on_link_up(learner::get_memory_link(node), to_principal(MemoryNodeId{node}), true);
       if (node != kSelf.value) {
         log.on_link_up(get_replica_link(node), to_principal(ReplicaId{node}), true);
       }
     }
     log.on_link_up(kOperatorLink, kOperatorPrincipal, false);
-    receive_from_all_nodes(make_table(kFirstEpoch));
+    receive_from_all_nodes(learner::make_table(kFirstEpoch));
     receive_from_all_nodes(memory::LogReport{first_log.get_run(), {}});
   }
 
@@ -39,7 +39,7 @@ struct Follower : testing::Test {
   template <typename Message>
   void receive_from_all_nodes(const Message& message) {
     for (uint32_t node = 0; node < kNodeCount; ++node) {
-      receive_message(get_memory_link(node), message);
+      receive_message(learner::get_memory_link(node), message);
     }
   }
 
@@ -47,8 +47,9 @@ struct Follower : testing::Test {
   size_t answer_syncs() {
     size_t sync_count = 0;
     for (uint32_t node = 0; node < kNodeCount; ++node) {
-      for (const auto& request : host.take_sent<memory::SyncRequest>(get_memory_link(node))) {
-        receive_message(get_memory_link(node), memory::SyncReply{request.request_id});
+      for (const auto& request :
+           host.take_sent<memory::SyncRequest>(learner::get_memory_link(node))) {
+        receive_message(learner::get_memory_link(node), memory::SyncReply{request.request_id});
         ++sync_count;
       }
     }
@@ -67,7 +68,7 @@ struct Follower : testing::Test {
 
   uint64_t get_requested_term() {
     log.poll();
-    for (const auto& request : host.take_sent<memory::TermRequest>(get_memory_link(0))) {
+    for (const auto& request : host.take_sent<memory::TermRequest>(learner::get_memory_link(0))) {
       requested_term = request.term;
     }
     return requested_term;
@@ -79,10 +80,12 @@ struct Follower : testing::Test {
     return metrics.get_value(name);
   }
 
-  RecordingHost host;
-  RecordingListener listener;
-  ReplicatedLog log{host, get_test_cluster().config, kSelf, get_replica_key(kSelf.value), listener};
-  const ScriptedLog first_log = ScriptedLog::open_first(kFirstEpoch).add_batches("ab");
+  learner::RecordingHost host;
+  learner::RecordingListener listener;
+  ReplicatedLog log{host, learner::get_test_cluster().config, kSelf,
+                    learner::get_replica_key(kSelf.value), listener};
+  const learner::ScriptedLog first_log =
+      learner::ScriptedLog::open_first(kFirstEpoch).add_batches("ab");
   uint64_t requested_term = 0;
 };
 
@@ -103,11 +106,11 @@ TEST_F(Follower, DoesNotSuspectTheLeaderWhileMemoryNodesStall) {
 }
 
 TEST_F(Follower, DoesNotSuspectTheLeaderWhileDisksAreFull) {
-  memory::TableReport report = make_table(kFirstEpoch);
+  memory::TableReport report = learner::make_table(kFirstEpoch);
   report.table.is_disk_full = true;
   for (const uint32_t node : {0, 1, 2}) {
     EXPECT_FALSE(log.is_storage_full());
-    receive_message(get_memory_link(node), report);
+    receive_message(learner::get_memory_link(node), report);
   }
   advance_time(1s);
   EXPECT_TRUE(log.is_storage_full());
@@ -129,20 +132,22 @@ TEST_F(Follower, SkipsTheTermsOfDisconnectedAndResignedReplicas) {
 }
 
 TEST_F(Follower, JoinsATermThatOneNodeHasEntered) {
-  receive_message(get_memory_link(4), make_table({6, 0}));
+  receive_message(learner::get_memory_link(4), learner::make_table({6, 0}));
   EXPECT_EQ(get_requested_term(), 6);
 }
 
 TEST_F(Follower, SuspectsALeaderThatEquivocates) {
-  receive_message(get_memory_link(0), memory::LogReport{first_log.add_batches("X").get_run(3), {}});
-  receive_message(get_memory_link(4), memory::LogReport{first_log.add_batches("Y").get_run(3), {}});
+  receive_message(learner::get_memory_link(0),
+                  memory::LogReport{first_log.add_batches("X").get_run(3), {}});
+  receive_message(learner::get_memory_link(4),
+                  memory::LogReport{first_log.add_batches("Y").get_run(3), {}});
   EXPECT_EQ(get_requested_term(), 1);
 }
 
 TEST_F(Follower, CountsTheCopyOfATailAsProgressForALimitedTime) {
   constexpr Epoch kEpoch{0, 3};
-  ScriptedLog next_log = first_log.open_next(kEpoch, 3, std::string(1000, 'x'));
-  receive_from_all_nodes(make_table(kEpoch));
+  learner::ScriptedLog next_log = first_log.open_next(kEpoch, 3, std::string(1000, 'x'));
+  receive_from_all_nodes(learner::make_table(kEpoch));
   receive_from_all_nodes(memory::LogReport{next_log.get_run(), {}});
   const auto copy_slowly = [&](int batch_count) {
     for (; batch_count > 0; --batch_count) {
@@ -179,18 +184,18 @@ TEST_F(Follower, CertifiesOnlyWhatItReadsAfterSeeingTheWholeReadSetFenced) {
   constexpr Epoch kEpoch{1, 1};
   receive_message(get_replica_link(1), CertifyRequest{kEpoch, 0b00111});
   for (const uint32_t node : {0, 1, 3, 4}) {
-    receive_message(get_memory_link(node), make_table(kEpoch));
+    receive_message(learner::get_memory_link(node), learner::make_table(kEpoch));
   }
   EXPECT_EQ(answer_syncs(), 0);
 
-  receive_message(get_memory_link(2), make_table(kEpoch));
-  const ScriptedLog sealed_log = first_log.add_batches("c");
-  receive_message(get_memory_link(0), memory::LogReport{sealed_log.get_run(3), {}});
-  receive_message(get_memory_link(2), memory::LogReport{sealed_log.get_run(3), {}});
+  receive_message(learner::get_memory_link(2), learner::make_table(kEpoch));
+  const learner::ScriptedLog sealed_log = first_log.add_batches("c");
+  receive_message(learner::get_memory_link(0), memory::LogReport{sealed_log.get_run(3), {}});
+  receive_message(learner::get_memory_link(2), memory::LogReport{sealed_log.get_run(3), {}});
   EXPECT_TRUE(host.take_sent<CertifyReply>(get_replica_link(1)).empty());
 
   EXPECT_EQ(answer_syncs(), 3);
-  const Opening opening = host.take_sent<CertifyReply>(get_replica_link(1)).at(0).opening;
+  const learner::Opening opening = host.take_sent<CertifyReply>(get_replica_link(1)).at(0).opening;
   EXPECT_EQ(opening.anchor, first_log.get_prefix(3));
   EXPECT_EQ(opening.tail_length, 1);
 }
@@ -201,17 +206,17 @@ TEST_F(Follower, RejectsACertifyRequestFromAnotherReplicaThanTheLeader) {
 }
 
 TEST_F(Follower, SignsACheckpointAtADecidedOpeningAndServesItsState) {
-  const ScriptedLog next_log = first_log.open_next({1, 1}, 2, "bc").add_batches("bcd");
+  const learner::ScriptedLog next_log = first_log.open_next({1, 1}, 2, "bc").add_batches("bcd");
   receive_from_all_nodes(memory::LogReport{next_log.get_run(), {}});
   const memory::Checkpoint checkpoint =
-      host.take_sent<memory::TrimRequest>(get_memory_link(0)).back().checkpoint;
+      host.take_sent<memory::TrimRequest>(learner::get_memory_link(0)).back().checkpoint;
   EXPECT_EQ(checkpoint.prefix, next_log.get_prefix(3));
   EXPECT_EQ(checkpoint.batch_count, 3);
 
-  receive_message(get_memory_link(0), memory::StateRequest{checkpoint.state_digest});
-  const ByteView state = host.take_sent<memory::StateReply>(get_memory_link(0)).at(0).part;
+  receive_message(learner::get_memory_link(0), memory::StateRequest{checkpoint.state_digest});
+  const ByteView state = host.take_sent<memory::StateReply>(learner::get_memory_link(0)).at(0).part;
   EXPECT_EQ(crypto::compute_digest(state), checkpoint.state_digest);
-  EXPECT_EQ(to_string_view(decode_checkpoint_state(state).value().listener_state), "abc");
+  EXPECT_EQ(to_string_view(learner::decode_checkpoint_state(state).value().listener_state), "abc");
 }
 
 }  // namespace

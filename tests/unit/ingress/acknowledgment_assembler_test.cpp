@@ -2,12 +2,16 @@
 
 #include "../sequencer/sequencer_fixture.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
-class AcknowledgmentAssemblerTest : public SequencerTest {
+using namespace session::log_fixture;
+
+class AcknowledgmentAssemblerTest : public sequencer::SequencerTest {
  protected:
-  void on_entry(const EntryRecord& record) override { assembler.add_entry(record, {}, {}); }
+  void on_entry(const session::EntryRecord& record) override {
+    assembler.add_entry(record, {}, {});
+  }
 
   AcknowledgmentAssembler assembler{context, 16};
 };
@@ -22,4 +26,4 @@ TEST_F(AcknowledgmentAssemblerTest, ProgressOfAPeerEndsWithItsLink) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

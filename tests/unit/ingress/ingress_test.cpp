@@ -2,8 +2,10 @@
 
 #include "../sequencer/sequencer_fixture.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
+
+using namespace session::log_fixture;
 
 using testing::ElementsAre;
 using testing::Field;
@@ -14,39 +16,41 @@ constexpr size_t kRingCapacity = 16;
 wire::LinkId get_peer_link(uint32_t replica) { return {10 + replica}; }
 
 // Replica 1 leads, and Alice has opened her session here with entry number 1.
-class IngressTest : public SequencerTest {
+class IngressTest : public sequencer::SequencerTest {
  protected:
   IngressTest() {
     for (uint32_t replica = 1; replica < config.get_replica_count(); ++replica) {
       peers.on_link_up(get_peer_link(replica), {replica}, /*is_outgoing=*/true);
     }
     bundles.poll({.epoch = {1, 1}, .leader_link = get_peer_link(1)}, 0);
-    ingress.on_link_up(kAliceLink, kAlice);
-    ingress.on_link_up(kBobLink, kBob);
+    ingress.on_link_up(sequencer::kAliceLink, kAlice);
+    ingress.on_link_up(sequencer::kBobLink, kBob);
     submit_entries(0, opening);
     apply_entries({take_bundled_entries()});
   }
 
-  void on_entry(const EntryRecord& record) override {
+  void on_entry(const session::EntryRecord& record) override {
     service.on_entry(record);
-    if (record.kind == EntryKind::kMove) {
+    if (record.kind == session::EntryKind::kMove) {
       ingress.on_move(record);
     }
     assembler.add_entry(record, {}, {});
   }
 
   template <typename Message>
-  void receive_message(const Message& message, wire::LinkId link = kAliceLink) {
+  void receive_message(const Message& message, wire::LinkId link = sequencer::kAliceLink) {
     ingress.on_frame(link, *clients.find_link(link), wire::encode_message(message));
   }
-  void submit_entries(uint64_t first_sequence, ByteView run, ReplicaMask excluded_replicas = 0) {
-    receive_message(Submission{{}, excluded_replicas, 1, 1, first_sequence, run});
+  void submit_entries(uint64_t first_sequence, ByteView run,
+                      session::ReplicaMask excluded_replicas = 0) {
+    receive_message(session::Submission{{}, excluded_replicas, 1, 1, first_sequence, run});
   }
   Bytes take_bundled_entries() {
     host.frames.erase(get_peer_link(1));
     ingress.submit_bundles(nullptr);
     Bytes entries;
-    for (const auto& submission : host.get_messages<BundleSubmission>(get_peer_link(1))) {
+    for (const auto& submission :
+         host.get_messages<sequencer::BundleSubmission>(get_peer_link(1))) {
       append_bytes(entries, submission.bundle.entries);
     }
     return entries;
@@ -59,28 +63,29 @@ class IngressTest : public SequencerTest {
   }
   std::vector<uint64_t> take_acknowledged_sequences() {
     std::vector<uint64_t> sequences;
-    for (const Acknowledgment& acknowledgment : host.get_messages<Acknowledgment>(kAliceLink)) {
+    for (const session::Acknowledgment& acknowledgment :
+         host.get_messages<session::Acknowledgment>(sequencer::kAliceLink)) {
       sequences.push_back(acknowledgment.sequence);
     }
-    host.frames.erase(kAliceLink);
+    host.frames.erase(sequencer::kAliceLink);
     return sequences;
   }
-  std::vector<PeerQuery> forward_queries() {
+  std::vector<sequencer::PeerQuery> forward_queries() {
     relay.poll();
     service.poll();
-    return host.get_messages<PeerQuery>(get_peer_link(2));
+    return host.get_messages<sequencer::PeerQuery>(get_peer_link(2));
   }
 
   const Bytes opening = alice.make_move();
-  PeerTable peers{context};
-  ProposalQueue proposals{context};
-  BundleSender bundles{context, peers, proposals};
-  MacKeys mac_keys{context};
-  QueryService service{context,
-                       mac_keys,
-                       {},
-                       {[] { return 1; }, [](uint64_t /*barrier*/) { return true; }},
-                       std::bind_front(&QueryRelay::on_answer, &relay)};
+  sequencer::PeerTable peers{context};
+  sequencer::ProposalQueue proposals{context};
+  sequencer::BundleSender bundles{context, peers, proposals};
+  sequencer::MacKeys mac_keys{context};
+  query::QueryService service{context,
+                              mac_keys,
+                              {},
+                              {[] { return 1; }, [](uint64_t /*barrier*/) { return true; }},
+                              std::bind_front(&QueryRelay::on_answer, &relay)};
   ClientTable clients{context};
   AcknowledgmentAssembler assembler{context, kRingCapacity};
   QueryRelay relay{context, peers, service};
@@ -109,7 +114,7 @@ TEST_F(IngressTest, BundlesAnEarlyEntryOnlyOnceItsPredecessorArrives) {
 TEST_F(IngressTest, RefusesEarlyEntriesBeyondTheLimitAndBundlesThemOnlyIfResent) {
   std::vector<Bytes> entries = {alice.make_orders()};
   for (size_t index = 1; counters.refused_sequence_gap == 0; ++index) {
-    ASSERT_LE(index, kMaxAttestationCount + 1);
+    ASSERT_LE(index, session::kMaxAttestationCount + 1);
     submit_entries(index + 1, entries.emplace_back(alice.make_orders()));
   }
   const Bytes refused_entry = entries.back();
@@ -125,7 +130,7 @@ TEST_F(IngressTest, ClosesALinkThatSubmitsForAnotherClientOrTheOperator) {
                              make_registry_entry({1, config::RevokeClient{kBob}})}) {
     host.closed_links.clear();
     submit_entries(1, entry);
-    EXPECT_THAT(host.closed_links, ElementsAre(kAliceLink));
+    EXPECT_THAT(host.closed_links, ElementsAre(sequencer::kAliceLink));
   }
   EXPECT_THAT(take_bundled_entries(), IsEmpty());
 }
@@ -141,11 +146,11 @@ TEST_F(IngressTest, AcknowledgesOnceWithEarlyAndLateMacsOfAWitnessQuorum) {
 
 TEST_F(IngressTest, RepeatsAnAcknowledgmentWithoutTheExcludedReplicas) {
   add_macs({1, 2}, 1, 1);
-  submit_entries(0, opening, to_mask({1}));
+  submit_entries(0, opening, session::to_mask({1}));
   add_macs({4}, 1, 1);
-  const auto acknowledgments = host.get_messages<Acknowledgment>(kAliceLink);
-  ASSERT_THAT(acknowledgments, ElementsAre(Field(&Acknowledgment::replicas, 0b00111),
-                                           Field(&Acknowledgment::replicas, 0b10101)));
+  const auto acknowledgments = host.get_messages<session::Acknowledgment>(sequencer::kAliceLink);
+  ASSERT_THAT(acknowledgments, ElementsAre(Field(&session::Acknowledgment::replicas, 0b00111),
+                                           Field(&session::Acknowledgment::replicas, 0b10101)));
   EXPECT_EQ(copy_bytes(acknowledgments[1].macs),
             join_bytes({Bytes(16), Bytes(16, 2), Bytes(16, 4)}));
 }
@@ -170,68 +175,71 @@ TEST_F(IngressTest, DoesNotOutrunTheMacsOfAWitnessQuorum) {
 }
 
 TEST_F(IngressTest, RelaysAnAnswerOnlyWithAWitnessQuorumOfEqualOnes) {
-  receive_message(QueryRequest{7, 0, SlotQuery{1}});
+  receive_message(session::QueryRequest{7, 0, session::SlotQuery{1}});
   EXPECT_THAT(forward_queries(), IsEmpty());
   apply_entries({alice.make_orders()});
   const uint64_t query_id = forward_queries().at(0).query_id;
   for (const uint32_t replica : {0, 1, 2}) {
     relay.on_answer({replica}, {query_id, crypto::Digest{replica == 1}}, {});
   }
-  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink), IsEmpty());
+  EXPECT_THAT(host.get_messages<session::QueryReply>(sequencer::kAliceLink), IsEmpty());
   relay.on_answer({3}, {query_id}, {});
-  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink),
-              ElementsAre(Field(&QueryReply::replicas, 0b01101)));
+  EXPECT_THAT(host.get_messages<session::QueryReply>(sequencer::kAliceLink),
+              ElementsAre(Field(&session::QueryReply::replicas, 0b01101)));
 }
 
 TEST_F(IngressTest, SendsALargeAnswerOncePerLinkAndRequest) {
   apply_entries({alice.make_orders()});
   const Bytes answer(4 * kKiB);
-  const auto count_replies = [&](const QueryRequest& request, wire::LinkId link) {
+  const auto count_replies = [&](const session::QueryRequest& request, wire::LinkId link) {
     host.frames.clear();
     receive_message(request, link);
     relay.poll();
-    for (const PeerQuery& query : host.get_messages<PeerQuery>(get_peer_link(2))) {
+    for (const sequencer::PeerQuery& query :
+         host.get_messages<sequencer::PeerQuery>(get_peer_link(2))) {
       for (const uint32_t replica : {0, 1, 2}) {
         relay.on_answer({replica}, {query.query_id}, answer);
       }
     }
-    return host.get_messages<QueryReply>(link).size();
+    return host.get_messages<session::QueryReply>(link).size();
   };
-  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kAliceLink), 1U);
-  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kAliceLink), 0U);
-  EXPECT_EQ(count_replies({7, 0, SlotQuery{1}}, kBobLink), 1U);
-  EXPECT_EQ(count_replies({8, 0, SlotQuery{1}}, kAliceLink), 1U);
-  EXPECT_EQ(count_replies({7, 0b10000, SlotQuery{1}}, kAliceLink), 1U);
+  EXPECT_EQ(count_replies({7, 0, session::SlotQuery{1}}, sequencer::kAliceLink), 1U);
+  EXPECT_EQ(count_replies({7, 0, session::SlotQuery{1}}, sequencer::kAliceLink), 0U);
+  EXPECT_EQ(count_replies({7, 0, session::SlotQuery{1}}, sequencer::kBobLink), 1U);
+  EXPECT_EQ(count_replies({8, 0, session::SlotQuery{1}}, sequencer::kAliceLink), 1U);
+  EXPECT_EQ(count_replies({7, 0b10000, session::SlotQuery{1}}, sequencer::kAliceLink), 1U);
 }
 
 TEST_F(IngressTest, RelaysNoStatusAboveItsOwnLastSlot) {
-  receive_message(QueryRequest{7, 0, StatusQuery{}});
+  receive_message(session::QueryRequest{7, 0, session::StatusQuery{}});
   const uint64_t query_id = forward_queries().at(0).query_id;
   for (const uint32_t replica : {1, 2, 3}) {
-    relay.on_answer({replica}, {.query_id = query_id, .status = ClientStatus{replica}}, {});
+    relay.on_answer({replica}, {.query_id = query_id, .status = session::ClientStatus{replica}},
+                    {});
   }
-  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink), IsEmpty());
+  EXPECT_THAT(host.get_messages<session::QueryReply>(sequencer::kAliceLink), IsEmpty());
   apply_entries({alice.make_orders(2)});
   relay.poll();
-  EXPECT_THAT(host.get_messages<QueryReply>(kAliceLink),
-              ElementsAre(Field(&QueryReply::replicas, 1), Field(&QueryReply::replicas, 2),
-                          Field(&QueryReply::replicas, 4)));
+  EXPECT_THAT(host.get_messages<session::QueryReply>(sequencer::kAliceLink),
+              ElementsAre(Field(&session::QueryReply::replicas, 1),
+                          Field(&session::QueryReply::replicas, 2),
+                          Field(&session::QueryReply::replicas, 4)));
 }
 
 TEST_F(IngressTest, FloodOfQueriesDelaysNoOtherLinkAndEndsWithItsLink) {
   for (uint64_t request_id = 0; request_id < 1000; ++request_id) {
-    receive_message(QueryRequest{request_id, 0, StatusQuery{}});
+    receive_message(session::QueryRequest{request_id, 0, session::StatusQuery{}});
   }
-  receive_message(QueryRequest{1, 0, StatusQuery{}}, kBobLink);
+  receive_message(session::QueryRequest{1, 0, session::StatusQuery{}}, sequencer::kBobLink);
   EXPECT_EQ(forward_queries().at(1).client, kBob);
   host.frames.clear();
-  ingress.on_link_down(kAliceLink);
+  ingress.on_link_down(sequencer::kAliceLink);
   EXPECT_THAT(forward_queries(), IsEmpty());
 }
 
 TEST_F(IngressTest, ForwardsNoQueryOfABackloggedLink) {
   host.backlog_bytes = 2 * kMiB;
-  receive_message(QueryRequest{1, 0, EntryQuery{1, 0}});
+  receive_message(session::QueryRequest{1, 0, session::EntryQuery{1, 0}});
   EXPECT_THAT(forward_queries(), IsEmpty());
   host.backlog_bytes = 0;
   EXPECT_EQ(forward_queries().size(), 1U);
@@ -240,13 +248,14 @@ TEST_F(IngressTest, ForwardsNoQueryOfABackloggedLink) {
 TEST_F(IngressTest, BoundedNumberOfRenewalsOvertakesTheOrdersOfTheirClient) {
   const crypto::PrivateKey lease_key{crypto::Secret{7}};
   apply_entries(
-      {SessionWriter(kBob, 1, Numbering::kContinue, 1, lease_key.get_public_key()).make_move()});
+      {SessionWriter(kBob, 1, session::Numbering::kContinue, 1, lease_key.get_public_key())
+           .make_move()});
   const Bytes orders = make_run(alice, 20);
   submit_entries(1, orders);
-  const TimedRenewal renewal = make_timed_renewal(lease_key, 1s);
+  const session::TimedRenewal renewal = make_timed_renewal(lease_key, 1s);
   std::vector<Bytes> expected_entries(kMaxLinksPerClient + 1, encode_renewal_entry(renewal));
   for (size_t index = 0; index < expected_entries.size(); ++index) {
-    receive_message(RenewalSubmission{renewal});
+    receive_message(session::RenewalSubmission{renewal});
   }
   expected_entries.insert(expected_entries.end() - 1, orders);
   EXPECT_EQ(take_bundled_entries(), join_bytes(expected_entries));
@@ -254,24 +263,25 @@ TEST_F(IngressTest, BoundedNumberOfRenewalsOvertakesTheOrdersOfTheirClient) {
 
 TEST_F(IngressTest, RestoreReportsOnlyTheSessionsThatHaveEnded) {
   ingress.on_restore();
-  EXPECT_THAT(host.get_messages<SessionEndHint>(kAliceLink), IsEmpty());
+  EXPECT_THAT(host.get_messages<session::SessionEndHint>(sequencer::kAliceLink), IsEmpty());
   // The fixture does not pass the close on to the ingress.
   apply_entries({SessionWriter(kAlice, 2).make_move()});
   ingress.on_restore();
-  EXPECT_THAT(host.get_messages<SessionEndHint>(kAliceLink),
-              ElementsAre(Field(&SessionEndHint::session, 1)));
-  EXPECT_THAT(host.get_messages<SessionEndHint>(kBobLink), IsEmpty());
+  EXPECT_THAT(host.get_messages<session::SessionEndHint>(sequencer::kAliceLink),
+              ElementsAre(Field(&session::SessionEndHint::session, 1)));
+  EXPECT_THAT(host.get_messages<session::SessionEndHint>(sequencer::kBobLink), IsEmpty());
 }
 
 TEST_F(IngressTest, StandbyLinkLearnsOfAnEndedSession) {
   const wire::LinkId standby_link{3};
   ingress.on_link_up(standby_link, kAlice);
   apply_entries({SessionWriter(kAlice, 2).make_move()});
-  ingress.on_session_closed(kAlice, 1, CloseCause::kSuperseded);
+  ingress.on_session_closed(kAlice, 1, session::CloseCause::kSuperseded);
   apply_entries({SessionWriter(kAlice, 3).make_move()});
   ingress.on_restore();
-  EXPECT_THAT(host.get_messages<SessionEndHint>(standby_link),
-              ElementsAre(Field(&SessionEndHint::session, 1), Field(&SessionEndHint::session, 2)));
+  EXPECT_THAT(host.get_messages<session::SessionEndHint>(standby_link),
+              ElementsAre(Field(&session::SessionEndHint::session, 1),
+                          Field(&session::SessionEndHint::session, 2)));
 }
 
 TEST_F(IngressTest, ReadersEvictNoLinkBeforeItsOpening) {
@@ -281,13 +291,13 @@ TEST_F(IngressTest, ReadersEvictNoLinkBeforeItsOpening) {
     for (size_t index = 0; index < 2 * kMaxLinksPerClient; ++index) {
       const wire::LinkId link{100 + reader_count++};
       ingress.on_link_up(link, kAlice);
-      receive_message(QueryRequest{.query_class = QueryClass::kRead}, link);
+      receive_message(session::QueryRequest{.query_class = session::QueryClass::kRead}, link);
     }
   };
   connect_readers();
   ingress.on_link_up(trader_link, kAlice);
   connect_readers();
-  receive_message(QueryRequest{.query_class = QueryClass::kSession}, trader_link);
+  receive_message(session::QueryRequest{.query_class = session::QueryClass::kSession}, trader_link);
   connect_readers();
   EXPECT_THAT(host.closed_links, testing::Not(testing::Contains(trader_link)));
   EXPECT_EQ(host.closed_links.size(), reader_count + 2 - kMaxLinksPerClient);
@@ -302,7 +312,7 @@ TEST_F(IngressTest, QueuedMoveIsReplacedOnlyByALaterOneOfItsLink) {
   const wire::LinkId other_link{3};
   ingress.on_link_up(other_link, kAlice);
   const Bytes next_opening = SessionWriter(kAlice, 2).make_move();
-  receive_message(Submission{.entries = next_opening}, other_link);
+  receive_message(session::Submission{.entries = next_opening}, other_link);
   EXPECT_EQ(take_bundled_entries(), join_bytes({latest_move, delayed_move, next_opening}));
 }
 
@@ -311,12 +321,12 @@ TEST_F(IngressTest, QueuedOpeningEndsWithItsLink) {
   for (const wire::LinkId link : {wire::LinkId{3}, {4}, {5}}) {
     ingress.on_link_up(link, kAlice);
     next_opening = SessionWriter(kAlice, link.value).make_move();
-    receive_message(Submission{.entries = next_opening}, link);
-    ingress.on_link_down(link.value == 5 ? kAliceLink : link);
+    receive_message(session::Submission{.entries = next_opening}, link);
+    ingress.on_link_down(link.value == 5 ? sequencer::kAliceLink : link);
   }
   EXPECT_EQ(take_bundled_entries(), next_opening);
   EXPECT_FALSE(ingress.has_queued_entries());
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
 constexpr ClientId kClient{0};
@@ -30,7 +30,7 @@ TEST_F(ReorderBufferTest, ReturnsRunsInOrderOnceNoGapPrecedesThem) {
 
 TEST_F(ReorderBufferTest, DuplicateIsStoredOnce) {
   for (int count = 0; count < 5; ++count) {
-    ASSERT_TRUE(store_run(3, kMaxEntryRunBytes));
+    ASSERT_TRUE(store_run(3, session::kMaxEntryRunBytes));
   }
   EXPECT_TRUE(buffer.take_run(kClient, 3));
   EXPECT_FALSE(buffer.take_run(kClient, 3));
@@ -45,10 +45,10 @@ TEST_F(ReorderBufferTest, LimitsTheBytesOfEachClient) {
 }
 
 TEST_F(ReorderBufferTest, LimitsTheRunsOfEachClient) {
-  for (uint64_t sequence = 1; sequence <= kMaxAttestationCount; ++sequence) {
+  for (uint64_t sequence = 1; sequence <= session::kMaxAttestationCount; ++sequence) {
     ASSERT_TRUE(store_run(sequence));
   }
-  EXPECT_FALSE(store_run(kMaxAttestationCount + 1));
+  EXPECT_FALSE(store_run(session::kMaxAttestationCount + 1));
 }
 
 TEST_F(ReorderBufferTest, LimitsTheBytesOfAllClients) {
@@ -68,4 +68,4 @@ TEST_F(ReorderBufferTest, LimitsTheBytesOfAllClients) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

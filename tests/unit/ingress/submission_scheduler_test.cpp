@@ -2,17 +2,19 @@
 
 #include "../sequencer/sequencer_fixture.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::ingress {
 namespace {
 
-class SubmissionSchedulerTest : public SequencerTest {
+using namespace session::log_fixture;
+
+class SubmissionSchedulerTest : public sequencer::SequencerTest {
  protected:
   SubmissionSchedulerTest() { apply_entries({alice.make_move(), bob.make_move()}); }
 
   // Bob has a backlog of small entries, and Alice submits `entry` again as soon as it is served.
   // Returns Bob's bytes for each of Alice's entries.
   double measure_bytes_per_entry(const Bytes& entry) {
-    BundleBuilder builder{.max_entry_count = 1};
+    sequencer::BundleBuilder builder{.max_entry_count = 1};
     EXPECT_TRUE(scheduler.enqueue_entries(kBob, make_run(bob, 100), {}));
     EXPECT_TRUE(scheduler.enqueue_entries(kAlice, entry, {}));
     size_t bob_bytes = 0;
@@ -34,8 +36,8 @@ TEST_F(SubmissionSchedulerTest, OneLargeEntryAtATimeEarnsNoLargerShare) {
 }
 
 TEST_F(SubmissionSchedulerTest, SignatureCountsAgainstItsClientsShare) {
-  EXPECT_GE(measure_bytes_per_entry(alice.make_statement(EntryKind::kOrderNumberGap, 1)),
-            kSignatureCost);
+  EXPECT_GE(measure_bytes_per_entry(alice.make_statement(session::EntryKind::kOrderNumberGap, 1)),
+            sequencer::kSignatureCost);
 }
 
 TEST_F(SubmissionSchedulerTest, FullQueueRefusesOnlyItsOwnClient) {
@@ -48,14 +50,14 @@ TEST_F(SubmissionSchedulerTest, FullQueueRefusesOnlyItsOwnClient) {
 TEST_F(SubmissionSchedulerTest, DropsTheEntriesOfASessionThatHasMovedAway) {
   ASSERT_TRUE(scheduler.enqueue_entries(kAlice, make_run(alice, 10), {}));
   apply_entries({alice.make_move(kOtherIngress)}, kOtherIngress);
-  BundleBuilder builder;
+  sequencer::BundleBuilder builder;
   scheduler.fill_bundle(builder);
   EXPECT_EQ(builder.entry_count, 0U);
   EXPECT_TRUE(scheduler.is_empty());
 }
 
 TEST_F(SubmissionSchedulerTest, RoundDurationIgnoresOneStallAndEndsWithTheBacklog) {
-  BundleBuilder builder{.max_entry_count = 1};
+  sequencer::BundleBuilder builder{.max_entry_count = 1};
   for (int index = 0; index < 4; ++index) {
     ASSERT_TRUE(scheduler.enqueue_entries(kAlice, alice.make_orders(1, kKiB), {}));
   }
@@ -70,4 +72,4 @@ TEST_F(SubmissionSchedulerTest, RoundDurationIgnoresOneStallAndEndsWithTheBacklo
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::ingress

@@ -5,7 +5,7 @@
 #include "learner/membership.h"
 #include "scripted_memory.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 constexpr Epoch kEpoch{6, 1};
@@ -65,4 +65,4 @@ TEST(Certificate, StartsWithTheAnchorThatMemoryNodesFollow) {
 }
 
 }  // namespace
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -4,7 +4,7 @@
 
 #include "reader_fixture.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 using namespace std::chrono_literals;
@@ -227,4 +227,4 @@ TEST_F(LearnerTest, ReportWithAGapClosesTheLink) {
 }
 
 }  // namespace
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

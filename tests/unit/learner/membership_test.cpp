@@ -4,7 +4,7 @@
 
 #include "scripted_memory.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 constexpr Principal kReplica{Role::kReplica, 3};
@@ -56,4 +56,4 @@ TEST_P(MembershipTest, EarlierReplacementDoesNotOverrideALaterClusterFile) {
 INSTANTIATE_TEST_SUITE_P(ClusterFile, MembershipTest, testing::Bool());
 
 }  // namespace
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

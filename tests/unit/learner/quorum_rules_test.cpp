@@ -5,7 +5,7 @@
 
 #include "reader_fixture.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 constexpr Epoch kRecoveryEpoch{9, 1};
@@ -177,4 +177,4 @@ TEST_F(QuorumRules, EveryMajorityRecoversWhatAnEquivocatingLeaderGotDecided) {
 }
 
 }  // namespace
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

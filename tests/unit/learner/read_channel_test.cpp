@@ -4,7 +4,7 @@
 
 #include "reader_fixture.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 using namespace std::chrono_literals;
@@ -94,4 +94,4 @@ TEST_F(ReadChannelTest, LateRefusalDoesNotCancelTheRepeatedRequest) {
 }
 
 }  // namespace
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -4,7 +4,7 @@
 #include "learner/memory_client.h"
 #include "scripted_memory.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 inline constexpr Epoch kFastEpoch{0, 1};
 inline constexpr Epoch kBackupEpoch{0, 2};
@@ -41,4 +41,4 @@ struct ReaderFixture {
   const ScriptedLog backup_log = ScriptedLog::open_first(kBackupEpoch);
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

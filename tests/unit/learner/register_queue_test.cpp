@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 namespace {
 
 constexpr uint64_t kFirstIndex = 100;
@@ -51,4 +51,4 @@ TEST(RegisterQueue, TrimToSizeKeepsTheNewest) {
 }
 
 }  // namespace
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -10,7 +10,7 @@
 #include "learner/log_listener.h"
 #include "memory/protocol/protocol.h"
 
-namespace fenceline::consensus {
+namespace fenceline::learner {
 
 // 5 replicas, 5 memory nodes and f = 2.
 inline const config::GeneratedCluster& get_test_cluster() {
@@ -195,4 +195,4 @@ class ScriptedLog {
   Bytes packed_;
 };
 
-}  // namespace fenceline::consensus
+}  // namespace fenceline::learner

@@ -3,18 +3,19 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 namespace {
 
 RC_GTEST_PROP(EntryCacheTest, CacheReturnsIntactRecordsAfterAnyEviction, ()) {
   const auto generate_size = [](size_t max_size) {
     return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<size_t>(2, max_size + 1));
   };
-  const size_t max_size = generate_size(kMaxEntryPayloadBytes);
-  EntryCache cache({32, 8 * kMaxEntryPayloadBytes},
-                   [](const EntryRecord& record) { return record.entry.position.number % 8 != 0; });
+  const size_t max_size = generate_size(session::kMaxEntryPayloadBytes);
+  EntryCache cache(
+      {32, 8 * session::kMaxEntryPayloadBytes},
+      [](const session::EntryRecord& record) { return record.entry.position.number % 8 != 0; });
   std::vector<Bytes> payloads;
-  std::vector<EntryRecord> records;
+  std::vector<session::EntryRecord> records;
   for (uint64_t number = 1; number <= 60; ++number) {
     records.push_back({.entry = {.position = {number, 2 * number}},
                        .order_count = 2,
@@ -22,9 +23,9 @@ RC_GTEST_PROP(EntryCacheTest, CacheReturnsIntactRecordsAfterAnyEviction, ()) {
     cache.append_record(records.back());
   }
   size_t cached_bytes = 0;
-  for (EntryRecord record : records) {
+  for (session::EntryRecord record : records) {
     const uint64_t number = record.entry.position.number;
-    const EntryRecord* cached = cache.find_by_number(number);
+    const session::EntryRecord* cached = cache.find_by_number(number);
     if (cached == nullptr || !cache.has_payload(number)) {
       RC_ASSERT(number + (number % 8 == 0 ? 7 : 23) <= records.size());
       record.payload = {};
@@ -34,8 +35,8 @@ RC_GTEST_PROP(EntryCacheTest, CacheReturnsIntactRecordsAfterAnyEviction, ()) {
     RC_ASSERT((cached == cache.find_by_slot(record.get_first_slot())));
     RC_ASSERT((cached == nullptr || wire::encode(*cached) == wire::encode(record)));
   }
-  RC_ASSERT(cached_bytes <= 24 * kMaxEntryPayloadBytes);
+  RC_ASSERT(cached_bytes <= 24 * session::kMaxEntryPayloadBytes);
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -2,15 +2,17 @@
 
 #include "../sequencer/sequencer_fixture.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 namespace {
+
+using namespace session::log_fixture;
 
 using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr ReplicaId kLiar{4};
 
-class QueryServiceTest : public SequencerTest {
+class QueryServiceTest : public sequencer::SequencerTest {
  protected:
   struct Checkpoint {
     uint64_t last_slot = 0;
@@ -29,24 +31,24 @@ class QueryServiceTest : public SequencerTest {
                           std::bind_front(&QueryServiceTest::create_reader_at_batch, this)},
         BarrierSource{[this] { return ++started_barrier; },
                       [this](uint64_t barrier) { return barrier <= passed_barrier; }},
-        [this](ReplicaId /*ingress*/, const PeerAnswer& answer, ByteView encoded) {
+        [this](ReplicaId /*ingress*/, const sequencer::PeerAnswer& answer, ByteView encoded) {
           last_mac = answer.mac;
           answers.push_back(copy_bytes(encoded));
         });
     apply_entries({alice.make_move(), bob.make_move()});
   }
 
-  HistoryReader create_reader(uint64_t slot, consensus::LearnerListener& listener) {
+  HistoryReader create_reader(uint64_t slot, learner::LearnerListener& listener) {
     return create_reader_at(listener, [&](const Checkpoint& checkpoint) {
       return checkpoint.last_slot < slot || checkpoint.batch_count == 0;
     });
   }
-  HistoryReader create_reader_at_batch(uint64_t batch_count, consensus::LearnerListener& listener) {
+  HistoryReader create_reader_at_batch(uint64_t batch_count, learner::LearnerListener& listener) {
     return create_reader_at(listener, [&](const Checkpoint& checkpoint) {
       return checkpoint.batch_count <= batch_count;
     });
   }
-  HistoryReader create_reader_at(consensus::LearnerListener& listener,
+  HistoryReader create_reader_at(learner::LearnerListener& listener,
                                  const std::function<bool(const Checkpoint&)>& is_candidate) {
     ++checkpoint_read_count;
     const auto start = std::find_if(checkpoints.rbegin(), checkpoints.rend(), is_candidate);
@@ -71,8 +73,8 @@ class QueryServiceTest : public SequencerTest {
     };
   }
 
-  void on_entry(const EntryRecord& record) override {
-    SequencerTest::on_entry(record);
+  void on_entry(const session::EntryRecord& record) override {
+    sequencer::SequencerTest::on_entry(record);
     queries->on_entry(record);
   }
 
@@ -86,11 +88,11 @@ class QueryServiceTest : public SequencerTest {
       host.time = std::max(host.time, deadline);
     }
   }
-  void enqueue_query(const Query& query, ReplicaId ingress = kIngress) {
+  void enqueue_query(const session::Query& query, ReplicaId ingress = kIngress) {
     queries->enqueue_query(ingress, {++query_id, kAlice, get_key(kAlice).get_public_key(), query});
   }
   // Returns no bytes if Alice gets no answer.
-  Bytes run_query(const Query& query) {
+  Bytes run_query(const session::Query& query) {
     answers.clear();
     enqueue_query(query);
     poll_until_idle();
@@ -103,20 +105,20 @@ class QueryServiceTest : public SequencerTest {
     }
   }
   Bytes encode_record(size_t index, bool has_payload) const {
-    EntryRecord record = records.at(index);
+    session::EntryRecord record = records.at(index);
     record.payload = has_payload ? record.payload : ByteView();
-    return wire::encode(Answer(record));
+    return wire::encode(session::Answer(record));
   }
   Bytes encode_attestations(const std::vector<size_t>& indexes) const {
-    Attestations attestations;
+    session::Attestations attestations;
     for (const size_t index : indexes) {
       attestations.values.push_back(records.at(index).get_attestation());
     }
-    return wire::encode(Answer(attestations));
+    return wire::encode(session::Answer(attestations));
   }
 
-  const Bytes out_of_retention = wire::encode(Answer(OutOfRetention{}));
-  MacKeys mac_keys{context};
+  const Bytes out_of_retention = wire::encode(session::Answer(session::OutOfRetention{}));
+  sequencer::MacKeys mac_keys{context};
   uint64_t query_id = 0;
   uint64_t started_barrier = 0;
   uint64_t passed_barrier = 0;
@@ -134,13 +136,13 @@ class QueryServiceTest : public SequencerTest {
 TEST_F(QueryServiceTest, DoesNotServeACachedSlotThatRetentionRemoved) {
   apply_entries({make_run(alice, 3)});
   last_removed_slot = 1;
-  EXPECT_EQ(run_query(SlotQuery{3}), encode_record(4, true));
-  EXPECT_EQ(run_query(SlotQuery{1}), out_of_retention);
+  EXPECT_EQ(run_query(session::SlotQuery{3}), encode_record(4, true));
+  EXPECT_EQ(run_query(session::SlotQuery{1}), out_of_retention);
 }
 
 TEST_F(QueryServiceTest, AttestsARangeOnceAllOfItIsApplied) {
   apply_entries({make_run(alice, 3)});
-  EXPECT_THAT(run_query(AttestationQuery{1, 2, 4}), IsEmpty());
+  EXPECT_THAT(run_query(session::AttestationQuery{1, 2, 4}), IsEmpty());
   apply_entries({make_run(alice, 5)});
   poll_until_idle();
   EXPECT_THAT(answers, ElementsAre(encode_attestations({3, 4, 5, 6})));
@@ -155,7 +157,7 @@ TEST_F(QueryServiceTest, AttestsFromSeveralIntervalsOfHistoryDespiteRetries) {
   queries->on_restore();
   for (int retry = 0; retry < 20 && answers.empty(); ++retry) {
     query_id = 0;
-    enqueue_query(AttestationQuery{1, 0, 4});
+    enqueue_query(session::AttestationQuery{1, 0, 4});
     queries->poll();
   }
   EXPECT_THAT(answers, ElementsAre(encode_attestations({0, 2, 603, 1204})));
@@ -168,27 +170,27 @@ TEST_F(QueryServiceTest, ReportsWhereEachEarlierSessionEnded) {
     apply_entries({SessionWriter(kAlice, session).make_move()});
   }
   apply_other_traffic();
-  EXPECT_EQ(run_query(EntryQuery{1, 1}), encode_record(2, false));
-  EXPECT_EQ(run_query(EntryQuery{1, 9}), encode_record(3, false));
-  EXPECT_EQ(run_query(EntryQuery{4, 9}), encode_record(6, false));
-  EXPECT_THAT(run_query(EntryQuery{5, 1}), IsEmpty());
+  EXPECT_EQ(run_query(session::EntryQuery{1, 1}), encode_record(2, false));
+  EXPECT_EQ(run_query(session::EntryQuery{1, 9}), encode_record(3, false));
+  EXPECT_EQ(run_query(session::EntryQuery{4, 9}), encode_record(6, false));
+  EXPECT_THAT(run_query(session::EntryQuery{5, 1}), IsEmpty());
 }
 
 TEST_F(QueryServiceTest, FollowsASeriesBelowTheGivenSlot) {
   apply_entries({make_run(alice, 5)});
-  EXPECT_EQ(run_query(SeriesQuery{records[6].entry.position, 3, 2}),
-            wire::encode(Answer(SeriesRecords{{records[4], records[3]}})));
+  EXPECT_EQ(run_query(session::SeriesQuery{records[6].entry.position, 3, 2}),
+            wire::encode(session::Answer(session::SeriesRecords{{records[4], records[3]}})));
   apply_entries({bob.make_orders()});
-  EXPECT_EQ(run_query(SeriesQuery{records[7].entry.position, 9, 2}),
-            wire::encode(Answer(SeriesRecords{})));
+  EXPECT_EQ(run_query(session::SeriesQuery{records[7].entry.position, 9, 2}),
+            wire::encode(session::Answer(session::SeriesRecords{})));
 }
 
 TEST_F(QueryServiceTest, ReadsSlotsAndWithholdsOtherClientsPayloads) {
   apply_entries({alice.make_orders(3)});
   apply_other_traffic();
-  EXPECT_EQ(run_query(SlotQuery{2}), encode_record(2, true));
-  EXPECT_EQ(run_query(SlotQuery{603}), encode_record(602, false));
-  EXPECT_THAT(run_query(SlotQuery{604}), IsEmpty());
+  EXPECT_EQ(run_query(session::SlotQuery{2}), encode_record(2, true));
+  EXPECT_EQ(run_query(session::SlotQuery{603}), encode_record(602, false));
+  EXPECT_THAT(run_query(session::SlotQuery{604}), IsEmpty());
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
@@ -196,28 +198,31 @@ TEST_F(QueryServiceTest, InconsistentReferenceEndsAfterOneReplay) {
   for (int interval = 0; interval < 3; ++interval) {
     apply_other_traffic();
   }
-  EXPECT_THAT(run_query(SeriesQuery{{.number = 3, .last_slot = 1000}}), IsEmpty());
-  EXPECT_THAT(run_query(SeriesQuery{{.number = 1000, .last_slot = 1}}), IsEmpty());
+  EXPECT_THAT(run_query(session::SeriesQuery{{.number = 3, .last_slot = 1000}}), IsEmpty());
+  EXPECT_THAT(run_query(session::SeriesQuery{{.number = 1000, .last_slot = 1}}), IsEmpty());
   EXPECT_EQ(counters.history_replays, 2U);
 }
 
 TEST_F(QueryServiceTest, StatusWaitsForAReadThatBeganAfterTheQuery) {
   passed_barrier = started_barrier = 7;
-  EXPECT_THAT(run_query(StatusQuery{}), IsEmpty());
+  EXPECT_THAT(run_query(session::StatusQuery{}), IsEmpty());
   apply_entries({bob.make_orders(3)});
   passed_barrier = 8;
   poll_until_idle();
-  EXPECT_THAT(answers, ElementsAre(wire::encode(Answer(ClientStatus{3, 1, {1}, true, false}))));
+  EXPECT_THAT(
+      answers,
+      ElementsAre(wire::encode(session::Answer(session::ClientStatus{3, 1, {1}, true, false}))));
 }
 
 TEST_F(QueryServiceTest, IngressCannotPassOffOneClientsAnswerAsAnothers) {
-  const Query query = EntryQuery{1, 0};
+  const session::Query query = session::EntryQuery{1, 0};
   queries->enqueue_query(kLiar, {1, kAlice, get_key(kBob).get_public_key(), query});
   poll_until_idle();
-  const auto key = derive_mac_key(get_key(kBob), get_key(kIngress).get_public_key(), config.id);
+  const auto key =
+      session::derive_mac_key(get_key(kBob), get_key(kIngress).get_public_key(), config.id);
   const auto is_valid_for = [&](ClientId client) {
-    return key->verify_mac(compute_answer_digest(client, wire::encode(query), answers.at(0)),
-                           last_mac);
+    return key->verify_mac(
+        session::compute_answer_digest(client, wire::encode(query), answers.at(0)), last_mac);
   };
   EXPECT_TRUE(is_valid_for(kAlice));
   EXPECT_FALSE(is_valid_for(kBob));
@@ -225,10 +230,11 @@ TEST_F(QueryServiceTest, IngressCannotPassOffOneClientsAnswerAsAnothers) {
 
 TEST_F(QueryServiceTest, LyingIngressDelaysOnlyItsOwnQueries) {
   for (uint64_t id = 0; id < 100; ++id) {
-    queries->enqueue_query(kLiar, {id, kAlice, get_key(kBob).get_public_key(), EntryQuery{1, 0}});
+    queries->enqueue_query(kLiar,
+                           {id, kAlice, get_key(kBob).get_public_key(), session::EntryQuery{1, 0}});
   }
-  enqueue_query(SlotQuery{UINT64_MAX}, kOtherIngress);
-  enqueue_query(AttestationQuery{1, 0, 1});
+  enqueue_query(session::SlotQuery{UINT64_MAX}, kOtherIngress);
+  enqueue_query(session::AttestationQuery{1, 0, 1});
   queries->poll();
   EXPECT_THAT(answers, testing::Contains(encode_attestations({0})));
   EXPECT_LE(mac_keys.get_key_agreement_count(), 5U);
@@ -237,16 +243,16 @@ TEST_F(QueryServiceTest, LyingIngressDelaysOnlyItsOwnQueries) {
 TEST_F(QueryServiceTest, ReportsRemovedHistory) {
   apply_other_traffic();
   checkpoints.erase(checkpoints.begin());
-  EXPECT_EQ(run_query(SlotQuery{1}), out_of_retention);
+  EXPECT_EQ(run_query(session::SlotQuery{1}), out_of_retention);
 }
 
 TEST_F(QueryServiceTest, OneReplayServesABoundedNumberOfReads) {
   apply_other_traffic();
-  for (uint64_t slot = 1; slot <= kMaxPendingQueries + 1; ++slot) {
-    enqueue_query(SlotQuery{slot});
+  for (uint64_t slot = 1; slot <= session::kMaxPendingQueries + 1; ++slot) {
+    enqueue_query(session::SlotQuery{slot});
   }
   poll_until_idle();
-  EXPECT_EQ(answers.size(), kMaxPendingQueries);
+  EXPECT_EQ(answers.size(), session::kMaxPendingQueries);
   EXPECT_EQ(counters.refused_queue_full, 1U);
   EXPECT_EQ(counters.history_replays, 1U);
 }
@@ -255,12 +261,13 @@ TEST_F(QueryServiceTest, QueryOfASessionWaitsForNoReadAndSharesNoLimit) {
   apply_other_traffic();
   apply_entries({make_run(alice, 2)});
   apply_other_traffic();
-  for (uint64_t slot = 1; slot <= kMaxPendingQueries; ++slot) {
-    enqueue_query(SlotQuery{slot});
+  for (uint64_t slot = 1; slot <= session::kMaxPendingQueries; ++slot) {
+    enqueue_query(session::SlotQuery{slot});
   }
-  enqueue_query(SlotQuery{UINT64_MAX});
-  queries->enqueue_query(kIngress, {++query_id, kAlice, get_key(kAlice).get_public_key(),
-                                    AttestationQuery{1, 1, 2}, QueryClass::kSession});
+  enqueue_query(session::SlotQuery{UINT64_MAX});
+  queries->enqueue_query(kIngress,
+                         {++query_id, kAlice, get_key(kAlice).get_public_key(),
+                          session::AttestationQuery{1, 1, 2}, session::QueryClass::kSession});
   poll_until_idle();
   EXPECT_THAT(answers, testing::Contains(encode_attestations({602, 603})));
 }
@@ -268,46 +275,46 @@ TEST_F(QueryServiceTest, QueryOfASessionWaitsForNoReadAndSharesNoLimit) {
 TEST_F(QueryServiceTest, ResumptionNeedsNoReplayAtAnyAge) {
   apply_entries({alice.make_orders(), SessionWriter(kAlice, 2).make_move()});
   apply_other_traffic();
-  EXPECT_EQ(run_query(EntryQuery{2, 0}), encode_record(3, false));
-  EXPECT_EQ(run_query(SeriesQuery{records[2].entry.position, 1, 1}),
-            wire::encode(Answer(SeriesRecords{{records[2]}})));
+  EXPECT_EQ(run_query(session::EntryQuery{2, 0}), encode_record(3, false));
+  EXPECT_EQ(run_query(session::SeriesQuery{records[2].entry.position, 1, 1}),
+            wire::encode(session::Answer(session::SeriesRecords{{records[2]}})));
   EXPECT_EQ(counters.history_replays, 0U);
 }
 
 TEST_F(QueryServiceTest, AttestsThatASessionEndedEvenIfItsEntriesAreRemoved) {
   apply_entries({alice.make_orders(), SessionWriter(kAlice, 2).make_move()});
   last_removed_slot = 1;
-  EXPECT_EQ(run_query(AttestationQuery{1, 2, 1}), encode_attestations({}));
-  EXPECT_EQ(run_query(AttestationQuery{1, 1, 2}), out_of_retention);
+  EXPECT_EQ(run_query(session::AttestationQuery{1, 2, 1}), encode_attestations({}));
+  EXPECT_EQ(run_query(session::AttestationQuery{1, 1, 2}), out_of_retention);
 }
 
 TEST_F(QueryServiceTest, BacklogOfOtherClientsDoesNotEvictTheEndOfASession) {
   apply_entries({make_run(alice, 20)});
   for (int index = 0; index < 20; ++index) {
-    apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
+    apply_entries({bob.make_orders(8, session::kMaxEntryPayloadBytes)});
   }
-  EXPECT_EQ(run_query(SlotQuery{20}), encode_record(21, true));
+  EXPECT_EQ(run_query(session::SlotQuery{20}), encode_record(21, true));
   EXPECT_EQ(counters.history_replays, 0U);
-  EXPECT_EQ(run_query(SlotQuery{1}), encode_record(2, true));
+  EXPECT_EQ(run_query(session::SlotQuery{1}), encode_record(2, true));
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
 TEST_F(QueryServiceTest, EvictedPayloadNeedsAReplayOnlyForAReadByItsOwnClient) {
   apply_entries({alice.make_orders()});
   for (int index = 0; index < 32; ++index) {
-    apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
+    apply_entries({bob.make_orders(8, session::kMaxEntryPayloadBytes)});
   }
-  EXPECT_EQ(run_query(AttestationQuery{1, 1, 1}), encode_attestations({2}));
-  EXPECT_EQ(run_query(SlotQuery{2}), encode_record(3, false));
+  EXPECT_EQ(run_query(session::AttestationQuery{1, 1, 1}), encode_attestations({2}));
+  EXPECT_EQ(run_query(session::SlotQuery{2}), encode_record(3, false));
   EXPECT_EQ(counters.history_replays, 0U);
-  EXPECT_EQ(run_query(SlotQuery{1}), encode_record(2, true));
+  EXPECT_EQ(run_query(session::SlotQuery{1}), encode_record(2, true));
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
 TEST_F(QueryServiceTest, OneReplayAlsoCoversThePayloadsThatAreEvictedNext) {
   const auto apply_large_entries = [&](int entry_count) {
     for (int index = 0; index < entry_count; ++index) {
-      apply_entries({bob.make_orders(8, kMaxEntryPayloadBytes)});
+      apply_entries({bob.make_orders(8, session::kMaxEntryPayloadBytes)});
     }
   };
   apply_entries({alice.make_orders()});
@@ -318,29 +325,29 @@ TEST_F(QueryServiceTest, OneReplayAlsoCoversThePayloadsThatAreEvictedNext) {
   apply_entries({make_run(alice, 16)});
   // The cache holds eight such payloads, so this evicts only the first of Alice's.
   apply_large_entries(6);
-  enqueue_query(SlotQuery{1});
+  enqueue_query(session::SlotQuery{1});
   // No time passes, so the replay's cache does not expire.
   while (queries->poll() <= host.time) {
   }
   EXPECT_THAT(answers, ElementsAre(encode_record(2, true)));
   EXPECT_EQ(counters.history_replays, 1U);
   apply_large_entries(8);
-  EXPECT_EQ(run_query(SlotQuery{second_slot}), encode_record(5, true));
+  EXPECT_EQ(run_query(session::SlotQuery{second_slot}), encode_record(5, true));
   EXPECT_EQ(counters.history_replays, 1U);
 }
 
 TEST_F(QueryServiceTest, SeriesAmongLargeEntriesReplaysTheHistoryOnce) {
-  SeriesRecords series;
+  session::SeriesRecords series;
   for (int round = 0; round < 60; ++round) {
-    apply_entries({alice.make_orders(), bob.make_orders(1, kMaxEntryPayloadBytes)});
+    apply_entries({alice.make_orders(), bob.make_orders(1, session::kMaxEntryPayloadBytes)});
     checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
   }
   for (size_t index = records.size() - 2; index >= 2; index -= 2) {
     series.values.push_back(records[index]);
   }
   apply_other_traffic();
-  EXPECT_EQ(run_query(SeriesQuery{series.values.front().entry.position, UINT64_MAX, 60}),
-            wire::encode(Answer(series)));
+  EXPECT_EQ(run_query(session::SeriesQuery{series.values.front().entry.position, UINT64_MAX, 60}),
+            wire::encode(session::Answer(series)));
   EXPECT_LE(replayed_batch_count, batches.size() + counters.history_replays);
 }
 
@@ -364,12 +371,12 @@ class LongWalkTest : public QueryServiceTest {
 };
 
 TEST_F(LongWalkTest, EachReplayDoublesTheLengthOfTheWalk) {
-  EXPECT_EQ(run_query(AttestationQuery{1, 1, kEntryCount}), encode_attestations(indexes));
+  EXPECT_EQ(run_query(session::AttestationQuery{1, 1, kEntryCount}), encode_attestations(indexes));
   EXPECT_LE(counters.history_replays, 7U);
 }
 
 TEST_F(LongWalkTest, QueryThatIsRepeatedAtAnotherIngressJoinsTheWalk) {
-  const AttestationQuery query{1, 1, kEntryCount};
+  const session::AttestationQuery query{1, 1, kEntryCount};
   enqueue_query(query);
   while (counters.history_replays < 5) {
     queries->poll();
@@ -383,9 +390,9 @@ TEST_F(LongWalkTest, QueryThatIsRepeatedAtAnotherIngressJoinsTheWalk) {
 TEST_F(LongWalkTest, RemovedHistoryBeforeTheEndOfTheWalkDoesNotFailIt) {
   // The replica has not yet learned that slots 1 to 30 are removed.
   checkpoints.erase(checkpoints.begin(), checkpoints.begin() + 10);
-  EXPECT_EQ(run_query(AttestationQuery{1, 31, kEntryCount - 30}),
+  EXPECT_EQ(run_query(session::AttestationQuery{1, 31, kEntryCount - 30}),
             encode_attestations({indexes.begin() + 30, indexes.end()}));
-  EXPECT_EQ(run_query(AttestationQuery{1, 30, 1}), out_of_retention);
+  EXPECT_EQ(run_query(session::AttestationQuery{1, 30, 1}), out_of_retention);
 }
 
 // The parameter is the number of orders before the idle period.
@@ -413,19 +420,19 @@ class IdleLogTest : public QueryServiceTest, public testing::WithParamInterface<
 TEST_P(IdleLogTest, RestartedReplicaFindsEveryRetainedEntry) {
   queries->on_restore();
   for (uint64_t sequence = 1; sequence <= kMoveCount; ++sequence) {
-    EXPECT_EQ(run_query(EntryQuery{1, sequence}), encode_move(sequence)) << sequence;
+    EXPECT_EQ(run_query(session::EntryQuery{1, sequence}), encode_move(sequence)) << sequence;
   }
-  EXPECT_EQ(run_query(EntryQuery{1, 0}), out_of_retention);
+  EXPECT_EQ(run_query(session::EntryQuery{1, 0}), out_of_retention);
 }
 
 TEST_P(IdleLogTest, RepeatedQueryGetsNoCachedEntryThatRetentionRemoved) {
   const WallTime time = kStartTime + std::chrono::seconds(2);
   apply_clocks({time, time, time}, time);
   checkpoints.erase(checkpoints.begin());
-  run_query(EntryQuery{1, 1});
+  run_query(session::EntryQuery{1, 1});
   EXPECT_LT(checkpoint_read_count, kMoveCount / 2);
-  EXPECT_EQ(run_query(EntryQuery{1, 1}), out_of_retention);
-  EXPECT_EQ(run_query(EntryQuery{1, 2}), encode_move(2));
+  EXPECT_EQ(run_query(session::EntryQuery{1, 1}), out_of_retention);
+  EXPECT_EQ(run_query(session::EntryQuery{1, 2}), encode_move(2));
 }
 
 INSTANTIATE_TEST_SUITE_P(OrderCounts, IdleLogTest, testing::Values(0, 1));
@@ -451,7 +458,7 @@ class SlowReplayTest : public QueryServiceTest {
 TEST_F(SlowReplayTest, ReadsWaitForNoBatchBeyondTheirSlotsAndForNoPause) {
   const TimePoint start_time = host.time;
   for (const uint64_t interval : {2, 1, 0}) {
-    enqueue_query(SlotQuery{interval * kSlotsPerInterval + 10});
+    enqueue_query(session::SlotQuery{interval * kSlotsPerInterval + 10});
   }
   poll_until_answered(3);
   // The first interval also holds the batches with the clocks and the openings.
@@ -460,7 +467,7 @@ TEST_F(SlowReplayTest, ReadsWaitForNoBatchBeyondTheirSlotsAndForNoPause) {
 
 TEST_F(SlowReplayTest, OneSweepServesScatteredReadsInAnyOrder) {
   for (uint64_t slot = 4 * kSlotsPerInterval; slot > 0; slot -= 10) {
-    enqueue_query(SlotQuery{slot});
+    enqueue_query(session::SlotQuery{slot});
   }
   poll_until_answered(4 * kSlotsPerInterval / 10);
   // The first sweep starts before all reads have been looked up.
@@ -470,9 +477,9 @@ TEST_F(SlowReplayTest, OneSweepServesScatteredReadsInAnyOrder) {
 TEST_F(SlowReplayTest, SustainedReplaysRunHalfOfTheTime) {
   const TimePoint start_time = host.time;
   // No entry has this position, so each distinct query needs a replay.
-  const EntryPosition start{.number = 1, .last_slot = 4 * kSlotsPerInterval + 1};
+  const session::EntryPosition start{.number = 1, .last_slot = 4 * kSlotsPerInterval + 1};
   for (size_t query_count = 1; query_count <= 10000; ++query_count) {
-    enqueue_query(SeriesQuery{start, /*max_slot=*/query_count});
+    enqueue_query(session::SeriesQuery{start, /*max_slot=*/query_count});
     for (TimePoint deadline = host.time; counters.history_replays < query_count;
          deadline = queries->poll()) {
       host.time = deadline == kNoDeadline ? host.time : deadline;
@@ -482,4 +489,4 @@ TEST_F(SlowReplayTest, SustainedReplaysRunHalfOfTheTime) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -2,10 +2,12 @@
 
 #include "../sequencer/sequencer_fixture.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::query {
 namespace {
 
-class RecentEntriesTest : public SequencerTest {
+using namespace session::log_fixture;
+
+class RecentEntriesTest : public sequencer::SequencerTest {
  protected:
   RecentEntriesTest() {
     // The cache holds 256 records and 320 KiB of payloads.
@@ -13,14 +15,14 @@ class RecentEntriesTest : public SequencerTest {
     entries = std::make_unique<RecentEntries>(context);
   }
 
-  void on_entry(const EntryRecord& record) override {
-    SequencerTest::on_entry(record);
-    EntryRecord enlarged = record;
+  void on_entry(const session::EntryRecord& record) override {
+    sequencer::SequencerTest::on_entry(record);
+    session::EntryRecord enlarged = record;
     enlarged.payload = record.client == kBob ? ByteView(large_payload) : record.payload;
     entries->append_record(enlarged);
   }
 
-  const Bytes large_payload = Bytes(kMaxEntryPayloadBytes);
+  const Bytes large_payload = Bytes(session::kMaxEntryPayloadBytes);
   std::unique_ptr<RecentEntries> entries;
 };
 
@@ -29,11 +31,11 @@ TEST_F(RecentEntriesTest, LastOrderOutlivesTheLargeOrdersOfAnotherClient) {
   const Bytes expected = wire::encode(records.back());
   for (int entry_count = 1; entry_count <= 300; ++entry_count) {
     apply_entries({bob.make_orders()});
-    const EntryRecord* record = entries->find_record({3, 1}, kAlice);
+    const session::EntryRecord* record = entries->find_record({3, 1}, kAlice);
     ASSERT_NE(record, nullptr) << "after " << entry_count << " large entries";
     ASSERT_EQ(wire::encode(*record), expected);
   }
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::query

@@ -2,13 +2,13 @@
 
 #include <gtest/gtest.h>
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 namespace {
 
 using std::chrono::seconds;
 
-constexpr ReplicaMask kAllReplicas = 0b11111;
-constexpr ReplicaMask kWithoutReplica2 = 0b11011;
+constexpr session::ReplicaMask kAllReplicas = 0b11111;
+constexpr session::ReplicaMask kWithoutReplica2 = 0b11011;
 
 class StallDetectorTest : public testing::Test {
  protected:
@@ -17,14 +17,14 @@ class StallDetectorTest : public testing::Test {
     config_.max_byzantine_replicas = 2;
   }
 
-  bool is_stalled_after(Duration delay, ReplicaMask running_replicas = kAllReplicas) {
+  bool is_stalled_after(Duration delay, session::ReplicaMask running_replicas = kAllReplicas) {
     now_ += delay;
     return detector_.add_sample(now_, running_replicas, oldest_bundle_time_, counters_);
   }
 
   config::ClusterConfig config_;
   StallDetector detector_{config_};
-  Counters counters_;
+  sequencer::Counters counters_;
   TimePoint now_;
   std::optional<TimePoint> oldest_bundle_time_;
 };
@@ -51,17 +51,18 @@ TEST_F(StallDetectorTest, OrdersAfterAMoveRefuteEarlierRejections) {
   counters_.rejected_mac_sets.set(0b11000);
   EXPECT_TRUE(is_stalled_after(seconds(1), kWithoutReplica2));
   EXPECT_TRUE(is_stalled_after(seconds(1), kWithoutReplica2));
-  detector_.record_entry(ClientId{7}, EntryKind::kMove);
+  detector_.record_entry(ClientId{7}, session::EntryKind::kMove);
   EXPECT_TRUE(is_stalled_after(seconds(1), kWithoutReplica2));
-  detector_.record_entry(ClientId{7}, EntryKind::kOrders);
+  detector_.record_entry(ClientId{7}, session::EntryKind::kOrders);
   EXPECT_FALSE(is_stalled_after(seconds(0), kWithoutReplica2));
   EXPECT_FALSE(is_stalled_after(seconds(5), kWithoutReplica2));
 }
 
 TEST_F(StallDetectorTest, WithheldMacsAreAStallButOneLostRequestIsNot) {
-  for (const auto& [requests, answers] :
-       {std::pair(&Counters::awaited_acknowledgments, &Counters::relayed_acknowledgments),
-        std::pair(&Counters::forwarded_status_queries, &Counters::relayed_statuses)}) {
+  for (const auto& [requests, answers] : {std::pair(&sequencer::Counters::awaited_acknowledgments,
+                                                    &sequencer::Counters::relayed_acknowledgments),
+                                          std::pair(&sequencer::Counters::forwarded_status_queries,
+                                                    &sequencer::Counters::relayed_statuses)}) {
     ++(counters_.*requests);
     EXPECT_FALSE(is_stalled_after(seconds(1)));
     EXPECT_FALSE(is_stalled_after(seconds(3)));
@@ -79,4 +80,4 @@ TEST_F(StallDetectorTest, CensoredBundleIsAStall) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica

@@ -19,7 +19,7 @@ class ProposalQueueTest : public SequencerTest {
     if (const std::optional<Proposal> proposal = queue.build_batch(decided_batch_count, SIZE_MAX)) {
       EXPECT_LE(proposal->batch.size(), config.tuning.max_batch_bytes);
       EXPECT_TRUE(decoder.decode_batch(proposal->batch, config.get_replica_count()));
-      for (const Bundle& bundle : decoder.get_bundles()) {
+      for (const session::Bundle& bundle : decoder.get_bundles()) {
         ingresses.push_back(bundle.ingress.value);
       }
     }
@@ -33,7 +33,7 @@ class ProposalQueueTest : public SequencerTest {
   }
 
   ProposalQueue queue{context};
-  BatchDecoder decoder;
+  session::BatchDecoder decoder;
   uint64_t bundle_number = 0;
 };
 
@@ -87,8 +87,8 @@ TEST_F(ProposalQueueTest, WindowGrowsOnlyIfAWitnessQuorumFillsIt) {
 }
 
 TEST_F(ProposalQueueTest, NoInputMakesABatchMalformed) {
-  const Bytes statement = alice.make_statement(EntryKind::kCloseSession);
-  const Bytes signed_run = join_bytes(std::vector(kMaxSignedEntriesPerBundle, statement));
+  const Bytes statement = alice.make_statement(session::EntryKind::kCloseSession);
+  const Bytes signed_run = join_bytes(std::vector(session::kMaxSignedEntriesPerBundle, statement));
   for (const Bytes& entries :
        {Bytes{1, 2}, join_bytes({signed_run, statement}), make_run(bob, 200)}) {
     EXPECT_FALSE(queue.add_bundle({1}, {.bundle = {.ingress = {1}, .entries = entries}}));
@@ -104,7 +104,7 @@ TEST_F(ProposalQueueTest, RefusesAnUnsignedBundleUnderAnotherName) {
 }
 
 TEST_F(ProposalQueueTest, DropsAForwardedCopyOnlyIfItsSenderWillSeeTheProposedOne) {
-  Bundle bundle{.ingress = {1}};
+  session::Bundle bundle{.ingress = {1}};
   bundle.signature = make_signer({1}).sign_bundle(bundle, std::nullopt);
   for (const uint32_t sender : {1, 2, 3}) {
     ASSERT_TRUE(queue.add_bundle({sender}, {.applied_batch_count = 10, .bundle = bundle}));
@@ -135,7 +135,7 @@ TEST_F(ProposalQueueTest, DropsResentBundlesOnlyIfTheirIngressWillSeeThemInOrder
 }
 
 TEST_F(ProposalQueueTest, DropsARelayedCopyOnlyIfLearnersApplyTheSameEntries) {
-  const auto propose_copy = [&](const Bundle& original, Bundle copy,
+  const auto propose_copy = [&](const session::Bundle& original, session::Bundle copy,
                                 std::optional<uint64_t> signing_term = std::nullopt) {
     EXPECT_TRUE(queue.add_bundle({1}, {.bundle = original}));
     EXPECT_THAT(build_batch(), ElementsAre(1));
@@ -148,7 +148,7 @@ TEST_F(ProposalQueueTest, DropsARelayedCopyOnlyIfLearnersApplyTheSameEntries) {
   };
   EXPECT_EQ(propose_copy({{1}, 1}, {{1}, 1}), 0U);
   EXPECT_EQ(propose_copy({{1}, 2}, {{1}, 2, {}, alice.make_orders(1, 10)}), 1U);
-  EXPECT_EQ(propose_copy({{1}, 3, BundleSignature{}}, {{1}, 3}), 1U);
+  EXPECT_EQ(propose_copy({{1}, 3, session::BundleSignature{}}, {{1}, 3}), 1U);
   EXPECT_EQ(propose_copy({{1}, 4}, {{1}, 4}, /*signing_term=*/0), 1U);
   EXPECT_EQ(propose_copy({{1}, 5}, {{1}, 5}), 1U);
 }
@@ -164,7 +164,7 @@ TEST_F(ProposalQueueTest, ProposesTheFirstClocksInOneBatch) {
 }
 
 TEST_F(ProposalQueueTest, ProposesOnlyAuthenticClocksAtALimitedRate) {
-  ClockStatement clock = make_signer({1}).sign_clock(1, kStartTime);
+  session::ClockStatement clock = make_signer({1}).sign_clock(1, kStartTime);
   queue.add_clock(clock);
   EXPECT_THAT(build_batch(), IsEmpty());
   EXPECT_EQ(decoder.get_header().clocks.size(), 1U);
@@ -176,7 +176,7 @@ TEST_F(ProposalQueueTest, ProposesOnlyAuthenticClocksAtALimitedRate) {
 
 TEST_F(ProposalQueueTest, DoesNotProposeTheLastClockOfAStoppedReplica) {
   queue.add_clock(make_signer({1}).sign_clock(1, kStartTime));
-  host.time += kStatementLifetime;
+  host.time += session::kStatementLifetime;
   EXPECT_FALSE(queue.build_batch(0, SIZE_MAX));
 }
 

@@ -10,7 +10,7 @@
 
 namespace fenceline::sequencer {
 
-using namespace log_fixture;
+using namespace session::log_fixture;
 
 inline constexpr wire::LinkId kAliceLink{1};
 inline constexpr wire::LinkId kBobLink{2};

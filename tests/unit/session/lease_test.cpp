@@ -3,7 +3,7 @@
 
 #include "log_fixture.h"
 
-namespace fenceline::sequencer::log_fixture {
+namespace fenceline::session::log_fixture {
 namespace {
 
 using testing::ElementsAre;
@@ -167,4 +167,4 @@ TEST_F(LeaseTest, CheckpointKeepsTheExpiry) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer::log_fixture
+}  // namespace fenceline::session::log_fixture

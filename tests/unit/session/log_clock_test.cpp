@@ -4,7 +4,7 @@
 #include "crypto/text_encoding.h"
 #include "log_fixture.h"
 
-namespace fenceline::sequencer::log_fixture {
+namespace fenceline::session::log_fixture {
 namespace {
 
 constexpr WallTime kNextDay = kStartTime + 24h;
@@ -213,4 +213,4 @@ TEST_F(LogClockTest, UpgradeEndsVersion2AndDiscardsItsStatements) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer::log_fixture
+}  // namespace fenceline::session::log_fixture

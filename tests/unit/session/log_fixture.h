@@ -8,7 +8,7 @@
 #include "session/session_crypto.h"
 #include "session/state_machine.h"
 
-namespace fenceline::sequencer::log_fixture {
+namespace fenceline::session::log_fixture {
 
 using namespace std::chrono_literals;
 
@@ -156,4 +156,4 @@ class LogFixture : public StateObserver {
   std::vector<CloseCause> close_causes;
 };
 
-}  // namespace fenceline::sequencer::log_fixture
+}  // namespace fenceline::session::log_fixture

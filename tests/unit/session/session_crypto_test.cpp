@@ -7,7 +7,7 @@
 #include "crypto/text_encoding.h"
 #include "session/move_tokens.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::session {
 namespace {
 
 using crypto::encode_hex;
@@ -83,4 +83,4 @@ TEST_F(SessionKnownAnswer, AcknowledgmentMac) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::session

@@ -3,7 +3,7 @@
 
 #include "log_fixture.h"
 
-namespace fenceline::sequencer::log_fixture {
+namespace fenceline::session::log_fixture {
 namespace {
 
 uint32_t generate_below(uint32_t limit) {
@@ -87,4 +87,4 @@ RC_GTEST_PROP(SessionPropertiesTest, MutatedEntryIsRejectedOrHasOneEncoding, ())
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer::log_fixture
+}  // namespace fenceline::session::log_fixture

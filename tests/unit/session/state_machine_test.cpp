@@ -6,7 +6,7 @@
 #include "config/generation.h"
 #include "log_fixture.h"
 
-namespace fenceline::sequencer::log_fixture {
+namespace fenceline::session::log_fixture {
 namespace {
 
 using testing::ElementsAre;
@@ -305,4 +305,4 @@ TEST_F(StateMachineTest, OperatorBatchInATermOfVersion1HasNoEffect) {
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer::log_fixture
+}  // namespace fenceline::session::log_fixture

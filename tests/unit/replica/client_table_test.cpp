@@ -3,32 +3,34 @@
 #include "../sequencer/sequencer_fixture.h"
 #include "replica/registry_requests.h"
 
-namespace fenceline::sequencer {
+namespace fenceline::replica {
 namespace {
+
+using namespace session::log_fixture;
 
 using testing::ElementsAre;
 using testing::HasSubstr;
-using ClientTableTest = SequencerTest;
-using RegistryRequestsTest = SequencerTest;
+using ClientTableTest = sequencer::SequencerTest;
+using RegistryRequestsTest = sequencer::SequencerTest;
 
 TEST_F(ClientTableTest, ReplacedKeyIsLockedOutAndItsLinkIsClosed) {
-  ClientTable clients(context);
-  clients.add_link(kAliceLink, kAlice);
-  clients.add_link(kBobLink, kBob);
+  ingress::ClientTable clients(context);
+  clients.add_link(sequencer::kAliceLink, kAlice);
+  clients.add_link(sequencer::kBobLink, kBob);
   const crypto::PublicKey new_key = crypto::PrivateKey({9}).get_public_key();
   apply_entries({make_registry_entry({1, config::AddClient{kAlice, new_key}})});
   clients.synchronize_registry();
 
   EXPECT_FALSE(clients.identify_client(get_key(kAlice).get_public_key()));
   EXPECT_EQ(clients.identify_client(new_key), to_principal(kAlice));
-  EXPECT_TRUE(clients.find_link(kAliceLink)->is_revoked);
+  EXPECT_TRUE(clients.find_link(sequencer::kAliceLink)->is_revoked);
   host.time = clients.poll();
   EXPECT_EQ(clients.poll(), kNoDeadline);
-  EXPECT_THAT(host.closed_links, ElementsAre(kAliceLink));
+  EXPECT_THAT(host.closed_links, ElementsAre(sequencer::kAliceLink));
 }
 
 TEST_F(ClientTableTest, ExcessLinkClosesTheOldest) {
-  ClientTable clients(context);
+  ingress::ClientTable clients(context);
   for (uint64_t link = 1; link <= kMaxLinksPerClient + 1; ++link) {
     clients.add_link({link}, kAlice);
   }
@@ -40,7 +42,7 @@ TEST_F(ClientTableTest, ExcessLinkClosesTheOldest) {
 }
 
 TEST_F(ClientTableTest, ExcessLinkSparesThatOfTheOpenSession) {
-  ClientTable clients(context);
+  ingress::ClientTable clients(context);
   clients.add_link({1}, kAlice);
   clients.find_link({1})->session = 1;
   apply_entries({alice.make_move()});
@@ -52,7 +54,7 @@ TEST_F(ClientTableTest, ExcessLinkSparesThatOfTheOpenSession) {
 }
 
 TEST_F(ClientTableTest, PendingLinksAreBounded) {
-  ClientTable clients(context);
+  ingress::ClientTable clients(context);
   constexpr uint64_t kLinkCount = kMaxLinksPerClient + kMaxPendingLinks + 1;
   for (uint64_t link = 1; link <= kLinkCount; ++link) {
     clients.add_link({link}, kAlice);
@@ -71,16 +73,18 @@ TEST_F(RegistryRequestsTest, OnlyOneOfTwoChangesWithTheSameNumberSucceeds) {
   EXPECT_TRUE(host.frames.empty());
   apply_entries({make_registry_entry(requests.find_next_change()->statement)});
   requests.reply_to_finished();
-  EXPECT_EQ(host.get_messages<OperatorReply>({1}).at(0).error, "");
-  EXPECT_THAT(host.get_messages<OperatorReply>({2}).at(0).error, HasSubstr("retry with number 2"));
+  EXPECT_EQ(host.get_messages<session::OperatorReply>({1}).at(0).error, "");
+  EXPECT_THAT(host.get_messages<session::OperatorReply>({2}).at(0).error,
+              HasSubstr("retry with number 2"));
 }
 
 TEST_F(RegistryRequestsTest, RefusesAnUnsignedChange) {
   RegistryRequests requests(context);
   requests.on_request({1}, {{1, config::RevokeClient{kAlice}}});
   EXPECT_EQ(requests.find_next_change(), nullptr);
-  EXPECT_THAT(host.get_messages<OperatorReply>({1}).at(0).error, HasSubstr("invalid signature"));
+  EXPECT_THAT(host.get_messages<session::OperatorReply>({1}).at(0).error,
+              HasSubstr("invalid signature"));
 }
 
 }  // namespace
-}  // namespace fenceline::sequencer
+}  // namespace fenceline::replica
