@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Fenceline VERSION 0.3.0 LANGUAGES CXX
+project(Fenceline VERSION 0.4.0 LANGUAGES CXX
         DESCRIPTION "Byzantine-tolerant order sequencer on permission-fenced remote memory")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -29,7 +29,7 @@ include(cmake/modules.cmake)
 
 foreach(module base crypto wire config net monitoring memory/protocol broadcast learner session
                client gateway storage memory consensus sequencer query ingress replica node history
-               cli)
+               cli migration)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tools/faulty)

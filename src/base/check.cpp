@@ -10,4 +10,9 @@ void fail_check(const char* condition, const char* file, int line) {
   std::abort();
 }
 
+void exit_with_error(const char* message) {
+  std::fprintf(stderr, "fenceline: %s\n", message);
+  std::_Exit(1);
+}
+
 }  // namespace fenceline

@@ -5,6 +5,8 @@
 namespace fenceline {
 
 [[noreturn]] void fail_check(const char* condition, const char* file, int line);
+// Ends the process at once with exit code 1, before it can send anything more.
+[[noreturn]] void exit_with_error(const char* message);
 
 }  // namespace fenceline
 

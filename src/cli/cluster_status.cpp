@@ -91,7 +91,7 @@ void mark_replaced_memory_nodes(ClusterStatus& status, const config::ClusterConf
 void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
   std::vector<const Metrics*> nodes;
   for (const NodeStatus& node : status.nodes) {
-    if (node.node.role == Role::kMemoryNode && node.metrics) {
+    if (node.node.role == Role::kMemoryNode && node.metrics && node.get_state() != "unmigrated") {
       const Metrics& metrics = *nodes.emplace_back(&*node.metrics);
       const Epoch epoch{metrics.get_value("term"),
                         static_cast<uint32_t>(metrics.get_value("round"))};
@@ -168,6 +168,7 @@ ClusterStatus StatusReader::read_status() const {
   mark_replaced_memory_nodes(status, config_);
   summarize_memory_nodes(status, quorums.memory_majority);
   status.last_slot = get_witnessed_value(status, "last_slot", quorums.witness);
+  status.log_format = get_witnessed_value(status, "log_format", quorums.witness);
   status.registry_number = get_witnessed_value(status, "registry_number", quorums.witness);
   const std::vector<uint64_t> committing = collect_replica_values(status, "committing");
   status.is_committing =

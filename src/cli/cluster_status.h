@@ -34,6 +34,8 @@ struct ClusterStatus {
   uint64_t last_slot = 0;
   // The number of the last applied config::RegistryChange.
   uint64_t registry_number = 0;
+  // The log's active format; 0 if it is unknown.
+  uint64_t log_format = 0;
   bool is_committing = false;
   // How many more nodes of each kind can fail while trading continues.
   uint32_t tolerable_replica_failures = 0;

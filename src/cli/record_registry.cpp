@@ -26,7 +26,7 @@ Result<> replay_current_state(const std::filesystem::path& directory,
   return snapshot->visit_batches(replay.get_batch_count(), snapshot->get_decided_batch_count(),
                                  [&](ByteView batch) {
                                    replay.apply_batch(batch);
-                                   return Result<>();
+                                   return replay.get_state().validate_format();
                                  });
 }
 

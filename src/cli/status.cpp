@@ -64,6 +64,7 @@ std::string format_json(const config::ClusterConfig& config, const ClusterStatus
       {"term", epoch ? Json(epoch->term) : Json()},
       {"round", epoch ? Json(epoch->round) : Json()},
       {"path", epoch ? Json(get_path_name(*epoch)) : Json()},
+      {"format", status.log_format != 0 ? Json(status.log_format) : Json()},
       {"first_slot", status.first_slot},
       {"last_slot", status.last_slot},
       {"retention",
@@ -89,6 +90,10 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
                ? "finish `admin replace-replica` and start its successor"
                : "use the cluster.toml that `admin replace-memory-node` wrote, and start its "
                  "successor";
+  }
+  if (node.get_state() == "unmigrated") {
+    return "data directory unchanged; stop all nodes of the earlier release and start this one, or "
+           "start the earlier release here";
   }
   const Metrics& metrics = *node.metrics;
   if (node.node.role == Role::kReplica) {
@@ -122,6 +127,9 @@ std::string format_table(const config::ClusterConfig& config, const ClusterStatu
                         status.epoch->round, get_path_name(*status.epoch));
     text += fmt::format("Keeping {}, from slot {}\n", describe_retention(status.retention),
                         status.first_slot);
+  }
+  if (status.log_format != 0) {
+    text += fmt::format("Active format {}\n", status.log_format);
   }
   text += fmt::format("Further failures tolerated: {} of the replicas, {} of the memory nodes\n\n",
                       status.tolerable_replica_failures, status.tolerable_memory_node_failures);

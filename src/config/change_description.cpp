@@ -29,6 +29,7 @@ std::string describe_change(const RegistryChange& change) {
       [](const StartGeneration& action) {
         return fmt::format("start history generation {}", action.number);
       },
+      [](const ActivateFormat& action) { return fmt::format("activate format {}", action.format); },
       [](const ReplaceNode& action) {
         return fmt::format("replace {} with key {} at {:?}", to_string(action.node),
                            crypto::encode_hex(action.replacement.key),

@@ -45,18 +45,12 @@ Tuning read_tuning(const TomlValue& table) {
   Tuning tuning;
   std::vector<std::string_view> names;
   for (const TuningSetting& setting : kTuningSettings) {
-    for (const std::string_view name : {setting.version1_name, setting.name}) {
-      if (!name.empty() && table.contains(name)) {
-        setting.set_value(tuning, table[name].get_integer(setting.min_value, setting.max_value));
-      }
+    if (table.contains(setting.name)) {
+      setting.set_value(tuning,
+                        table[setting.name].get_integer(setting.min_value, setting.max_value));
     }
     names.push_back(setting.name);
-    if (!setting.version1_name.empty()) {
-      names.push_back(setting.version1_name);
-    }
   }
-  // A file of release 0.1 can set this key, which has no effect.
-  names.emplace_back("spare_follower_min_rate");
   table.expect_keys(names);
   return tuning;
 }

@@ -77,12 +77,22 @@ struct RetireClientKey {
   FENCELINE_FIELDS(key, replacement)
 };
 
+// Raises the log's format. The entries after it follow the rules of `format`, so a reader that
+// lacks that format stops here.
+struct ActivateFormat {
+  static constexpr FormatLevel kFirstFormat = 7;
+  FormatLevel format = 0;
+  FENCELINE_FIELDS(format)
+};
+
 // A log entry. It applies only if `number` is one more than that of the last applied change,
 // apart from those of make_start_change in generation.h.
 struct RegistryChange {
   static constexpr std::string_view kDomain = "fenceline registry change v1";
   uint64_t number = 0;
-  std::variant<AddClient, RevokeClient, ReplaceNode, StartGeneration, RetireClientKey> action;
+  std::variant<AddClient, RevokeClient, ReplaceNode, StartGeneration, RetireClientKey,
+               ActivateFormat>
+      action;
   FENCELINE_FIELDS(number, action)
 
   // Returns nullptr unless the change registers a client key.

@@ -14,8 +14,6 @@ struct TuningSetting {
   // Exactly one is set. The file gives a duration in microseconds.
   uint64_t Tuning::*integer = nullptr;
   Duration Tuning::*duration = nullptr;
-  // The key in a cluster file of format version 1, if it differs.
-  std::string_view version1_name;
 
   [[nodiscard]] uint64_t get_value(const Tuning& tuning) const {
     return integer != nullptr ? tuning.*integer : tuning.*duration / std::chrono::microseconds(1);
@@ -33,8 +31,7 @@ struct TuningSetting {
 inline constexpr auto kTuningSettings = std::to_array<TuningSetting>({
     {"leader_timeout_us", 1, 2'000'000, nullptr, &Tuning::leader_timeout},
     {"abort_timeout_us", 1, 2'000'000, nullptr, &Tuning::abort_timeout},
-    {"ingress_timeout_us", 1, 60'000'000, nullptr, &Tuning::ingress_timeout,
-     "escalation_timeout_us"},
+    {"ingress_timeout_us", 1, 60'000'000, nullptr, &Tuning::ingress_timeout},
     {"leader_ingress_commit_time_us", 0, 10'000'000, nullptr, &Tuning::leader_ingress_commit_time},
     {"busy_poll_us", 0, 60'000'000, nullptr, &Tuning::busy_poll},
     {"min_batch_interval_us", 0, 10'000, nullptr, &Tuning::min_batch_interval},

@@ -249,6 +249,7 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   start_change.number = std::max(start_change.number, machine.get_registry_number() + 1);
   append_change(start_change);
   plan.start_change = config::sign_statement(start_change, config.id, operator_key);
+  FENCELINE_RETURN_IF_ERROR(machine.validate_format());
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));
   plan.start = builder.make_checkpoint({generation.first_term, 1});
   plan.report.batch_count = builder.get_batch_count();

@@ -38,7 +38,7 @@ Result<InspectionSummary> decode_range(ClusterSnapshot& snapshot,
     if (is_decided) {
       summary.last_decided_slot = decoder.get_last_applied_slot();
     }
-    return Result<>();
+    return decoder.validate_format();
   };
   const Result<> result = snapshot.visit_batches(checkpoint.batch_count,
                                                  snapshot.get_preserved_batch_count(), apply_batch);

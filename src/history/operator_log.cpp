@@ -1,5 +1,7 @@
 #include "history/operator_log.h"
 
+#include <unistd.h>
+
 #include "base/error.h"
 #include "base/files.h"
 #include "base/overloaded.h"
@@ -8,8 +10,19 @@ namespace fenceline::history {
 namespace {
 
 constexpr std::string_view kDirectoryName = "operator-log";
-// It names the format version.
-constexpr std::string_view kExtension = ".v2";
+constexpr FormatLevel kFirstFormat = 2;
+
+// A file's extension names its format.
+std::string get_extension(FormatLevel format) { return fmt::format(".v{}", format); }
+
+std::optional<FormatLevel> parse_format(const std::filesystem::path& path) {
+  for (FormatLevel format = kFirstFormat; format < UINT8_MAX; ++format) {
+    if (path.extension() == get_extension(format)) {
+      return format;
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -40,12 +53,19 @@ Result<OperatorLog> load_operator_log(const std::filesystem::path& cluster_direc
   }
   OperatorLog log;
   for (const std::filesystem::directory_entry& file : files) {
-    if (file.path().extension() != kExtension) {
+    const std::optional<FormatLevel> format = parse_format(file.path());
+    if (!format) {
       continue;
+    }
+    if (*format > wire::kCurrentFormat) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} has format {}, but this program reads up to format {}; run the release "
+                        "that wrote it",
+                        file.path().string(), *format, wire::kCurrentFormat);
     }
     const Result<std::string> contents = read_file(file.path(), FileAccess::kPublic);
     FENCELINE_RETURN_IF_ERROR(contents);
-    const auto record = wire::decode<OperatorRecord>(to_byte_view(*contents));
+    const auto record = wire::decode<OperatorRecord>(to_byte_view(*contents), *format);
     if (!record ||
         !std::visit([&](const auto& value) { return value.is_authentic(config); }, *record)) {
       return make_error(ErrorCode::kCorrupt,
@@ -71,9 +91,24 @@ Result<> save_operator_record(const std::filesystem::path& cluster_directory,
                             [](const SignedRetentionChange& change) {
                               return fmt::format("retention-{}", change.statement.number);
                             }};
-  const std::string name = std::visit(get_stem, record).append(kExtension);
-  return write_file(cluster_directory / kDirectoryName / name, to_string_view(wire::encode(record)),
-                    FileAccess::kPublic);
+  // The record takes the oldest format that holds it, so that the previous release can read it.
+  const auto encode_record = [&](FormatLevel format) {
+    return wire::encode(wire::InFormat{format, record});
+  };
+  FormatLevel format = kFirstFormat;
+  while (wire::encode(wire::decode<OperatorRecord>(encode_record(format), format)) !=
+         wire::encode(std::optional(record))) {
+    ++format;
+  }
+  std::filesystem::path path = cluster_directory / kDirectoryName / std::visit(get_stem, record);
+  FENCELINE_RETURN_IF_ERROR(write_file(path.replace_extension(get_extension(format)),
+                                       to_string_view(encode_record(format)), FileAccess::kPublic));
+  for (FormatLevel other = kFirstFormat; other <= wire::kCurrentFormat; ++other) {
+    if (other != format) {
+      ::unlink(path.replace_extension(get_extension(other)).c_str());
+    }
+  }
+  return {};
 }
 
 }  // namespace fenceline::history

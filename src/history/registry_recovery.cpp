@@ -10,6 +10,7 @@ std::optional<Principal> get_subject(const config::RegistryChange& change) {
   const Overloaded get_principal{
       [](const config::ReplaceNode& action) { return action.node; },
       [](const config::StartGeneration& /*action*/) { return std::nullopt; },
+      [](const config::ActivateFormat& /*action*/) { return std::nullopt; },
       [](const config::RetireClientKey& action) {
         return action.replacement ? std::optional(to_principal(action.replacement->client))
                                   : std::nullopt;
@@ -36,6 +37,9 @@ bool is_in_effect(const config::RegistryChange& change, const session::StateMach
       [&](const config::ReplaceNode& action) {
         const config::NodeConfig* node = machine.find_replaced_node(action.node);
         return node != nullptr && node->key_version >= action.replacement.key_version;
+      },
+      [&](const config::ActivateFormat& action) {
+        return machine.get_format_version() >= action.format;
       },
       [](const config::StartGeneration& /*action*/) { return true; }};
   return std::visit(is_applied, change.action);

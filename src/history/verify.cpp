@@ -131,6 +131,9 @@ class NodeVerifier {
   Result<> replay_batches(uint64_t end_batch) {
     const auto apply_batch = [&](ByteView batch) {
       replay_->apply_batch(batch);
+      if (Result<> result = replay_->get_state().validate_format(); !result) {
+        return result;
+      }
       history_.batch_count = replay_->get_batch_count();
       history_.history_digest = replay_->get_history_digest();
       deadline_ = std::chrono::steady_clock::now() + kMirrorTimeout;

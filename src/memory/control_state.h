@@ -58,10 +58,11 @@ struct ControlState {
   // Rises with each new rule, so that peers adopt the latest.
   RetentionVersion retention_version;
   std::vector<NodeChange> node_changes;
-  // By node, in this generation; see rejoin_counts.h. Absent before format version 4.
+  // By node, in this generation; see rejoin_counts.h.
   std::vector<uint32_t> rejoin_counts;
   FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
-                   lost_epoch, met_nodes, retention, retention_version, node_changes, rejoin_counts)
+                   lost_epoch, met_nodes, retention, retention_version, node_changes,
+                   since<4>(rejoin_counts))
 
   [[nodiscard]] uint32_t get_rejoin_count(MemoryNodeId node) const {
     return node.value < rejoin_counts.size() ? rejoin_counts[node.value] : 0;

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "migration/node_records.h"
 
 namespace fenceline::memory {
 namespace {
@@ -18,10 +19,10 @@ tl::unexpected<Error> make_format_error(std::string_view subject) {
       ErrorCode::kCorrupt,
       "{} is not in state format version 1 to {}; run the release that wrote the data "
       "directory, or delete the directory so that the node rejoins from its peers",
-      subject, kStateFormatVersion);
+      subject, wire::kCurrentFormat);
 }
 
-Bytes encode_record(const NodeRecord& record) { return wire::encode(kStateFormatVersion, record); }
+Bytes encode_record(const NodeRecord& record) { return wire::encode(wire::kCurrentFormat, record); }
 
 // A log of the snapshot, whose registers replay reloads.
 struct ReloadedLog {
@@ -58,12 +59,9 @@ Result<std::unique_ptr<NodeState>> NodeState::recover(const config::ClusterConfi
 Result<> NodeState::load_state() {
   std::optional<NodeSnapshot> snapshot(std::in_place);
   if (!store_.get_metadata().empty()) {
-    snapshot = decode_stored<NodeSnapshot>(store_.get_metadata());
-    // Versions 1 and 2 do not say why the history starts late. Outside a backup it is retention.
-    if (snapshot && store_.get_metadata()[0] <= 2 && !snapshot->intervals.empty() &&
-        store_.get_condition() != storage::DiskCondition::kDamaged) {
-      snapshot->annotations = {.expired_batch_count = snapshot->intervals.front().batch_count,
-                               .origin_size_limit = snapshot->control.retention.max_bytes};
+    snapshot = decode_snapshot(store_.get_metadata());
+    if (snapshot) {
+      migration::complete_snapshot(store_, *snapshot);
     }
     if (!snapshot || !history_.restore_intervals(std::move(snapshot->intervals),
                                                  std::move(snapshot->annotations))) {
@@ -109,7 +107,7 @@ Result<> NodeState::replay_records(const NodeSnapshot& snapshot) {
   FENCELINE_RETURN_IF_ERROR(store_.replay([&](const storage::Record& stored) {
     exclude_skipped_bytes(stored.position);
     replayed_end = std::max(replayed_end, stored.get_end());
-    const std::optional<NodeRecord> record = decode_stored<NodeRecord>(stored.payload);
+    const std::optional<NodeRecord> record = decode_record(stored.payload);
     if (!record) {
       result = make_format_error(fmt::format("the record at position {}", stored.position));
     } else if (stored.position >= snapshot.position) {
@@ -272,7 +270,7 @@ std::optional<storage::Position> NodeState::write_record(const NodeRecord& recor
                                                          AppendPriority priority,
                                                          wire::CausalPath path) {
   record_buffer_.clear();
-  wire::append_encoded(record_buffer_, kStateFormatVersion, record);
+  wire::append_encoded(record_buffer_, wire::kCurrentFormat, record);
   if (record_buffer_.size() > store_.get_max_payload_bytes()) {
     return std::nullopt;
   }
@@ -401,7 +399,7 @@ void NodeState::save_snapshot() {
     spans.push_back(file.lock()->span);
   }
   pending_snapshot_ = {
-      store_.save_metadata(wire::encode(kStateFormatVersion, snapshot), replay_position),
+      store_.save_metadata(wire::encode(wire::kCurrentFormat, snapshot), replay_position),
       std::move(spans)};
   saved_history_version_ = history_.get_version();
 }

@@ -108,7 +108,7 @@ ValueRun RecordReader::pack_values(const storage::RecordRun& run, const ValueLoc
     if (count == max_count) {
       return {{packed_}, count, stored.position};
     }
-    const std::optional<NodeRecord> record = decode_stored<NodeRecord>(stored.payload);
+    const std::optional<NodeRecord> record = decode_record(stored.payload);
     const std::optional<ByteView> value =
         record ? match_value(*record, location.epoch, location.first_index + count) : std::nullopt;
     if (value) {
@@ -128,7 +128,7 @@ void RecordReader::read_parts(const std::shared_ptr<CheckpointRead>& read,
       return;
     }
     for (const storage::Record& stored : run->records) {
-      const std::optional<NodeRecord> record = decode_stored<NodeRecord>(stored.payload);
+      const std::optional<NodeRecord> record = decode_record(stored.payload);
       if (const auto* part = record ? std::get_if<CheckpointPartRecord>(&*record) : nullptr) {
         append_bytes(read->encoded, part->part);
       }

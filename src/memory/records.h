@@ -1,11 +1,11 @@
 // What a memory node stores: the payloads of its log records, and the snapshot that is the store's
 // metadata. The node's state is the snapshot with all later records applied in order.
+// The first byte of each is its format, so one store can hold records of several releases.
 //
 // Thread: any; these are values.
 #pragma once
 
 #include <optional>
-#include <type_traits>
 #include <variant>
 #include <vector>
 
@@ -13,9 +13,6 @@
 #include "storage/record.h"
 
 namespace fenceline::memory {
-
-// The first byte of every record payload and snapshot.
-inline constexpr uint8_t kStateFormatVersion = 4;
 
 // Within a span of the log, records of other kinds and regions are interleaved.
 using storage::RecordSpan;
@@ -157,7 +154,7 @@ struct ResolverSnapshot {
   FENCELINE_FIELDS(retired_logs, unresolved_ranges)
 };
 
-// What a history index knows beyond its intervals. Format versions 1 and 2 lack it.
+// What a history index knows beyond its intervals.
 struct IndexAnnotations {
   // For each interval in which a read has failed, a batch at which it did. Ascending.
   std::vector<uint64_t> suspect_batches;
@@ -182,55 +179,14 @@ struct NodeSnapshot {
   ResolverSnapshot resolver;
   GenerationState generation;
   IndexAnnotations annotations;
-  // By node: the highest trim point that it has reported as durable. Absent before version 3.
+  // By node: the highest trim point that it has reported as durable.
   std::vector<LogPrefix> peer_trim_points;
   FENCELINE_FIELDS(position, accounted_position, control, checkpoint, epochs, intervals, resolver,
-                   generation, annotations, peer_trim_points)
+                   since<2>(generation), since<3>(annotations), since<3>(peer_trim_points))
 };
 
-// Decodes the fields of a NodeRecord or NodeSnapshot of format version 1 into today's type.
-template <typename T>
-[[nodiscard]] std::optional<T> decode_version_1(ByteView fields);
-template <>
-std::optional<NodeRecord> decode_version_1(ByteView fields);
-template <>
-std::optional<NodeSnapshot> decode_version_1(ByteView fields);
-
-// The same for version 3.
-template <typename T>
-[[nodiscard]] std::optional<T> decode_version_3(ByteView fields);
-template <>
-std::optional<NodeRecord> decode_version_3(ByteView fields);
-template <>
-std::optional<NodeSnapshot> decode_version_3(ByteView fields);
-
-// The same for version 2, whose records are those of version 3.
-template <typename T>
-[[nodiscard]] std::optional<T> decode_version_2(ByteView fields) {
-  if constexpr (std::is_same_v<T, NodeSnapshot>) {
-    Bytes extended = copy_bytes(fields);
-    wire::append_encoded(extended, IndexAnnotations{}, std::vector<LogPrefix>());
-    return decode_version_3<T>(extended);
-  } else {
-    return decode_version_3<T>(fields);
-  }
-}
-
-// Decodes a NodeRecord or NodeSnapshot. Returns nullopt for an unknown format version too.
-template <typename T>
-[[nodiscard]] std::optional<T> decode_stored(ByteView bytes) {
-  switch (bytes.empty() ? 0 : bytes[0]) {
-    case kStateFormatVersion:
-      return wire::decode<T>(bytes.subspan(1));
-    case 3:
-      return decode_version_3<T>(bytes.subspan(1));
-    case 2:
-      return decode_version_2<T>(bytes.subspan(1));
-    case 1:
-      return decode_version_1<T>(bytes.subspan(1));
-    default:
-      return std::nullopt;
-  }
-}
+// Each returns nullopt if `bytes` is malformed, or has a later format than this release's.
+[[nodiscard]] std::optional<NodeRecord> decode_record(ByteView bytes);
+[[nodiscard]] std::optional<NodeSnapshot> decode_snapshot(ByteView bytes);
 
 }  // namespace fenceline::memory

@@ -136,7 +136,11 @@ AuthenticatedStream Handshake::take_stream() {
   if (pinned_key_ && *pinned_key_ != peer_key_) {
     return {nullptr, peer_key_, find_certified_key(stream_->get_session())};
   }
-  return {.stream = std::move(stream_), .peer_key = peer_key_, .datagram_route = datagram_route_};
+  const FormatLevel format = identity_->find_link_format(stream_->get_session()).value_or(0);
+  return {.stream = std::move(stream_),
+          .peer_key = peer_key_,
+          .datagram_route = datagram_route_,
+          .format = format};
 }
 
 void Handshake::finish(const Result<>& result) {

@@ -19,6 +19,7 @@ struct AuthenticatedStream {
   std::optional<wire::CertifiedKey> unexpected_key;
   // Set on the dialling side if the peer takes datagrams.
   std::optional<DatagramRoute> datagram_route;
+  FormatLevel format = 0;
 };
 
 class Handshake : Immovable {

@@ -22,7 +22,7 @@ TlsHost::TlsHost(EventLoop& loop, Dialer& dialer, const crypto::PrivateKey& key,
       status_timer_(loop, [this] { answer_status_requests(); }),
       dialer_(dialer),
       options_(std::move(options)),
-      identity_(std::make_shared<TlsIdentity>(key, options_.cluster_id, wire::kProtocolVersion,
+      identity_(std::make_shared<TlsIdentity>(key, options_.cluster_id, options_.link_formats,
                                               options_.certified_key, options_.durability)) {}
 
 TlsHost::~TlsHost() = default;
@@ -185,6 +185,12 @@ uint64_t TlsHost::get_received_byte_count(wire::LinkId link) const {
   return record == links_.end() ? 0 : record->second.link->get_received_byte_count();
 }
 
+FormatLevel TlsHost::get_link_format(wire::LinkId link) const {
+  const wire::LinkFormats formats = options_.link_formats;
+  const auto record = formats.oldest == formats.newest ? links_.end() : links_.find(link);
+  return record == links_.end() ? formats.oldest : record->second.format;
+}
+
 void TlsHost::on_frame(wire::LinkId link, ByteView frame) {
   const LinkRecord* record = find_open_link(link);
   if (record == nullptr) {
@@ -243,7 +249,7 @@ void TlsHost::handle_dial_result(Principal peer, Result<AuthenticatedStream> res
             .stream = std::move(result->stream),
             .datagram_route = result->datagram_route,
             .cleanup_queue = &dialer_.get_cleanup_queue()},
-           nullptr, peer, /*is_outgoing=*/true);
+           nullptr, peer, /*is_outgoing=*/true, result->format);
 }
 
 void TlsHost::report_dial_failure(Principal peer, const Error& cause) {
@@ -293,7 +299,7 @@ void TlsHost::finish_admission(IncomingStream incoming, bool can_refuse_key) {
   const wire::LinkId id{++last_link_id_};
   add_link(listener.accept_stream(id, std::move(incoming.handshake.stream)),
            listener.choose_io_thread(latency_role_ == wire::LatencyRole::kOrderDestination), *peer,
-           /*is_outgoing=*/false);
+           /*is_outgoing=*/false, incoming.handshake.format);
 }
 
 void TlsHost::record_refusal(std::string_view reason) {
@@ -304,8 +310,8 @@ void TlsHost::record_refusal(std::string_view reason) {
   }
 }
 
-void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal peer,
-                       bool is_outgoing) {
+void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal peer, bool is_outgoing,
+                       FormatLevel format) {
   const wire::LinkId id = setup.id;
   const Duration interval = get_link_limits(setup.link_class).heartbeat_interval;
   // Thousands of client links open in one round, and their heartbeats must not share one too.
@@ -326,7 +332,7 @@ void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal pee
   if (offloader != nullptr) {
     offloader->add_link(peer, link);
   }
-  links_.emplace(id, LinkRecord{std::move(link), peer, io_thread});
+  links_.emplace(id, LinkRecord{std::move(link), peer, io_thread, format});
   endpoint_->on_link_up(id, peer, is_outgoing);
   request_poll();
 }

@@ -32,6 +32,7 @@ struct HostOptions {
   std::optional<config::Durability> durability;
   // Implements Host::request_restart.
   std::function<void()> request_restart = [] {};
+  wire::LinkFormats link_formats;
 };
 
 class TlsHost final : public wire::Host, LinkObserver, Immovable {
@@ -71,6 +72,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   [[nodiscard]] wire::SendProgress get_send_progress(wire::LinkId link) const override;
   void set_reading(wire::LinkId link, bool is_enabled) override;
   [[nodiscard]] uint64_t get_received_byte_count(wire::LinkId link) const override;
+  [[nodiscard]] FormatLevel get_link_format(wire::LinkId link) const override;
 
  private:
   struct LinkRecord {
@@ -78,6 +80,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
     Principal peer;
     // Set if the link stays on this I/O thread.
     IoThread* fixed_thread = nullptr;
+    FormatLevel format = 0;
     bool is_unflushed = false;
     // A closing link takes and delivers no frames. It is removed before the next poll.
     std::optional<CloseCause> close_cause;
@@ -110,7 +113,8 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void finish_admission(IncomingStream incoming, bool can_refuse_key);
   void record_refusal(std::string_view reason);
   // With a null `io_thread`, the offloader or this thread serves the link.
-  void add_link(ConnectionSetup setup, IoThread* io_thread, Principal peer, bool is_outgoing);
+  void add_link(ConnectionSetup setup, IoThread* io_thread, Principal peer, bool is_outgoing,
+                FormatLevel format);
   void poll_endpoint();
   void remove_closing_links();
   void answer_status_requests();

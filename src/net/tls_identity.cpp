@@ -14,17 +14,21 @@ namespace fenceline::net {
 namespace {
 
 constexpr long kMaxCertificateBytes = 2048;
+constexpr std::string_view kFormatMismatchRemedy =
+    "run the same Fenceline release on both sides, or from 0.4.0 on two consecutive ones";
+
+std::string get_protocol_name(int format) { return fmt::format("fenceline/{}", format); }
 
 // A session's application data is its identity's ALPN list.
 int select_protocol(SSL* session, const uint8_t** selected, uint8_t* selected_size,
                     const uint8_t* offered, unsigned offered_size, void* /*argument*/) {
   const auto& protocol_list = *static_cast<const std::string*>(SSL_get_app_data(session));
-  if (to_string_view({offered, offered_size}) != protocol_list) {
-    return SSL_TLSEXT_ERR_ALERT_FATAL;
-  }
-  *selected = offered + 1;
-  *selected_size = offered[0];
-  return SSL_TLSEXT_ERR_OK;
+  const ByteView own_list = to_byte_view(protocol_list);
+  // It takes the first match in `own_list`, which is the newest format.
+  return SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size, own_list.data(),
+                               own_list.size(), offered, offered_size) == OPENSSL_NPN_NEGOTIATED
+             ? SSL_TLSEXT_ERR_OK
+             : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
 // The protocol fixes its algorithms, so the providers and properties that openssl.cnf or the
@@ -114,17 +118,27 @@ std::optional<wire::CertifiedKey> find_certified_key(const SSL& session) {
                                            : std::nullopt;
 }
 
+bool is_format_mismatch(const Error& error) {
+  return error.message.ends_with(kFormatMismatchRemedy);
+}
+
 void OpenSslDeleter::operator()(SSL* session) const { SSL_free(session); }
 void OpenSslDeleter::operator()(X509* certificate) const { X509_free(certificate); }
 void OpenSslDeleter::operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
 
 TlsIdentity::TlsIdentity(const crypto::PrivateKey& key, const config::ClusterId& cluster_id,
-                         uint16_t protocol_version,
+                         wire::LinkFormats formats,
                          const std::optional<wire::CertifiedKey>& certified_key,
                          std::optional<config::Durability> durability)
-    : key_(key), cluster_id_(cluster_id), certified_key_(certified_key), durability_(durability) {
-  const std::string protocol = fmt::format("fenceline/{}", protocol_version);
-  protocol_list_ = static_cast<char>(protocol.size()) + protocol;
+    : key_(key),
+      cluster_id_(cluster_id),
+      certified_key_(certified_key),
+      durability_(durability),
+      formats_(formats) {
+  for (int format = formats.newest; format >= formats.oldest; --format) {
+    const std::string protocol = get_protocol_name(format);
+    protocol_list_ += static_cast<char>(protocol.size()) + protocol;
+  }
 }
 
 OpenSslPointer<SSL> TlsIdentity::create_session(TlsRole role) {
@@ -145,11 +159,20 @@ OpenSslPointer<SSL> TlsIdentity::create_session(TlsRole role) {
   return session;
 }
 
-Result<crypto::PublicKey> TlsIdentity::authenticate_peer(const SSL& session) const {
+std::optional<FormatLevel> TlsIdentity::find_link_format(const SSL& session) const {
   const uint8_t* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(&session, &protocol, &protocol_size);
-  if (to_string_view({protocol, protocol_size}) != protocol_list_.substr(1)) {
+  for (int format = formats_.newest; format >= formats_.oldest; --format) {
+    if (to_string_view({protocol, protocol_size}) == get_protocol_name(format)) {
+      return format;
+    }
+  }
+  return std::nullopt;
+}
+
+Result<crypto::PublicKey> TlsIdentity::authenticate_peer(const SSL& session) const {
+  if (!find_link_format(session)) {
     return make_version_error();
   }
   if (const std::optional<crypto::PublicKey> key = find_resumed_peer_key(session)) {
@@ -194,10 +217,11 @@ tl::unexpected<Error> TlsIdentity::make_handshake_error() const {
 }
 
 tl::unexpected<Error> TlsIdentity::make_version_error() const {
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "the peer does not support protocol version {}; run the same Fenceline release on both sides",
-      protocol_list_.substr(1));
+  const std::string later_formats =
+      formats_.newest > formats_.oldest ? " to " + get_protocol_name(formats_.newest) : "";
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the peer does not support protocol version {}{}; {}",
+                    get_protocol_name(formats_.oldest), later_formats, kFormatMismatchRemedy);
 }
 
 void TlsIdentity::build_certificate() {

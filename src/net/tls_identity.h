@@ -34,11 +34,14 @@ enum class TlsRole { kClient, kServer };
 // What the certificate of an authenticated peer claims about its key. Nothing in it is verified.
 [[nodiscard]] std::optional<wire::CertifiedKey> find_certified_key(const SSL& session);
 
+// Whether a handshake failed because the two releases share no format.
+[[nodiscard]] bool is_format_mismatch(const Error& error);
+
 class TlsIdentity {
  public:
   // The certificate is built when the first session needs it.
   TlsIdentity(const crypto::PrivateKey& key, const config::ClusterId& cluster_id,
-              uint16_t protocol_version = wire::kProtocolVersion,
+              wire::LinkFormats formats = {},
               const std::optional<wire::CertifiedKey>& certified_key = std::nullopt,
               std::optional<config::Durability> durability = std::nullopt);
 
@@ -46,9 +49,11 @@ class TlsIdentity {
   [[nodiscard]] OpenSslPointer<SSL> create_session(TlsRole role);
   [[nodiscard]] TicketIssuer& get_ticket_issuer() { return ticket_issuer_; }
   [[nodiscard]] TicketStore& get_ticket_store() { return ticket_store_; }
-  // Returns the key that the peer of a completed handshake proved, if its protocol version and
-  // cluster are this identity's, and its durability too if both state one.
+  // Returns the key that the peer of a completed handshake proved, if it shares a format and the
+  // cluster with this identity, and its durability too if both state one.
   [[nodiscard]] Result<crypto::PublicKey> authenticate_peer(const SSL& session) const;
+  // The highest format of both sides of a completed handshake.
+  [[nodiscard]] std::optional<FormatLevel> find_link_format(const SSL& session) const;
   // Describes a failed handshake from this thread's OpenSSL error queue, and empties the queue.
   [[nodiscard]] tl::unexpected<Error> make_handshake_error() const;
 
@@ -60,7 +65,8 @@ class TlsIdentity {
   config::ClusterId cluster_id_;
   std::optional<wire::CertifiedKey> certified_key_;
   std::optional<config::Durability> durability_;
-  // An ALPN list with one entry: a length byte, then "fenceline/<version>".
+  wire::LinkFormats formats_;
+  // An ALPN list, newest format first. Each entry is a length byte, then "fenceline/<format>".
   std::string protocol_list_;
   TicketIssuer ticket_issuer_{key_, cluster_id_};
   TicketStore ticket_store_;

@@ -362,8 +362,11 @@ TimePoint ReplicaCore::advance_shutdown() {
 
 void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
   // A correct replica produced every certified checkpoint.
-  const bool has_supported_checkpoint_format = state_.restore_checkpoint(state);
-  FENCELINE_CHECK(has_supported_checkpoint_format);
+  if (!state_.restore_checkpoint(state)) {
+    exit_with_error(
+        "the cluster's checkpoint has a later format than this release reads; upgrade this "
+        "replica");
+  }
   ingress_.on_restore();
   registry_requests_.reply_to_finished();
   query_service_.on_restore();
@@ -391,6 +394,10 @@ void ReplicaCore::apply_batch(const learner::DecidedBatch& batch) {
   bundles_.record_decided_cost(batch.payload.size());
   if (!state_.apply_batch(batch.term, batch.payload, *this)) {
     leader_monitor_.on_malformed_batch(batch.term);
+  }
+  // This replica would sign wrong checkpoints and answer reads from an outdated state.
+  if (!state_.is_format_supported()) {
+    exit_with_error(state_.validate_format().error().message.c_str());
   }
   bundles_.record_decided_cost(state_.get_batch_signature_count() * sequencer::kSignatureCost);
   assembler_.apply_early_macs();
@@ -494,6 +501,7 @@ void ReplicaCore::collect_metrics(Metrics& metrics) const {
   counters_.collect_metrics(metrics);
   metrics.add_gauge("last_slot", state_.get_last_slot());
   metrics.add_gauge("key_replaced", is_key_replaced());
+  metrics.add_gauge("log_format", state_.has_clock_quorum() ? state_.get_format_version() : 0);
   metrics.add_gauge("registry_number", state_.get_registry_number());
   metrics.add_gauge("leader_rate_limit_bytes_per_second", rate_limiter_.get_rate());
   ingress_.collect_metrics(metrics);

@@ -1,6 +1,6 @@
 #include "session/batch.h"
 
-#include "session/version2.h"
+#include "migration/log_checkpoints.h"
 
 namespace fenceline::session {
 namespace {
@@ -8,15 +8,15 @@ namespace {
 // Like count_bundle, and passes each entry to `on_entry`.
 template <typename OnEntry>
 std::optional<BundleCounts> scan_bundle(const Bundle& bundle, uint32_t replica_count,
-                                        const OnEntry& on_entry) {
+                                        FormatLevel format, const OnEntry& on_entry) {
   size_t entry_count = 0;
   size_t signed_entry_count = 0;
-  for (wire::Reader reader(bundle.entries); !reader.is_at_end();) {
+  for (wire::Reader reader(bundle.entries, format); !reader.is_at_end();) {
     Entry entry;
     if (!read_entry(reader, entry)) {
       return std::nullopt;
     }
-    signed_entry_count += has_signature(entry) ? 1 : 0;
+    signed_entry_count += has_signature(entry, format) ? 1 : 0;
     ++entry_count;
     on_entry(entry);
   }
@@ -29,16 +29,18 @@ std::optional<BundleCounts> scan_bundle(const Bundle& bundle, uint32_t replica_c
 }  // namespace
 
 std::optional<BundleCounts> count_bundle(const Bundle& bundle, uint32_t replica_count) {
-  return scan_bundle(bundle, replica_count, [](const Entry& /*entry*/) {});
+  return scan_bundle(bundle, replica_count, wire::kCurrentFormat, [](const Entry& /*entry*/) {});
 }
 
 bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
   bundles_.clear();
   entries_.clear();
   entry_offsets_.assign(1, 0);
-  wire::Reader reader(batch);
-  if (!reader.read(header_) || header_.version < version2::kFormatVersion ||
-      header_.version > kBatchFormatVersion) {
+  const FormatLevel format = batch.empty() ? 0 : batch.front();
+  const bool is_known_format = (format >= wire::kBaseFormat && format <= wire::kCurrentFormat) ||
+                               migration::is_earlier_batch_format(format);
+  wire::Reader reader(batch, format);
+  if (!is_known_format || !reader.read(header_)) {
     return false;
   }
   signature_count_ = header_.clocks.size();
@@ -46,17 +48,14 @@ bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
     if (!reader.read(bundles_.emplace_back())) {
       return false;
     }
-    const std::optional<BundleCounts> count = scan_bundle(
-        bundles_.back(), replica_count, [this](const Entry& entry) { entries_.push_back(entry); });
+    const std::optional<BundleCounts> count =
+        scan_bundle(bundles_.back(), replica_count, format,
+                    [this](const Entry& entry) { entries_.push_back(entry); });
     if (!count) {
       return false;
     }
     signature_count_ += count->signature_count;
     entry_offsets_.push_back(entries_.size());
-  }
-  if (header_.version == version2::kFormatVersion &&
-      !std::ranges::all_of(entries_, version2::has_known_kind)) {
-    return false;
   }
   return signature_count_ <= kMaxSignaturesPerBatch;
 }

@@ -10,7 +10,6 @@
 
 namespace fenceline::session {
 
-inline constexpr uint8_t kBatchFormatVersion = 3;
 // These bound the time that a bundle and a batch cost a learner. The first counts entries only.
 inline constexpr size_t kMaxSignedEntriesPerBundle = 16;
 inline constexpr size_t kMaxSignaturesPerBatch = 64;
@@ -55,7 +54,8 @@ struct Bundle {
 };
 
 struct BatchHeader {
-  uint8_t version = kBatchFormatVersion;
+  // The format in which the batch is encoded.
+  FormatLevel version = wire::kBaseFormat;
   // The leader's clock, before LogClock bounds it.
   WallTime timestamp;
   std::vector<ClockStatement> clocks;

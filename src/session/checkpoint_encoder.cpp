@@ -1,6 +1,7 @@
 #include "session/checkpoint_encoder.h"
 
 #include "base/overloaded.h"
+#include "migration/log_checkpoints.h"
 
 namespace fenceline::session {
 namespace {
@@ -10,16 +11,19 @@ constexpr size_t kClientsPerPart = 128;
 
 }  // namespace
 
-CheckpointEncoder::CheckpointEncoder(const LogState& state) : clients_(state.clients) {
+CheckpointEncoder::CheckpointEncoder(const LogState& state)
+    : format_(state.version), clients_(state.clients) {
   Bytes* output = &head_;
   const Overloaded encode_field{[&](const std::vector<ClientState>& clients) {
                                   wire::append_encoded(head_,
                                                        static_cast<uint32_t>(clients.size()));
                                   output = &tail_;
                                 },
-                                [&](const auto& field) { wire::append_encoded(*output, field); }};
+                                [&](const auto& field) {
+                                  wire::append_encoded(*output, wire::InFormat{format_, field});
+                                }};
   std::apply([&](const auto&... fields) { (encode_field(fields), ...); }, state.tie_fields());
-  state.append_extension(tail_);
+  migration::append_checkpoint_extension(state, tail_);
 }
 
 bool CheckpointEncoder::append_part(Bytes& output) {
@@ -29,7 +33,7 @@ bool CheckpointEncoder::append_part(Bytes& output) {
   }
   const size_t end_count = std::min(encoded_count_ + kClientsPerPart, clients_.size());
   for (; encoded_count_ < end_count; ++encoded_count_) {
-    wire::append_encoded(output, clients_[encoded_count_]);
+    wire::append_encoded(output, wire::InFormat{format_, clients_[encoded_count_]});
   }
   if (encoded_count_ < clients_.size()) {
     return true;

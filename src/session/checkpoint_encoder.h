@@ -12,10 +12,11 @@ class CheckpointEncoder {
  public:
   explicit CheckpointEncoder(const LogState& state);
 
-  // Appends the next part of wire::encode(state) to `output`. Returns whether more remains.
+  // Appends the next part of the checkpoint to `output`. Returns whether more remains.
   bool append_part(Bytes& output);
 
  private:
+  FormatLevel format_;
   // The encodings of the fields before and after the clients.
   Bytes head_;
   Bytes tail_;

@@ -7,8 +7,8 @@ namespace {
 
 static_assert(config::kMaxClientCount <= UINT16_MAX && kMaxEntryPayloadBytes <= UINT16_MAX);
 
-bool is_well_formed(const Entry& entry) {
-  if (entry.payload.size() > kMaxEntryPayloadBytes ||
+bool is_well_formed(const Entry& entry, FormatLevel format) {
+  if (get_first_format(entry.kind) > format || entry.payload.size() > kMaxEntryPayloadBytes ||
       (entry.order_count > 0) != (entry.kind == EntryKind::kOrders)) {
     return false;
   }
@@ -17,14 +17,14 @@ bool is_well_formed(const Entry& entry) {
       // An order has at least one byte, so the number of slots is bounded by the size of the log.
       return entry.order_count <= kMaxOrdersPerEntry && entry.order_count <= entry.payload.size();
     case EntryKind::kMove:
-      return wire::decode<SessionMove>(entry.payload).has_value();
+      return wire::decode<SessionMove>(entry.payload, format).has_value();
     case EntryKind::kOrderNumberGap:
     case EntryKind::kCloseSession:
-      return wire::decode<OrderNumberStatement>(entry.payload).has_value();
+      return wire::decode<OrderNumberStatement>(entry.payload, format).has_value();
     case EntryKind::kLeaseRenewal:
-      return wire::decode<LeaseRenewal>(entry.payload).has_value();
+      return wire::decode<LeaseRenewal>(entry.payload, format).has_value();
     case EntryKind::kTimedRenewal: {
-      const auto renewal = wire::decode<TimedRenewal>(entry.payload);
+      const auto renewal = wire::decode<TimedRenewal>(entry.payload, format);
       return renewal && renewal->released_sessions.size() <= kMaxReleasesPerRenewal;
     }
     case EntryKind::kRegistryChange:
@@ -54,12 +54,12 @@ bool read_entry(wire::Reader& reader, Entry& entry) {
     return false;
   }
   entry.client = ClientId{client};
-  return reader.read_raw(payload_size, entry.payload) && is_well_formed(entry);
+  return reader.read_raw(payload_size, entry.payload) && is_well_formed(entry, reader.get_format());
 }
 
-bool has_signature(const Entry& entry) {
+bool has_signature(const Entry& entry, FormatLevel format) {
   if (entry.kind == EntryKind::kMove) {
-    const auto move = wire::decode<SessionMove>(entry.payload);
+    const auto move = wire::decode<SessionMove>(entry.payload, format);
     return move && move->authorization;
   }
   return entry.kind != EntryKind::kOrders;

@@ -51,6 +51,14 @@ enum class EntryKind : uint8_t {
   kMaxValue = kTimedRenewal
 };
 
+// A batch of an earlier format that holds an entry of `kind` is malformed.
+[[nodiscard]] constexpr FormatLevel get_first_format(EntryKind kind) {
+  if (kind <= EntryKind::kLeaseRenewal) {
+    return 2;
+  }
+  return kind == EntryKind::kTimedRenewal ? 3 : 7;
+}
+
 struct Entry {
   EntryKind kind = EntryKind::kOrders;
   ClientId client;
@@ -147,12 +155,12 @@ struct TimedRenewal {
 // Writes get_entry_size(entry) bytes.
 void write_entry(wire::Writer& writer, const Entry& entry);
 void append_entry(Bytes& output, const Entry& entry);
-// Returns false if the entry is truncated or breaks the rules of its kind. It verifies no
-// signature. `entry.payload` points into the reader's input.
+// Returns false if the entry is truncated or breaks the rules of its kind in the reader's format.
+// It verifies no signature. `entry.payload` points into the reader's input.
 [[nodiscard]] bool read_entry(wire::Reader& reader, Entry& entry);
 
 // Whether applying `entry`, which read_entry accepted, can cost a signature check.
-[[nodiscard]] bool has_signature(const Entry& entry);
+[[nodiscard]] bool has_signature(const Entry& entry, FormatLevel format = wire::kCurrentFormat);
 
 // Replaces `entries` with the concatenated entries in `run`, which they point into. Returns false,
 // and leaves `entries` empty, if read_entry rejects any of them.

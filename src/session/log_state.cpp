@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "config/generation.h"
+#include "migration/log_format_2.h"
 
 namespace fenceline::session {
 namespace {
@@ -72,16 +73,12 @@ void record_replacement(LogState& state, const config::SignedRegistryChange& cha
 
 }  // namespace
 
-void LogState::append_extension(Bytes& checkpoint) const {
-  if (!retired_keys.prefixes.empty()) {
-    wire::append_encoded(checkpoint, retired_keys);
+void LogState::enter_format(FormatLevel format) {
+  // Up to the base format, a clock statement is valid only in the format for which it was signed.
+  if (format > version && version < wire::kBaseFormat) {
+    clock.clocks.clear();
   }
-}
-
-bool LogState::decode_extension(ByteView extension) {
-  retired_keys = wire::decode<RetiredKeys>(extension).value_or(RetiredKeys{});
-  return extension.empty() == retired_keys.prefixes.empty() &&
-         std::ranges::is_sorted(retired_keys.prefixes);
+  version = std::max(version, format);
 }
 
 void LogState::open_session(ClientId client, StateObserver& observer) {
@@ -132,7 +129,8 @@ void LogState::close_session(ClientId client, CloseCause cause, StateObserver& o
 
 std::optional<config::SignedRegistryChange> LogState::decode_next_change(
     ByteView payload, uint64_t max_start_number) const {
-  auto change = wire::decode<config::SignedRegistryChange>(payload);
+  auto change =
+      wire::decode<config::SignedRegistryChange>(payload, std::max(version, wire::kBaseFormat));
   if (!change) {
     return std::nullopt;
   }
@@ -144,6 +142,11 @@ std::optional<config::SignedRegistryChange> LogState::decode_next_change(
 
 void LogState::apply_registry_change(const config::SignedRegistryChange& change,
                                      StateObserver& observer) {
+  // `accept-loss` can append a change to a history whose format has no state for it.
+  if (version < wire::kBaseFormat &&
+      !wire::decode<config::SignedRegistryChange>(wire::encode(change), version)) {
+    enter_format(wire::kBaseFormat);
+  }
   registry_number = change.statement.number;
   last_change_signature = change.signature;
   std::visit(
@@ -156,6 +159,7 @@ void LogState::apply_registry_change(const config::SignedRegistryChange& change,
           [&](const config::StartGeneration& action) {
             start_generation(*this, action.number, observer);
           },
+          [&](const config::ActivateFormat& action) { enter_format(action.format); },
           [&](const config::ReplaceNode& /*action*/) { record_replacement(*this, change); }},
       change.statement.action);
   observer.on_registry_change(change);
@@ -165,8 +169,8 @@ void LogState::record_node_key(Principal node, const wire::CertifiedKey& key) {
   const ReplicaId replica{node.index};
   if (node.role == Role::kReplica && node.index < kMaxNodeCount &&
       replica_keys.record_key(replica, key)) {
-    if (version == version2::kFormatVersion) {
-      version2::discard_statement(clock, replica);
+    if (version == migration::log_format_2::kFormatVersion) {
+      migration::log_format_2::discard_statement(clock, replica);
     } else {
       clock.discard_statement(replica);
     }

@@ -5,16 +5,18 @@
 #pragma once
 
 #include "session/lease_table.h"
+#include "session/log_clock.h"
 #include "session/replica_signatures.h"
 #include "session/retired_keys.h"
 #include "session/state_observer.h"
-#include "session/version2.h"
 
 namespace fenceline::session {
 
 struct LogState {
-  // It rises with the first batch of a later format that takes effect. The layout is the same.
-  uint8_t version = version2::kFormatVersion;
+  // The format in which the state is encoded, and whose rules apply. A member that a format lacks
+  // must keep its default until this has reached that format. A log starts in format 2, because
+  // its first batch may be from any release.
+  FormatLevel version = 2;
   EntryPosition last_entry;
   LogClock clock;
   ReplicaKeys replica_keys;
@@ -29,17 +31,13 @@ struct LogState {
   uint64_t generation = 0;
   // Version 1 only: the latest term with an invalid signature.
   std::optional<uint64_t> invalid_signature_term;
+  RetiredKeys retired_keys;
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
                    last_change_signature, node_replacements, clients, leases, generation,
-                   invalid_signature_term)
+                   invalid_signature_term, since<7>(retired_keys))
 
-  // The checkpoint's extension. It follows the fields above and is omitted while it is empty, so a
-  // history without a config::RetireClientKey keeps the encoding of its certified checkpoints.
-  RetiredKeys retired_keys;
-
-  void append_extension(Bytes& checkpoint) const;
-  // Returns false unless `extension` is a result of append_extension.
-  [[nodiscard]] bool decode_extension(ByteView extension);
+  // Raises `version` to `format`, if that is higher.
+  void enter_format(FormatLevel format);
 
   // Closes the previous session of `client`. The opening's own entry must follow.
   void open_session(ClientId client, StateObserver& observer);

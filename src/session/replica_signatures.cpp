@@ -1,13 +1,16 @@
 #include "session/replica_signatures.h"
 
 #include "config/config_signatures.h"
-#include "session/version2.h"
 
 namespace fenceline::session {
 namespace {
 
-constexpr std::string_view kClockDomain = "fenceline clock v3";
 constexpr std::string_view kBundleDomain = "fenceline bundle v2";
+
+// Formats after the base format keep its domain.
+std::string get_clock_domain(FormatLevel format) {
+  return "fenceline clock v" + std::to_string(std::min(format, wire::kBaseFormat));
+}
 
 Bytes encode_clock(const config::ClusterId& cluster, const ClockStatement& statement) {
   return wire::encode(cluster, statement.replica, statement.batch_count, statement.time,
@@ -25,7 +28,8 @@ Bytes encode_bundle(const config::ClusterId& cluster, const Bundle& bundle,
 ClockStatement ReplicaSigner::sign_clock(uint64_t batch_count, WallTime time, Duration lease_time,
                                          uint64_t generation) const {
   ClockStatement statement{self_, batch_count, time, lease_time, generation};
-  statement.signature = sign_message(kClockDomain, encode_clock(config_.id, statement));
+  statement.signature =
+      sign_message(get_clock_domain(wire::kBaseFormat), encode_clock(config_.id, statement));
   return statement;
 }
 
@@ -40,11 +44,9 @@ ReplicaSignature ReplicaSigner::sign_message(std::string_view domain, ByteView m
 }
 
 bool ReplicaKeys::verify_clock(const config::ClusterConfig& config, const ClockStatement& statement,
-                               uint8_t format_version) const {
-  const std::string_view domain =
-      format_version == version2::kFormatVersion ? version2::kClockDomain : kClockDomain;
-  return verify_message(config, statement.replica, domain, encode_clock(config.id, statement),
-                        statement.signature);
+                               FormatLevel format_version) const {
+  return verify_message(config, statement.replica, get_clock_domain(format_version),
+                        encode_clock(config.id, statement), statement.signature);
 }
 
 bool ReplicaKeys::verify_bundle(const config::ClusterConfig& config, const Bundle& bundle) const {

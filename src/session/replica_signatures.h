@@ -35,7 +35,7 @@ class ReplicaKeys {
   // A signature is valid under the recorded key, or a newer one that the operator has certified.
   [[nodiscard]] bool verify_clock(const config::ClusterConfig& config,
                                   const ClockStatement& statement,
-                                  uint8_t format_version = kBatchFormatVersion) const;
+                                  FormatLevel format_version = wire::kBaseFormat) const;
   [[nodiscard]] bool verify_bundle(const config::ClusterConfig& config, const Bundle& bundle) const;
   // Records the authentic `key`. Returns whether it is newer than the recorded one.
   bool record_key(ReplicaId replica, const wire::CertifiedKey& key);

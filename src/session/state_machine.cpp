@@ -2,11 +2,14 @@
 
 #include <bitset>
 
+#include "base/error.h"
 #include "base/prefetch.h"
 #include "config/generation.h"
+#include "migration/log_checkpoints.h"
+#include "migration/log_format_1.h"
+#include "migration/log_format_2.h"
 #include "session/move_tokens.h"
 #include "session/session_crypto.h"
-#include "session/version1.h"
 
 namespace fenceline::session {
 namespace {
@@ -33,8 +36,8 @@ bool has_valid_replicas(const LogClock& clock, const config::ClusterConfig& conf
 }
 
 Bytes encode_state(const LogState& state) {
-  Bytes checkpoint = wire::encode(state);
-  state.append_extension(checkpoint);
+  Bytes checkpoint = wire::encode(wire::InFormat{state.version, state});
+  migration::append_checkpoint_extension(state, checkpoint);
   return checkpoint;
 }
 
@@ -42,15 +45,11 @@ std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config, B
   if (bytes.empty()) {
     return make_initial_state(config);
   }
-  if (version1::has_version(bytes)) {
-    return version1::decode_checkpoint(config, bytes);
+  const FormatLevel format = bytes.front();
+  if (format < wire::kBaseFormat) {
+    return migration::decode_earlier_checkpoint(config, bytes);
   }
-  wire::Reader reader(bytes);
-  LogState state;
-  if (!reader.read(state) || !state.decode_extension(reader.get_remaining())) {
-    return std::nullopt;
-  }
-  return state;
+  return format <= wire::kCurrentFormat ? wire::decode<LogState>(bytes, format) : std::nullopt;
 }
 
 }  // namespace
@@ -62,7 +61,7 @@ Bytes StateMachine::encode_checkpoint() const { return encode_state(state_); }
 
 bool StateMachine::restore_checkpoint(ByteView checkpoint) {
   std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
-  if (!state || state->version < version2::kFormatVersion || state->version > kBatchFormatVersion ||
+  if (!state || !std::ranges::is_sorted(state->retired_keys.prefixes) ||
       !has_valid_replicas(state->clock, config_) || state->clock.time < WallTime{} ||
       state->clock.lease_time < Duration::zero() ||
       state->clients.size() > config::kMaxClientCount ||
@@ -79,15 +78,15 @@ bool StateMachine::matches_checkpoint(ByteView checkpoint) const {
 }
 
 bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& observer) {
-  if (batch.empty()) {
+  if (batch.empty() || !is_format_supported()) {
     return true;
   }
   if (const std::optional<ByteView> change = config::decode_operator_batch(term, batch)) {
     // No leader can start a generation that follows its own.
     return apply_registry_change({.payload = *change}, observer, /*max_start_number=*/term);
   }
-  if (version1::has_version(batch) && get_format_version() == 1) {
-    version1::apply_batch(config_, term, batch, state_, observer);
+  if (migration::log_format_1::has_version(batch) && get_format_version() == 1) {
+    migration::log_format_1::apply_batch(config_, term, batch, state_, observer);
     return true;
   }
   if (!decoder_.decode_batch(batch, config_.get_replica_count())) {
@@ -95,18 +94,21 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   }
   const std::span<const Bundle> bundles = decoder_.get_bundles();
   const BatchHeader& header = decoder_.get_header();
-  if (header.version < get_format_version()) {
+  // The operator's statement starts a format above the base format. Batches that are in flight
+  // then keep their encoding.
+  if (header.version < std::min(get_format_version(), wire::kBaseFormat) ||
+      header.version > std::max(get_format_version(), wire::kBaseFormat)) {
     return false;
   }
   if (header.version > get_format_version()) {
     if (!is_clock_quorum(header)) {
       return bundles.empty();
     }
-    state_.version = header.version;
+    state_.enter_format(header.version);
     state_.clock.clocks.clear();
   }
   apply_header(header, observer);
-  for (size_t index = 0; index < bundles.size(); ++index) {
+  for (size_t index = 0; index < bundles.size() && is_format_supported(); ++index) {
     if (authenticate_bundle(term, bundles[index])) {
       observer.on_bundle_begin(bundles[index]);
       apply_entries(bundles[index].ingress, decoder_.get_entries(index), observer);
@@ -118,43 +120,57 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   return true;
 }
 
-uint8_t StateMachine::get_format_version() const {
-  const bool has_started = state_.version > version2::kFormatVersion ||
+FormatLevel StateMachine::get_format_version() const {
+  const bool has_started = state_.version > migration::log_format_2::kFormatVersion ||
                            state_.clock.clocks.size() >= config_.get_quorums().witness;
   return has_started ? state_.version : 1;
+}
+
+Result<> StateMachine::validate_format() const {
+  if (is_format_supported()) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the log has format {} after slot {}, but this release reads up to format {}; "
+                    "upgrade this program, and resume from that position",
+                    state_.version, get_last_slot(), wire::kCurrentFormat);
 }
 
 bool StateMachine::is_clock_quorum(const BatchHeader& header) const {
   std::bitset<kMaxNodeCount> replicas;
   for (const ClockStatement& statement : header.clocks) {
-    if (verify_clock(statement, header.version)) {
+    // A replica that has started beside a running cluster of release 0.3.0 has learned no batch.
+    // Liars could write its statement into that cluster's log, which skips it.
+    const bool is_premature = header.version == wire::kBaseFormat && statement.batch_count == 0 &&
+                              state_.clock.time != WallTime{};
+    if (!is_premature && verify_clock(statement, header.version)) {
       replicas.set(statement.replica.value);
     }
   }
   return replicas.count() >= config_.get_quorums().witness;
 }
 
-bool StateMachine::verify_clock(const ClockStatement& statement, uint8_t format_version) const {
+bool StateMachine::verify_clock(const ClockStatement& statement, FormatLevel format_version) const {
   return statement.generation == state_.generation &&
          state_.replica_keys.verify_clock(config_, statement, format_version);
 }
 
 void StateMachine::apply_header(const BatchHeader& header, StateObserver& observer) {
-  const bool is_version_2 = header.version == version2::kFormatVersion;
+  const bool is_version_2 = header.version == migration::log_format_2::kFormatVersion;
   for (const ClockStatement& statement : header.clocks) {
     if (!verify_clock(statement, header.version)) {
       continue;
     }
     state_.record_node_key(to_principal(statement.replica), statement.signature.key);
     if (is_version_2) {
-      version2::record_statement(state_.clock, statement);
+      migration::log_format_2::record_statement(state_.clock, statement);
     } else {
       observer.on_clock_statement(statement);
       state_.clock.record_statement(statement);
     }
   }
   if (is_version_2) {
-    version2::advance_times(state_.clock, header, config_.get_quorums().witness);
+    migration::log_format_2::advance_times(state_.clock, header, config_.get_quorums().witness);
   } else {
     state_.clock.advance_times(header, config_.get_quorums().witness);
   }
@@ -186,7 +202,7 @@ void StateMachine::apply_entries(ReplicaId ingress, std::span<const Entry> entri
     if (index < entries.size()) {
       prefetch_entry(entries[index], observer);
     }
-    if (index >= kPrefetchDistance &&
+    if (index >= kPrefetchDistance && is_format_supported() &&
         !apply_entry(ingress, entries[index - kPrefetchDistance], observer)) {
       ++skipped_entry_count_;
     }
@@ -239,7 +255,7 @@ bool StateMachine::apply_registry_change(const Entry& entry, StateObserver& obse
 
 bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer) {
   ClientState& client = state_.clients[entry.client.value];
-  const auto move = wire::decode<SessionMove>(entry.payload);
+  const auto move = wire::decode<SessionMove>(entry.payload, decoder_.get_header().version);
   if (!move || move->number == 0 || move->tokens.size() != config_.get_replica_count()) {
     return false;
   }
@@ -282,7 +298,8 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
 
 bool StateMachine::apply_order_number(const Entry& entry, StateObserver& observer) {
   ClientState& client = state_.clients[entry.client.value];
-  const auto statement = wire::decode<OrderNumberStatement>(entry.payload);
+  const auto statement =
+      wire::decode<OrderNumberStatement>(entry.payload, decoder_.get_header().version);
   if (!statement || statement->previous_digest != client.digest ||
       !verify_order_number(client.key, entry.kind, *statement)) {
     return false;
@@ -300,7 +317,7 @@ bool StateMachine::apply_order_number(const Entry& entry, StateObserver& observe
 
 bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
   ClientState& client = state_.clients[entry.client.value];
-  const auto renewal = wire::decode<LeaseRenewal>(entry.payload);
+  const auto renewal = wire::decode<LeaseRenewal>(entry.payload, decoder_.get_header().version);
   if (!renewal || !client.lease || !verify_renewal(client.lease->key, client.digest, *renewal)) {
     return false;
   }
@@ -313,7 +330,7 @@ bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
 }
 
 bool StateMachine::apply_timed_renewal(const Entry& entry, StateObserver& observer) {
-  const auto renewal = wire::decode<TimedRenewal>(entry.payload);
+  const auto renewal = wire::decode<TimedRenewal>(entry.payload, decoder_.get_header().version);
   if (!renewal || !has_effect(*renewal) ||
       !verify_timed_renewal(config_.id, state_.generation, *renewal)) {
     return false;

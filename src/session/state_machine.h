@@ -43,16 +43,18 @@ class StateMachine {
   [[nodiscard]] const LeaseTable& get_leases() const { return state_.leases; }
   // Whether `renewal`, if it is authentic, extends its lease or closes a session.
   [[nodiscard]] bool has_effect(const TimedRenewal& renewal) const;
-  // A format from version 2 on starts with a batch that holds the clocks of a witness quorum,
-  // signed for that version. Liars cannot have written one under an earlier release, which skipped
-  // it.
-  [[nodiscard]] uint8_t get_format_version() const;
-  // Whether the current format has started.
-  [[nodiscard]] bool has_clock_quorum() const {
-    return get_format_version() == kBatchFormatVersion;
-  }
+  // A format from 2 to the base format starts with a batch that holds the clocks of a witness
+  // quorum, signed for that version. Liars cannot have written one under an earlier release, which
+  // skipped it.
+  [[nodiscard]] FormatLevel get_format_version() const;
+  // Fails once a config::ActivateFormat has started a format that this release lacks. No later
+  // entry has an effect then, so the caller must stop.
+  [[nodiscard]] Result<> validate_format() const;
+  [[nodiscard]] bool is_format_supported() const { return state_.version <= wire::kCurrentFormat; }
+  // Whether the base format has started.
+  [[nodiscard]] bool has_clock_quorum() const { return get_format_version() >= wire::kBaseFormat; }
   [[nodiscard]] bool verify_clock(const ClockStatement& statement,
-                                  uint8_t format_version = kBatchFormatVersion) const;
+                                  FormatLevel format_version = wire::kBaseFormat) const;
   [[nodiscard]] const ReplicaKeys& get_replica_keys() const { return state_.replica_keys; }
   // Whether the unsigned bundles of `ingress` are skipped in `term`.
   [[nodiscard]] bool requires_signed_bundles(ReplicaId ingress, uint64_t term) const {

@@ -37,11 +37,11 @@ Result<Envelope> decode_envelope(std::string_view name, ByteView input) {
           compute_checksum(name, input.first(wire::get_encoded_size(magic, version, contents)))) {
     return make_error(ErrorCode::kCorrupt, "{} is truncated or fails its checksum", name);
   }
-  if (version > kFormatVersion) {
+  if (version > wire::kCurrentFormat) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} has disk format version {}, but this program reads up to version {}; "
                       "run the release that wrote it",
-                      name, version, kFormatVersion);
+                      name, version, wire::kCurrentFormat);
   }
   return Envelope{version, contents};
 }

@@ -1,5 +1,6 @@
 // The encoding of whole-file values, the manifest and blobs: magic, format version, length,
-// contents and an XXH3-64 checksum, then zeros up to a page boundary.
+// contents and an XXH3-64 checksum, then zeros up to a page boundary. Segments have the version
+// of their manifest.
 //
 // Thread: any; the functions are pure.
 #pragma once
@@ -8,15 +9,13 @@
 
 #include "base/bytes.h"
 #include "fenceline/result.h"
+#include "wire/formats.h"
 
 namespace fenceline::storage {
 
-// The version of every file of a store. Segments have the version of their manifest.
-inline constexpr uint32_t kFormatVersion = 4;
-
 // `name` seeds the checksum, so a file that was copied over another does not decode.
 [[nodiscard]] Bytes encode_envelope(std::string_view name, ByteView contents,
-                                    uint32_t version = kFormatVersion);
+                                    uint32_t version = wire::kCurrentFormat);
 
 struct Envelope {
   uint32_t version = 0;

@@ -41,22 +41,16 @@ Bytes encode_manifest(const Manifest& manifest) {
 Result<Manifest> decode_manifest(ByteView input) {
   const Result<Envelope> envelope = decode_envelope(kEnvelopeName, input);
   FENCELINE_RETURN_IF_ERROR(envelope);
-  Bytes fields = copy_bytes(envelope->contents);
-  if (envelope->version == 1) {
-    wire::append_encoded(fields, Manifest().has_partial_page_file);
-  }
-  if (envelope->version <= 2) {
-    wire::append_encoded(fields, Manifest().may_lack_commits, Manifest().next_copy_number,
-                         Manifest().key_version);
-  }
-  if (envelope->version <= 3) {
-    wire::append_encoded(fields, Manifest().former_mark_identifiers);
-  }
-  std::optional<Manifest> manifest = wire::decode<Manifest>(fields);
+  std::optional<Manifest> manifest = wire::decode<Manifest>(envelope->contents, envelope->version);
   if (!manifest || !is_consistent(*manifest)) {
     return make_error(ErrorCode::kCorrupt, "the manifest is malformed");
   }
   return std::move(*manifest);
+}
+
+std::optional<uint32_t> find_manifest_format(ByteView input) {
+  const Result<Envelope> envelope = decode_envelope(kEnvelopeName, input);
+  return envelope ? std::optional(envelope->version) : std::nullopt;
 }
 
 Result<std::optional<LoadedManifest>> load_manifest(Disk& disk, const FileSizes& files) {

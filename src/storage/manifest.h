@@ -41,7 +41,7 @@ struct Manifest {
   // In ascending order.
   std::vector<LogGap> gaps;
   Bytes metadata;
-  // False until the first recovery, and absent in format version 1.
+  // False until the first recovery.
   bool has_partial_page_file = false;
   // Whether commits were reported before their sync, so that only the mark's ring may hold them.
   // Format versions 1 and 2 do not state it.
@@ -50,12 +50,13 @@ struct Manifest {
   uint64_t next_copy_number = 0;
   // Of the last process. Format versions 1 and 2 do not state it.
   std::optional<uint64_t> key_version;
-  // The latest values that `mark_identifier` had before. Absent before format version 4.
+  // The latest values that `mark_identifier` had before.
   std::vector<uint64_t> former_mark_identifiers;
   FENCELINE_FIELDS(sequence, cluster_id, node, layout, condition, mark_identifier, first_segment,
                    end_segment, durable_position, replay_position, gaps, metadata,
-                   has_partial_page_file, may_lack_commits, next_copy_number, key_version,
-                   former_mark_identifiers)
+                   since<2>(has_partial_page_file), since<3>(may_lack_commits),
+                   since<3>(next_copy_number), since<3>(key_version),
+                   since<4>(former_mark_identifiers))
 
   [[nodiscard]] Position get_first_position() const { return first_segment * layout.segment_bytes; }
   [[nodiscard]] Position get_allocated_end() const { return end_segment * layout.segment_bytes; }
@@ -70,6 +71,9 @@ struct Manifest {
 [[nodiscard]] Bytes encode_manifest(const Manifest& manifest);
 // Fails as decode_envelope does, and with kCorrupt for fields that contradict each other.
 [[nodiscard]] Result<Manifest> decode_manifest(ByteView input);
+
+// The format of the manifest copy `input`, or nullopt if it is damaged or of a later release.
+[[nodiscard]] std::optional<uint32_t> find_manifest_format(ByteView input);
 
 struct LoadedManifest {
   Manifest manifest;

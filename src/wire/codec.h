@@ -6,11 +6,14 @@
 //   ByteView, Bytes, std::string    uint32 length, then the bytes
 //   std::vector                     uint32 count, then the elements
 //   std::optional, std::variant     uint8 presence flag or alternative index, then the value
-//   struct                          its fields in order
+//   struct                          its fields in order, without those of a later format
 //
-// Each value has exactly one encoding, so encodings can be signed and compared. Decoding is total:
-// it checks every bound and allocates in proportion to the input. A decoded ByteView points into
-// the input.
+// A struct that declares `kFirstFormat`, such as a new message or alternative, does not decode in
+// an earlier format. The format is kCurrentFormat unless the caller names another.
+//
+// Each value has exactly one encoding in a format, so encodings can be signed and compared.
+// Decoding is total: it checks every bound and allocates in proportion to the input. A decoded
+// ByteView points into the input.
 #pragma once
 
 #include <array>
@@ -26,11 +29,20 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
-#include "base/fields.h"
+#include "wire/formats.h"
 
 namespace fenceline::wire {
 
 static_assert(std::endian::native == std::endian::little);
+
+// Passed to any encoding function, it encodes `value` in `format`.
+template <typename T>
+struct InFormat {
+  FormatLevel format;
+  const T& value;
+};
+template <typename T>
+InFormat(FormatLevel, const T&) -> InFormat<T>;
 
 namespace detail {
 
@@ -44,6 +56,20 @@ inline constexpr bool kIsByteArray = false;
 template <size_t N>
 inline constexpr bool kIsByteArray<std::array<uint8_t, N>> = true;
 
+template <typename T>
+inline constexpr bool kIsVersionedField = false;
+template <FormatLevel kLevel, typename T>
+inline constexpr bool kIsVersionedField<VersionedField<kLevel, T>> = true;
+
+template <typename T>
+constexpr bool is_in_format([[maybe_unused]] FormatLevel format) {
+  if constexpr (requires { T::kFirstFormat; }) {
+    return format >= T::kFirstFormat;
+  } else {
+    return true;
+  }
+}
+
 // Types whose object representation is their encoding.
 template <typename T>
 inline constexpr bool kIsScalar =
@@ -56,7 +82,7 @@ inline constexpr bool kIsByteString =
 
 // Passes the encoding of `value` to sink(data, size), piece by piece.
 template <typename T, typename Sink>
-inline void emit_value(const T& value, Sink& sink) {
+inline void emit_value(const T& value, Sink& sink, FormatLevel format = kCurrentFormat) {
   if constexpr (kIsScalar<T>) {
     sink(&value, sizeof(T));
   } else if constexpr (kIsByteString<T>) {
@@ -65,18 +91,25 @@ inline void emit_value(const T& value, Sink& sink) {
   } else if constexpr (kIsInstance<T, std::vector>) {
     emit_value(static_cast<uint32_t>(value.size()), sink);
     for (const auto& element : value) {
-      emit_value(element, sink);
+      emit_value(element, sink, format);
     }
   } else if constexpr (kIsInstance<T, std::optional>) {
     emit_value(value.has_value(), sink);
     if (value) {
-      emit_value(*value, sink);
+      emit_value(*value, sink, format);
     }
   } else if constexpr (kIsInstance<T, std::variant>) {
     emit_value(static_cast<uint8_t>(value.index()), sink);
-    std::visit([&](const auto& alternative) { emit_value(alternative, sink); }, value);
+    std::visit([&](const auto& alternative) { emit_value(alternative, sink, format); }, value);
+  } else if constexpr (kIsInstance<T, InFormat>) {
+    emit_value(value.value, sink, value.format);
+  } else if constexpr (kIsVersionedField<T>) {
+    if (is_in_format<T>(format)) {
+      emit_value(value.value, sink, format);
+    }
   } else if constexpr (!std::is_empty_v<T>) {
-    std::apply([&](const auto&... fields) { (emit_value(fields, sink), ...); }, value.tie_fields());
+    std::apply([&](const auto&... fields) { (emit_value(fields, sink, format), ...); },
+               value.tie_fields());
   }
 }
 
@@ -121,7 +154,8 @@ class Writer {
 // Decodes untrusted bytes. After a read fails, its outputs and the position are unspecified.
 class Reader {
  public:
-  explicit Reader(ByteView input) : remaining_(input) {}
+  explicit Reader(ByteView input, FormatLevel format = kCurrentFormat)
+      : remaining_(input), format_(format) {}
 
   template <typename... Values>
   [[nodiscard]] bool read(Values&... values) {
@@ -139,6 +173,7 @@ class Reader {
   }
 
   [[nodiscard]] ByteView get_remaining() const { return remaining_; }
+  [[nodiscard]] FormatLevel get_format() const { return format_; }
   [[nodiscard]] bool is_at_end() const { return remaining_.empty(); }
 
  private:
@@ -165,10 +200,13 @@ class Reader {
       return read(is_present) && (!is_present || read(value.emplace()));
     } else if constexpr (detail::kIsInstance<T, std::variant>) {
       return read_variant(value, std::make_index_sequence<std::variant_size_v<T>>());
+    } else if constexpr (detail::kIsVersionedField<T>) {
+      return !detail::is_in_format<T>(format_) || read(value.value);
     } else if constexpr (std::is_empty_v<T>) {
-      return true;
+      return detail::is_in_format<T>(format_);
     } else {
-      return std::apply([this](auto&... fields) { return this->read(fields...); },
+      return detail::is_in_format<T>(format_) &&
+             std::apply([this](auto&&... fields) { return this->read(fields...); },
                         value.tie_fields());
     }
   }
@@ -216,6 +254,7 @@ class Reader {
   }
 
   ByteView remaining_;
+  FormatLevel format_;
 };
 
 // Appends the encodings of `values`, none of which may point into `output`.
@@ -235,8 +274,8 @@ template <typename... Values>
 
 // Returns nullopt unless `input` is exactly one encoded T.
 template <typename T>
-[[nodiscard]] std::optional<T> decode(ByteView input) {
-  Reader reader(input);
+[[nodiscard]] std::optional<T> decode(ByteView input, FormatLevel format = kCurrentFormat) {
+  Reader reader(input, format);
   T value{};
   if (!reader.read(value) || !reader.is_at_end()) {
     return std::nullopt;

@@ -100,23 +100,30 @@ class Host {
   virtual void set_reading(LinkId link, bool is_enabled) = 0;
   // The bytes that have arrived on the stream of `link`, those of an incomplete frame included.
   [[nodiscard]] virtual uint64_t get_received_byte_count(LinkId /*link*/) const { return 0; }
+  // The highest format that both sides of `link` speak. The send methods encode in it.
+  [[nodiscard]] virtual FormatLevel get_link_format(LinkId /*link*/) const {
+    return kCurrentFormat;
+  }
 
   template <typename Message>
   void send(LinkId link, const Message& message) {
-    Writer(allocate_frame(link, get_encoded_size(Message::kType, message)))
-        .write(Message::kType, message);
+    const InFormat fields{get_link_format(link), message};
+    Writer(allocate_frame(link, get_encoded_size(Message::kType, fields)))
+        .write(Message::kType, fields);
   }
 
   template <typename Message>
   void send_unreliably(LinkId link, const Message& message) {
-    Writer(allocate_unreliable_frame(link, get_encoded_size(Message::kType, message)))
-        .write(Message::kType, message);
+    const InFormat fields{get_link_format(link), message};
+    Writer(allocate_unreliable_frame(link, get_encoded_size(Message::kType, fields)))
+        .write(Message::kType, fields);
   }
 
   template <typename Message>
   void send_urgently(LinkId link, const Message& message) {
-    Writer(allocate_urgent_frame(link, get_encoded_size(Message::kType, message)))
-        .write(Message::kType, message);
+    const InFormat fields{get_link_format(link), message};
+    Writer(allocate_urgent_frame(link, get_encoded_size(Message::kType, fields)))
+        .write(Message::kType, fields);
   }
 
   // Returns a random integer or byte array.

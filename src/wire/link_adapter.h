@@ -40,6 +40,9 @@ class LinkAdapter : public Host, public Endpoint {
   [[nodiscard]] uint64_t get_received_byte_count(LinkId link) const override {
     return host_.get_received_byte_count(link);
   }
+  [[nodiscard]] FormatLevel get_link_format(LinkId link) const override {
+    return host_.get_link_format(link);
+  }
 
   [[nodiscard]] std::optional<Principal> identify_peer(
       const crypto::PublicKey& key) const override {

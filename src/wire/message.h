@@ -1,5 +1,5 @@
-// Messages. A frame holds one message: its kType byte, then its fields. The protocol version is
-// agreed once per link.
+// Messages. A frame holds one message: its kType byte, then its fields. The format is agreed
+// once per link; see Host::get_link_format.
 #pragma once
 
 #include <algorithm>
@@ -11,7 +11,6 @@
 
 namespace fenceline::wire {
 
-inline constexpr uint16_t kProtocolVersion = 6;
 // A longer frame closes its link.
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 inline constexpr size_t kMaxClientFrameBytes = 128 * kKiB;
@@ -67,8 +66,9 @@ template <typename Message>
 // Decodes `frame` as the alternative of the std::variant `Messages` whose kType it starts with.
 // Returns nullopt for another type or a malformed body.
 template <typename Messages>
-[[nodiscard]] std::optional<Messages> decode_message(ByteView frame) {
-  Reader reader(frame);
+[[nodiscard]] std::optional<Messages> decode_message(ByteView frame,
+                                                     FormatLevel format = kCurrentFormat) {
+  Reader reader(frame, format);
   MessageType type = 0;
   std::optional<Messages> message(std::in_place);
   const auto read_body = [&]<typename... Message>(std::variant<Message...>& output) {

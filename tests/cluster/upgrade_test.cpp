@@ -1,4 +1,4 @@
-// Data that releases 0.1.0 to 0.3.0 wrote. tests/fixtures/write-version-* describe it.
+// Data that releases 0.1.0 to 0.3.0 wrote. tests/fixtures/write-* describe it.
 #include <fstream>
 
 #include <gmock/gmock.h>
@@ -68,6 +68,14 @@ class UpgradeTest : public CommandTest, public testing::WithParamInterface<Fixtu
         std::filesystem::copy(mark, directory / ("mark-" + boot_id));
       }
     }
+  }
+
+  // A memory node opens its store only once a majority has started.
+  void wait_for_migration(uint32_t node_index) {
+    ASSERT_TRUE(harness::wait_until([&] {
+      const std::string status = require_value(get_cluster().run_cli({"status", "--json"})).output;
+      return Json::parse(status)["memory_nodes"][node_index].contains("disk_bytes");
+    }));
   }
 
   [[nodiscard]] std::filesystem::path get_stage_path(std::string_view name) const {
@@ -141,7 +149,9 @@ TEST_P(DiskUpgradeTest, AnyMajorityOfDataDirectoriesHoldsTheWholeHistory) {
   for (const uint32_t index : {2, 3, 4}) {
     require_value(get_cluster().start_node(harness::make_memory_node(index)));
     require_value(get_cluster().start_node({Role::kReplica, index}));
-    wait_for_metric(harness::make_memory_node(index), "open_links", 1);
+  }
+  for (const uint32_t index : {2, 3, 4}) {
+    wait_for_migration(index);
   }
   run_successfully({"admin", "vote-from-disk"});
   wait_for_metric({Role::kReplica, 2}, "committing", 1);
@@ -173,6 +183,9 @@ TEST_P(MemoryUpgradeTest, DataDirectoriesWithoutMarksAreNeverTakenForSynced) {
   EXPECT_THAT(run_expecting_error({"admin", "set-durability", "disk"}), HasSubstr("unsynced"));
   for (const Principal node : list_nodes(Role::kMemoryNode)) {
     require_value(get_cluster().start_node(node));
+  }
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    wait_for_migration(node.index);
     wait_for_metric(node, "waiting", 1);
   }
   EXPECT_THAT(run_expecting_error({"admin", "vote-from-disk"}), HasSubstr("accept-loss"));
@@ -367,6 +380,15 @@ INSTANTIATE_TEST_SUITE_P(Version3, UpgradeTest,
 INSTANTIATE_TEST_SUITE_P(Version4, UpgradeTest,
                          testing::Values(Fixture{"version-4.tar.xz", "disk/cluster", "disk",
                                                  /*has_retired_keys=*/true}),
+                         testing::PrintToStringParamName());
+
+Fixture make_release_0_3_fixture() {
+  return {"release-0.3.0.tar.xz", "disk/cluster", "disk", /*has_retired_keys=*/true};
+}
+
+INSTANTIATE_TEST_SUITE_P(Release0_3, UpgradeTest, testing::Values(make_release_0_3_fixture()),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Release0_3, DiskUpgradeTest, testing::Values(make_release_0_3_fixture()),
                          testing::PrintToStringParamName());
 
 }  // namespace

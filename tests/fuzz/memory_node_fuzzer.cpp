@@ -90,7 +90,7 @@ void prepare_disk(simulation::SimulatedDisk& disk, const storage::StoreOptions& 
                   CheckingHost& host, const std::vector<Step>& steps) {
   const std::unique_ptr<storage::Store> store = storage::open_store(disk, options).value();
   FENCELINE_CHECK(store->replay([](const storage::Record& /*record*/) {}).has_value());
-  const Bytes version{kStateFormatVersion};
+  const Bytes version{wire::kCurrentFormat};
   const auto append_record = [&](ByteView payload) {
     while (!store->append({version, payload}, storage::AppendPriority::kNormal)) {
       host.advance_time();

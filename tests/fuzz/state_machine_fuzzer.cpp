@@ -1,5 +1,5 @@
 // Applies the input as a batch and as a bundle's entries, and restores it as a checkpoint.
-#include "session/version1.h"
+#include "migration/log_format_1.h"
 #include "unit/session/log_fixture.h"
 
 namespace fenceline::session::log_fixture {
@@ -27,7 +27,8 @@ void check_input(ByteView input) {
   }
 
   StateMachine state(get_cluster().config);
-  if (!input.empty() && state.restore_checkpoint(input) && !version1::has_version(input)) {
+  if (!input.empty() && state.restore_checkpoint(input) &&
+      !migration::log_format_1::has_version(input)) {
     FENCELINE_CHECK(state.encode_checkpoint() == copy_bytes(input));
   }
 }

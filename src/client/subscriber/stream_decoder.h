@@ -31,6 +31,8 @@ class StreamDecoder final : private session::StateObserver {
     state_.apply_batch(term, batch, *this);
   }
 
+  [[nodiscard]] Result<> validate_format() const { return state_.validate_format(); }
+
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   void deliver_buffered_events();
   [[nodiscard]] bool is_paused() const { return is_paused_; }

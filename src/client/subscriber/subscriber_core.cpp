@@ -191,6 +191,9 @@ void SubscriberCore::on_batch(const learner::DecidedBatch& batch) {
   ++applied_batch_count_;
   if (!has_failed_) {
     stream_->decoder.apply_batch(batch.term, batch.payload, batch.number);
+    if (const Result<> result = stream_->decoder.validate_format(); !result) {
+      on_learner_error(result.error());
+    }
     validate_position(batch.number);
     update_learner_pause();
   }

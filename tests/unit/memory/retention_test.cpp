@@ -152,18 +152,9 @@ TEST_F(RetentionTest, Version2SnapshotAtItsSizeLimitLacksNoHistory) {
   const storage::FileSizes files = disk.list_files().value();
   storage::LoadedManifest loaded =
       storage::load_manifest(disk, files).value().value_or(storage::LoadedManifest{});
-  // Version 2 is today's snapshot without the rejoin counts and its last two fields.
   Bytes& metadata = loaded.manifest.metadata;
-  const NodeSnapshot snapshot = decode_stored<NodeSnapshot>(metadata).value_or(NodeSnapshot{});
-  metadata.resize(metadata.size() -
-                  wire::get_encoded_size(snapshot.annotations, snapshot.peer_trim_points));
-  const auto control_end = metadata.begin() + 1 +
-                           static_cast<ptrdiff_t>(wire::get_encoded_size(
-                               snapshot.position, snapshot.accounted_position, snapshot.control));
-  metadata.erase(
-      control_end - static_cast<ptrdiff_t>(wire::get_encoded_size(snapshot.control.rejoin_counts)),
-      control_end);
-  metadata[0] = 2;
+  const NodeSnapshot snapshot = decode_snapshot(metadata).value_or(NodeSnapshot{});
+  metadata = wire::encode(FormatLevel{2}, wire::InFormat{2, snapshot});
   ASSERT_TRUE(storage::store_manifest(disk, files, loaded));
   start_nodes({0});
   ASSERT_TRUE(run_command(0, {VoteFromDisk{}}).is_accepted);

@@ -116,10 +116,11 @@ class HostTest : public testing::Test {
 
   // Returns a stream to `server` on which the test controls every byte.
   Result<AuthenticatedStream> dial_stream(const RecordingNode& server,
-                                          uint16_t protocol_version = wire::kProtocolVersion) {
-    return dial_stream({server.address, server.key.get_public_key(), LinkClass::kNode,
-                        std::make_shared<TlsIdentity>(crypto::PrivateKey::generate(),
-                                                      config::ClusterId{}, protocol_version)});
+                                          FormatLevel format = wire::kCurrentFormat) {
+    return dial_stream(
+        {server.address, server.key.get_public_key(), LinkClass::kNode,
+         std::make_shared<TlsIdentity>(crypto::PrivateKey::generate(), config::ClusterId{},
+                                       wire::LinkFormats{format, format})});
   }
   Result<AuthenticatedStream> dial_stream(DialRequest request) {
     std::deque<Result<AuthenticatedStream>> results;

@@ -87,9 +87,50 @@ TEST_F(LinkEstablishmentTest, PeerOfVersion1IsToldToRunTheSameRelease) {
 }
 
 TEST_F(LinkEstablishmentTest, WrongVersionIsNamed) {
-  const Result<AuthenticatedStream> result = dial_stream(*server, wire::kProtocolVersion + 1);
+  const Result<AuthenticatedStream> result = dial_stream(*server, wire::kCurrentFormat + 1);
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, HasSubstr("protocol version"));
+}
+
+struct ExtendedMessage {
+  static constexpr wire::MessageType kType = 200;
+  uint8_t base_field = 0;
+  uint8_t later_field = 0;
+  FENCELINE_FIELDS(base_field, since<8>(later_field))
+};
+
+TEST_F(LinkEstablishmentTest, LinkUsesTheHighestFormatOfBothSides) {
+  struct Case {
+    wire::LinkFormats dialer_formats;
+    wire::LinkFormats listener_formats;
+    FormatLevel expected_format;
+  };
+  for (const Case& formats : {Case{{7, 7}, {7, 8}, 7}, Case{{7, 8}, {7, 7}, 7},
+                              Case{{7, 8}, {7, 8}, 8}, Case{{8, 9}, {7, 8}, 8}}) {
+    const auto listener = create_node({.link_formats = formats.listener_formats});
+    const auto sender = create_node({.link_formats = formats.dialer_formats});
+    listener->listen();
+    sender->connect_to(*listener);
+    ASSERT_TRUE(run_until([&] { return !sender->opened_links.empty(); }));
+    sender->host.send(sender->opened_links.back(), ExtendedMessage{1, 2});
+    sender->host.request_poll();
+    ASSERT_TRUE(run_until([&] { return !listener->frames.empty(); }));
+    EXPECT_EQ(listener->host.get_link_format(listener->opened_links.back()),
+              formats.expected_format);
+    EXPECT_EQ(listener->frames.back(),
+              (formats.expected_format == 7 ? Bytes{200, 1} : Bytes{200, 1, 2}));
+  }
+}
+
+TEST_F(LinkEstablishmentTest, ReleasesWithoutACommonFormatGetNoLink) {
+  const auto later_node = create_node({.link_formats = {8, 9}});
+  const auto listener = create_node({.link_formats = {7, 7}});
+  listener->listen();
+  later_node->connect_to(*listener);
+  ASSERT_TRUE(run_until([&] { return !later_node->errors.empty(); }));
+  EXPECT_TRUE(is_format_mismatch(later_node->errors.back()));
+  EXPECT_THAT(later_node->errors.back().message, HasSubstr("fenceline/8 to fenceline/9"));
+  EXPECT_THAT(listener->opened_links, IsEmpty());
 }
 
 TEST_F(LinkEstablishmentTest, PeerWithoutCertificateGetsNoLink) {

@@ -13,7 +13,7 @@ class LogClockTest : public testing::Test, public LogFixture {
  protected:
   // Applies a batch of format `version` in which each of `replicas` states `time` and `lease_time`.
   bool apply_statements(const std::vector<uint32_t>& replicas, WallTime time, Duration lease_time,
-                        uint8_t version = kBatchFormatVersion) {
+                        uint8_t version = wire::kCurrentFormat) {
     BatchHeader header{.version = version, .timestamp = time};
     for (const uint32_t replica : replicas) {
       header.clocks.push_back(sign_statement({replica}, time, lease_time, version));
@@ -24,9 +24,10 @@ class LogClockTest : public testing::Test, public LogFixture {
   ClockStatement sign_statement(ReplicaId replica, WallTime time, Duration lease_time,
                                 uint8_t version) {
     ClockStatement statement = make_signer(replica).sign_clock(batches.size(), time, lease_time);
-    if (version == 2) {
-      statement.signature.value = get_key(replica).sign(
-          "fenceline clock v2", wire::encode(config.id, replica, statement.batch_count, time,
+    if (version < wire::kBaseFormat) {
+      statement.signature.value =
+          get_key(replica).sign("fenceline clock v" + std::to_string(version),
+                                wire::encode(config.id, replica, statement.batch_count, time,
                                              lease_time, statement.generation));
     }
     return statement;
@@ -134,7 +135,7 @@ TEST_F(LogClockTest, ReplayIgnoresTheClocksThatLiarsWroteBeforeTheUpgrade) {
 }
 
 TEST_F(LogClockTest, StatementsOfReplacedKeysDoNotCount) {
-  apply_successive_lies(kBatchFormatVersion);
+  apply_successive_lies(wire::kCurrentFormat);
   EXPECT_EQ(state.get_timestamp(), kStartTime + kMaxClockLead);
   EXPECT_EQ(state.get_lease_time(), 0s);
 }
@@ -201,6 +202,18 @@ TEST_F(LogClockTest, ReplayIgnoresAVersion3BatchThatLiarsWroteBeforeTheUpgrade) 
   const Bytes move = SessionWriter(kAlice, 1).make_move();
   EXPECT_FALSE(apply_batch(wire::encode(header, Bundle{.entries = move})));
   EXPECT_TRUE(state.matches_checkpoint(checkpoint));
+}
+
+TEST_F(LogClockTest, ReplicaThatStartedBesideTheEarlierReleaseCannotStartTheBaseFormat) {
+  apply_statements({0, 1, 2}, kStartTime, 0s, 3);
+  const Bytes checkpoint = state.encode_checkpoint();
+  const BatchHeader header{.clocks = {make_signer({2}).sign_clock(/*batch_count=*/0, kStartTime),
+                                      make_signer({3}).sign_clock(1, kStartTime),
+                                      make_signer({4}).sign_clock(1, kStartTime)}};
+  apply_batch(wire::encode(header));
+  EXPECT_EQ(state.encode_checkpoint(), checkpoint);
+  apply_statements({2, 3, 4}, kStartTime, 0s);
+  EXPECT_EQ(state.get_format_version(), wire::kBaseFormat);
 }
 
 TEST_F(LogClockTest, UpgradeEndsVersion2AndDiscardsItsStatements) {

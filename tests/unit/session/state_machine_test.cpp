@@ -272,7 +272,7 @@ TEST_F(StateMachineTest, KeepsTheLatestReplacementOfEachNode) {
 
 TEST(CheckpointEncoder, EncodesTheStateAsItWasAtConstruction) {
   for (const size_t client_count : {0, 1, 128, 1000}) {
-    LogState state{.registry_number = 3, .generation = 7};
+    LogState state{.version = wire::kCurrentFormat, .registry_number = 3, .generation = 7};
     while (state.clients.size() < client_count) {
       state.clients.push_back({.key_number = state.clients.size()});
     }
@@ -290,7 +290,7 @@ TEST_F(StateMachineTest, RejectsDamagedCheckpointWithoutChange) {
   Bytes checkpoint = state.encode_checkpoint();
   apply_entries({alice.make_move()});
   EXPECT_FALSE(state.restore_checkpoint(ByteView(checkpoint).first(checkpoint.size() - 1)));
-  checkpoint[0] = kBatchFormatVersion + 1;
+  checkpoint[0] = wire::kCurrentFormat + 1;
   EXPECT_FALSE(state.restore_checkpoint(checkpoint));
   EXPECT_EQ(state.get_entry_count(), 1U);
 }

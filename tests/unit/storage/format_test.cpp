@@ -29,8 +29,9 @@ TEST(FormatTest, EnvelopeDistinguishesAnotherVersionFromDamage) {
   EXPECT_EQ(to_string_view(decode_envelope("a", encode_envelope("a", contents)).value().contents),
             "contents");
   EXPECT_EQ(decode_envelope("b", encode_envelope("a", contents)).error().code, ErrorCode::kCorrupt);
-  EXPECT_EQ(decode_envelope("a", encode_envelope("a", contents, kFormatVersion + 1)).error().code,
-            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(
+      decode_envelope("a", encode_envelope("a", contents, wire::kCurrentFormat + 1)).error().code,
+      ErrorCode::kInvalidArgument);
 }
 
 TEST(FormatTest, ManifestWithContradictoryFieldsIsCorrupt) {

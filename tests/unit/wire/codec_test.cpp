@@ -57,6 +57,38 @@ RC_GTEST_PROP(Codec, AcceptsOnlyCanonicalEncodings, (uint8_t replacement)) {
   RC_ASSERT((!decoded || encode(*decoded) == bytes));
 }
 
+struct ExtendedElement {
+  uint8_t first = 0;
+  uint8_t added = 9;
+  uint8_t last = 0;
+  FENCELINE_FIELDS(first, since<8>(added), last)
+};
+
+struct AddedAlternative {
+  static constexpr FormatLevel kFirstFormat = 8;
+};
+
+TEST(Codec, EarlierFormatOmitsALaterFieldAtAnyDepth) {
+  using Elements = std::vector<std::optional<ExtendedElement>>;
+  const Elements elements{ExtendedElement{1, 2, 3}};
+  const Bytes earlier = encode(InFormat{7, elements});
+  const Bytes later = encode(InFormat{8, elements});
+  EXPECT_EQ(earlier, (Bytes{1, 0, 0, 0, 1, 1, 3}));
+  EXPECT_EQ(encode(InFormat{8, decode<Elements>(earlier, 7).value_or(Elements())}),
+            (Bytes{1, 0, 0, 0, 1, 1, 9, 3}));
+  EXPECT_EQ(later, (Bytes{1, 0, 0, 0, 1, 1, 2, 3}));
+  EXPECT_EQ(encode(InFormat{8, decode<Elements>(later, 8).value_or(Elements())}), later);
+  EXPECT_FALSE(decode<Elements>(later, 7));
+  EXPECT_FALSE(decode<Elements>(earlier, 8));
+}
+
+TEST(Codec, EarlierFormatRejectsALaterAlternative) {
+  using Alternatives = std::variant<uint8_t, AddedAlternative>;
+  const Bytes encoded = encode(Alternatives(AddedAlternative{}));
+  EXPECT_TRUE(decode<Alternatives>(encoded, 8));
+  EXPECT_FALSE(decode<Alternatives>(encoded, 7));
+}
+
 TEST(Codec, EncodesLittleEndianWithLengthPrefixes) {
   EXPECT_EQ(encode(uint16_t{0x0102}, std::string("ab"), std::optional<uint8_t>(7)),
             (Bytes{2, 1, 2, 0, 0, 0, 'a', 'b', 1, 7}));

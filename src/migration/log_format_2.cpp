@@ -1,8 +1,8 @@
 #include <algorithm>
 
-#include "session/version2.h"
+#include "migration/log_format_2.h"
 
-namespace fenceline::session::version2 {
+namespace fenceline::migration::log_format_2 {
 
 using StatedClock = LogClock::StatedClock;
 
@@ -30,4 +30,4 @@ void advance_times(LogClock& clock, const BatchHeader& header, uint32_t witness_
   }
 }
 
-}  // namespace fenceline::session::version2
+}  // namespace fenceline::migration::log_format_2

@@ -1,9 +1,11 @@
-// The stored types of format version 1 whose layout differs from today's. Records are converted as
-// they are read and never rewritten, so a crash during an upgrade needs no recovery of its own.
-#include "base/overloaded.h"
-#include "memory/records.h"
+#include "migration/node_records.h"
 
-namespace fenceline::memory {
+#include "base/overloaded.h"
+
+namespace fenceline::migration {
+
+using namespace memory;
+
 namespace {
 
 struct Version1Control {
@@ -50,8 +52,8 @@ ControlState convert_control(const Version1Control& control) {
 }  // namespace
 
 template <>
-std::optional<NodeRecord> decode_version_1(ByteView fields) {
-  const std::optional<Version1Record> record = wire::decode<Version1Record>(fields);
+std::optional<NodeRecord> decode_format_1(ByteView fields) {
+  const std::optional<Version1Record> record = wire::decode<Version1Record>(fields, 1);
   if (!record) {
     return std::nullopt;
   }
@@ -63,10 +65,10 @@ std::optional<NodeRecord> decode_version_1(ByteView fields) {
 }
 
 template <>
-std::optional<NodeSnapshot> decode_version_1(ByteView fields) {
+std::optional<NodeSnapshot> decode_format_1(ByteView fields) {
   NodeSnapshot snapshot;
   Version1Control control;
-  wire::Reader reader(fields);
+  wire::Reader reader(fields, 1);
   if (!reader.read(snapshot.position, snapshot.accounted_position, control, snapshot.checkpoint,
                    snapshot.epochs, snapshot.intervals, snapshot.resolver) ||
       !reader.is_at_end()) {
@@ -76,4 +78,13 @@ std::optional<NodeSnapshot> decode_version_1(ByteView fields) {
   return snapshot;
 }
 
-}  // namespace fenceline::memory
+void complete_snapshot(const storage::Store& store, NodeSnapshot& snapshot) {
+  // They do not say why the history starts late. Outside a backup it is retention.
+  if (store.get_metadata().front() <= 2 && !snapshot.intervals.empty() &&
+      store.get_condition() != storage::DiskCondition::kDamaged) {
+    snapshot.annotations = {.expired_batch_count = snapshot.intervals.front().batch_count,
+                            .origin_size_limit = snapshot.control.retention.max_bytes};
+  }
+}
+
+}  // namespace fenceline::migration

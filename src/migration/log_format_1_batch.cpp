@@ -1,9 +1,11 @@
 #include <algorithm>
 
-#include "session/version1.h"
+#include "migration/log_format_1.h"
 
-namespace fenceline::session::version1 {
+namespace fenceline::migration::log_format_1 {
 namespace {
+
+using namespace session;
 
 constexpr std::string_view kDigestDomain = "fenceline session digest v1";
 constexpr std::string_view kEntryDomain = "fenceline entry v1";
@@ -195,4 +197,4 @@ void apply_batch(const config::ClusterConfig& config, uint64_t term, ByteView ba
   }
 }
 
-}  // namespace fenceline::session::version1
+}  // namespace fenceline::migration::log_format_1

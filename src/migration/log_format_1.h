@@ -6,7 +6,10 @@
 
 #include "session/log_state.h"
 
-namespace fenceline::session::version1 {
+namespace fenceline::migration::log_format_1 {
+
+using session::LogState;
+using session::StateObserver;
 
 // Whether the batch or checkpoint `bytes` states version 1.
 [[nodiscard]] inline bool has_version(ByteView bytes) { return !bytes.empty() && bytes[0] == 1; }
@@ -18,4 +21,4 @@ void apply_batch(const config::ClusterConfig& config, uint64_t term, ByteView ba
 [[nodiscard]] std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config,
                                                         ByteView checkpoint);
 
-}  // namespace fenceline::session::version1
+}  // namespace fenceline::migration::log_format_1

@@ -1,7 +1,9 @@
-#include "session/version1.h"
+#include "migration/log_format_1.h"
 
-namespace fenceline::session::version1 {
+namespace fenceline::migration::log_format_1 {
 namespace {
+
+using namespace session;
 
 struct StoredClient {
   EntryReference last_entry;
@@ -49,7 +51,7 @@ ClientState convert_client(const StoredClient& client) {
 
 std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config,
                                           ByteView checkpoint) {
-  std::optional<StoredState> stored = wire::decode<StoredState>(checkpoint);
+  std::optional<StoredState> stored = wire::decode<StoredState>(checkpoint, 1);
   if (!stored) {
     return std::nullopt;
   }
@@ -71,4 +73,4 @@ std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config,
   return state;
 }
 
-}  // namespace fenceline::session::version1
+}  // namespace fenceline::migration::log_format_1

@@ -1,0 +1,31 @@
+"""A cluster on the data of tests/fixtures/write-release-0.3.0, stage `retained`."""
+import shutil
+import subprocess
+import tomllib
+from pathlib import Path
+
+from cluster_harness import LIGHT, Cluster
+
+ARCHIVE_PATH = Path(__file__).parents[2] / "fixtures/release-0.3.0.tar.xz"
+
+
+class ReleaseCluster(Cluster):
+    """Its nodes have their high-water marks, as in an upgrade without a reboot."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        subprocess.run(["tar", "-xf", ARCHIVE_PATH, "-C", self.root, "retained"], check=True)
+        self.stage_directory = self.root / "retained"
+        shutil.rmtree(self.dir)
+        shutil.move(self.stage_directory / "cluster", self.dir)
+        config_path = self.dir / "cluster.toml"
+        self.config = tomllib.loads(config_path.read_text())
+        self.base = self.config["replicas"][0]["port"]
+        settings = "".join(f"{key} = {value}\n" for key, value in LIGHT.items())
+        text = config_path.read_text().replace(self.config["runtime_directory"], self.shm)
+        config_path.write_text(text.replace("[tuning]\n", "[tuning]\n" + settings))
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        for index in range(5):
+            directory = Path(self.shm) / f"fenceline-{self.config['cluster_id']}-memory-{index}"
+            directory.mkdir(mode=0o700)
+            shutil.copy(self.stage_directory / f"mark-{index}", directory / f"mark-{boot_id}")
