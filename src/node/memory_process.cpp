@@ -1,7 +1,9 @@
 #include "node/memory_process.h"
 
 #include "base/error.h"
+#include "config/cluster_directory.h"
 #include "memory/memory_core.h"
+#include "migration/upgrade_gate.h"
 #include "net/status_query.h"
 #include "node/interrupt_core_poller.h"
 #include "node/node_process.h"
@@ -74,6 +76,20 @@ Result<> format_memory_node(const std::filesystem::path& directory,
 
 Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id,
                          const std::string& listen_host) {
+  if (migration::has_earlier_store(config::get_data_directory(directory, id))) {
+    bool is_gate_open = false;
+    const auto run_gate = [&](NodeRuntime& runtime, const config::ClusterConfig& config,
+                              const crypto::PrivateKey& /*key*/) {
+      migration::UpgradeGate gate(runtime.get_host(), config, id);
+      runtime.run(gate);
+      is_gate_open = runtime.should_restart();
+      return Result<>();
+    };
+    if (Result<> result = run_node(directory, to_principal(id), listen_host, run_gate);
+        !result || !is_gate_open) {
+      return result;
+    }
+  }
   const auto run_core = [&](NodeRuntime& runtime, const config::ClusterConfig& config,
                             const crypto::PrivateKey& key) -> Result<> {
     const auto disk = storage::open_node_disk(directory, config, id);
