@@ -2,10 +2,14 @@
 # systemd units and the alert rules. `cpack` turns it into a Debian package.
 include(CMakePackageConfigHelpers)
 
+# The public structs change their layout between minor releases, so only a patch release is
+# compatible with another.
+set(abi_version ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+
 add_library(fenceline_shared SHARED $<TARGET_OBJECTS:fenceline_client>)
 add_library(Fenceline::fenceline ALIAS fenceline_shared)
 set_target_properties(fenceline_shared PROPERTIES OUTPUT_NAME fenceline EXPORT_NAME fenceline
-                      VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+                      VERSION ${PROJECT_VERSION} SOVERSION ${abi_version})
 target_compile_features(fenceline_shared PUBLIC cxx_std_20)
 target_include_directories(fenceline_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
@@ -13,7 +17,7 @@ target_link_libraries(fenceline_shared PUBLIC tl::expected PRIVATE fenceline_cli
 target_link_options(fenceline_shared PRIVATE LINKER:--exclude-libs,ALL)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Fenceline)
-write_basic_package_version_file(FencelineConfigVersion.cmake COMPATIBILITY SameMajorVersion)
+write_basic_package_version_file(FencelineConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(TARGETS fenceline)
 install(TARGETS fenceline_shared EXPORT FencelineTargets)
 install(EXPORT FencelineTargets NAMESPACE Fenceline:: DESTINATION ${package_directory})
