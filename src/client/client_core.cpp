@@ -122,7 +122,8 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
     return;
   }
   const ReplicaId sender = *replica;
-  const auto message = wire::decode_message<session::ReplicaMessage>(frame);
+  const auto message =
+      wire::decode_message<session::ReplicaMessage>(frame, context_.host.get_link_format(link));
   if (!message) {
     ++context_.counters.rejected_frames;
     return;

@@ -42,7 +42,8 @@ bool ReplicatedLog::on_frame(wire::LinkId link, ByteView frame) {
   }
   if (!context_.memory.on_frame(link, frame)) {
     const std::optional<Principal> peer = context_.links.find_peer(link);
-    const auto message = wire::decode_message<PeerMessage>(frame);
+    const auto message =
+        wire::decode_message<PeerMessage>(frame, context_.host.get_link_format(link));
     if (!peer || !message || !apply_message(link, *peer, *message)) {
       ++rejected_frame_count_;
     }

@@ -76,7 +76,7 @@ void Ingress::on_frame(wire::LinkId link, ClientLink& client_link, ByteView fram
     clients_.admit_link(link);
   }
   const std::optional<session::ClientMessage> message =
-      wire::decode_message<session::ClientMessage>(frame);
+      wire::decode_message<session::ClientMessage>(frame, context_.host.get_link_format(link));
   const auto handle = [&](const auto& body) { return handle_message(link, client_link, body); };
   if (!message || !std::visit(handle, *message)) {
     ++context_.counters.rejected_frames;

@@ -55,6 +55,16 @@ MutableByteView LinkDemultiplexer::allocate_urgent_frame(wire::LinkId link, size
              : channel->second.carrier->sender.allocate_urgent_frame(channel->second.id, size);
 }
 
+FormatLevel LinkDemultiplexer::get_link_format(wire::LinkId link) const {
+  // Only a release that speaks two formats pays for the lookup.
+  if (wire::kCurrentFormat == wire::kBaseFormat) {
+    return wire::kCurrentFormat;
+  }
+  const auto channel = channels_.find(link);
+  return get_host().get_link_format(channel == channels_.end() ? link
+                                                               : channel->second.carrier->link);
+}
+
 size_t LinkDemultiplexer::get_backlog_bytes(wire::LinkId link) const {
   if (!is_channel(link)) {
     return get_host().get_backlog_bytes(link);
@@ -94,7 +104,8 @@ void LinkDemultiplexer::on_link_down(wire::LinkId link) {
 
 void LinkDemultiplexer::on_frame(wire::LinkId link, ByteView frame) {
   if (Carrier* carrier = find_carrier(link)) {
-    const auto message = wire::decode_message<session::CarrierClientMessage>(frame);
+    const auto message = wire::decode_message<session::CarrierClientMessage>(
+        frame, get_host().get_link_format(link));
     const auto handle = [&](const auto& body) { return handle_message(*carrier, body); };
     if (!message || !std::visit(handle, *message)) {
       get_host().close_link(link);

@@ -64,7 +64,8 @@ bool RemoteMemory::on_frame(wire::LinkId link, ByteView frame) {
   if (!node) {
     return false;
   }
-  const auto message = wire::decode_message<memory::NodeMessage>(frame);
+  const auto message =
+      wire::decode_message<memory::NodeMessage>(frame, host_.get_link_format(link));
   if (!message || !apply_message(*node, *message, frame)) {
     // The view may have missed a report, so it must not be used for a recovery read.
     ++rejected_frame_count_;

@@ -185,7 +185,8 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
 }
 
 bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView frame) {
-  const std::optional<Request> request = wire::decode_message<Request>(frame);
+  const std::optional<Request> request =
+      wire::decode_message<Request>(frame, context_.host.get_link_format(link));
   if (!request) {
     return sender.role == Role::kReplica && attestations_ &&
            attestations_->handle_frame(link, frame);
@@ -237,7 +238,8 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
 }
 
 bool MemoryCore::handle_peer_message(wire::LinkId link, MemoryNodeId peer, ByteView frame) {
-  const std::optional<PeerMessage> message = wire::decode_message<PeerMessage>(frame);
+  const std::optional<PeerMessage> message =
+      wire::decode_message<PeerMessage>(frame, context_.host.get_link_format(link));
   if (!message) {
     return false;
   }

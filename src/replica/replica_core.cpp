@@ -144,7 +144,7 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
     return handle_replica_frame(link, ReplicaId{peer.index}, frame);
   }
   const std::optional<session::OperatorMessage> message =
-      wire::decode_message<session::OperatorMessage>(frame);
+      wire::decode_message<session::OperatorMessage>(frame, context_.host.get_link_format(link));
   if (peer.role != Role::kOperator || !message) {
     return false;
   }
@@ -189,7 +189,7 @@ bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, Byte
         return true;
       }};
   const std::optional<sequencer::PeerMessage> message =
-      wire::decode_message<sequencer::PeerMessage>(frame);
+      wire::decode_message<sequencer::PeerMessage>(frame, context_.host.get_link_format(link));
   return message && std::visit(handle, *message);
 }
 

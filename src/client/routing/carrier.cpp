@@ -81,7 +81,8 @@ void Carrier::on_unexpected_key(Principal /*peer*/, const wire::CertifiedKey& ke
 void Carrier::on_frame(wire::LinkId /*link*/, ByteView frame) {
   silence_check_time_ = kNoDeadline;
   // The ingress sends its own messages on the link until the first channel opens.
-  if (const auto message = wire::decode_message<session::CarrierReplicaMessage>(frame)) {
+  if (const auto message =
+          wire::decode_message<session::CarrierReplicaMessage>(frame, get_link_format())) {
     std::visit([this](const auto& body) { handle_message(body); }, *message);
   }
 }

@@ -71,6 +71,8 @@ class Carrier final : public wire::Endpoint {
     return sender_->get_send_progress(channel);
   }
 
+  [[nodiscard]] FormatLevel get_link_format() const { return host_.host->get_link_format(link_); }
+
   // Of all channels.
   [[nodiscard]] uint64_t get_received_byte_count() const {
     return host_.host->get_received_byte_count(link_);

@@ -65,6 +65,11 @@ MutableByteView SharedLinkHost::allocate_urgent_frame(wire::LinkId link, size_t 
                          : peer->carrier->allocate_urgent_frame(peer->channel, size);
 }
 
+FormatLevel SharedLinkHost::get_link_format(wire::LinkId link) const {
+  const Peer* peer = find_open_link(link);
+  return peer == nullptr ? wire::kCurrentFormat : peer->carrier->get_link_format();
+}
+
 size_t SharedLinkHost::get_backlog_bytes(wire::LinkId link) const {
   const Peer* peer = find_open_link(link);
   return peer == nullptr ? 0 : peer->carrier->get_backlog_bytes(peer->channel);

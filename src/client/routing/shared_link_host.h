@@ -50,6 +50,7 @@ class SharedLinkHost final : public wire::LinkAdapter, ChannelOwner {
   }
   [[nodiscard]] MutableByteView allocate_urgent_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
+  [[nodiscard]] FormatLevel get_link_format(wire::LinkId link) const override;
   [[nodiscard]] wire::SendProgress get_send_progress(wire::LinkId link) const override;
   [[nodiscard]] uint64_t get_received_byte_count(wire::LinkId link) const override;
   // `is_enabled` must be true: a client reads all its links.
