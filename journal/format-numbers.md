@@ -78,6 +78,16 @@ have to see each other, and it answers `status`. An empty directory has no gate:
 
 `upgrade/new_node_strands_cluster` fails on 0.3.0's programs at its first check, since they write to the disk at once.
 
+## A trial with format 8
+
+A scratch build raised `kCurrentFormat` to 8, and added a `since<8>` field in the middle of `LogReport`, `IngressStatus` and `LogState`. In one run,
+three replicas and two memory nodes moved to it, the replicas moved back, and then all ten nodes moved, while one client of each build submitted.
+All 14,586 orders took one slot each, no session closed early, checkpoints were certified throughout, and the format 7 `verify` passed.
+
+That build shows what the next release still needs. A memory node writes `kCurrentFormat` from its first start, so it cannot go back: it has to learn the
+active format and write that. The commands' `query_nodes` and `NodeLink` encode and decode in the current format, not the link's. Values that travel as
+bytes, such as a query's answer, and signed statements need the format passed in when they first gain a field. No command signs `ActivateFormat` yet.
+
 ## Recorded formats
 
 Frames captured from a running cluster would hold only the messages that the run happened to send, and random keys. So the test fills each
