@@ -209,8 +209,10 @@ TEST_F(TailCopyScenario, CopyAbandonedJustBeforeItsEndFitsTheRecoveryTimeout) {
   simulation.run_for(4200ms);
   simulation.get_replica(1).cut_power();
   ASSERT_TRUE(simulation.wait_until_ready());
-  if (const Duration latency = simulation.get_history().get_max_latency();
-      latency > kRecoveryTimeout) {
+  ASSERT_THAT(simulation.get_history().get_violations(), IsEmpty());
+  const Duration latency = simulation.get_history().get_max_latency();
+  ASSERT_LT(latency / 1ms, 6000);
+  if (latency > kRecoveryTimeout) {
     GTEST_SKIP() << "expected failure: an order waited " << latency / 1ms << " ms";
   }
 }

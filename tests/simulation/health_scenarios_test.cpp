@@ -70,7 +70,12 @@ TEST_F(HealthScenario, FalseMacsThatStopAllTradingCauseAnAlarm) {
 TEST_F(HealthScenario, IdleClusterIgnoresAFalseAccusation) {
   simulation.get_replica(2).crash();
   send_status_queries(0b11000);
-  if (count_committing_replicas() < 4) {
+  const bool is_outage_reported = count_committing_replicas() < 4;
+  simulation.start_load();
+  ASSERT_TRUE(simulation.wait_until([&] { return count_committing_replicas() == 4; }))
+      << "the false alarm outlasts the idle period";
+  ASSERT_THAT(check_promises(simulation), IsEmpty());
+  if (is_outage_reported) {
     GTEST_SKIP() << "expected failure: the replicas report an outage";
   }
 }
@@ -81,7 +86,10 @@ TEST_F(HealthScenario, IdleClusterReportsFalseMacs) {
   simulation.run_for(3s);
   simulation.get_replica(3).set_behavior(faulty::Behavior::kFalseAck);
   simulation.get_replica(4).set_behavior(faulty::Behavior::kFalseAck);
-  if (!simulation.wait_until([&] { return count_committing_replicas() == 0; })) {
+  const auto is_outage_reported = [&] { return count_committing_replicas() == 0; };
+  if (!simulation.wait_until(is_outage_reported)) {
+    simulation.start_load();
+    ASSERT_TRUE(simulation.wait_until(is_outage_reported)) << "orders raise no alarm either";
     GTEST_SKIP() << "expected failure: the replicas report no outage";
   }
 }

@@ -4,6 +4,7 @@
 
 #include "consensus/replica_protocol.h"
 #include "simulation/ingress_scenario.h"
+#include "simulation/wait_ceiling.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -415,6 +416,7 @@ TEST(ManyReplicasScenario, ClientFindsTheConnectedReplicaWhileThatChanges) {
   ASSERT_TRUE(simulation.wait_until_ready(1min));
   const std::vector<std::string> violations = check_promises(simulation);
   ASSERT_THAT(violations, testing::Each(testing::MatchesRegex("P5: order .* waited from .*")));
+  ASSERT_THAT(list_waits_above(simulation, 6s), IsEmpty());
   if (!violations.empty()) {
     GTEST_SKIP() << "known issue: " << violations.front();
   }

@@ -75,8 +75,10 @@ TEST(ReadFloodAtScale, TwoFloodingFollowersDelayNoOrder) {
   }
   ASSERT_GT(reply_bytes, 4 * kMiB);
   ASSERT_THAT(check_promises(simulation), testing::IsEmpty());
-  if (term != 0 || excess > 10ms) {
-    GTEST_SKIP() << "known issue: term " << term << ", and " << excess / 1ms << " ms more latency";
+  ASSERT_EQ(term, 0U);
+  ASSERT_LT(excess / 1ms, 50);
+  if (excess > 10ms) {
+    GTEST_SKIP() << "known issue: " << excess / 1ms << " ms more latency";
   }
 }
 

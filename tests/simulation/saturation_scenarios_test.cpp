@@ -81,13 +81,15 @@ class SaturationAtScale : public testing::Test {
     EXPECT_THAT(check_promises(simulation), IsEmpty());
   }
 
-  // Skips the test if leader 0 stayed and favoured client 0 over client 4 by more than 10 ms.
-  void report_known_favoritism(Duration period) {
+  // Skips the test if leader 0 stayed and favoured client 0 over client 4 by more than 10 ms, and
+  // fails it above `ceiling`.
+  void report_known_favoritism(Duration period, Duration ceiling) {
     const Duration excess =
         get_median_latency(simulation, period, 4) - get_median_latency(simulation, period, 0);
     const uint64_t term = simulation.get_epoch().term;
     ASSERT_THAT(check_promises(simulation), IsEmpty());
     if (term == 0 && excess > 10ms) {
+      ASSERT_LT(excess / 1us, ceiling / 1us);
       GTEST_SKIP() << "known issue: the leader stays, and adds " << excess / 1us << " us";
     }
   }
@@ -131,7 +133,7 @@ TEST_F(SaturationAtScale, LeaderThatFeignsOverloadOnAGigabitLinkFavorsNoClient) 
     return faulty::make_feigned_overload(context, 7ms, /*padding_factor=*/3);
   });
   run_even_load(5 * kPeakOrderInterval, 5s);
-  report_known_favoritism(1s);
+  report_known_favoritism(1s, /*ceiling=*/15ms);
 }
 
 TEST_F(SaturationAtScale, LeaderCannotDelayARareClient) {
@@ -142,7 +144,7 @@ TEST_F(SaturationAtScale, LeaderCannotDelayARareClient) {
     simulation.get_client(time % 3s == 0s ? 4 : 0).submit_orders(1, kOrderBytes);
     simulation.run_for(10ms);
   }
-  report_known_favoritism(15s);
+  report_known_favoritism(15s, /*ceiling=*/110ms);
 }
 
 TEST_F(SaturationAtScale, SaturatedLeaderWithASlowerLinkThanItsFollowersKeepsItsTerm) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/ingress_scenario.h"
+#include "simulation/wait_ceiling.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -57,6 +58,7 @@ TEST(SlowDiskAtScale, BacklogOfALongOutageDrainsWithinFiveSeconds) {
   const auto violations = check_promises(simulation);
   ASSERT_THAT(violations, testing::Not(testing::IsEmpty()));
   ASSERT_THAT(violations, testing::Each(testing::StartsWith("P5")));
+  ASSERT_THAT(list_waits_above(simulation, 8s), testing::IsEmpty());
   GTEST_SKIP() << "expected failure: " << violations.front();
 }
 

@@ -57,6 +57,8 @@ TEST(SlowNetworkScenario, BatchInTransitEarnsNoVoteForCensorship) {
 TEST(SlowNetworkScenario, LeaderChangesEndBelowTheLowestMeasurableRate) {
   const SaturationCounts counts = run_saturated_network(700ns);
   ASSERT_GT(counts.slot_count, 20 * 100U);
+  ASSERT_LE(counts.term_count, 2U);
+  ASSERT_LE(counts.censorship_vote_count, 10U);
   if (counts.censorship_vote_count > 0) {
     GTEST_SKIP() << "known issue: " << counts.censorship_vote_count << " votes for censorship, and "
                  << counts.term_count << " leader changes";

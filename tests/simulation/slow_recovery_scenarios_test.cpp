@@ -3,6 +3,7 @@
 
 #include "simulation/promises.h"
 #include "simulation/scripted_ingress.h"
+#include "simulation/wait_ceiling.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -93,8 +94,18 @@ TEST(SlowRecovery, SessionResumesBehindDeadLinksAndThreeSlowLiars) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// Skips the test if any seed waited longer than P5 allows, and fails it above `max_seed_count`.
+void report_slow_seeds(const std::vector<std::string>& slow_seeds, size_t max_seed_count) {
+  const std::string description = testing::PrintToString(slow_seeds);
+  ASSERT_LE(slow_seeds.size(), max_seed_count) << description;
+  if (!slow_seeds.empty()) {
+    GTEST_SKIP() << "known issue in " << slow_seeds.size() << " seeds: " << description;
+  }
+}
+
 // Expected to fail: the moves of some client supersede each other for more than 5 s.
 TEST(SlowRecoveryAtScale, SessionsOpenOnALossyNetworkWithShortTimeouts) {
+  std::vector<std::string> slow_seeds;
   for (uint64_t seed = 1; seed <= 500; ++seed) {
     SimulationOptions options{.seed = seed, .network = {.loss_period = 100}};
     options.cluster.client_count = 50;
@@ -109,15 +120,17 @@ TEST(SlowRecoveryAtScale, SessionsOpenOnALossyNetworkWithShortTimeouts) {
     ASSERT_TRUE(simulation.wait_until_ready(60s)) << "seed " << seed;
     ASSERT_THAT(simulation.get_history().get_violations(), IsEmpty()) << "seed " << seed;
     // The clients have waited for nothing but their sessions.
-    const auto late_waits = simulation.get_history().get_waits().check_waits().violations;
-    if (!late_waits.empty()) {
-      GTEST_SKIP() << "expected failure with seed " << seed << ": " << late_waits.front().evidence;
+    ASSERT_THAT(list_waits_above(simulation, 12s), IsEmpty()) << "seed " << seed;
+    if (const auto waits = list_waits_above(simulation, kRecoveryTimeout); !waits.empty()) {
+      slow_seeds.push_back(fmt::format("seed {}: {}", seed, waits.front()));
     }
   }
+  report_slow_seeds(slow_seeds, /*max_seed_count=*/40);
 }
 
 // Expected to fail for few seeds. Two replicas accept clients but reach no memory node.
 TEST(SlowRecoveryAtScale, OrdersPassIsolatedReplicasOnALossyNetwork) {
+  std::vector<std::string> slow_seeds;
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     SimulationOptions options{
         .seed = seed,
@@ -135,10 +148,12 @@ TEST(SlowRecoveryAtScale, OrdersPassIsolatedReplicasOnALossyNetwork) {
     ASSERT_THAT(violations,
                 testing::Each(testing::MatchesRegex("P5: .* ms of it with only tolerated faults")))
         << "seed " << seed;
+    ASSERT_THAT(list_waits_above(simulation, 12s), IsEmpty()) << "seed " << seed;
     if (!violations.empty()) {
-      GTEST_SKIP() << "known issue with seed " << seed << ": " << violations.front();
+      slow_seeds.push_back(fmt::format("seed {}: {}", seed, violations.front()));
     }
   }
+  report_slow_seeds(slow_seeds, /*max_seed_count=*/5);
 }
 
 }  // namespace
