@@ -38,6 +38,8 @@ archives, for all mutants at once. Its first run found two survivors, which nobo
 - `window_never_grows`: the mutated backlog drains in exactly the allowed 3,000 ms.
 - `timeout_grows_in_outage`: its scenario passes with the mutant. The cause was not traced.
 
+Each now names a unit test of its rule, which was seen to fail with the mutant. The scenarios stay.
+
 ## Ceilings
 
 An expected failure was green however bad the result. Each now states the worst result that its issue explains. A ceiling on real time is up to twice the measured wait, since
