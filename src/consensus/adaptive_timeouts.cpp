@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace fenceline::consensus {
 namespace {
 
@@ -23,6 +25,7 @@ void AdaptiveTimeouts::record_failure() {
   max_factor_ = INT64_MAX;
   if (!std::exchange(is_stream_dense_, false) && 2 * get_leader_timeout() <= max_leader_timeout_) {
     factor_ *= 2;
+    FENCELINE_CHECK(get_leader_timeout() <= max_leader_timeout_);
   }
   period_.reset();
 }
@@ -65,6 +68,7 @@ void AdaptiveTimeouts::record_progress(TimePoint now) {
   if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= get_leader_timeout() / 2) {
     factor_ /= 2;
     slow_round_trip_count_ = std::max(slow_round_trip_count_ - 1, 0);
+    FENCELINE_CHECK(get_leader_timeout() >= min_leader_timeout_);
   }
   period_ = Period{now, now};
 }

@@ -1,5 +1,7 @@
 #include "consensus/echo_writer.h"
 
+#include "base/check.h"
+
 namespace fenceline::consensus {
 
 TimePoint EchoWriter::poll() {
@@ -37,8 +39,10 @@ TimePoint EchoWriter::echo_decided(Epoch epoch) {
 }
 
 void EchoWriter::write_echo(const memory::LogPrefix& prefix, wire::CausalPath path) {
-  echoed_ = prefix;
   const memory::LogPrefix& decided = context_.get_decided().prefix;
+  FENCELINE_CHECK(echoed_.is_before(prefix));
+  FENCELINE_CHECK(prefix == decided || !prefix.epoch.is_fast());
+  echoed_ = prefix;
   const uint64_t decided_length =
       decided.epoch == prefix.epoch ? std::min(decided.length, prefix.length) : 0;
   context_.remote.set_standing_request(

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace fenceline::consensus {
 namespace {
 
@@ -49,6 +51,8 @@ std::optional<CertifiedOpening> EpochOpener::poll_opening() {
     return std::nullopt;
   }
   learner::Certificate certificate = assemble_certificate(*own);
+  FENCELINE_CHECK(certificate.opening.epoch == epoch_);
+  FENCELINE_CHECK(certificate.signatures.size() >= context_.get_quorums().witness);
   learner::RegisterQueue registers;
   registers.append_register(wire::encode(certificate));
   for (uint64_t index = 0; index < tail_.get_end_index(); ++index) {
@@ -202,6 +206,7 @@ Duration EpochOpener::get_grace_period(learner::NodeSet synced,
 }
 
 void EpochOpener::request_signatures(const learner::RecoveryPlan& plan) {
+  FENCELINE_CHECK(is_granted());
   Attempt attempt{plan};
   for (const Attempt& earlier : attempts_) {
     if (earlier.plan.base == plan.base && earlier.plan.anchor == plan.anchor) {

@@ -1,5 +1,7 @@
 #include "consensus/failure_detector.h"
 
+#include "base/check.h"
+
 namespace fenceline::consensus {
 namespace {
 
@@ -114,6 +116,7 @@ void FailureDetector::poll_probe(Duration stage_duration) {
     return;
   }
   if (probe_start_ && now - *probe_start_ <= stage_duration) {
+    FENCELINE_CHECK(completed_stage_count_ < kStageCount);
     ++completed_stage_count_;
     probe_duration_ = now - *probe_start_;
     stage_start_ = now + std::min(kRoundTripsPerStage * (now - *probe_start_),

@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
+
 namespace fenceline::consensus {
 namespace {
 
@@ -138,6 +140,7 @@ void Leader::start_writing(CertifiedOpening opened) {
 // Appends the proposals that the base does not include. If another process wrote the base, batch
 // numbers no longer identify them, and the listener starts over.
 void Leader::carry_proposals(Epoch base_epoch, LogWriter& writer) {
+  FENCELINE_CHECK(is_leading_ && previous_writer_);
   const learner::Opening& previous = previous_writer_->get_opening();
   const learner::RegisterQueue& registers = previous_writer_->get_registers();
   const uint64_t base_count = writer.get_opening().get_base_batch_count();
@@ -148,6 +151,8 @@ void Leader::carry_proposals(Epoch base_epoch, LogWriter& writer) {
     return;
   }
   for (uint64_t index = previous.get_length(base_count); registers.contains(index); ++index) {
+    FENCELINE_CHECK(writer.get_opening().get_batch_count(writer.get_registers().get_end_index() +
+                                                         1) == previous.get_batch_count(index + 1));
     writer.append_register(registers.get_register(index), {});
     ++carried_batch_count_;
   }
@@ -193,6 +198,7 @@ void Leader::set_leading(bool is_leading) {
     return;
   }
   if (is_leading) {
+    FENCELINE_CHECK(std::holds_alternative<LogWriter>(state_));
     listener_.on_leadership_gained();
   } else {
     listener_.on_leadership_lost();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace fenceline::consensus {
 namespace {
 
@@ -101,6 +103,8 @@ bool LogWriter::can_send(MemoryNodeId node, const Stream& stream) const {
 
 void LogWriter::send_registers(MemoryNodeId node, uint64_t first_index,
                                memory::PackedRegisters registers) {
+  FENCELINE_CHECK(
+      context_->remote.get_view(node).is_writable(opening_.epoch, context_->incarnation));
   context_->remote.send(node, memory::WriteRequest{opening_.epoch, context_->incarnation,
                                                    first_index, path_, registers});
 }

@@ -1,5 +1,7 @@
 #include "consensus/opening_signer.h"
 
+#include "base/check.h"
+
 namespace fenceline::consensus {
 
 const std::optional<CertifyReply>& OpeningSigner::poll_signature() {
@@ -7,6 +9,7 @@ const std::optional<CertifyReply>& OpeningSigner::poll_signature() {
     return signed_opening_;
   }
   if (const auto tail_digest = reader_.poll_digest()) {
+    FENCELINE_CHECK(plan_.base.prefix.length == 0 || plan_.base.prefix.epoch < epoch_);
     const learner::Opening opening{.anchor = plan_.anchor.prefix,
                                    .epoch = epoch_,
                                    .anchor_batch_count = plan_.anchor.batch_count,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace fenceline::learner {
 namespace {
 
@@ -21,6 +23,7 @@ void Checkpointer::on_restore(const RestorePoint& point) {
 }
 
 void Checkpointer::on_batch(ByteView value, uint64_t term) {
+  FENCELINE_CHECK(term >= term_);
   const uint64_t interval = memory_.get_remote().get_config().tuning.checkpoint_interval_bytes;
   const uint64_t size = value.size() + memory::kRegisterOverheadBytes;
   is_interval_complete_ = history_bytes_ % interval + size >= interval;
@@ -90,6 +93,8 @@ bool Checkpointer::continue_transfers() {
 }
 
 void Checkpointer::request_trim(const memory::LogPrefix& prefix, const Certificate& certificate) {
+  const memory::LogPrefix& decided = memory_.get_decision().position.prefix;
+  FENCELINE_CHECK(prefix.epoch == decided.epoch && prefix.length <= decided.length);
   while (continue_signing()) {
   }
   Snapshot snapshot = listener_.create_snapshot();
@@ -129,6 +134,7 @@ bool Checkpointer::continue_signing() {
     states_.pop_front();
   }
   states_.push_back({checkpoint.state_digest, std::move(state)});
+  FENCELINE_CHECK(states_.size() <= memory::kMaxPendingTrims);
 
   RemoteMemory& remote = memory_.get_remote();
   remote.set_standing_request(memory::TrimRequest{

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace fenceline::learner {
 
 NodeSet FreshRead::poll_synced_nodes() {
@@ -24,6 +26,7 @@ NodeSet FreshRead::poll_synced_nodes() {
     } else if (has_new_member) {
       sync = {memory_->get_link(node), memory_->start_sync(node)};
     } else {
+      FENCELINE_CHECK(sync.link == memory_->get_link(node));
       synced[node.value] = memory_->has_synced(node, sync.request_id);
     }
   }

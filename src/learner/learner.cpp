@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
+
 namespace fenceline::learner {
 namespace {
 
@@ -145,6 +147,7 @@ bool Learner::is_far_behind() const {
 }
 
 void Learner::deliver_batch(const NextBatch& next) {
+  FENCELINE_CHECK(delivered_count_ < memory_.get_decision().position.batch_count);
   const BatchRegister batch = decode_batch_register(next.value);
   term_ = std::max(term_, batch.term);
   ++delivered_count_;

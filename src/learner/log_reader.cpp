@@ -1,5 +1,7 @@
 #include "learner/log_reader.h"
 
+#include "base/check.h"
+
 namespace fenceline::learner {
 
 std::optional<ByteView> LogReader::read_register(const memory::LogPrefix& prefix, uint64_t index) {
@@ -70,6 +72,7 @@ void LogReader::take_reply() {
     fetched_digests_.push_back(run.get_digest(fetched_digests_.size()));
     fetched_.append_register(value);
   }
+  FENCELINE_CHECK(fetched_.get_end_index() - fetched_.get_first_index() == fetched_digests_.size());
 }
 
 std::optional<crypto::Digest> TailReader::poll_digest() {

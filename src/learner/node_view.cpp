@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace fenceline::learner {
 namespace {
 
@@ -56,6 +58,7 @@ bool NodeView::apply_report(const memory::LogReport& report) {
   for (uint64_t offset = 0; offset < run.get_count(); ++offset) {
     log.copy.append_register(run.get_digest(offset), run.get_path(offset));
   }
+  FENCELINE_CHECK(log.copy.get_length() == known_length + run.get_count());
   if (!run.registers.is_empty()) {
     cache_payloads(run, log.payloads);
   }

@@ -1,5 +1,7 @@
 #include "session/channel_sender.h"
 
+#include "base/check.h"
+
 namespace fenceline::session {
 namespace {
 
@@ -29,11 +31,13 @@ TimePoint ChannelSender::send_queued_frames() {
     const auto next = queues_.upper_bound(last_served_channel_);
     auto& [channel, queue] = next == queues_.end() ? *queues_.begin() : *next;
     last_served_channel_ = channel;
+    FENCELINE_CHECK(!queue.frames.empty());
     const Bytes& frame = queue.frames.front();
     std::ranges::copy(frame, allocate_urgent_frame(channel, frame.size()).begin());
     queue.byte_count -= frame.size();
     queue.frames.pop_front();
     if (queue.frames.empty()) {
+      FENCELINE_CHECK(queue.byte_count == 0);
       queues_.erase(last_served_channel_);
     }
   }

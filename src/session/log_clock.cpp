@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace fenceline::session {
 namespace {
 
@@ -41,6 +43,8 @@ void LogClock::discard_statement(ReplicaId replica) {
 }
 
 void LogClock::advance_times(const BatchHeader& header, uint32_t witness_quorum) {
+  const Duration previous_lease_time = lease_time;
+  const WallTime min_time = is_bounded ? time : WallTime::min();
   std::array<StatedClock, kMaxNodeCount> buffer;
   if (!header.clocks.empty()) {
     advance_lease_time(select_current_clocks(*this, buffer), witness_quorum);
@@ -55,6 +59,8 @@ void LogClock::advance_times(const BatchHeader& header, uint32_t witness_quorum)
     advance_time(header.timestamp, current,
                  std::max<size_t>(witness_quorum, current.size() / 2 + 1));
   }
+  FENCELINE_CHECK(time >= min_time);
+  FENCELINE_CHECK(lease_time >= previous_lease_time);
 }
 
 void LogClock::replace_statement(const ClockStatement& statement, uint64_t record_position) {
@@ -79,6 +85,7 @@ void LogClock::advance_lease_time(std::span<const StatedClock> voters, uint32_t 
 
 void LogClock::advance_time(WallTime proposed_time, std::span<const StatedClock> voters,
                             size_t quorum) {
+  FENCELINE_CHECK(quorum >= 1 && quorum <= voters.size());
   const WallTime quorum_time = voters[quorum - 1].time;
   const WallTime max_time = quorum_time + kMaxClockLead;
   if (!is_bounded) {
