@@ -60,7 +60,8 @@ TEST_F(IngressChoiceScenario, CrashOfTheIngressCostsNoHandshakeAndNoSignature) {
     std::vector<session::Entry> entries;
     const auto submission = faulty::decode_frame<session::Submission>(frame);
     if (submission && decode_entries(submission->entries, entries)) {
-      signature_count += std::ranges::count_if(entries, session::has_signature);
+      signature_count += std::ranges::count_if(
+          entries, [](const session::Entry& entry) { return session::has_signature(entry); });
     }
     return FrameAction::kDeliver;
   });

@@ -31,14 +31,14 @@ TEST_F(ClientTableTest, ReplacedKeyIsLockedOutAndItsLinkIsClosed) {
 
 TEST_F(ClientTableTest, ExcessLinkClosesTheOldest) {
   ingress::ClientTable clients(context);
-  for (uint64_t link = 1; link <= kMaxLinksPerClient + 1; ++link) {
+  for (uint64_t link = 1; link <= ingress::kMaxLinksPerClient + 1; ++link) {
     clients.add_link({link}, kAlice);
   }
   host.time += std::chrono::seconds(1);
   EXPECT_EQ(clients.poll(), kNoDeadline);
   EXPECT_THAT(host.closed_links, ElementsAre(wire::LinkId{1}));
   clients.remove_link({1});
-  EXPECT_EQ(clients.get_link_count(), kMaxLinksPerClient);
+  EXPECT_EQ(clients.get_link_count(), ingress::kMaxLinksPerClient);
 }
 
 TEST_F(ClientTableTest, ExcessLinkSparesThatOfTheOpenSession) {
@@ -46,16 +46,16 @@ TEST_F(ClientTableTest, ExcessLinkSparesThatOfTheOpenSession) {
   clients.add_link({1}, kAlice);
   clients.find_link({1})->session = 1;
   apply_entries({alice.make_move()});
-  for (uint64_t link = 2; link <= kMaxLinksPerClient + 1; ++link) {
+  for (uint64_t link = 2; link <= ingress::kMaxLinksPerClient + 1; ++link) {
     clients.add_link({link}, kAlice);
   }
-  clients.admit_link({kMaxLinksPerClient + 1});
+  clients.admit_link({ingress::kMaxLinksPerClient + 1});
   EXPECT_THAT(host.closed_links, ElementsAre(wire::LinkId{2}));
 }
 
 TEST_F(ClientTableTest, PendingLinksAreBounded) {
   ingress::ClientTable clients(context);
-  constexpr uint64_t kLinkCount = kMaxLinksPerClient + kMaxPendingLinks + 1;
+  constexpr uint64_t kLinkCount = ingress::kMaxLinksPerClient + ingress::kMaxPendingLinks + 1;
   for (uint64_t link = 1; link <= kLinkCount; ++link) {
     clients.add_link({link}, kAlice);
   }
@@ -63,7 +63,7 @@ TEST_F(ClientTableTest, PendingLinksAreBounded) {
   clients.remove_link({kLinkCount});
   host.time = clients.poll();
   EXPECT_EQ(clients.poll(), kNoDeadline);
-  EXPECT_EQ(clients.get_links(kAlice).size(), kMaxLinksPerClient);
+  EXPECT_EQ(clients.get_links(kAlice).size(), ingress::kMaxLinksPerClient);
 }
 
 TEST_F(RegistryRequestsTest, OnlyOneOfTwoChangesWithTheSameNumberSucceeds) {
