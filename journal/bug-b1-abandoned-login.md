@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # B1: an abandoned login committed its orders
 
 Found by an independent tester (a model) of the gateway.

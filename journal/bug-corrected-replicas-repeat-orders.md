@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A forward step of three replicas' clocks revives an old login
 
 Found by an independent tester (a model) of the clock fixes.

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # An older login on a distant gateway ended the newer one
 
 Found by an independent tester (a model) of [the session's age](bug-skewed-replicas-refuse-newest-client.md).

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # An older login on a gateway with a fast clock beats the newest
 
 Found by an independent tester (a model) of [the fix of the start

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # An old login at an isolated gateway ended the newer connection
 
 Found by an independent tester (a model) of the clients and the gateway.

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A login that started its session just before the timeout ended the live connection
 
 Found by an independent tester (a model) of the clients. It was a regression of the

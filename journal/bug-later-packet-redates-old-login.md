@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A later packet on an old connection rejects the newest login
 
 Found by an independent tester (a model) of [the standby connection's fix](bug-standby-connection-repeats-orders.md), which introduced it. Open.

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A link cut during the TCP handshake revived an old login
 
 Found by an independent tester (a model) of the gateway.

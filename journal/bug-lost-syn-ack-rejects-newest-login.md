@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A lost SYN-ACK rejects the only login
 
 Found by an independent tester (a model) of [the handshake's fix](bug-lost-handshake-repeats-orders.md), which introduced it. Open.

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # With small quorums, one replica's clock revived an old login
 
 Found by an independent tester (a model) of the gateway.

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A proxy acknowledged the probe of an abandoned login
 
 Found by an independent tester (a model) who tried to break the fixes of the clients and the gateway.

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A delayed login with an open socket repeated its orders
 
 Found by an independent tester (a model) of the clients and the gateway.

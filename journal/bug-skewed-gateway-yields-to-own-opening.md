@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A gateway with a wrong clock yields to a login's own opening
 
 Found by an independent tester (a model) of [the fix of the start

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # Replica clocks that were behind revived an old login
 
 Found by an independent tester (a model) of [the fix of the start

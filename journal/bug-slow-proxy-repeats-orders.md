@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A slow proxy delivers an abandoned login with its orders (open)
 
 Suspected by an independent tester (a model) of the gateway, from the [fix of B1](bug-b1-abandoned-login.md).

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # An abandoned login on a slow uplink committed its orders (partly fixed)
 
 Found by an independent tester (a model) of the gateway. It was a regression of the

@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # An earlier login superseded one on a standby connection
 
 Found by an independent tester (a model) of the gateway.

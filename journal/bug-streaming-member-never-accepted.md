@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A member that kept sending orders is never accepted (open)
 
 Found by an independent tester (a model) of the gateway.

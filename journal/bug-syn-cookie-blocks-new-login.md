@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # With SYN cookies and no TCP timestamps, a member cannot log in again (open)
 
 Found by an independent tester (a model) of [the fix for SYN cookies](bug-syn-cookie-repeats-orders.md).

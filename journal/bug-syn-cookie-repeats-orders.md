@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # A link cut in a handshake with a SYN cookie revived an old login
 
 Found by an independent tester (a model) of [the handshake's fix](bug-lost-handshake-repeats-orders.md).

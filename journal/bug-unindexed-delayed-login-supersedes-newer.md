@@ -1,3 +1,5 @@
+Superseded by [gateway-logins.md](gateway-logins.md).
+
 # Without a current index, a delayed login ended a newer connection
 
 Found by an independent tester (a model) of the clients and the gateway.

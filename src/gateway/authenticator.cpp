@@ -28,12 +28,6 @@ Result<> Authenticator::open_port(PortKind port, const wire::Address& address) {
                    sizeof(no_timeout)) != 0) {
     return make_system_error("cannot clear TCP_USER_TIMEOUT");
   }
-  // For PacketSocket::get_connect_time.
-  const int is_enabled = port == PortKind::kOrder ? 1 : 0;
-  if (::setsockopt(listener->get(), SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled)) !=
-      0) {
-    return make_system_error("cannot set SO_TIMESTAMPNS");
-  }
   listeners_[port] = std::move(*listener);
   return poller_.watch_descriptor(listeners_[port].get(), {.is_readable = true},
                                   [this, port](DescriptorEvents) { accept_connection(port); });
@@ -85,8 +79,7 @@ Authenticator::NewConnection::NewConnection(Authenticator& owner, ConnectionId i
       port_(port),
       socket_(owner.poller_, {std::move(socket)},
               [&owner, id] { owner.connections_.schedule_update(id); }),
-      peer_address_(std::move(peer_address)),
-      connect_time_(socket_.get_connect_time()) {}
+      peer_address_(std::move(peer_address)) {}
 
 bool Authenticator::NewConnection::process_events(TimePoint now) {
   while (!is_rejected_) {
@@ -95,7 +88,7 @@ bool Authenticator::NewConnection::process_events(TimePoint now) {
       return !socket_.has_input_ended() && !socket_.has_failed() && now < deadline_;
     }
     socket_.consume_packet(*packet);
-    if (packet->type != PacketType::kClientHeartbeat && packet->type != PacketType::kDebug) {
+    if (!is_ignorable(packet->type)) {
       if (handle_login(*packet, now)) {
         return false;
       }
@@ -126,8 +119,7 @@ bool Authenticator::NewConnection::handle_login(const Packet& packet, TimePoint 
     reject_login(request->username, "wrong username or password for this port");
     return false;
   }
-  owner_.on_authenticated_({socket_.detach_socket(), peer_address_, port_, connect_time_,
-                            socket_.get_last_arrival_time(), *request, *login});
+  owner_.on_authenticated_({socket_.detach_socket(), peer_address_, port_, *request, *login});
   return true;
 }
 

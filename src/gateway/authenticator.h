@@ -48,7 +48,6 @@ class Authenticator {
     PortKind port_;
     PacketSocket socket_;
     std::string peer_address_;
-    TimePoint connect_time_;
     TimePoint deadline_ = std::chrono::steady_clock::now() + kDefaultHeartbeatTimeout;
     bool is_rejected_ = false;
   };

@@ -15,17 +15,10 @@ using Clock = std::chrono::steady_clock;
 constexpr std::chrono::milliseconds kHeartbeatInterval(900);
 // With tolerated faults, no session takes longer to open.
 constexpr std::chrono::seconds kOpeningTimeout(5);
-// An opening that times out can still commit and supersede the live session, so none starts with
-// less than this part of kOpeningTimeout left.
-constexpr std::chrono::seconds kMinSessionTimeout(2);
 // How long after a logout or a shutdown the orders that preceded it can still be sent.
 constexpr std::chrono::seconds kDrainTimeout(1);
 // Leaves time to send the cause before the gateway exits.
 constexpr std::chrono::seconds kShutdownReplayTimeout(3);
-// The end of a member's stream can wait behind orders that have filled the receive window. A
-// session therefore opens only after an interval in which less than this much input has arrived.
-constexpr size_t kBacklogBytes = 32 * kKiB;
-constexpr std::chrono::milliseconds kBacklogInterval(250);
 // With a full input, the only sign of life is the member's receive window, which opens in large
 // steps.
 constexpr std::chrono::milliseconds kMinWindowTimeout(30'000);
@@ -46,8 +39,6 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                worker.service.index,
                *worker.service.feed,
                socket_,
-               socket.connect_time,
-               socket.request_time,
                std::move(socket.login),
                request_.sequence_number,
                session_names_.parse_name(request_.session_name),
@@ -80,7 +71,7 @@ bool Connection::process_events(TimePoint now) {
       socket_.queue_packet(PacketType::kServerHeartbeat);
     }
   }
-  if (state_ == State::kOpen && !socket_.has_failed() && socket_.is_peer_confirmed()) {
+  if (state_ == State::kOpen && !socket_.has_failed()) {
     receive_messages();
   }
   if (state_ == State::kDraining) {
@@ -121,40 +112,36 @@ void Connection::validate_login(const Logins& logins) {
 }
 
 void Connection::continue_opening(TimePoint now) {
-  if (socket_.has_peer_closed()) {
+  const EarlyInput early_input = socket_.read_early_input();
+  if (early_input == EarlyInput::kOrder) {
+    // Dropping only the order would shift the numbers of the member's later orders.
+    reject_login(kSessionNotAvailable,
+                 "an order preceded Login Accepted; log in again, and wait for Login Accepted");
+  } else if (socket_.has_peer_closed()) {
     begin_closing("the member abandoned the login");
-  } else if (socket_.is_input_full()) {
-    reject_login(kSessionNotAvailable, "too many orders precede Login Accepted; wait for it");
   } else if (pending_login_ && worker_.pending_logins.is_superseded(*pending_login_)) {
     reject_login(kSessionNotAvailable, "a newer login of this account was accepted");
   } else if (pending_login_ && !worker_.pending_logins.is_newest(*pending_login_)) {
-    // The next attempt has equal times, so it supersedes an opening that this one may have sent.
     session_.reset();
     if (now >= deadline_) {
       reject_login(kSessionNotAvailable, "a newer login of this account is pending");
     }
-  } else if (!session_ && now > deadline_ - kMinSessionTimeout) {
-    reject_login(kSessionNotAvailable,
-                 has_read_backlog(now)
-                     ? "too little of the login's timeout remains to open a session; log in again"
-                     : "orders keep arriving before Login Accepted; wait for it");
-  } else if (session_ || has_read_backlog(now)) {
-    if (!session_) {
-      session_ = create_session();
+  } else if (early_input == EarlyInput::kIncomplete) {
+    if (now >= deadline_) {
+      reject_login(kSessionNotAvailable, "an incomplete packet preceded Login Accepted");
     }
+  } else if (!session_) {
+    // An opening that times out can still commit and end the live connection, so each gets the
+    // whole timeout.
+    deadline_ = now + kOpeningTimeout;
+    session_ = create_session();
+    answer_login();
+  } else {
     if (now >= deadline_ && !session_->get_start() && !session_->get_error()) {
       session_->fail_opening();
     }
     answer_login();
   }
-}
-
-bool Connection::has_read_backlog(TimePoint now) {
-  if (socket_.get_input_size() >= backlog_size_ + kBacklogBytes) {
-    backlog_size_ = socket_.get_input_size();
-    backlog_end_time_ = now + kBacklogInterval;
-  }
-  return now >= backlog_end_time_;
 }
 
 std::unique_ptr<Session> Connection::create_session() const {
@@ -206,7 +193,7 @@ void Connection::receive_messages() {
       } else if (!session_->get_error()) {
         return;
       }
-    } else if (packet->type != PacketType::kClientHeartbeat && packet->type != PacketType::kDebug) {
+    } else if (!is_ignorable(packet->type)) {
       return begin_draining(
           fmt::format("unexpected packet type 0x{:02x}", static_cast<uint8_t>(packet->type)));
     }

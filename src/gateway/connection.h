@@ -1,7 +1,10 @@
 // The SoupBinTCP life cycle of an authenticated connection: the login's answer, heartbeats,
 // timeouts and closing.
 //
-// End of Session is never sent: the log has no end. Thread: that of its Worker.
+// Invariants: no order that arrived before Login Accepted is submitted, so a stale login can repeat
+// none. A session is opened only while the member is connected. End of Session is never sent,
+// because the log has no end.
+// Thread: that of its Worker.
 #pragma once
 
 #include <memory>
@@ -38,9 +41,6 @@ struct AuthenticatedSocket {
   DetachedSocket socket;
   std::string peer_address;
   PortKind port;
-  // See SessionContext.
-  TimePoint connect_time;
-  TimePoint request_time;
   LoginRequest request;
   Login login;
   // Set by the Worker for PortKind::kOrder.
@@ -72,7 +72,6 @@ class Connection {
   };
 
   void continue_opening(TimePoint now);
-  [[nodiscard]] bool has_read_backlog(TimePoint now);
   [[nodiscard]] std::unique_ptr<Session> create_session() const;
   void answer_login();
   void receive_messages();
@@ -100,8 +99,6 @@ class Connection {
   bool should_drop_unsent_orders_ = false;
   // Ends the wait for Session::is_reading_history.
   TimePoint replay_deadline_ = kNoDeadline;
-  size_t backlog_size_ = 0;
-  TimePoint backlog_end_time_;
   // For the member. Empty if the member or the session has ended the connection.
   std::string drain_cause_;
 };

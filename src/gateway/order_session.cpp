@@ -15,8 +15,6 @@ void OrderSession::open_session() {
                   .can_skip_order_numbers = true,
                   .has_permanent_order_numbers = true,
                   .has_lease = true,
-                  .start_time = context_.connect_time,
-                  .max_start_time = context_.request_time,
                   // A replay from the replicas can outlast the session.
                   .can_read_after_close = true});
 }

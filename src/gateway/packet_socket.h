@@ -19,6 +19,15 @@ struct DetachedSocket {
   std::string input;
 };
 
+// What a member has sent between its Login Request and Login Accepted.
+enum class EarlyInput {
+  // Nothing but heartbeats and Debug packets, up to any packet that ends the connection.
+  kNoOrder,
+  kOrder,
+  // The rest of a packet must arrive, or be read, first.
+  kIncomplete,
+};
+
 class PacketSocket {
  public:
   // `on_event` runs in each poll that finds the socket readable or writable.
@@ -34,6 +43,8 @@ class PacketSocket {
   [[nodiscard]] std::optional<Packet> peek_packet() const;
   void consume_packet(const Packet& packet) { input_offset_ += packet.encoded_size; }
   void discard_input();
+  // Reads from the kernel first, and consumes the heartbeats and Debug packets.
+  [[nodiscard]] EarlyInput read_early_input();
 
   void queue_packet(PacketType type, std::string_view header = {}, std::string_view body = {}) {
     append_packet(output_, type, header, body);
@@ -46,16 +57,8 @@ class PacketSocket {
   // Sends the last output and waits for the peer to close, because closing first can reset data in
   // transit. Returns false once that is done or has timed out; the descriptor is then closed.
   [[nodiscard]] bool continue_closing(TimePoint now);
-  // Sends Login Accepted. Until then the input has a larger limit, so that the end of the peer's
-  // stream can arrive behind the orders that follow its login.
+  // Sends Login Accepted, and starts the peer's heartbeat timeout.
   void send_acceptance(std::string_view payload);
-  // Whether the peer's TCP has acknowledged Login Accepted. A closed socket resets instead.
-  [[nodiscard]] bool is_peer_confirmed();
-  // When the peer's SYN arrived, or earlier, within a kernel tick. SO_TIMESTAMPNS on the listener
-  // makes it more precise. Valid until the first poll or output.
-  [[nodiscard]] TimePoint get_connect_time() const;
-  // When the last byte that has been read arrived, or without SO_TIMESTAMPNS, when it was read.
-  [[nodiscard]] TimePoint get_last_arrival_time() const { return last_arrival_time_; }
   // Reads pending input first, since this process may have been the one that paused.
   [[nodiscard]] bool is_silent_since(TimePoint time);
 
@@ -68,11 +71,12 @@ class PacketSocket {
   [[nodiscard]] bool has_peer_closed() const;
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
-  [[nodiscard]] size_t get_input_size() const { return input_.size() - input_offset_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
 
  private:
-  void receive_input();
+  // Returns false if the kernel may hold more.
+  bool receive_input();
+  [[nodiscard]] size_t get_input_size() const { return input_.size() - input_offset_; }
 
   Poller& poller_;
   FileDescriptor socket_;
@@ -81,15 +85,10 @@ class PacketSocket {
   std::string output_;
   DescriptorEvents interest_{.is_readable = true};
   TimePoint close_deadline_ = kNoDeadline;
-  uint64_t sent_bytes_ = 0;
-  // The offset in the output stream of the byte that is_peer_confirmed awaits.
-  std::optional<uint64_t> unconfirmed_offset_;
-  bool is_accepted_ = false;
   bool is_output_shut_down_ = false;
   bool has_input_ended_ = false;
   bool has_failed_ = false;
   TimePoint last_receive_time_ = std::chrono::steady_clock::now();
-  TimePoint last_arrival_time_;
   TimePoint last_send_time_ = last_receive_time_;
 };
 

@@ -1,6 +1,6 @@
-// The authenticated logins of each account that still await Login Accepted. Only the newest may
-// open a session in the cluster, since concurrent openings can commit in any order. If it is
-// abandoned, the one before it proceeds.
+// The authenticated logins of each account that still await Login Accepted on this gateway. Only
+// the last to arrive opens a session, so a member's retry is not ended by its own earlier attempt.
+// If it is abandoned, the one before it proceeds.
 //
 // Thread: that of the gateway's Poller.
 #pragma once

@@ -23,10 +23,6 @@ struct SessionContext {
   StreamIndex* index;
   SharedFeed& feed;
   PacketSocket& socket;
-  // The member sent its Login Request between these two times. They order the account's logins on
-  // all gateways; see ClientOptions::max_start_time.
-  TimePoint connect_time;
-  TimePoint request_time;
   Login login;
   // From the Login Request.
   uint64_t requested_sequence_number;

@@ -29,6 +29,11 @@ enum class PacketType : char {
   kLogoutRequest = 'O',
 };
 
+// A member may send these at any time, and they only show that it is live.
+[[nodiscard]] constexpr bool is_ignorable(PacketType type) {
+  return type == PacketType::kClientHeartbeat || type == PacketType::kDebug;
+}
+
 // Payloads of Login Rejected.
 inline constexpr std::string_view kNotAuthorized = "A";
 inline constexpr std::string_view kSessionNotAvailable = "S";

@@ -32,7 +32,9 @@ export default {
   async closeSessionsBeforeExitOnSigterm() {
     const gateway = await startGateway();
     const member = await connectRaw(gateway.orderPort);
-    member.socket.write(Buffer.concat([formatLogin(), formatPacket('U', 'order')]));
+    member.socket.write(formatLogin());
+    await waitUntil(() => member.packets.length > 0);
+    member.socket.write(formatPacket('U', 'order'));
     await waitUntil(() => member.packets.some((packet) => packet.startsWith('SA')));
     assert.equal(await gateway.stop('SIGTERM'), 0);
     assert.deepEqual(listCloses(), [[1, 'closed_by_client']]);

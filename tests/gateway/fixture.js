@@ -137,12 +137,18 @@ export async function connectRaw(port) {
   return connection;
 }
 
-// Returns the packets that arrive until the gateway closes the connection, separated by '|'.
-export async function exchangePackets(port, ...packets) {
+// Sends `packets` once `firstPacket` is accepted. Returns the packets that arrive until the gateway
+// closes the connection, separated by '|'.
+export async function exchangePackets(port, firstPacket, ...packets) {
   const connection = await connectRaw(port);
-  connection.socket.write(Buffer.concat(packets));
+  connection.socket.write(firstPacket);
+  await waitUntil(() => connection.isClosed || connection.packets.length > 0);
+  if (connection.packets[0]?.startsWith('A') && packets.length > 0) {
+    connection.socket.write(Buffer.concat(packets));
+  }
   await waitUntil(() => connection.isClosed);
   return removeHeartbeats(connection.packets).join('|');
 }
 
-export const logInAndOut = (port, login) => exchangePackets(port, formatLogin(login), formatPacket('O'));
+export const logInAndOut = (port, login) =>
+  exchangePackets(port, Buffer.concat([formatLogin(login), formatPacket('O')]));

@@ -107,24 +107,24 @@ export default {
   async preferNewestLoginAndDropAbandonedOnes() {
     const { orderPort, feedPort } = await startGateway();
     const feed = await logIn(feedPort, 'FEED', 1);
-    const sendLogin = async (order) => {
+    const sendLogin = async () => {
       const connection = await connectRaw(orderPort);
-      connection.socket.write(Buffer.concat([formatLogin(), formatPacket('U', order)]));
+      connection.socket.write(formatLogin());
       await sleep(150);
       return connection;
     };
-    const abandonLogin = async () => (await sendLogin('abandoned')).socket.destroy();
+    const abandonLogin = async () => (await sendLogin()).socket.destroy();
     startOutage();
-    const older = await sendLogin('older');
+    const older = await sendLogin();
     for (let count = 0; count < 3; count++) await abandonLogin();
-    const live = await sendLogin('first');
+    const live = await sendLogin();
     await abandonLogin();
     await sleep(150);
     endOutage();
 
-    await waitUntil(() => live.isClosed || (older.isClosed && feed.messages.length > 0));
+    await waitUntil(() => live.isClosed || (older.isClosed && live.packets.length > 0));
     assert(!live.isClosed, live.packets.join('|'));
-    live.socket.write(formatPacket('U', 'second'));
+    live.socket.write(Buffer.concat([formatPacket('U', 'first'), formatPacket('U', 'second')]));
     await waitUntil(() => live.isClosed || feed.messages.length >= 2);
     assert.deepEqual(feed.messages.map(getPayload), ['first', 'second']);
     assert.match(older.packets.join('|'), /^JS\|\+a newer login/);
@@ -174,7 +174,8 @@ export default {
     const { orderPort, feedPort } = await startGateway();
     const order = formatPacket('U', 'order');
     for (const [port, packets, expected] of [
-      [orderPort, [formatLogin({ password: 'WRONGWRONG' }), order], /^JA\|\+wrong username/],
+      [orderPort, [Buffer.concat([formatLogin({ password: 'WRONGWRONG' }), order])], /^JA\|\+wrong username/],
+      [orderPort, [Buffer.concat([formatLogin(), order])], /^JS\|\+an order preceded Login Accepted/],
       [feedPort, [formatLogin()], /^JA\|\+wrong username/],
       [orderPort, [formatLogin({ session: 'OTHER' })], /^JS\|\+request session/],
       [orderPort, [formatLogin({ sequence: 'x' })], /^JA\|\+the requested sequence number/],

@@ -90,7 +90,7 @@ export default {
     const { orderPort, feedPort } = await startGateway();
     const feed = await logIn(feedPort, 'FEED', 0);
     const { socket, packets } = await connectRaw(orderPort);
-    socket.pause().write(Buffer.concat([formatLogin(), formatPacket('U', 'cancel')]));
+    socket.once('data', () => socket.pause().write(formatPacket('U', 'cancel'))).write(formatLogin());
     await waitForMessages(feed, 1);
     setInterval(() => socket.write(formatPacket('R')), 1000);
     socket.resume();

@@ -1,17 +1,15 @@
-"""GW5, CL8: the newest login must win although one gateway's clock is wrong.
+"""GW5, CL8: the log's order, and no gateway's clock, decides between two pending logins.
 
 Gateway 0's clock is 1 s ahead; all replicas' clocks are correct. While the replicas pause for 2 s,
-each member logs in on gateway 0, and 0.5 s later on gateway 1. With --control all clocks are
-correct.
+each member logs in on gateway 0, and 0.5 s later on gateway 1. Both open a session, and exactly one
+connection remains. With --control all clocks are correct.
 """
 import signal
 import time
 
 from cluster_harness import Cluster, get_program_path
-from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure(is_timing_dependent=True)
+from gateway_support import Gateway, read_log_records, write_logins
+from verdict import IS_CONTROL, finish
 
 ACCOUNT_COUNT, ROUND_COUNT = 20, 3
 
@@ -24,7 +22,7 @@ with Cluster(clients=ACCOUNT_COUNT) as cluster:
         "CLOCK_OFFSET_SECONDS": "0" if IS_CONTROL else "1",
     }
     skewed_gateway = Gateway(cluster, 0)
-    for _ in range(ROUND_COUNT):
+    for round_number in range(1, ROUND_COUNT + 1):
         correct_gateway.wait_until_healthy()
         skewed_gateway.wait_until_healthy()
         for index in range(5):
@@ -39,11 +37,14 @@ with Cluster(clients=ACCOUNT_COUNT) as cluster:
         failures = [
             (old.describe_state(), new.describe_state())
             for old, new in zip(old_members, new_members)
-            if new.is_closed or not new.is_accepted
+            if [old.is_closed, new.is_closed].count(False) != 1
         ]
-        if failures:
+        opening_count = sum(row.get("event") == "opened" for row in read_log_records(cluster))
+        expected_count = 2 * ACCOUNT_COUNT * round_number
+        if failures or opening_count != expected_count:
             break
     finish(
-        not failures,
-        f"expected each newest login to win; got {len(failures)} losses: {failures[:1]}",
+        not failures and opening_count == expected_count,
+        f"expected {expected_count} openings and one connection per account; got {opening_count} "
+        f"openings and {len(failures)} other results: {failures[:1]}",
     )

@@ -9,9 +9,7 @@ import time
 
 from cluster_harness import Cluster
 from gateway_support import Gateway, write_logins
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, finish
 
 with Cluster() as cluster:
     cluster.start_all()

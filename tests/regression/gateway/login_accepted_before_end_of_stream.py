@@ -1,15 +1,13 @@
 """GW5: a login whose member ends its stream before Login Accepted is dropped with its orders.
 
-The member's uplink is so slow that the gateway accepts the login before a backlog or the FIN
-arrives. With --control the gateway pauses, and the uplink is fast.
+The member's uplink is so slow that the FIN arrives seconds after the login and its first
+orders. With --control the gateway pauses, and the uplink is fast.
 """
 import runpy
 import sys
 from pathlib import Path
 
-from verdict import IS_CONTROL, expect_failure
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL
 
 if not IS_CONTROL:
     sys.argv.append("--no-pause")

@@ -1,16 +1,16 @@
 """GW5: the orders of an abandoned login must not commit, even if the member's FIN is lost.
 
 The gateway is paused while the member sends its login and orders, and closes its socket. --control
-keeps the socket open, so the orders must commit.
+keeps the socket open and sends the orders after Login Accepted, so they must commit.
 """
 import signal
 import socket
-import struct
 import time
 
 from cluster_harness import Cluster
-from gateway_support import PASSWORD, Gateway, read_log_records, write_logins
+from gateway_support import Gateway, encode_packets, read_log_records, write_logins
 from namespace_cluster import run_shell
+from raw_login import send_login
 from verdict import IS_CONTROL, finish
 
 ORDER_COUNT = 100
@@ -24,9 +24,11 @@ with Cluster() as cluster:
     chain = f"chain output {{ type filter hook output priority 0; {rule}; }}"
     run_shell("nft -f -", f"table inet faults {{\n{chain}\n}}\n")
     gateway.process.send_signal(signal.SIGSTOP)
-    packets = [f"L{'C1':<6}{PASSWORD:<10}{'':>10}{0:>20}"] + ["UBUY 1 100"] * ORDER_COUNT
-    connection = socket.create_connection(("127.0.0.1", gateway.order_port))
-    connection.sendall(b"".join(struct.pack(">H", len(text)) + text.encode() for text in packets))
+    connection = send_login(gateway.order_port, 1)
+    if IS_CONTROL:
+        gateway.process.send_signal(signal.SIGCONT)
+        connection.recv(33, socket.MSG_WAITALL)
+    connection.sendall(encode_packets([b"UBUY 1 100"] * ORDER_COUNT))
     time.sleep(0.5)
     if not IS_CONTROL:
         connection.close()

@@ -22,7 +22,9 @@ with Cluster() as cluster:
     connection = socket.create_connection(("127.0.0.1", gateway.order_port))
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     login = f"L{'C1':<6}{PASSWORD:<10}{'':>10}{0:>20}".encode()
-    connection.sendall(struct.pack(">H", len(login)) + login + ORDER_PACKET)
+    connection.sendall(struct.pack(">H", len(login)) + login)
+    connection.recv(33, socket.MSG_WAITALL)
+    connection.sendall(ORDER_PACKET)
     if not wait_until(lambda: cluster.status().get("last_slot"), 60):
         fail_setup("the first order did not commit")
     gateway.process.send_signal(signal.SIGSTOP)

@@ -8,9 +8,7 @@ import time
 
 from cluster_harness import Cluster, wait_until
 from gateway_support import Gateway, Member, write_logins
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster, socket.create_server(("127.0.0.1", 0)) as proxy:
     cluster.start_all()
