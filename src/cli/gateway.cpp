@@ -68,8 +68,10 @@ void add_gateway_command(CLI::App& app) {
       ->required();
   parser
       .add_option("--listen-host", options.listen_host,
-                  "Address to listen on; SoupBinTCP is not encrypted")
+                  "Address to listen on; beyond loopback it needs --allow-plaintext")
       ->capture_default_str();
+  parser.add_flag("--allow-plaintext", options.is_plaintext_allowed,
+                  "Let passwords and orders cross the network unencrypted");
   add_integer_option(parser, "--metrics-port", options.metrics_port, 1, UINT16_MAX,
                      "HTTP port of /metrics and /health");
   parser.add_option("--metrics-host", options.metrics_host, "Address of the HTTP port")

@@ -82,45 +82,67 @@ Authenticator::NewConnection::NewConnection(Authenticator& owner, ConnectionId i
       peer_address_(std::move(peer_address)) {}
 
 bool Authenticator::NewConnection::process_events(TimePoint now) {
-  while (!is_rejected_) {
-    const std::optional<Packet> packet = socket_.peek_packet();
-    if (!packet) {
-      return !socket_.has_input_ended() && !socket_.has_failed() && now < deadline_;
-    }
-    socket_.consume_packet(*packet);
-    if (!is_ignorable(packet->type)) {
-      if (handle_login(*packet, now)) {
-        return false;
-      }
-      is_rejected_ = true;
-    }
+  if (state_ == State::kAwaitingRequest) {
+    state_ = read_request(now);
   }
-  return socket_.continue_closing(now);
+  if (state_ == State::kAwaitingCheck && now >= check_time_) {
+    state_ = check_password(now);
+  }
+  if (state_ == State::kPassedOn) {
+    return false;
+  }
+  if (state_ == State::kRejected) {
+    return socket_.continue_closing(now);
+  }
+  // Stops the reads at a full input.
+  socket_.flush_output(now);
+  return !socket_.has_input_ended() && !socket_.has_failed() &&
+         (state_ == State::kAwaitingCheck || now < deadline_);
 }
 
-bool Authenticator::NewConnection::handle_login(const Packet& packet, TimePoint now) {
-  const Result<LoginRequest> request =
-      packet.type == PacketType::kLoginRequest
-          ? parse_login_request(packet.payload)
-          : make_error(ErrorCode::kInvalidArgument, "the first packet must be a Login Request");
-  if (!request) {
-    reject_login({}, request.error().message);
-    return false;
+Authenticator::NewConnection::State Authenticator::NewConnection::read_request(TimePoint now) {
+  while (const std::optional<Packet> packet = socket_.peek_packet()) {
+    socket_.consume_packet(*packet);
+    if (is_ignorable(packet->type)) {
+      continue;
+    }
+    const Result<LoginRequest> request =
+        packet->type == PacketType::kLoginRequest
+            ? parse_login_request(packet->payload)
+            : make_error(ErrorCode::kInvalidArgument, "the first packet must be a Login Request");
+    if (!request) {
+      reject_login({}, request.error().message);
+      return State::kRejected;
+    }
+    request_ = *request;
+    if (owner_.throttle_.is_throttled(make_throttle_key(), now)) {
+      check_time_ = now + LoginThrottle::kAnswerDelay;
+    }
+    return State::kAwaitingCheck;
   }
-  const LoginThrottle::Key key{peer_address_, absl::AsciiStrToUpper(request->username)};
-  if (owner_.throttle_.is_throttled(key, now)) {
+  return State::kAwaitingRequest;
+}
+
+Authenticator::NewConnection::State Authenticator::NewConnection::check_password(TimePoint now) {
+  const Login* login = find_login(owner_.logins_, port_, request_.username);
+  if (login != nullptr && login->has_password(request_.password)) {
+    owner_.on_authenticated_({socket_.detach_socket(), peer_address_, port_, request_, *login});
+    return State::kPassedOn;
+  }
+  owner_.throttle_.record_failure(make_throttle_key(), now);
+  constexpr std::string_view kCause = "wrong username or password for this port";
+  if (check_time_) {
+    // Only counted, so that a retry loop does not fill the log.
     ++owner_.counters_.throttled_logins;
-    socket_.queue_rejection(kNotAuthorized, "too many wrong passwords; wait a second");
-    return false;
+    socket_.queue_rejection(kNotAuthorized, kCause);
+  } else {
+    reject_login(request_.username, kCause);
   }
-  const Login* login = find_login(owner_.logins_, port_, request->username);
-  if (login == nullptr || !login->has_password(request->password)) {
-    owner_.throttle_.record_failure(key, now);
-    reject_login(request->username, "wrong username or password for this port");
-    return false;
-  }
-  owner_.on_authenticated_({socket_.detach_socket(), peer_address_, port_, *request, *login});
-  return true;
+  return State::kRejected;
+}
+
+LoginThrottle::Key Authenticator::NewConnection::make_throttle_key() const {
+  return {peer_address_, absl::AsciiStrToUpper(request_.username)};
 }
 
 void Authenticator::NewConnection::reject_login(std::string_view username, std::string_view cause) {

@@ -24,6 +24,7 @@ class Authenticator {
   Authenticator& operator=(const Authenticator&) = delete;
   ~Authenticator() { close_ports(); }
 
+  // `address` is numeric.
   [[nodiscard]] Result<> open_port(PortKind port, const wire::Address& address);
   // Also drops the connections that are not yet authenticated.
   void close_ports();
@@ -40,8 +41,11 @@ class Authenticator {
     [[nodiscard]] bool process_events(TimePoint now);
 
    private:
-    // Returns true if it has passed the socket on.
-    [[nodiscard]] bool handle_login(const Packet& packet, TimePoint now);
+    enum class State { kAwaitingRequest, kAwaitingCheck, kRejected, kPassedOn };
+
+    [[nodiscard]] State read_request(TimePoint now);
+    [[nodiscard]] State check_password(TimePoint now);
+    [[nodiscard]] LoginThrottle::Key make_throttle_key() const;
     void reject_login(std::string_view username, std::string_view cause);
 
     Authenticator& owner_;
@@ -49,7 +53,10 @@ class Authenticator {
     PacketSocket socket_;
     std::string peer_address_;
     TimePoint deadline_ = std::chrono::steady_clock::now() + kDefaultHeartbeatTimeout;
-    bool is_rejected_ = false;
+    State state_ = State::kAwaitingRequest;
+    LoginRequest request_;
+    // Set if the LoginThrottle delays the check of the password.
+    std::optional<TimePoint> check_time_;
   };
 
   void accept_connection(PortKind port);

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "config/cluster_directory.h"
 #include "net/process_metrics.h"
+#include "net/socket_address.h"
 #include "net/system_limits.h"
 
 namespace fenceline::gateway {
@@ -16,10 +17,27 @@ constexpr std::chrono::seconds kShutdownTimeout(5);
 constexpr std::chrono::seconds kWorkerTimeout(2);
 constexpr std::chrono::seconds kStreamTimeout(3);
 
+// Returns the numeric form, so that the listeners bind the address that was checked.
+Result<std::string> resolve_listen_host(const GatewayOptions& options) {
+  const Result<net::SocketAddress> address =
+      net::resolve_address({options.listen_host, options.order_port});
+  FENCELINE_RETURN_IF_ERROR(address);
+  if (!address->is_loopback() && !options.is_plaintext_allowed) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listen-host {} is not a loopback address, and SoupBinTCP sends passwords "
+                      "and orders unencrypted; listen on loopback behind a TLS proxy, or pass "
+                      "--allow-plaintext on a private network",
+                      options.listen_host);
+  }
+  return address->format_host();
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
                                                  LogWriter write_log) {
+  const Result<std::string> listen_host = resolve_listen_host(options);
+  FENCELINE_RETURN_IF_ERROR(listen_host);
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kMinDescriptorCount));
   const Result<config::ClusterConfig> config = config::load_config(options.directory);
   FENCELINE_RETURN_IF_ERROR(config);
@@ -33,10 +51,10 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   std::unique_ptr<Gateway> gateway(new Gateway(
       options.directory, {*cluster, config->id, logins->message_rule, std::move(write_log)},
       *logins, std::move(*poller)));
-  FENCELINE_RETURN_IF_ERROR(gateway->authenticator_.open_port(
-      PortKind::kOrder, {options.listen_host, options.order_port}));
   FENCELINE_RETURN_IF_ERROR(
-      gateway->authenticator_.open_port(PortKind::kFeed, {options.listen_host, options.feed_port}));
+      gateway->authenticator_.open_port(PortKind::kOrder, {*listen_host, options.order_port}));
+  FENCELINE_RETURN_IF_ERROR(
+      gateway->authenticator_.open_port(PortKind::kFeed, {*listen_host, options.feed_port}));
   FENCELINE_RETURN_IF_ERROR(gateway->start_index(options));
   FENCELINE_RETURN_IF_ERROR(gateway->start_feed());
   FENCELINE_RETURN_IF_ERROR(gateway->start_workers(

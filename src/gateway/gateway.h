@@ -19,6 +19,9 @@ namespace fenceline::gateway {
 struct GatewayOptions {
   std::filesystem::path directory;
   std::string listen_host = "127.0.0.1";
+  // Permits a `listen_host` beyond loopback. It is off because passwords and orders are then
+  // readable on the network; set it only on a private one.
+  bool is_plaintext_allowed = false;
   uint16_t order_port = 0;
   uint16_t feed_port = 0;
   std::string metrics_host = "127.0.0.1";

@@ -1,9 +1,10 @@
-// Limits password attempts for each pair of a peer address and a username: kBurstCount failures at
-// once, then one per kFailureInterval. A peer therefore cannot lock out a member at another
-// address, nor a neighbour behind the same address by mistake.
+// Detects repeated wrong passwords for each pair of a peer address and a username: more than
+// kBurstCount at once, or one per kFailureInterval. The answers to that pair's logins then wait for
+// kAnswerDelay, whether their passwords are right or wrong. So a guess holds a connection for that
+// long, and a right password is never rejected; see journal/bug-wrong-passwords-lock-out-member.md.
 //
-// Limit: an entry expires at most kBurstCount intervals after its last failure. Thread: its
-// owner's.
+// Limit: an entry expires at most kBurstCount + 1 intervals after its last failure.
+// Thread: its owner's.
 #pragma once
 
 #include <map>
@@ -17,6 +18,7 @@ class LoginThrottle {
  public:
   static constexpr int kBurstCount = 5;
   static constexpr std::chrono::seconds kFailureInterval{1};
+  static constexpr std::chrono::seconds kAnswerDelay{1};
 
   // The peer address and the username.
   using Key = std::pair<std::string, std::string>;
@@ -33,7 +35,8 @@ class LoginThrottle {
       std::erase_if(expiry_times_, [now](const auto& entry) { return entry.second <= now; });
     }
     TimePoint& expiry_time = expiry_times_[key];
-    expiry_time = std::max(expiry_time, now) + kFailureInterval;
+    expiry_time =
+        std::clamp(expiry_time, now, now + kBurstCount * kFailureInterval) + kFailureInterval;
   }
 
  private:

@@ -116,6 +116,7 @@ class LocalRun:
             if role == "gateway":
                 machine = ("recorder", index)
                 options = [f"--listen-host={self.get_host(machine)}", "--threads=1",
+                           "--allow-plaintext",
                            f"--order-port={self.base_port + ORDER_PORT_OFFSET + index}",
                            f"--feed-port={self.base_port + FEED_PORT_OFFSET + index}"]
             self.nodes[role, index] = self.start_process(

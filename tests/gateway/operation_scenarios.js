@@ -98,14 +98,20 @@ export default {
 
   async throttleWrongPasswords() {
     const gateway = await startGateway();
+    const measureLogin = async (login) => {
+      const startTime = Date.now();
+      return { answer: await logInAndOut(gateway.orderPort, login), duration: Date.now() - startTime };
+    };
     const startTime = Date.now();
-    const answers = await Promise.all(
-      Array.from({ length: 200 }, () => logInAndOut(gateway.orderPort, { password: 'WRONG' })));
-    const checkedCount = answers.filter((answer) => !/^JA\|\+too many/.test(answer)).length;
-    assert(checkedCount >= 5 && checkedCount <= 5 + (Date.now() - startTime) / 1000, `${checkedCount}`);
+    const results = await Promise.all(
+      Array.from({ length: 200 }, () => measureLogin({ password: 'WRONG' })));
+    assert(results.every(({ answer }) => answer.startsWith('JA|+wrong username')));
+    const promptCount = results.filter(({ duration }) => duration < 990).length;
+    assert(promptCount <= 5 + (Date.now() - startTime) / 1000, `${promptCount}`);
+    // A prompt acceptance would tell a guesser the result of each delayed attempt.
+    const { answer, duration } = await measureLogin({});
+    assert(answer.startsWith('A') && duration >= 990, `${answer} after ${duration} ms`);
     await logIn(gateway.orderPort, 'C00000', 1);
-    await sleep(1000);
-    await logIn(gateway.orderPort, account, 1);
 
     await logInAndOut(gateway.orderPort, { username: 'a\nb', password: 'WRONG' });
     await waitUntil(() => gateway.log.includes('"a\\nb" from 127.0.0.1: login rejected'));

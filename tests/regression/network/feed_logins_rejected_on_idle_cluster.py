@@ -49,6 +49,7 @@ with NamespaceCluster(clients=20) as cluster:
     gateway = cluster.spawn_on_host(
         namespace_pid,
         "gateway",
+        "--allow-plaintext",
         "--listen-host",
         GATEWAY_ADDRESS,
         "--order-port",
