@@ -1,103 +1,214 @@
 #include "gateway/feed_session.h"
 
+#include <fmt/core.h>
+
 #include "gateway/messages.h"
 #include "gateway/shared_feed.h"
 
 namespace fenceline::gateway {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A new Subscriber first downloads the log since a checkpoint, so each turn must yield much more
+// than the socket holds.
+constexpr size_t kMaxBacklogBytes = 4 * kMiB;
+constexpr size_t kRefillBacklogBytes = kMiB;
+// How long a Subscriber delivers while other logins wait for its permit.
+constexpr std::chrono::seconds kTurnDuration(2);
+
+}  // namespace
 
 FeedSession::FeedSession(const SessionContext& context)
-    : Session(context), reader_(std::make_shared<StreamReader>(context.post_update)) {
-  context.feed.open_reader(reader_, context.requested_sequence_number);
+    : Session(context), next_slot_(context.requested_sequence_number) {
+  select_source(Source::kSharedFeed);
 }
 
-void FeedSession::connect_subscriber(uint64_t generation) {
+void FeedSession::select_source(Source source) {
+  source_ = source;
   reader_.reset();
-  output_.reset();
-  Result<Subscriber> subscriber =
-      Subscriber::connect(context_.poller, context_.cluster,
-                          {.from_slot = from_slot_,
-                           .on_order = [this](const DeliveredOrder& order) { queue_order(order); },
-                           .on_error = [this](const Error& error) { set_error(error); },
-                           .generation = generation});
+  subscriber_.reset();
+  if (source != Source::kHistory) {
+    permit_request_.reset();
+  }
+  if (source == Source::kSharedFeed) {
+    reader_ = std::make_shared<StreamReader>(context_.post_update);
+    context_.feed.open_reader(reader_, next_slot_);
+  } else if (source != Source::kNone) {
+    connect_subscriber();
+  }
+}
+
+void FeedSession::connect_subscriber() {
+  Result<Subscriber> subscriber = Subscriber::connect(
+      context_.poller, context_.cluster,
+      {.from_slot = next_slot_,
+       .on_order = [this](const DeliveredOrder& order) { add_order(order); },
+       .on_error = [this](const Error& error) { handle_subscriber_error(error); },
+       .generation = generation_});
   if (!subscriber) {
     return set_error(subscriber.error());
   }
   subscriber_ = std::make_unique<Subscriber>(std::move(*subscriber));
-  subscriber_->pause_delivery();
+  first_order_time_ = kNoDeadline;
+  has_caught_up_ = false;
+  subscriber_->catch_up([this](uint64_t /*last_slot*/) {
+    has_caught_up_ = true;
+    context_.schedule_update();
+  });
 }
 
-void FeedSession::start_stream(const StreamStart& shared_start) {
+void FeedSession::update_state() {
+  if (get_error()) {
+    return select_source(Source::kNone);
+  }
+  switch (source_) {
+    case Source::kSharedFeed:
+      return read_shared_feed();
+    case Source::kPositionCheck:
+      return check_position();
+    case Source::kNone:
+      return request_permit();
+    case Source::kHistory:
+      return continue_history();
+  }
+}
+
+void FeedSession::read_shared_feed() {
+  if (backlog_bytes_ >= StreamReader::kMaxBufferedBytes) {
+    return;
+  }
+  StreamReader::Output output = reader_->take_output();
+  if (output.start) {
+    handle_shared_start(*output.start);
+  } else if (output.error && !get_start()) {
+    set_error(*output.error);
+  }
+  if (get_error() || source_ != Source::kSharedFeed) {
+    return;
+  }
+  if (!output.packets.empty()) {
+    backlog_bytes_ += output.packets.size();
+    backlog_.push_back(std::move(output.packets));
+  }
+  next_slot_ = std::max(next_slot_, output.end_number);
+  if (output.error) {
+    select_source(Source::kNone);
+    request_permit();
+  } else if (output.is_suspended) {
+    context_.feed.resume_reader(reader_);
+  }
+}
+
+void FeedSession::handle_shared_start(const StreamStart& shared_start) {
+  if (get_start()) {
+    if (shared_start.generation != generation_) {
+      set_error(make_new_generation_error());
+    }
+    return;
+  }
   const bool is_unknown = context_.requested_generation == kUnknownGeneration;
   const uint64_t generation = is_unknown ? 0 : context_.requested_generation.value_or(0);
   if (generation > shared_start.generation) {
     return set_public_error({ErrorCode::kNotFound, "the requested session is not of this feed"});
   }
-  if (context_.requested_sequence_number == 0 || generation == shared_start.generation) {
-    from_slot_ = shared_start.sequence_number;
-    set_start(shared_start);
-  } else {
+  if (next_slot_ != 0 && generation != shared_start.generation) {
     // In another generation, a slot beyond the end is abandoned, which the subscriber reports.
-    from_slot_ = context_.requested_sequence_number;
-    connect_subscriber(is_unknown ? kUnknownGeneration : generation);
+    generation_ = is_unknown ? kUnknownGeneration : generation;
+    return select_source(Source::kPositionCheck);
+  }
+  next_slot_ = shared_start.sequence_number;
+  generation_ = shared_start.generation;
+  if (shared_start.has_replay && next_slot_ == context_.requested_sequence_number) {
+    select_source(Source::kPositionCheck);
+  } else {
+    set_start(shared_start);
   }
 }
 
-void FeedSession::update_state() {
-  if (reader_ && !output_ && !context_.socket.is_output_full()) {
-    const StreamReader::Output& output = output_.emplace(reader_->take_output());
-    if (const std::optional<StreamStart> shared_start = output.start) {
-      start_stream(*shared_start);
-    } else if (output.error && !get_start()) {
-      set_error(*output.error);
-    } else if (!get_start()) {
-      output_.reset();
-    }
-  }
-  const std::optional<uint64_t> generation =
-      subscriber_ ? subscriber_->get_generation() : std::nullopt;
-  if (!generation) {
+// A Subscriber applies a batch only after it has found a checkpoint that precedes its first slot.
+void FeedSession::check_position() {
+  const std::optional<uint64_t> generation = subscriber_->get_generation();
+  if (!generation || (subscriber_->get_applied_batch_count() == 0 && !has_caught_up_)) {
     return;
   }
-  if (const std::optional<StreamStart>& start = get_start(); !start) {
-    set_start({from_slot_, *generation});
-  } else if (generation != start->generation && !get_error()) {
-    set_error(make_new_generation_error());
+  generation_ = *generation;
+  set_start({context_.requested_sequence_number, generation_});
+  if (permit_request_.emplace(context_.feed.get_history_permits()).is_granted()) {
+    source_ = Source::kHistory;
+    continue_history();
+  } else {
+    subscriber_.reset();
+    source_ = Source::kNone;
   }
 }
 
-void FeedSession::queue_order(const DeliveredOrder& order) {
-  update_state();
+void FeedSession::request_permit() {
+  if (backlog_bytes_ > kRefillBacklogBytes) {
+    permit_request_.reset();
+  } else if ((permit_request_ ? *permit_request_
+                              : permit_request_.emplace(context_.feed.get_history_permits()))
+                 .is_granted()) {
+    select_source(Source::kHistory);
+  }
+}
+
+void FeedSession::continue_history() {
+  const bool is_backlog_full = backlog_bytes_ >= kMaxBacklogBytes;
+  if (subscriber_->get_generation().value_or(generation_) != generation_) {
+    set_error(make_new_generation_error());
+  } else if (has_caught_up_) {
+    select_source(Source::kSharedFeed);
+  } else if ((is_backlog_full || first_order_time_ <= Clock::now() - kTurnDuration) &&
+             permit_request_->has_waiting_requests()) {
+    select_source(Source::kNone);
+  } else if (!is_backlog_full) {
+    subscriber_->resume_delivery();
+  }
+}
+
+void FeedSession::add_order(const DeliveredOrder& order) {
+  if (get_start() && subscriber_->get_generation() != generation_) {
+    set_error(make_new_generation_error());
+  }
   if (get_error()) {
     return;
   }
-  context_.socket.queue_packet(PacketType::kSequencedData, view_message(SlotHeader(order)),
-                               order.payload);
+  if (first_order_time_ == kNoDeadline) {
+    first_order_time_ = Clock::now();
+  }
+  if (backlog_.empty() || backlog_.back().size() >= kChunkBytes) {
+    backlog_.emplace_back();
+  }
+  std::string& packets = backlog_.back();
+  backlog_bytes_ -= packets.size();
+  append_packet(packets, PacketType::kSequencedData, view_message(SlotHeader(order)),
+                order.payload);
+  backlog_bytes_ += packets.size();
+  next_slot_ = order.slot + 1;
   context_.schedule_update();
-  if (context_.socket.is_output_full()) {
+  if (backlog_bytes_ >= kMaxBacklogBytes) {
     subscriber_->pause_delivery();
-    is_paused_ = true;
   }
 }
 
-void FeedSession::queue_shared_output() {
-  const std::optional<StreamReader::Output> output = std::exchange(output_, std::nullopt);
-  if (!output) {
-    return;
+void FeedSession::handle_subscriber_error(const Error& error) {
+  if (error.code != ErrorCode::kOutOfRetention) {
+    return set_error(error);
   }
-  context_.socket.queue_packets(output->packets);
-  from_slot_ = std::max(from_slot_, output->end_number);
-  if (output->error) {
-    connect_subscriber(get_start()->generation);
-  } else if (output->is_suspended) {
-    context_.feed.resume_reader(reader_);
-  }
+  set_error({error.code, fmt::format("retention has removed slot {}; the first retained slot is {}",
+                                     next_slot_, subscriber_->get_first_retained_slot())});
 }
 
 void FeedSession::produce_messages() {
-  queue_shared_output();
-  if (subscriber_ && is_paused_ && !context_.socket.is_output_full()) {
-    is_paused_ = false;
-    subscriber_->resume_delivery();
+  const bool was_backlog_full = backlog_bytes_ >= StreamReader::kMaxBufferedBytes;
+  for (; !backlog_.empty() && !context_.socket.is_output_full(); backlog_.pop_front()) {
+    context_.socket.queue_packets(backlog_.front());
+    backlog_bytes_ -= backlog_.front().size();
+  }
+  // A full socket reports when it has room again. An empty backlog does not.
+  if (was_backlog_full && backlog_.empty()) {
+    context_.post_update();
   }
 }
 

@@ -1,12 +1,16 @@
 // The total order for one feed login. Sequenced message n describes slot n. The slots come from
-// the SharedFeed, and from an own Subscriber once that lacks one.
+// the SharedFeed. While that lacks the next one, they come from an own Subscriber, which the login
+// takes turns to run; see HistoryPermits.
 //
-// Thread: that of its Worker.
+// Invariant: the login is accepted only once its first slot is known to be retained.
+// Limit: kMaxBacklogBytes of packets; the Subscriber then pauses. Thread: that of its Worker.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "fenceline/subscriber.h"
+#include "gateway/history_permits.h"
 #include "gateway/session.h"
 
 namespace fenceline::gateway {
@@ -17,21 +21,45 @@ class FeedSession final : public Session {
 
   void update_state() override;
   void produce_messages() override;
+  // The slots before an error of the stream are sent first.
+  bool is_drained() const override { return !get_error() || backlog_.empty(); }
 
  private:
-  void connect_subscriber(uint64_t generation);
-  void start_stream(const StreamStart& shared_start);
-  void queue_shared_output();
-  void queue_order(const DeliveredOrder& order);
+  enum class Source {
+    // `reader_` is set.
+    kSharedFeed,
+    // `subscriber_` tests the requested position. That is brief, so it needs no permit.
+    kPositionCheck,
+    // The backlog must drain, or `permit_request_` be granted.
+    kNone,
+    // `subscriber_` is set, and `permit_request_` is granted.
+    kHistory,
+  };
 
-  // At most one of the two is set.
+  // Releases the previous source, and starts the new one at `next_slot_` of `generation_`.
+  void select_source(Source source);
+  void connect_subscriber();
+  void read_shared_feed();
+  void handle_shared_start(const StreamStart& shared_start);
+  void check_position();
+  void request_permit();
+  void continue_history();
+  void add_order(const DeliveredOrder& order);
+  void handle_subscriber_error(const Error& error);
+
+  Source source_ = Source::kSharedFeed;
   std::shared_ptr<StreamReader> reader_;
+  std::optional<HistoryPermits::Request> permit_request_;
   std::unique_ptr<Subscriber> subscriber_;
-  // Taken from `reader_`, and not yet queued.
-  std::optional<StreamReader::Output> output_;
-  // Follows the slots that `reader_` has supplied.
-  uint64_t from_slot_ = 1;
-  bool is_paused_ = true;
+  // The slot after the backlog.
+  uint64_t next_slot_;
+  uint64_t generation_ = 0;
+  // Packets that the socket has no room for.
+  std::deque<std::string> backlog_;
+  size_t backlog_bytes_ = 0;
+  // These two describe `subscriber_`.
+  TimePoint first_order_time_ = kNoDeadline;
+  bool has_caught_up_ = false;
 };
 
 }  // namespace fenceline::gateway

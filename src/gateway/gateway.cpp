@@ -87,6 +87,9 @@ Gateway::~Gateway() {
   for (const std::unique_ptr<Worker>& worker : workers_) {
     worker->stop();
   }
+  if (feed_) {
+    feed_->stop();
+  }
 }
 
 Result<> Gateway::start_index(const GatewayOptions& options) {

@@ -69,11 +69,12 @@ class Gateway {
   std::atomic<bool> has_accounts_ = false;
   std::atomic<TimePoint> last_poll_time_ = std::chrono::steady_clock::now();
   Poller poller_;
+  // Declared before the workers, whose sessions hold its permits.
+  std::unique_ptr<SharedFeed> feed_;
   // The first half serves the order port.
   std::vector<std::unique_ptr<Worker>> workers_;
   size_t feed_login_count_ = 0;
   std::unique_ptr<StreamIndex> index_;
-  std::unique_ptr<SharedFeed> feed_;
   Authenticator authenticator_;
   std::unique_ptr<ClusterProbe> probe_;
   std::unique_ptr<monitoring::MetricsServer> metrics_server_;

@@ -111,7 +111,9 @@ void SharedFeed::start_readers(uint64_t end_slot, uint64_t generation) {
   }
   for (const Opening& opening : std::exchange(current_openings_, {})) {
     if (const std::shared_ptr<StreamReader> reader = opening.reader.lock()) {
-      reader->set_start({select_first_number(opening.slot, end_slot), generation});
+      const uint64_t slot = select_first_number(opening.slot, end_slot);
+      reader->set_start(
+          {.sequence_number = slot, .generation = generation, .has_replay = slot < first_slot_});
       readers_.push_back(reader);
     }
   }

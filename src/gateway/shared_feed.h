@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "fenceline/subscriber.h"
+#include "gateway/history_permits.h"
 #include "gateway/poller_thread.h"
 #include "gateway/stream_reader.h"
 
@@ -19,11 +20,16 @@ class SharedFeed {
  public:
   // Reads the log only while it has readers, and for kIdleTimeout afterwards.
   SharedFeed(Cluster cluster, Poller poller);
-  ~SharedFeed() { thread_.stop(); }
+  ~SharedFeed() { stop(); }
+
+  // Joins the thread, after which no reader is notified.
+  void stop() { thread_.stop(); }
 
   // Starts `reader` at `slot` of the current generation, or at the end if that is 0 or beyond it.
+  // StreamStart::has_replay says that the start precedes the buffered slots.
   void open_reader(const std::shared_ptr<StreamReader>& reader, uint64_t slot);
   void resume_reader(const std::shared_ptr<StreamReader>& reader);
+  [[nodiscard]] HistoryPermits& get_history_permits() { return history_permits_; }
 
  private:
   struct Opening {
@@ -44,6 +50,7 @@ class SharedFeed {
   [[nodiscard]] bool fill_reader(StreamReader& reader) const;
   void discard_oldest_chunks();
 
+  HistoryPermits history_permits_;
   Cluster cluster_;
   PollerThread thread_;
   // Delivers the slots of `generation_` to `chunks_`, which start at `first_slot_`.
