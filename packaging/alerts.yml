@@ -1,5 +1,6 @@
-# Prometheus rules. They assume the scrape jobs "fenceline-replica" and "fenceline-memory", without
-# honor_labels.
+# Prometheus rules. They assume the scrape jobs "fenceline-replica", "fenceline-memory" and
+# "fenceline-gateway", without honor_labels, and the target label `cluster`. Each rule evaluates
+# every cluster separately. `up` lists the clusters, because it exists while their nodes are down.
 #
 # A lying replica can export any values and labels. So a rule either reads only the memory nodes, or
 # gives each replica one vote, with `by (instance)` and `bool`, and fires on half of the votes.
@@ -7,28 +8,34 @@ groups:
   - name: fenceline
     rules:
       - alert: FencelineNotCommitting
-        expr: absent(max(fenceline_committing{job="fenceline-memory"}) == 1)
+        expr: >
+          (
+            count by (cluster) (up{job=~"fenceline-(memory|replica)"})
+            unless on (cluster) fenceline_committing{job="fenceline-memory"} == 1
+          ) or on () absent(max(fenceline_committing{job="fenceline-memory"}) == 1)
         for: 5s
         labels: { severity: critical }
-        annotations: { summary: "The cluster is not committing. Run `fenceline status`." }
+        annotations:
+          summary: "The cluster {{ $labels.cluster }} is not committing. Run `fenceline status`."
       - alert: FencelineNoFailureTolerance
         expr: >
-          avg by (role) (
-            max by (role, instance) (fenceline_tolerable_failures{role=~"replica|memory"}) == bool 0
+          avg by (cluster, role) (
+            max by (cluster, role, instance) (fenceline_tolerable_failures{role=~"replica|memory"})
+            == bool 0
           ) >= 0.5
         for: 15s
         labels: { severity: critical }
         annotations: { summary: "One more {{ $labels.role }} failure stops trading." }
       - alert: FencelineLieDetected
         expr: >
-          sum by (instance, kind)
+          sum by (cluster, instance, kind)
           (increase(fenceline_lies_detected_total{kind!~"censorship|clock_skew"}[5m])) > 0
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} detected a lie: {{ $labels.kind }}." }
       # These two kinds rest on timing, so a fault or an overload can cause them too.
       - alert: FencelineLeaderLate
         expr: >
-          sum by (instance, kind)
+          sum by (cluster, instance, kind)
           (increase(fenceline_lies_detected_total{kind=~"censorship|clock_skew"}[5m])) > 0
         labels: { severity: critical }
         annotations:
@@ -49,21 +56,46 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The disk of {{ $labels.instance }} is 75% full or fills in 4 hours." }
       - alert: FencelineNodeDown
-        expr: min by (job, instance) (up{job=~"fenceline-.*"}) == 0
+        expr: min by (cluster, job, instance) (up{job=~"fenceline-.*"}) == 0
         for: 30s
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} is down." }
       - alert: FencelineOnBackupPath
-        expr: avg(max by (instance) (fenceline_fast_path) == bool 0) >= 0.5
+        expr: avg by (cluster) (max by (cluster, instance) (fenceline_fast_path) == bool 0) >= 0.5
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "Commits take two round trips. Check the memory nodes." }
       - alert: FencelineLeaderUnstable
         # A leader that is stopped with SIGTERM transfers the leadership.
         expr: >
-          avg(
-            sum by (instance) (increase(fenceline_leader_changes_total{cause!="transfer"}[5m]))
+          avg by (cluster) (
+            sum by (cluster, instance)
+            (increase(fenceline_leader_changes_total{cause!="transfer"}[5m]))
             > bool 5
           ) >= 0.5
         labels: { severity: warning }
         annotations: { summary: "More than 5 unplanned leader changes in 5 minutes." }
+      - alert: FencelineNoHealthyGateway
+        expr: >
+          count by (cluster) (up{job="fenceline-gateway"})
+          unless on (cluster) fenceline_gateway_healthy{job="fenceline-gateway"} == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "The cluster {{ $labels.cluster }} has no healthy gateway." }
+      - alert: FencelineGatewayUnhealthy
+        expr: fenceline_gateway_healthy{job="fenceline-gateway"} == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is unhealthy. Its /health names the cause." }
+      # Wrong passwords have another result, so they cannot fire this rule.
+      - alert: FencelineGatewayLoginsFailing
+        expr: >
+          increase(fenceline_gateway_logins_total{job="fenceline-gateway", result="failed"}[2m]) > 0
+        for: 3m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot open sessions. Read its log." }
+      - alert: FencelineClusterLabelMissing
+        expr: count by (job) (up{job=~"fenceline-.*", cluster=""})
+        labels: { severity: warning }
+        annotations:
+          summary: "Add the label `cluster` to the targets of {{ $labels.job }}, or two clusters count as one."

@@ -63,3 +63,80 @@ tests:
         exp_samples:
           - { labels: '{alertname="FencelineDiskFailed"}', value: 1 }
           - { labels: '{alertname="FencelineDiskFilling"}', value: 2 }
+
+  - name: a healthy cluster silences no alert of another
+    interval: 1m
+    input_series:
+      - { series: 'up{cluster="live", job="fenceline-memory", instance="m0"}', values: 1x5 }
+      - { series: 'up{cluster="test", job="fenceline-memory", instance="m1"}', values: 1x5 }
+      - { series: 'up{cluster="down", job="fenceline-memory", instance="m2"}', values: 0x5 }
+      - { series: 'fenceline_committing{cluster="live", job="fenceline-memory"}', values: 0x5 }
+      - { series: 'fenceline_committing{cluster="test", job="fenceline-memory"}', values: 1x5 }
+      - series: 'fenceline_tolerable_failures{cluster="live", instance="r0", role="replica"}'
+        values: 0x5
+      - series: 'fenceline_tolerable_failures{cluster="test", instance="r1", role="replica"}'
+        values: 2x5
+      - series: 'fenceline_tolerable_failures{cluster="test", instance="r2", role="replica"}'
+        values: 2x5
+      - { series: 'fenceline_fast_path{cluster="live", instance="r0"}', values: 0x5 }
+      - { series: 'fenceline_fast_path{cluster="test", instance="r1"}', values: 1x5 }
+      - { series: 'fenceline_fast_path{cluster="test", instance="r2"}', values: 1x5 }
+      - { series: 'fenceline_leader_changes_total{cluster="live", instance="r0"}', values: 0+2x5 }
+      - { series: 'fenceline_leader_changes_total{cluster="test", instance="r1"}', values: 0x5 }
+      - { series: 'fenceline_leader_changes_total{cluster="test", instance="r2"}', values: 0x5 }
+      - { series: 'fenceline_lies_detected_total{cluster="live", kind="censorship"}', values: 0+1x5 }
+      - { series: 'fenceline_lies_detected_total{cluster="live", kind="other"}', values: 0+1x5 }
+    promql_expr_test:
+      - expr: &firing_alerts_by_cluster count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="FencelineNotCommitting", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineNotCommitting", cluster="down"}', value: 1 }
+          - { labels: '{alertname="FencelineNodeDown", cluster="down"}', value: 1 }
+          - { labels: '{alertname="FencelineNoFailureTolerance", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineOnBackupPath", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineLeaderUnstable", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineLieDetected", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineLeaderLate", cluster="live"}', value: 1 }
+
+  - name: gateways fire alerts, which neither another cluster nor a liar silences
+    interval: 1m
+    input_series:
+      - *committing
+      - { series: 'up{cluster="live", job="fenceline-gateway", instance="g0"}', values: 1x5 }
+      - { series: 'up{cluster="test", job="fenceline-gateway", instance="g1"}', values: 1x5 }
+      - { series: 'up{cluster="test", job="fenceline-gateway", instance="g2"}', values: 0x5 }
+      - { series: 'up{cluster="down", job="fenceline-gateway", instance="g3"}', values: 0x5 }
+      - { series: 'fenceline_gateway_healthy{cluster="live", job="fenceline-gateway"}', values: 0x5 }
+      - { series: 'fenceline_gateway_healthy{cluster="live", job="fenceline-replica"}', values: 1x5 }
+      - { series: 'fenceline_gateway_healthy{cluster="test", job="fenceline-gateway"}', values: 1x5 }
+      - series: 'fenceline_gateway_logins_total{cluster="live", job="fenceline-gateway", result="failed"}'
+        values: 0+1x5
+      - series: 'fenceline_gateway_logins_total{cluster="test", job="fenceline-gateway", result="invalid"}'
+        values: 0+1x5
+    promql_expr_test:
+      - expr: *firing_alerts_by_cluster
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="FencelineNoHealthyGateway", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineGatewayUnhealthy", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineGatewayLoginsFailing", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineNodeDown", cluster="test"}', value: 1 }
+          - { labels: '{alertname="FencelineNoHealthyGateway", cluster="down"}', value: 1 }
+          - { labels: '{alertname="FencelineNodeDown", cluster="down"}', value: 1 }
+
+  - name: a target without the label cluster fires an alert
+    interval: 1m
+    input_series:
+      - *committing
+      - { series: 'up{job="fenceline-memory", instance="m0"}', values: 1x5 }
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="FencelineClusterLabelMissing"}', value: 1 }]
+
+  - name: a server without targets fires an alert
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="FencelineNotCommitting"}', value: 1 }]
