@@ -113,6 +113,10 @@ Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id
     const auto store = open_node_store(runtime.get_host(), **disk, config, id, key);
     FENCELINE_RETURN_IF_ERROR(store);
     FENCELINE_RETURN_IF_ERROR(validate_segment_size(**store, config));
+    for (const std::string& message :
+         (*disk)->list_fallbacks(config.durability == config::Durability::kDisk)) {
+      runtime.get_host().write_log(wire::LogLevel::kWarning, message);
+    }
     const auto core = memory::MemoryCore::create(runtime.get_host(), config, id, **store, &key);
     FENCELINE_RETURN_IF_ERROR(core);
     runtime.run(**core);

@@ -9,6 +9,7 @@
 #include <bit>
 
 #include "base/check.h"
+#include "base/error.h"
 
 namespace fenceline::storage {
 namespace {
@@ -41,6 +42,13 @@ AsyncWriter::AsyncWriter(const PosixDirectory& directory, const FileDescriptor& 
       fallback_worker_(fallback_worker) {}
 
 AsyncWriter::~AsyncWriter() { cancel_request(); }
+
+Result<> AsyncWriter::ensure_context() {
+  if (context_ == 0 && ::syscall(SYS_io_setup, 1, &context_) != 0) {
+    return make_system_error("create a Linux AIO context");
+  }
+  return {};
+}
 
 void AsyncWriter::submit(DiskRequest request, DiskCallback callback) {
   FENCELINE_CHECK(!write_in_flight_);
@@ -76,8 +84,7 @@ void AsyncWriter::cancel_request() {
 
 bool AsyncWriter::start_write(const DiskRequest& request) {
   const MutableByteView buffer = buffer_.get_bytes();
-  if (request.data.size() > buffer.size() ||
-      (context_ == 0 && ::syscall(SYS_io_setup, 1, &context_) != 0)) {
+  if (request.data.size() > buffer.size() || !ensure_context()) {
     return false;
   }
   std::copy(request.data.begin(), request.data.end(), buffer.begin());

@@ -27,6 +27,8 @@ class AsyncWriter {
   AsyncWriter& operator=(const AsyncWriter&) = delete;
   ~AsyncWriter();
 
+  // Creates the AIO context if necessary. Without one, `fallback_worker` runs all writes.
+  [[nodiscard]] Result<> ensure_context();
   void submit(DiskRequest request, DiskCallback callback);
   void run_callback();
   // Discards the callback and waits for the write in flight.

@@ -29,7 +29,19 @@ MutableByteView get_transfer_buffer() {
 }
 
 // A file system without direct I/O refuses the flag, and the file stays buffered.
-void request_direct_io(const FileDescriptor& file) { ::fcntl(file.get(), F_SETFL, O_DIRECT); }
+bool request_direct_io(const FileDescriptor& file) {
+  return ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
+}
+
+// Makes later reads of `file` come from the device. This does not depend on request_direct_io,
+// because some file systems accept the flag and still buffer. Returns false, with errno set, on
+// failure.
+bool evict_pages(const FileDescriptor& file) {
+  // Only clean pages can be evicted. A page whose writeback fails here becomes clean too.
+  ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  errno = ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return errno == 0;
+}
 
 // Returns false, with errno set, on failure.
 bool write_all(const FileDescriptor& file, uint64_t offset, ByteView data) {
@@ -80,9 +92,9 @@ Result<PosixDirectory> PosixDirectory::open_exclusive(const std::filesystem::pat
   const Result<FileSizes> files = directory->list_files();
   FENCELINE_RETURN_IF_ERROR(files);
   for (const auto& [file_name, size] : *files) {
-    if (file_name.ends_with(kTemporarySuffix)) {
-      FENCELINE_RETURN_IF_ERROR(directory->remove_file(file_name));
-    }
+    FENCELINE_RETURN_IF_ERROR(file_name.ends_with(kTemporarySuffix)
+                                  ? directory->remove_file(file_name)
+                                  : directory->evict_file(file_name));
   }
   return directory;
 }
@@ -167,6 +179,14 @@ FileDescriptor PosixDirectory::open_file(const std::string& file_name, int flags
       ::openat(descriptor_.get(), file_name.c_str(), flags | O_CLOEXEC, kFileMode));
 }
 
+Result<> PosixDirectory::probe_direct_io(const std::string& file_name) const {
+  const FileDescriptor file = open_file(file_name, O_RDONLY);
+  if (!file.is_open() || !request_direct_io(file)) {
+    return make_file_error("enable O_DIRECT for", file_name);
+  }
+  return {};
+}
+
 Result<Bytes> PosixDirectory::read_file(const DiskRequest& request) const {
   const FileDescriptor file = open_file(request.file_name, O_RDONLY);
   struct stat status {};
@@ -201,7 +221,9 @@ Result<> PosixDirectory::write_file(const DiskRequest& request) const {
   const int sync_flag = request.operation == DiskOperation::kPrewrite ? 0 : O_DSYNC;
   const FileDescriptor file = open_file(request.file_name, O_WRONLY | sync_flag);
   if (!file.is_open() || !write_all(file, request.offset, request.data)) {
-    return make_file_error("write", request.file_name);
+    const auto error = make_file_error("write", request.file_name);
+    evict_pages(file);
+    return error;
   }
   return {};
 }
@@ -230,7 +252,18 @@ Result<> PosixDirectory::remove_file(const std::string& file_name) const {
 Result<> PosixDirectory::sync_file(const std::string& file_name) const {
   const FileDescriptor file = open_file(file_name, O_RDONLY);
   if (!file.is_open() || ::fsync(file.get()) != 0) {
-    return make_file_error("sync", file_name);
+    const auto error = make_file_error("sync", file_name);
+    evict_pages(file);
+    return error;
+  }
+  return {};
+}
+
+Result<> PosixDirectory::evict_file(const std::string& file_name) const {
+  // A file that cannot be opened cannot be read either, and its reader reports that.
+  const FileDescriptor file = open_file(file_name, O_RDONLY);
+  if (file.is_open() && !evict_pages(file)) {
+    return make_file_error("evict the cached pages of", file_name);
   }
   return {};
 }

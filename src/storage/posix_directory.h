@@ -1,6 +1,9 @@
 // Executes disk requests on the files of one directory with blocking system calls. It uses direct
 // I/O where the file system supports it, so history neither fills nor waits for the page cache.
 //
+// Invariant: the owner of a directory never reads a cached page whose write has failed. Linux marks
+// such a page clean, and later syncs succeed (journal/bug-clean-pages-pass-for-durable.md).
+//
 // Thread: the const methods are thread-safe.
 #pragma once
 
@@ -13,8 +16,8 @@ namespace fenceline::storage {
 
 class PosixDirectory {
  public:
-  // Creates the directory if necessary, locks it against other processes, and removes the
-  // temporary files of interrupted requests.
+  // Creates the directory if necessary, locks it against other processes, removes the temporary
+  // files of interrupted requests, and evicts the other files from the page cache.
   [[nodiscard]] static Result<PosixDirectory> open_exclusive(const std::filesystem::path& path);
   // Changes and locks nothing; only kRead requests are allowed.
   [[nodiscard]] static Result<PosixDirectory> open_read_only(const std::filesystem::path& path);
@@ -22,6 +25,8 @@ class PosixDirectory {
   [[nodiscard]] Result<FileSizes> list_files() const;
   [[nodiscard]] Result<Bytes> execute(const DiskRequest& request) const;
   [[nodiscard]] FileDescriptor open_file(const std::string& file_name, int flags) const;
+  // Fails if the file system refuses direct I/O for the file.
+  [[nodiscard]] Result<> probe_direct_io(const std::string& file_name) const;
 
  private:
   PosixDirectory(std::filesystem::path path, FileDescriptor descriptor)
@@ -34,6 +39,7 @@ class PosixDirectory {
   [[nodiscard]] Result<> create_file(const DiskRequest& request) const;
   [[nodiscard]] Result<> remove_file(const std::string& file_name) const;
   [[nodiscard]] Result<> sync_file(const std::string& file_name) const;
+  [[nodiscard]] Result<> evict_file(const std::string& file_name) const;
   [[nodiscard]] tl::unexpected<Error> make_file_error(std::string_view operation,
                                                       const std::string& file_name) const;
 

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "storage/partial_page.h"
 #include "storage/runtime_directory.h"
 
 namespace fenceline::storage {
@@ -80,6 +81,21 @@ void PosixDisk::cancel_requests() {
   for (DiskWorker& worker : workers_) {
     worker.cancel_requests();
   }
+}
+
+std::vector<std::string> PosixDisk::list_fallbacks(bool has_urgent_writes) {
+  std::vector<std::string> messages;
+  if (const Result<> direct_io = directory_.probe_direct_io(kPartialPageFileName); !direct_io) {
+    messages.push_back(direct_io.error().message +
+                       "; falling back to buffered I/O, which is slower; use ext4 or XFS");
+  }
+  if (const Result<> context = has_urgent_writes ? async_writer_->ensure_context() : Result<>();
+      !context) {
+    messages.push_back(context.error().message +
+                       "; falling back to writes on a worker thread, which are slower; allow "
+                       "io_setup, or raise fs.aio-max-nr");
+  }
+  return messages;
 }
 
 void PosixDisk::unmap_runtime_file() {

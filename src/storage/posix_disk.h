@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <memory>
+#include <vector>
 
 #include "storage/async_writer.h"
 #include "storage/disk_worker.h"
@@ -31,6 +32,9 @@ class PosixDisk final : public Disk {
 
   // Receives an edge-triggered EPOLLIN whenever run_callbacks has new work. Nobody reads it.
   [[nodiscard]] int get_completion_descriptor() const { return completion_event_.get(); }
+  // Returns one log message for each slower I/O path that the store has to use. The directory must
+  // hold a store. Linux AIO is probed only if `has_urgent_writes`.
+  [[nodiscard]] std::vector<std::string> list_fallbacks(bool has_urgent_writes);
 
  private:
   void unmap_runtime_file();

@@ -1,7 +1,11 @@
 #include "storage/posix_disk.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -136,6 +140,51 @@ TEST_F(PosixDiskTest, UrgentWritesSignalTheirCompletionAndReportErrors) {
 TEST_F(PosixDiskTest, DataDirectoryHasOneUser) {
   const auto disk = open_disk().value();
   EXPECT_THAT(open_disk().error().message, testing::HasSubstr("another process"));
+}
+
+// A page whose write has failed is clean, as the one that cache_clean_page leaves.
+class PageCacheTest : public PosixDiskTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(open_disk().value()->execute({DiskOperation::kCreate, "file", 0, kPageBytes}));
+    file = FileDescriptor(::open((root / "data/file").c_str(), O_RDWR | O_DSYNC | O_CLOEXEC));
+    struct statfs status {};
+    ASSERT_EQ(::fstatfs(file.get(), &status), 0);
+    if (status.f_type == TMPFS_MAGIC) {
+      GTEST_SKIP() << "tmpfs has no device; set TMPDIR to a directory on a disk";
+    }
+  }
+
+  void cache_clean_page() {
+    const Bytes page(kPageBytes, 1);
+    ASSERT_EQ(::pwrite(file.get(), page.data(), page.size(), 0), std::ssize(page));
+    ASSERT_TRUE(is_page_cached());
+  }
+
+  bool is_page_cached() {
+    void* address = ::mmap(nullptr, kPageBytes, PROT_READ, MAP_SHARED, file.get(), 0);
+    unsigned char residency = 0;
+    EXPECT_EQ(::mincore(address, kPageBytes, &residency), 0);
+    ::munmap(address, kPageBytes);
+    return (residency & 1) != 0;
+  }
+
+  FileDescriptor file;
+};
+
+TEST_F(PageCacheTest, StartEvictsCleanPages) {
+  ASSERT_NO_FATAL_FAILURE(cache_clean_page());
+  ASSERT_TRUE(open_disk());
+  EXPECT_FALSE(is_page_cached());
+}
+
+TEST_F(PageCacheTest, FailedWriteEvictsCleanPages) {
+  constexpr uint64_t kInvalidOffset = uint64_t{1} << 63;
+  const auto disk = open_disk().value();
+  ASSERT_NO_FATAL_FAILURE(cache_clean_page());
+  const Bytes page(kPageBytes);
+  ASSERT_FALSE(disk->execute({DiskOperation::kWrite, "file", kInvalidOffset, 0, page}));
+  EXPECT_FALSE(is_page_cached());
 }
 
 }  // namespace
