@@ -20,6 +20,21 @@ constexpr int kHighDescriptorCount = 128;
 
 std::atomic<int> first_high_descriptor = 0;
 
+// The CPU quota of the control group in `directory`, in whole cores; SIZE_MAX if it has none.
+size_t read_group_quota_cores(const std::filesystem::path& directory, bool is_version_1) {
+  int64_t quota = 0;
+  int64_t period = 0;
+  if (is_version_1) {
+    // Without a quota, the first file holds -1.
+    std::ifstream(directory / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(directory / "cpu.cfs_period_us") >> period;
+  } else {
+    // The file holds "<quota> <period>", or "max <period>" without a quota.
+    std::ifstream(directory / "cpu.max") >> quota >> period;
+  }
+  return quota > 0 && period > 0 ? static_cast<size_t>(quota / period) : SIZE_MAX;
+}
+
 }  // namespace
 
 Result<> raise_descriptor_limit(size_t required_count) {
@@ -62,22 +77,22 @@ tl::unexpected<Error> make_descriptor_error(std::string_view operation) {
 }
 
 size_t read_cpu_quota_cores(const std::filesystem::path& root) {
-  constexpr std::string_view kGroupPrefix = "0::/";
-  std::filesystem::path group = "cgroup";
-  std::ifstream memberships(root / "proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
-    if (line.starts_with(kGroupPrefix)) {
-      group /= line.substr(kGroupPrefix.size());
-    }
-  }
   size_t core_count = SIZE_MAX;
-  for (; !group.empty(); group = group.parent_path()) {
-    // The file holds "<quota> <period>", or "max <period>" without a quota.
-    std::ifstream cpu_limit(root / "sys/fs" / group / "cpu.max");
-    size_t quota = 0;
-    size_t period = 0;
-    if (cpu_limit >> quota >> period && period > 0) {
-      core_count = std::min(core_count, quota / period);
+  std::ifstream memberships(root / "proc/self/cgroup");
+  // Each line is "<hierarchy>:<controllers>:<group>". Version 2 lists no controllers.
+  for (std::string hierarchy, controllers, group; std::getline(memberships, hierarchy, ':') &&
+                                                  std::getline(memberships, controllers, ':') &&
+                                                  std::getline(memberships, group);) {
+    const bool is_version_1 = fmt::format(",{},", controllers).find(",cpu,") != std::string::npos;
+    if (!is_version_1 && !controllers.empty()) {
+      continue;
+    }
+    // A container can have its own group at the mount point, whatever `group` is.
+    std::filesystem::path directory = root / "sys/fs/cgroup" / (is_version_1 ? "cpu" : "");
+    core_count = std::min(core_count, read_group_quota_cores(directory, is_version_1));
+    for (const std::filesystem::path& name : std::filesystem::path(group).relative_path()) {
+      directory /= name;
+      core_count = std::min(core_count, read_group_quota_cores(directory, is_version_1));
     }
   }
   return core_count;

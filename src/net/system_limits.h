@@ -23,7 +23,7 @@ namespace fenceline::net {
 // Like make_system_error, and names the remedy if errno says that no descriptor is left.
 [[nodiscard]] tl::unexpected<Error> make_descriptor_error(std::string_view operation);
 
-// The lowest CPU quota, in whole cores, of this process's control group (version 2) and its
+// The lowest CPU quota, in whole cores, of this process's control group (version 1 or 2) and its
 // ancestors; SIZE_MAX if there is none. `root` is the directory that holds proc and sys.
 [[nodiscard]] size_t read_cpu_quota_cores(const std::filesystem::path& root);
 

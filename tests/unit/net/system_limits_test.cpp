@@ -21,5 +21,23 @@ TEST(SystemLimitsTest, CpuQuotaIsTheLowestOfTheUnitAndItsAncestors) {
   EXPECT_EQ(write_and_read_quota("sys/fs/cgroup/cpu.max", "200000 100000\n"), 2);
 }
 
+TEST(SystemLimitsTest, CpuQuotaOfControlGroupVersion1IsRead) {
+  const auto root = harness::TemporaryDirectory::create().value();
+  const auto write_and_read_quota = [&](const char* group, const char* quota) {
+    const std::filesystem::path directory = root.get_path() / "sys/fs/cgroup/cpu" / group;
+    EXPECT_TRUE(write_file(directory / "cpu.cfs_quota_us", quota, FileAccess::kPublic));
+    EXPECT_TRUE(write_file(directory / "cpu.cfs_period_us", "100000\n", FileAccess::kPublic));
+    return read_cpu_quota_cores(root.get_path());
+  };
+  ASSERT_TRUE(write_file(root.get_path() / "proc/self/cgroup",
+                         "3:cpuset:/other\n2:cpu,cpuacct:/a.slice/b:c.service\n0::/other\n",
+                         FileAccess::kPublic));
+  EXPECT_EQ(write_and_read_quota("other", "100000\n"), SIZE_MAX);
+  EXPECT_EQ(write_and_read_quota("a.slice", "-1\n"), SIZE_MAX);
+  EXPECT_EQ(write_and_read_quota("a.slice/b:c.service", "450000\n"), 4);
+  EXPECT_EQ(write_and_read_quota("a.slice", "300000\n"), 3);
+  EXPECT_EQ(write_and_read_quota("", "50000\n"), 0);
+}
+
 }  // namespace
 }  // namespace fenceline::net
