@@ -25,13 +25,28 @@ bool has_required_features(const IMB_MGR& manager) {
   return (manager.features & IMB_CPUFLAGS_SSE) == IMB_CPUFLAGS_SSE;
 }
 
+// init_mb_mgr_auto reads only CPUID, which also lists the registers that the kernel has not
+// enabled.
+// __builtin_cpu_supports checks XCR0 too.
+void initialize_manager(IMB_MGR& manager) {
+  __builtin_cpu_init();
+  const bool is_avx512_listed = (manager.features & IMB_CPUFLAGS_AVX512) == IMB_CPUFLAGS_AVX512;
+  if (!__builtin_cpu_supports("avx")) {
+    init_mb_mgr_sse(&manager);
+  } else if (is_avx512_listed && !__builtin_cpu_supports("avx512f")) {
+    init_mb_mgr_avx2(&manager);
+  } else {
+    init_mb_mgr_auto(&manager, nullptr);
+  }
+}
+
 // The functions for this CPU. The GCM calls only read the manager, so all threads share one.
 const IMB_MGR* get_manager() {
   static const IMB_MGR* const manager = [] {
     IMB_MGR* created = alloc_mb_mgr(0);
     FENCELINE_CHECK(created != nullptr);
     if (has_required_features(*created)) {
-      init_mb_mgr_auto(created, nullptr);
+      initialize_manager(*created);
     }
     return created;
   }();
