@@ -1,9 +1,13 @@
 // One non-blocking resolution of a host name, by c-ares. Each lookup reads /etc/hosts and
 // /etc/resolv.conf again and nothing is cached, so a redial sees a changed address.
 //
+// It walks the sources and the search list itself, because c-ares 1.18 stops at the first domain
+// that fails, unlike glibc (journal/bug-search-domain-blocks-dialing.md).
+//
 // Thread: the loop's.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -22,12 +26,22 @@ class NameLookup : Immovable {
   using Callback = std::function<void(const Result<std::vector<std::string>>&)>;
 
   // `name_servers` is "<address>:<port>,...", or empty for those of /etc/resolv.conf.
-  NameLookup(EventLoop& loop, std::string host, const std::string& name_servers, Callback callback);
+  NameLookup(EventLoop& loop, std::string host, std::string name_servers, Callback callback);
   // Cancels the lookup.
   ~NameLookup();
 
  private:
-  [[nodiscard]] int open_channel(const std::string& name_servers);
+  // The values are the letters of ARES_OPT_LOOKUPS.
+  enum class Source : char { kHostsFile = 'f', kDns = 'b' };
+  struct Query {
+    Source source;
+    std::string name;
+  };
+
+  [[nodiscard]] int plan_queries();
+  void continue_lookup();
+  void start_query();
+  [[nodiscard]] int open_channel(Source source);
   void watch_socket(int socket, uint32_t events);
   void process_events(int readable_socket, int writable_socket);
   void schedule_timeout();
@@ -36,13 +50,18 @@ class NameLookup : Immovable {
 
   EventLoop& loop_;
   std::string host_;
+  std::string name_servers_;
   Callback callback_;
+  // The first one is in progress.
+  std::deque<Query> queries_;
   ares_channeldata* channel_ = nullptr;
   std::map<int, DescriptorWatch> watches_;
-  Result<std::vector<std::string>> result_;
+  std::vector<std::string> addresses_;
+  // The c-ares status to report if no query finds an address.
+  int failure_status_;
   Timer timeout_timer_;
   // c-ares forbids the destruction of a channel from its own callback.
-  Task report_task_;
+  Task continuation_task_;
 };
 
 }  // namespace fenceline::net

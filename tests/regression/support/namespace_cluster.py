@@ -31,11 +31,15 @@ def get_host_name(kind: str, index: int) -> str:
 
 
 class NameServer(threading.Thread):
-    """Answers A queries from `records`, other types with no data, unknown names with NXDOMAIN."""
+    """Answers A queries from `records`, other types with no data, unknown names with NXDOMAIN.
+
+    Unknown names that end with one of `failing_domains` get SERVFAIL instead.
+    """
 
     def __init__(self, address: str, records: dict[str, list[str]]) -> None:
         super().__init__(daemon=True)
         self.records, self.is_silent = records, False
+        self.failing_domains: tuple[str, ...] = ()
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.bind((address, 53))
         self.start()
@@ -55,8 +59,9 @@ class NameServer(threading.Thread):
                 b"\xc0\x0c" + struct.pack(">HHIH", 1, 1, 300, 4) + socket.inet_aton(address)
                 for address in (addresses if addresses and is_type_a else [])
             ]
+            error_flags = 0x8582 if ".".join(labels).endswith(self.failing_domains) else 0x8583
             header = query[:2] + struct.pack(
-                ">HHHHH", 0x8580 if addresses else 0x8583, 1, len(answers), 0, 0
+                ">HHHHH", 0x8580 if addresses else error_flags, 1, len(answers), 0, 0
             )
             self.socket.sendto(header + query[12:offset + 5] + b"".join(answers), peer)
 
