@@ -1,5 +1,7 @@
 # E9: a stale cluster file accepted acknowledgments under three replaced keys
 
+Its remainders are superseded by [key-attestation-renewal.md](key-attestation-renewal.md).
+
 **Found by** a review of [moved replicas](replica-moves.md), and reproduced on the real programs.
 
 **How it showed.** The operator replaces three replicas. The holder of their old keys, with no other private key, runs a cluster of its own at the

@@ -1,17 +1,26 @@
 // The memory nodes' fresh, signed statements of the replicas' keys. A client requires those of a
-// memory majority on each new link, so the holder of replaced replica keys cannot pass for a quorum
+// memory majority on each link, so the holder of replaced replica keys cannot pass for a quorum
 // with a client whose cluster file is stale.
 //
 // Invariant: a completed replacement is on a memory majority, so one of the signers states it.
 // Thread: any; these are values and pure functions.
 #pragma once
 
+#include "base/time.h"
 #include "config/cluster_config.h"
 #include "crypto/digest.h"
 
 namespace fenceline::config {
 
-// From a client to its replica, once for each link.
+// How long after its request an attestation lets a client believe the MACs on that link. It bounds
+// the use of replaced keys on a link from before their replacement.
+inline constexpr Duration kKeyAttestationLifetime = std::chrono::minutes(10);
+// A client renews after one to two times this interval. Each renewal costs it a signature check for
+// each signer, which at this rate does not show in the latency of a thread with 2,000 clients.
+inline constexpr Duration kMinKeyAttestationInterval = std::chrono::minutes(4);
+static_assert(2 * kMinKeyAttestationInterval < kKeyAttestationLifetime);
+
+// From a client to its replica. A link has one unanswered request at most.
 struct KeyAttestationRequest {
   static constexpr wire::MessageType kType = wire::kFirstStatusType + 9;
   crypto::Digest nonce{};

@@ -7,6 +7,8 @@ using config::KeyAttestation;
 
 // The interval doubles with each unanswered round, so that the rounds span 250 ms.
 constexpr Duration kMinRoundInterval = std::chrono::milliseconds(1);
+// Half of what a correct client leaves, so that no drift of its clock closes its link.
+constexpr Duration kRequestInterval = config::kMinKeyAttestationInterval / 2;
 
 // Every frame of the replica passes here, so another type must cost only a comparison.
 template <typename Message>
@@ -21,9 +23,17 @@ std::optional<Message> decode_frame(ByteView frame) {
 
 bool KeyAttestationRelay::handle_client_frame(wire::LinkId link, ByteView frame) {
   const auto request = decode_frame<config::KeyAttestationRequest>(frame);
-  if (!request || !requesting_links_.insert(link).second) {
+  if (!request) {
     return false;
   }
+  // The first request can have waited for this replica until the second was due.
+  const TimePoint now = memory_.get_time();
+  TimePoint& next_time =
+      next_request_times_.try_emplace(link, now - kRequestInterval).first->second;
+  if (now < next_time) {
+    return false;
+  }
+  next_time += kRequestInterval;
   waiting_nonces_[link] = request->nonce;
   return true;
 }
@@ -58,7 +68,7 @@ void KeyAttestationRelay::add_attestation(Round& round, const KeyAttestation& at
 }
 
 void KeyAttestationRelay::remove_client_link(wire::LinkId link) {
-  requesting_links_.erase(link);
+  next_request_times_.erase(link);
   waiting_nonces_.erase(link);
 }
 

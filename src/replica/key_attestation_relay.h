@@ -1,11 +1,12 @@
 // A replica's side of config/key_attestation.h. A *round* passes all waiting requests on to the
 // memory nodes. Rounds overlap, so a request does not wait for two round trips on a slow link.
 //
-// Limits: one request in the life of a client link, and RootSignatureRequest::kMaxRootCount rounds,
-// beyond which requests wait. Thread: the core thread.
+// Limits: a client link may make two requests, and one more for each half of
+// config::kMinKeyAttestationInterval since its first. Beyond RootSignatureRequest::kMaxRootCount
+// rounds, requests wait. Thread: the core thread.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "config/key_attestation.h"
 #include "learner/remote_memory.h"
@@ -16,7 +17,7 @@ class KeyAttestationRelay {
  public:
   explicit KeyAttestationRelay(learner::RemoteMemory& memory) : memory_(memory) {}
 
-  // Returns false unless `frame` is the first request of `link`.
+  // Returns false unless `frame` is a request within the limit of `link`.
   [[nodiscard]] bool handle_client_frame(wire::LinkId link, ByteView frame);
   // Returns false unless `frame` is an attestation, and `link` leads to its signer.
   [[nodiscard]] bool handle_node_frame(wire::LinkId link, ByteView frame);
@@ -35,7 +36,8 @@ class KeyAttestationRelay {
   void add_attestation(Round& round, const config::KeyAttestation& attestation);
 
   learner::RemoteMemory& memory_;
-  absl::flat_hash_set<wire::LinkId> requesting_links_;
+  // Each request of a link advances its time by one interval, and must not precede it.
+  absl::flat_hash_map<wire::LinkId, TimePoint> next_request_times_;
   std::map<wire::LinkId, crypto::Digest> waiting_nonces_;
   std::vector<Round> rounds_;
   TimePoint last_round_time_;

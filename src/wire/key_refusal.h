@@ -7,7 +7,8 @@
 namespace fenceline::wire {
 
 inline constexpr const char* kKeyRefusalMessage =
-    "the peer refused this key as unknown or revoked; use a key that is registered in this cluster";
+    "the peer refused this key: it is unknown or revoked, or cluster.toml is stale; use a "
+    "registered key and the operator's current cluster.toml";
 
 [[nodiscard]] inline bool is_key_refusal(const Error& error) {
   return error.code == ErrorCode::kUnauthorized && error.message.ends_with(kKeyRefusalMessage);

@@ -1,8 +1,10 @@
 // A client's side of config/key_attestation.h.
 //
 // Invariant: no MAC from a link reaches the client before it has excluded every replica key that
-// was replaced before that link came up. Limit: kMaxHeldBytes for each link; further frames are
-// dropped, and the client repeats its requests. Thread: the core's.
+// was replaced before that link came up, or more than config::kKeyAttestationLifetime ago. Only a
+// link that carries MACs renews its attestation, so an idle client has no timer.
+// Limit: kMaxHeldBytes for each link; further frames are dropped, and the client repeats its
+// requests. Thread: the core's.
 #pragma once
 
 #include <map>
@@ -28,16 +30,24 @@ class LinkVerifier {
       ReplicaId sender, const config::KeyAttestationReply& reply);
 
  private:
-  struct UnverifiedLink {
-    crypto::Digest nonce{};
+  // Its times are values of wire::Host::get_uptime, which includes a suspension of the host.
+  struct Link {
+    wire::LinkId id{};
+    // Of the unanswered request.
+    std::optional<crypto::Digest> nonce;
+    Duration request_time{};
+    Duration renewal_time{};
+    Duration expiry_time = Duration::min();
     std::vector<Bytes> held_frames;
     size_t held_bytes = 0;
   };
 
+  void request_attestation(Link& link);
+
   ClientContext& context_;
   ReplicaSet& replicas_;
-  // Each replica's latest link, until it is verified.
-  std::map<ReplicaId, UnverifiedLink> links_;
+  // Each replica's latest link.
+  std::map<ReplicaId, Link> links_;
 };
 
 }  // namespace fenceline::client

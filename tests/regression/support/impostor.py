@@ -6,10 +6,12 @@ from cluster_harness import NODES, Cluster, get_program_path, run_checked, wait_
 from verdict import IS_CONTROL, fail_setup, finish
 
 
-def check_impostor_is_rejected(leaked_nodes: list[tuple[str, int]]) -> None:
+def check_impostor_is_rejected(
+    leaked_nodes: list[tuple[str, int]], has_current_file: bool = IS_CONTROL
+) -> None:
     """Replaces `leaked_nodes`, and submits to a cluster that has only their old keys.
 
-    With --control, the client has the new cluster.toml.
+    With `has_current_file`, the client has the new cluster.toml.
     """
     with Cluster() as cluster:
         stale_directory, impostor_directory = cluster.root / "stale", cluster.root / "impostor"
@@ -41,7 +43,7 @@ def check_impostor_is_rejected(leaked_nodes: list[tuple[str, int]]) -> None:
 
         for kind, index in NODES:
             cluster.start(kind, index, dir=impostor_directory)
-        directory = cluster.dir if IS_CONTROL else stale_directory
+        directory = cluster.dir if has_current_file else stale_directory
         exit_code, output, errors = cluster.submit(dir=directory)
         finish(
             exit_code != 0,

@@ -83,20 +83,43 @@ TEST_F(KeyAttestationTest, RunningClientVerifiesEachNewLink) {
   EXPECT_THAT(cluster.outcomes, testing::ElementsAre(is_committed(1, 1)));
 }
 
-// In these two, replicas 0 to 2 may have been replaced, and no memory node states otherwise.
+// Replicas 0 to 2 may have been replaced since the link came up.
 TEST_F(KeyAttestationTest, StaleKeysAcknowledgeNothingOnAnOldLink) {
   cluster.should_attest_links = true;
   cluster.start_ready_client();
   cluster.should_attest_links = false;
-  cluster.advance_time(std::chrono::hours(1));
+  cluster.advance_time(config::kKeyAttestationLifetime);
   submit_orders({"a"});
   cluster.serve_requests();
-  if (!cluster.outcomes.empty()) {
-    GTEST_SKIP() << "known issue: the keys are attested only once for each link";
-  }
+  EXPECT_THAT(cluster.outcomes, testing::IsEmpty());
+
+  cluster.deliver_message({0}, cluster.attest_keys(0, cluster.get_config()));
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, testing::ElementsAre(is_committed(1, 1)));
 }
 
-TEST_F(KeyAttestationTest, StaleKeysCloseNoClientByRefusingItsKey) {
+TEST_F(KeyAttestationTest, BusyLinkRenewsItsAttestationWithoutDelayingAnOrder) {
+  cluster.should_attest_links = true;
+  cluster.start_ready_client();
+  cluster.should_attest_links = false;
+  ASSERT_THAT(cluster.take_messages<config::KeyAttestationRequest>(0), testing::SizeIs(1));
+  size_t renewal_count = 0;
+  for (size_t order_count = 1; order_count <= 60; ++order_count) {
+    cluster.advance_time(std::chrono::minutes(1));
+    submit_orders({"a"});
+    cluster.serve_requests();
+    ASSERT_THAT(cluster.outcomes, testing::SizeIs(order_count));
+    const KeyAttestationReply reply = cluster.attest_keys(0, cluster.get_config());
+    if (!cluster.take_messages<config::KeyAttestationRequest>(0).empty()) {
+      cluster.deliver_message({0}, reply);
+      ++renewal_count;
+    }
+  }
+  EXPECT_LE(renewal_count, std::chrono::minutes(60) / config::kMinKeyAttestationInterval);
+}
+
+// A refusal precedes the link, so nothing shows whether the keys of replicas 0 to 2 are current.
+TEST_F(KeyAttestationTest, RefusalOfTheKeyNamesAStaleClusterFileAsAPossibleCause) {
   cluster.should_attest_links = true;
   ClientCore& client = cluster.start_ready_client();
   submit_orders({"a"});
@@ -111,9 +134,10 @@ TEST_F(KeyAttestationTest, StaleKeysCloseNoClientByRefusingItsKey) {
       }
     }
   }
-  if (cluster.close_error_code) {
-    GTEST_SKIP() << "known issue: a refusal in the handshake needs no attestation";
-  }
+  ASSERT_EQ(cluster.close_error_code, ErrorCode::kUnauthorized);
+  EXPECT_THAT(cluster.outcomes, testing::ElementsAre(has_status(1, OrderStatus::kUnknown)));
+  EXPECT_THAT(client.submit("b").error().message,
+              testing::HasSubstr("revoked, or cluster.toml is stale"));
 }
 
 TEST_F(KeyAttestationTest, OneRootServesEveryNonceOfItsTree) {
