@@ -1,6 +1,7 @@
 // The smallest use of the library: submit one order, then read it back from the stream.
+// The order has a number, so running the program again with that number delivers no second order.
 //
-//   submit-and-subscribe CLUSTER_DIRECTORY
+//   submit-and-subscribe CLUSTER_DIRECTORY [ORDER_NUMBER]
 #include <cstdlib>
 #include <iostream>
 
@@ -27,16 +28,19 @@ T get_value_or_exit(fenceline::Result<T> result) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 2) {
-    exit_with_error("usage: submit-and-subscribe CLUSTER_DIRECTORY");
+  if (argc != 2 && argc != 3) {
+    exit_with_error("usage: submit-and-subscribe CLUSTER_DIRECTORY [ORDER_NUMBER]");
   }
   const auto cluster = get_value_or_exit(fenceline::Cluster::load(argv[1]));
   auto poller = get_value_or_exit(fenceline::Poller::create());
 
   uint64_t slot = 0;
-  const auto record_slot = [&](const fenceline::OrderOutcome& outcome) { slot = outcome.slot; };
-  auto client = get_value_or_exit(
-      fenceline::Client::connect(poller, cluster, /*client_id=*/0, {.on_outcome = record_slot}));
+  const fenceline::ClientOptions options{
+      .on_outcome = [&](const fenceline::OrderOutcome& outcome) { slot = outcome.slot; },
+      .on_closed = [](const fenceline::Error& error) { exit_with_error(error.message); },
+      .first_order_number = argc == 3 ? std::strtoull(argv[2], nullptr, 10) : 1};
+  auto client =
+      get_value_or_exit(fenceline::Client::connect(poller, cluster, /*client_id=*/0, options));
   get_value_or_exit(client.submit("BUY 100 23647"));
   if (!poller.poll_until([&] { return slot != 0; }, kTimeout)) {
     exit_with_error("the order was not committed; check the cluster with `fenceline status`");

@@ -2,6 +2,8 @@ Superseded by [gateway-logins.md](gateway-logins.md).
 
 # A forward step of three replicas' clocks revives an old login
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 Found by an independent tester (a model) of the clock fixes.
 
 ## How it showed

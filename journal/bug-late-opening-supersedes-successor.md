@@ -1,5 +1,7 @@
 # A process that opened late superseded its successor
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 An independent tester (a model) of the sessions suspected it from the code. A process was cut off or paused before its opening
 committed. Its successor resumed and submitted the same orders. The first process then returned, superseded the successor, and
 committed its queued orders, so each was delivered twice.

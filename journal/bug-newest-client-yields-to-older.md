@@ -1,5 +1,7 @@
 # The newest of three clients closed
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 An independent tester (a model) of the clients found it. Three clients of one identifier started during a pause of the replicas. The two
 older ones took the next two session numbers, and the newest closed.
 

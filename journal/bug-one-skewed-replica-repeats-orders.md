@@ -2,6 +2,8 @@ Superseded by [gateway-logins.md](gateway-logins.md).
 
 # With small quorums, one replica's clock revived an old login
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 Found by an independent tester (a model) of the gateway.
 
 ## How it showed

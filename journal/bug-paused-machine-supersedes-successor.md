@@ -1,5 +1,7 @@
 # A client in a paused virtual machine supersedes its successor
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 Found by an independent tester (a model) of [the fix of the start
 time](bug-skewed-late-opening-supersedes-successor.md).
 

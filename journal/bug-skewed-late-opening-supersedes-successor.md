@@ -1,5 +1,7 @@
 # Skewed clocks reversed the order of two processes
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 A remainder of [the late opening](bug-late-opening-supersedes-successor.md), known from a review. A paused process whose clock was an hour
 ahead superseded its successor, and committed its order again. The simulator (seed 6222) found the reverse: 1.2 s of skew closed a restarted client.
 

@@ -1,5 +1,7 @@
 # Replica clocks that were ahead let an old process repeat its order
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 Found by an independent tester (a model) of [the fix of the start
 time](bug-skewed-late-opening-supersedes-successor.md).
 

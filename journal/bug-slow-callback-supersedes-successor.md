@@ -1,5 +1,7 @@
 # A client with a slow callback superseded its successor
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 Found by an independent tester (a model) of the clients. A resuming client spent 400 ms of each poll in a callback. It superseded a client
 that had started 200 ms later on the same host.
 

@@ -1,5 +1,7 @@
 # A client on a suspended host superseded its successor
 
+Superseded by [account-ownership.md](account-ownership.md).
+
 Found by an independent tester (a model) of the clients. `fenceline submit` was paused before its session opened, with its monotonic clock
 stopped. It then closed its successor's session and committed the same order again, in three of three runs.
 

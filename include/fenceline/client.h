@@ -2,6 +2,7 @@
 // witness quorum of replicas, and resends across failovers without duplicating or reordering.
 //
 // One process at a time uses a client identifier: a new Client closes the previous one's session.
+// To repeat a former process's orders without duplicates, set ClientOptions::first_order_number.
 //
 // Thread: that of its Poller. A callback may call any method, and may destroy the Client.
 #pragma once

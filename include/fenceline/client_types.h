@@ -18,10 +18,10 @@ inline constexpr size_t kMaxOrderBytes = 8192;
 enum class OrderStatus {
   // A witness quorum of replicas acknowledged the order at its slot. Final.
   kCommitted,
-  // The order is not delivered and never will be. Final.
+  // This client has not delivered the order and never will. Final.
   kRefused,
-  // The order was sent and its timeout passed. The client keeps resending it, and reports it a
-  // second time, as committed or refused, once it can prove either.
+  // The order's timeout passed after it was sent, or at all with first_order_number. The client
+  // keeps trying, and reports it a second time, as committed or refused, once it can prove either.
   kUnknown,
 };
 
@@ -33,6 +33,8 @@ struct OrderOutcome {
   uint64_t slot = 0;
   // True if an earlier outcome reported this order as unknown.
   bool was_unknown = false;
+  // True if an earlier process delivered the order; see ClientOptions::first_order_number.
+  bool was_skipped = false;
   // Counted along the causal path from the submission to the acknowledgment.
   uint8_t message_delays = 0;
   uint8_t memory_round_trips = 0;
@@ -76,8 +78,9 @@ using LatestSlotCallback = std::function<void(const Result<uint64_t>&)>;
 using OrderHistoryCallback = std::function<void(const Result<std::vector<OrderRange>>&)>;
 
 struct ClientOptions {
-  // The first session is open. The next order takes `last_order_number` + 1, unless orders were
-  // submitted earlier; without `should_resume`, `last_order_number` is 0.
+  // The session is open. `last_order_number` is that of the last delivered order, or 0 if the
+  // client starts a new series of numbers. Without `first_order_number`, the first order takes the
+  // next.
   std::function<void(uint64_t last_order_number)> on_ready;
   // Committed outcomes arrive in submission order.
   std::function<void(const OrderOutcome&)> on_outcome;
@@ -85,9 +88,16 @@ struct ClientOptions {
   // operator revoked its key, or another process opened a session with it. Every order has had its
   // final outcome. Sent orders stay unknown only if the history that the client needs is gone
   // (kOutOfRetention, kHistoryChanged), or if its key was revoked while it reached no working
-  // replica.
+  // replica. A repeated order stays unknown if the client closes before it has compared it.
   std::function<void(const Error&)> on_closed;
 
+  // Gives the orders consecutive numbers of the permanent series from this one, which makes it safe
+  // to repeat work after a crash, or beside a former process. submit works at once. An order whose
+  // number was delivered with the same payload is not sent again: it is reported as committed at
+  // its original slot. The client closes, before it sends any order, if a used number has another
+  // payload or was not delivered (kInvalidArgument), if that payload is unreadable, or if this
+  // value exceeds the last delivered number plus one (kInvalidArgument).
+  std::optional<uint64_t> first_order_number;
   // Continues the order numbers of this client's previous process. The client closes that process's
   // session, so no order of it can commit later, and passes the number of its last delivered order
   // to on_ready. Until then, submit fails with kUnavailable.
@@ -97,6 +107,10 @@ struct ClientOptions {
   // orders up to it may be undelivered. If false, on_closed reports kOutOfRetention if retention
   // has removed the order, and kUnauthorized if it needs a replaced key that the directory lacks.
   bool can_skip_order_numbers = false;
+  // Set it with `should_resume` if the application submits its orders whatever number on_ready
+  // reports. Like a client that does not resume, this one then closes with kUnavailable instead of
+  // superseding a process that opened a session while it was connecting, and appears to be later.
+  bool has_waiting_orders = false;
   // Opens no session, so a trading process with the same identifier is not disturbed. The client
   // offers only read_slot and read_latest_slot, which need not wait: on_ready never runs.
   bool is_read_only = false;
@@ -121,13 +135,6 @@ struct ClientOptions {
   // their messages of one poll share packets. Each still proves its own key. Set it for many
   // clients on one thread. It is off because a lost packet delays all; see journal/shared-links.md.
   bool should_share_links = false;
-  // When the work of this client began, such as the connection of a user for whom it trades; by
-  // default, its creation. If the latest session is of a client that started later, this one opens
-  // none, and on_closed gets kUnavailable.
-  std::optional<std::chrono::steady_clock::time_point> start_time;
-  // Set it if the work began at an unknown time from `start_time` to this one. Two clients whose
-  // intervals overlap each count as later than the other, so neither supersedes the other.
-  std::optional<std::chrono::steady_clock::time_point> max_start_time;
   // The end of the session after close_session or abort_session fails no read, and further reads
   // may follow on_closed. The client keeps its connections until its destruction.
   bool can_read_after_close = false;

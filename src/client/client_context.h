@@ -3,7 +3,6 @@
 
 #include <functional>
 
-#include "client/session/local_openings.h"
 #include "config/latest_config.h"
 #include "config/replaced_keys.h"
 #include "wire/endpoint.h"
@@ -58,10 +57,9 @@ struct ClientContext {
   crypto::PrivateKey key;
   // Can be empty.
   StreamSecretLoader load_stream_secret;
-  // These three can be null.
+  // These two can be null.
   config::ReplacedKeys* replaced_keys = nullptr;
   config::LatestConfig* latest_config = nullptr;
-  LocalOpenings* local_openings = nullptr;
   // Shared by `key` and the stream key. Order keys derive from it.
   crypto::Secret stream_secret;
   VerifiedLogState log;

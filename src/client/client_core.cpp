@@ -2,29 +2,15 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "client/session/session_errors.h"
 
 namespace fenceline::client {
-namespace {
-
-using session::Numbering;
-
-Numbering select_numbering(const ClientOptions& options) {
-  if (options.has_permanent_order_numbers) {
-    return Numbering::kPermanent;
-  }
-  return options.should_resume ? Numbering::kContinue : Numbering::kRestart;
-}
-
-}  // namespace
-
 ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
                        const crypto::PrivateKey& key, ClientOptions options,
                        StreamSecretLoader load_stream_secret, LeaseBinding lease_binding,
-                       config::ReplacedKeys* replaced_keys, config::LatestConfig* latest_config,
-                       LocalOpenings* local_openings)
+                       config::ReplacedKeys* replaced_keys, config::LatestConfig* latest_config)
     : options_(std::move(options)),
-      context_{host,          config,        id, key, std::move(load_stream_secret), replaced_keys,
-               latest_config, local_openings},
+      context_{host, config, id, key, std::move(load_stream_secret), replaced_keys, latest_config},
       replicas_(context_),
       links_(context_, replicas_),
       selector_(context_, replicas_, links_, options_.has_standby_connections),
@@ -36,6 +22,7 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
       queries_(options_.is_read_only ? read_queries_ : session_queries_),
       orders_(options_),
       reads_(context_, selector_, read_queries_, orders_, options_) {
+  options_.has_permanent_order_numbers |= options_.first_order_number.has_value();
   options_.should_resume |= options_.has_permanent_order_numbers;
   if (const auto stream_secret = key.compute_shared_secret(config.stream_key)) {
     context_.stream_secret = *stream_secret;
@@ -45,9 +32,8 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
   }
   if (!options_.is_read_only) {
     SessionObserver& observer = *this;
-    session_.emplace(context_, replicas_, links_, selector_, session_queries_, orders_, observer,
-                     select_numbering(options_), std::move(lease_binding), options_.start_time,
-                     options_.max_start_time);
+    session_.emplace(context_, options_, replicas_, links_, selector_, session_queries_, orders_,
+                     observer, std::move(lease_binding));
   }
 }
 
@@ -62,7 +48,7 @@ Result<uint64_t> ClientCore::submit_content(const OrderContent& order,
   if (is_close_requested_) {
     return tl::make_unexpected(make_session_closed_error());
   }
-  if (options_.should_resume && !is_ready()) {
+  if (options_.should_resume && !options_.first_order_number && !is_ready()) {
     return make_error(ErrorCode::kUnavailable,
                       "the next order number is not yet known; wait for on_ready");
   }
@@ -233,6 +219,11 @@ TimePoint ClientCore::poll() {
       reads_.fail_reads_through(proof->time, proof->error);
     }
   }
+  if (!close_error_ && delivered_orders_) {
+    if (const Result<> result = orders_.skip_repeated_orders(*delivered_orders_, now); !result) {
+      close_error_ = result.error();
+    }
+  }
   if (close_error_) {
     enter_closed_state(*close_error_);
     return reads_.poll(std::nullopt);
@@ -256,7 +247,7 @@ TimePoint ClientCore::poll() {
   if (selector_.take_exclusion_change() || has_new_ingress) {
     queries_.restart_queries();
     if (session_ && has_new_ingress) {
-      session_->move_session();
+      session_->move_session("the client has changed its ingress");
     } else if (session_) {
       session_->request_retransmission();
     }
@@ -274,8 +265,9 @@ TimePoint ClientCore::poll() {
   if (session_) {
     read_time = std::min(read_time, poll_routed_reads());
   }
-  // A request that has just begun needs its timer.
-  if (get_oldest_request_time() < oldest_request_time || get_move_time() != move_time) {
+  // A request that has just begun needs its timer, and a callback can have repeated an order.
+  if (get_oldest_request_time() < oldest_request_time || get_move_time() != move_time ||
+      (delivered_orders_ && orders_.has_repeated_orders())) {
     return now;
   }
   return std::min(
@@ -306,9 +298,6 @@ void ClientCore::on_session_opened() {
 }
 
 void ClientCore::on_session_ended(const Error& cause) {
-  if (state_ == State::kReadOnly) {
-    return;
-  }
   // After the other causes, the replicas refuse the key or lack the history.
   const bool is_readable =
       cause.code == ErrorCode::kUnavailable || cause.code == ErrorCode::kTimeout;
@@ -341,8 +330,34 @@ void ClientCore::finish_resumption(const Result<const SeriesWalk*>& walk) {
     ++context_.counters.bounded_resumptions;
     uncertain_order_number_ = order_number;
   }
-  orders_.set_last_committed_number(order_number);
+  orders_.set_last_committed_number(order_number, context_.host.get_time());
+  const uint64_t first_number = options_.first_order_number.value_or(order_number + 1);
+  if (first_number > order_number + 1) {
+    enter_closed_state(make_number_gap_error(context_.id, first_number, order_number));
+    return;
+  }
+  if (first_number <= order_number) {
+    load_delivered_orders(first_number, order_number);
+  }
   enter_ready_state();
+}
+
+void ClientCore::load_delivered_orders(uint64_t first_order_number, uint64_t last_order_number) {
+  const auto orders = std::make_shared<DeliveredOrders>(
+      first_order_number, context_.host.generate_random<crypto::Secret>());
+  const auto on_walk = [=, this](const Result<const SeriesWalk*>& walk) {
+    if (const std::optional<Error> error = walk ? (*walk)->get_error() : walk.error(); !error) {
+      delivered_orders_ = orders;
+    } else if (state_ == State::kReady) {
+      enter_closed_state(
+          make_unreadable_orders_error(first_order_number, last_order_number, *error));
+    }
+  };
+  // The walk can be long, so it must not share the replicas' queues with other clients' openings.
+  FENCELINE_CHECK(session_.has_value());
+  reads_.walk_series(read_queries_, session_->make_last_entry_query(), first_order_number,
+                     Duration::max(), on_walk,
+                     std::bind_front(&DeliveredOrders::add_entry, orders));
 }
 
 void ClientCore::enter_ready_state() {

@@ -13,14 +13,13 @@ namespace fenceline::client {
 
 class ClientCore final : public wire::Endpoint, SessionObserver {
  public:
-  // `host`, `config`, `replaced_keys`, `latest_config` and `local_openings` must outlive the core.
+  // `host`, `config`, `replaced_keys` and `latest_config` must outlive the core.
   // `lease_binding` implements `options.has_lease`.
   ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
              const crypto::PrivateKey& key, ClientOptions options,
              StreamSecretLoader load_stream_secret = {}, LeaseBinding lease_binding = {},
              config::ReplacedKeys* replaced_keys = nullptr,
-             config::LatestConfig* latest_config = nullptr,
-             LocalOpenings* local_openings = nullptr);
+             config::LatestConfig* latest_config = nullptr);
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 
@@ -90,6 +89,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
                            const config::KeyAttestationReply& reply);
   TimePoint poll_routed_reads();
   void finish_resumption(const Result<const SeriesWalk*>& walk);
+  // Reads the orders from ClientOptions::first_order_number to `last_order_number`.
+  void load_delivered_orders(uint64_t first_order_number, uint64_t last_order_number);
   void enter_ready_state();
   void enter_closed_state(const Error& error);
 
@@ -102,6 +103,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   std::optional<Error> close_error_;
   // The resumed order number, if it is only an upper bound.
   std::optional<uint64_t> uncertain_order_number_;
+  // Set once load_delivered_orders has read them all.
+  std::shared_ptr<DeliveredOrders> delivered_orders_;
   ReplicaSet replicas_;
   ReplicaLinks links_;
   LinkVerifier verifier_{context_, replicas_};

@@ -85,10 +85,12 @@ TEST_F(LibraryTest, TwoEnginesAgreeAcrossAFailoverAndARestart) {
   EXPECT_EQ(summary["digest"], read_engine_summary("steady")["digest"]);
 }
 
-TEST_F(LibraryTest, MinimalExamplePrintsItsOrder) {
-  const harness::CommandResult result = require_value(harness::run_command(
-      {harness::get_program_path("submit-and-subscribe"), get_cluster().get_directory()}));
-  EXPECT_EQ(result.output, "slot 1: BUY 100 23647\n") << result.error_output;
+TEST_F(LibraryTest, MinimalExamplePrintsItsOrderAndRepeatsNone) {
+  for (int run = 0; run < 2; ++run) {
+    const harness::CommandResult result = require_value(harness::run_command(
+        {harness::get_program_path("submit-and-subscribe"), get_cluster().get_directory()}));
+    EXPECT_EQ(result.output, "slot 1: BUY 100 23647\n") << result.error_output;
+  }
 }
 
 TEST_F(LibraryTest, CallbackMayDestroyItsClientOrSubscriber) {

@@ -25,6 +25,19 @@ std::optional<crypto::Secret> load_stream_secret(const std::filesystem::path& di
   return std::nullopt;
 }
 
+Result<> validate_options(const ClientOptions& options) {
+  const uint64_t first_number = options.first_order_number.value_or(1);
+  if (first_number == 0 || first_number > INT64_MAX) {
+    return make_error(ErrorCode::kInvalidArgument, "first_order_number is {}; it must be 1 to {}",
+                      first_number, INT64_MAX);
+  }
+  if (options.first_order_number && options.is_read_only) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "first_order_number needs a client without is_read_only");
+  }
+  return {};
+}
+
 }  // namespace
 
 class Client::Impl final : public client::Attachment {
@@ -41,8 +54,7 @@ class Client::Impl final : public client::Attachment {
               std::bind_front(load_stream_secret, cluster.impl_->directory,
                               cluster.impl_->get_config().stream_key, id),
               {std::move(lease), [this] { get_host().request_poll(); }},
-              &cluster_.impl_->replaced_keys, &cluster_.impl_->latest_config,
-              &poller.impl_->get_local_openings(cluster.impl_->get_config().id, id)) {
+              &cluster_.impl_->replaced_keys, &cluster_.impl_->latest_config) {
     if (shared_links_) {
       shared_links_->attach_core(core_);
       get_host().start(*shared_links_);
@@ -95,6 +107,7 @@ class Client::Impl final : public client::Attachment {
 Result<Client> Client::connect(Poller& poller, const Cluster& cluster, uint32_t client_id,
                                ClientOptions options) {
   FENCELINE_RETURN_IF_ERROR(poller.validate_process());
+  FENCELINE_RETURN_IF_ERROR(validate_options(options));
   const ClientId id{client_id};
   const auto key = config::load_key(cluster.impl_->directory, to_principal(id));
   FENCELINE_RETURN_IF_ERROR(key);

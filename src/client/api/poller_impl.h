@@ -10,7 +10,6 @@
 
 #include "client/routing/shared_link_host.h"
 #include "client/session/lease.h"
-#include "client/session/local_openings.h"
 #include "fenceline/poller.h"
 #include "net/tls_host.h"
 
@@ -30,11 +29,6 @@ class Poller::Impl {
   // Shared by all clients of `cluster` with ClientOptions::should_share_links, which own it.
   [[nodiscard]] std::shared_ptr<client::CarrierPool> get_carrier_pool(
       const config::ClusterId& cluster);
-  // The result is valid for the lifetime of this object.
-  [[nodiscard]] client::LocalOpenings& get_local_openings(const config::ClusterId& cluster,
-                                                          ClientId id) {
-    return local_openings_[{cluster, id.value}];
-  }
 
   [[nodiscard]] Result<> validate_process() const;
   [[nodiscard]] Result<> run_round(TimePoint deadline);
@@ -56,7 +50,6 @@ class Poller::Impl {
   std::unique_ptr<net::Dialer> dialer_;
   std::map<config::ClusterId, std::shared_ptr<client::Lease>> leases_;
   std::map<config::ClusterId, std::weak_ptr<client::CarrierPool>> carrier_pools_;
-  std::map<std::pair<config::ClusterId, uint32_t>, client::LocalOpenings> local_openings_;
   std::map<int, std::unique_ptr<net::DescriptorWatch>> watches_;
   std::multimap<const void*, ForkHandler> fork_handlers_;
   bool is_polling_ = false;

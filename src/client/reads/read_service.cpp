@@ -130,14 +130,15 @@ void ReadService::start_history_read(HistoryRead read, const session::EntryQuery
 
 void ReadService::walk_series(QueryChannel& queries, const session::EntryQuery& last_entry,
                               uint64_t first_order_number, Duration step_timeout,
-                              WalkCallback callback) {
+                              WalkCallback callback, const SeriesWalk::EntryVisitor& visit_entry) {
   queries.start_query<EntryRecord>(
       last_entry, compute_deadline(context_.host.get_time(), step_timeout),
       [=, this, &queries, callback = std::move(callback)](const Result<EntryRecord>& record) {
         if (record) {
-          continue_walk(queries,
-                        std::make_shared<SeriesWalk>(decryptor_, *record, first_order_number),
-                        step_timeout, callback);
+          continue_walk(
+              queries,
+              std::make_shared<SeriesWalk>(decryptor_, *record, first_order_number, visit_entry),
+              step_timeout, callback);
         } else {
           callback(tl::make_unexpected(record.error()));
         }

@@ -29,7 +29,8 @@ class ReadService {
   void read_order_history(uint64_t first_order_number, OrderHistoryCallback callback);
   // Walks the series of the client's entry `last_entry`, from that entry back.
   void walk_series(QueryChannel& queries, const session::EntryQuery& last_entry,
-                   uint64_t first_order_number, Duration step_timeout, WalkCallback callback);
+                   uint64_t first_order_number, Duration step_timeout, WalkCallback callback,
+                   const SeriesWalk::EntryVisitor& visit_entry = {});
   void reset_window() { slots_.reset_window(); }
   // Fails all future reads, and the present ones that wait for no query.
   void fail_reads(const Error& error);

@@ -17,11 +17,16 @@ static_assert(sizeof(uint64_t) + kMaxRunBytes + crypto::kAeadTagBytes <=
 
 }  // namespace
 
-void OrderQueue::set_last_committed_number(uint64_t order_number) {
-  FENCELINE_CHECK(orders_.is_empty());
+void OrderQueue::set_last_committed_number(uint64_t order_number, TimePoint now) {
   last_committed_number_ = order_number;
-  sealed_bound_ = order_number;
-  next_number_ = order_number + 1;
+  if (options_.first_order_number) {
+    max_repeated_number_ = order_number;
+    release_time_ = now;
+  } else {
+    FENCELINE_CHECK(orders_.is_empty());
+    next_number_ = order_number + 1;
+  }
+  unseal_orders();
 }
 
 Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now, Duration timeout) {
@@ -47,6 +52,7 @@ Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now,
   orders_.push_back(
       {order_number, now, deadline, encoded_orders_.get_end_index(), static_cast<uint16_t>(size)});
   encode_order(order, encoded_orders_.append_elements(size));
+  first_unsealed_ += order_number <= max_repeated_number_ ? 1 : 0;
   ++pending_count_;
   pending_bytes_ += size;
   expiry_time_ = std::min(expiry_time_, deadline);
@@ -87,7 +93,32 @@ std::optional<uint64_t> OrderQueue::take_gap_bound() {
 
 void OrderQueue::unseal_orders() {
   first_unsealed_ = orders_.get_begin_index();
+  while (has_unsealed_orders() && get_number(first_unsealed_) <= max_repeated_number_) {
+    ++first_unsealed_;
+  }
   sealed_bound_ = last_committed_number_;
+}
+
+Result<> OrderQueue::skip_repeated_orders(DeliveredOrders& delivered, TimePoint now) {
+  // An order that a callback adds waits for the next call.
+  for (size_t count = orders_.get_size(); count > 0 && has_repeated_orders(); --count) {
+    const Order order = orders_[orders_.get_begin_index()];
+    const Result<uint64_t> slot =
+        delivered.take_slot(order.number, encoded_orders_.get_span(order.offset, order.size));
+    if (!slot) {
+      refuse_order(orders_.get_begin_index(), slot.error());
+      skip_refused_orders();
+      return tl::make_unexpected(slot.error());
+    }
+    remove_oldest_order();
+    release_time_ = now;
+    report_outcome({.order_number = order.number,
+                    .status = OrderStatus::kCommitted,
+                    .slot = *slot,
+                    .was_unknown = order.state == State::kUnknown,
+                    .was_skipped = true});
+  }
+  return {};
 }
 
 void OrderQueue::commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path) {
@@ -117,7 +148,7 @@ void OrderQueue::expire_orders(TimePoint now, const Error& error) {
     }
     if (order.deadline > now) {
       expiry_time_ = std::min(expiry_time_, std::max(order.deadline, now + kMinExpiryInterval));
-    } else if (index >= first_unsealed_) {
+    } else if (index >= first_unsealed_ && !options_.first_order_number) {
       refuse_order(index, error);
     } else {
       order.state = State::kUnknown;

@@ -3,12 +3,16 @@
 //
 // Invariants: each order gets at most one final outcome, after at most one kUnknown. An order is
 // *sealed* once take_run has returned it; only an unsealed order is refused on a timeout.
+// With ClientOptions::first_order_number, no timeout refuses an order, since that would leave a gap
+// in the numbers. An order is then *repeated*, and counts as sealed, if an earlier process may have
+// used its number.
 // Limit: ClientOptions::max_pending_orders and max_pending_bytes; add_order fails beyond them.
 // After expire_orders, refused orders take no more memory than pending ones.
 // Thread: the core's. on_outcome may call add_order.
 #pragma once
 
 #include "base/time.h"
+#include "client/session/delivered_orders.h"
 #include "client/session/fifo_buffer.h"
 #include "client/session/order_encoding.h"
 #include "fenceline/client_types.h"
@@ -19,10 +23,13 @@ namespace fenceline::client {
 class OrderQueue {
  public:
   // `options` must outlive the queue.
-  explicit OrderQueue(const ClientOptions& options) : options_(options) {}
+  explicit OrderQueue(const ClientOptions& options)
+      : options_(options),
+        next_number_(options.first_order_number.value_or(1)),
+        max_repeated_number_(options.first_order_number ? UINT64_MAX : 0) {}
 
-  // Must precede the first order.
-  void set_last_committed_number(uint64_t order_number);
+  // Must precede the first order, unless the orders have ClientOptions::first_order_number.
+  void set_last_committed_number(uint64_t order_number, TimePoint now);
   [[nodiscard]] Result<uint64_t> add_order(const OrderContent& order, TimePoint now,
                                            Duration timeout);
 
@@ -48,6 +55,13 @@ class OrderQueue {
   // The caller has proof that no sealed order is or will be delivered from its current entry.
   void unseal_orders();
 
+  [[nodiscard]] bool has_repeated_orders() const {
+    return !orders_.is_empty() && get_oldest_number() <= max_repeated_number_;
+  }
+  // Reports the repeated orders as committed at their slots in `delivered`. At the first that
+  // differs, it refuses that order and fails; the caller must then call abandon_orders.
+  [[nodiscard]] Result<> skip_repeated_orders(DeliveredOrders& delivered, TimePoint now);
+
   // Reports the oldest sealed run, of `order_count` orders, as committed.
   void commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path);
   // Reports each order whose deadline has passed, as unknown if it is sealed and else as refused.
@@ -62,10 +76,11 @@ class OrderQueue {
   // All orders below this number have their final outcome.
   [[nodiscard]] uint64_t get_oldest_number() const { return get_number(orders_.get_begin_index()); }
   [[nodiscard]] uint64_t get_next_number() const { return next_number_; }
-  // When add_order took the order at `index` from the oldest, or kNoDeadline if there is none.
-  [[nodiscard]] TimePoint get_acceptance_time(size_t index) const {
-    return index < orders_.get_size() ? orders_[orders_.get_begin_index() + index].acceptance_time
-                                      : kNoDeadline;
+  // Since when the order at `index` from the oldest has waited for an ingress, or kNoDeadline.
+  [[nodiscard]] TimePoint get_request_time(size_t index) const {
+    return index < orders_.get_size() && !has_repeated_orders()
+               ? std::max(orders_[orders_.get_begin_index() + index].acceptance_time, release_time_)
+               : kNoDeadline;
   }
   [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
 
@@ -100,7 +115,11 @@ class OrderQueue {
   FifoBuffer<uint8_t> encoded_orders_;
   // An index of orders_.
   uint64_t first_unsealed_ = 0;
-  uint64_t next_number_ = 1;
+  uint64_t next_number_;
+  // UINT64_MAX until the last delivered number is known, and 0 without a first order number.
+  uint64_t max_repeated_number_;
+  // When the last wait for the numbers of earlier processes ended.
+  TimePoint release_time_;
   uint64_t last_committed_number_ = 0;
   // The runs and gaps that were taken raise the log's OrderNumberBound to at least this.
   uint64_t sealed_bound_ = 0;

@@ -12,9 +12,10 @@ constexpr uint32_t kMaxRecordCount = 256;
 }  // namespace
 
 SeriesWalk::SeriesWalk(OwnEntryDecryptor& decryptor, const EntryRecord& last_record,
-                       uint64_t first_order_number)
+                       uint64_t first_order_number, EntryVisitor visit_entry)
     : decryptor_(decryptor),
       first_order_number_(first_order_number),
+      visit_entry_(std::move(visit_entry)),
       remainder_(last_record.series) {
   if (last_record.kind == EntryKind::kOrders) {
     remainder_ = {last_record.entry.position,
@@ -98,6 +99,9 @@ void SeriesWalk::visit_next_record(const EntryRecord& record) {
   const uint64_t first_number = (*orders)->get_first_order_number();
   if (ranges_.empty() || first_number + record.order_count <= ranges_.back().first_order_number) {
     ranges_.push_back({first_number, record.get_first_slot(), record.order_count});
+    if (visit_entry_) {
+      visit_entry_(record, **orders);
+    }
   } else {
     // A version 1 history marks the start of a series only by numbers that do not ascend.
     remainder_ = {};

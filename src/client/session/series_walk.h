@@ -17,9 +17,12 @@ class SeriesWalk {
   // Finds only the number of the last delivered order.
   static constexpr uint64_t kLastOrderOnly = UINT64_MAX;
 
+  // Gets each entry of delivered orders that the walk passes, with its plaintext, newest first.
+  using EntryVisitor = std::function<void(const session::EntryRecord&, const OrderDecryptor&)>;
+
   // Finds the orders from `first_order_number` up to and including the entry `last_record`.
   SeriesWalk(OwnEntryDecryptor& decryptor, const session::EntryRecord& last_record,
-             uint64_t first_order_number);
+             uint64_t first_order_number, EntryVisitor visit_entry);
 
   // The next query, or nullopt once the walk has ended.
   [[nodiscard]] std::optional<session::SeriesQuery> make_query() const;
@@ -58,6 +61,8 @@ class SeriesWalk {
 
   OwnEntryDecryptor& decryptor_;
   uint64_t first_order_number_;
+  // Can be empty.
+  EntryVisitor visit_entry_;
   // The part of the series that is not yet visited.
   session::SeriesEnd remainder_;
   VoidSearch search_{.floor_slot = UINT64_MAX};

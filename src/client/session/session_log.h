@@ -39,15 +39,20 @@ struct EntryRun {
 class SessionLog {
  public:
   // `move` is the attestation of the move, and `order_secret` its secret.
-  SessionLog(ClientContext& context, const session::Attestation& move,
+  SessionLog(ClientContext& context, uint32_t move_number, const session::Attestation& move,
              const crypto::Secret& order_secret)
-      : context_(context), digest_(move.digest), entries_(move.sequence + 1), key_(order_secret) {}
+      : context_(context),
+        move_number_(move_number),
+        digest_(move.digest),
+        entries_(move.sequence + 1),
+        key_(order_secret) {}
 
   void append_orders(const OrderRun& run);
   // `kind` is kOrderNumberGap or kCloseSession.
   void append_statement(session::EntryKind kind, std::optional<uint64_t> order_number);
   void remove_oldest_entry();
 
+  [[nodiscard]] uint32_t get_move_number() const { return move_number_; }
   [[nodiscard]] uint64_t get_first_sequence() const { return entries_.get_begin_index(); }
   [[nodiscard]] uint64_t get_end_sequence() const { return entries_.get_end_index(); }
   [[nodiscard]] size_t get_entry_count() const { return entries_.get_size(); }
@@ -65,6 +70,7 @@ class SessionLog {
   void append_entry(session::EntryKind kind, uint16_t order_count, ByteView payload);
 
   ClientContext& context_;
+  uint32_t move_number_;
   crypto::Digest digest_;
   // Indexed by sequence number.
   FifoBuffer<PendingEntry> entries_;

@@ -1,5 +1,6 @@
-// When a client started. This orders two processes of one identifier while the earlier one has
-// nothing in the log.
+// When a client started. It is the only evidence against an opening by a process that was paused
+// before its first status, and whose orders have no numbers that would expose a repetition. No such
+// evidence is conclusive, so it only ever refuses an opening.
 //
 // A session that is older than the client is a predecessor's, whatever the wall clocks show.
 // Otherwise it is a successor's if the replicas' clock or the hosts' clocks say so: superseding a
@@ -19,11 +20,11 @@ namespace fenceline::client {
 
 class StartTime {
  public:
-  StartTime(const wire::Host& host, std::optional<TimePoint> local_time)
+  explicit StartTime(const wire::Host& host)
       : host_(host),
-        local_time_(std::min(local_time.value_or(kNoDeadline), host.get_time())),
-        uptime_(host.get_uptime() - (host.get_time() - local_time_)),
-        local_wall_time_(host.get_wall_time() - (host.get_time() - local_time_)),
+        local_time_(host.get_time()),
+        uptime_(host.get_uptime()),
+        local_wall_time_(host.get_wall_time()),
         time_(local_wall_time_) {}
 
   // A quorum has stated times from `min_time` to `max_time` to a query that began at `query_time`.
@@ -51,22 +52,16 @@ class StartTime {
     return status_count_ < kMaxStatusCount && (is_order_uncertain || is_imprecise);
   }
 
-  // Whether the latest session of `status` is of a client that started later. A time in the future
-  // counts only with `can_be_ahead`, so that it does not block the identifier.
-  [[nodiscard]] bool is_successor(const session::ClientStatus& status, bool can_be_ahead) const {
-    const OpeningTime other = get_opening_time(status.session_nonce);
-    return status.min_session_age <= get_age() &&
-           (is_later(other) || (can_be_ahead && other.time > time_));
+  // Whether the clocks date the client of the latest session after this one. A time in the future
+  // does not count, so that it cannot block the identifier.
+  [[nodiscard]] bool is_successor(const session::ClientStatus& status) const {
+    return status.min_session_age <= get_age() && is_later(get_opening_time(status.session_nonce));
   }
 
-  [[nodiscard]] TimePoint get_local_time() const { return local_time_; }
-
-  // The time for the nonce of a client that may have started up to `uncertainty` later. Others
-  // yield to its latest possible start, whereas it yields by its earliest.
-  [[nodiscard]] OpeningTime get_time(Duration uncertainty) const {
+  // The time for the nonce.
+  [[nodiscard]] OpeningTime get_time() const {
     const auto offset = std::chrono::floor<std::chrono::milliseconds>(local_wall_time_ - time_);
-    return {time_ + uncertainty,
-            static_cast<int32_t>(std::clamp<int64_t>(offset.count(), INT32_MIN, INT32_MAX))};
+    return {time_, static_cast<int32_t>(std::clamp<int64_t>(offset.count(), INT32_MIN, INT32_MAX))};
   }
 
  private:

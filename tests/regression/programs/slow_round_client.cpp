@@ -22,7 +22,8 @@ int main(int /*argc*/, char** argv) {
       .on_ready = [&](uint64_t) { std::ignore = client->submit("BUY 1 100"); },
       .on_outcome = [&](const auto&) { is_finished = true; },
       .on_closed = [&](const auto&) { is_finished = true; },
-      .should_resume = true};
+      .should_resume = true,
+      .has_waiting_orders = true};
   client = fenceline::Client::connect(poller, cluster, 0, std::move(options)).value();
   std::cout << "connected" << std::endl;
   while (!is_finished) {

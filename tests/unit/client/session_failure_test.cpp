@@ -63,9 +63,11 @@ class SessionFailureTest : public ClientTest {
     }
   }
 
-  void start_client_before_successor(Duration clock_offset) {
+  void start_client_before_successor(Duration clock_offset,
+                                     ClientOptions options = {.should_resume = true,
+                                                              .has_waiting_orders = true}) {
     cluster.client_clock_offset = clock_offset;
-    cluster.start_client({.should_resume = true});
+    cluster.start_client(std::move(options));
     cluster.advance_time(20ms);
     open_rival_session(1, cluster.wall_time);
     cluster.advance_time(20ms);
@@ -229,18 +231,58 @@ TEST_P(ClockOffsetTest, LiarsCannotCloseARestartedClientWithACorrectClock) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, ClockOffsetTest, testing::Values(-60'000, -30, 30, 60'000));
 
-TEST_F(SessionFailureTest, OldClientYieldsAlthoughReplicasShareItsWrongClock) {
-  start_client_before_successor(1h);
+// No clock shows that the rival started later.
+TEST_F(SessionFailureTest, NumbersProtectAnOldClientWhoseWrongClockTheReplicasShare) {
+  cluster.client_clock_offset = 1h;
+  cluster.start_ready_client({.first_order_number = 1});
+  decide_orders({"a"});
+  cluster.start_client({.first_order_number = 1});
+  submit_orders({"a"});
+  cluster.advance_time(20ms);
+  open_rival_session(2, cluster.wall_time);
+  cluster.advance_time(20ms);
   answer_with_false_clocks(1h);
-  if (!cluster.close_error_code) {
-    GTEST_SKIP() << "known issue: one replica's statement confirms a client's wrong clock";
+  cluster.serve_requests();
+  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
+  EXPECT_THAT(cluster.get_delivered_payloads(), ElementsAre("a"));
+}
+
+TEST_P(ClockOffsetTest, NoClockRefusesAClientThatResumes) {
+  start_client_before_successor(offset, {.should_resume = true});
+  cluster.serve_requests();
+  EXPECT_TRUE(cluster.get_client().is_ready());
+}
+
+// The predecessor started while the host's clock was 601 ms ahead, and its opening committed late.
+TEST_F(SessionFailureTest, StepOfTheHostsClockDoesNotCloseAResumingClient) {
+  cluster.start_client({.should_resume = true});
+  open_rival_session(1, cluster.wall_time - 550ms, /*host_offset_ms=*/579);
+  cluster.advance_time(447ms);
+  cluster.serve_requests();
+  EXPECT_TRUE(cluster.get_client().is_ready());
+}
+
+TEST_P(ClockOffsetTest, NoClockGrantsASecondOpeningToAClientThatHoldsOrders) {
+  for (const bool has_waiting_orders : {false, true}) {
+    ClientCore& client = cluster.start_client(
+        {.should_resume = has_waiting_orders, .has_waiting_orders = has_waiting_orders});
+    cluster.answer_queries();
+    EXPECT_EQ(client.submit("a").has_value(), !has_waiting_orders);
+    const uint64_t number = has_waiting_orders ? 2 : 1;
+    open_rival_session(number, cluster.wall_time + offset);
+    cluster.deliver_message({0}, session::SessionEndHint{number});
+    cluster.serve_requests();
+    ASSERT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+    EXPECT_THAT(client.submit("b").error().message, testing::HasSubstr("while this one tried"));
+    EXPECT_EQ(std::ranges::count(cluster.session_events, SessionEventKind::kOpened), number);
   }
+  EXPECT_THAT(cluster.stream, IsEmpty());
 }
 
 // Both hosts have one clock, and the two quorums' clocks differ from it and from each other.
 TEST_F(SessionFailureTest, OldClientYieldsAlthoughItsSuccessorsQuorumIsBehind) {
   cluster.client_clock_offset = 500ms;
-  cluster.start_client({.should_resume = true});
+  cluster.start_client({.should_resume = true, .has_waiting_orders = true});
   cluster.advance_time(20ms);
   open_rival_session(1, cluster.wall_time - 500ms, /*host_offset_ms=*/1000);
   cluster.advance_time(20ms);
@@ -250,34 +292,13 @@ TEST_F(SessionFailureTest, OldClientYieldsAlthoughItsSuccessorsQuorumIsBehind) {
 
 // With f = 0, the successor has asked another replica, whose clock is 1 s behind.
 TEST_F(SessionFailureTest, OldClientYieldsAlthoughADisjointQuorumIsBehind) {
-  StartTime start_time(cluster, std::nullopt);
+  StartTime start_time(cluster);
   cluster.start_client();
   cluster.advance_time(20ms);
   const session::Nonce nonce = make_session_nonce({cluster.wall_time - 1s, 1000}, {});
   cluster.advance_time(20ms);
   start_time.record_status(cluster.get_time(), cluster.wall_time, cluster.wall_time);
-  EXPECT_TRUE(start_time.is_successor({.session_nonce = nonce}, /*can_be_ahead=*/false));
-}
-
-TEST_F(SessionFailureTest, NonceHoldsTheLatestPossibleStart) {
-  const WallTime max_start_time = cluster.wall_time - 1s;
-  cluster.start_ready_client(
-      {.start_time = cluster.get_time() - 3s, .max_start_time = cluster.get_time() - 1s});
-  const auto status =
-      std::get<session::ClientStatus>(cluster.compute_answer(session::StatusQuery{}));
-  EXPECT_EQ(get_opening_time(status.session_nonce).time, max_start_time);
-}
-
-TEST(LocalStartTest, OverlappingStartsYieldToEachOtherUnlessTheyAreEqual) {
-  const LocalStart standby{TimePoint(0s), TimePoint(3s), 1};
-  const LocalStart delayed{TimePoint(1s), TimePoint(5s), 2};
-  const LocalStart repeated{TimePoint(1s), TimePoint(5s), 3};
-  const LocalStart later{TimePoint(6s), TimePoint(6s), 4};
-  EXPECT_TRUE(standby.can_follow(delayed));
-  EXPECT_TRUE(delayed.can_follow(standby));
-  EXPECT_TRUE(repeated.can_follow(delayed));
-  EXPECT_FALSE(delayed.can_follow(repeated));
-  EXPECT_FALSE(delayed.can_follow(later));
+  EXPECT_TRUE(start_time.is_successor({.session_nonce = nonce}));
 }
 
 TEST_F(SessionFailureTest, OutageDoesNotHideAFastClock) {
@@ -299,15 +320,16 @@ TEST_F(SessionFailureTest, OutageCostsACorrectClockNoSecondStatus) {
 }
 
 // The client observes the same as an older one whose quorum is ahead, and that one must yield.
-TEST_F(SessionFailureTest, NewestClientWithASlowClockSupersedesALateOpening) {
+TEST_F(SessionFailureTest, NewestClientWithASlowClockIsToldThatClocksRefusedIt) {
   cluster.client_clock_offset = -30ms;
-  cluster.start_client();
+  ClientCore& client = cluster.start_client();
+  submit_orders({"a"});
   open_rival_session(1, cluster.wall_time - 10ms);
   cluster.advance_time(40ms);
   cluster.serve_requests();
-  if (cluster.close_error_code) {
-    GTEST_SKIP() << "known issue: the hosts' clocks date the older client later";
-  }
+  EXPECT_THAT(cluster.outcomes, ElementsAre(has_status(1, OrderStatus::kRefused)));
+  EXPECT_THAT(client.submit("b").error().message,
+              testing::HasSubstr("session 1 of client 0, and the clocks, which can be wrong"));
 }
 
 TEST_F(SessionFailureTest, SessionThatIsOlderThanTheClientIsSupersededWhateverItsTime) {
@@ -353,14 +375,19 @@ TEST_F(SessionFailureTest, ClockThatSteppedBackDoesNotBlockAResumption) {
   EXPECT_TRUE(cluster.get_client().is_ready());
 }
 
-TEST_F(SessionFailureTest, LostOpeningIsRepeatedAfterTwoSessionsOfOlderClients) {
-  cluster.start_client();
-  cluster.answer_queries();
-  submit_orders({"a"});
-  open_rival_session(1, cluster.wall_time - 2s);
-  open_rival_session(2, cluster.wall_time - 1s);
-  cluster.serve_requests();
-  EXPECT_THAT(cluster.outcomes, ElementsAre(is_committed(1, 1)));
+TEST_F(SessionFailureTest, OnlyNumberedOrdersRepeatALostOpeningAfterTwoSessionsOfOlderClients) {
+  uint64_t session_number = 0;
+  for (const auto first_order_number : {std::optional<uint64_t>(), std::optional<uint64_t>(1)}) {
+    cluster.start_client({.first_order_number = first_order_number});
+    cluster.answer_queries();
+    submit_orders({"a"});
+    open_rival_session(++session_number, cluster.wall_time - 2s);
+    open_rival_session(++session_number, cluster.wall_time - 1s);
+    cluster.serve_requests();
+    EXPECT_THAT(cluster.outcomes,
+                ElementsAre(first_order_number ? is_committed(1, 1)
+                                               : has_status(1, OrderStatus::kRefused)));
+  }
 }
 
 TEST_F(SessionFailureTest, EndHintDuringAStatusQueryCausesAnotherQuery) {

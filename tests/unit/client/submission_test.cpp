@@ -172,9 +172,9 @@ TEST_F(SubmissionTest, WindowBoundsTheUnacknowledgedEntriesAndBytes) {
   for (const size_t size : {size_t{1}, kMaxOrderBytes}) {
     cluster.start_ready_client();
     submit_orders(std::vector(300, std::string(size, 'x')));
-    EXPECT_THAT(
-        cluster.take_submitted_entries(),
-        SizeIs(std::min(Session::kMaxPendingEntries - 1, Session::kMaxPendingBytes / size)));
+    EXPECT_THAT(cluster.take_submitted_entries(),
+                SizeIs(std::min(EntrySender::kMaxPendingEntries - 1,
+                                EntrySender::kMaxPendingBytes / size)));
   }
 }
 
@@ -222,7 +222,8 @@ TEST_F(SubmissionTest, OneSignatureBoundsTheNumbersAcrossAllRefusedOrders) {
 
 TEST_F(SubmissionTest, SecondGapEntryWaitsForTheAcknowledgmentOfTheFirst) {
   ClientCore& client = cluster.start_ready_client();
-  const auto window = decide_orders(std::vector<std::string>(Session::kMaxPendingEntries - 1, "a"));
+  const auto window =
+      decide_orders(std::vector<std::string>(EntrySender::kMaxPendingEntries - 1, "a"));
   // The full window refuses an order, and then makes room for a gap and the next order.
   const auto submit_after_refusal = [&](size_t index) {
     EXPECT_TRUE(client.submit("refused", 1ms));

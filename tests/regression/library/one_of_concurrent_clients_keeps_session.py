@@ -1,4 +1,5 @@
-"""CL8: the newest client of an identifier must keep the session, and the older ones must close.
+"""CL8: of the clients of one identifier that connect with orders, exactly one must keep the
+session, and the log must hold exactly the orders that they report as committed.
 
 While the replicas pause for 1.5 s, three clients of each of 30 identifiers start 0.2 s apart on one
 host. That repeats up to 15 times. With --control each identifier has two clients.
@@ -7,10 +8,12 @@ import asyncio
 import signal
 
 from cluster_harness import Cluster
-from fenceline import AsyncClient, FencelineError
+from fenceline import AsyncClient, FencelineError, OrderStatus
+from gateway_support import read_log_records
 from verdict import IS_CONTROL, finish
 
 IDENTIFIER_COUNT, ROUND_COUNT = 30, 15
+committed_slots: list[int] = []
 
 
 async def commit_order(client: AsyncClient) -> str:
@@ -18,6 +21,8 @@ async def commit_order(client: AsyncClient) -> str:
         outcome = await client.commit(b"BUY 1 100")
     except FencelineError as error:
         return str(error)
+    if outcome.status is OrderStatus.COMMITTED:
+        committed_slots.append(outcome.slot)
     return str(outcome.status.name)
 
 
@@ -43,7 +48,7 @@ async def find_failures(cluster: Cluster) -> list[list[str]]:
             process.send_signal(signal.SIGSTOP)
             asyncio.get_running_loop().call_later(1.5, process.send_signal, signal.SIGCONT)
         rows = await asyncio.gather(*(run_clients(cluster, n) for n in range(IDENTIFIER_COUNT)))
-        if failures := [results for results in rows if results[-1] != "COMMITTED"]:
+        if failures := [results for results in rows if results.count("COMMITTED") != 1]:
             return failures
     return []
 
@@ -51,7 +56,9 @@ async def find_failures(cluster: Cluster) -> list[list[str]]:
 with Cluster(clients=IDENTIFIER_COUNT) as cluster:
     cluster.start_all()
     failures = asyncio.run(find_failures(cluster))
+    slots = [record["slot"] for record in read_log_records(cluster) if "slot" in record]
     finish(
-        not failures,
-        f"expected each newest client to trade; got {len(failures)} closed ones: {failures[:1]}",
+        not failures and slots == sorted(committed_slots),
+        f"expected one trading client each and {len(committed_slots)} orders; "
+        f"got {len(failures)} other results, such as {failures[:1]}, and {len(slots)} orders",
     )

@@ -1,0 +1,76 @@
+#include "client/session/session_errors.h"
+
+#include <fmt/format.h>
+
+#include "session/lease_table.h"
+
+namespace fenceline::client {
+namespace {
+
+constexpr std::string_view kRefusalRemedy =
+    "This process sent no order. Stop the other process, check what it has delivered, and connect "
+    "again; with a first order number, repeating its work is always safe";
+
+}  // namespace
+
+Error make_session_closed_error() {
+  return {ErrorCode::kUnavailable, "close_session ended the session; connect again"};
+}
+
+Error make_revoked_error(ClientId client) {
+  return {
+      ErrorCode::kUnauthorized,
+      fmt::format("the key of client {} is revoked; ask the operator for a new one", client.value)};
+}
+
+Error make_lease_expired_error(ClientId client) {
+  return {ErrorCode::kTimeout,
+          fmt::format("the lease of client {} expired: its Poller was not polled or could not "
+                      "reach the cluster for {} s; connect again",
+                      client.value, session::kLeaseDuration / std::chrono::seconds(1))};
+}
+
+Error make_superseded_error(ClientId client) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("another process opened a session as client {}; give each process its own "
+                      "client identifier",
+                      client.value)};
+}
+
+Error make_lost_opening_error(ClientId client, uint64_t session_number) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("another process opened session {} of client {} while this one tried to. {}",
+                      session_number, client.value, kRefusalRemedy)};
+}
+
+Error make_later_start_error(ClientId client, uint64_t session_number) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("another process opened session {} of client {}, and the clocks, which can "
+                      "be wrong, date its start after this one's. {}",
+                      session_number, client.value, kRefusalRemedy)};
+}
+
+Error make_lost_evidence_error() {
+  return {ErrorCode::kOutOfRetention,
+          "the retention rule removed entries before they were acknowledged; look up the unknown "
+          "orders in a backup, and connect again"};
+}
+
+Error make_number_gap_error(ClientId client, uint64_t first_order_number,
+                            uint64_t last_order_number) {
+  return {
+      ErrorCode::kInvalidArgument,
+      fmt::format("the first order number is {}, but the next unused number of client {} is {}; "
+                  "start at that number or below",
+                  first_order_number, client.value, last_order_number + 1)};
+}
+
+Error make_unreadable_orders_error(uint64_t first_order_number, uint64_t last_order_number,
+                                   const Error& cause) {
+  return {cause.code,
+          fmt::format("order numbers {} to {} are used, and not all of them can be read to compare "
+                      "their payloads: {}. The next unused number is {}",
+                      first_order_number, last_order_number, cause.message, last_order_number + 1)};
+}
+
+}  // namespace fenceline::client

@@ -1,0 +1,127 @@
+#include "client/session/session_monitor.h"
+
+#include "client/session/session_errors.h"
+#include "session/status_nonce.h"
+
+namespace fenceline::client {
+
+SessionMonitor::SessionMonitor(ClientContext& context, const ClientOptions& options,
+                               const IngressSelector& selector, QueryChannel& queries,
+                               const OrderQueue& orders, const SessionState& state,
+                               Listener& listener)
+    : context_(context),
+      options_(options),
+      selector_(selector),
+      queries_(queries),
+      orders_(orders),
+      state_(state),
+      listener_(listener),
+      start_time_(context.host) {
+  query_status();
+}
+
+void SessionMonitor::on_end_hint(ReplicaId sender, const session::SessionEndHint& hint) {
+  if (!state_.is_active() || hint.session < state_.get_number()) {
+    return;
+  }
+  // A query that starts after a correct replica's hint confirms it, so only the first hint of each
+  // replica holds back orders.
+  if ((end_hint_senders_ & session::to_mask(sender)) == 0) {
+    end_hint_senders_ |= session::to_mask(sender);
+    ++unchecked_hint_count_;
+    query_status();
+  } else if (selector_.is_ingress(sender)) {
+    query_status();
+  }
+}
+
+void SessionMonitor::query_status() {
+  if (std::exchange(is_querying_, true)) {
+    return;
+  }
+  const auto on_status = [this, hint_count = unchecked_hint_count_,
+                          query_time = context_.host.get_time()](const auto& status) {
+    is_querying_ = false;
+    if (!status || state_.has_ended()) {
+      return;
+    }
+    unchecked_hint_count_ -= hint_count;
+    const auto [min_time, max_time] = queries_.get_stated_times();
+    start_time_.record_status(query_time, min_time, max_time);
+    clock_bound_.record_status(context_.host, query_time, max_time);
+    handle_status(*status);
+    if (has_unchecked_hint() && !state_.has_ended()) {
+      query_status();
+    }
+  };
+  session::StatusQuery query = queries_.make_status_query();
+  if (state_.is_open()) {
+    session::add_open_session_mark(query);
+  }
+  queries_.start_query<session::ClientStatus>(query, kNoDeadline, on_status);
+}
+
+void SessionMonitor::handle_status(const session::ClientStatus& status) {
+  const uint64_t number = state_.get_number();
+  const bool is_own_session = state_.is_active() && status.latest_session == number &&
+                              status.session_nonce == state_.get_nonce();
+  if (status.is_key_revoked) {
+    listener_.end_session(make_revoked_error(context_.id));
+  } else if (status.latest_session < number || (is_own_session && status.is_session_open)) {
+    return;
+  } else if (state_.is_open()) {
+    listener_.end_session(is_own_session && status.is_lease_expired
+                              ? make_lease_expired_error(context_.id)
+                              : make_superseded_error(context_.id));
+  } else if (is_own_session) {
+    // Its lease expired before the acknowledgment, and no other process has opened a session.
+    open_next_session(status);
+  } else if (state_.is_active() && status.latest_session > number) {
+    query_own_opening(status);
+  } else {
+    decide_opening(status);
+  }
+}
+
+void SessionMonitor::query_own_opening(const session::ClientStatus& status) {
+  is_querying_ = true;
+  const auto on_record = [this, status](const auto& record) {
+    is_querying_ = false;
+    if (state_.has_ended()) {
+      return;
+    }
+    if (!record || record->binding.session_nonce == state_.get_nonce()) {
+      listener_.end_session(make_superseded_error(context_.id));
+      return;
+    }
+    // These hints concern the lost number. The next opening draws its own.
+    unchecked_hint_count_ = 0;
+    decide_opening(status);
+  };
+  queries_.start_query<session::EntryRecord>(session::EntryQuery{state_.get_number(), 0},
+                                             kNoDeadline, on_record);
+}
+
+void SessionMonitor::decide_opening(const session::ClientStatus& status) {
+  const bool has_lost_opening = state_.get_phase() == SessionPhase::kOpening;
+  const bool has_orders = options_.has_waiting_orders || orders_.get_pending_count() > 0;
+  if (can_duplicate_orders() && has_lost_opening && has_orders) {
+    listener_.end_session(make_lost_opening_error(context_.id, state_.get_number()));
+  } else if (start_time_.needs_another_status(status)) {
+    query_status();
+  } else if (can_duplicate_orders() && start_time_.is_successor(status)) {
+    listener_.end_session(make_later_start_error(context_.id, status.latest_session));
+  } else {
+    open_next_session(status);
+  }
+}
+
+void SessionMonitor::open_next_session(const session::ClientStatus& status) {
+  context_.counters.session_number_conflicts += state_.is_active() ? 1 : 0;
+  end_hint_senders_ = 0;
+  listener_.open_session(
+      status.latest_session + 1,
+      make_session_nonce(start_time_.get_time(), context_.host.generate_random<session::Nonce>()));
+}
+
+}  // namespace fenceline::client

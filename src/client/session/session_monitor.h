@@ -1,0 +1,70 @@
+// Reads a client's status from the replicas, and decides which session number it opens and when its
+// session has ended. See journal/account-ownership.md.
+//
+// Invariants: the log's order decides which process owns the identifier. Number n + 1 is opened
+// only with proof that n is used, so no opening that stays in flight can supersede the session of a
+// later process. A clock can refuse an opening, and never grants one. A client that holds
+// unnumbered orders signs no further opening once one has lost its number. Thread: the core's.
+#pragma once
+
+#include "client/reads/query_channel.h"
+#include "client/session/log_time_proof.h"
+#include "client/session/order_queue.h"
+#include "client/session/session_state.h"
+#include "client/session/start_time.h"
+
+namespace fenceline::client {
+
+class SessionMonitor {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    virtual void open_session(uint64_t number, const session::Nonce& nonce) = 0;
+    // A quorum has stated that the session is not open, and the client opens no other.
+    virtual void end_session(const Error& cause) = 0;
+  };
+
+  // Starts the first query.
+  SessionMonitor(ClientContext& context, const ClientOptions& options,
+                 const IngressSelector& selector, QueryChannel& queries, const OrderQueue& orders,
+                 const SessionState& state, Listener& listener);
+
+  void on_end_hint(ReplicaId sender, const session::SessionEndHint& hint);
+
+  // Whether a replica has reported the end of the session, and no status has refuted that yet.
+  [[nodiscard]] bool has_unchecked_hint() const { return unchecked_hint_count_ > 0; }
+  [[nodiscard]] const ClockBound& get_clock_bound() const { return clock_bound_; }
+
+ private:
+  void query_status();
+  void handle_status(const session::ClientStatus& status);
+  // The latest session is above this client's, whose opening is not acknowledged. Finds out whether
+  // that opening lost its number, or committed and was superseded.
+  void query_own_opening(const session::ClientStatus& status);
+  // The latest session is not this client's, and no opening of this client has committed.
+  void decide_opening(const session::ClientStatus& status);
+  void open_next_session(const session::ClientStatus& status);
+  // Whether the client submits its orders whatever another process has delivered.
+  [[nodiscard]] bool can_duplicate_orders() const {
+    return !options_.first_order_number && (!options_.should_resume || options_.has_waiting_orders);
+  }
+
+  ClientContext& context_;
+  const ClientOptions& options_;
+  const IngressSelector& selector_;
+  QueryChannel& queries_;
+  const OrderQueue& orders_;
+  const SessionState& state_;
+  Listener& listener_;
+  bool is_querying_ = false;
+  // The replicas that have reported the end of the current session number.
+  session::ReplicaMask end_hint_senders_ = 0;
+  // Their first hints that no status query has both followed and answered.
+  uint32_t unchecked_hint_count_ = 0;
+  ClockBound clock_bound_;
+  StartTime start_time_;
+};
+
+}  // namespace fenceline::client
