@@ -1,5 +1,5 @@
-// Splits a byte stream into orders, one per non-blank line. It accepts LF and CRLF, a missing final
-// line end and a UTF-8 byte order mark, and buffers at most one order beyond the last chunk.
+// Splits a byte stream into orders, one per line, and buffers at most one order beyond the last
+// chunk. The last line needs no line end. Thread: that of its owner.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,14 @@
 
 namespace fenceline::cli {
 
+enum class LineFormat : uint8_t {
+  // Lines end in LF or CRLF. Blank lines, and UTF-8 byte order marks at the start of a line, are
+  // dropped. Input that is evidently not text is an error.
+  kText,
+  // Lines end in LF, and every other byte is part of an order. Empty lines are dropped.
+  kBinary
+};
+
 struct Line {
   // From 1; empty lines count.
   uint64_t number = 0;
@@ -20,6 +28,8 @@ struct Line {
 
 class LineReader {
  public:
+  explicit LineReader(LineFormat format) : format_(format) {}
+
   // An empty `chunk` ends the input.
   void append_input(std::string_view chunk);
   [[nodiscard]] bool has_input_ended() const { return has_input_ended_; }
@@ -28,6 +38,11 @@ class LineReader {
   [[nodiscard]] Result<std::optional<Line>> read_line();
 
  private:
+  // Returns why `text`, which can be the beginning of the next line, is not a line of text.
+  [[nodiscard]] std::optional<std::string> find_text_error(std::string_view text,
+                                                           bool has_line_end) const;
+
+  LineFormat format_;
   std::string buffer_;
   size_t offset_ = 0;
   uint64_t line_count_ = 0;

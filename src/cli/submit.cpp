@@ -22,11 +22,17 @@ struct SubmitOptions {
   std::filesystem::path directory;
   uint32_t client_id = 0;
   Duration timeout = std::chrono::seconds(60);
+  // 0 if the orders continue the client's latest series.
+  uint64_t first_order_number = 0;
+  bool is_binary = false;
 };
 
 class Submitter {
  public:
-  Submitter(Poller& poller, const SubmitOptions& options) : poller_(poller), options_(options) {}
+  Submitter(Poller& poller, const SubmitOptions& options)
+      : poller_(poller),
+        options_(options),
+        reader_(options.is_binary ? LineFormat::kBinary : LineFormat::kText) {}
 
   Result<> open_session(const Cluster& cluster) {
     // Resuming keeps the client's order numbers consecutive for its other users, such as a gateway.
@@ -39,8 +45,11 @@ class Submitter {
                  client_result_ = tl::make_unexpected(error);
                }
              },
+         .first_order_number =
+             is_numbered() ? std::optional(options_.first_order_number) : std::nullopt,
          .should_resume = true,
          .can_skip_order_numbers = true,
+         .has_waiting_orders = true,
          .timeout = options_.timeout});
     FENCELINE_RETURN_IF_ERROR(client);
     client_ = std::move(*client);
@@ -72,9 +81,13 @@ class Submitter {
   // Blocks until the reader of standard output has taken it.
   Result<> write_remaining_output() { return writer_.finish_output(output_); }
 
+  [[nodiscard]] uint64_t get_skipped_count() const { return skipped_count_; }
+
  private:
   // Beyond this, no further line is submitted.
   static constexpr size_t kMaxOutputBytes = kMiB;
+
+  [[nodiscard]] bool is_numbered() const { return options_.first_order_number != 0; }
 
   // Every order is already acknowledged, so a failure to close changes no result.
   void close_session() {
@@ -153,6 +166,7 @@ class Submitter {
       fmt::format_to(std::back_inserter(output_), FMT_COMPILE("{{\"line\": {}, \"slot\": {}}}\n"),
                      pending_line_numbers_.front(), outcome.slot);
       pending_line_numbers_.pop_front();
+      skipped_count_ += outcome.was_skipped ? 1 : 0;
       progress_time_ = Clock::now();
     } else {
       fail_pending_lines(*outcome.error);
@@ -160,11 +174,17 @@ class Submitter {
   }
 
   void fail_pending_lines(const Error& cause) {
+    const uint64_t first_line = pending_line_numbers_.front();
+    if (is_numbered() && cause.code == ErrorCode::kInvalidArgument) {
+      client_result_ = make_error(cause.code, "line {} and all later lines were not submitted: {}",
+                                  first_line, cause.message);
+      return;
+    }
     client_result_ = make_error(
-        cause.code,
-        "lines {} to {} were not acknowledged: {}. Later lines were not submitted. Before you "
-        "resubmit any, look for them with `fenceline tail`",
-        pending_line_numbers_.front(), pending_line_numbers_.back(), cause.message);
+        cause.code, "lines {} to {} were not acknowledged: {}. Later lines were not submitted. {}",
+        first_line, pending_line_numbers_.back(), cause.message,
+        is_numbered() ? "Repeating the command with the same input delivers no line twice"
+                      : "Before you resubmit any, look for them with `fenceline tail`");
   }
 
   Poller& poller_;
@@ -175,6 +195,8 @@ class Submitter {
   std::deque<uint64_t> pending_line_numbers_;
   // When the first of them became the oldest pending line.
   TimePoint progress_time_;
+  // The lines that an earlier process has delivered.
+  uint64_t skipped_count_ = 0;
   // A blocking write would let the timeout pass without a poll.
   AsyncOutput writer_{poller_};
   std::string output_;
@@ -192,6 +214,10 @@ Result<> submit_orders(const SubmitOptions& options) {
   FENCELINE_RETURN_IF_ERROR(submitter.open_session(*cluster));
   const Result<> result = submitter.submit_input();
   const Result<> output_result = submitter.write_remaining_output();
+  if (submitter.get_skipped_count() > 0) {
+    fmt::print(stderr, "skipped {} lines that were already delivered\n",
+               submitter.get_skipped_count());
+  }
   return result ? output_result : result;
 }
 
@@ -203,6 +229,11 @@ void add_submit_command(CLI::App& app) {
   add_cluster_option(parser, options.directory);
   add_client_option(parser, options.client_id);
   add_duration_option(parser, "--timeout", options.timeout, "Longest outage to wait for");
+  add_integer_option(parser, "--first-order-number", options.first_order_number, 1, INT64_MAX,
+                     "Number the orders from this one, and skip those that are already delivered, "
+                     "so that the command can be repeated");
+  parser.add_flag("--binary", options.is_binary,
+                  "Submit every byte of a line except its LF, also NUL and CR");
 }
 
 }  // namespace fenceline::cli

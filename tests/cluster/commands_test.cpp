@@ -115,6 +115,45 @@ TEST_F(CommandTest, SubmitStopsAtAnOversizedLineAfterAcknowledgingTheLinesBefore
   EXPECT_EQ(read_stream().size(), 1);
 }
 
+TEST_F(CommandTest, SubmitRefusesInputThatIsNotTextUnlessItIsBinary) {
+  using namespace std::string_literals;
+  start_cluster();
+  const std::string mark = "\xEF\xBB\xBF";
+  const std::vector<std::pair<std::string, std::string>> inputs_and_errors = {
+      {"B\0U\0Y\0\n\0"s, "line 1 contains a NUL byte"},
+      {"\n\0B\0"s, "line 2 contains a NUL byte"},
+      {"PK\x03\x04\n\0"s, "line 1 starts like a compressed file"},
+      {"\x1F\x8B\x08\x08\n\0"s, "line 1 starts like a compressed file"},
+      {mark + "BUY 1" + mark + "BUY 2\n", "line 1 contains a byte order mark"}};
+  for (const auto& [input, expected_error] : inputs_and_errors) {
+    EXPECT_THAT(run_expecting_error({"submit", "--client", "0"}, input),
+                AllOf(HasSubstr(expected_error), HasSubstr("--binary")));
+  }
+  submit_lines(0, mark + "BUY 1\r\n" + mark + "\r\n" + mark + mark + "BUY 2\r\n");
+  run_successfully({"submit", "--client", "0", "--binary"}, mark + "a\0b\r\n\n \n"s);
+  std::vector<std::string> payloads;
+  for (const Json& row : read_stream()) {
+    payloads.push_back(row.at("payload"));
+  }
+  EXPECT_THAT(payloads, testing::ElementsAre("BUY 1", "BUY 2", mark + "a\0b\r"s, " "));
+}
+
+TEST_F(CommandTest, SubmitWithAFirstOrderNumberDeliversNoLineTwice) {
+  start_cluster();
+  const auto make_arguments = [](const std::string& first_order_number) {
+    return Arguments{"submit", "--client", "0", "--first-order-number", first_order_number};
+  };
+  run_successfully(make_arguments("1"), "a\n\nb\n");
+  submit_lines(1, "other\n");
+  EXPECT_EQ(run_successfully(make_arguments("1"), "a\n\nb\nc\n"),
+            "{\"line\": 1, \"slot\": 1}\n{\"line\": 3, \"slot\": 2}\n{\"line\": 4, \"slot\": 4}\n");
+  EXPECT_THAT(
+      run_expecting_error(make_arguments("2"), "b\nC\nd\n"),
+      AllOf(HasSubstr("line 2 and all later"), HasSubstr("number 3 was delivered at slot 4")));
+  EXPECT_THAT(run_expecting_error(make_arguments("5"), "e\n"), HasSubstr("client 0 is 4"));
+  EXPECT_EQ(read_stream().size(), 4);
+}
+
 TEST_F(CommandTest, ReadShowsAPayloadOnlyToItsOwner) {
   start_cluster();
   submit_lines(0, "one\ntwo\n");

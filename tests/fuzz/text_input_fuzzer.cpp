@@ -10,8 +10,8 @@
 namespace fenceline {
 namespace {
 
-void check_lines(std::string_view input) {
-  cli::LineReader reader;
+void check_lines(std::string_view input, cli::LineFormat format) {
+  cli::LineReader reader(format);
   reader.append_input(input);
   reader.append_input({});
   for (auto line = reader.read_line(); line && *line; line = reader.read_line()) {
@@ -35,7 +35,8 @@ void check_packets(std::string_view input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view input = fenceline::to_string_view({data, size});
-  fenceline::check_lines(input);
+  fenceline::check_lines(input, fenceline::cli::LineFormat::kText);
+  fenceline::check_lines(input, fenceline::cli::LineFormat::kBinary);
   fenceline::check_packets(input);
   std::ignore = fenceline::config::parse_config(input, "cluster.toml");
   std::ignore = fenceline::gateway::parse_logins(input, "gateway.toml");
