@@ -10,6 +10,7 @@ from os import PathLike
 from typing import Any
 
 from fenceline import _native
+from fenceline._cluster_cache import load_cluster
 from fenceline._submission import Submission
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
 from fenceline.records import OrderOutcome, OrderStatus
@@ -28,39 +29,53 @@ class ClientBase(ABC):
         client_id: int,
         *,
         on_outcome: OutcomeHandler | None = None,
+        first_order_number: int | None = None,
         should_resume: bool = False,
+        has_permanent_order_numbers: bool = False,
         can_skip_order_numbers: bool = False,
+        has_waiting_orders: bool = False,
         is_read_only: bool = False,
         timeout: float = 60.0,
         max_pending_orders: int = 65536,
+        max_pending_bytes: int = 16 << 20,
         has_lease: bool = False,
+        has_standby_connections: bool = True,
         should_share_links: bool = False,
     ) -> None:
         """Loads the key of `client_id` from `cluster_directory`, without waiting for the cluster.
 
         `on_outcome` receives every outcome, also the later resolution of an unknown order.
+        `first_order_number` numbers the orders consecutively from it, and skips those that an
+        earlier process has delivered, so the same work can be repeated without duplicates.
         `should_resume` continues the order numbers of this client's previous process.
-        `can_skip_order_numbers` resumes from an upper bound if retention removed the last order.
         `is_read_only` opens no session, so it does not disturb a process that trades.
         `timeout` applies to connecting, to reads, to back-pressure, and by default to orders.
         A submission waits while `max_pending_orders` orders have no final outcome.
         `has_lease` ends the session within 15 s after the client stops polling.
         `should_share_links` shares connections among such AsyncClients of one event loop.
+        The other keywords are the fields of the C++ library's ClientOptions.
         """
-        self._should_share_links = should_share_links
-        poller = self._get_shared_poller() if should_share_links else _native.Poller()
-        self._native_client: _native.Client | None = _native.Client(
+        # It keeps the cluster in the cache.
+        self._cluster = load_cluster(cluster_directory)
+        poller = self._select_poller(should_share_links)
+        native = _native.Client(
             poller,
-            cluster_directory,
+            self._cluster,
             client_id,
-            should_resume,
-            can_skip_order_numbers,
-            is_read_only,
-            timeout,
-            max_pending_orders,
-            has_lease,
-            should_share_links,
+            first_order_number=first_order_number,
+            should_resume=should_resume,
+            has_permanent_order_numbers=has_permanent_order_numbers,
+            can_skip_order_numbers=can_skip_order_numbers,
+            has_waiting_orders=has_waiting_orders,
+            is_read_only=is_read_only,
+            timeout=timeout,
+            max_pending_orders=max_pending_orders,
+            max_pending_bytes=max_pending_bytes,
+            has_lease=has_lease,
+            has_standby_connections=has_standby_connections,
+            should_share_links=should_share_links,
         )
+        self._native_client: _native.Client | None = native
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.proxy(poller)
         self._on_outcome = on_outcome
@@ -74,7 +89,7 @@ class ClientBase(ABC):
         self._request_ids = itertools.count()
         # The reads that a caller waits for. The value is None until the reply arrives.
         self._replies: dict[int, tuple[Any, tuple[int, str] | None] | None] = {}
-        self._start_driver(poller)
+        self._start_driver(poller, native)
 
     @property
     def pending_count(self) -> int:
@@ -87,12 +102,12 @@ class ClientBase(ABC):
         return self._get_native().last_order_number
 
     @abstractmethod
-    def _get_shared_poller(self) -> _native.Poller:
-        """Returns the poller for a client with `should_share_links`."""
+    def _select_poller(self, should_share_links: bool) -> _native.Poller:
+        """Returns the poller for the native client."""
 
     @abstractmethod
-    def _start_driver(self, poller: _native.Poller) -> None:
-        """Arranges for `poller` to be polled, and for _dispatch_events to run after each poll."""
+    def _start_driver(self, poller: _native.Poller, native: _native.Client) -> None:
+        """Arranges for `poller` to be polled, and for _dispatch_events to follow its events."""
 
     def _get_native(self) -> _native.Client:
         if self._native_client is None:
@@ -246,8 +261,10 @@ class ClientBase(ABC):
                 self._store_reply(request_id, (value, error))
             del replies[0]
         while outcomes:
-            number, status, slot, was_unknown, reason = outcomes[0]
-            outcome = OrderOutcome(number, _STATUS_BY_VALUE[status], slot, was_unknown, reason)
+            number, status, slot, was_unknown, reason, was_skipped = outcomes[0]
+            outcome = OrderOutcome(
+                number, _STATUS_BY_VALUE[status], slot, was_unknown, reason, was_skipped
+            )
             if submission := self._submissions.get(number):
                 submission.first_outcomes[number] = outcome
                 submission.on_change()

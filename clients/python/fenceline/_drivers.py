@@ -1,6 +1,7 @@
 """The two ways to run a native poller: on the calling thread, or on an asyncio event loop."""
 
 import asyncio
+import itertools
 import math
 import select
 import threading
@@ -60,12 +61,31 @@ class BlockingDriver:
         return True
 
 
+async def wait_for_condition(
+    change: asyncio.Event, condition: Callable[[], object], timeout: float | None
+) -> bool:
+    """Tests `condition` whenever `change` is set. Returns False if `timeout` passes first."""
+    try:
+        async with asyncio.timeout(timeout):
+            while not condition():
+                await change.wait()
+    except TimeoutError:
+        return False
+    return True
+
+
 class AsyncDriver:
-    """Polls on the running event loop until close. Every dispatcher runs after each poll."""
+    """Polls on the running event loop until close.
+
+    After each poll it runs the dispatchers whose keys are in `due_keys`, so an idle client costs
+    nothing.
+    """
 
     def __init__(self, poller: _native.Poller) -> None:
         self._poller: _native.Poller | None = poller
-        self._dispatchers: set[Callable[[], None]] = set()
+        self.due_keys: set[int] = set()
+        self._dispatchers: dict[int, Callable[[], None]] = {}
+        self._keys = itertools.count()
         self._loop = asyncio.get_running_loop()
         self._polled = asyncio.Event()
         self._is_poll_requested = True
@@ -77,13 +97,15 @@ class AsyncDriver:
         """The poller, or None after close."""
         return self._poller
 
-    def add_dispatcher(self, dispatch_events: Callable[[], None]) -> None:
-        """Runs `dispatch_events` after each poll."""
-        self._dispatchers.add(dispatch_events)
+    def add_dispatcher(self, dispatch_events: Callable[[], None]) -> int:
+        """Returns the key of `dispatch_events`."""
+        key = next(self._keys)
+        self._dispatchers[key] = dispatch_events
+        return key
 
-    def remove_dispatcher(self, dispatch_events: Callable[[], None]) -> None:
-        """Undoes add_dispatcher and wakes all waiters. Removing the last one closes the driver."""
-        self._dispatchers.discard(dispatch_events)
+    def remove_dispatcher(self, key: int) -> None:
+        """Undoes add_dispatcher. Removing the last one closes the driver."""
+        self._dispatchers.pop(key, None)
         if not self._dispatchers:
             self.close()
         else:
@@ -101,13 +123,7 @@ class AsyncDriver:
     ) -> bool:
         """Waits until `condition` holds. Returns False if `timeout` passes first."""
         self.request_poll()
-        try:
-            async with asyncio.timeout(timeout):
-                while not condition():
-                    await self._polled.wait()
-        except TimeoutError:
-            return False
-        return True
+        return await wait_for_condition(self._polled, condition, timeout)
 
     def close(self) -> None:
         """Stops polling and wakes all waiters."""
@@ -130,11 +146,12 @@ class AsyncDriver:
         self._next_poll = self._loop.call_later(delay, self._poll)
         self._polled.set()
         self._polled.clear()
-        for dispatch_events in tuple(self._dispatchers):
+        for key in tuple(self.due_keys):
             # One client's callback may close another client, or raise.
             try:
-                if dispatch_events in self._dispatchers:
+                if dispatch_events := self._dispatchers.get(key):
                     dispatch_events()
+                self.due_keys.discard(key)
             except (Exception, asyncio.CancelledError) as error:
                 self.request_poll()  # For the outcomes after the one whose callback raised.
                 self._loop.call_exception_handler(

@@ -6,6 +6,9 @@ _Error = tuple[int, str]
 
 MAX_ORDER_BYTES: int
 
+class Cluster:
+    def __init__(self, directory: str | PathLike[str], /) -> None: ...
+
 class Poller:
     def poll(self) -> None: ...
     def validate_process(self) -> None: ...
@@ -13,7 +16,7 @@ class Poller:
     def get_timeout(self) -> float: ...
 
 class Client:
-    outcomes: deque[tuple[int, int, int, bool, str]]
+    outcomes: deque[tuple[int, int, int, bool, str, bool]]
     replies: deque[tuple[int, Any, _Error | None]]
     last_order_number: int
     unknown_order_count: int
@@ -22,17 +25,23 @@ class Client:
     def __init__(
         self,
         poller: Poller,
-        cluster_directory: str | PathLike[str],
+        cluster: Cluster,
         client_id: int,
+        *,
+        first_order_number: int | None,
         should_resume: bool,
+        has_permanent_order_numbers: bool,
         can_skip_order_numbers: bool,
+        has_waiting_orders: bool,
         is_read_only: bool,
         timeout: float,
         max_pending_orders: int,
+        max_pending_bytes: int,
         has_lease: bool,
+        has_standby_connections: bool,
         should_share_links: bool,
-        /,
     ) -> None: ...
+    def report_events_to(self, due_keys: set[int], key: int, /) -> None: ...
     def try_submit(
         self,
         payload: bytes,
@@ -57,7 +66,7 @@ class Subscriber:
     def __init__(
         self,
         poller: Poller,
-        cluster_directory: str | PathLike[str],
+        cluster: Cluster,
         from_slot: int,
         should_follow: bool,
         generation: int,

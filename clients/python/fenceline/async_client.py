@@ -9,11 +9,11 @@ from weakref import WeakValueDictionary
 
 from fenceline import _native
 from fenceline._client_base import ClientBase
-from fenceline._drivers import AsyncDriver
+from fenceline._drivers import AsyncDriver, wait_for_condition
 from fenceline._submission import Payload, Submission
 from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
-# The driver of each event loop's clients with `should_share_links`.
+# The driver of each event loop's clients. A poller has a thread, so they share one.
 _shared_drivers = WeakValueDictionary[asyncio.AbstractEventLoop, AsyncDriver]()
 
 _Result = TypeVar("_Result")
@@ -36,7 +36,7 @@ class AsyncClient(ClientBase):
 
     async def __aexit__(self, exception_type: object, *exception_info: object) -> None:
         try:
-            if exception_type is None and not await self._driver.wait_until(
+            if exception_type is None and not await self._wait_until(
                 lambda: not self._backlog and self._has_reported_all_orders(), self._timeout
             ):
                 raise self._create_outcome_timeout_error()
@@ -46,10 +46,10 @@ class AsyncClient(ClientBase):
     async def wait_until_ready(self) -> int:
         """Waits for the session to open.
 
-        Returns the number of the previous process's last delivered order, or 0 without
-        `should_resume`.
+        Returns the number of the previous process's last delivered order, or 0 if the client
+        starts a new series of numbers.
         """
-        await self._driver.wait_until(self._has_finished_connecting, self._timeout)
+        await self._wait_until(self._has_finished_connecting, self._timeout)
         return self._get_resumed_order_number()
 
     async def submit(self, payload: Payload, timeout: float | None = None) -> int:
@@ -77,7 +77,7 @@ class AsyncClient(ClientBase):
 
     async def flush(self, timeout: float | None = None) -> bool:
         """Waits until every order has a final outcome. Returns False if `timeout` passes first."""
-        return await self._driver.wait_until(self._is_flushed, timeout)
+        return await self._wait_until(self._is_flushed, timeout)
 
     async def read_slot(self, slot: int) -> SlotContent:
         """Reads `slot`. Raises NOT_FOUND if it is not yet assigned."""
@@ -93,7 +93,7 @@ class AsyncClient(ClientBase):
         if self._backlog:
             # The native read waits only for the orders that it has accepted.
             submissions = [submission for submission, _ in self._backlog if submission]
-            await self._driver.wait_until(lambda: not submissions or submissions[-1].is_submitted())
+            await self._wait_until(lambda: not submissions or submissions[-1].is_submitted())
         rows = await self._read(
             lambda request: self._get_native().read_order_history(request, first_order_number)
         )
@@ -103,7 +103,7 @@ class AsyncClient(ClientBase):
         """Ends the session after the pending orders. Returns False if that times out."""
         self._get_native()  # Raises once the client is closed.
         self._enqueue_call(None)
-        return await self._driver.wait_until(self._is_close_finished, self._timeout)
+        return await self._wait_until(self._is_close_finished, self._timeout)
 
     async def abort_session(self) -> bool:
         """Like close_session, but refuses the orders that are not in flight."""
@@ -112,7 +112,7 @@ class AsyncClient(ClientBase):
 
     def close(self) -> None:
         """Drops the connections. Waiting calls raise, and pending orders may still commit."""
-        self._driver.remove_dispatcher(self._dispatch_events)
+        self._driver.remove_dispatcher(self._dispatcher_key)
         self._close_native()
         self._process_backlog()
         for submission in self._submissions.values():
@@ -120,18 +120,21 @@ class AsyncClient(ClientBase):
         for event in self._read_events.values():
             event.set()
 
-    def _get_shared_poller(self) -> _native.Poller:
+    def _select_poller(self, should_share_links: bool) -> _native.Poller:
         driver = _shared_drivers.get(asyncio.get_running_loop())
         return driver.poller if driver and driver.poller else _native.Poller()
 
-    def _start_driver(self, poller: _native.Poller) -> None:
+    def _start_driver(self, poller: _native.Poller, native: _native.Client) -> None:
         loop = asyncio.get_running_loop()
         driver = _shared_drivers.get(loop)
         self._driver = driver if driver and driver.poller is poller else AsyncDriver(poller)
-        self._driver.add_dispatcher(self._dispatch_events)
-        if self._should_share_links:
-            _shared_drivers[loop] = self._driver
+        _shared_drivers[loop] = self._driver
+        self._dispatcher_key = self._driver.add_dispatcher(self._dispatch_events)
+        native.report_events_to(self._driver.due_keys, self._dispatcher_key)
+        self._driver.request_poll()
         self._loop = loop
+        # Pulsed whenever a condition of _wait_until can have changed.
+        self._change = asyncio.Event()
         self._read_events: dict[int, asyncio.Event] = {}
         # The calls that wait under back-pressure, with their times. None is close_session. They
         # belong to the client, so that cancelling a task withdraws none.
@@ -144,6 +147,12 @@ class AsyncClient(ClientBase):
     def _dispatch_events(self) -> None:
         self._process_backlog()
         super()._dispatch_events()
+
+    async def _wait_until(
+        self, condition: Callable[[], object], timeout: float | None = None
+    ) -> bool:
+        self._driver.request_poll()
+        return await wait_for_condition(self._change, condition, timeout)
 
     def _is_flushed(self) -> bool:
         return super()._is_flushed() and not self._backlog
@@ -208,6 +217,8 @@ class AsyncClient(ClientBase):
             self._schedule_expiry(submission)
 
     def _process_backlog(self) -> None:
+        self._change.set()
+        self._change.clear()
         if self._backlog_timer is not None:
             self._backlog_timer.cancel()
         while self._backlog:

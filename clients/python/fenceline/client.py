@@ -117,17 +117,17 @@ class Client(ClientBase):
         self._close_native()
         self._raise_deferred_error()
 
-    def _get_shared_poller(self) -> _native.Poller:
-        raise FencelineError(
-            ErrorCode.INVALID_ARGUMENT,
-            "should_share_links needs a common event loop; use AsyncClient",
-        )
+    def _select_poller(self, should_share_links: bool) -> _native.Poller:
+        if should_share_links:
+            raise FencelineError(
+                ErrorCode.INVALID_ARGUMENT,
+                "should_share_links needs a common event loop; use AsyncClient",
+            )
+        return _native.Poller()
 
-    def _start_driver(self, poller: _native.Poller) -> None:
+    def _start_driver(self, poller: _native.Poller, native: _native.Client) -> None:
         self._driver = BlockingDriver(poller, self._dispatch_events, self._has_undispatched_events)
-        self._background_poller = BackgroundPoller(
-            poller, self._get_native(), self._driver.lock, self._timeout
-        )
+        self._background_poller = BackgroundPoller(poller, native, self._driver.lock, self._timeout)
         # The running calls whose payloads are not all accepted, outermost first.
         self._backlog: deque[Submission] = deque()
         # An exception that on_outcome raised after submit had accepted its order.

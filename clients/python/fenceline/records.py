@@ -14,13 +14,17 @@ class OrderStatus(Enum):
 
 
 class OrderOutcome(NamedTuple):
-    """The result of a submission. A committed order has a `slot`; any other has a `reason`."""
+    """The result of a submission. A committed order has a `slot`; any other has a `reason`.
+
+    `was_skipped` means that an earlier process delivered the order; see `first_order_number`.
+    """
 
     order_number: int
     status: OrderStatus
     slot: int
     was_unknown: bool
     reason: str
+    was_skipped: bool = False
 
 
 class AddressedMessage(NamedTuple):

@@ -7,6 +7,7 @@ from os import PathLike
 from typing import Any, Self, TypeVar
 
 from fenceline import _native
+from fenceline._cluster_cache import load_cluster
 from fenceline._drivers import AsyncDriver, BlockingDriver
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
 from fenceline.records import (
@@ -63,10 +64,12 @@ class _SubscriberBase(ABC):
         Iteration raises HISTORY_CHANGED if a restore has abandoned that slot or a delivered one.
         `delivered_batch_count` and `last_event_batch` come from get_position.
         """
+        # It keeps the cluster in the cache.
+        self._cluster = load_cluster(cluster_directory)
         poller = _native.Poller()
         self._native_subscriber: _native.Subscriber | None = _native.Subscriber(
             poller,
-            cluster_directory,
+            self._cluster,
             from_slot,
             should_follow,
             generation,

@@ -72,39 +72,45 @@ py::object to_python(const std::vector<OrderRange>& ranges) {
   return py::tuple(rows);
 }
 
-// Appends (request_id, value, None) or (request_id, None, error) to `replies`.
-template <typename T>
-std::function<void(const Result<T>&)> make_reply_callback(py::object replies, uint64_t request_id) {
-  return [replies = std::move(replies), request_id](const Result<T>& result) {
-    replies.attr("append")(result
-                               ? py::make_tuple(request_id, to_python(*result), py::none())
-                               : py::make_tuple(request_id, py::none(), to_python(result.error())));
-  };
-}
-
 struct BoundClient {
-  BoundClient(Poller& poller, const std::filesystem::path& cluster_directory, uint32_t client_id,
-              bool should_resume, bool can_skip_order_numbers, bool is_read_only, double timeout,
-              size_t max_pending_orders, bool has_lease, bool should_share_links)
-      : client(get_value_or_raise(Client::connect(
-            poller, get_value_or_raise(Cluster::load(cluster_directory)), client_id,
-            {.on_ready = [this](uint64_t order_number) { resumed_order_number = order_number; },
-             .on_outcome = [this](const OrderOutcome& outcome) { append_outcome(outcome); },
-             .on_closed = [this](const Error& error) { close_error = to_python(error); },
-             .should_resume = should_resume,
-             .can_skip_order_numbers = can_skip_order_numbers,
-             .is_read_only = is_read_only,
-             .timeout = to_duration(timeout),
-             .max_pending_orders = max_pending_orders,
-             .has_lease = has_lease,
-             .should_share_links = should_share_links}))) {}
+  BoundClient(Poller& poller, const Cluster& cluster, uint32_t client_id, ClientOptions options) {
+    options.on_ready = [this](uint64_t order_number) {
+      resumed_order_number = order_number;
+      report_event();
+    };
+    options.on_outcome = [this](const OrderOutcome& outcome) { append_outcome(outcome); };
+    options.on_closed = [this](const Error& error) {
+      close_error = to_python(error);
+      report_event();
+    };
+    client = get_value_or_raise(Client::connect(poller, cluster, client_id, std::move(options)));
+  }
+
+  void report_events_to(py::set keys, py::int_ own_key) {
+    due_keys = std::move(keys);
+    key = std::move(own_key);
+  }
+
+  void report_event() { due_keys.add(key); }
 
   void append_outcome(const OrderOutcome& outcome) {
     unknown_order_count += outcome.status == OrderStatus::kUnknown ? 1 : 0;
     unknown_order_count -= outcome.was_unknown ? 1 : 0;
-    append_to_outcomes(py::make_tuple(outcome.order_number, static_cast<int>(outcome.status),
-                                      outcome.slot, outcome.was_unknown,
-                                      outcome.error != nullptr ? outcome.error->message : ""));
+    append_to_outcomes(py::make_tuple(
+        outcome.order_number, static_cast<int>(outcome.status), outcome.slot, outcome.was_unknown,
+        outcome.error != nullptr ? outcome.error->message : "", outcome.was_skipped));
+    report_event();
+  }
+
+  // Appends (request_id, value, None) or (request_id, None, error) to `replies`.
+  template <typename T>
+  std::function<void(const Result<T>&)> make_reply_callback(uint64_t request_id) {
+    return [this, request_id](const Result<T>& result) {
+      replies.attr("append")(
+          result ? py::make_tuple(request_id, to_python(*result), py::none())
+                 : py::make_tuple(request_id, py::none(), to_python(result.error())));
+      report_event();
+    };
   }
 
   // Returns nullopt under back-pressure. It also appends the number to `order_numbers`, because a
@@ -126,16 +132,16 @@ struct BoundClient {
   }
 
   void read_slot(uint64_t request_id, uint64_t slot) {
-    client.value().read_slot(slot, make_reply_callback<SlotContent>(replies, request_id));
+    client.value().read_slot(slot, make_reply_callback<SlotContent>(request_id));
   }
 
   void read_latest_slot(uint64_t request_id) {
-    client.value().read_latest_slot(make_reply_callback<uint64_t>(replies, request_id));
+    client.value().read_latest_slot(make_reply_callback<uint64_t>(request_id));
   }
 
   void read_order_history(uint64_t request_id, uint64_t first_order_number) {
-    client.value().read_order_history(
-        first_order_number, make_reply_callback<std::vector<OrderRange>>(replies, request_id));
+    client.value().read_order_history(first_order_number,
+                                      make_reply_callback<std::vector<OrderRange>>(request_id));
   }
 
   [[nodiscard]] std::string describe_connection_error() const {
@@ -149,9 +155,34 @@ struct BoundClient {
   uint64_t last_order_number = 0;
   size_t unknown_order_count = 0;
   py::object close_error = py::none();
+  // Each event adds `key` to this set, which the clients of one poller share.
+  py::set due_keys;
+  py::int_ key;
   // Absent after close.
   std::optional<Client> client;
 };
+
+std::unique_ptr<BoundClient> create_client(
+    Poller& poller, const Cluster& cluster, uint32_t client_id,
+    std::optional<uint64_t> first_order_number, bool should_resume,
+    bool has_permanent_order_numbers, bool can_skip_order_numbers, bool has_waiting_orders,
+    bool is_read_only, double timeout, size_t max_pending_orders, size_t max_pending_bytes,
+    bool has_lease, bool has_standby_connections, bool should_share_links) {
+  return std::make_unique<BoundClient>(
+      poller, cluster, client_id,
+      ClientOptions{.first_order_number = first_order_number,
+                    .should_resume = should_resume,
+                    .can_skip_order_numbers = can_skip_order_numbers,
+                    .has_waiting_orders = has_waiting_orders,
+                    .is_read_only = is_read_only,
+                    .timeout = to_duration(timeout),
+                    .max_pending_orders = max_pending_orders,
+                    .max_pending_bytes = max_pending_bytes,
+                    .has_standby_connections = has_standby_connections,
+                    .has_permanent_order_numbers = has_permanent_order_numbers,
+                    .has_lease = has_lease,
+                    .should_share_links = should_share_links});
+}
 
 struct BoundSubscriber {
   // Delivery pauses when `events` has this size, until resume_delivery.
@@ -169,12 +200,11 @@ struct BoundSubscriber {
   // SubscriberOptions::delivered_batch_count and last_event_batch.
   using BatchPosition = std::pair<std::optional<uint64_t>, uint64_t>;
 
-  BoundSubscriber(Poller& poller, const std::filesystem::path& cluster_directory,
-                  uint64_t from_slot, bool should_follow, uint64_t generation,
-                  std::optional<uint64_t> delivered_batch_count,
+  BoundSubscriber(Poller& poller, Cluster cluster, uint64_t from_slot, bool should_follow,
+                  uint64_t generation, std::optional<uint64_t> delivered_batch_count,
                   std::optional<uint64_t> last_event_batch)
       : poller(poller),
-        cluster(get_value_or_raise(Cluster::load(cluster_directory))),
+        cluster(std::move(cluster)),
         options{
             .from_slot = from_slot,
             .on_order = [this](const DeliveredOrder& order) { append_order(order); },
@@ -395,6 +425,10 @@ struct BoundSubscriber {
 void define_module(py::module_& module) {
   module.attr("MAX_ORDER_BYTES") = kMaxOrderBytes;
 
+  py::class_<Cluster>(module, "Cluster").def(py::init([](const std::filesystem::path& directory) {
+    return get_value_or_raise(Cluster::load(directory));
+  }));
+
   py::class_<Poller>(module, "Poller")
       .def(py::init([] { return get_value_or_raise(Poller::create()); }))
       .def("poll", [](Poller& poller) { get_value_or_raise(poller.poll({})); })
@@ -406,8 +440,13 @@ void define_module(py::module_& module) {
       });
 
   py::class_<BoundClient>(module, "Client")
-      .def(py::init<Poller&, const std::filesystem::path&, uint32_t, bool, bool, bool, double,
-                    size_t, bool, bool>())
+      .def(py::init(&create_client), py::arg("poller"), py::arg("cluster"), py::arg("client_id"),
+           py::kw_only(), py::arg("first_order_number"), py::arg("should_resume"),
+           py::arg("has_permanent_order_numbers"), py::arg("can_skip_order_numbers"),
+           py::arg("has_waiting_orders"), py::arg("is_read_only"), py::arg("timeout"),
+           py::arg("max_pending_orders"), py::arg("max_pending_bytes"), py::arg("has_lease"),
+           py::arg("has_standby_connections"), py::arg("should_share_links"))
+      .def("report_events_to", &BoundClient::report_events_to)
       .def("try_submit", &BoundClient::try_submit)
       .def("read_slot", &BoundClient::read_slot)
       .def("read_latest_slot", &BoundClient::read_latest_slot)
@@ -426,8 +465,8 @@ void define_module(py::module_& module) {
       .def_readonly("close_error", &BoundClient::close_error);
 
   py::class_<BoundSubscriber>(module, "Subscriber")
-      .def(py::init<Poller&, const std::filesystem::path&, uint64_t, bool, uint64_t,
-                    std::optional<uint64_t>, std::optional<uint64_t>>())
+      .def(py::init<Poller&, Cluster, uint64_t, bool, uint64_t, std::optional<uint64_t>,
+                    std::optional<uint64_t>>())
       .def("get_generation", &BoundSubscriber::get_generation)
       .def("get_position", &BoundSubscriber::get_position)
       .def("start_iteration", &BoundSubscriber::start_iteration)

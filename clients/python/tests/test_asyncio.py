@@ -1,6 +1,7 @@
 """AsyncClient and AsyncSubscriber."""
 
 import asyncio
+import os
 import types
 from collections.abc import Coroutine, Generator
 from pathlib import Path
@@ -133,5 +134,24 @@ def test_order_history_includes_orders_under_back_pressure(running_cluster: Path
             history = await client.read_order_history()
             await asyncio.gather(*tasks)
             assert sum(order_range.order_count for order_range in history) == 20
+
+    asyncio.run(run_test())
+
+
+def test_clients_of_one_event_loop_share_a_thread_and_the_cluster_file(
+    stopped_cluster: Path,
+) -> None:
+    async def run_test() -> None:
+        clients = [AsyncClient(stopped_cluster, 0)]
+        thread_ids = set(os.listdir("/proc/self/task"))
+        clients += [AsyncClient(stopped_cluster, client_id) for client_id in range(1, 8)]
+        assert set(os.listdir("/proc/self/task")) <= thread_ids
+        assert all(client._cluster is clients[0]._cluster for client in clients)
+        with open(stopped_cluster / "cluster.toml", "a") as file:
+            file.write("# A new client must read this version.\n")
+        clients.append(AsyncClient(stopped_cluster, 8))
+        assert clients[-1]._cluster is not clients[0]._cluster
+        for client in clients:
+            client.close()
 
     asyncio.run(run_test())

@@ -1,0 +1,47 @@
+"""The keyword `first_order_number`."""
+
+from pathlib import Path
+
+import pytest
+
+from fenceline import Client, ErrorCode, FencelineError, OrderStatus
+
+CLIENT_ID = 9
+
+
+def get_next_order_number(cluster_directory: Path) -> int:
+    with Client(cluster_directory, CLIENT_ID, has_permanent_order_numbers=True) as client:
+        return client.wait_until_ready() + 1
+
+
+def test_repeated_work_reports_the_original_slots(running_cluster: Path) -> None:
+    first_number = get_next_order_number(running_cluster)
+    payloads = [b"BUY %d" % index for index in range(3000)]
+    with Client(running_cluster, CLIENT_ID, first_order_number=first_number) as client:
+        slots = [outcome.slot for outcome in client.commit_all(payloads[:2000])]
+    client = Client(
+        running_cluster, CLIENT_ID, first_order_number=first_number, max_pending_orders=100
+    )
+    outcomes = client.commit_all(payloads)
+    client.close()
+    assert [outcome.order_number - first_number for outcome in outcomes] == list(range(3000))
+    assert [outcome.was_skipped for outcome in outcomes] == [True] * 2000 + [False] * 1000
+    assert [outcome.slot for outcome in outcomes] == list(range(slots[0], slots[0] + 3000))
+
+
+def test_different_payload_is_refused(running_cluster: Path) -> None:
+    first_number = get_next_order_number(running_cluster)
+    with Client(running_cluster, CLIENT_ID, first_order_number=first_number) as client:
+        client.commit(b"BUY")
+    with Client(running_cluster, CLIENT_ID, first_order_number=first_number) as client:
+        outcomes = client.commit_all([b"SELL", b"next"])
+    assert [outcome.status for outcome in outcomes] == [OrderStatus.REFUSED] * 2
+    assert "different payload" in outcomes[0].reason
+    assert get_next_order_number(running_cluster) == first_number + 1
+
+
+def test_invalid_first_number_raises(running_cluster: Path) -> None:
+    for first_number in 0, get_next_order_number(running_cluster) + 1:
+        with pytest.raises(FencelineError, match="first.order.number") as raised:
+            Client(running_cluster, CLIENT_ID, first_order_number=first_number).wait_until_ready()
+        assert raised.value.code is ErrorCode.INVALID_ARGUMENT
