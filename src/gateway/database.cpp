@@ -1,5 +1,6 @@
 #include "gateway/database.h"
 
+#include <fcntl.h>
 #include <sqlite3.h>
 #include <unistd.h>
 
@@ -7,9 +8,17 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "base/overloaded.h"
 
 namespace fenceline::gateway {
+namespace {
+
+bool is_out_of_space(int error_number) {
+  return error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG;
+}
+
+}  // namespace
 
 uint64_t Database::Row::get_integer(int column) const {
   return sqlite3_column_int64(statement_, column);
@@ -20,7 +29,25 @@ std::string Database::Row::get_blob(int column) const {
   return {data, data + sqlite3_column_bytes(statement_, column)};
 }
 
-Database::Database(std::filesystem::path path) : path_(std::move(path)) {
+Database::Database(std::filesystem::path path) : path_(std::move(path)) { open_connection(); }
+
+void Database::remove_files(const std::filesystem::path& path) {
+  for (const char* suffix : {"-wal", "-shm", ""}) {
+    ::unlink((path.string() + suffix).c_str());
+  }
+}
+
+void Database::recreate_file() {
+  statements_.clear();
+  connection_.reset();
+  remove_files(path_);
+  open_connection();
+}
+
+void Database::open_connection() {
+  // The file holds decrypted messages. SQLite gives its journal the same mode.
+  std::ignore = FileDescriptor(
+      ::open(path_.c_str(), O_CREAT | O_EXCL | O_RDONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
   sqlite3* connection = nullptr;
   record_result(sqlite3_open(path_.c_str(), &connection));
   connection_.reset(connection, sqlite3_close);
@@ -101,7 +128,12 @@ void Database::record_result(int code) {
         code == SQLITE_CONSTRAINT || code == SQLITE_TOOBIG ||
         (code == SQLITE_READONLY && sqlite3_extended_errcode(connection_.get()) == code &&
          ::access(path_.c_str(), W_OK) == 0);
-    is_disk_full_ = code == SQLITE_FULL;
+    // SQLite reports SQLITE_FULL only for ENOSPC from a write: not for a quota, a sync, the growth
+    // of the -shm file or the creation of a file. After a failed COMMIT, only the file has errno.
+    is_disk_full_ = code == SQLITE_FULL ||
+                    (code == SQLITE_IOERR && is_out_of_space(get_last_errno())) ||
+                    ((code == SQLITE_IOERR || code == SQLITE_CANTOPEN) &&
+                     is_out_of_space(sqlite3_system_errno(connection_.get())));
     status_ = make_error(is_corrupt ? ErrorCode::kCorrupt : ErrorCode::kSystem, "{}: {}",
                          path_.string(), sqlite3_errstr(code));
   }

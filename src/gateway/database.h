@@ -32,20 +32,27 @@ class Database {
     sqlite3_stmt* statement_;
   };
 
-  // Creates the file if it is missing.
+  // Creates the file if it is missing. Only its owner can read it.
   explicit Database(std::filesystem::path path);
+
+  // Removes the database at `path` with its journal.
+  static void remove_files(const std::filesystem::path& path);
+  // Continues with an empty file. Unlike a deletion of all rows, that needs no space.
+  void recreate_file();
 
   // `sql` is a string literal. `visit_row` returns false to skip the remaining rows.
   void run_statement(std::string_view sql, std::initializer_list<Parameter> parameters = {},
                      const std::function<bool(const Row&)>& visit_row = {});
   [[nodiscard]] const Result<>& get_status() const { return status_; }
-  // If the failure was a full disk, undoes the transaction, clears the status and returns true.
+  // If the failure was a full disk or quota, undoes the transaction, clears the status and returns
+  // true.
   [[nodiscard]] bool roll_back_if_disk_full();
   // If the failure was the disk's error for a read, clears the status and returns that error. No
   // transaction may be open.
   [[nodiscard]] std::optional<Error> take_read_error();
 
  private:
+  void open_connection();
   void record_result(int code);
   [[nodiscard]] int get_last_errno() const;
 

@@ -46,9 +46,17 @@ uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
 IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes)
     : database_(path), reserve_path_(path.parent_path() / "reserve"), max_bytes_(max_bytes) {
   free_space_for_opening(reserve_path_);
+  create_tables();
+}
+
+void IndexFile::create_tables() {
   database_.run_statement("PRAGMA journal_mode = WAL");
   database_.run_statement("PRAGMA synchronous = NORMAL");
   database_.run_statement("PRAGMA wal_autocheckpoint = 32");
+  database_.run_statement("PRAGMA journal_size_limit = 4194304");
+  // Debian's default zeroes each freed page, so a deletion would write its size to the journal.
+  database_.run_statement("PRAGMA secure_delete = FAST");
+  // `stream` has no type, so SQLite searches its index only for a value without one, such as +id.
   database_.run_statement(
       "CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY, first_slot, next_slot, "
       "generation)");
@@ -71,7 +79,7 @@ void IndexFile::add_checksum_tables() {
   database_.run_statement("CREATE TABLE summary (id INTEGER PRIMARY KEY, checksum)");
   database_.run_statement("CREATE TABLE starts (id INTEGER PRIMARY KEY, first_number)");
   database_.run_statement(
-      "INSERT INTO starts SELECT id, ifnull((SELECT first_number FROM chunks WHERE stream = id "
+      "INSERT INTO starts SELECT id, ifnull((SELECT first_number FROM chunks WHERE stream = +id "
       "ORDER BY chunks.end_number LIMIT 1), end_number) FROM streams");
   load_summary();
   store_summary_checksum();
@@ -149,17 +157,10 @@ Result<> IndexFile::start_update(IndexUpdate update) {
 }
 
 bool IndexFile::prepare_update() {
-  const IndexUpdate& update = *update_;
-  if (update.is_restarted) {
-    database_.run_statement("DELETE FROM chunks");
-    database_.run_statement("DELETE FROM streams");
-    database_.run_statement("DELETE FROM starts");
-    ranges_.clear();
-  }
-  // The deletions of a restart could not be undone.
-  bool is_divisible = !update.is_restarted;
-  for (const StreamUpdate& stream : update.streams) {
+  bool is_divisible = true;
+  for (const StreamUpdate& stream : update_->streams) {
     if (stream.is_restarted) {
+      // A later transaction could not undo this.
       database_.run_statement("DELETE FROM chunks WHERE stream = ?", {stream.id});
       is_divisible = false;
     }
@@ -183,6 +184,14 @@ Result<> IndexFile::continue_update(TimePoint deadline) {
 
 Result<> IndexFile::write_transaction() {
   const UpdateProgress start_progress = progress_;
+  const bool is_restarting = update_->is_restarted && !progress_.is_prepared;
+  if (is_restarting) {
+    database_.recreate_file();
+    state_ = {};
+    ranges_.clear();
+    may_have_stale_chunks_ = false;
+    create_tables();
+  }
   database_.run_statement("BEGIN");
   bool is_complete = false;
   if (progress_.is_prepared || !delete_obsolete_chunks()) {
@@ -193,6 +202,10 @@ Result<> IndexFile::write_transaction() {
   is_disk_full_ = database_.roll_back_if_disk_full();
   if (is_disk_full_) {
     progress_ = start_progress;
+    if (is_restarting) {
+      ::unlink(reserve_path_.c_str());
+      return {};
+    }
     if (get_used_bytes() > max_bytes_) {
       ::unlink(reserve_path_.c_str());
     }
@@ -261,7 +274,7 @@ bool IndexFile::delete_obsolete_chunks() {
   if (may_have_stale_chunks_) {
     database_.run_statement(
         "DELETE FROM chunks WHERE rowid IN (SELECT chunks.rowid FROM streams CROSS JOIN chunks "
-        "ON stream = id AND chunks.end_number > streams.end_number) RETURNING stream",
+        "ON stream = +id AND chunks.end_number > +streams.end_number) RETURNING stream",
         {}, [&](const Row& /*row*/) { return has_deleted = true; });
   }
   if (has_deleted || get_used_bytes() <= max_bytes_) {

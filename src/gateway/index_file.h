@@ -3,6 +3,7 @@
 // Invariant: the file describes the log up to IndexState::next_slot exactly. A power cut can lose
 // the latest updates, which the log then supplies again.
 // Every value that it returns has passed a checksum, and a missing row counts as damage.
+// No statement visits more chunks than it returns or deletes.
 // Limit: `max_bytes`; beyond it the oldest chunks are deleted, and the numbering continues.
 // Thread: one at a time. Every method blocks on the disk.
 #pragma once
@@ -76,6 +77,7 @@ class IndexFile {
     size_t chunk_index = 0;
   };
 
+  void create_tables();
   void load_summary();
   [[nodiscard]] Result<> load_verified_summary();
   // Adds the tables that a new file and a file of release 0.2.0 lack.
@@ -84,7 +86,7 @@ class IndexFile {
   void store_range(StreamId id, StoredRange range);
   void store_summary_checksum();
   [[nodiscard]] Result<> write_transaction();
-  // Runs the deletions of the update. Returns false if it must complete in the same transaction.
+  // Deletes the restarted streams. Returns false if it must complete in the same transaction.
   [[nodiscard]] bool prepare_update();
   // Returns true if the update is complete.
   [[nodiscard]] bool write_chunks(size_t max_bytes);

@@ -307,9 +307,6 @@ std::string_view StreamIndex::find_disk_problem() const {
 
 void StreamIndex::open_file() {
   file_ = nullptr;
-  // The file holds decrypted messages. SQLite gives its journal the same mode.
-  std::ignore = FileDescriptor(
-      ::open(options_.path.c_str(), O_CREAT | O_RDONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
   file_ = std::make_unique<IndexFile>(options_.path, options_.max_bytes);
   if (Result<IndexUpdate> summary = (*file_)->read_summary()) {
     log_thread_.post_task([this, summary = std::move(*summary)] { follow_log(summary); });
@@ -345,9 +342,7 @@ void StreamIndex::continue_storing() {
 void StreamIndex::close_failed_file(const Error& error) {
   file_ = tl::make_unexpected(error);
   if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kHistoryChanged) {
-    for (const char* suffix : {"-wal", "-shm", ""}) {
-      ::unlink((options_.path.string() + suffix).c_str());
-    }
+    Database::remove_files(options_.path);
   }
   log_thread_.post_task([this, error] { enter_failed_state(error); });
 }

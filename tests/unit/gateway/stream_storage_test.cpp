@@ -137,10 +137,11 @@ TEST_F(StreamStorageTest, ReaderDoesNotWaitForAnIncompleteUpdate) {
   EXPECT_EQ(read_from(1).value(), list_slots(1, 50'000));
 }
 
-// While it exists, SQLite's writes after the first `write_count` fail with ENOSPC.
+// While it exists, SQLite's writes after the first `write_count` fail with `error_number`.
 class FullDisk {
  public:
-  explicit FullDisk(int write_count) {
+  explicit FullDisk(int write_count, int error_number = ENOSPC) {
+    write_error_number = error_number;
     remaining_write_count = write_count;
     replace_write_call(reinterpret_cast<sqlite3_syscall_ptr>(&write_or_fail));
   }
@@ -155,11 +156,12 @@ class FullDisk {
   }
 
   static ssize_t write_or_fail(int descriptor, const void* data, size_t size, off_t offset) {
-    errno = ENOSPC;
+    errno = write_error_number;
     return --remaining_write_count < 0 ? -1 : ::pwrite(descriptor, data, size, offset);
   }
 
   static inline int remaining_write_count = 0;
+  static inline int write_error_number = 0;
 };
 
 TEST_F(StreamStorageTest, UpdateStaysReadableOnAFullDiskAndCompletesLater) {
@@ -178,6 +180,118 @@ TEST_F(StreamStorageTest, UpdateStaysReadableOnAFullDiskAndCompletesLater) {
     reopen_file();
     EXPECT_EQ(read_from(1).value(), list_slots(1, order_count));
   }
+}
+
+TEST_F(StreamStorageTest, QuotaAndFileSizeLimitCountAsAFullDisk) {
+  uint64_t order_count = 0;
+  for (const int error_number : {EDQUOT, EFBIG}) {
+    for (const int write_count : {0, 20, 120}) {
+      add_orders(order_count + 1, 50'000);
+      order_count += 50'000;
+      {
+        const FullDisk disk(write_count, error_number);
+        store_update();
+        ASSERT_TRUE(file->is_disk_full());
+      }
+      ASSERT_TRUE(file->continue_update(kNoDeadline));
+      EXPECT_EQ(read_from(1).value(), list_slots(1, order_count));
+    }
+  }
+}
+
+TEST_F(StreamStorageTest, RestartFreesTheFileInsteadOfWritingIt) {
+  add_orders(1, 500'000);
+  store_update();
+  table = StreamTable({}, {.state = {600'000, 600'000}, .is_restarted = true});
+  add_orders(1, 10);
+  {
+    const FullDisk disk(/*write_count=*/200);
+    store_update();
+    ASSERT_FALSE(file->is_disk_full());
+  }
+  uintmax_t directory_bytes = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
+    directory_bytes += entry.file_size();
+  }
+  EXPECT_LT(directory_bytes, kMiB);
+  reopen_file();
+  EXPECT_EQ(read_from(1).value(), list_slots(600'000, 600'009));
+}
+
+TEST_F(StreamStorageTest, RestartOnAFullDiskCompletesLater) {
+  for (const int write_count : {0, 1, 5, 10, 20, 40}) {
+    table = StreamTable({}, {.state = {100, 100}, .is_restarted = true});
+    add_orders(1, 50'000);
+    {
+      const FullDisk disk(write_count);
+      store_update();
+      ASSERT_TRUE(file->is_disk_full());
+    }
+    ASSERT_TRUE(file->continue_update(kNoDeadline));
+    reopen_file();
+    EXPECT_EQ(read_from(1).value(), list_slots(100, 50'099));
+  }
+}
+
+// While it exists, it counts the instructions that SQLite runs on new connections.
+class InstructionCounter {
+ public:
+  InstructionCounter() {
+    count = 0;
+    sqlite3_auto_extension(reinterpret_cast<void (*)()>(&observe_connection));
+  }
+  InstructionCounter(const InstructionCounter&) = delete;
+  InstructionCounter& operator=(const InstructionCounter&) = delete;
+  ~InstructionCounter() { sqlite3_reset_auto_extension(); }
+
+  static inline uint64_t count = 0;
+
+ private:
+  static int observe_connection(sqlite3* connection, char** /*error*/, const void* /*api*/) {
+    sqlite3_progress_handler(
+        connection, 1, [](void* /*context*/) { return ++count, 0; }, nullptr);
+    return SQLITE_OK;
+  }
+};
+
+// A trading day gives each stream thousands of chunks, so no statement may depend on their number.
+TEST_F(StreamStorageTest, WorkDoesNotGrowWithTheStoredChunks) {
+  constexpr uint32_t kClientCount = 50;
+  uint64_t order_number = 0;
+  const auto store_one_chunk_per_client = [&] {
+    ++order_number;
+    for (uint32_t client_id = 0; client_id < kClientCount; ++client_id) {
+      table.add_slot({.slot = table.get_state().next_slot,
+                      .client_id = client_id,
+                      .order_number = order_number,
+                      .is_permanent_number = true});
+    }
+    store_update();
+  };
+  // Runs each statement: the upgrade from 0.2.0, a start, an update, a read and the size limit.
+  const auto count_instructions = [&](uint64_t chunks_per_stream) {
+    while (order_number < chunks_per_stream) {
+      store_one_chunk_per_client();
+    }
+    file.reset();
+    {
+      Database database(path);
+      database.run_statement("DROP TABLE summary");
+      database.run_statement("DROP TABLE starts");
+      database.run_statement("PRAGMA user_version = 0");
+      EXPECT_TRUE(database.get_status());
+    }
+    const InstructionCounter counter;
+    reopen_file();
+    store_one_chunk_per_client();
+    EXPECT_EQ(read_from(order_number).value().size(), 1);
+    reopen_file(/*max_bytes=*/0);
+    EXPECT_TRUE(file->start_update(table.take_update()));
+    reopen_file();
+    return InstructionCounter::count;
+  };
+  const uint64_t small_count = count_instructions(10);
+  EXPECT_LT(count_instructions(400), small_count + small_count / 10);
 }
 
 TEST_F(StreamStorageTest, RestartOnAFullDiskServesNoReplacedChunk) {
