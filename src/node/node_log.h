@@ -1,7 +1,8 @@
-// A node's log on standard error. Messages pass through a bounded queue to a writer thread; when
-// the queue is full or nobody reads standard error, messages are dropped.
+// A process's log on standard error. Lines pass through a queue to a writer thread, so a reader
+// that pauses blocks no caller and loses no line.
 //
-// Thread: any.
+// Limit: kMaxQueuedBytes. Further lines are dropped, and a line in their position counts them. The
+// destructor waits at most kExitTimeout for the reader. Thread: any.
 #pragma once
 
 #include <memory>
@@ -9,10 +10,6 @@
 #include <spdlog/fwd.h>
 
 #include "wire/endpoint.h"
-
-namespace spdlog::details {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}
 
 namespace fenceline::node {
 
@@ -25,8 +22,6 @@ class NodeLog {
 
  private:
   std::shared_ptr<spdlog::logger> logger_;
-  // Declared last, so that the thread ends before the logger does.
-  std::shared_ptr<spdlog::details::thread_pool> writer_thread_;
 };
 
 }  // namespace fenceline::node

@@ -5,5 +5,5 @@ fenceline_add_test(net_test LABEL unit
           heartbeat_test.cpp listen_host_test.cpp name_lookup_test.cpp send_progress_test.cpp
           system_limits_test.cpp record_layer_test.cpp ordered_channel_test.cpp connection_test.cpp
   DEPENDS fenceline_harness fenceline_net)
-fenceline_add_test(node_test LABEL unit SOURCES memory_teardown_test.cpp node_runtime_test.cpp
+fenceline_add_test(node_test LABEL unit SOURCES memory_teardown_test.cpp node_log_test.cpp node_runtime_test.cpp
   DEPENDS fenceline_harness fenceline_node)
