@@ -1,4 +1,5 @@
-// `fenceline gateway`: SoupBinTCP order entry and feed.
+// `fenceline gateway`: SoupBinTCP order entry and feed. `fenceline copy-gateway-index`: the start
+// of another gateway's index.
 #include "gateway/gateway.h"
 
 #include <csignal>
@@ -7,6 +8,7 @@
 #include "base/version.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "gateway/index_directory.h"
 #include "node/node_log.h"
 
 namespace fenceline::cli {
@@ -56,6 +58,28 @@ Result<> run_gateway(const gateway::GatewayOptions& options) {
   return {};
 }
 
+struct CopyOptions {
+  std::filesystem::path input_directory;
+  std::filesystem::path output_directory;
+};
+
+Result<> run_copy(const CopyOptions& options) {
+  FENCELINE_RETURN_IF_ERROR(gateway::copy_index(options.input_directory, options.output_directory));
+  write_output(
+      fmt::format("Copied the index to {}. Start its gateway before retention passes it.\n",
+                  options.output_directory.string()));
+  return flush_output();
+}
+
+void add_copy_command(CLI::App& app) {
+  auto [parser, options] = add_command(
+      app, "copy-gateway-index", "Copy the index of a running gateway, for another one", run_copy);
+  parser.add_option("--input", options.input_directory, "Index directory of the running gateway")
+      ->required();
+  parser.add_option("--index-directory", options.output_directory, "Directory for the copy")
+      ->required();
+}
+
 }  // namespace
 
 void add_gateway_command(CLI::App& app) {
@@ -83,6 +107,7 @@ void add_gateway_command(CLI::App& app) {
   add_integer_option(parser, "--max-index-gigabytes", options.max_index_gigabytes, 1, 1'000'000,
                      "Size beyond which the index deletes its oldest messages")
       ->capture_default_str();
+  add_copy_command(app);
 }
 
 }  // namespace fenceline::cli

@@ -241,7 +241,7 @@ std::string_view Gateway::find_health_problem() const {
   }
   return index_->can_number_messages()
              ? ""
-             : "the index lacks messages.first_slot; copy another gateway's index";
+             : "the index lacks messages.first_slot; run copy-gateway-index on another gateway";
 }
 
 monitoring::HealthReport Gateway::make_health_report() const {

@@ -1,9 +1,7 @@
 #include "gateway/stream_index.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include "base/error.h"
+#include "gateway/index_directory.h"
 #include "gateway/soupbintcp.h"
 
 namespace fenceline::gateway {
@@ -20,24 +18,12 @@ constexpr std::chrono::seconds kFileReadTimeout(10);
 // The index catches up at least this often, and is not ready if that takes longer.
 constexpr std::chrono::seconds kMaxLag(1);
 
-Result<FileDescriptor> lock_directory(const std::filesystem::path& index_path) {
-  const std::filesystem::path directory = index_path.parent_path();
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (error || ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorCode::kSystem, "cannot use {}: {}; choose another --index-directory",
-                      directory.string(), error ? error.message() : "it is locked or unreadable");
-  }
-  return lock;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<StreamIndex>> StreamIndex::create(const Cluster& cluster,
                                                          IndexOptions options,
                                                          LogWriter write_log) {
-  Result<FileDescriptor> lock = lock_directory(options.path);
+  Result<FileDescriptor> lock = lock_index_directory(options.path.parent_path());
   FENCELINE_RETURN_IF_ERROR(lock);
   Result<Poller> log_poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(log_poller);
