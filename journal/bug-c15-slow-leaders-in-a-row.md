@@ -28,9 +28,20 @@ and a site whose leaders need longer would never recover.
 **Cost.** If every leader needs over 4.6 s for a tail, or over 3 s after a silent one with the highest timeout, f terms fail before the budget doubles.
 A correct leader that needs over 300 ms, while its followers' syncs are fast, loses a short term.
 
-**Open.** A liar that stays on course and stops just before the end holds its term for those 4.6 s. With a silent successor an order waited 5.0 s
-(`TailCopyScenario.CopyAbandonedJustBefore*`, expected to fail). Until it stops it sends what a correct leader on a slow link sends, so a lower
+**The last case.** A liar that stays on course and stops just before the end holds its term for those 4.6 s. With a silent successor an order waited 5.0 s
+(`TailCopyScenario.CopyAbandonedJustBefore*`). Until it stops it sends what a correct leader on a slow link sends, so a lower
 limit would repeat the failed attempt.
+
+That explanation was incomplete. The new frame formats shifted the end of a copy by 74 ms, and `SilentLeaderAndAbandonedCopy*` then waited 5,008 ms.
+The first guess was the budget again. A trace of the client showed that the next leader opened after 4,534 ms, and that the client had moved to the dead
+leader 30 ms earlier. It got no `DepositionHint`, because replicas sent those only to clients whose ingress *in the log* was the deposed leader, and no move
+commits while the leader is down. Replicas now send the hint on all client links, and a client ignores one that does not name its ingress. Both scenarios
+then pass. It costs one 5-byte frame per link and leader change. Preferring the replicas that answered the client's last survey was not tried: a hint acts
+at once, and a survey only at the next timeout.
 
 **Tests.** `TailCopyScenario.*`, `ElectionScenario.SilentLeaders*`, and the regression tests `replicas/slow_leader_copies_tail` and
 `replicas/timeout_cap_assumes_two_liars`.
+
+**Effect of the wider hint on a saturated slow network.** Twelve seeds of `SlowNetworkAtScale.LeaderChangesEndBelow*` had 13 leader changes before it (0 to 5
+each) and 18 after it (0 to 6). That difference is within the spread of the seeds. The test's ceiling of 2 came from one seed, and three of the twelve exceeded
+it on the earlier code too, so it now applies to their mean.

@@ -340,14 +340,8 @@ void Ingress::report_deposition(ReplicaId previous_leader) {
   if (previous_leader == context_.self || previous_leader == context_.config.get_leader(term_)) {
     return;
   }
-  const std::vector<session::ClientState>& states = context_.state.get_clients();
-  for (ClientId client; client.value < states.size(); ++client.value) {
-    if (states[client.value].ingress == previous_leader) {
-      for (const wire::LinkId link : clients_.get_links(client)) {
-        context_.host.send(link, session::DepositionHint{previous_leader});
-      }
-    }
-  }
+  // The log does not show which clients moved to that leader while it committed nothing.
+  clients_.broadcast_message(session::DepositionHint{previous_leader});
 }
 
 void Ingress::send_status(wire::LinkId link, ClientLink& client_link) {

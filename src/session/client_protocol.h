@@ -153,7 +153,7 @@ struct NodeReplacements {
   FENCELINE_FIELDS(changes)
 };
 
-// A hint to the clients of `leader` that it has lost its term. It may hang, and its clients would
+// A hint to all linked clients that `leader` has lost its term. It may hang, and its clients would
 // otherwise wait for their timeout.
 struct DepositionHint {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 21;

@@ -201,7 +201,7 @@ TEST_F(TailCopyScenario, CopyThatCannotEndInTimeAfterASilentLeaderLosesItsTerm) 
   EXPECT_LT(simulation.get_history().get_max_latency() / 1ms, kRecoveryTimeout / 1ms);
 }
 
-// Expected to fail: followers cannot tell this leader from a correct one until it stops.
+// Followers cannot tell this leader from a correct one until it stops.
 TEST_F(TailCopyScenario, CopyAbandonedJustBeforeItsEndFitsTheRecoveryTimeout) {
   raise_timeouts(simulation, simulation.get_memory_nodes({3, 4}));
   simulation.get_replica(2).set_behavior(faulty::Behavior::kSilent);
@@ -210,11 +210,7 @@ TEST_F(TailCopyScenario, CopyAbandonedJustBeforeItsEndFitsTheRecoveryTimeout) {
   simulation.get_replica(1).cut_power();
   ASSERT_TRUE(simulation.wait_until_ready());
   ASSERT_THAT(simulation.get_history().get_violations(), IsEmpty());
-  const Duration latency = simulation.get_history().get_max_latency();
-  ASSERT_LT(latency / 1ms, 6000);
-  if (latency > kRecoveryTimeout) {
-    GTEST_SKIP() << "expected failure: an order waited " << latency / 1ms << " ms";
-  }
+  EXPECT_LT(simulation.get_history().get_max_latency() / 1ms, kRecoveryTimeout / 1ms);
 }
 
 TEST_F(TailCopyScenario, CopyThatIsTooSlowForEveryLeaderCompletesInALaterTerm) {
