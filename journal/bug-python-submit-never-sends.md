@@ -33,3 +33,6 @@ the check of the process and the second thread; their shares were not measured. 
 
 `test_accepted_orders.py`. All of its tests but the one for the bounded exit fail on release 0.3.0; that of the `with` block does so already because it passes a `memoryview`. Two regression tests used "does not poll" to keep a client away from the
 cluster, and now hold the lock for that.
+
+**A regression of the fix.** The wait at the program's end lasted for the client's timeout, so a client with an infinite one kept the process alive for
+as long as the cluster was down. All tests passed, and then pytest never exited: one of them leaves such a client open. The wait now ends after 10 s at most.

@@ -15,6 +15,8 @@ MIN_SLEEP_SECONDS = 0.001
 MAX_SLEEP_SECONDS = 0.01
 # The thread outlasts the last pending order by this time, so a busy client does not restart it.
 IDLE_TIMEOUT_SECONDS = 0.1
+# Twice the longest recovery. A client without a timeout must not keep a program from ending.
+MAX_EXIT_TIMEOUT_SECONDS = 10.0
 
 
 class BackgroundPoller:
@@ -22,7 +24,7 @@ class BackgroundPoller:
 
     An idle client is not polled, so the lease of an application that hangs still expires. The
     thread is no daemon: after the main thread has ended, the interpreter waits for the first
-    outcome of each order, for at most `exit_timeout`.
+    outcome of each order, for at most `exit_timeout` or MAX_EXIT_TIMEOUT_SECONDS.
     """
 
     def __init__(
@@ -36,7 +38,7 @@ class BackgroundPoller:
         self._poller = poller
         self._client = client
         self._lock = lock
-        self._exit_timeout = exit_timeout
+        self._exit_timeout = min(exit_timeout, MAX_EXIT_TIMEOUT_SECONDS)
         self._thread: threading.Thread | None = None
         self._is_stopped = False
 

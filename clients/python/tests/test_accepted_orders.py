@@ -55,6 +55,11 @@ def test_exit_waits_no_longer_than_the_timeout_of_the_client(stopped_cluster: Pa
     subprocess.run([sys.executable, "-c", program, stopped_cluster], check=True, timeout=30)
 
 
+def test_program_ends_although_its_client_has_no_timeout(stopped_cluster: Path) -> None:
+    program = "import sys, fenceline as f; f.Client(sys.argv[1], 0, timeout=1e999).submit(b'a')"
+    subprocess.run([sys.executable, "-c", program, stopped_cluster], check=True, timeout=30)
+
+
 def test_with_block_delivers_its_orders(running_cluster: Path) -> None:
     async def submit_asynchronously() -> None:
         async with AsyncClient(running_cluster, 1, on_outcome=outcomes.append) as async_client:
