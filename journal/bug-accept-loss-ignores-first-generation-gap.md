@@ -1,3 +1,5 @@
+Superseded by [lost-or-expired-history.md](lost-or-expired-history.md) where this entry leaves a case open.
+
 # In generation 0, `accept-loss` ignored the loss of old history
 
 Found by an independent tester (a model) of the operator's tools.

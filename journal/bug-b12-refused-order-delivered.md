@@ -1,3 +1,5 @@
+Superseded by [unproven-slots.md](unproven-slots.md) where this entry leaves a case open.
+
 # B12: a refused order was delivered after a restore
 
 Found by an independent tester (a model) of backup and restore. Fixed in part.

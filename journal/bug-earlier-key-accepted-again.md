@@ -1,3 +1,5 @@
+Superseded by [operator-log-baseline.md](operator-log-baseline.md) where this entry leaves a case open.
+
 # A replaced client key was accepted again from another site directory
 
 **Found by** a review of the fix for [B7](bug-b7-rekeying.md), and reproduced on the real programs.

@@ -1,3 +1,5 @@
+Superseded by [lost-or-expired-history.md](lost-or-expired-history.md) where this entry leaves a case open.
+
 # `accept-loss` ended an intact generation 0
 
 Found by an independent tester (a model) of the latest fixes. It was a regression of commit 4a9aa98.

@@ -1,3 +1,5 @@
+Superseded by [operator-log-baseline.md](operator-log-baseline.md) where this entry leaves a case open.
+
 # After retention, `accept-loss` repeats a superseded revocation
 
 Found by an independent tester (a model) of the operator's tools.

@@ -1,3 +1,5 @@
+Superseded by [unproven-slots.md](unproven-slots.md) where this entry leaves a case open.
+
 # Survivors that were still mirroring lost the orders that they had stored
 
 Found as the remainder of [running replicas](bug-running-replicas-trim-survivors.md), which an independent tester (a model) of the

@@ -1,3 +1,5 @@
+Superseded by [durability-of-old-stores.md](durability-of-old-stores.md) where this entry leaves a case open.
+
 # A7 remained for data directories of 0.2.0
 
 Found by an independent tester (a model) of the storage fixes. A power cut, an upgrade and `set-durability

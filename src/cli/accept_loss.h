@@ -11,6 +11,9 @@ namespace fenceline::cli {
 struct LossOptions {
   bool are_absent_disks_erased = false;
   bool should_skip_unreadable_data = false;
+  bool can_use_incomplete_log = false;
+  bool should_keep_unproven_slots = false;
+  bool should_drop_unproven_slots = false;
 };
 
 void add_loss_options(CLI::App& parser, LossOptions& options);

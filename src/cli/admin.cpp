@@ -98,10 +98,12 @@ Result<> set_durability(const OperatorClient& client, const AdminOptions& option
 }
 
 // With a new key, a memory node's disk counts as old, so it rejoins from a majority of its peers.
+// Its former process serves no history afterwards.
 Result<> require_voting_peers(const OperatorClient& client, Principal node) {
   const Result<learner::Membership> membership = client.read_membership();
   FENCELINE_RETURN_IF_ERROR(membership);
   uint32_t voting_count = 0;
+  bool has_healthy_peer = false;
   std::string other_peers;
   for (const NodeStatus& peer : client.get_status().nodes) {
     if (peer.node.role != Role::kMemoryNode || peer.node == node) {
@@ -112,6 +114,7 @@ Result<> require_voting_peers(const OperatorClient& client, Principal node) {
         membership->get_node(peer.node).key != client.get_config().get_node(peer.node).key;
     const std::string_view state =
         is_replaced ? "replaced, which this cluster.toml does not show" : peer.get_state();
+    has_healthy_peer |= state == "healthy";
     if (state == "healthy" || state == "mirroring") {
       ++voting_count;
     } else {
@@ -124,6 +127,13 @@ Result<> require_voting_peers(const OperatorClient& client, Principal node) {
                       "the command was not sent, because {} needs {} voting peers to rejoin with a "
                       "new key; start these with their current keys, and wait until they vote:{}",
                       to_string(node), majority, other_peers);
+  }
+  if (!has_healthy_peer) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the command was not sent, because no other memory node holds the whole "
+                      "history, so it could lock out the only copy; wait until a peer of {} is "
+                      "healthy, or run `fenceline admin accept-loss` if that copy is lost",
+                      to_string(node));
   }
   return {};
 }

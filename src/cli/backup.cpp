@@ -9,15 +9,8 @@
 namespace fenceline::cli {
 namespace {
 
-struct BackupOptions {
-  history::SourceOptions source;
-  uint64_t from_slot = 0;
-  std::filesystem::path output_directory;
-};
-
-Result<> run_backup(const BackupOptions& options) {
-  const Result<history::BackupSummary> summary =
-      history::create_backup(options.source, options.from_slot, options.output_directory);
+Result<> run_backup(const history::BackupOptions& options) {
+  const Result<history::BackupSummary> summary = history::create_backup(options);
   FENCELINE_RETURN_IF_ERROR(summary);
   write_diagnostic("{}", describe_lost_ranges(summary->lost_ranges));
   if (!summary->is_complete) {
@@ -38,6 +31,8 @@ void add_backup_command(CLI::App& app) {
   parser.add_option("--output", options.output_directory, "The directory to create")->required();
   add_integer_option(parser, "--from", options.from_slot, 1, INT64_MAX,
                      "First slot to keep; the default is the first retained one");
+  parser.add_flag("--allow-incomplete", options.can_be_incomplete,
+                  "Write a backup even if it can lack acknowledged orders");
 }
 
 }  // namespace fenceline::cli

@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "config/cluster_directory.h"
 #include "gateway/logins.h"
+#include "history/operator_log.h"
 #include "node/memory_process.h"
 
 namespace fenceline::cli {
@@ -16,7 +17,8 @@ namespace {
 using KeyTable = std::map<Principal, crypto::PrivateKey>;
 
 // In the order in which they appear, so that an interrupted run never looks like a cluster.
-constexpr std::array kEntryNames = {"gateway.toml", "keys", "data", "bundles", "cluster.toml"};
+constexpr std::array kEntryNames = {"gateway.toml", "keys",         "data",
+                                    "bundles",      "operator-log", "cluster.toml"};
 
 // Writes `keys`, formats the memory nodes among their holders, and writes cluster.toml last.
 Result<> write_cluster_directory(const std::filesystem::path& directory,
@@ -59,6 +61,9 @@ Result<> stage_cluster(const std::filesystem::path& staging_directory,
   FENCELINE_RETURN_IF_ERROR(
       gateway::write_initial_logins(staging_directory, cluster.config.initial_client_keys.size()));
   FENCELINE_RETURN_IF_ERROR(write_host_bundles(staging_directory, cluster));
+  FENCELINE_RETURN_IF_ERROR(history::save_log_baseline(staging_directory, cluster.config,
+                                                       cluster.keys.at(kOperatorPrincipal),
+                                                       /*registry_number=*/0));
   return write_cluster_directory(staging_directory, cluster.config, cluster.keys);
 }
 

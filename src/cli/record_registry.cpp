@@ -2,16 +2,14 @@
 
 #include "base/error.h"
 #include "cli/output.h"
-#include "history/cluster_snapshot.h"
-#include "history/registry_recovery.h"
-#include "history/state_replay.h"
+#include "history/stored_registry.h"
 
 namespace fenceline::cli {
 namespace {
 
 // The state comes from the memory nodes, because a replica can lie.
-Result<> replay_current_state(const std::filesystem::path& directory,
-                              history::StateReplay& replay) {
+Result<history::StoredRegistry> read_registry(const std::filesystem::path& directory,
+                                              history::StateReplay& replay) {
   Result<history::ClusterSnapshot> snapshot = history::ClusterSnapshot::take({directory});
   FENCELINE_RETURN_IF_ERROR(snapshot);
   if (!snapshot->is_complete()) {
@@ -19,63 +17,128 @@ Result<> replay_current_state(const std::filesystem::path& directory,
         ErrorCode::kUnavailable,
         "the command needs an intact majority of the memory nodes; see `fenceline status`");
   }
-  const auto checkpoint =
-      snapshot->read_checkpoint(memory::CheckpointSelector::kBatchCountAtMost, UINT64_MAX);
-  FENCELINE_RETURN_IF_ERROR(checkpoint);
-  FENCELINE_RETURN_IF_ERROR(replay.restore_checkpoint(*checkpoint));
-  return snapshot->visit_batches(replay.get_batch_count(), snapshot->get_decided_batch_count(),
-                                 [&](ByteView batch) {
-                                   replay.apply_batch(batch);
-                                   return replay.get_state().validate_format();
-                                 });
+  return history::read_stored_registry(*snapshot, replay);
 }
 
-bool has_revocation_after(const history::OperatorLog& log, ClientId client, uint64_t number) {
-  return std::any_of(log.changes.upper_bound(number), log.changes.end(), [&](const auto& entry) {
-    const auto* action = std::get_if<config::RevokeClient>(&entry.second.statement.action);
-    return action != nullptr && action->client == client;
-  });
+// By client: the number of its revocation, if `log` does not register it again afterwards.
+std::map<ClientId, uint64_t> list_logged_revocations(const history::OperatorLog& log) {
+  std::map<ClientId, uint64_t> numbers;
+  for (const auto& [number, change] : log.changes) {
+    if (const auto* action = std::get_if<config::RevokeClient>(&change.statement.action)) {
+      numbers[action->client] = number;
+    } else if (const config::AddClient* addition = change.statement.find_addition()) {
+      numbers.erase(addition->client);
+    }
+  }
+  return numbers;
 }
+
+// One run of `record-registry`.
+struct RegistryRecorder {
+  const OperatorClient& client;
+  const std::filesystem::path& directory;
+  history::OperatorLog log;
+  const history::StoredRegistry& stored;
+  const session::StateMachine& state;
+  uint64_t last_number = state.get_registry_number();
+  size_t added_count = 0;
+
+  // Logs what the history has applied. The state supplies the keys whose changes are not retained.
+  Result<> log_applied_changes() {
+    std::vector<config::SignedRegistryChange> changes = stored.changes;
+    std::ranges::copy(state.get_node_replacements(), std::back_inserter(changes));
+    for (ClientId id; id.value < state.get_clients().size(); ++id.value) {
+      if (const session::ClientState& current = *state.find_client(id); current.key_number > 0) {
+        changes.push_back(config::sign_statement(
+            config::RegistryChange{current.key_number, config::AddClient{id, current.key}},
+            client.get_config().id, client.get_key()));
+      }
+    }
+    for (const config::SignedRegistryChange& change : changes) {
+      if (log.changes.try_emplace(change.statement.number, change).second) {
+        FENCELINE_RETURN_IF_ERROR(history::save_operator_record(directory, change));
+        ++added_count;
+      }
+    }
+    return {};
+  }
+
+  // The state holds the number neither of a revocation nor of a registration that kept the key. So
+  // where the log and the state disagree, a new change replaces the unknown one.
+  Result<> reconcile_revocations() {
+    const std::map<ClientId, uint64_t> revocations = list_logged_revocations(log);
+    for (ClientId id; id.value < state.get_clients().size(); ++id.value) {
+      const session::ClientState& current = *state.find_client(id);
+      const auto revocation = revocations.find(id);
+      const bool is_logged =
+          revocation != revocations.end() && revocation->second > current.key_number;
+      if (current.is_registered && is_logged) {
+        FENCELINE_RETURN_IF_ERROR(resolve_revocation(id, revocation->second));
+      } else if (!current.is_registered && !is_logged && current.key != crypto::PublicKey{}) {
+        FENCELINE_RETURN_IF_ERROR(submit_change(config::RevokeClient{id}));
+      }
+    }
+    return {};
+  }
+
+  // For a client that is registered, although change `number` of the log revokes it.
+  Result<> resolve_revocation(ClientId id, uint64_t number) {
+    if (number > stored.last_unknown_number) {
+      write_output(
+          fmt::format("Client {} is being revoked, because the history never applied change {} of "
+                      "the operator's log.\n",
+                      id.value, number));
+      return submit_change(config::RevokeClient{id});
+    }
+    write_output(fmt::format(
+        "Client {} is registered, although change {} of the operator's log revoked it, and the "
+        "history of that change is gone. It stays registered; to lock it out, run "
+        "`revoke-client`.\n",
+        id.value, number));
+    return submit_change(config::AddClient{id, state.find_client(id)->key});
+  }
+
+  Result<> retire_replaced_keys() {
+    history::KeyHolders holders = history::list_key_holders(client.get_config(), log);
+    holders.insert(stored.checkpoint_keys.begin(), stored.checkpoint_keys.end());
+    // The log can hold another history's change under the same number.
+    for (const config::SignedRegistryChange& change : stored.changes) {
+      if (const config::AddClient* addition = change.statement.find_addition()) {
+        holders[addition->key] = addition->client;
+      }
+    }
+    for (const config::RegistryChange& change : history::list_missing_retirements(holders, state)) {
+      FENCELINE_RETURN_IF_ERROR(submit_change(change.action));
+    }
+    return {};
+  }
+
+  // The replicas refuse it if the registry has changed since `state`.
+  Result<> submit_change(const OperatorClient::RegistryAction& action) {
+    FENCELINE_RETURN_IF_ERROR(client.change_registry(action, last_number++));
+    ++added_count;
+    return {};
+  }
+};
 
 }  // namespace
 
 Result<> record_registry(const OperatorClient& client, const std::filesystem::path& directory) {
   const config::ClusterConfig& config = client.get_config();
-  const Result<history::OperatorLog> log = history::load_operator_log(directory, config);
+  Result<history::OperatorLog> log = history::load_operator_log(directory, config);
   FENCELINE_RETURN_IF_ERROR(log);
   history::StateReplay replay(config);
-  FENCELINE_RETURN_IF_ERROR(replay_current_state(directory, replay));
+  const Result<history::StoredRegistry> stored = read_registry(directory, replay);
+  FENCELINE_RETURN_IF_ERROR(stored);
 
-  size_t added_count = 0;
-  uint64_t last_number = replay.get_state().get_registry_number();
-  std::vector<config::SignedRegistryChange> changes = replay.get_state().get_node_replacements();
-  const std::vector<session::ClientState>& clients = replay.get_state().get_clients();
-  for (ClientId id; id.value < clients.size(); ++id.value) {
-    const session::ClientState& state = clients[id.value];
-    if (state.key_number > 0) {
-      changes.push_back(config::sign_statement(
-          config::RegistryChange{state.key_number, config::AddClient{id, state.key}}, config.id,
-          client.get_key()));
-    }
-    // The state does not hold the number of a revocation, so a new one replaces it.
-    const bool is_revoked = !state.is_registered && state.key != crypto::PublicKey{};
-    if (is_revoked && !has_revocation_after(*log, id, state.key_number)) {
-      FENCELINE_RETURN_IF_ERROR(client.change_registry(config::RevokeClient{id}, last_number++));
-      ++added_count;
-    }
-  }
-  for (const config::SignedRegistryChange& change : changes) {
-    if (!log->changes.contains(change.statement.number)) {
-      FENCELINE_RETURN_IF_ERROR(history::save_operator_record(directory, change));
-      ++added_count;
-    }
-  }
-  for (const config::RegistryChange& change :
-       history::list_missing_retirements(config, *log, replay.get_state())) {
-    FENCELINE_RETURN_IF_ERROR(client.change_registry(change.action, last_number++));
-    ++added_count;
-  }
-  write_output(fmt::format("Registry changes added to the operator's log: {}.\n", added_count));
+  RegistryRecorder recorder{client, directory, std::move(*log), *stored, replay.get_state()};
+  FENCELINE_RETURN_IF_ERROR(recorder.log_applied_changes());
+  FENCELINE_RETURN_IF_ERROR(recorder.reconcile_revocations());
+  FENCELINE_RETURN_IF_ERROR(recorder.retire_replaced_keys());
+  FENCELINE_RETURN_IF_ERROR(
+      history::save_log_baseline(directory, config, client.get_key(), recorder.last_number));
+  write_output(
+      fmt::format("Registry changes added to the operator's log: {}.\n", recorder.added_count));
   return {};
 }
 

@@ -11,7 +11,7 @@ namespace fenceline::cli {
 inline void add_source_options(CLI::App& parser, history::SourceOptions& options) {
   add_cluster_option(parser, options.cluster_directory);
   parser.add_flag("--offline", options.is_offline,
-                  "Read only the data directories under DIR/data and contact no node");
+                  "Read only the data directories under DIR/data, which must be the current ones");
 }
 
 inline void warn_of_incomplete_history() {

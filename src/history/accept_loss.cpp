@@ -1,29 +1,14 @@
 #include "history/accept_loss.h"
 
 #include <deque>
-#include <thread>
 
 #include "base/error.h"
+#include "history/generation_copy.h"
 #include "history/longest_history.h"
 #include "history/node_address.h"
 
 namespace fenceline::history {
 namespace {
-
-// A store refuses appends while it creates a segment.
-constexpr int kMaxAttemptCount = 1000;
-constexpr std::chrono::milliseconds kRetryDelay(2);
-
-Result<> send_command(NodeSource& node, const memory::OperatorRequest& request) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    Result<> result = node.reader.send_operator_request(request);
-    if (result || result.error().code != ErrorCode::kInvalidArgument ||
-        attempt_count == kMaxAttemptCount) {
-      return result;
-    }
-    std::this_thread::sleep_for(kRetryDelay);
-  }
-}
 
 Result<> check_logged_addresses(const config::ClusterConfig& config, const OperatorLog& log) {
   std::map<Principal, const config::ReplaceNode*> latest_actions;
@@ -40,47 +25,6 @@ Result<> check_logged_addresses(const config::ClusterConfig& config, const Opera
 
 const memory::GenerationState& get_generation(const NodeSource& node) {
   return node.reader.get_generation_report().generation;
-}
-
-Result<> copy_range(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan,
-                    const SurvivingHistory::CopyRange& range) {
-  const uint64_t generation = plan.generation.statement.number;
-  FENCELINE_RETURN_IF_ERROR(send_command(
-      node,
-      {memory::CopyCheckpoint{generation, plan.parent, range.base.certified, range.base.state}}));
-  const uint64_t first_tail_batch = plan.start.get_batch_count() - plan.tail.size();
-  uint64_t next_batch =
-      std::max(node.view.get_checkpoint().batch_count, range.base.get_batch_count());
-  uint64_t first_batch = next_batch;
-  Bytes run;
-  const auto copy_batch = [&](ByteView value) -> Result<> {
-    memory::append_register(run, value);
-    if (++next_batch == range.end_batch || run.size() >= memory::kMaxRunBytes) {
-      FENCELINE_RETURN_IF_ERROR(
-          send_command(node, {memory::CopyBatches{generation, first_batch, run}}));
-      first_batch = next_batch;
-      run.clear();
-    }
-    return {};
-  };
-  FENCELINE_RETURN_IF_ERROR(
-      history.visit_batches(next_batch, std::min(first_tail_batch, range.end_batch), copy_batch));
-  while (next_batch < range.end_batch) {
-    FENCELINE_RETURN_IF_ERROR(copy_batch(plan.tail[next_batch - first_tail_batch]));
-  }
-  return {};
-}
-
-Result<> copy_history(NodeSource& node, SurvivingHistory& history, const GenerationPlan& plan) {
-  if (!can_enter_generation(node, plan.generation.statement)) {
-    return make_error(
-        ErrorCode::kHistoryChanged,
-        "its checkpoint is not in the surviving history; move its data directory away");
-  }
-  for (const SurvivingHistory::CopyRange& range : plan.copies) {
-    FENCELINE_RETURN_IF_ERROR(copy_range(node, history, plan, range));
-  }
-  return {};
 }
 
 // A snapshot of the logs of `nodes` that a replay can reach.
@@ -104,14 +48,21 @@ Result<ClusterSnapshot> create_tail_snapshot(const config::ClusterConfig& config
   return ClusterSnapshot::create(config, std::move(sources));
 }
 
+enum class NodeLogs : uint8_t {
+  // Those with which the node votes.
+  kVoting,
+  // Those that it shows once sealed. It then counts as a node that may lack writes.
+  kAll
+};
+
 class GenerationChange {
  public:
   explicit GenerationChange(const AcceptLossOptions& options)
-      : options_(options), log_(options.log) {
+      : options_(options), log_(options.log), unproven_action_(options.unproven_action) {
     for (MemoryNodeId id; id.value < options.config.get_memory_node_count(); ++id.value) {
       const Result<> probe = probe_node(id);
       answering_count_ += probe ? 1 : 0;
-      nodes_.push_back(probe.and_then([&] { return open_node(id); }));
+      nodes_.push_back(probe.and_then([&] { return open_node(id, NodeLogs::kAll); }));
     }
   }
 
@@ -126,7 +77,7 @@ class GenerationChange {
   // False if the nodes can open an epoch and complete their history as they are.
   [[nodiscard]] Result<bool> is_needed() {
     const Result<ClusterSnapshot> snapshot =
-        ClusterSnapshot::create(options_.config, reopen_nodes());
+        ClusterSnapshot::create(options_.config, reopen_nodes(NodeLogs::kVoting));
     size_t healthy_count = 0;
     for (const Result<NodeSource>& node : nodes_) {
       if (node) {
@@ -134,8 +85,12 @@ class GenerationChange {
       }
     }
     // A running cluster can trim a log before the snapshot has checked it.
-    const bool is_intact = snapshot ? snapshot->is_complete() : healthy_count >= get_majority();
-    return is_intact ? has_lost_batch() : true;
+    if (!(snapshot ? snapshot->is_complete() : healthy_count >= get_majority())) {
+      return true;
+    }
+    // An intact majority shows every refusal, so keeping the whole tail contradicts no outcome.
+    unproven_action_ = UnprovenAction::kKeep;
+    return has_lost_batch();
   }
 
   // Fails if an interrupted command has sealed a node, which then never votes in this generation.
@@ -167,14 +122,17 @@ class GenerationChange {
     // Any node that has answered can hold the only copy of a batch, so each must be sealed and
     // read.
     FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
+    FENCELINE_RETURN_IF_ERROR(check_log_baseline());
+    FENCELINE_RETURN_IF_ERROR(preview_unproven_tail(number));
     FENCELINE_RETURN_IF_ERROR(command_nodes({memory::SealGeneration{number}}, answering_count_));
     FENCELINE_RETURN_IF_ERROR(repeat_node_replacements());
     lift_replaced_retention_rules();
     nodes_ = reopen_nodes();
     SurvivingHistory history(options_.config, reopen_nodes());
-    const Result<GenerationPlan> plan = read_plan(history, number);
-    FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
+    Result<GenerationPlan> plan = read_history(history, number, plan_generation);
     FENCELINE_RETURN_IF_ERROR(plan);
+    FENCELINE_RETURN_IF_ERROR(
+        resolve_unproven_tail(plan->unproven_tail, "the memory nodes stay sealed", plan->report));
     FENCELINE_RETURN_IF_ERROR(run_step(
         [&](NodeSource& node) { return copy_history(node, history, *plan); }, get_majority()));
     FENCELINE_RETURN_IF_ERROR(check_copies_stored(*plan));
@@ -207,42 +165,40 @@ class GenerationChange {
     });
   }
 
-  [[nodiscard]] Result<NodeSource> open_node(MemoryNodeId id) const {
+  [[nodiscard]] Result<NodeSource> open_node(MemoryNodeId id, NodeLogs logs) const {
     Result<std::unique_ptr<NodeLink>> link = options_.open_link(id);
     FENCELINE_RETURN_IF_ERROR(link);
     NodeReader reader(std::move(*link));
+    if (logs == NodeLogs::kAll) {
+      reader.show_withheld_logs();
+    }
     Result<learner::NodeView> view = reader.read_view();
     FENCELINE_RETURN_IF_ERROR(view);
-    const bool is_waiting = !view->is_active();
+    const bool may_lack_writes = logs == NodeLogs::kAll || !view->is_active();
     return NodeSource{
-        .reader = std::move(reader), .view = std::move(*view), .may_lack_writes = is_waiting};
+        .reader = std::move(reader), .view = std::move(*view), .may_lack_writes = may_lack_writes};
   }
 
   // Reads the current view of each node that has not failed.
-  [[nodiscard]] std::vector<Result<NodeSource>> reopen_nodes() const {
+  [[nodiscard]] std::vector<Result<NodeSource>> reopen_nodes(NodeLogs logs = NodeLogs::kAll) const {
     std::vector<Result<NodeSource>> nodes;
     for (MemoryNodeId id; id.value < nodes_.size(); ++id.value) {
-      nodes.push_back(
-          nodes_[id.value].and_then([&](const NodeSource& /*previous*/) { return open_node(id); }));
+      nodes.push_back(nodes_[id.value].and_then(
+          [&](const NodeSource& /*previous*/) { return open_node(id, logs); }));
     }
     return nodes;
   }
 
-  // A generation starts with as few as one copy of its older batches, which can be lost before the
-  // other nodes have mirrored it.
+  // While nodes mirror, the older batches can have as few as one copy.
   [[nodiscard]] Result<bool> has_lost_batch() {
-    // An empty node knows of no gap until it has a checkpoint of the generation.
-    const auto is_complete = [&](const Result<NodeSource>& node) {
-      return node && node->reader.get_generation_report().has_complete_history &&
-             node->view.get_checkpoint().prefix.epoch.term >=
-                 get_current_generation() * config::kMaxTermsPerSecond;
-    };
-    if (get_current_generation() == 0 || std::ranges::any_of(nodes_, is_complete)) {
-      return false;
+    // The batches below these checkpoints were stored before the views that follow are read.
+    uint64_t end_batch = 0;
+    for (const Result<NodeSource>& node : nodes_) {
+      end_batch = std::max(end_batch, node ? node->view.get_checkpoint().batch_count : 0);
     }
     SurvivingHistory history(options_.config, reopen_nodes());
     const Result<bool> is_lost =
-        history.has_lost_batch(get_majority(), options_.can_skip_unreadable_data);
+        history.has_lost_batch(end_batch, options_.can_skip_unreadable_data);
     exclude_failed_nodes(history.get_sources());
     if (!is_lost) {
       return make_error(ErrorCode::kUnavailable,
@@ -252,6 +208,56 @@ class GenerationChange {
                         is_lost.error().message);
     }
     return *is_lost;
+  }
+
+  [[nodiscard]] Result<> check_log_baseline() const {
+    if (log_.has_baseline || options_.can_use_incomplete_log) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "nothing was changed, because operator-log may be incomplete: `init` did not create it, "
+        "and `admin record-registry` has not completed it. A revocation or key replacement that "
+        "both it and the surviving history lack would be undone. Run the command in a directory "
+        "with the complete log, or pass --allow-incomplete-operator-log and make those changes "
+        "again");
+  }
+
+  // Sealing cannot be undone, so the operator sees the tail, or has its file, before that.
+  Result<> preview_unproven_tail(uint64_t number) {
+    if (unproven_action_ == UnprovenAction::kKeep) {
+      return {};
+    }
+    SurvivingHistory history(options_.config, reopen_nodes());
+    const auto tail = read_history(history, number, find_unproven_tail);
+    FENCELINE_RETURN_IF_ERROR(tail);
+    LossReport ignored;
+    return resolve_unproven_tail(*tail, "nothing was changed", ignored);
+  }
+
+  // `effect` says what a stop leaves behind.
+  Result<> resolve_unproven_tail(const std::optional<UnprovenTail>& tail, std::string_view effect,
+                                 LossReport& report) const {
+    if (!tail || unproven_action_ == UnprovenAction::kKeep) {
+      return {};
+    }
+    if (unproven_action_ == UnprovenAction::kStop) {
+      options_.list_unproven_orders(*tail);
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "no surviving disk proves that slots {} to {} were committed, so {}. Their clients may "
+          "have been told that these orders were committed, or refused. Ask them, and repeat the "
+          "command with --keep-unproven to deliver the orders, or with --drop-unproven to save "
+          "them to a file instead",
+          tail->get_first_slot(), tail->last_slot, effect);
+    }
+    const Result<std::string> file_name = options_.save_dropped_orders(*tail);
+    if (!file_name) {
+      return make_error(file_name.error().code, "the unproven orders cannot be saved, so {}: {}",
+                        effect, file_name.error().message);
+    }
+    report.dropped_slots.push_back({tail->get_first_slot(), tail->last_slot, *file_name});
+    return {};
   }
 
   [[nodiscard]] uint64_t choose_number() const {
@@ -330,8 +336,10 @@ class GenerationChange {
     }
   }
 
-  // Excludes every node whose link fails meanwhile.
-  Result<GenerationPlan> read_plan(SurvivingHistory& history, uint64_t number) {
+  // Runs `read`, which is a function of generation_plan.h. Fails if a node's link fails meanwhile.
+  template <typename Value>
+  Result<Value> read_history(SurvivingHistory& history, uint64_t number,
+                             Result<Value> (&read)(SurvivingHistory&, const PlanOptions&)) {
     std::deque<Result<ClusterSnapshot>> snapshots;
     const auto take_snapshot = [&](learner::NodeSet nodes) -> Result<ClusterSnapshot>& {
       std::vector<Result<NodeSource>> sources = reopen_nodes();
@@ -339,20 +347,22 @@ class GenerationChange {
       return snapshots.emplace_back(
           create_tail_snapshot(options_.config, std::move(sources), nodes));
     };
-    Result<GenerationPlan> plan =
-        plan_generation(history, {.config = options_.config,
-                                  .operator_key = options_.operator_key,
-                                  .log = log_,
-                                  .number = number,
-                                  .can_skip_unreadable_data = options_.can_skip_unreadable_data,
-                                  .take_snapshot = take_snapshot});
+    Result<Value> result =
+        read(history, {.config = options_.config,
+                       .operator_key = options_.operator_key,
+                       .log = log_,
+                       .number = number,
+                       .can_skip_unreadable_data = options_.can_skip_unreadable_data,
+                       .should_drop_unproven_tail = unproven_action_ == UnprovenAction::kDrop,
+                       .take_snapshot = take_snapshot});
     exclude_failed_nodes(history.get_sources());
     for (const Result<ClusterSnapshot>& snapshot : snapshots) {
       if (snapshot) {
         exclude_failed_nodes(snapshot->get_sources());
       }
     }
-    return plan;
+    FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
+    return result;
   }
 
   // A node takes only the batches after its checkpoint, and some node must have taken all.
@@ -382,6 +392,7 @@ class GenerationChange {
 
   const AcceptLossOptions& options_;
   OperatorLog log_;
+  UnprovenAction unproven_action_;
   // Indexed by node identifier.
   std::vector<Result<NodeSource>> nodes_;
   size_t answering_count_ = 0;

@@ -3,13 +3,17 @@
 //
 // Invariant: a node votes in the new generation only with that history on its own disk, so nothing
 // that is acknowledged afterwards depends on a node that stalls. After a failure at any step, the
-// operator repeats the whole procedure.
+// operator repeats the whole procedure. What only the operator can decide is checked before the
+// first node is sealed.
 // Thread: any. The function blocks.
 #pragma once
 
 #include "history/generation_plan.h"
 
 namespace fenceline::history {
+
+// What to do with an UnprovenTail.
+enum class UnprovenAction : uint8_t { kStop, kKeep, kDrop };
 
 struct AcceptLossOptions {
   const config::ClusterConfig& config;
@@ -21,6 +25,13 @@ struct AcceptLossOptions {
   // Whether to give up the data that a disk fails to read, and the end of the history if it cannot
   // be replayed.
   bool can_skip_unreadable_data = false;
+  // Whether to start a generation although `log` has no LogBaseline.
+  bool can_use_incomplete_log = false;
+  UnprovenAction unproven_action = UnprovenAction::kStop;
+  // Shows the orders to the operator before the command stops.
+  std::function<void(const UnprovenTail&)> list_unproven_orders;
+  // Saves the orders durably, and returns DroppedSlots::file_name.
+  std::function<Result<std::string>(const UnprovenTail&)> save_dropped_orders;
   // Opens a further link with the operator's identity.
   std::function<Result<std::unique_ptr<NodeLink>>(MemoryNodeId)> open_link;
   // Adds to the operator's log durably.

@@ -1,5 +1,6 @@
 #include "history/backup.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/error.h"
@@ -130,22 +131,57 @@ Result<uint64_t> complete_backup(ClusterSnapshot& snapshot, uint64_t required_ba
   return batch_count;
 }
 
+tl::unexpected<Error> make_incomplete_error(const ClusterSnapshot& snapshot) {
+  std::string failures;
+  for (size_t node = 0; node < snapshot.get_sources().size(); ++node) {
+    const Result<NodeSource>& source = snapshot.get_sources()[node];
+    if (!source) {
+      failures += fmt::format("\n  memory-{}: {}", node, source.error().message);
+    } else if (source->may_lack_writes || source->may_be_outdated ||
+               !snapshot.get_views()[node].is_active()) {
+      failures += fmt::format("\n  memory-{}: its store may lack writes, or be an old copy", node);
+    }
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "no backup was written, because too few intact memory nodes were read, so it could lack "
+      "acknowledged orders. Start more nodes, copy their current data directories here and pass "
+      "--offline, or accept such a backup with --allow-incomplete{}",
+      failures);
+}
+
+// Whether a retention rule, and not --from, makes the history start at `origin`.
+bool is_expired_before(ClusterSnapshot& snapshot, const LoadedCheckpoint& origin) {
+  const uint64_t last_slot = origin.certified.checkpoint.seek_key;
+  for (size_t node = 0; last_slot > 0 && node < snapshot.get_sources().size(); ++node) {
+    if (snapshot.get_sources()[node] &&
+        read_last_expired_slot(snapshot.get_reader(node), snapshot.get_generation().statement) >=
+            last_slot) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Fails with kOutOfRetention if retention overtakes the copy.
-Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_slot,
-                                   BackupWriter& writer) {
-  Result<ClusterSnapshot> snapshot = ClusterSnapshot::take(options);
+Result<BackupSummary> write_backup(const BackupOptions& options, BackupWriter& writer) {
+  const uint64_t from_slot = options.from_slot;
+  Result<ClusterSnapshot> snapshot = ClusterSnapshot::take(options.source);
   FENCELINE_RETURN_IF_ERROR(snapshot);
   snapshot->remove_undecided_tail();
   const uint64_t required_batch_count = snapshot->get_preserved_batch_count();
   const uint64_t generation = snapshot->get_generation().statement.number;
   const bool is_complete = snapshot->is_complete();
+  if (!is_complete && !options.can_be_incomplete) {
+    return make_incomplete_error(*snapshot);
+  }
   const Result<LoadedCheckpoint> origin = find_history_start(*snapshot, from_slot);
   FENCELINE_RETURN_IF_ERROR(origin);
   if (from_slot == 0 && origin->get_batch_count() > required_batch_count) {
     return make_error(ErrorCode::kOutOfRetention, "the retention rule removed batch {}",
                       required_batch_count);
   }
-  FENCELINE_RETURN_IF_ERROR(writer.write_origin(*origin));
+  FENCELINE_RETURN_IF_ERROR(writer.write_origin(*origin, is_expired_before(*snapshot, *origin)));
   std::vector<config::LostRange> lost_ranges =
       config::LostHistory(snapshot->get_generation().statement).get_ranges();
   std::erase_if(lost_ranges, [&](const config::LostRange& range) {
@@ -157,18 +193,24 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   std::optional<ClusterSnapshot> previous_snapshot;
   for (int stalled_pass_count = 0;;) {
     const uint64_t first_batch = writer.get_batch_count();
-    const Result<uint64_t> batch_count = complete_backup(*snapshot, required_batch_count, writer);
+    // Nodes can have failed since the first snapshot.
+    const bool has_required_batches =
+        snapshot->is_complete() || snapshot->get_decided_batch_count() >= required_batch_count;
+    const Result<uint64_t> batch_count =
+        has_required_batches || options.can_be_incomplete
+            ? complete_backup(*snapshot, required_batch_count, writer)
+            : make_incomplete_error(*snapshot);
     stalled_pass_count = writer.get_batch_count() > first_batch ? 0 : stalled_pass_count + 1;
     if (batch_count) {
       return BackupSummary{origin->get_next_slot(), *batch_count,
-                           is_complete && snapshot->is_complete(), lost_ranges};
+                           is_complete && has_required_batches, lost_ranges};
     }
     if (writer.has_failed() || batch_count.error().code == ErrorCode::kOutOfRetention ||
         stalled_pass_count == kMaxStalledPassCount) {
       return tl::make_unexpected(batch_count.error());
     }
     previous_snapshot = std::move(*snapshot);
-    snapshot = ClusterSnapshot::take(options);
+    snapshot = ClusterSnapshot::take(options.source);
     FENCELINE_RETURN_IF_ERROR(snapshot);
     snapshot->remove_undecided_tail();
     if (snapshot->get_generation().statement.number != generation) {
@@ -178,14 +220,26 @@ Result<BackupSummary> write_backup(const SourceOptions& options, uint64_t from_s
   }
 }
 
+// A network file system can give this process's files to another user, as NFS does for root.
+bool is_owner_of_new_files(uid_t owner, const std::filesystem::path& sibling) {
+  std::string probe_path = sibling.string() + ".XXXXXX";
+  const FileDescriptor probe(::mkostemp(probe_path.data(), O_CLOEXEC));
+  struct stat status {};
+  return probe.is_open() && ::unlink(probe_path.c_str()) == 0 &&
+         ::fstat(probe.get(), &status) == 0 && status.st_uid == owner;
+}
+
 // Another user must not be able to choose the directory that the writer empties.
 Result<> create_private_directory(const std::filesystem::path& path) {
+  if (::mkdir(path.c_str(), 0700) == 0) {
+    return {};
+  }
   struct stat status {};
-  if ((::mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) ||
-      ::lstat(path.c_str(), &status) != 0) {
+  if (errno != EEXIST || ::lstat(path.c_str(), &status) != 0) {
     return make_system_error("create a directory in " + path.parent_path().string());
   }
-  if (!S_ISDIR(status.st_mode) || status.st_uid != ::geteuid()) {
+  if (!S_ISDIR(status.st_mode) ||
+      (status.st_uid != ::geteuid() && !is_owner_of_new_files(status.st_uid, path))) {
     return make_error(ErrorCode::kUnauthorized, "{} is not a directory of this user; remove it",
                       path.string());
   }
@@ -203,9 +257,10 @@ Result<> rename_durably(const std::filesystem::path& source,
   return {};
 }
 
-Result<BackupSummary> attempt_backup(const SourceOptions& options, uint64_t from_slot,
+Result<BackupSummary> attempt_backup(const BackupOptions& options,
                                      const std::filesystem::path& destination) {
-  const Result<config::ClusterConfig> config = config::load_config(options.cluster_directory);
+  const Result<config::ClusterConfig> config =
+      config::load_config(options.source.cluster_directory);
   FENCELINE_RETURN_IF_ERROR(config);
   const std::filesystem::path partial_directory = destination.string() + ".partial-backup";
   FENCELINE_RETURN_IF_ERROR(create_private_directory(partial_directory));
@@ -213,8 +268,12 @@ Result<BackupSummary> attempt_backup(const SourceOptions& options, uint64_t from
   {
     // The writer's lock covers the rename.
     Result<BackupWriter> writer = BackupWriter::create(*config, partial_directory);
-    FENCELINE_RETURN_IF_ERROR(writer);
-    summary = write_backup(options, from_slot, *writer);
+    if (!writer && writer.error().code == ErrorCode::kUnavailable) {
+      return make_error(ErrorCode::kUnavailable,
+                        "another backup is writing to {}; wait for it, or name another --output",
+                        destination.string());
+    }
+    summary = writer.and_then([&](BackupWriter& opened) { return write_backup(options, opened); });
     if (summary) {
       return rename_durably(partial_directory, destination).and_then([&] { return summary; });
     }
@@ -226,12 +285,11 @@ Result<BackupSummary> attempt_backup(const SourceOptions& options, uint64_t from
 
 }  // namespace
 
-Result<BackupSummary> create_backup(const SourceOptions& options, uint64_t from_slot,
-                                    const std::filesystem::path& output_directory) {
+Result<BackupSummary> create_backup(const BackupOptions& options) {
   std::error_code ignored;
   // Without a trailing separator.
   const std::filesystem::path destination =
-      (std::filesystem::absolute(output_directory, ignored) / "").parent_path();
+      (std::filesystem::absolute(options.output_directory, ignored) / "").parent_path();
   if (std::filesystem::exists(destination, ignored)) {
     return make_error(ErrorCode::kInvalidArgument, "{} exists; name a new output directory",
                       destination.string());
@@ -239,15 +297,18 @@ Result<BackupSummary> create_backup(const SourceOptions& options, uint64_t from_
   const auto is_overtaken = [](const Result<BackupSummary>& result) {
     return !result && result.error().code == ErrorCode::kOutOfRetention;
   };
-  Result<BackupSummary> summary = attempt_backup(options, from_slot, destination);
-  for (int count = 1; is_overtaken(summary) && from_slot == 0 && count < kMaxAttemptCount;
+  Result<BackupSummary> summary = attempt_backup(options, destination);
+  for (int count = 1; is_overtaken(summary) && options.from_slot == 0 && count < kMaxAttemptCount;
        ++count) {
-    summary = attempt_backup(options, from_slot, destination);
+    summary = attempt_backup(options, destination);
   }
   if (is_overtaken(summary)) {
     return make_error(ErrorCode::kOutOfRetention,
                       "the retention rule removes history faster than the backup copies it; pass a "
                       "later --from, raise the limit, or use a faster disk or link");
+  }
+  if (!summary && summary.error().code == ErrorCode::kNoSpace) {
+    summary.error().message += "; free space on that disk, or name another --output";
   }
   return summary;
 }

@@ -18,10 +18,16 @@ struct BackupSummary {
   std::vector<config::LostRange> lost_ranges;
 };
 
-// Copies the history from the checkpoint before `from_slot` on, or with 0 all that is retained when
-// the copy starts. `output_directory` must not exist. It appears only once the backup is whole and
-// synced.
-[[nodiscard]] Result<BackupSummary> create_backup(const SourceOptions& options, uint64_t from_slot,
-                                                  const std::filesystem::path& output_directory);
+struct BackupOptions {
+  SourceOptions source;
+  // The copy starts at the checkpoint before this slot, or with 0 at the oldest retained one.
+  uint64_t from_slot = 0;
+  // It must not exist, and appears only once the backup is whole and synced.
+  std::filesystem::path output_directory;
+  // Whether to write a backup without BackupSummary::is_complete.
+  bool can_be_incomplete = false;
+};
+
+[[nodiscard]] Result<BackupSummary> create_backup(const BackupOptions& options);
 
 }  // namespace fenceline::history

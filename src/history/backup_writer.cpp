@@ -2,7 +2,6 @@
 
 #include "base/error.h"
 #include "storage/posix_store.h"
-#include "storage/runtime_directory.h"
 
 namespace fenceline::history {
 
@@ -10,7 +9,7 @@ Result<BackupWriter> BackupWriter::create(const config::ClusterConfig& config,
                                           const std::filesystem::path& directory) {
   BackupWriter writer;
   writer.replica_count_ = config.get_replica_count();
-  auto disk = storage::PosixDisk::open(directory, /*runtime_directory=*/directory);
+  auto disk = storage::PosixDisk::open(directory, /*runtime_directory=*/{});
   FENCELINE_RETURN_IF_ERROR(disk);
   writer.disk_ = std::move(*disk);
   const Result<storage::FileSizes> files = writer.disk_->list_files();
@@ -25,10 +24,6 @@ Result<BackupWriter> BackupWriter::create(const config::ClusterConfig& config,
   auto store = storage::open_store(*writer.disk_, options);
   FENCELINE_RETURN_IF_ERROR(store);
   writer.store_ = std::move(*store);
-  // A backup needs no mark. The mapping outlives the file's name.
-  const Result<std::filesystem::path> mark_path = storage::find_mark_path(directory);
-  FENCELINE_RETURN_IF_ERROR(mark_path);
-  ::unlink(mark_path->c_str());
 
   auto state = memory::NodeState::recover(config, *writer.store_);
   FENCELINE_RETURN_IF_ERROR(state);
@@ -40,10 +35,14 @@ memory::Checkpoint BackupWriter::get_checkpoint() const {
   return state_->get_checkpoint().value_or(memory::Checkpoint{});
 }
 
-Result<> BackupWriter::write_origin(const LoadedCheckpoint& origin) {
+Result<> BackupWriter::write_origin(const LoadedCheckpoint& origin, bool is_expired) {
   if (origin.certified.checkpoint.prefix.length > 0) {
     FENCELINE_RETURN_IF_ERROR(install_checkpoint(origin));
-    state_->get_history().remove_before(origin.certified.checkpoint.batch_count);
+    if (is_expired) {
+      state_->get_history().expire_before(origin.get_batch_count());
+    } else {
+      state_->get_history().remove_before(origin.get_batch_count());
+    }
   }
   return {};
 }

@@ -22,8 +22,9 @@ class BackupWriter {
   // After a failed call, no further one is valid.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
-  // Writes the checkpoint at which the history starts. It must be the first call.
-  [[nodiscard]] Result<> write_origin(const LoadedCheckpoint& origin);
+  // Writes the checkpoint at which the history starts. It must be the first call. `is_expired`
+  // states that a retention rule removed the earlier history.
+  [[nodiscard]] Result<> write_origin(const LoadedCheckpoint& origin, bool is_expired = false);
   [[nodiscard]] Result<> write_batch(ByteView batch);
   // Fails unless the batches since the last checkpoint lead to this one.
   [[nodiscard]] Result<> write_checkpoint(const LoadedCheckpoint& loaded);

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "history/registry_recovery.h"
+#include "history/state_replay.h"
 #include "learner/formats.h"
 #include "session/state_machine.h"
 
@@ -111,10 +112,12 @@ Result<std::vector<Bytes>> read_decided_tail(const PlanOptions& options, learner
   return tail;
 }
 
-// Advances `builder` to the end of the longest history, and adds the untrimmed batches to `tail`.
-// Returns the prefix that is proven decided.
-Result<config::SharedPrefix> replay_history(SurvivingHistory& history, const PlanOptions& options,
-                                            CheckpointBuilder& builder, std::vector<Bytes>& tail) {
+// Advances `builder` to the end of the history that is proven decided, and adds its untrimmed
+// batches to `tail`. Returns the remaining batches of the longest history.
+Result<std::vector<Bytes>> replay_decided_history(SurvivingHistory& history,
+                                                  const PlanOptions& options,
+                                                  CheckpointBuilder& builder,
+                                                  std::vector<Bytes>& tail) {
   const auto apply_trimmed_batch = [&](ByteView value) {
     builder.apply_batch(value);
     return Result<>();
@@ -123,15 +126,11 @@ Result<config::SharedPrefix> replay_history(SurvivingHistory& history, const Pla
       history.visit_batches(builder.get_batch_count(), history.get_newest_checkpoint().batch_count,
                             apply_trimmed_batch),
       options));
-  const auto get_prefix = [&] {
-    return config::SharedPrefix{history.get_generation().statement.number,
-                                builder.get_batch_count(), builder.get_machine().get_last_slot()};
-  };
-  config::SharedPrefix decided = get_prefix();
+  std::vector<Bytes> undecided_batches;
   const learner::NodeSet nodes = history.select_tail_nodes(
       history.get_generation().statement.number, builder.get_batch_count());
   if (nodes.none()) {
-    return decided;
+    return undecided_batches;
   }
   Result<ClusterSnapshot>& snapshot = options.take_snapshot(nodes);
   FENCELINE_RETURN_IF_ERROR(snapshot);
@@ -139,11 +138,14 @@ Result<config::SharedPrefix> replay_history(SurvivingHistory& history, const Pla
   const memory::Checkpoint& checkpoint = snapshot->get_newest_checkpoint();
   // The logs can start before the builder's position, and contradict the decided batches there.
   crypto::Digest digest = checkpoint.history_digest;
+  bool is_continuation = false;
   const auto apply_untrimmed_batch = [&](ByteView value) {
-    if (std::exchange(digest, crypto::extend_digest(digest, value)) ==
-        builder.get_history_digest()) {
+    is_continuation |=
+        std::exchange(digest, crypto::extend_digest(digest, value)) == builder.get_history_digest();
+    if (is_continuation && builder.get_batch_count() < decided_count) {
       builder.apply_batch(tail.emplace_back(copy_bytes(value)));
-      decided = builder.get_batch_count() <= decided_count ? get_prefix() : decided;
+    } else if (is_continuation) {
+      undecided_batches.push_back(copy_bytes(value));
     }
     return Result<>();
   };
@@ -151,7 +153,40 @@ Result<config::SharedPrefix> replay_history(SurvivingHistory& history, const Pla
       snapshot->visit_batches(checkpoint.batch_count, snapshot->get_preserved_batch_count(),
                               apply_untrimmed_batch),
       options));
-  return decided;
+  return undecided_batches;
+}
+
+// Nullopt unless `batches`, which follow those of `builder`, assign a slot.
+Result<std::optional<UnprovenTail>> make_unproven_tail(const SurvivingHistory& history,
+                                                       const config::ClusterConfig& config,
+                                                       const CheckpointBuilder& builder,
+                                                       const std::vector<Bytes>& batches) {
+  UnprovenTail tail{history.get_generation().statement.number, builder.make_checkpoint({}),
+                    batches};
+  StateReplay replay(config);
+  FENCELINE_RETURN_IF_ERROR(replay.restore_checkpoint(tail.base));
+  for (const Bytes& batch : batches) {
+    replay.apply_batch(batch);
+  }
+  tail.last_slot = replay.get_state().get_last_slot();
+  return tail.last_slot < tail.get_first_slot() ? std::nullopt : std::optional(std::move(tail));
+}
+
+// The highest that a node or the report of the kept history's generation knows.
+uint64_t find_last_expired_slot(SurvivingHistory& history, const OperatorLog& log) {
+  const auto parent = log.reports.find(history.get_generation().statement.number);
+  return std::max(history.read_last_expired_slot(),
+                  parent == log.reports.end() ? 0 : parent->second.last_expired_slot);
+}
+
+std::vector<ClientId> list_registered_clients(const session::StateMachine& machine) {
+  std::vector<ClientId> clients;
+  for (ClientId id; id.value < machine.get_clients().size(); ++id.value) {
+    if (machine.find_client(id)->is_registered) {
+      clients.push_back(id);
+    }
+  }
+  return clients;
 }
 
 // If the parent generation stored no batch of its own, consumers may never have seen it, and the
@@ -163,6 +198,8 @@ void include_parent_report(const LossReport& parent, uint64_t kept_batch_count,
   }
   report.last_decided_slot = parent.last_decided_slot;
   report.last_checkpoint_slot = parent.last_checkpoint_slot;
+  report.dropped_slots = parent.dropped_slots;
+  report.revoked_clients = parent.revoked_clients;
   report.repeated_change_count += parent.repeated_change_count;
   report.lost_change_numbers.insert(report.lost_change_numbers.begin(),
                                     parent.lost_change_numbers.begin(),
@@ -207,11 +244,22 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   GenerationPlan plan{.parent = history.get_generation()};
   CheckpointBuilder builder(config);
   FENCELINE_RETURN_IF_ERROR(builder.restore_checkpoint(newest));
-  const Result<config::SharedPrefix> decided = replay_history(history, options, builder, plan.tail);
-  FENCELINE_RETURN_IF_ERROR(decided);
+  Result<std::vector<Bytes>> undecided_batches =
+      replay_decided_history(history, options, builder, plan.tail);
+  FENCELINE_RETURN_IF_ERROR(undecided_batches);
+  const config::SharedPrefix decided{plan.parent.statement.number, builder.get_batch_count(),
+                                     builder.get_machine().get_last_slot()};
+  auto unproven_tail = make_unproven_tail(history, config, builder, *undecided_batches);
+  FENCELINE_RETURN_IF_ERROR(unproven_tail);
+  plan.unproven_tail = std::move(*unproven_tail);
+  if (!plan.unproven_tail || !options.should_drop_unproven_tail) {
+    for (Bytes& batch : *undecided_batches) {
+      builder.apply_batch(plan.tail.emplace_back(std::move(batch)));
+    }
+  }
 
   config::Generation generation{number, number * config::kMaxTermsPerSecond,
-                                list_shared_prefixes(plan.parent.statement, *decided, log)};
+                                list_shared_prefixes(plan.parent.statement, decided, log)};
   Result<SurvivingHistory::Ranges> ranges =
       history.find_ranges(newest.certified.checkpoint, generation,
                           std::bind_front(read_decided_tail, std::cref(options)));
@@ -222,18 +270,21 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
 
   const session::StateMachine& machine = builder.get_machine();
   plan.kept_registry_number = machine.get_registry_number();
-  plan.report = {.generation = number,
-                 .last_kept_slot = machine.get_last_slot(),
-                 .last_decided_slot = decided->last_slot,
-                 .last_checkpoint_slot = history.get_newest_checkpoint().seek_key,
-                 .incomplete_history_slot =
-                     ranges->lost.empty() ? 0 : generation.surviving_origin.last_slot + 1,
-                 .last_kept_time = machine.get_timestamp()};
+  plan.report = {
+      .generation = number,
+      .last_kept_slot = machine.get_last_slot(),
+      .last_decided_slot = decided.last_slot,
+      .last_checkpoint_slot = history.get_newest_checkpoint().seek_key,
+      .incomplete_history_slot =
+          ranges->lost.empty() ? 0 : generation.surviving_origin.last_slot + 1,
+      .last_kept_time = machine.get_timestamp(),
+      .last_expired_slot = ranges->lost.empty() ? 0 : find_last_expired_slot(history, log)};
   if (const auto parent = log.reports.find(plan.parent.statement.number);
       parent != log.reports.end()) {
     include_parent_report(parent->second, builder.get_batch_count(), plan.report);
   }
 
+  const std::vector<ClientId> registered_clients = list_registered_clients(machine);
   const auto append_change = [&](const config::RegistryChange& change) {
     const Bytes batch =
         config::encode_operator_batch(config::sign_statement(change, config.id, operator_key));
@@ -244,7 +295,10 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
                         append_change);
   const KeptHistory kept{config, history, builder.get_batch_count() - plan.tail.size(), plan.tail};
   std::ranges::for_each(list_displaced_changes(log, machine, kept, plan.report), append_change);
-  std::ranges::for_each(list_missing_retirements(config, log, machine), append_change);
+  std::ranges::for_each(list_missing_retirements(list_key_holders(config, log), machine),
+                        append_change);
+  std::ranges::copy_if(registered_clients, std::back_inserter(plan.report.revoked_clients),
+                       [&](ClientId id) { return !machine.find_client(id)->is_registered; });
   config::RegistryChange start_change = config::make_start_change(number);
   start_change.number = std::max(start_change.number, machine.get_registry_number() + 1);
   append_change(start_change);
@@ -267,11 +321,28 @@ bool has_member_majority(const SurvivingHistory& history, const GenerationPlan& 
          config.get_quorums().memory_majority;
 }
 
+// It counts the slots that the plan drops.
+uint64_t get_last_stored_slot(const GenerationPlan& plan) {
+  return plan.unproven_tail ? plan.unproven_tail->last_slot : plan.report.last_kept_slot;
+}
+
 bool has_readable_slot(const GenerationPlan& plan) {
-  return plan.generation.statement.surviving_origin.last_slot < plan.report.last_kept_slot;
+  return plan.generation.statement.surviving_origin.last_slot < get_last_stored_slot(plan);
 }
 
 }  // namespace
+
+Result<std::optional<UnprovenTail>> find_unproven_tail(SurvivingHistory& history,
+                                                       const PlanOptions& options) {
+  CheckpointBuilder builder(options.config);
+  FENCELINE_RETURN_IF_ERROR(builder.restore_checkpoint(
+      history.read_checkpoint(history.get_newest_checkpoint().batch_count)));
+  std::vector<Bytes> decided_batches;
+  return replay_decided_history(history, options, builder, decided_batches)
+      .and_then([&](const std::vector<Bytes>& batches) {
+        return make_unproven_tail(history, options.config, builder, batches);
+      });
+}
 
 Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOptions& options) {
   Result<GenerationPlan> plan = plan_from_checkpoint(
@@ -287,7 +358,7 @@ Result<GenerationPlan> plan_generation(SurvivingHistory& history, const PlanOpti
       history, history.read_checkpoint(plan->generation.statement.surviving_origin.batch_count - 1),
       earlier_options);
   FENCELINE_RETURN_IF_ERROR(earlier);
-  if (earlier->report.last_kept_slot == plan->report.last_kept_slot &&
+  if (get_last_stored_slot(*earlier) == plan->report.last_kept_slot &&
       earlier->kept_registry_number == plan->kept_registry_number && has_readable_slot(*earlier) &&
       has_member_majority(history, *earlier, options.config)) {
     return earlier;

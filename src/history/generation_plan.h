@@ -1,4 +1,4 @@
-// Computes a new history generation from sealed memory nodes: the history that it keeps, the
+// Computes a new history generation from the memory nodes: the history that it keeps, the
 // operator's batches that follow, and its first checkpoint. It changes no node.
 //
 // Limit: the batches after the newest checkpoint are held in RAM.
@@ -8,6 +8,7 @@
 #include "history/cluster_snapshot.h"
 #include "history/operator_log.h"
 #include "history/surviving_history.h"
+#include "history/unproven_tail.h"
 
 namespace fenceline::history {
 
@@ -23,6 +24,8 @@ struct GenerationPlan {
   LoadedCheckpoint start;
   // That of the kept history, before the operator's batches.
   uint64_t kept_registry_number = 0;
+  // Whether the plan keeps it or drops it.
+  std::optional<UnprovenTail> unproven_tail;
   LossReport report;
 };
 
@@ -33,9 +36,14 @@ struct PlanOptions {
   uint64_t number = 0;
   // As in AcceptLossOptions.
   bool can_skip_unreadable_data = false;
+  bool should_drop_unproven_tail = false;
   // Opens a snapshot of the given nodes, which outlives the call.
   std::function<Result<ClusterSnapshot>&(learner::NodeSet)> take_snapshot;
 };
+
+// The first step of plan_generation alone. It reads no batch below the newest checkpoint.
+[[nodiscard]] Result<std::optional<UnprovenTail>> find_unproven_tail(SurvivingHistory& history,
+                                                                     const PlanOptions& options);
 
 [[nodiscard]] Result<GenerationPlan> plan_generation(SurvivingHistory& history,
                                                      const PlanOptions& options);

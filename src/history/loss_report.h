@@ -7,8 +7,18 @@
 
 namespace fenceline::history {
 
+// Unproven slots that `accept-loss --drop-unproven` removed from the history.
+struct DroppedSlots {
+  uint64_t first_slot = 0;
+  uint64_t last_slot = 0;
+  // The file that holds their orders, relative to the cluster directory.
+  std::string file_name;
+  FENCELINE_FIELDS(first_slot, last_slot, file_name)
+};
+
 struct LossReport {
-  static constexpr std::string_view kDomain = "fenceline loss report v1";
+  static constexpr FormatLevel kFirstFormat = 7;
+  static constexpr std::string_view kDomain = "fenceline loss report v2";
   uint64_t generation = 0;
   uint64_t last_kept_slot = 0;
   // The kept slots after this one are not proven decided, so a consumer may have seen others.
@@ -25,9 +35,16 @@ struct LossReport {
   std::vector<uint64_t> lost_change_numbers;
   // The batches before the generation's first checkpoint, including the operator's.
   uint64_t batch_count = 0;
+  // A retention rule had removed the slots up to this one, so those that no node holds are not part
+  // of the loss. It is 0 if the nodes hold every batch.
+  uint64_t last_expired_slot = 0;
+  std::vector<DroppedSlots> dropped_slots;
+  // The clients that the kept history has registered, and that a repeated change locks out.
+  std::vector<ClientId> revoked_clients;
   FENCELINE_FIELDS(generation, last_kept_slot, last_decided_slot, last_checkpoint_slot,
                    incomplete_history_slot, last_kept_time, repeated_change_count,
-                   lost_change_numbers, batch_count)
+                   lost_change_numbers, batch_count, last_expired_slot, dropped_slots,
+                   revoked_clients)
 };
 
 using SignedLossReport = config::OperatorSigned<LossReport>;

@@ -94,8 +94,8 @@ Result<Reply> NodeReader::request_reply(const Request& request) {
 }
 
 Result<learner::NodeView> NodeReader::read_view() {
-  FENCELINE_RETURN_IF_ERROR(
-      link_->send_frame(wire::encode_message(memory::WatchRequest{memory::WatchMode::kDigests})));
+  FENCELINE_RETURN_IF_ERROR(link_->send_frame(wire::encode_message(
+      memory::WatchRequest{memory::WatchMode::kDigests, should_show_withheld_logs_})));
   FENCELINE_RETURN_IF_ERROR(link_->send_frame(wire::encode_message(memory::SyncRequest{1})));
   restart_timeout();
   learner::NodeView view;
@@ -122,6 +122,11 @@ Result<learner::NodeView> NodeReader::read_view() {
 Result<memory::PermissionTable> NodeReader::read_table() {
   return request_reply<memory::SummaryReply>(memory::SummaryRequest{})
       .map(&memory::SummaryReply::table);
+}
+
+Result<uint64_t> NodeReader::read_last_expired_slot() {
+  return request_reply<memory::SummaryReply>(memory::SummaryRequest{})
+      .map(&memory::SummaryReply::expired_seek_key);
 }
 
 Result<LoadedCheckpoint> NodeReader::read_checkpoint(memory::CheckpointSelector selector,
@@ -170,12 +175,13 @@ Result<memory::PackedRegisters> NodeReader::read_history(uint64_t first_batch, u
 
 Result<memory::LogRun> NodeReader::read_registers(Epoch epoch, uint64_t first_index,
                                                   uint64_t end_index) {
-  const auto reply =
-      request_reply<memory::ReadReply>(memory::ReadRequest{.epoch = epoch,
-                                                           .first_index = first_index,
-                                                           .max_count = end_index - first_index,
-                                                           .include_bytes = true,
-                                                           .must_read_disk = must_read_disk_});
+  const auto reply = request_reply<memory::ReadReply>(
+      memory::ReadRequest{.epoch = epoch,
+                          .first_index = first_index,
+                          .max_count = end_index - first_index,
+                          .include_bytes = true,
+                          .must_read_disk = must_read_disk_,
+                          .should_show_withheld_logs = should_show_withheld_logs_});
   FENCELINE_RETURN_IF_ERROR(reply);
   const bool is_missing = reply->status == ReadStatus::kOk && reply->run.get_count() == 0;
   FENCELINE_RETURN_IF_ERROR(check_status(is_missing ? ReadStatus::kUnavailable : reply->status));

@@ -33,6 +33,8 @@ class NodeReader {
   // The node's untrimmed metadata, with all that was durable there at the call. Call it once.
   [[nodiscard]] Result<learner::NodeView> read_view();
   [[nodiscard]] Result<memory::PermissionTable> read_table();
+  // The last slot that a retention rule has removed from the node, or 0.
+  [[nodiscard]] Result<uint64_t> read_last_expired_slot();
   // The checkpoint that `selector` and `value` select, or else the oldest retained one.
   [[nodiscard]] Result<LoadedCheckpoint> read_checkpoint(memory::CheckpointSelector selector,
                                                          uint64_t value);
@@ -45,6 +47,9 @@ class NodeReader {
                                                       uint64_t end_index);
   // Makes read_registers bypass the node's RAM.
   void require_disk_reads() { must_read_disk_ = true; }
+  // Makes read_view and read_registers show the logs from which the node abstains, as sealing it
+  // would. It needs the operator's key.
+  void show_withheld_logs() { should_show_withheld_logs_ = true; }
   // Fails if any request was left without a reply.
   [[nodiscard]] Result<> get_link_status() const { return link_status_; }
   // As of the last read_view.
@@ -70,6 +75,7 @@ class NodeReader {
   // Of the awaited reply. Only messages with data extend it.
   TimePoint deadline_;
   bool must_read_disk_ = false;
+  bool should_show_withheld_logs_ = false;
   uint64_t history_request_id_ = 0;
   // The first and the end batch of what that request will still deliver, if anything.
   std::optional<std::pair<uint64_t, uint64_t>> streamed_range_;

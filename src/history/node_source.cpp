@@ -89,6 +89,12 @@ void reject_replaced_nodes(const config::ClusterConfig& config,
 
 }  // namespace
 
+uint64_t read_last_expired_slot(NodeReader& reader, const config::Generation& generation) {
+  const uint64_t number = reader.get_generation_report().generation.get_number();
+  return std::min(reader.read_last_expired_slot().value_or(0),
+                  generation.get_shared_prefix(number).last_slot);
+}
+
 Result<std::vector<Result<NodeSource>>> open_node_sources(const config::ClusterConfig& config,
                                                           const SourceOptions& options) {
   const std::filesystem::path& directory = options.cluster_directory;

@@ -28,6 +28,11 @@ struct NodeSource {
   bool may_lack_writes = false;
 };
 
+// The last slot of the history of `generation` that a retention rule has removed from a node.
+// It is 0 if there is none, or if the node does not answer.
+[[nodiscard]] uint64_t read_last_expired_slot(NodeReader& reader,
+                                              const config::Generation& generation);
+
 // Returns each memory node's source, or the reason that it has none.
 [[nodiscard]] Result<std::vector<Result<NodeSource>>> open_node_sources(
     const config::ClusterConfig& config, const SourceOptions& options);

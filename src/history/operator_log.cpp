@@ -36,6 +36,11 @@ void OperatorLog::add_record(const OperatorRecord& record) {
                         [&](const SignedLossReport& report) {
                           reports[report.statement.generation] = report.statement;
                         },
+                        [&](const migration::SignedLossReportVersion1& report) {
+                          reports[report.statement.generation] =
+                              report.statement.convert_to<LossReport>();
+                        },
+                        [&](const SignedLogBaseline& /*baseline*/) { has_baseline = true; },
                         [&](const SignedRetentionChange& change) {
                           retention_number = std::max(retention_number, change.statement.number);
                         }},
@@ -79,18 +84,18 @@ Result<OperatorLog> load_operator_log(const std::filesystem::path& cluster_direc
 
 Result<> save_operator_record(const std::filesystem::path& cluster_directory,
                               const OperatorRecord& record) {
-  const Overloaded get_stem{[](const config::SignedRegistryChange& change) {
-                              return fmt::format("change-{}", change.statement.number);
-                            },
-                            [](const config::SignedGeneration& generation) {
-                              return fmt::format("generation-{}", generation.statement.number);
-                            },
-                            [](const SignedLossReport& report) {
-                              return fmt::format("report-{}", report.statement.generation);
-                            },
-                            [](const SignedRetentionChange& change) {
-                              return fmt::format("retention-{}", change.statement.number);
-                            }};
+  const Overloaded get_stem{
+      [](const config::SignedRegistryChange& change) {
+        return fmt::format("change-{}", change.statement.number);
+      },
+      [](const config::SignedGeneration& generation) {
+        return fmt::format("generation-{}", generation.statement.number);
+      },
+      [](const SignedLogBaseline& /*baseline*/) { return std::string("baseline"); },
+      [](const SignedRetentionChange& change) {
+        return fmt::format("retention-{}", change.statement.number);
+      },
+      [](const auto& report) { return fmt::format("report-{}", report.statement.generation); }};
   // The record takes the oldest format that holds it, so that the previous release can read it.
   const auto encode_record = [&](FormatLevel format) {
     return wire::encode(wire::InFormat{format, record});
@@ -109,6 +114,14 @@ Result<> save_operator_record(const std::filesystem::path& cluster_directory,
     }
   }
   return {};
+}
+
+Result<> save_log_baseline(const std::filesystem::path& cluster_directory,
+                           const config::ClusterConfig& config,
+                           const crypto::PrivateKey& operator_key, uint64_t registry_number) {
+  return save_operator_record(
+      cluster_directory,
+      config::sign_statement(LogBaseline{registry_number}, config.id, operator_key));
 }
 
 }  // namespace fenceline::history

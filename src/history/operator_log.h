@@ -9,6 +9,7 @@
 
 #include "config/generation.h"
 #include "history/loss_report.h"
+#include "migration/loss_report_version_1.h"
 
 namespace fenceline::history {
 
@@ -22,8 +23,20 @@ struct RetentionChange {
 
 using SignedRetentionChange = config::OperatorSigned<RetentionChange>;
 
+// The log held every key and revocation that was in effect at `registry_number`. Without this
+// record a log that was lost cannot be told from one to which nothing was ever added.
+struct LogBaseline {
+  static constexpr FormatLevel kFirstFormat = 7;
+  static constexpr std::string_view kDomain = "fenceline operator log baseline v1";
+  uint64_t registry_number = 0;
+  FENCELINE_FIELDS(registry_number)
+};
+
+using SignedLogBaseline = config::OperatorSigned<LogBaseline>;
+
 using OperatorRecord = std::variant<config::SignedRegistryChange, config::SignedGeneration,
-                                    SignedLossReport, SignedRetentionChange>;
+                                    migration::SignedLossReportVersion1, SignedRetentionChange,
+                                    SignedLossReport, SignedLogBaseline>;
 
 struct OperatorLog {
   // Each by number.
@@ -32,6 +45,7 @@ struct OperatorLog {
   std::map<uint64_t, LossReport> reports;
   // The highest RetentionChange::number, or 0.
   uint32_t retention_number = 0;
+  bool has_baseline = false;
 
   void add_record(const OperatorRecord& record);
 };
@@ -41,5 +55,10 @@ struct OperatorLog {
                                                     const config::ClusterConfig& config);
 [[nodiscard]] Result<> save_operator_record(const std::filesystem::path& cluster_directory,
                                             const OperatorRecord& record);
+// Saves a LogBaseline.
+[[nodiscard]] Result<> save_log_baseline(const std::filesystem::path& cluster_directory,
+                                         const config::ClusterConfig& config,
+                                         const crypto::PrivateKey& operator_key,
+                                         uint64_t registry_number);
 
 }  // namespace fenceline::history

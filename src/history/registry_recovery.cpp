@@ -146,10 +146,8 @@ KeyHolders list_key_holders(const config::ClusterConfig& config, const OperatorL
   return holders;
 }
 
-std::vector<config::RegistryChange> list_missing_retirements(const config::ClusterConfig& config,
-                                                             const OperatorLog& log,
+std::vector<config::RegistryChange> list_missing_retirements(KeyHolders holders,
                                                              const session::StateMachine& machine) {
-  KeyHolders holders = list_key_holders(config, log);
   for (const session::ClientState& client : machine.get_clients()) {
     holders.erase(client.key);
   }

@@ -38,10 +38,9 @@ using KeyHolders = std::map<crypto::PublicKey, ClientId>;
 [[nodiscard]] KeyHolders list_key_holders(const config::ClusterConfig& config,
                                           const OperatorLog& log);
 
-// One change, with the next numbers, for each of those keys that `machine` has neither as a
+// One change, with the next numbers, for each key of `holders` that `machine` has neither as a
 // client's latest key nor as a retired one.
 [[nodiscard]] std::vector<config::RegistryChange> list_missing_retirements(
-    const config::ClusterConfig& config, const OperatorLog& log,
-    const session::StateMachine& machine);
+    KeyHolders holders, const session::StateMachine& machine);
 
 }  // namespace fenceline::history

@@ -19,9 +19,13 @@ Result<> StateReplay::restore_checkpoint(const LoadedCheckpoint& loaded) {
 }
 
 void StateReplay::apply_batch(ByteView batch_register) {
+  session::StateObserver observer;
+  apply_batch(batch_register, observer);
+}
+
+void StateReplay::apply_batch(ByteView batch_register, session::StateObserver& observer) {
   const learner::BatchRegister batch = learner::decode_batch_register(batch_register);
   term_ = std::max(term_, batch.term);
-  session::StateObserver observer;
   state_.apply_batch(term_, batch.payload, observer);
   ++batch_count_;
   history_digest_ = crypto::extend_digest(history_digest_, batch_register);

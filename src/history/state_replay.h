@@ -16,6 +16,7 @@ class StateReplay {
 
   [[nodiscard]] Result<> restore_checkpoint(const LoadedCheckpoint& loaded);
   void apply_batch(ByteView batch_register);
+  void apply_batch(ByteView batch_register, session::StateObserver& observer);
   // Fails with kCorrupt unless `loaded` is the checkpoint of the batches so far.
   [[nodiscard]] Result<> check_checkpoint(const LoadedCheckpoint& loaded) const;
 

@@ -166,30 +166,82 @@ Result<SurvivingHistory::Ranges> SurvivingHistory::find_ranges(const memory::Che
   return ranges;
 }
 
-Result<bool> SurvivingHistory::has_lost_batch(size_t majority, bool can_skip_unreadable_data) {
-  const auto is_given_up = [&](uint64_t batch) {
-    size_t count = 0;
-    for (Result<NodeSource>& source : sources_) {
-      const Result<memory::PackedRegisters> run = source.and_then(
-          [&](NodeSource& node) { return node.reader.read_history(batch, batch + 1); });
-      count += !run && run.error().code == ErrorCode::kOutOfRetention ? 1 : 0;
-    }
-    return count >= majority;
-  };
+Result<bool> SurvivingHistory::has_lost_batch(uint64_t end_batch, bool can_skip_unreadable_data) {
   const config::LostHistory lost_history(generation_.statement);
-  for (uint64_t batch = lost_history.find_surviving_batch(0);
-       batch < newest_checkpoint_.batch_count;) {
-    const uint64_t end_batch =
-        std::min(lost_history.find_lost_batch(batch), newest_checkpoint_.batch_count);
-    batch = read_trimmed_prefix(find_partition_point(batch, end_batch, is_given_up), end_batch,
-                                readable_nodes_);
+  end_batch = std::min(end_batch, newest_checkpoint_.batch_count);
+  for (uint64_t batch = lost_history.find_surviving_batch(find_complete_batch_count());
+       batch < end_batch; batch = lost_history.find_surviving_batch(batch)) {
+    const uint64_t range_end = std::min(lost_history.find_lost_batch(batch), end_batch);
+    const uint64_t first_retained_batch = find_partition_point(
+        batch, range_end, std::bind_front(&SurvivingHistory::is_expired, this));
+    batch = read_trimmed_prefix(first_retained_batch, range_end, readable_nodes_);
     // Retention can overtake the read.
-    if (batch < end_batch && !is_given_up(batch)) {
+    if (batch == range_end || is_expired(batch)) {
+      continue;
+    }
+    batch = find_untrimmed_end(batch);
+    if (batch == 0) {
       return can_skip_unreadable_data ? true : read_status_.map([] { return true; });
     }
-    batch = lost_history.find_surviving_batch(end_batch);
   }
   return false;
+}
+
+uint64_t SurvivingHistory::read_last_expired_slot() {
+  uint64_t last_slot = 0;
+  for (Result<NodeSource>& source : sources_) {
+    if (source) {
+      last_slot = std::max(last_slot,
+                           history::read_last_expired_slot(source->reader, generation_.statement));
+    }
+  }
+  return last_slot;
+}
+
+uint64_t SurvivingHistory::find_complete_batch_count() const {
+  uint64_t batch_count = 0;
+  for (size_t node = 0; node < sources_.size(); ++node) {
+    // A node that waits with a partial backup does not yet count the earlier history as a gap.
+    if (const Result<NodeSource>& source = sources_[node];
+        source && source->view.is_active() &&
+        source->reader.get_generation_report().has_complete_history) {
+      batch_count = std::max(batch_count, get_shared_batch_count(node));
+    }
+  }
+  return batch_count;
+}
+
+// A node that retention passed while it was down reports the batch as missing until its mirror
+// reaches it. So one node suffices if its rule explains the absence.
+bool SurvivingHistory::is_expired(uint64_t batch) {
+  uint32_t removal_count = 0;
+  for (Result<NodeSource>& source : sources_) {
+    const Result<memory::PackedRegisters> run = source.and_then(
+        [&](NodeSource& node) { return node.reader.read_history(batch, batch + 1); });
+    if (run || run.error().code != ErrorCode::kOutOfRetention) {
+      continue;
+    }
+    const bool is_at_retention_limit =
+        source->view.is_active() && !source->view.get_table().health.can_retain_more;
+    if (is_at_retention_limit || ++removal_count == config_.get_quorums().memory_majority) {
+      return true;
+    }
+  }
+  return false;
+}
+
+uint64_t SurvivingHistory::find_untrimmed_end(uint64_t batch) const {
+  uint64_t end_batch = 0;
+  for (const UntrimmedLog& log : logs_) {
+    const memory::GenerationState& state =
+        sources_[log.node]->reader.get_generation_report().generation;
+    const uint64_t number = generation_.statement.number;
+    if (state.get_number() == number && state.min_next_number == number &&
+        log.first_batch <= batch && batch < log.end_batch) {
+      end_batch = std::max(end_batch, log.end_batch);
+    }
+  }
+  return end_batch;
 }
 
 // The end of the batches below the checkpoint of `node` that belong to this history.

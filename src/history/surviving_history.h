@@ -61,9 +61,12 @@ class SurvivingHistory {
   [[nodiscard]] Result<Ranges> find_ranges(const memory::Checkpoint& end,
                                            const config::Generation& next,
                                            const TailReader& read_tail);
-  // Whether no node holds some batch that fewer than `majority` nodes have given up. A batch
-  // behind an I/O error counts if `can_skip_unreadable_data`; otherwise the result is that error.
-  [[nodiscard]] Result<bool> has_lost_batch(size_t majority, bool can_skip_unreadable_data);
+  // Whether some batch below `end_batch` is on no node, although the nodes still wait to mirror it.
+  // A batch behind an I/O error counts if `can_skip_unreadable_data`; otherwise the result is that
+  // error.
+  [[nodiscard]] Result<bool> has_lost_batch(uint64_t end_batch, bool can_skip_unreadable_data);
+  // The last slot of this history that a retention rule has removed from any node, or 0.
+  [[nodiscard]] uint64_t read_last_expired_slot();
 
  private:
   // The batches of one node's untrimmed log, which can be undecided.
@@ -87,6 +90,12 @@ class SurvivingHistory {
   };
 
   [[nodiscard]] uint64_t get_shared_batch_count(size_t node) const;
+  // The end of the longest prefix that one voting node holds without a known gap.
+  [[nodiscard]] uint64_t find_complete_batch_count() const;
+  // Whether the nodes stop mirroring `batch`, by the rule of memory::RetentionService.
+  [[nodiscard]] bool is_expired(uint64_t batch);
+  // The end of the longest untrimmed log that holds `batch` on a node that can still trim it, or 0.
+  [[nodiscard]] uint64_t find_untrimmed_end(uint64_t batch) const;
   // Fills `checkpoints_` and `checkpoint_errors_` at the first call.
   void list_checkpoints();
   // Unless `can_copy`, only the trimmed batches of `members` count.

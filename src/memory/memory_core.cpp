@@ -14,8 +14,16 @@ bool holds_any(const Request& request) {
   return (std::holds_alternative<Messages>(request) || ...);
 }
 
+template <typename Message>
+bool requests_withheld_logs(const Request& request) {
+  const auto* message = std::get_if<Message>(&request);
+  return message != nullptr && message->should_show_withheld_logs;
+}
+
 bool is_permitted(const Request& request, Role role) {
-  if (holds_any<OperatorRequest, RetentionQuery>(request)) {
+  if (holds_any<OperatorRequest, RetentionQuery>(request) ||
+      requests_withheld_logs<WatchRequest>(request) ||
+      requests_withheld_logs<ReadRequest>(request)) {
     return role == Role::kOperator;
   }
   if (holds_any<SummaryRequest>(request)) {
@@ -223,7 +231,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
         context_.host.send(link, retention_.estimate_retention(query.rule));
       },
       [&](const WatchRequest& watch) {
-        if (state_->get_generation().min_next_number > 0) {
+        if (state_->get_generation().min_next_number > 0 || watch.should_show_withheld_logs) {
           context_.host.send(link, generations_.make_report());
         }
         watches_.handle_watch(link, sender, watch);

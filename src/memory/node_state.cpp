@@ -114,6 +114,9 @@ Result<> NodeState::replay_records(const NodeSnapshot& snapshot) {
       apply_record(*record, stored.position, {});
     } else if (const auto* value = std::get_if<RegisterRecord>(&*record)) {
       reload_register(logs, *value, stored.position);
+    } else if (const auto* decided = std::get_if<DecidedPrefixRecord>(&*record)) {
+      // The record follows the registers that it covers, so the snapshot need not repeat it.
+      regions_.apply_decided_prefix(decided->prefix);
     }
   }));
   exclude_skipped_bytes(store_.get_append_position());
@@ -132,8 +135,31 @@ bool NodeState::write_echo(const EchoRecord& record, wire::CausalPath path) {
   return write_record(record, priority, path).has_value();
 }
 
+void NodeState::record_decided_length(ReplicaId replica, const EchoRequest& echo) {
+  const std::optional<LogPrefix> decided =
+      regions_.record_reported_length(replica, echo.prefix, echo.decided_length);
+  // Nothing waits for the record, so it shares the sync of the next echo or register. If the disk
+  // is full, learners still get the length.
+  if (decided && !write_record(DecidedPrefixRecord{*decided}, AppendPriority::kDeferred)) {
+    regions_.apply_decided_prefix(*decided);
+  }
+}
+
 bool NodeState::write_control(const ControlState& control) {
   return write_record(control, AppendPriority::kReserved).has_value();
+}
+
+bool NodeState::write_settings(const ControlState& control) {
+  if (write_control(control)) {
+    return true;
+  }
+  if (!is_disk_full_) {
+    return false;
+  }
+  control_ = control;
+  save_snapshot();
+  unpublished_controls_.push_back({0, control, pending_snapshot_->version});
+  return true;
 }
 
 bool NodeState::install_checkpoint(const Checkpoint& checkpoint, ByteView encoded,
@@ -288,6 +314,7 @@ void NodeState::apply_record(const NodeRecord& record, storage::Position positio
   const Overloaded apply{
       [&](const RegisterRecord& value) { regions_.apply_register(value, path, position); },
       [&](const EchoRecord& echo) { regions_.apply_echo(echo, path, position); },
+      [&](const DecidedPrefixRecord& decided) { regions_.apply_decided_prefix(decided.prefix); },
       [&](const ControlState& control) {
         control_ = control;
         unpublished_controls_.push_back({position, control});
@@ -361,7 +388,8 @@ void NodeState::update_disk_full(bool has_refused_append) {
 void NodeState::publish_committed() {
   const storage::Position committed = store_.get_committed_position();
   regions_.publish_writes(committed);
-  while (!unpublished_controls_.empty() && unpublished_controls_.front().position < committed) {
+  while (!unpublished_controls_.empty() && unpublished_controls_.front().position < committed &&
+         unpublished_controls_.front().snapshot_version <= store_.get_durable_metadata_version()) {
     published_control_ = std::move(unpublished_controls_.front().control);
     unpublished_controls_.pop_front();
     ++published_control_version_;

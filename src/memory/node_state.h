@@ -33,6 +33,9 @@ class NodeState {
   [[nodiscard]] bool write_register(const RegisterRecord& record, wire::CausalPath path);
   [[nodiscard]] bool write_echo(const EchoRecord& record, wire::CausalPath path);
   bool write_control(const ControlState& control);
+  // The same for the operator's settings. If the log has no reserve left, a snapshot stores them in
+  // the space that the manifest keeps, because only a retention rule can free the log.
+  bool write_settings(const ControlState& control);
   // Trims to a checkpoint that is newer than the installed one, and enters its epoch if need be.
   // `encoded` is what `parts` lacks of its StoredCheckpoint. It also fails while
   // RangeResolver::is_full.
@@ -61,10 +64,8 @@ class NodeState {
   void write_mirrored_batches(uint64_t first_batch, PackedRegisters batches,
                               std::function<void(PinnedCopyFile)> callback);
 
-  // In RAM only, because the replica's next echo repeats it.
-  void record_decided_length(ReplicaId replica, const EchoRequest& echo) {
-    regions_.record_decided_length(replica, echo.prefix, echo.decided_length);
-  }
+  // Stores the prefix that a witness quorum has reported as decided, whenever `echo` extends it.
+  void record_decided_length(ReplicaId replica, const EchoRequest& echo);
 
   // Remembers, from the next snapshot on, that the disk of `peer` has reached `trim_point`.
   void record_peer_trim_point(MemoryNodeId peer, const LogPrefix& trim_point);
@@ -120,6 +121,8 @@ class NodeState {
   struct UnpublishedControl {
     storage::Position position;
     ControlState control;
+    // Of the snapshot that stores it in place of a record, or 0.
+    storage::MetadataVersion snapshot_version = 0;
   };
   struct PendingSnapshot {
     storage::MetadataVersion version;

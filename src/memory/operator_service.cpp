@@ -124,7 +124,7 @@ void OperatorService::merge_settings(const ControlState& peer, const PeerTable& 
     has_changed |= insert_change(control, entry.change);
   }
   if (has_changed) {
-    context_.state.write_control(control);
+    context_.state.write_settings(control);
   }
 }
 
@@ -191,7 +191,7 @@ Result<> OperatorService::replace_node(const config::SignedRegistryChange& chang
 }
 
 Result<> OperatorService::store_control(const ControlState& control) {
-  if (!context_.state.write_control(control)) {
+  if (!context_.state.write_settings(control)) {
     return make_disk_full_error();
   }
   return {};

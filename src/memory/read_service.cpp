@@ -122,7 +122,8 @@ void ReadService::handle_request(wire::LinkId link, const SummaryRequest& reques
   SummaryReply reply{request.request_id,
                      permissions_.make_table(context_.is_store_unconfirmed),
                      state.get_checkpoint(),
-                     {}};
+                     {},
+                     context_.state.get_history().get_expired_seek_key()};
   for (const auto& [epoch, regions] : state.get_regions().get_epochs()) {
     if (epoch <= control.epoch && control.knows_regions_of(epoch)) {
       reply.epochs.push_back(regions.make_summary());
@@ -176,7 +177,8 @@ void ReadService::serve_request(wire::LinkId link, const ReadRequest& request) {
   const uint64_t first = request.first_index;
   if (LogPrefix{request.epoch, first, {}}.is_before(state.get_trim_point())) {
     send_status(link, request, ReadStatus::kTrimmed);
-  } else if (!state.get_published_control().knows_regions_of(request.epoch)) {
+  } else if (!state.get_published_control().knows_regions_of(request.epoch) &&
+             !request.should_show_withheld_logs) {
     send_status(link, request, ReadStatus::kUnknown);
   } else if (regions == nullptr || first >= regions->published_length || request.max_count == 0) {
     send_status(link, request, ReadStatus::kOk);

@@ -30,6 +30,14 @@ struct EchoRecord {
   FENCELINE_FIELDS(replica, prefix)
 };
 
+// A witness quorum has reported `prefix` of a backup epoch's log as decided. The echoes of such an
+// epoch do not prove that.
+struct DecidedPrefixRecord {
+  static constexpr FormatLevel kFirstFormat = 7;
+  LogPrefix prefix;
+  FENCELINE_FIELDS(prefix)
+};
+
 // A batch of the history, copied from a peer.
 struct MirrorRecord {
   uint64_t batch = 0;
@@ -98,7 +106,7 @@ struct GenerationRecord {
 };
 
 using NodeRecord = std::variant<RegisterRecord, EchoRecord, ControlState, CheckpointPartRecord,
-                                TrimRecord, MirrorRecord, GenerationRecord>;
+                                TrimRecord, MirrorRecord, GenerationRecord, DecidedPrefixRecord>;
 
 // A retained checkpoint, and the batches between the previous one and it.
 struct Interval {

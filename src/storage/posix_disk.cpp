@@ -39,6 +39,9 @@ PosixDisk::PosixDisk(PosixDirectory directory, std::filesystem::path runtime_dir
 PosixDisk::~PosixDisk() { unmap_runtime_file(); }
 
 Result<MutableByteView> PosixDisk::map_runtime_file(size_t size) {
+  if (runtime_directory_.empty()) {
+    return map_anonymous_memory(size);
+  }
   unmap_runtime_file();
   const Result<std::filesystem::path> path = prepare_mark_path(runtime_directory_);
   FENCELINE_RETURN_IF_ERROR(path);
@@ -96,6 +99,18 @@ std::vector<std::string> PosixDisk::list_fallbacks(bool has_urgent_writes) {
                        "io_setup, or raise fs.aio-max-nr");
   }
   return messages;
+}
+
+Result<MutableByteView> PosixDisk::map_anonymous_memory(size_t size) {
+  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) {
+    return make_system_error(fmt::format("allocate {} bytes of memory", size));
+  }
+  std::copy_n(runtime_file_.begin(), std::min(size, runtime_file_.size()),
+              static_cast<uint8_t*>(address));
+  unmap_runtime_file();
+  runtime_file_ = {static_cast<uint8_t*>(address), size};
+  return runtime_file_;
 }
 
 void PosixDisk::unmap_runtime_file() {

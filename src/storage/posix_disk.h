@@ -15,7 +15,8 @@ namespace fenceline::storage {
 
 class PosixDisk final : public Disk {
  public:
-  // Creates both directories if necessary.
+  // Creates both directories if necessary. With an empty `runtime_directory`, the runtime file is
+  // anonymous memory, which ends with this object.
   [[nodiscard]] static Result<std::unique_ptr<PosixDisk>> open(
       const std::filesystem::path& data_directory, std::filesystem::path runtime_directory);
 
@@ -37,6 +38,7 @@ class PosixDisk final : public Disk {
   [[nodiscard]] std::vector<std::string> list_fallbacks(bool has_urgent_writes);
 
  private:
+  [[nodiscard]] Result<MutableByteView> map_anonymous_memory(size_t size);
   void unmap_runtime_file();
 
   const PosixDirectory directory_;

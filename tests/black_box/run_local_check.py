@@ -262,7 +262,7 @@ class RestoreRun(LocalRun):
         self.start_nodes(nodes)
         wait_for_status(
             lambda status: all(node["state"] == "waiting" for node in status["memory_nodes"]))
-        run_command("fenceline", "admin", "accept-loss", CLUSTER_OPTION)
+        run_command("fenceline", "admin", "accept-loss", CLUSTER_OPTION, "--keep-unproven")
 
 
 def judge_records(run: LocalRun, options: list[str]) -> None:

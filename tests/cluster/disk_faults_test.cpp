@@ -89,7 +89,7 @@ TEST_F(DiskFaultsTest, MemoryDurabilityNeedsAcceptLossAfterAPowerCut) {
         [&] { return get_cluster().read_log(node).find("accept-loss") != std::string::npos; }));
     EXPECT_EQ(query_metric(node, "voting"), 0);
   }
-  run_cli({"admin", "accept-loss"});
+  run_cli({"admin", "accept-loss", "--keep-unproven"});
   run_cli({"submit", "--client", "1"}, "after\n");
 }
 

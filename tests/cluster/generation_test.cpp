@@ -90,7 +90,7 @@ TEST_F(GenerationTest, AbsentNodesThatReturnDoNotReviveTheirHistory) {
   restore_memory_nodes(3);
   EXPECT_THAT(run_expecting_error({"admin", "accept-loss"}),
               HasSubstr("2 of the memory nodes did not answer"));
-  run_successfully({"admin", "accept-loss", "--absent-disks-are-erased"});
+  run_successfully({"admin", "accept-loss", "--keep-unproven", "--absent-disks-are-erased"});
   submit_lines(0, "new 3\n");
   start_memory_node(3);
   start_memory_node(4);

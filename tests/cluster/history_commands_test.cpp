@@ -126,7 +126,7 @@ class HistoryCommandsTest : public DiskTest {
       start_nodes({node});
       wait_for_metric(node, "waiting", 1);
     }
-    run_cli({"admin", "accept-loss"});
+    run_cli({"admin", "accept-loss", "--keep-unproven"});
     require_value(get_cluster().start_all_nodes());
     wait_until_healthy();
   }

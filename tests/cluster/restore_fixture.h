@@ -30,7 +30,9 @@ class RestoreTest : public CommandTest {
     std::ignore = query_metric({Role::kMemoryNode, id}, "waiting");
   }
 
-  std::string accept_loss() { return run_successfully({"admin", "accept-loss"}); }
+  std::string accept_loss() {
+    return run_successfully({"admin", "accept-loss", "--keep-unproven"});
+  }
 };
 
 }  // namespace fenceline

@@ -88,7 +88,7 @@ TEST_F(StoredHistoryTest, BackupJoinsTheHistoriesOfAllNodes) {
     run_cli({"restore", "--input", get_path(node.index == 4 ? "early" : "late"), "--id",
              std::to_string(node.index)});
   }
-  EXPECT_THAT(run_cli({"backup", "--output", get_path("joined")}).output,
+  EXPECT_THAT(run_cli({"backup", "--output", get_path("joined"), "--allow-incomplete"}).output,
               HasSubstr("from slot 1 "));
 
   // Node 4 stays in the earlier generation.

@@ -194,7 +194,8 @@ TEST_P(MemoryUpgradeTest, DataDirectoriesWithoutMarksAreNeverTakenForSynced) {
   EXPECT_THAT(read_offline_warnings(), HasSubstr("warning"));
 }
 
-TEST_P(MemoryUpgradeTest, SwitchToDiskBeforeTheUpgradeLeavesTheDirectoriesUnsynced) {
+// A store of release 0.2.0 does not state its durability (journal/durability-of-old-stores.md).
+TEST_P(MemoryUpgradeTest, StoreThatStatesNoDurabilityIsJudgedByTheClusterFileOfItsFirstStart) {
   const std::filesystem::path data_directory = get_cluster().get_directory() / "data";
   install_high_water_marks();
   require_value(harness::replace_directory(get_stage_path("data"), data_directory));
@@ -207,12 +208,28 @@ TEST_P(MemoryUpgradeTest, SwitchToDiskBeforeTheUpgradeLeavesTheDirectoriesUnsync
         config::get_runtime_directory(get_cluster().get_config(), {node.index}));
   }
   require_value(harness::replace_directory(get_stage_path("data"), data_directory));
-  const harness::CommandResult result =
-      require_value(get_cluster().run_cli({"inspect", "--offline"}, ""));
-  ASSERT_EQ(result.exit_code, 0) << result.error_output;
-  if (result.error_output.find("may lack writes") == std::string::npos) {
-    GTEST_SKIP() << "known issue: a store of 0.2.0 does not state its durability";
+  const auto inspect_stores = [&] {
+    const harness::CommandResult result =
+        require_value(get_cluster().run_cli({"inspect", "--offline"}, ""));
+    EXPECT_EQ(result.exit_code, 0) << result.error_output;
+    return result.error_output;
+  };
+  EXPECT_THAT(inspect_stores(), testing::Not(HasSubstr("may lack writes")));
+
+  // The operator meets the precondition of the upgrade, and the stores record that durability.
+  run_successfully({"admin", "set-durability", "memory"});
+  EXPECT_THAT(inspect_stores(), HasSubstr("may lack writes"));
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    require_value(get_cluster().start_node(node));
   }
+  for (const Principal node : list_nodes(Role::kMemoryNode)) {
+    wait_for_migration(node.index);
+    wait_for_metric(node, "waiting", 1);
+  }
+  EXPECT_THAT(run_expecting_error({"admin", "vote-from-disk"}), HasSubstr("accept-loss"));
+  run_successfully({"admin", "set-durability", "disk"});
+  get_cluster().kill_nodes(list_nodes(Role::kMemoryNode));
+  EXPECT_THAT(inspect_stores(), HasSubstr("may lack writes"));
 }
 
 TEST_P(MemoryUpgradeTest, StoreFromBeforeANewKeyIsOldAlthoughItReachesItsMark) {
@@ -260,54 +277,72 @@ TEST_P(MemoryUpgradeTest, TradingContinuesIfNoStoreHoldsTheReplacements) {
             parse_json_lines(harness::read_file_or_empty(get_stage_path("stream"))).size() + 1);
 }
 
-TEST_P(MemoryUpgradeTest, SupersededRevocationIsNotRepeatedAfterRetention) {
-  install_fixture();
-  require_value(get_cluster().start_all_nodes());
-  submit_lines(0, "upgraded\n");
-  // Release 0.2.0 signed such a change: the revoked client 3 gets its key back. The operator's log
-  // holds only the revocation.
-  const config::ClusterConfig& config = get_cluster().get_config();
-  const crypto::PrivateKey& key = get_cluster().get_observer().get_key();
-  uint64_t last_number = 0;
-  for (const Principal node : list_nodes(Role::kReplica)) {
-    last_number = std::max(last_number, query_metric(node, "registry_number"));
-  }
-  const config::RegistryChange change{last_number + 1,
-                                      config::AddClient{{3}, config.initial_client_keys[3]}};
-  std::ignore = net::query_nodes(config, key,
-                                 {.nodes = list_nodes(Role::kReplica),
-                                  .request = wire::encode_message(session::RegistryChangeRequest{
-                                      config::sign_statement(change, config.id, key)}),
-                                  .reply_type = session::OperatorReply::kType});
-  for (const Principal node : list_nodes(Role::kReplica)) {
-    wait_for_metric(node, "registry_number", change.number);
-  }
-  const uint64_t slot = Json::parse(submit_lines(3, "registered again\n"))["slot"];
-  run_successfully({"admin", "set-retention", "--max-bytes", "1", "--force"});
-  for (const Principal node : list_nodes(Role::kMemoryNode)) {
-    ASSERT_TRUE(harness::wait_until([&] {
-      submit_lines(0, std::string(8000, 'x') + "\n");
-      return query_metric(node, "retention_slot") > slot;
-    }));
+// Retention has removed both a revocation and the registration that superseded it.
+class SupersededRevocationTest : public MemoryUpgradeTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(MemoryUpgradeTest::SetUp());
+    install_fixture();
+    require_value(get_cluster().start_all_nodes());
+    submit_lines(0, "upgraded\n");
+    // Release 0.2.0 signed such a change: the revoked client 3 gets its key back. The operator's
+    // log holds only the revocation.
+    const config::ClusterConfig& config = get_cluster().get_config();
+    const crypto::PrivateKey& key = get_cluster().get_observer().get_key();
+    uint64_t last_number = 0;
+    for (const Principal node : list_nodes(Role::kReplica)) {
+      last_number = std::max(last_number, query_metric(node, "registry_number"));
+    }
+    const config::RegistryChange change{last_number + 1,
+                                        config::AddClient{{3}, config.initial_client_keys[3]}};
+    std::ignore = net::query_nodes(config, key,
+                                   {.nodes = list_nodes(Role::kReplica),
+                                    .request = wire::encode_message(session::RegistryChangeRequest{
+                                        config::sign_statement(change, config.id, key)}),
+                                    .reply_type = session::OperatorReply::kType});
+    for (const Principal node : list_nodes(Role::kReplica)) {
+      wait_for_metric(node, "registry_number", change.number);
+    }
+    const uint64_t slot = Json::parse(submit_lines(3, "registered again\n"))["slot"];
+    run_successfully({"admin", "set-retention", "--max-bytes", "1", "--force"});
+    for (const Principal node : list_nodes(Role::kMemoryNode)) {
+      ASSERT_TRUE(harness::wait_until([&] {
+        submit_lines(0, std::string(8000, 'x') + "\n");
+        return query_metric(node, "retention_slot") > slot;
+      }));
+    }
   }
 
-  get_cluster().kill_nodes(config.list_nodes());
-  for (const Principal node : list_nodes(Role::kMemoryNode)) {
-    if (node.index < 3) {
-      require_value(get_cluster().erase_disk({node.index}));
+  void erase_memory_majority() {
+    get_cluster().kill_nodes(get_cluster().get_config().list_nodes());
+    for (const Principal node : list_nodes(Role::kMemoryNode)) {
+      if (node.index < 3) {
+        require_value(get_cluster().erase_disk({node.index}));
+      }
+      require_value(get_cluster().start_node(node));
+      wait_for_metric(node, "open_links", 1);
     }
-    require_value(get_cluster().start_node(node));
-    wait_for_metric(node, "open_links", 1);
   }
-  run_successfully({"admin", "accept-loss"});
+};
+
+TEST_P(SupersededRevocationTest, IsNotRepeatedOnceTheRegistryIsRecorded) {
+  EXPECT_THAT(run_successfully({"admin", "record-registry"}), HasSubstr("Client 3 is registered"));
+  erase_memory_majority();
+  run_successfully({"admin", "accept-loss", "--keep-unproven"});
   require_value(get_cluster().start_all_nodes());
-  submit_lines(0, "restored\n");
-  const harness::CommandResult result = require_value(
-      get_cluster().run_cli({"submit", "--client", "3", "--timeout", "5"}, "restored\n"));
-  if (result.exit_code != 0) {
-    ASSERT_THAT(result.error_output, HasSubstr("revoked"));
-    GTEST_SKIP() << "known issue: no retained batch shows that the revocation was superseded";
-  }
+  submit_lines(3, "restored\n");
+}
+
+TEST_P(SupersededRevocationTest, IsRepeatedOnlyOnRequestAndThenReported) {
+  erase_memory_majority();
+  EXPECT_THAT(run_expecting_error({"admin", "accept-loss", "--keep-unproven"}),
+              HasSubstr("--allow-incomplete-operator-log"));
+  EXPECT_THAT(run_successfully(
+                  {"admin", "accept-loss", "--keep-unproven", "--allow-incomplete-operator-log"}),
+              HasSubstr("Client 3 is revoked"));
+  require_value(get_cluster().start_all_nodes());
+  EXPECT_THAT(run_expecting_error({"submit", "--client", "3", "--timeout", "5"}, "restored\n"),
+              HasSubstr("revoked"));
 }
 
 TEST_P(UpgradeTest, BackupRestoresWholeAndTradingContinues) {
@@ -318,7 +353,7 @@ TEST_P(UpgradeTest, BackupRestoresWholeAndTradingContinues) {
     require_value(get_cluster().start_node(node));
     wait_for_metric(node, "open_links", 1);
   }
-  run_successfully({"admin", "accept-loss"});
+  run_successfully({"admin", "accept-loss", "--allow-incomplete-operator-log"});
   require_value(get_cluster().start_all_nodes());
   expect_whole_history_and_trading();
 }
@@ -370,6 +405,9 @@ INSTANTIATE_TEST_SUITE_P(Version2, UpgradeTest,
                                          make_version_2_fixture("memory")),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Version2, MemoryUpgradeTest,
+                         testing::Values(make_version_2_fixture("memory")),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Version2, SupersededRevocationTest,
                          testing::Values(make_version_2_fixture("memory")),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Version2, DiskUpgradeTest, testing::Values(make_version_2_fixture("disk")),

@@ -140,6 +140,14 @@ Result<std::optional<history::LossReport>> LossOperator::accept_loss(bool can_om
     }
     return Result<>();
   };
+  const auto list_unproven_orders = [this](const history::UnprovenTail& tail) {
+    unproven_tail_ = tail;
+  };
+  const auto save_dropped_orders = [this](const history::UnprovenTail& tail) {
+    count_effect();
+    unproven_tail_ = tail;
+    return Result<std::string>("dropped");
+  };
   effect_count_ = 0;
   try {
     return history::accept_loss({.config = simulation_.get_config(),
@@ -148,6 +156,10 @@ Result<std::optional<history::LossReport>> LossOperator::accept_loss(bool can_om
                                  .now = simulation_.get_subscriber(0).get_wall_time(),
                                  .can_omit_nodes = can_omit_nodes,
                                  .can_skip_unreadable_data = can_skip_unreadable_data_,
+                                 .can_use_incomplete_log = true,
+                                 .unproven_action = unproven_action_,
+                                 .list_unproven_orders = list_unproven_orders,
+                                 .save_dropped_orders = save_dropped_orders,
                                  .open_link = std::bind_front(&LossOperator::open_link, this),
                                  .save_record = save_record});
   } catch (const Interruption&) {

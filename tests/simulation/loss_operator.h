@@ -18,6 +18,11 @@ class LossOperator {
   // Each later accept_loss is killed after `effect_count` commands to nodes and logged records.
   void set_effect_limit(uint64_t effect_count) { effect_limit_ = effect_count; }
   void skip_unreadable_data() { can_skip_unreadable_data_ = true; }
+  void set_unproven_action(history::UnprovenAction action) { unproven_action_ = action; }
+  // The last tail that accept_loss has listed or saved.
+  [[nodiscard]] const std::optional<history::UnprovenTail>& get_unproven_tail() const {
+    return unproven_tail_;
+  }
 
   [[nodiscard]] std::unique_ptr<history::NodeLink> open_link(MemoryNodeId id);
   // `backup` is a snapshot of any node's disk.
@@ -37,6 +42,8 @@ class LossOperator {
   uint64_t effect_limit_ = UINT64_MAX;
   uint64_t effect_count_ = 0;
   bool can_skip_unreadable_data_ = false;
+  history::UnprovenAction unproven_action_ = history::UnprovenAction::kKeep;
+  std::optional<history::UnprovenTail> unproven_tail_;
   // The generation at the last resume_consumers.
   uint64_t consumer_generation_ = 0;
   // Each subscriber's next slot when the first generation after that one was signed.

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "config/cluster_directory.h"
 #include "harness/wait.h"
+#include "history/operator_log.h"
 #include "net/status_query.h"
 #include "node/memory_process.h"
 
@@ -80,6 +81,11 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::create(LocalClusterOptions o
   cluster->cleanup_process_ = std::move(*cleanup);
   FENCELINE_RETURN_IF_ERROR(write_cluster_directory(
       cluster->get_directory(), *generated, options.replica_program != ReplicaProgram::kEcho));
+  if (options.imported_directory.empty()) {
+    FENCELINE_RETURN_IF_ERROR(
+        history::save_log_baseline(cluster->get_directory(), generated->config,
+                                   generated->keys.at(kOperatorPrincipal), /*registry_number=*/0));
+  }
   if (options.proxy_scope != ProxyScope::kNone) {
     auto network =
         ProxyNetwork::start(cluster->get_directory(), generated->config, options.proxy_scope);

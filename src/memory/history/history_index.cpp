@@ -282,6 +282,11 @@ uint64_t HistoryIndex::get_retained_seek_key() const {
   return std::max(get_origin().seek_key, ranges.empty() ? 0 : ranges.back().end.last_slot);
 }
 
+uint64_t HistoryIndex::get_expired_seek_key() const {
+  const size_t index = find_interval(annotations_.expired_batch_count);
+  return index == 0 ? 0 : intervals_[index - 1].seek_key;
+}
+
 BatchRange HistoryIndex::get_required_batches(size_t index) const {
   if (index == 0 || index >= intervals_.size()) {
     return {};

@@ -74,6 +74,8 @@ class HistoryIndex {
   [[nodiscard]] const config::LostHistory& get_lost_history() const { return lost_history_; }
   // The seek key after which the node stores or mirrors every batch.
   [[nodiscard]] uint64_t get_retained_seek_key() const;
+  // The seek key up to which retention has removed history, as far as the index still names it.
+  [[nodiscard]] uint64_t get_expired_seek_key() const;
   // The batches of interval `index`, without a lost range in which it ends. They include any other
   // lost range until the checkpoint after that range splits the interval.
   [[nodiscard]] BatchRange get_required_batches(size_t index) const;

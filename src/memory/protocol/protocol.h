@@ -3,7 +3,7 @@
 //
 // Invariant: a reply or report shows only writes and permission changes that are durable, and a
 // table at epoch e is shown only once everything that the node stored below e is. Logs that a node
-// abstains from are never shown.
+// abstains from are shown only to the operator.
 // Thread: any; these are values. Decoded views point into their frame.
 #pragma once
 
@@ -45,7 +45,7 @@ struct EchoRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 1;
   LogPrefix prefix;
   wire::CausalPath path;
-  // In a backup epoch, how much of `prefix` the sender has decided. The node does not store it.
+  // In a backup epoch, how much of `prefix` the sender has decided.
   uint64_t decided_length = 0;
   FENCELINE_FIELDS(prefix, path, decided_length)
 };
@@ -121,7 +121,10 @@ enum class WatchMode : uint8_t {
 struct WatchRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 5;
   WatchMode mode = WatchMode::kDigests;
-  FENCELINE_FIELDS(mode)
+  // Only from the operator. The node reports what it would once sealed: a GenerationReport, and
+  // also the logs from which it abstains.
+  bool should_show_withheld_logs = false;
+  FENCELINE_FIELDS(mode, should_show_withheld_logs)
   bool operator==(const WatchRequest&) const = default;
 };
 
@@ -258,7 +261,9 @@ struct SummaryReply {
   std::optional<Checkpoint> checkpoint;
   // Ascending. An absent epoch is empty, unless it is trimmed or table.abstains_from it.
   std::vector<EpochSummary> epochs;
-  FENCELINE_FIELDS(request_id, table, checkpoint, epochs)
+  // The seek key up to which a retention rule has removed history from this node, or 0.
+  uint64_t expired_seek_key = 0;
+  FENCELINE_FIELDS(request_id, table, checkpoint, epochs, expired_seek_key)
 };
 
 // Reads untrimmed registers of log[epoch].
@@ -271,7 +276,10 @@ struct ReadRequest {
   bool include_bytes = false;
   // The bytes come from the disk even if they are in RAM.
   bool must_read_disk = false;
-  FENCELINE_FIELDS(request_id, epoch, first_index, max_count, include_bytes, must_read_disk)
+  // As in WatchRequest.
+  bool should_show_withheld_logs = false;
+  FENCELINE_FIELDS(request_id, epoch, first_index, max_count, include_bytes, must_read_disk,
+                   should_show_withheld_logs)
 };
 
 // With kOk the run can be shorter than requested; it is empty only at the end of the log.

@@ -25,7 +25,7 @@ struct CertificateHeader {
 // it has decided.
 uint64_t find_witnessed_length(const EpochRegions& regions, uint32_t witness_quorum) {
   if (!regions.log.get_epoch().is_fast()) {
-    return regions.find_decided_length(witness_quorum);
+    return regions.decided_length;
   }
   std::array<uint64_t, kMaxNodeCount> lengths{};
   for (const EpochRegions::Echo& echo : regions.echoes) {
@@ -47,12 +47,6 @@ void EpochRegions::collect_echoes(uint64_t version, std::vector<EchoState>& outp
       output.back().matched_length = std::min(echo.published.matched_length, published_length);
     }
   }
-}
-
-uint64_t EpochRegions::find_decided_length(uint32_t replica_count) const {
-  std::array<uint64_t, kMaxNodeCount> lengths = decided_lengths;
-  std::ranges::sort(lengths, std::greater());
-  return std::min(lengths.at(replica_count - 1), published_length);
 }
 
 EpochSummary EpochRegions::make_summary() const {
@@ -101,19 +95,39 @@ void RegionSet::apply_echo(const EchoRecord& record, wire::CausalPath path,
       {position, record.prefix.epoch, regions.log.get_length(), echo->region.get_state()});
 }
 
-void RegionSet::record_decided_length(ReplicaId replica, const LogPrefix& prefix, uint64_t length) {
-  const auto regions = epochs_.find(prefix.epoch);
-  if (regions == epochs_.end()) {
-    return;
+std::optional<LogPrefix> RegionSet::record_reported_length(ReplicaId replica,
+                                                           const LogPrefix& prefix,
+                                                           uint64_t length) {
+  const auto entry = epochs_.find(prefix.epoch);
+  if (entry == epochs_.end()) {
+    return std::nullopt;
   }
+  EpochRegions& regions = entry->second;
   uint64_t matched_length = prefix.length;
-  if (!regions->second.log.holds_prefix(prefix)) {
+  if (!regions.log.holds_prefix(prefix)) {
     // A correct replica's echoes extend one another.
     const EchoRegion* echo = find_echo(prefix.epoch, replica);
     matched_length = echo == nullptr ? 0 : echo->get_state().matched_length;
   }
-  uint64_t& decided_length = regions->second.decided_lengths.at(replica.value);
-  decided_length = std::max(decided_length, std::min(length, matched_length));
+  uint64_t& reported_length = regions.reported_lengths.at(replica.value);
+  reported_length = std::max(reported_length, std::min(length, matched_length));
+
+  std::array<uint64_t, kMaxNodeCount> lengths = regions.reported_lengths;
+  std::ranges::sort(lengths, std::greater());
+  // Damage can leave the log shorter than a match that a snapshot recorded.
+  const uint64_t decided_length =
+      std::min(lengths.at(witness_quorum_ - 1), regions.log.get_length());
+  if (decided_length <= std::max(regions.decided_length, regions.log.get_base().length)) {
+    return std::nullopt;
+  }
+  return regions.log.get_prefix(decided_length);
+}
+
+void RegionSet::apply_decided_prefix(const LogPrefix& prefix) {
+  if (const auto entry = epochs_.find(prefix.epoch);
+      entry != epochs_.end() && entry->second.log.holds_prefix(prefix)) {
+    entry->second.decided_length = std::max(entry->second.decided_length, prefix.length);
+  }
 }
 
 void RegionSet::publish_writes(storage::Position committed_position) {

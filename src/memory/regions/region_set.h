@@ -25,13 +25,13 @@ struct EpochRegions {
   LogRegion log;
   uint64_t published_length = 0;
   std::vector<Echo> echoes;
-  // Indexed by replica: how much of `log` it has reported as decided.
-  std::array<uint64_t, kMaxNodeCount> decided_lengths{};
+  // In a backup epoch, how much of `log` a witness quorum has reported as decided.
+  uint64_t decided_length = 0;
+  // Indexed by replica: how much of `log` it has reported as decided to this process.
+  std::array<uint64_t, kMaxNodeCount> reported_lengths{};
 
   // Appends the published echoes that changed after `version`.
   void collect_echoes(uint64_t version, std::vector<EchoState>& output) const;
-  // The length of the published log that `replica_count` replicas have each reported as decided.
-  [[nodiscard]] uint64_t find_decided_length(uint32_t replica_count) const;
   [[nodiscard]] EpochSummary make_summary() const;
 };
 
@@ -43,8 +43,13 @@ class RegionSet {
   void apply_register(const RegisterRecord& record, wire::CausalPath path,
                       storage::Position position);
   void apply_echo(const EchoRecord& record, wire::CausalPath path, storage::Position position);
-  // `replica` has decided the first `length` registers of `prefix`.
-  void record_decided_length(ReplicaId replica, const LogPrefix& prefix, uint64_t length);
+  // `replica` has decided the first `length` registers of `prefix`. Returns the prefix that a
+  // witness quorum has now reported, if it exceeds EpochRegions::decided_length.
+  [[nodiscard]] std::optional<LogPrefix> record_reported_length(ReplicaId replica,
+                                                                const LogPrefix& prefix,
+                                                                uint64_t length);
+  // Ignores a prefix that the epoch's log does not hold.
+  void apply_decided_prefix(const LogPrefix& prefix);
   // Publishes the writes whose records lie below `committed_position`.
   void publish_writes(storage::Position committed_position);
 

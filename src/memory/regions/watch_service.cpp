@@ -35,6 +35,7 @@ void WatchService::handle_watch(wire::LinkId link, Principal watcher, const Watc
     watch->digests_end = newest.log.get_prefix(newest.published_length);
   }
   watch->mode = request.mode;
+  watch->should_show_withheld_logs = request.should_show_withheld_logs;
   sorted_for_leader_.reset();
   watch->complete_version = 0;
 }
@@ -176,7 +177,8 @@ bool WatchService::report_logs(Watch& watch) {
   for (auto entry = epochs.lower_bound(watch.epoch);
        entry != epochs.end() && entry->first <= control.epoch; ++entry) {
     const auto& [epoch, regions] = *entry;
-    if (!control.knows_regions_of(epoch) || regions.published_length == 0) {
+    if (!(control.knows_regions_of(epoch) || watch.should_show_withheld_logs) ||
+        regions.published_length == 0) {
       continue;
     }
     if (epoch != watch.epoch) {
@@ -192,9 +194,7 @@ bool WatchService::report_logs(Watch& watch) {
 bool WatchService::report_epoch(Watch& watch, const EpochRegions& regions, bool is_sealed) {
   report_.echoes.clear();
   regions.collect_echoes(watch.echo_version, report_.echoes);
-  report_.decided_length = watch.epoch.is_fast()
-                               ? 0
-                               : regions.find_decided_length(context_.config.get_quorums().witness);
+  report_.decided_length = std::min(regions.decided_length, regions.published_length);
   const auto is_link_full = [&] {
     return context_.host.get_backlog_bytes(watch.link) >= kBulkBacklogBytes;
   };

@@ -39,6 +39,7 @@ class WatchService {
     wire::LinkId link;
     Principal watcher;
     WatchMode mode = WatchMode::kTableOnly;
+    bool should_show_withheld_logs = false;
     // The registers up to here are reported as digests, whatever the mode.
     LogPrefix digests_end;
     std::optional<PendingSync> sync;

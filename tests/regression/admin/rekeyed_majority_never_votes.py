@@ -37,7 +37,7 @@ with Cluster() as cluster:
         print("vote-from-disk:", cluster.run("admin", "vote-from-disk"))
         print("submit after vote-from-disk:", cluster.submit(timeout=5)[0])
         if not down_ids:
-            print("accept-loss:", run_checked(cluster, "admin", "accept-loss"))
+            print("accept-loss:", run_checked(cluster, "admin", "accept-loss", "--keep-unproven"))
     finish(
         exit_code == 0,
         "expected a refused command, or trading once the re-keyed nodes run; "

@@ -8,9 +8,8 @@ import subprocess
 from pathlib import Path
 
 from cluster_harness import LIGHT, Cluster, run_checked
-from verdict import IS_CONTROL, expect_failure, finish
+from verdict import IS_CONTROL, finish
 
-expect_failure()
 ARCHIVE_PATH = Path(__file__).parents[2] / "fixtures/replaced-key-0.2.0.tar.xz"
 
 with Cluster() as cluster:
@@ -29,6 +28,8 @@ with Cluster() as cluster:
     result = cluster.run(
         "admin", "add-client", "--client", 101, "--public-key", first_key, "--replace-key"
     )
-    timeout = 30 if result[0] == 0 else 5
-    can_trade = cluster.submit(client=101, dir=member_directory, timeout=timeout)[0] == 0
-    finish(not can_trade, f"expected the first key locked out; got {can_trade=} after {result}")
+    can_trade = cluster.submit(client=101, dir=member_directory, timeout=5)[0] == 0
+    finish(
+        result[0] == 1 and "had it" in result[2] and not can_trade,
+        f"expected the first key locked out; got {can_trade=} after {result}",
+    )

@@ -45,7 +45,7 @@ with Cluster(tuning=SMALL) as cluster:
         cluster.start(*node, group=get_group_id(node))
     if not wait_until(lambda: all(cluster.metrics(*node) for node in NODES[:4]), 20):
         fail_setup(f"the empty nodes did not start: {cluster.states()}")
-    run_checked(cluster, "admin", "accept-loss")
+    run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
 
     if not IS_CONTROL:
         flag.touch()
@@ -58,7 +58,7 @@ with Cluster(tuning=SMALL) as cluster:
 
     if not IS_CONTROL and not wait_until(has_unreadable_history, 20):
         fail_setup(f"no read of memory-4 failed: {cluster.states()}")
-    code, output, errors = cluster.run("admin", "accept-loss")
+    code, output, errors = cluster.run("admin", "accept-loss", "--keep-unproven")
     finish(
         code == 0 if IS_CONTROL else code == 1 and "memory-4" in errors and "disk" in errors,
         f"expected an error that names the disk if it is unreadable; got exit code {code}, "

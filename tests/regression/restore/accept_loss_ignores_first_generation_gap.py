@@ -1,5 +1,5 @@
-"""OP11, CM1: in generation 0, `accept-loss` calls the nodes intact although no node holds the old
-history. They mirror for ever, and a consumer gets no error that names the lost range.
+"""OP11, CM1: in generation 0, `accept-loss` must report old history that no node holds. Otherwise
+the nodes mirror for ever, and a consumer gets no error that names the lost range.
 
 --control loses the same history in a later generation.
 """
@@ -10,9 +10,7 @@ from cluster_harness import NODES, SMALL, Cluster, get_memory_states, run_checke
 from operator_support import get_group_id, start_nodes_in_groups
 from restore_helpers import commit_orders, erase_node
 from slow_mirror import limit_peer_bandwidth
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 
 def replace_disks(cluster: Cluster, node_ids: list[int]) -> None:
@@ -35,7 +33,7 @@ with Cluster(tuning=SMALL) as cluster:
     limit_peer_bandwidth(cluster, 1000)
     if IS_CONTROL:
         replace_disks(cluster, [0, 1, 2])
-        run_checked(cluster, "admin", "accept-loss")
+        run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
         wait_for_votes(cluster)
     else:
         for node_id in range(3):
@@ -46,9 +44,14 @@ with Cluster(tuning=SMALL) as cluster:
     subprocess.run(["nft", "delete", "table", "inet", "bandwidth"], check=True)
     wait_for_votes(cluster)
     time.sleep(3)
-    exit_code, output, errors = cluster.run("admin", "accept-loss")
-    print(exit_code, output, errors)
+    report = run_checked(cluster, "admin", "accept-loss")
+    print(report)
     is_healthy = wait_until(lambda: get_memory_states(cluster) == ["healthy"] * 5, 15)
-    print(cluster.run("tail", "--no-follow", "--timeout", 5)[2])
-    print(cluster.run("backup", "--output", cluster.root / "backup")[2])
-    finish(is_healthy, f"expected: healthy nodes after accept-loss; got: {cluster.states()}")
+    if not is_healthy or "lacks slots 1 to" not in report:
+        fail_test(f"expected a lost range and healthy nodes; got {cluster.states()}")
+    run_checked(cluster, "backup", "--output", cluster.root / "backup")
+    exit_code, _, errors = cluster.run("tail", "--from", 1, "--no-follow", "--timeout", 5)
+    finish(
+        exit_code == 1 and "later slot" in errors,
+        f"expected tail to report the lost slots; got exit code {exit_code} and {errors!r}",
+    )

@@ -43,7 +43,7 @@ with Cluster(tuning=SMALL) as cluster:
     print("orders that inspect reads:", len(cluster.run("inspect", "--json")[1].splitlines()))
 
     code, output, errors = cluster.run(
-        "admin", "accept-loss", "--absent-disks-are-erased", timeout=80
+        "admin", "accept-loss", "--keep-unproven", "--absent-disks-are-erased", timeout=80
     )
     print(output, "standard error:", repr(errors))
     expected = f"expected: accept-loss keeps {last_slot} slots, or fails and names memory-4"

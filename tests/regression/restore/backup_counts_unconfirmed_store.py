@@ -13,7 +13,7 @@ with Cluster() as cluster:
     start_isolated_first_node(
         cluster, cluster.root / "second-host" if IS_CONTROL else cluster.dir, [3, 4]
     )
-    slot_count, errors = count_backup_slots(cluster)
+    slot_count, errors = count_backup_slots(cluster, "--allow-incomplete")
     finish(
         slot_count == last_slot or "warning" in errors,
         f"expected a backup of {last_slot} slots or a warning; got {slot_count} and {errors!r}",

@@ -31,13 +31,13 @@ with Cluster(tuning=SMALL) as cluster:
     ):
         fail_setup("the scrubber of memory-4 did not find the damaged range")
 
-    report = run_checked(cluster, "admin", "accept-loss", timeout=60)
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven", timeout=60)
     print(report.strip())
     first_lost_slot = parse_numbers(r"lacks slots (\d+) to", report)[0]
     if not wait_until(cluster.is_healthy, 30):
         fail_test(f"expected healthy nodes; got {cluster.states()}")
     code, orders, errors = read_stream(cluster, 1, parse_loss_report(report)[0], timeout=15)
-    run_checked(cluster, "admin", "accept-loss")
+    run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     run_checked(cluster, "backup", "--output", cluster.root / "backup", timeout=40)
     finish(
         code == 1 and "not confirmed" not in errors and len(orders) == first_lost_slot - 1,

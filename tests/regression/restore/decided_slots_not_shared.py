@@ -21,7 +21,8 @@ with Cluster("--durability", "memory") as cluster:
     time.sleep(3)
     cut_power(cluster, [("memory", node_id) for node_id in range(5)])
     start_memory_nodes(cluster, range(5))
-    kept_slot, shared_slot = parse_loss_report(run_checked(cluster, "admin", "accept-loss"))[1:]
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
+    kept_slot, shared_slot = parse_loss_report(report)[1:]
     code, _, errors = read_stream(cluster, last_slot + 1)
     print(f"tail --from {last_slot + 1}: exit {code} {errors}")
     finish(

@@ -16,7 +16,7 @@ with Cluster(tuning=SMALL) as cluster:
         for node_id in range(3):
             erase_node(cluster, node_id)
         start_memory_nodes(cluster, range(3))
-        run_checked(cluster, "admin", "accept-loss")
+        run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
         cluster.start_all()
     commit_orders(cluster, 100)
 

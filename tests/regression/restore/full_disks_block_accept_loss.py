@@ -37,7 +37,7 @@ with Cluster("--durability=memory", tuning=SMALL) as cluster, SizedDisks(
         fail_setup(f"the memory nodes are not waiting: {cluster.states()}")
     if not IS_CONTROL:
         removed_slot = set_retention(cluster)
-    loss_code, output, errors = cluster.run("admin", "accept-loss", timeout=90)
+    loss_code, output, errors = cluster.run("admin", "accept-loss", "--keep-unproven", timeout=90)
     print("accept-loss:", output.strip(), errors)
     submit_code = cluster.submit(timeout=10)[0]
     first_slot = cluster.status()["first_slot"]

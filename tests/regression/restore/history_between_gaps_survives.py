@@ -21,7 +21,7 @@ DAMAGED_OFFSETS = [] if IS_CONTROL else [2_500_000, 7_000_000]
 
 def accept_loss(cluster: Cluster) -> list[range]:
     """Returns the lost slots once all nodes are healthy and verified."""
-    report = run_checked(cluster, "admin", "accept-loss")
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(report.strip())
     if not wait_until(cluster.is_healthy, 60):
         fail_test(f"the cluster did not become healthy: {cluster.states()}")

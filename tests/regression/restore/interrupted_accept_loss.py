@@ -14,7 +14,7 @@ from verdict import IS_CONTROL, fail_setup, finish
 
 def interrupt_accept_loss(cluster: Cluster) -> int:
     """Returns True if the command was killed while only a minority had entered the generation."""
-    process = cluster.spawn("admin", "accept-loss", stdout=NULL, stderr=NULL)
+    process = cluster.spawn("admin", "accept-loss", "--keep-unproven", stdout=NULL, stderr=NULL)
     while process.poll() is None and "entered history generation" not in cluster.log("memory", 0):
         pass
     process.kill()
@@ -35,7 +35,7 @@ for attempt in range(8):
         start_memory_nodes(cluster, range(3))
         if not IS_CONTROL and not interrupt_accept_loss(cluster):
             continue
-        code, output, errors = cluster.run("admin", "accept-loss")
+        code, output, errors = cluster.run("admin", "accept-loss", "--keep-unproven")
         print(output.strip(), errors)
         if code != 0:
             fail_setup(f"accept-loss exited with {code}")

@@ -30,7 +30,7 @@ def start_generation_without_late_node(cluster: Cluster) -> None:
     for node_id in range(3):
         erase_node(cluster, node_id)
     start_memory_nodes(cluster, range(3))
-    run_checked(cluster, "admin", "accept-loss", "--absent-disks-are-erased")
+    run_checked(cluster, "admin", "accept-loss", "--keep-unproven", "--absent-disks-are-erased")
     wait_for_healthy_nodes(cluster, 4)
     commit_orders(cluster, 100, client=1)
 
@@ -51,7 +51,7 @@ for attempt in range(1, MAX_ATTEMPT_COUNT + 1):
         states = get_memory_states(cluster)
         if submit_code != 0:
             print("vote-from-disk:", cluster.run("admin", "vote-from-disk"))
-            print("accept-loss:", cluster.run("admin", "accept-loss"))
+            print("accept-loss:", cluster.run("admin", "accept-loss", "--keep-unproven"))
             break
 finish(
     submit_code == 0,

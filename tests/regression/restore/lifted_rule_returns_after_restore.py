@@ -36,7 +36,7 @@ with Cluster(tuning=SMALL) as cluster:
     for node_id in lost_ids:
         run_checked(cluster, "restore", "--id", node_id, "--input", cluster.root / "backup")
     start_memory_nodes(cluster, range(5))
-    report = run_checked(cluster, "admin", "accept-loss")
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(report.strip())
     if not wait_until(cluster.is_healthy, 30):
         fail_setup(f"the cluster did not become healthy: {cluster.states()}")

@@ -21,7 +21,7 @@ def restore_site(cluster: Cluster, backup: Path) -> str:
         erase_node(cluster, node_id)
         run_checked(cluster, "restore", "--id", node_id, "--input", backup)
     start_memory_nodes(cluster, range(5))
-    report = run_checked(cluster, "admin", "accept-loss")
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     cluster.start_all()
     return report
 

@@ -48,7 +48,7 @@ with Cluster(tuning=SMALL) as cluster:
     if not IS_CONTROL:
         corrupt_segment(min(get_data_directory(cluster, 4).glob("*.seg")), 2_500_000)
     start_memory_nodes(cluster, range(5))
-    print(run_checked(cluster, "admin", "accept-loss").strip())
+    print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven").strip())
     if not wait_until(cluster.is_healthy, 60):
         fail_setup(f"the cluster did not become healthy: {cluster.states()}")
     delivered_count = len(read_stream(cluster)[1])

@@ -33,7 +33,7 @@ with Cluster(tuning=SMALL) as cluster:
         backup = cluster.root / ("full" if node_id < 2 else "partial")
         run_checked(cluster, "restore", "--id", node_id, "--input", backup)
     start_memory_nodes(cluster, range(5))
-    print(run_checked(cluster, "admin", "accept-loss").splitlines()[-1])
+    print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven").splitlines()[-1])
     cluster.start_all()
 
     initial_count = count_stored_orders(cluster)

@@ -28,7 +28,7 @@ with Cluster(tuning=SMALL) as cluster:
     for node_id in range(3):
         erase_node(cluster, node_id)
     start_memory_nodes(cluster, range(3))
-    report = run_checked(cluster, "admin", "accept-loss")
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(report.strip())
     if IS_CONTROL:
         wait_until(cluster.is_healthy, 40)
@@ -40,7 +40,7 @@ with Cluster(tuning=SMALL) as cluster:
         "mirror_remaining_bytes:",
         [cluster.metrics("memory", node_id)["mirror_remaining_bytes"] for node_id in range(5)],
     )
-    first_slot = parse_numbers(r"before slot (\d+)", report)[0] + 1
+    first_slot = parse_numbers(r"had removed slots 1 to (\d+)", report)[0] + 1
     code, orders, errors = read_stream(cluster, first_slot, parse_loss_report(report)[0])
     print(f"tail --from {first_slot}: exit {code} after {len(orders)} slots: {errors}")
     is_hung = code is None or "not confirmed" in errors

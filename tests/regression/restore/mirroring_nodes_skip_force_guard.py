@@ -32,7 +32,7 @@ with Cluster(tuning=SMALL) as cluster:
         cluster.start("memory", node_id, group=get_group_id(NODES[node_id]))
     if not wait_until(lambda: get_memory_states(cluster)[:3] == ["waiting"] * 3, 20):
         fail_setup(f"expected 3 waiting nodes; got {cluster.states()}")
-    print(run_checked(cluster, "admin", "accept-loss"))
+    print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven"))
     time.sleep(2)
     if not IS_CONTROL:
         for node_id in (3, 4):

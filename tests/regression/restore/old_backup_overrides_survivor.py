@@ -34,7 +34,7 @@ with Cluster(tuning=SMALL) as cluster:
     if not wait_until(lambda: cluster.metrics("memory", 4).get("damaged_ranges_total"), 20):
         fail_setup("the scrubber of memory-4 did not find the damaged range")
 
-    output = run_checked(cluster, "admin", "accept-loss")
+    output = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(output.strip())
     generation, kept_slot = parse_loss_report(output)[:2]
     wait_until(cluster.is_healthy, 10)

@@ -18,7 +18,7 @@ with Cluster(tuning=SMALL) as cluster:
     for node_id in range(0 if IS_CONTROL else 3):
         run_checked(cluster, "restore", "--id", node_id, "--input", cluster.root / "backup")
     start_memory_nodes(cluster, range(3))
-    report = run_checked(cluster, "admin", "accept-loss")
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(report.strip())
     if not wait_until(cluster.is_healthy, 20):
         fail_setup(f"the cluster did not become healthy: {cluster.states()}")

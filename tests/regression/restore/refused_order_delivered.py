@@ -12,7 +12,7 @@ from verdict import IS_CONTROL
 
 def back_up_during_outage(cluster: Cluster) -> None:
     if not IS_CONTROL:
-        run_checked(cluster, "backup", "--output", cluster.root / "backup")
+        run_checked(cluster, "backup", "--output", cluster.root / "backup", "--allow-incomplete")
 
 
 def restore_all_nodes(cluster: Cluster) -> None:

@@ -1,13 +1,14 @@
-"""CL3: `accept-loss` delivers a refused order if every disk that recorded the refusal is lost.
+"""CL3: if every disk that recorded an order's refusal is lost, `accept-loss` must not deliver the
+order unasked. It lists the order and stops, and `--drop-unproven` saves it to a file.
 
 With --control, memory-0 and memory-1 learn of the refusal before the other disks are lost.
 """
-from cluster_harness import Cluster, wait_until
-from refused_order import check_refused_order
-from restore_helpers import erase_node, start_memory_nodes
-from verdict import IS_CONTROL, expect_failure, fail_setup
+import json
 
-expect_failure()
+from cluster_harness import Cluster, get_memory_states, run_checked, wait_until
+from refused_order import PAYLOAD, check_refused_order, run_accept_loss
+from restore_helpers import erase_node, require_refusal, start_memory_nodes
+from verdict import IS_CONTROL, fail_setup, fail_test
 
 
 def erase_majority(cluster: Cluster) -> None:
@@ -26,4 +27,36 @@ def erase_majority(cluster: Cluster) -> None:
         cluster.start("replica", replica_id)
 
 
-check_refused_order(lambda _: None, erase_majority)
+def require_unsealed_nodes(cluster: Cluster) -> None:
+    if "sealed" in (states := get_memory_states(cluster)):
+        fail_test(f"expected a refused accept-loss to seal no node; got {states}")
+
+
+def drop_unproven_order(cluster: Cluster) -> str:
+    result = cluster.run("admin", "accept-loss")
+    require_refusal(result, "--drop-unproven")
+    if PAYLOAD not in result[1]:
+        fail_test(f"expected accept-loss to list the order; got {result[1]!r}")
+    require_unsealed_nodes(cluster)
+
+    output_directory = cluster.dir / "dropped-orders"
+    output_directory.write_text("a file in place of the directory")
+    require_refusal(cluster.run("admin", "accept-loss", "--drop-unproven"), "dropped-orders")
+    require_unsealed_nodes(cluster)
+    output_directory.unlink()
+
+    report = run_checked(cluster, "admin", "accept-loss", "--drop-unproven")
+    (path,) = output_directory.iterdir()
+    orders = [json.loads(line) for line in path.read_text().splitlines()]
+    summaries = [(order["slot"], order["client"], order["payload"]) for order in orders]
+    if summaries != [(2, 1, PAYLOAD)]:
+        fail_test(f"expected the order of slot 2 in {path}; got {orders}")
+    for output in (report, run_accept_loss(cluster)):
+        if path.name not in output:
+            fail_test(f"expected the report to name {path.name}; got {output!r}")
+    return report
+
+
+check_refused_order(
+    lambda _: None, erase_majority, run_accept_loss if IS_CONTROL else drop_unproven_order
+)

@@ -32,6 +32,6 @@ with Cluster(tuning=SMALL) as cluster:
     for node_id in range(5):
         run_checked(cluster, "restore", "--id", node_id, "--input", directory)
     start_memory_nodes(cluster, range(5))
-    run_checked(cluster, "admin", "accept-loss")
+    run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     slot_count = len(read_stream(cluster)[1])
     finish(slot_count == last_slot, f"expected {last_slot} readable slots; got {slot_count}")

@@ -18,7 +18,7 @@ with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
     commit_orders(cluster, 100)
     erase_majority(cluster)
-    run_checked(cluster, "admin", "accept-loss")
+    run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     cluster.start_all()
     commit_orders(cluster, 10000)
     erase_majority(cluster)

@@ -22,7 +22,7 @@ with Cluster(tuning=SMALL) as cluster:
         erase_node(cluster, node_id)
         run_checked(cluster, "restore", "--id", node_id, "--input", cluster.root / "backup")
     start_memory_nodes(cluster, range(3))
-    run_checked(cluster, "admin", "accept-loss", "--absent-disks-are-erased")
+    run_checked(cluster, "admin", "accept-loss", "--keep-unproven", "--absent-disks-are-erased")
     start_memory_nodes(cluster, (3, 4))
     if not wait_until(lambda: get_memory_states(cluster) == ["healthy"] * 3 + ["sealed"] * 2, 20):
         fail_setup(f"expected 2 sealed nodes; got {cluster.states()}")

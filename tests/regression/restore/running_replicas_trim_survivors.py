@@ -47,7 +47,7 @@ with Cluster() as cluster:
             stop_node(cluster, *node)
     start_memory_nodes(cluster, range(5))
     time.sleep(3)
-    report = run_checked(cluster, "admin", "accept-loss")
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(report, end="")
     if IS_CONTROL:
         for node in NODES[5:]:

@@ -37,7 +37,7 @@ with Cluster(tuning=SMALL) as cluster:
         erase_node(cluster, node_id)
         run_checked(cluster, "restore", "--id", node_id, "--input", cluster.root / "backup")
     start_memory_nodes(cluster, range(3))
-    run_checked(cluster, "admin", "accept-loss", "--absent-disks-are-erased")
+    run_checked(cluster, "admin", "accept-loss", "--keep-unproven", "--absent-disks-are-erased")
     last_slot = commit_orders(cluster, 1500)
     if IS_CONTROL:
         for node_id in (3, 4):

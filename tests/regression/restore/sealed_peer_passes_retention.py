@@ -24,7 +24,7 @@ with Cluster(tuning=SMALL) as cluster:
         erase_node(cluster, node_id)
         run_checked(cluster, "restore", "--id", node_id, "--input", cluster.root / "backup")
     start_memory_nodes(cluster, range(3))
-    run_checked(cluster, "admin", "accept-loss", "--absent-disks-are-erased")
+    run_checked(cluster, "admin", "accept-loss", "--keep-unproven", "--absent-disks-are-erased")
     print(run_checked(cluster, "admin", "set-retention", "--max-bytes", "5MB", "--force"), end="")
     start_memory_nodes(cluster, [3])
     if not wait_until(lambda: get_memory_states(cluster)[3] == "sealed", 20):

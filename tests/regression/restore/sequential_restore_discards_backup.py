@@ -30,7 +30,7 @@ with Cluster() as cluster:
         start_memory_nodes(cluster, [node_id])
         time.sleep(1)
     print("states before accept-loss:", get_memory_states(cluster))
-    report = run_checked(cluster, "admin", "accept-loss")
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(report, end="")
     wait_until(cluster.is_healthy, 8)
     code, orders, errors = read_stream(cluster, generation=parse_loss_report(report)[0])

@@ -41,7 +41,7 @@ with Cluster() as cluster:
     for node_id in range(5):
         run_checked(cluster, "restore", "--id", node_id, "--input", cluster.root / "backup")
     start_memory_nodes(cluster, range(5))
-    print(run_checked(cluster, "admin", "accept-loss").strip())
+    print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven").strip())
     commit_orders(cluster, 1, size=10, client=3)
     if not wait_until(
         lambda: subscriber.poll() is not None or '"slot": 2' in output_path.read_text(), 10

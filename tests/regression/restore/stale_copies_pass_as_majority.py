@@ -9,7 +9,7 @@ import shutil
 from cluster_harness import Cluster, run_checked, wait_until
 from restore_helpers import commit_orders
 from storage_faults import stop_node
-from verdict import IS_CONTROL, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 with Cluster() as cluster:
     cluster.start_all()
@@ -33,28 +33,15 @@ with Cluster() as cluster:
     for node_id in range(5):
         stop_node(cluster, "memory", node_id)
 
-    backup_code, backup_output, backup_errors = cluster.run(
-        "backup", "--output", cluster.root / "backup"
-    )
-    print("backup:", backup_code, backup_output.strip(), repr(backup_errors[:200]))
-    inspect_code, inspect_output, inspect_errors = cluster.run("inspect", "--json")
-    print(
-        "inspect:", inspect_code, len(inspect_output.splitlines()), "orders;", inspect_errors[-300:]
-    )
-    verify_code, verify_output, _ = cluster.run("verify")
-    print("verify:", verify_code, verify_output[:100])
-    expected = f"expected: backup holds {last_slot} acknowledged orders, warns or fails"
-    if backup_code != 0 or backup_errors:
-        finish(True, f"{expected}; got: exit code {backup_code} with a message")
-    scratch = shutil.copytree(
-        cluster.dir, cluster.root / "scratch", ignore=shutil.ignore_patterns("data")
-    )
-    run_checked(cluster, "restore", "--id", 0, "--input", cluster.root / "backup", dir=scratch)
-    order_count = len(
-        run_checked(cluster, "inspect", "--offline", "--json", dir=scratch).splitlines()
-    )
+    inspect_code, _, inspect_errors = cluster.run("inspect", "--json")
+    if inspect_code != (1 if IS_CONTROL else 0) or not (IS_CONTROL or "warning" in inspect_errors):
+        fail_test(f"expected inspect to warn or fail; got {inspect_code} and {inspect_errors!r}")
+    if (verify_code := cluster.run("verify")[0]) != 1:
+        fail_test(f"expected exit code 1 from verify; got {verify_code}")
+    exit_code, _, errors = cluster.run("backup", "--output", cluster.root / "backup")
+    cause = "no memory node is readable" if IS_CONTROL else "--allow-incomplete"
     finish(
-        order_count >= last_slot,
-        f"{expected}; got: exit code 0, no warning, {order_count} orders; verify exited with "
-        f"{verify_code}",
+        exit_code == 1 and cause in errors and not list(cluster.root.glob("backup*")),
+        f"expected no backup without the {last_slot} acknowledged orders; got exit code "
+        f"{exit_code} and {errors!r}",
     )

@@ -18,7 +18,7 @@ with Cluster(tuning=SMALL) as cluster:
     if not IS_CONTROL:
         corrupt_segment(min(get_data_directory(cluster, 4).glob("*.seg")), 2_500_000)
     start_memory_nodes(cluster, range(5))
-    print(run_checked(cluster, "admin", "accept-loss").strip())
+    print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven").strip())
     cluster.start_all()
     from_slot = 3500 if IS_CONTROL else cluster.status()["first_slot"] + 10
     run_checked(cluster, "backup", "--output", cluster.root / "partial", "--from", from_slot)

@@ -38,7 +38,7 @@ with Cluster() as cluster:
 
     if not wait_until(lambda: cluster.status().get("committing"), 10):
         print("memory nodes:", get_memory_states(cluster))
-        print("accept-loss:", *cluster.run("admin", "accept-loss"))
+        print("accept-loss:", *cluster.run("admin", "accept-loss", "--keep-unproven"))
         wait_until(lambda: cluster.status().get("committing"), 10)
     code, stream, errors = read_stream(cluster, timeout=15)
     finish(

@@ -7,9 +7,7 @@ keeps the segment.
 from cluster_harness import SMALL, Cluster, get_data_directory, get_memory_states, wait_until
 from restore_helpers import commit_orders, start_memory_nodes
 from storage_faults import MIB, SizedDisks, stop_node
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster, SizedDisks(cluster, {4: 40 * MIB}):
     cluster.start_all()

@@ -32,7 +32,7 @@ with Cluster(tuning=SMALL) as cluster:
     for node_id in range(0 if IS_CONTROL else 4):
         run_checked(cluster, "restore", "--id", node_id, "--input", cluster.root / "partial")
     start_memory_nodes(cluster, range(4))
-    report = run_checked(cluster, "admin", "accept-loss")
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(report.strip())
     if "No node holds" in report or parse_loss_report(report)[1] != last_slot:
         fail_setup("accept-loss did not keep every slot")
@@ -67,7 +67,7 @@ with Cluster(tuning=SMALL) as cluster:
     erase_node(cluster, 4)
     start_memory_nodes(cluster, [4])
     time.sleep(3)
-    second_report = run_checked(cluster, "admin", "accept-loss")
+    second_report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(second_report.strip())
     finish(
         "healthy" not in states and (code != 0 or errors) and "No node holds" in second_report,

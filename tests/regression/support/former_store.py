@@ -42,18 +42,19 @@ def start_isolated_first_node(cluster: Cluster, directory: Path, peer_ids: list[
         fail_setup(f"the memory nodes did not start: {cluster.states()}")
 
 
-def count_backup_slots(cluster: Cluster) -> tuple[int, str]:
+def count_backup_slots(cluster: Cluster, *options: str) -> tuple[int, str]:
     """Takes a backup without the directory of memory-2, and restores all memory nodes from it.
 
     Returns the number of slots that `accept-loss` keeps, and the standard error of `backup`.
     """
     shutil.rmtree(get_data_directory(cluster, 2))
     backup = cluster.root / "backup"
-    code, _, errors = cluster.run("backup", "--output", backup)
+    code, _, errors = cluster.run("backup", "--output", backup, *options)
     if code != 0:
         fail_setup(f"backup exited with {code}: {errors}")
     for node_id in range(5):
         erase_node(cluster, node_id)
         run_checked(cluster, "restore", "--id", node_id, "--input", backup)
     start_memory_nodes(cluster, range(5))
-    return parse_loss_report(run_checked(cluster, "admin", "accept-loss"))[1], errors
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
+    return parse_loss_report(report)[1], errors

@@ -27,7 +27,7 @@ def check_restored_history(later_order_count: int) -> NoReturn:
             erase_node(cluster, node_id)
         run_checked(cluster, "restore", "--id", 0, "--input", cluster.root / "backup")
         start_memory_nodes(cluster, lost_ids)
-        print(run_checked(cluster, "admin", "accept-loss").strip())
+        print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven").strip())
         if not wait_until(lambda: get_memory_states(cluster)[:3] == ["healthy"] * 3, 60):
             fail_test(f"nodes 0 to 2 did not become healthy: {cluster.states()}")
         code, orders, errors = read_stream(cluster)

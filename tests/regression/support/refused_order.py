@@ -7,7 +7,7 @@ from typing import NoReturn
 from cluster_harness import Cluster, run_checked
 from fenceline import Client, OrderOutcome, OrderStatus
 from restore_helpers import commit_orders, parse_loss_report, read_stream, start_memory_nodes
-from verdict import fail_setup, fail_test, finish
+from verdict import fail_setup, finish
 
 PAYLOAD = "BUY 100 23647"
 
@@ -27,10 +27,18 @@ def submit_during_outage(cluster: Cluster, client: Client) -> bool:
     )
 
 
+def run_accept_loss(cluster: Cluster) -> str:
+    return run_checked(cluster, "admin", "accept-loss")
+
+
 def check_refused_order(
-    on_outage: Callable[[Cluster], None], lose_disks: Callable[[Cluster], None]
+    on_outage: Callable[[Cluster], None],
+    lose_disks: Callable[[Cluster], None],
+    accept_loss: Callable[[Cluster], str] = run_accept_loss,
 ) -> NoReturn:
-    """Passes if the order is in no slot after `lose_disks` and `accept-loss`."""
+    """Passes if the order is in no slot after `lose_disks` and `accept_loss`, which returns the
+    report.
+    """
     for _ in range(6):
         with Cluster() as cluster:
             cluster.start_all()
@@ -39,28 +47,27 @@ def check_refused_order(
             client.wait_until_ready()
             client.commit(b"first")
             outcomes.clear()
-            if not submit_during_outage(cluster, client):
-                continue
-            on_outage(cluster)
-            start_memory_nodes(cluster, (2, 3, 4))
-            for replica_id in range(5):
-                cluster.start("replica", replica_id)
-            # A new process of client 1 closes the old session, which then gets its final outcomes.
-            commit_orders(cluster, 1, size=10, client=1)
+            # The lock suspends the background poller, which would send the order again.
+            with client._driver.lock:
+                if not submit_during_outage(cluster, client):
+                    continue
+                on_outage(cluster)
+                start_memory_nodes(cluster, (2, 3, 4))
+                for replica_id in range(5):
+                    cluster.start("replica", replica_id)
+                # A new process of client 1 closes the old session, which then gets its outcomes.
+                commit_orders(cluster, 1, size=10, client=1)
             client.flush(timeout=20)
             if [outcome.status for outcome in outcomes] != [OrderStatus.REFUSED]:
                 fail_setup(f"the order was not refused: {outcomes}")
 
             lose_disks(cluster)
-            report = run_checked(cluster, "admin", "accept-loss")
+            report = accept_loss(cluster)
             print(report.strip())
-            generation, kept_slot, shared_slot = parse_loss_report(report)
+            generation = parse_loss_report(report)[0]
             code, orders, errors = read_stream(cluster, 1, generation)
             if code != 0:
                 fail_setup(f"tail exited with {code}: {errors}")
             slots = [order["slot"] for order in orders if order["payload"] == PAYLOAD]
-            notice = f"Slots {shared_slot + 1} to {kept_slot} are not proven committed"
-            if slots and (slots[0] <= shared_slot or notice not in report):
-                fail_test(f"expected the report to name slots {slots} as unproven")
             finish(not slots, f"expected the refused order in no slot; got it in slots {slots}")
     fail_setup("the order never reached exactly two memory nodes")

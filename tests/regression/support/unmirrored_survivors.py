@@ -50,7 +50,7 @@ def check_unmirrored_survivors(is_backup_path: bool) -> NoReturn:
             stop_node(cluster, *node)
         cluster.drop_packets("mirror", [])
         start_memory_nodes(cluster, range(5 if IS_CONTROL else 3))
-        print(run_checked(cluster, "admin", "accept-loss", timeout=90), end="")
+        print(run_checked(cluster, "admin", "accept-loss", "--keep-unproven", timeout=90), end="")
         for node in REPLICAS:
             cluster.start(*node)
         if not wait_until(lambda: get_memory_states(cluster)[:3] == ["healthy"] * 3, 60):

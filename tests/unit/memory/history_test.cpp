@@ -280,6 +280,49 @@ TEST_F(WitnessedPrefixTest, TrimAcrossAGapKeepsOnlyWhatThreeReplicasDecidedInABa
   EXPECT_EQ(read_history(0), get_first_batches(2));
 }
 
+TEST_F(WitnessedPrefixTest, DecidedLengthOfABackupEpochSurvivesRestartsAroundTheTrim) {
+  start_epoch({1, 0});
+  send_echo(0, 7, 5);
+  send_echo(2, 7, 7);
+  send_echo(3, 7, 6);
+  run_for(50ms);
+  crash_nodes({0});
+  start_nodes({0});
+  trim_across_gap();
+  EXPECT_EQ(read_history(0), get_first_batches(4));
+  crash_nodes({0});
+  start_nodes({0});
+  EXPECT_EQ(read_history(0), get_first_batches(4));
+}
+
+TEST_F(WitnessedPrefixTest, DecidedLengthSurvivesALaterSnapshot) {
+  start_epoch({1, 0});
+  ScriptedLog trimmed = log;
+  log.append_batches(4);
+  write_log(log, 7, {0});
+  for (const uint32_t replica : {0, 2, 3}) {
+    send_echo(replica, 11, 10);
+  }
+  trim_log(trimmed, {0});
+  ASSERT_TRUE(wait_until_metric(0, "trims_total", 1));
+  run_for(200ms);
+  crash_nodes({0});
+  start_nodes({0});
+  trim_across_gap();
+  EXPECT_EQ(read_history(0), get_first_batches(9));
+}
+
+TEST_F(WitnessedPrefixTest, DecidedLengthSharesTheSyncOfItsEcho) {
+  start_epoch({1, 0});
+  send_echo(0, 5, 4);
+  send_echo(2, 5, 4);
+  run_for(50ms);
+  const uint64_t sync_count = get_node(0).get_metric("storage_syncs_total");
+  send_echo(3, 5, 4);
+  run_for(50ms);
+  EXPECT_EQ(get_node(0).get_metric("storage_syncs_total"), sync_count + 1);
+}
+
 TEST_F(WitnessedPrefixTest, TrimKeepsNoBatchOfAnEarlierGeneration) {
   constexpr uint64_t kNumber = config::kMinGenerationNumber;
   constexpr uint64_t kFirstTerm = kNumber * config::kMaxTermsPerSecond;

@@ -86,6 +86,19 @@ TEST_F(PermissionsTest, LeaderAloneCertifiesNoCheckpoint) {
   EXPECT_FALSE(read_summary(0).checkpoint);
 }
 
+TEST_F(PermissionsTest, OnlyTheOperatorReadsTheLogsOfAWaitingNode) {
+  const ScriptedLog log = start_log(3);
+  crash_nodes({1, 2, 3, 4});
+  reboot_nodes({0});
+  ReadRequest request{.epoch = log.get_epoch(), .max_count = 1};
+  ASSERT_EQ(query_node<ReadReply>(0, request).status, ReadStatus::kUnknown);
+  request.should_show_withheld_logs = true;
+  EXPECT_EQ(query_node<ReadReply>(0, request).run.get_count(), 1);
+  send_message(get_replica(0), request, {0});
+  send_message(get_replica(0), WatchRequest{.should_show_withheld_logs = true}, {0});
+  EXPECT_EQ(get_node(0).get_metric("rejected_frames_total"), 2);
+}
+
 TEST_F(PermissionsTest, ReplicaGetsNoSummary) {
   send_message(get_replica(0), SummaryRequest{}, {0});
   EXPECT_TRUE(get_replica(0).get_received<SummaryReply>().empty());

@@ -1,0 +1,32 @@
+// The end of the longest surviving history, which no surviving disk proves committed. Its orders
+// may have been acknowledged, or replaced in a lost epoch and reported as refused. Both cases leave
+// the same bytes (journal/unproven-slots.md), so the operator decides.
+//
+// Invariant: the batches assign at least one slot.
+// Thread: any; this is a value.
+#pragma once
+
+#include <functional>
+
+#include "fenceline/subscriber_types.h"
+#include "history/node_reader.h"
+
+namespace fenceline::history {
+
+struct UnprovenTail {
+  // The generation in which the batches were written.
+  uint64_t generation = 0;
+  // The state after the last batch that is proven committed.
+  LoadedCheckpoint base;
+  std::vector<Bytes> batches;
+  uint64_t last_slot = 0;
+
+  [[nodiscard]] uint64_t get_first_slot() const { return base.get_next_slot(); }
+};
+
+// Calls `on_order` for each slot of `tail`.
+[[nodiscard]] Result<> decrypt_orders(const UnprovenTail& tail, const config::ClusterConfig& config,
+                                      const crypto::PrivateKey& stream_key,
+                                      const std::function<void(const DeliveredOrder&)>& on_order);
+
+}  // namespace fenceline::history

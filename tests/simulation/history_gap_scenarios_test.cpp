@@ -1,0 +1,83 @@
+// Whether `accept-loss` starts a generation while an intact majority votes, but no node holds the
+// whole history of generation 0.
+#include <gmock/gmock.h>
+
+#include "simulation/loss_operator.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HistoryGapScenario : public testing::Test {
+ protected:
+  void trade_for(Duration duration) {
+    ASSERT_TRUE(simulation_.wait_until_ready());
+    simulation_.start_load({.read_percent = 0});
+    simulation_.run_for(duration);
+    simulation_.stop_load();
+    ASSERT_TRUE(simulation_.wait_until_ready());
+    simulation_.run_for(100ms);
+  }
+
+  // Nodes 3 and 4 miss the first part of the history, and node 2 the second. None mirrors its gap.
+  void create_gaps() {
+    trade_for(100ms);
+    std::ranges::for_each(simulation_.get_memory_nodes({3, 4}), &Process::crash);
+    trade_for(4s);
+    simulation_.get_network().set_frame_filter([this](Process&, Process& receiver, ByteView frame) {
+      // A held reply also delays the later frames of its link, so empty replies pass.
+      const auto reply = faulty::decode_frame<memory::HistoryReply>(frame);
+      const bool is_mirrored = reply && !reply->batches.bytes.empty() &&
+                               std::ranges::count(simulation_.get_memory_nodes(), &receiver) > 0;
+      return is_mirrored ? FrameAction::kHold : FrameAction::kDeliver;
+    });
+    std::ranges::for_each(simulation_.get_memory_nodes({3, 4}), &Process::start);
+    restart_after_absence(2);
+  }
+
+  void restart_after_absence(uint32_t index) {
+    start_epoch();
+    simulation_.get_memory_node(index).crash();
+    trade_for(300ms);
+    simulation_.get_memory_node(index).start();
+    start_epoch();
+    ASSERT_GT(simulation_.get_memory_node(index).get_metric("history_gaps"), 0U);
+  }
+
+  // A node that was absent stores batches again only from a new epoch or checkpoint on.
+  void start_epoch() {
+    simulation_.get_leader().restart();
+    simulation_.run_for(1s);
+  }
+
+  void set_retention() {
+    ASSERT_TRUE(simulation_.wait_until_ready());
+    simulation_.add_scripted_peer(kOperatorPrincipal)
+        .send_to(simulation_.get_memory_nodes(),
+                 memory::OperatorRequest{memory::RetentionRule{.max_age = 3s}});
+  }
+
+  Simulation simulation_;
+  LossOperator operator_{simulation_};
+};
+
+TEST_F(HistoryGapScenario, GapsThatOtherNodesCanFillStartNoGeneration) {
+  create_gaps();
+  std::ranges::for_each(simulation_.get_memory_nodes({0, 1}), &Process::crash);
+  EXPECT_FALSE(operator_.accept_loss().value().has_value());
+}
+
+TEST_F(HistoryGapScenario, GapThatRetentionHasPassedStartsNoGeneration) {
+  set_retention();
+  create_gaps();
+  std::ranges::for_each(simulation_.get_memory_nodes({0, 1}), &Process::crash);
+  const auto get_first_slot = [&](uint32_t index) {
+    return simulation_.get_memory_node(index).get_metric("retention_slot");
+  };
+  ASSERT_GT(get_first_slot(2), get_first_slot(3));
+  EXPECT_FALSE(operator_.accept_loss().value().has_value());
+}
+
+}  // namespace
+}  // namespace fenceline::simulation
