@@ -82,5 +82,6 @@ that also works when retention has removed a crashed publisher's last entry and 
 
 `NumberedOrdersTest.*`, `RepeatedWorkScenario.*` (30 processes for each of 24 seeds, with pauses, crashes, clocks wrong by up to an hour, leader restarts and a voiding
 ingress) and `library/paused_machine_repeats_no_numbered_order` cover the numbers. `ClockOffsetTest.NoClock*` and `SessionFailureTest.StepOfTheHostsClock*` cover the rule for openings.
+The latter two failed when the clocks again decided for every client and every lost opening was repeated. `NumberedOrdersTest.DifferentPayload*` failed without the comparison of payloads.
 
 A black-box run of 25 s raced `submit --first-order-number` processes on the same input, with 133 pauses, 64 kills and 55 overlaps. It found no violation in 24,740 slots and 278,978 acknowledgments.

@@ -19,4 +19,4 @@ Checking a whole chunk of input before its first line would catch more, but the 
 
 ## Test
 
-`CommandTest.SubmitRefusesInputThatIsNotTextUnlessItIsBinary`.
+`CommandTest.SubmitRefusesInputThatIsNotTextUnlessItIsBinary`. Release 0.3.0 exited with 0 for UTF-16, a zip header and a mark inside a line, and each now gives an error.

@@ -23,7 +23,7 @@ Such a link was trusted for ever. An attestation now lasts 10 minutes from its r
 A lifetime of a minute would cost a thread with 2,000 busy clients about 1% of its time, in stalls of three signature checks; that is an estimate, and the reason for minutes. A key needs longer than that to leak from a decommissioned host.
 A replica admits one request for each 2 minutes of a link, and one more, so a lying client cannot keep the memory nodes signing.
 
-`KeyAttestationTest.StaleKeysAcknowledgeNothingOnAnOldLink` was skipped as a known issue before.
+`KeyAttestationTest.StaleKeysAcknowledgeNothingOnAnOldLink` was skipped as a known issue before, and fails if an attestation never expires.
 
 ## A refusal of the client's key: the error was wrong
 
