@@ -39,3 +39,6 @@ report is also true after a restore. Backups of earlier releases, and those with
 ## Tests
 
 `HistoryGapScenario` has the two cases that defeated the first attempt, and gaps that the nodes can fill from each other. `restore/expired_gap_starts_generation` still passes.
+
+The scenario with absent nodes first failed in its setup: the last erased node never rejoined. The first guess was that its own mirror's held reply blocked
+the statuses. In fact the simulator delivers the end of a link after its held frames, so the peers never saw the old process go. The test releases them.

@@ -26,10 +26,8 @@ class HistoryGapScenario : public testing::Test {
     std::ranges::for_each(simulation_.get_memory_nodes({3, 4}), &Process::crash);
     trade_for(4s);
     simulation_.get_network().set_frame_filter([this](Process&, Process& receiver, ByteView frame) {
-      // A held reply also delays the later frames of its link, so empty replies pass.
-      const auto reply = faulty::decode_frame<memory::HistoryReply>(frame);
-      const bool is_mirrored = reply && !reply->batches.bytes.empty() &&
-                               std::ranges::count(simulation_.get_memory_nodes(), &receiver) > 0;
+      const bool is_mirrored = std::ranges::count(simulation_.get_memory_nodes(), &receiver) > 0 &&
+                               faulty::decode_frame<memory::HistoryReply>(frame);
       return is_mirrored ? FrameAction::kHold : FrameAction::kDeliver;
     });
     std::ranges::for_each(simulation_.get_memory_nodes({3, 4}), &Process::start);
@@ -77,6 +75,32 @@ TEST_F(HistoryGapScenario, GapThatRetentionHasPassedStartsNoGeneration) {
   };
   ASSERT_GT(get_first_slot(2), get_first_slot(3));
   EXPECT_FALSE(operator_.accept_loss().value().has_value());
+}
+
+// None of the nodes that lack the batches has ever rejoined.
+TEST_F(HistoryGapScenario, GapOnNodesThatWereOnlyAbsentStartsAGeneration) {
+  create_gaps();
+  for (const uint32_t index : {2, 0, 1}) {
+    simulation_.get_memory_node(index).restart_empty();
+    if (index == 1) {
+      // The last copy is gone. A held reply would hide the end of its link from the receiver.
+      simulation_.get_network().set_frame_filter({});
+      simulation_.get_network().release_frames(simulation_.get_memory_nodes(),
+                                               simulation_.get_memory_nodes());
+    }
+    start_epoch();
+    ASSERT_EQ(simulation_.get_memory_node(index).get_metric("voting"), 1U);
+  }
+  operator_.set_unproven_action(history::UnprovenAction::kStop);
+  const history::LossReport report = operator_.accept_loss().value().value();
+  EXPECT_EQ(report.last_kept_slot, simulation_.get_history().get_known_slot());
+  EXPECT_GT(report.incomplete_history_slot, 0U);
+  EXPECT_EQ(report.last_expired_slot, 0U);
+  simulation_.heal();
+  for (uint32_t index = 0; index < 5; ++index) {
+    EXPECT_TRUE(
+        simulation_.wait_until([&] { return simulation_.get_memory_node(index).is_healthy(); }));
+  }
 }
 
 }  // namespace
