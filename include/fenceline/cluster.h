@@ -14,6 +14,10 @@ class Cluster {
  public:
   // Reads and validates `directory`/cluster.toml. Each Client and Subscriber loads its own key.
   [[nodiscard]] static Result<Cluster> load(const std::filesystem::path& directory);
+  // Clients and subscribers record the latest history generation in `directory`, and afterwards
+  // refuse earlier ones. This also records it in `state_directory`, for a read-only `directory`.
+  [[nodiscard]] static Result<Cluster> load(const std::filesystem::path& directory,
+                                            const std::filesystem::path& state_directory);
 
  private:
   friend class Client;

@@ -96,6 +96,8 @@ void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
       const Epoch epoch{metrics.get_value("term"),
                         static_cast<uint32_t>(metrics.get_value("round"))};
       status.epoch = std::max(status.epoch.value_or(epoch), epoch);
+      status.generation =
+          std::max(status.generation.value_or(0), metrics.get_value("history_generation"));
     }
   }
   if (nodes.empty()) {

@@ -27,6 +27,8 @@ struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   // Empty if no memory node answered.
   std::optional<Epoch> epoch;
+  // The highest history generation of a memory node; empty if none answered.
+  std::optional<uint64_t> generation;
   // The lowest slot that a healthy memory node retains and no majority has removed, and the rule of
   // that node.
   uint64_t first_slot = 1;

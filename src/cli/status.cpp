@@ -9,6 +9,7 @@
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "config/latest_generation.h"
 #include "monitoring/node_health.h"
 
 namespace fenceline::cli {
@@ -21,6 +22,22 @@ struct StatusOptions {
   bool is_json = false;
   bool should_watch = false;
 };
+
+struct StatusReport {
+  ClusterStatus status;
+  // A later generation than that of the nodes, if the cluster directory has recorded one.
+  std::optional<uint64_t> replacing_generation;
+};
+
+StatusReport read_report(const StatusReader& reader, const std::filesystem::path& directory) {
+  const uint64_t latest =
+      config::LatestGeneration({directory}, reader.get_config().id).load_number();
+  StatusReport report{reader.read_status()};
+  if (report.status.generation.value_or(latest) < latest) {
+    report.replacing_generation = latest;
+  }
+  return report;
+}
 
 std::string_view get_path_name(Epoch epoch) { return epoch.is_fast() ? "fast" : "backup"; }
 
@@ -57,7 +74,8 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
   return json;
 }
 
-std::string format_json(const config::ClusterConfig& config, const ClusterStatus& status) {
+std::string format_json(const config::ClusterConfig& config, const StatusReport& report) {
+  const auto& [status, replacing_generation] = report;
   const std::optional<Epoch>& epoch = status.epoch;
   Json json = {
       {"leader", epoch ? Json(config.get_leader(epoch->term).value) : Json()},
@@ -65,6 +83,8 @@ std::string format_json(const config::ClusterConfig& config, const ClusterStatus
       {"round", epoch ? Json(epoch->round) : Json()},
       {"path", epoch ? Json(get_path_name(*epoch)) : Json()},
       {"format", status.log_format != 0 ? Json(status.log_format) : Json()},
+      {"generation", status.generation ? Json(*status.generation) : Json()},
+      {"replaced_by_generation", replacing_generation ? Json(*replacing_generation) : Json()},
       {"first_slot", status.first_slot},
       {"last_slot", status.last_slot},
       {"retention",
@@ -117,10 +137,17 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
   return text;
 }
 
-std::string format_table(const config::ClusterConfig& config, const ClusterStatus& status) {
+std::string format_table(const config::ClusterConfig& config, const StatusReport& report) {
+  const auto& [status, replacing_generation] = report;
   std::string text =
       fmt::format("{}, last slot {}\n", status.is_committing ? "Committing" : "NOT COMMITTING",
                   status.last_slot);
+  if (status.generation) {
+    text += fmt::format("History generation {}{}\n", *status.generation,
+                        replacing_generation
+                            ? fmt::format(", REPLACED by generation {}", *replacing_generation)
+                            : "");
+  }
   if (status.epoch) {
     text += fmt::format("Leader replica-{}, term {}, round {}, {} path\n",
                         config.get_leader(status.epoch->term).value, status.epoch->term,
@@ -147,23 +174,23 @@ Result<> print_status(const StatusOptions& options) {
   Result<StatusReader> reader = StatusReader::open(options.directory);
   FENCELINE_RETURN_IF_ERROR(reader);
   const auto format_status = options.is_json ? format_json : format_table;
-  ClusterStatus status = reader->read_status();
+  StatusReport report = read_report(*reader, options.directory);
   while (options.should_watch) {
     constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
     if (!options.is_json && ::isatty(STDOUT_FILENO) == 1) {
       write_output(kClearScreen);
     }
-    write_output(format_status(reader->get_config(), status));
+    write_output(format_status(reader->get_config(), report));
     FENCELINE_RETURN_IF_ERROR(flush_output());
     std::this_thread::sleep_for(std::chrono::seconds(1));
     // A replacement or a move rewrites cluster.toml, which is invalid while it is being copied.
     if (Result<StatusReader> current = StatusReader::open(options.directory)) {
       reader = std::move(current);
     }
-    status = reader->read_status();
+    report = read_report(*reader, options.directory);
   }
-  write_output(format_status(reader->get_config(), status));
-  if (!status.epoch && status.list_reachable_nodes(Role::kReplica).empty()) {
+  write_output(format_status(reader->get_config(), report));
+  if (!report.status.epoch && report.status.list_reachable_nodes(Role::kReplica).empty()) {
     return make_error(ErrorCode::kUnavailable,
                       "no node answered; start the nodes, or on one machine `fenceline dev {}`",
                       options.directory.string());

@@ -39,7 +39,7 @@ struct VerifiedLogState {
   std::pair<uint64_t, uint64_t> last_confirmed_slots;
   // The history generation of the first status. Answers from any other are invalid.
   std::optional<uint64_t> generation;
-  // Set once a quorum has stated another generation.
+  // Set once a quorum has stated another generation, or an outdated one.
   std::optional<Error> generation_error;
 
   void record_assigned_slot(uint64_t slot) { assigned_slot = std::max(assigned_slot, slot); }
@@ -64,6 +64,9 @@ struct ClientContext {
   crypto::Secret stream_secret;
   VerifiedLogState log;
   ClientCounters counters;
+  // The latest generation that was known before the client sent its first request.
+  uint64_t min_generation =
+      latest_config != nullptr ? latest_config->get_generation().load_number() : 0;
 
   // A random duration from `minimum` to twice that, which keeps clients from acting in unison.
   [[nodiscard]] Duration add_jitter(Duration minimum) const {

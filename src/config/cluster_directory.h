@@ -4,6 +4,7 @@
 //   keys/<principal>.key   private keys, readable by their owner only
 //   keys/client-<id>.pub   the public key of a client that created its own
 //   data/memory-<id>/      a memory node's segment files
+//   generations/           written by clients and subscribers; see latest_generation.h
 //   replaced-keys/         written by clients; see replaced_keys.h
 #pragma once
 

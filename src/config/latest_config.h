@@ -7,13 +7,16 @@
 
 #include <atomic>
 
-#include "config/cluster_config.h"
+#include "config/latest_generation.h"
 
 namespace fenceline::config {
 
 class LatestConfig {
  public:
-  explicit LatestConfig(ClusterConfig config) : latest_(new Snapshot{std::move(config)}) {}
+  // `state_directories` hold the LatestGeneration.
+  explicit LatestConfig(ClusterConfig config,
+                        const std::vector<std::filesystem::path>& state_directories = {})
+      : generation_(state_directories, config.id), latest_(new Snapshot{std::move(config)}) {}
   LatestConfig(const LatestConfig&) = delete;
   LatestConfig& operator=(const LatestConfig&) = delete;
   ~LatestConfig();
@@ -22,6 +25,7 @@ class LatestConfig {
   [[nodiscard]] const ClusterConfig& get_config() const { return latest_.load()->config; }
   // `entry` is authentic. It has no effect unless it is later than the known one.
   void record_node(Principal node, const NodeConfig& entry);
+  [[nodiscard]] LatestGeneration& get_generation() { return generation_; }
 
  private:
   struct Snapshot {
@@ -29,6 +33,7 @@ class LatestConfig {
     const Snapshot* previous = nullptr;
   };
 
+  LatestGeneration generation_;
   // Owns all snapshots.
   std::atomic<const Snapshot*> latest_;
 };

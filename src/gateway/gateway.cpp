@@ -41,7 +41,7 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kMinDescriptorCount));
   const Result<config::ClusterConfig> config = config::load_config(options.directory);
   FENCELINE_RETURN_IF_ERROR(config);
-  const Result<Cluster> cluster = Cluster::load(options.directory);
+  const Result<Cluster> cluster = Cluster::load(options.directory, options.index_directory);
   FENCELINE_RETURN_IF_ERROR(cluster);
   const Result<Logins> logins = load_logins(options.directory);
   FENCELINE_RETURN_IF_ERROR(logins);

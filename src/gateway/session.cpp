@@ -10,6 +10,8 @@ std::string_view describe_for_member(const Error& error) {
     case ErrorCode::kOutOfRetention:
     case ErrorCode::kHistoryChanged:
       return error.message;
+    case ErrorCode::kOutdatedGeneration:
+      return "this gateway reaches a site that the operator has replaced; use another gateway";
     case ErrorCode::kUnauthorized:
       return "the key of this login is revoked, replaced or unregistered; contact the operator";
     case ErrorCode::kUnavailable:

@@ -210,6 +210,10 @@ bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& m
                                  ByteView frame) {
   if (is_superseded_ || (connections_[node.value].generation != generation_.number &&
                          !std::holds_alternative<memory::GenerationReport>(message))) {
+    if (const auto* report = std::get_if<memory::TableReport>(&message);
+        report != nullptr && is_generation_fixed_ && !is_superseded_) {
+      record_earlier_table(node, report->table);
+    }
     return true;
   }
   NodeView& view = views_[node.value];
@@ -301,6 +305,18 @@ bool RemoteMemory::apply_table(MemoryNodeId node, const memory::PermissionTable&
     send_frame(node, standing_requests_[memory::EchoRequest::kType]);
   }
   return true;
+}
+
+void RemoteMemory::record_earlier_table(MemoryNodeId node, const memory::PermissionTable& table) {
+  Connection& connection = connections_[node.value];
+  connection.is_active_in_earlier_generation = table.voting_state != memory::VotingState::kWaiting;
+  const auto is_active_with_node = [&](const Connection& other) {
+    return other.is_active_in_earlier_generation && other.generation == connection.generation;
+  };
+  if (std::ranges::count_if(connections_, is_active_with_node) >=
+      config_.get_quorums().memory_majority) {
+    earlier_majority_generation_ = connection.generation;
+  }
 }
 
 bool RemoteMemory::apply_changes(MemoryNodeId node, const memory::NodeChangesReport& report) {

@@ -135,6 +135,11 @@ class RemoteMemory {
   // Whether a node has shown a generation after that one. The views then stay empty, and the owner
   // must discard this object and all that it learned through it.
   [[nodiscard]] bool is_superseded() const { return is_superseded_; }
+  // An earlier generation than that one in which a memory majority is active, as at a site that
+  // has returned after a restore at another. Its nodes count as down.
+  [[nodiscard]] std::optional<uint64_t> find_earlier_majority() const {
+    return earlier_majority_generation_;
+  }
   // The host redials them.
   void close_links();
 
@@ -151,6 +156,8 @@ class RemoteMemory {
     // The last request on `link`.
     memory::WatchRequest watch;
     uint64_t generation = 0;
+    // The node is active, but its view is empty because `generation` is an earlier one.
+    bool is_active_in_earlier_generation = false;
     uint64_t last_synced_id = 0;
     uint64_t last_ping_id = 0;
     WallTime ping_wall_time;
@@ -166,6 +173,7 @@ class RemoteMemory {
   bool apply_message(MemoryNodeId node, const memory::NodeMessage& message, ByteView frame);
   bool apply_generation(MemoryNodeId node, const config::SignedGeneration& generation);
   bool apply_table(MemoryNodeId node, const memory::PermissionTable& table);
+  void record_earlier_table(MemoryNodeId node, const memory::PermissionTable& table);
   bool apply_changes(MemoryNodeId node, const memory::NodeChangesReport& report);
   void store_reply(MemoryNodeId node, uint64_t request_id, ByteView frame);
 
@@ -185,6 +193,7 @@ class RemoteMemory {
   config::Generation generation_;
   bool is_generation_fixed_ = false;
   bool is_superseded_ = false;
+  std::optional<uint64_t> earlier_majority_generation_;
   Epoch epoch_;
   uint64_t failed_read_count_ = 0;
   uint64_t rejected_frame_count_ = 0;

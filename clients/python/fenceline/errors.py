@@ -17,6 +17,7 @@ class ErrorCode(IntEnum):
     CORRUPT = 8
     SYSTEM = 9
     HISTORY_CHANGED = 10
+    OUTDATED_GENERATION = 11
 
 
 class FencelineError(Exception):

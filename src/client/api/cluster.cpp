@@ -5,9 +5,18 @@
 namespace fenceline {
 
 Result<Cluster> Cluster::load(const std::filesystem::path& directory) {
+  return load(directory, {});
+}
+
+Result<Cluster> Cluster::load(const std::filesystem::path& directory,
+                              const std::filesystem::path& state_directory) {
   Result<config::ClusterConfig> config = config::load_config(directory);
   FENCELINE_RETURN_IF_ERROR(config);
-  return Cluster(std::make_shared<const Impl>(directory, *std::move(config)));
+  std::vector<std::filesystem::path> state_directories{directory};
+  if (!state_directory.empty()) {
+    state_directories.push_back(state_directory);
+  }
+  return Cluster(std::make_shared<const Impl>(directory, *std::move(config), state_directories));
 }
 
 Cluster::Cluster(std::shared_ptr<const Impl> impl) : impl_(std::move(impl)) {}

@@ -8,10 +8,11 @@
 namespace fenceline {
 
 struct Cluster::Impl {
-  Impl(std::filesystem::path cluster_directory, config::ClusterConfig config)
+  Impl(std::filesystem::path cluster_directory, config::ClusterConfig config,
+       const std::vector<std::filesystem::path>& state_directories)
       : directory(std::move(cluster_directory)),
         replaced_keys(directory, config.id),
-        latest_config(std::move(config)) {}
+        latest_config(std::move(config), state_directories) {}
 
   [[nodiscard]] const config::ClusterConfig& get_config() const {
     return latest_config.get_config();

@@ -16,6 +16,34 @@ bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
          left.is_lease_expired == right.is_lease_expired && left.generation == right.generation;
 }
 
+// A quorum has stated `generation`. Returns the error that closes the client, unless that is the
+// client's generation or can become it.
+std::optional<Error> accept_generation(ClientContext& context, uint64_t generation) {
+  std::optional<uint64_t>& accepted = context.log.generation;
+  if (generation == accepted) {
+    return std::nullopt;
+  }
+  config::LatestGeneration* latest =
+      context.latest_config != nullptr ? &context.latest_config->get_generation() : nullptr;
+  if (const uint64_t min_generation = accepted.value_or(context.min_generation);
+      generation < min_generation) {
+    return latest != nullptr ? latest->make_refusal(generation, min_generation)
+                             : config::make_outdated_generation_error(generation, min_generation);
+  }
+  if (latest != nullptr) {
+    latest->record_number(generation);
+  }
+  if (!accepted) {
+    accepted = generation;
+    return std::nullopt;
+  }
+  return Error{ErrorCode::kHistoryChanged,
+               fmt::format("the operator has replaced history generation {} by generation {}, so "
+                           "acknowledged orders may be lost; connect again with should_resume to "
+                           "learn the last order that was kept",
+                           *accepted, generation)};
+}
+
 }  // namespace
 
 const ClientStatus* QueryChannel::Request::find_unconfirmed_status(ReplicaId ingress) const {
@@ -49,13 +77,20 @@ void QueryChannel::start_latest_slot_query(Callback<ClientStatus> callback) {
 
 void QueryChannel::on_generation_hint(ReplicaId sender, uint64_t generation) {
   const session::ReplicaMask sender_mask = session::to_mask(sender);
-  if (context_.log.generation && generation > *context_.log.generation &&
-      (generation_hint_senders_ & sender_mask) == 0) {
-    generation_hint_senders_ |= sender_mask;
+  const uint64_t accepted_generation = context_.log.generation.value_or(generation);
+  const bool is_new_later_hint =
+      generation > accepted_generation && (generation_hint_senders_ & sender_mask) == 0;
+  generation_hint_senders_ |= is_new_later_hint ? sender_mask : 0;
+  // A replica that restarts also states an earlier generation, so only a quorum is worth a query.
+  const bool had_earlier_quorum = replicas_.is_quorum(earlier_generation_senders_);
+  earlier_generation_senders_ &= ~sender_mask;
+  earlier_generation_senders_ |= generation < accepted_generation ? sender_mask : 0;
+  if (is_new_later_hint ||
+      (!had_earlier_quorum && replicas_.is_quorum(earlier_generation_senders_))) {
     if (std::exchange(is_checking_generation_, true)) {
       return;
     }
-    // A later generation leaves the other queries unanswered, or its answers look like lies.
+    // Another generation leaves the other queries unanswered, or its answers look like lies.
     restart_queries();
     for (; !active_requests_.empty(); active_requests_.erase(std::prev(active_requests_.end()))) {
       waiting_requests_.push_front(std::move(active_requests_.rbegin()->second));
@@ -156,17 +191,11 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
   if (!status) {
     return;
   }
-  if (context_.log.generation && status->generation != *context_.log.generation) {
-    context_.log.generation_error = {
-        ErrorCode::kHistoryChanged,
-        fmt::format("the operator has replaced history generation {} by generation {}, so "
-                    "acknowledged orders may be lost; connect again with should_resume to learn "
-                    "the last order that was kept",
-                    *context_.log.generation, status->generation)};
-    finish_request(position, tl::make_unexpected(*context_.log.generation_error));
+  if (const std::optional<Error> error = accept_generation(context_, status->generation)) {
+    context_.log.generation_error = error;
+    finish_request(position, tl::make_unexpected(*error));
     return;
   }
-  context_.log.generation = status->generation;
   stated_times_ = {std::ranges::min(times), std::ranges::max(times)};
   for (const auto& [replica, statement] : replies.statements) {
     status->min_session_age = std::min(status->min_session_age, statement.min_session_age);

@@ -147,6 +147,8 @@ class QueryChannel {
   bool is_probing_ingress_ = false;
   bool is_checking_generation_ = false;
   session::ReplicaMask generation_hint_senders_ = 0;
+  // The replicas whose last hint was an earlier generation than the client's.
+  session::ReplicaMask earlier_generation_senders_ = 0;
   Requests active_requests_;
   std::deque<Request> waiting_requests_;
   uint64_t next_request_id_;

@@ -120,8 +120,12 @@ void SubscriberCore::follow_generation() {
   if (stream_->needs_restart || stream_->memory.get_remote().is_superseded()) {
     restart_stream();
   }
+  if (const std::optional<uint64_t> earlier = stream_->memory.get_remote().find_earlier_majority();
+      earlier && !accept_generation(*earlier)) {
+    return;
+  }
   const config::Generation* current = stream_->memory.get_remote().find_generation();
-  if (current == nullptr || current->number == generation_) {
+  if (current == nullptr || current->number == generation_ || !accept_generation(current->number)) {
     return;
   }
   const uint64_t previous = generation_.value_or(options_.generation);
@@ -144,6 +148,23 @@ void SubscriberCore::follow_generation() {
                    "with it; discard what followed them, and resume in generation {}",
                    are_slots_shared ? "the session events that follow " : "", get_next_slot() - 1,
                    shared.generation, current->number, shared.last_slot, current->number)});
+}
+
+bool SubscriberCore::accept_generation(uint64_t generation) {
+  const uint64_t position_generation = generation_.value_or(options_.generation);
+  const bool is_named =
+      position_generation != kUnknownGeneration && position_generation != kCurrentGeneration;
+  const uint64_t min_generation = std::max(min_generation_, is_named ? position_generation : 0);
+  if (generation < min_generation) {
+    on_learner_error(latest_config_ != nullptr
+                         ? latest_config_->get_generation().make_refusal(generation, min_generation)
+                         : config::make_outdated_generation_error(generation, min_generation));
+    return false;
+  }
+  if (latest_config_ != nullptr) {
+    latest_config_->get_generation().record_number(generation);
+  }
+  return true;
 }
 
 void SubscriberCore::restart_stream() {

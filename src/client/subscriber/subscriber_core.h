@@ -69,6 +69,8 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
 
   // Resumes at the next slot if the generation has changed, and fails if that position is lost.
   void follow_generation();
+  // Fails the subscriber and returns false if `generation` precedes one that it knows.
+  [[nodiscard]] bool accept_generation(uint64_t generation);
   void restart_stream();
   // Passes the nodes' entries on to later streams, clients and subscribers.
   void publish_nodes();
@@ -87,6 +89,9 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   crypto::PrivateKey stream_key_;
   SubscriberOptions options_;
   std::unique_ptr<Stream> stream_;
+  // The latest generation that was known before the subscriber dialed the nodes.
+  uint64_t min_generation_ =
+      latest_config_ != nullptr ? latest_config_->get_generation().load_number() : 0;
   // The latest generation that is known to contain every delivered slot.
   std::optional<uint64_t> generation_;
   // As StreamDecoder::get_last_event_batch, for the streams before the current one.
