@@ -95,10 +95,66 @@ Result<> validate_distinct_keys(const ClusterConfig& config) {
                         to_string(owner->second), to_string(principal));
     }
   }
+  for (size_t number = 0; number < config.former_memberships.size(); ++number) {
+    const Membership& former = config.former_memberships[number];
+    for (const auto* former_keys : {&former.replica_keys, &former.memory_node_keys}) {
+      for (const crypto::PublicKey& key : *former_keys) {
+        if (const auto owner = owners.find(key); owner != owners.end()) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "{} has the key of a node of former membership {}; give it a new key",
+                            to_string(owner->second), number);
+        }
+      }
+    }
+  }
   return {};
 }
 
+Result<> validate_memberships(const ClusterConfig& config) {
+  const uint64_t number = config.get_membership_number();
+  FENCELINE_RETURN_IF_ERROR(
+      validate_range("the membership count", number + 1, 1, kMaxMembershipCount));
+  for (const Membership& former : config.former_memberships) {
+    FENCELINE_RETURN_IF_ERROR(validate_sizes(former.replica_keys.size(),
+                                             former.memory_node_keys.size(),
+                                             former.max_byzantine_replicas, /*client_count=*/0));
+  }
+  for (const Principal node : config.list_nodes()) {
+    if (const uint64_t version = config.get_node(node).key_version;
+        get_key_membership(version) != number) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "key_version {} of {} belongs to membership {}, but the file describes "
+                        "membership {}; copy the operator's cluster.toml",
+                        version, to_string(node), get_key_membership(version), number);
+    }
+  }
+  return {};
+}
+
+std::vector<crypto::PublicKey> list_keys(const std::vector<NodeConfig>& nodes) {
+  std::vector<crypto::PublicKey> keys;
+  std::ranges::transform(nodes, std::back_inserter(keys), &NodeConfig::key);
+  return keys;
+}
+
+std::vector<NodeConfig> make_former_nodes(const std::vector<crypto::PublicKey>& keys,
+                                          uint64_t membership_number) {
+  std::vector<NodeConfig> nodes;
+  nodes.reserve(keys.size());
+  for (const crypto::PublicKey& key : keys) {
+    nodes.push_back({.key = key, .key_version = membership_number * kKeyVersionsPerMembership});
+  }
+  return nodes;
+}
+
 }  // namespace
+
+Membership ClusterConfig::get_membership(uint64_t number) const {
+  if (number == get_membership_number()) {
+    return {max_byzantine_replicas, list_keys(replicas), list_keys(memory_nodes)};
+  }
+  return former_memberships.at(number);
+}
 
 std::vector<Principal> ClusterConfig::list_nodes() const {
   std::vector<Principal> nodes;
@@ -137,6 +193,17 @@ std::optional<Principal> ClusterConfig::find_principal(const crypto::PublicKey& 
   return std::nullopt;
 }
 
+ClusterConfig select_membership(ClusterConfig config, uint64_t number) {
+  if (number != config.get_membership_number()) {
+    const Membership former = config.get_membership(number);
+    config.max_byzantine_replicas = former.max_byzantine_replicas;
+    config.replicas = make_former_nodes(former.replica_keys, number);
+    config.memory_nodes = make_former_nodes(former.memory_node_keys, number);
+    config.former_memberships.resize(number);
+  }
+  return config;
+}
+
 Result<> validate_sizes(uint64_t replica_count, uint64_t memory_node_count,
                         uint64_t max_byzantine_replicas, uint64_t client_count) {
   FENCELINE_RETURN_IF_ERROR(
@@ -157,6 +224,7 @@ Result<> validate_config(const ClusterConfig& config) {
   FENCELINE_RETURN_IF_ERROR(validate_sizes(config.replicas.size(), config.memory_nodes.size(),
                                            config.max_byzantine_replicas,
                                            config.initial_client_keys.size()));
+  FENCELINE_RETURN_IF_ERROR(validate_memberships(config));
   FENCELINE_RETURN_IF_ERROR(validate_addresses(config));
   FENCELINE_RETURN_IF_ERROR(validate_distinct_keys(config));
   return validate_tuning(config.tuning);

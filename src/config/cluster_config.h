@@ -9,7 +9,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
-#include "config/quorums.h"
+#include "config/membership.h"
 #include "crypto/keys.h"
 #include "fenceline/result.h"
 #include "wire/endpoint.h"
@@ -35,7 +35,7 @@ struct NodeConfig {
   uint16_t client_port = 0;
   uint16_t metrics_port = 0;
   crypto::PublicKey key{};
-  // The number of times that the node was replaced.
+  // The first version of the node's membership, plus the number of times that it was replaced.
   uint64_t key_version = 0;
   // The operator's, on the node's identifier, `key` and `key_version`.
   crypto::Signature key_signature{};
@@ -106,7 +106,9 @@ struct ClusterConfig {
   // The client registry at the start of the log, indexed by client identifier. It never changes:
   // additions and revocations are log entries.
   std::vector<crypto::PublicKey> initial_client_keys;
-  // The operator's, on the durability and the values that are fixed for the life of the cluster.
+  // The memberships that precede the one above, by number. History is judged under its own.
+  std::vector<Membership> former_memberships;
+  // The operator's, on the durability and the values that are fixed for the life of the membership.
   crypto::Signature signature{};
   Tuning tuning;
 
@@ -118,6 +120,13 @@ struct ClusterConfig {
   [[nodiscard]] Quorums get_quorums() const {
     return compute_quorums(get_memory_node_count(), max_byzantine_replicas);
   }
+  // The number of the membership that `replicas` and `memory_nodes` form.
+  [[nodiscard]] uint32_t get_membership_number() const { return former_memberships.size(); }
+  [[nodiscard]] bool has_membership(uint64_t number) const {
+    return number <= get_membership_number();
+  }
+  // Requires has_membership(number).
+  [[nodiscard]] Membership get_membership(uint64_t number) const;
   // Every replica, then every memory node.
   [[nodiscard]] std::vector<Principal> list_nodes() const;
   [[nodiscard]] bool has_node(Principal node) const {
@@ -137,10 +146,14 @@ struct ClusterConfig {
   [[nodiscard]] std::optional<Principal> find_principal(const crypto::PublicKey& key) const;
 };
 
+// Returns `config` with the nodes of membership `number`, by which the consensus rules judge the
+// logs of that membership. Former nodes have no addresses. Requires config.has_membership(number).
+[[nodiscard]] ClusterConfig select_membership(ClusterConfig config, uint64_t number);
+
 // Checks the counts against their limits and the fault model.
 [[nodiscard]] Result<> validate_sizes(uint64_t replica_count, uint64_t memory_node_count,
                                       uint64_t max_byzantine_replicas, uint64_t client_count);
-// Checks the sizes, that keys and ports are distinct, and the tuning ranges.
+// Checks the sizes and key versions, that keys and ports are distinct, and the tuning ranges.
 [[nodiscard]] Result<> validate_config(const ClusterConfig& config);
 
 }  // namespace fenceline::config

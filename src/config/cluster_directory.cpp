@@ -24,8 +24,11 @@ std::filesystem::path get_data_directory(const std::filesystem::path& directory,
 }
 
 std::filesystem::path get_runtime_directory(const ClusterConfig& config, MemoryNodeId id) {
+  const uint32_t membership = config.get_membership_number();
   return std::filesystem::path(config.runtime_directory) /
-         fmt::format("fenceline-{}-{}", crypto::encode_hex(config.id), to_string(to_principal(id)));
+         fmt::format("fenceline-{}-{}{}", crypto::encode_hex(config.id),
+                     membership == 0 ? "" : fmt::format("membership-{}-", membership),
+                     to_string(to_principal(id)));
 }
 
 Result<ClusterConfig> load_config(const std::filesystem::path& directory) {

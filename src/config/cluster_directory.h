@@ -20,7 +20,8 @@ namespace fenceline::config {
                                                  Principal principal);
 [[nodiscard]] std::filesystem::path get_data_directory(const std::filesystem::path& directory,
                                                        MemoryNodeId id);
-// <runtime_directory>/fenceline-<cluster id>-memory-<id>.
+// <runtime_directory>/fenceline-<cluster id>-memory-<id>. From membership 1 on,
+// membership-<number> precedes memory-<id>, so that two sites can share a machine.
 [[nodiscard]] std::filesystem::path get_runtime_directory(const ClusterConfig& config,
                                                           MemoryNodeId id);
 

@@ -9,7 +9,28 @@
 namespace fenceline::config {
 namespace {
 
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
+// A file without former memberships needs nothing newer.
+constexpr uint64_t kSingleMembershipFormatVersion = 2;
+
+std::vector<crypto::PublicKey> read_keys(const TomlValue& array) {
+  std::vector<crypto::PublicKey> keys;
+  for (const TomlValue& key : array.get_elements()) {
+    key.get_hex(keys.emplace_back());
+  }
+  return keys;
+}
+
+std::vector<Membership> read_memberships(const TomlValue& array) {
+  std::vector<Membership> memberships;
+  for (const TomlValue& table : array.get_elements()) {
+    table.expect_keys({"max_byzantine_replicas", "replica_keys", "memory_node_keys"});
+    memberships.push_back(
+        {static_cast<uint32_t>(table["max_byzantine_replicas"].get_integer(0, kMaxNodeCount / 2)),
+         read_keys(table["replica_keys"]), read_keys(table["memory_node_keys"])});
+  }
+  return memberships;
+}
 
 std::vector<NodeConfig> read_nodes(const TomlValue& array, Role role) {
   std::vector<NodeConfig> nodes;
@@ -71,7 +92,7 @@ ClusterConfig read_config(const TomlValue& root) {
   }
   root.expect_keys({"format_version", "cluster_id", "max_byzantine_replicas", "durability",
                     "runtime_directory", "operator_key", "stream_key", "signature", "tuning",
-                    "replicas", "memory_nodes", "initial_clients"});
+                    "replicas", "memory_nodes", "former_memberships", "initial_clients"});
   ClusterConfig config;
   root["cluster_id"].get_hex(config.id);
   config.max_byzantine_replicas = root["max_byzantine_replicas"].get_integer(0, kMaxNodeCount / 2);
@@ -85,11 +106,20 @@ ClusterConfig read_config(const TomlValue& root) {
   }
   config.replicas = read_nodes(root["replicas"], Role::kReplica);
   config.memory_nodes = read_nodes(root["memory_nodes"], Role::kMemoryNode);
-  root["initial_clients"].expect_keys({"keys"});
-  for (const TomlValue& key : root["initial_clients"]["keys"].get_elements()) {
-    key.get_hex(config.initial_client_keys.emplace_back());
+  if (root.contains("former_memberships")) {
+    config.former_memberships = read_memberships(root["former_memberships"]);
   }
+  root["initial_clients"].expect_keys({"keys"});
+  config.initial_client_keys = read_keys(root["initial_clients"]["keys"]);
   return config;
+}
+
+std::string format_keys(std::string_view name, const std::vector<crypto::PublicKey>& keys) {
+  std::string text = fmt::format("{} = [\n", name);
+  for (size_t id = 0; id < keys.size(); ++id) {
+    text += fmt::format("  \"{}\",  # {}\n", crypto::encode_hex(keys[id]), id);
+  }
+  return text + "]\n";
 }
 
 std::string format_nodes(std::string_view table_name, const std::vector<NodeConfig>& nodes) {
@@ -144,7 +174,8 @@ signature = "{}"
 
 [tuning]
 )",
-      kFormatVersion, crypto::encode_hex(config.id), config.max_byzantine_replicas,
+      config.former_memberships.empty() ? kSingleMembershipFormatVersion : kFormatVersion,
+      crypto::encode_hex(config.id), config.max_byzantine_replicas,
       get_durability_name(config.durability), quote_toml_string(config.runtime_directory),
       crypto::encode_hex(config.operator_key), crypto::encode_hex(config.stream_key),
       crypto::encode_hex(config.signature));
@@ -155,14 +186,16 @@ signature = "{}"
   }
   text += format_nodes("replicas", config.replicas);
   text += format_nodes("memory_nodes", config.memory_nodes);
+  for (const Membership& former : config.former_memberships) {
+    text +=
+        fmt::format("\n[[former_memberships]]\nmax_byzantine_replicas = {}\n{}{}",
+                    former.max_byzantine_replicas, format_keys("replica_keys", former.replica_keys),
+                    format_keys("memory_node_keys", former.memory_node_keys));
+  }
   text +=
       "\n# The registry at the start of the log. Add clients with `fenceline admin add-client`.\n"
-      "[initial_clients]\nkeys = [\n";
-  for (size_t id = 0; id < config.initial_client_keys.size(); ++id) {
-    text +=
-        fmt::format("  \"{}\",  # {}\n", crypto::encode_hex(config.initial_client_keys[id]), id);
-  }
-  return text + "]\n";
+      "[initial_clients]\n";
+  return text + format_keys("keys", config.initial_client_keys);
 }
 
 }  // namespace fenceline::config

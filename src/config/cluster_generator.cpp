@@ -39,49 +39,77 @@ Result<> validate_options(const ClusterOptions& options) {
   return validate_hosts("memory nodes", options.memory_hosts, options.memory_node_count);
 }
 
+crypto::PublicKey generate_key(Principal principal, const crypto::Secret& seed,
+                               GeneratedCluster& cluster) {
+  const crypto::PrivateKey key(
+      crypto::derive_secret(seed, "fenceline principal key", wire::encode(principal)));
+  cluster.keys.emplace(principal, key);
+  return key.get_public_key();
+}
+
+// Replaces the nodes and their settings, for the membership that follows the former ones.
+void generate_nodes(const ClusterOptions& options, const crypto::Secret& seed,
+                    GeneratedCluster& cluster) {
+  const auto get_port = [&](uint16_t offset, uint32_t index) {
+    return static_cast<uint16_t>(options.base_port + offset + index);
+  };
+  ClusterConfig& config = cluster.config;
+  const uint64_t key_version = config.get_membership_number() * kKeyVersionsPerMembership;
+  config.max_byzantine_replicas = options.max_byzantine_replicas;
+  config.durability = options.durability;
+  config.tuning = options.tuning;
+  config.replicas.clear();
+  for (uint32_t index = 0; index < options.replica_count; ++index) {
+    config.replicas.push_back({.host = options.replica_hosts[index % options.replica_hosts.size()],
+                               .port = get_port(kReplicaPortOffset, index),
+                               .client_port = get_port(kClientPortOffset, index),
+                               .metrics_port = get_port(kReplicaMetricsPortOffset, index),
+                               .key = generate_key({Role::kReplica, index}, seed, cluster),
+                               .key_version = key_version});
+  }
+  config.memory_nodes.clear();
+  for (uint32_t index = 0; index < options.memory_node_count; ++index) {
+    config.memory_nodes.push_back(
+        {.host = options.memory_hosts[index % options.memory_hosts.size()],
+         .port = get_port(kMemoryPortOffset, index),
+         .metrics_port = get_port(kMemoryMetricsPortOffset, index),
+         .key = generate_key({Role::kMemoryNode, index}, seed, cluster),
+         .key_version = key_version});
+  }
+}
+
 }  // namespace
 
 Result<GeneratedCluster> generate_cluster(const ClusterOptions& options,
                                           const crypto::Secret& seed) {
   FENCELINE_RETURN_IF_ERROR(validate_options(options));
   GeneratedCluster cluster;
-  const auto generate_key = [&](Principal principal) {
-    const crypto::PrivateKey key(
-        crypto::derive_secret(seed, "fenceline principal key", wire::encode(principal)));
-    cluster.keys.emplace(principal, key);
-    return key.get_public_key();
-  };
-  const auto get_port = [&](uint16_t offset, uint32_t index) {
-    return static_cast<uint16_t>(options.base_port + offset + index);
-  };
-
   ClusterConfig& config = cluster.config;
   const crypto::Secret id_bytes = crypto::derive_secret(seed, "fenceline cluster id", {});
   std::copy_n(id_bytes.begin(), config.id.size(), config.id.begin());
-  config.max_byzantine_replicas = options.max_byzantine_replicas;
-  config.durability = options.durability;
-  config.tuning = options.tuning;
-  config.operator_key = generate_key(kOperatorPrincipal);
-  config.stream_key = generate_key(kSubscriberPrincipal);
-  for (uint32_t index = 0; index < options.replica_count; ++index) {
-    config.replicas.push_back({.host = options.replica_hosts[index % options.replica_hosts.size()],
-                               .port = get_port(kReplicaPortOffset, index),
-                               .client_port = get_port(kClientPortOffset, index),
-                               .metrics_port = get_port(kReplicaMetricsPortOffset, index),
-                               .key = generate_key({Role::kReplica, index})});
-  }
-  for (uint32_t index = 0; index < options.memory_node_count; ++index) {
-    config.memory_nodes.push_back(
-        {.host = options.memory_hosts[index % options.memory_hosts.size()],
-         .port = get_port(kMemoryPortOffset, index),
-         .metrics_port = get_port(kMemoryMetricsPortOffset, index),
-         .key = generate_key({Role::kMemoryNode, index})});
-  }
+  config.operator_key = generate_key(kOperatorPrincipal, seed, cluster);
+  config.stream_key = generate_key(kSubscriberPrincipal, seed, cluster);
+  generate_nodes(options, seed, cluster);
   for (uint32_t index = 0; index < options.client_count; ++index) {
-    config.initial_client_keys.push_back(generate_key({Role::kClient, index}));
+    config.initial_client_keys.push_back(generate_key({Role::kClient, index}, seed, cluster));
   }
   FENCELINE_RETURN_IF_ERROR(validate_config(config));
   sign_config(config, cluster.keys.at(kOperatorPrincipal));
+  return cluster;
+}
+
+Result<GeneratedCluster> generate_successor(const ClusterConfig& predecessor,
+                                            const ClusterOptions& options,
+                                            const crypto::Secret& seed,
+                                            const crypto::PrivateKey& operator_key) {
+  FENCELINE_RETURN_IF_ERROR(validate_options(options));
+  GeneratedCluster cluster{predecessor};
+  cluster.config.former_memberships.push_back(
+      predecessor.get_membership(predecessor.get_membership_number()));
+  generate_nodes(options, seed, cluster);
+  FENCELINE_RETURN_IF_ERROR(validate_config(cluster.config));
+  sign_config(cluster.config, operator_key);
+  FENCELINE_RETURN_IF_ERROR(verify_config_signatures(cluster.config));
   return cluster;
 }
 

@@ -1,4 +1,4 @@
-// Generates the configuration and the keys of a new cluster, without I/O.
+// Generates the configuration and the keys of a new cluster or membership, without I/O.
 #pragma once
 
 #include <map>
@@ -33,5 +33,14 @@ struct GeneratedCluster {
 // The cluster identifier and all keys derive from `seed`, so a simulation can repeat them.
 [[nodiscard]] Result<GeneratedCluster> generate_cluster(const ClusterOptions& options,
                                                         const crypto::Secret& seed);
+
+// The cluster of `predecessor` with its next membership, whose nodes `options` describes. The
+// result holds only their keys, which derive from `seed`; ClusterOptions::client_count has no
+// effect. `predecessor` must be the cluster's latest membership, so that no two get the same
+// number.
+[[nodiscard]] Result<GeneratedCluster> generate_successor(const ClusterConfig& predecessor,
+                                                          const ClusterOptions& options,
+                                                          const crypto::Secret& seed,
+                                                          const crypto::PrivateKey& operator_key);
 
 }  // namespace fenceline::config

@@ -25,6 +25,14 @@ struct Settings {
   FENCELINE_FIELDS(fixed, durability)
 };
 
+// Signed instead of the Settings from membership 1 on.
+struct SuccessorSettings {
+  static constexpr std::string_view kDomain = "fenceline successor settings v1";
+  Settings settings;
+  std::vector<Membership> former_memberships;
+  FENCELINE_FIELDS(settings, former_memberships)
+};
+
 struct NodeKey {
   static constexpr std::string_view kDomain = "fenceline node key v1";
   Principal node;
@@ -36,6 +44,16 @@ struct NodeKey {
 FixedSettings get_fixed_settings(const ClusterConfig& config) {
   return {config.max_byzantine_replicas, config.get_replica_count(), config.get_memory_node_count(),
           config.stream_key, config.initial_client_keys};
+}
+
+bool has_authentic_settings(const ClusterConfig& config) {
+  const Settings settings{get_fixed_settings(config), config.durability};
+  const auto is_signed = [&]<typename Statement>(const Statement& statement) {
+    return OperatorSigned<Statement>{statement, config.signature}.is_authentic(config);
+  };
+  return config.former_memberships.empty()
+             ? is_signed(settings) || is_signed(settings.fixed)
+             : is_signed(SuccessorSettings{settings, config.former_memberships});
 }
 
 void sign_node_key(const ClusterId& cluster_id, Principal node, NodeConfig& entry,
@@ -52,22 +70,24 @@ bool is_authentic_key(const ClusterConfig& config, Principal node, const wire::C
 }
 
 void sign_config(ClusterConfig& config, const crypto::PrivateKey& operator_key) {
-  config.signature = sign_statement(Settings{get_fixed_settings(config), config.durability},
-                                    config.id, operator_key)
-                         .signature;
+  const Settings settings{get_fixed_settings(config), config.durability};
+  const auto sign = [&](const auto& statement) {
+    return sign_statement(statement, config.id, operator_key).signature;
+  };
+  config.signature = config.former_memberships.empty()
+                         ? sign(settings)
+                         : sign(SuccessorSettings{settings, config.former_memberships});
   for (const Principal node : config.list_nodes()) {
     sign_node_key(config.id, node, config.get_node(node), operator_key);
   }
 }
 
 Result<> verify_config_signatures(const ClusterConfig& config) {
-  const OperatorSigned<FixedSettings> version_1{get_fixed_settings(config), config.signature};
-  const OperatorSigned<Settings> settings{{version_1.statement, config.durability},
-                                          config.signature};
-  if (!settings.is_authentic(config) && !version_1.is_authentic(config)) {
+  if (!has_authentic_settings(config)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "signature does not match, so one of cluster_id, max_byzantine_replicas, "
-                      "durability, operator_key, stream_key, initial_clients and the node counts "
+                      "durability, operator_key, stream_key, initial_clients, former_memberships "
+                      "and the node counts "
                       "was edited; copy the operator's cluster.toml. `fenceline admin "
                       "set-durability` changes the durability; the others are fixed for the life "
                       "of the cluster, so create another with `fenceline init`");
@@ -107,7 +127,8 @@ ReplaceNode make_replacement(const ClusterConfig& config, Principal node,
 
 std::optional<NodeConfig> apply_newer_key(const ClusterConfig& config, Principal node,
                                           NodeConfig current, const wire::CertifiedKey& key) {
-  if (key.version <= current.key_version || !is_authentic_key(config, node, key)) {
+  if (!is_later_key_version(key.version, current.key_version) ||
+      !is_authentic_key(config, node, key)) {
     return std::nullopt;
   }
   current.key = key.key;

@@ -3,7 +3,8 @@
 // and a slot together identify an order.
 //
 // Invariant: a later generation has a higher number and higher terms, so nothing that a replica
-// signed in an abandoned history is valid for an epoch of a later one.
+// signed in an abandoned history is valid for an epoch of a later one. Every generation of a
+// membership is later than all those of the earlier memberships; see membership.h.
 // Thread: any; these are values and pure functions.
 #pragma once
 
@@ -13,9 +14,7 @@
 
 namespace fenceline::config {
 
-// A generation's number is at least the Unix time of its start in seconds, and its first term is
-// that number times this. Both then exceed those of a history of which no copy is left.
-inline constexpr uint64_t kMaxTermsPerSecond = 1000;
+// The lowest number of a generation other than 0.
 inline constexpr uint64_t kMinGenerationNumber = 1'000'000'000;
 
 // The prefix of an earlier generation's history that is proven equal in a later generation.
@@ -33,6 +32,14 @@ struct SurvivingOrigin {
   FENCELINE_FIELDS(batch_count, last_slot)
 };
 
+// Where a generation comes from, and which nodes start it.
+struct Succession {
+  // The generation whose history it continues.
+  uint64_t predecessor = 0;
+  Membership membership;
+  FENCELINE_FIELDS(predecessor, membership)
+};
+
 // The default value describes generation 0, which needs no signature.
 struct Generation {
   static constexpr std::string_view kDomain = "fenceline history generation v1";
@@ -41,7 +48,14 @@ struct Generation {
   // One for each earlier generation that the operator knew.
   std::vector<SharedPrefix> shared_prefixes;
   SurvivingOrigin surviving_origin;
-  FENCELINE_FIELDS(number, first_term, shared_prefixes, surviving_origin)
+  // Absent in generation 0, and in those that releases before 0.4.0 started.
+  std::optional<Succession> succession;
+  FENCELINE_FIELDS(number, first_term, shared_prefixes, surviving_origin, since<7>(succession))
+
+  // The format of the encoding that the operator has signed.
+  [[nodiscard]] FormatLevel get_signed_format() const {
+    return succession ? wire::kBaseFormat : wire::kBaseFormat - 1;
+  }
 
   // Unbounded for this generation, and empty for an unknown one.
   [[nodiscard]] SharedPrefix get_shared_prefix(uint64_t generation) const {
@@ -54,6 +68,19 @@ struct Generation {
 };
 
 using SignedGeneration = OperatorSigned<Generation>;
+
+// The number of a generation of `config`'s membership that starts at `now`. It exceeds
+// `highest_known_number`, and because it includes the Unix time in seconds, also that of a history
+// of which no copy is left. Fails if a later membership has started `highest_known_number`.
+[[nodiscard]] Result<uint64_t> choose_generation_number(const ClusterConfig& config,
+                                                        uint64_t highest_known_number,
+                                                        WallTime now);
+// A generation of `config`'s membership, without shared prefixes and lost ranges.
+[[nodiscard]] Generation make_generation(const ClusterConfig& config, uint64_t number,
+                                         uint64_t predecessor);
+// Fails unless `config` lists the membership of `generation`, so that it can judge its history.
+[[nodiscard]] Result<> validate_membership(const ClusterConfig& config,
+                                           const Generation& generation);
 
 // The change that starts `generation`. Its number exceeds that of every change of an earlier
 // generation, known or not, so none of those can apply afterwards.

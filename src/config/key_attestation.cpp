@@ -49,7 +49,7 @@ KeyAttestation sign_key_attestation(const ClusterConfig& config, MemoryNodeId si
                                     std::vector<crypto::Digest> nonces) {
   ReplicaKeyStatement statement{std::move(nonces)};
   for (ReplicaId id; id.value < config.get_replica_count(); ++id.value) {
-    if (config.replicas[id.value].key_version > 0) {
+    if (config.replicas[id.value].key_version % kKeyVersionsPerMembership > 0) {
       statement.replacements.push_back({id, config.replicas[id.value].get_certified_key()});
     }
   }
@@ -75,7 +75,8 @@ std::optional<std::vector<uint64_t>> verify_key_attestations(const ClusterConfig
       return std::nullopt;
     }
     for (const auto& [replica, key] : attestation.statement.replacements) {
-      if (replica.value < versions.size() && key.version > versions[replica.value] &&
+      if (replica.value < versions.size() &&
+          is_later_key_version(key.version, versions[replica.value]) &&
           is_authentic_key(config, to_principal(replica), key)) {
         versions[replica.value] = key.version;
       }

@@ -11,6 +11,17 @@
 
 namespace fenceline::config {
 
+// A statement whose fields differ between formats names its own, so that its signature stays valid.
+template <typename Statement>
+[[nodiscard]] Bytes encode_signed_statement(const ClusterId& cluster_id,
+                                            const Statement& statement) {
+  if constexpr (requires { statement.get_signed_format(); }) {
+    return wire::encode(cluster_id, wire::InFormat{statement.get_signed_format(), statement});
+  } else {
+    return wire::encode(cluster_id, statement);
+  }
+}
+
 template <typename Statement>
 struct OperatorSigned {
   Statement statement;
@@ -19,7 +30,7 @@ struct OperatorSigned {
 
   [[nodiscard]] bool is_authentic(const ClusterConfig& config) const {
     return crypto::verify_signature(config.operator_key, Statement::kDomain,
-                                    wire::encode(config.id, statement), signature);
+                                    encode_signed_statement(config.id, statement), signature);
   }
 };
 
@@ -27,7 +38,8 @@ template <typename Statement>
 [[nodiscard]] OperatorSigned<Statement> sign_statement(const Statement& statement,
                                                        const ClusterId& cluster_id,
                                                        const crypto::PrivateKey& operator_key) {
-  return {statement, operator_key.sign(Statement::kDomain, wire::encode(cluster_id, statement))};
+  return {statement,
+          operator_key.sign(Statement::kDomain, encode_signed_statement(cluster_id, statement))};
 }
 
 // Release 0.1.0 let the leader of `term` sign alone. Stored certificates and checkpoints keep the

@@ -19,6 +19,7 @@ Result<> ReplacedKeys::add_keys_below(ReplicaId replica, uint64_t key_version) {
   uint64_t version = min_version;
   while (version < key_version && !min_version.compare_exchange_weak(version, key_version)) {
   }
+  version = std::max(version, key_version - key_version % kKeyVersionsPerMembership);
   for (; version < key_version; ++version) {
     if (!has_file(replica, version)) {
       FENCELINE_RETURN_IF_ERROR(write_file(get_path(replica, version), "", FileAccess::kPublic));

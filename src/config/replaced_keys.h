@@ -17,7 +17,8 @@ class ReplacedKeys {
   ReplacedKeys(const std::filesystem::path& cluster_directory, const ClusterId& cluster_id);
 
   [[nodiscard]] bool contains_key(ReplicaId replica, uint64_t key_version) const;
-  // Adds all keys of `replica` below `key_version`. After an error, only this object has them.
+  // Adds all keys of `replica` below `key_version` in its membership. After an error, only this
+  // object has them.
   [[nodiscard]] Result<> add_keys_below(ReplicaId replica, uint64_t key_version);
 
  private:

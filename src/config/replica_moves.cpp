@@ -26,7 +26,8 @@ std::optional<std::vector<ReplicaMove>> select_newer_moves(const ClusterConfig& 
     }
     NodeConfig& known = known_replicas[replica.value];
     if (std::pair(node.key_version, node.move_count) <=
-        std::pair(known.key_version, known.move_count)) {
+            std::pair(known.key_version, known.move_count) ||
+        get_key_membership(node.key_version) != get_key_membership(known.key_version)) {
       continue;
     }
     if (!move.is_authentic(config)) {

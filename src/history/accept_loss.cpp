@@ -110,7 +110,10 @@ class GenerationChange {
 
   Result<LossReport> start_generation() {
     FENCELINE_RETURN_IF_ERROR(check_logged_addresses(options_.config, log_));
-    const uint64_t number = choose_number();
+    const Result<uint64_t> chosen_number =
+        config::choose_generation_number(options_.config, find_highest_number(), options_.now);
+    FENCELINE_RETURN_IF_ERROR(chosen_number);
+    const uint64_t number = *chosen_number;
     FENCELINE_RETURN_IF_ERROR(check_node_count(get_majority()));
     if (answering_count_ < nodes_.size() && !options_.can_omit_nodes) {
       return make_error(
@@ -260,7 +263,7 @@ class GenerationChange {
     return {};
   }
 
-  [[nodiscard]] uint64_t choose_number() const {
+  [[nodiscard]] uint64_t find_highest_number() const {
     uint64_t highest = log_.generations.empty() ? 0 : log_.generations.rbegin()->first;
     if (!log_.changes.empty()) {
       highest = std::max(highest, log_.changes.rbegin()->first / config::kMaxTermsPerSecond);
@@ -271,9 +274,7 @@ class GenerationChange {
                             node->view.get_table().epoch.term / config::kMaxTermsPerSecond});
       }
     }
-    const int64_t unix_seconds = options_.now.time_since_epoch() / std::chrono::seconds(1);
-    return std::max<uint64_t>(highest + 1,
-                              std::max<int64_t>(unix_seconds, config::kMinGenerationNumber));
+    return highest;
   }
 
   [[nodiscard]] std::string describe_failures() const {

@@ -210,11 +210,19 @@ Result<> ClusterSnapshot::set_sources(std::vector<Result<NodeSource>> sources) {
                       "cluster directory (memory-0: {})",
                       sources_.front().error().message);
   }
+  FENCELINE_RETURN_IF_ERROR(config::validate_membership(config_, get_generation().statement));
+  log_config_ = config::select_membership(config_, config::get_generation_membership(generation));
+  // The nodes of a later membership hold only copies of that generation's logs.
+  for (Result<NodeSource>& source : sources_) {
+    if (source && log_config_.get_membership_number() < config_.get_membership_number()) {
+      source->may_lack_writes = true;
+    }
+  }
   return {};
 }
 
 Result<> ClusterSnapshot::check_openings() {
-  learner::Membership membership(config_);
+  learner::Membership membership(log_config_);
   for (const NodeView& view : views_) {
     for (const memory::NodeChange& entry : view.get_changes()) {
       std::ignore = membership.add_change(entry.change);
@@ -225,8 +233,9 @@ Result<> ClusterSnapshot::check_openings() {
       if (log.status != OpeningStatus::kUnchecked) {
         continue;
       }
-      const bool is_certified = verify_certificate(
-          log.certificate, epoch, config_, membership.get_signing_keys(epoch, view.get_changes()));
+      const bool is_certified =
+          verify_certificate(log.certificate, epoch, log_config_,
+                             membership.get_signing_keys(epoch, view.get_changes()));
       log.status = is_certified ? OpeningStatus::kCertified : OpeningStatus::kInvalid;
       if (log.is_check_pending() && epoch >= view.get_checkpoint().prefix.epoch) {
         FENCELINE_RETURN_IF_ERROR(check_tail(log));
@@ -262,13 +271,14 @@ void ClusterSnapshot::choose_history() {
     unmarked_nodes[node] = sources_[node] && sources_[node]->lacks_mark;
   }
   const learner::Position decided =
-      learner::find_decision(config_, views_, find_backup_decision(config_, views_, lossy_nodes))
+      learner::find_decision(log_config_, views_,
+                             find_backup_decision(log_config_, views_, lossy_nodes))
           .position;
   learner::Position end = decided;
-  decided_batch_count_ = count_decided_batches(config_, views_, lossy_nodes);
+  decided_batch_count_ = count_decided_batches(log_config_, views_, lossy_nodes);
   bool has_intact_majority = false;
   const std::vector<learner::RecoveryPlan> plans =
-      learner::list_recovery_plans(config_, views_, readable_nodes, learner::kMaxEpoch);
+      learner::list_recovery_plans(log_config_, views_, readable_nodes, learner::kMaxEpoch);
   is_complete_ = std::ranges::any_of(plans, [&](const learner::RecoveryPlan& plan) {
     return (plan.read_set & (lossy_nodes | outdated_nodes)).none();
   });

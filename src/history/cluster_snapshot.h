@@ -30,6 +30,8 @@ class ClusterSnapshot {
                                                       std::vector<Result<NodeSource>> sources);
 
   [[nodiscard]] const config::ClusterConfig& get_config() const { return config_; }
+  // The same with the membership that wrote the untrimmed logs, which can be a former one.
+  [[nodiscard]] const config::ClusterConfig& get_log_config() const { return log_config_; }
   // These are indexed by node identifier. An unreadable node has an empty view.
   [[nodiscard]] const std::vector<Result<NodeSource>>& get_sources() const { return sources_; }
   [[nodiscard]] const std::vector<learner::NodeView>& get_views() const { return views_; }
@@ -93,6 +95,7 @@ class ClusterSnapshot {
                                                                   uint64_t first_index);
 
   config::ClusterConfig config_;
+  config::ClusterConfig log_config_;
   std::vector<Result<NodeSource>> sources_;
   // By node identifier.
   std::map<size_t, NodeReader> earlier_generation_readers_;

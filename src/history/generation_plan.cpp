@@ -91,8 +91,9 @@ uint64_t count_decided_batches(const ClusterSnapshot& snapshot) {
       voters[node] = snapshot.get_views()[node];
     }
   }
-  return std::max(snapshot.get_decided_batch_count(),
-                  learner::find_decision(snapshot.get_config(), voters, {}).position.batch_count);
+  return std::max(
+      snapshot.get_decided_batch_count(),
+      learner::find_decision(snapshot.get_log_config(), voters, {}).position.batch_count);
 }
 
 // A SurvivingHistory::TailReader. A damaged register ends the result.
@@ -258,8 +259,9 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
     }
   }
 
-  config::Generation generation{number, number * config::kMaxTermsPerSecond,
-                                list_shared_prefixes(plan.parent.statement, decided, log)};
+  config::Generation generation =
+      config::make_generation(config, number, plan.parent.statement.number);
+  generation.shared_prefixes = list_shared_prefixes(plan.parent.statement, decided, log);
   Result<SurvivingHistory::Ranges> ranges =
       history.find_ranges(newest.certified.checkpoint, generation,
                           std::bind_front(read_decided_tail, std::cref(options)));

@@ -36,7 +36,10 @@ bool is_in_effect(const config::RegistryChange& change, const session::StateMach
       },
       [&](const config::ReplaceNode& action) {
         const config::NodeConfig* node = machine.find_replaced_node(action.node);
-        return node != nullptr && node->key_version >= action.replacement.key_version;
+        const uint64_t key_version = action.replacement.key_version;
+        return (node != nullptr && node->key_version >= key_version) ||
+               config::get_key_membership(key_version) <
+                   config::get_generation_membership(machine.get_generation());
       },
       [&](const config::ActivateFormat& action) {
         return machine.get_format_version() >= action.format;

@@ -47,9 +47,11 @@ std::optional<RestorePoint> HistoryReader::verify_reply(const memory::Checkpoint
   const NodeSet nodes_without_signatures =
       answered_nodes_ |
       (memory_.select_nodes(&NodeView::is_active) & ~select_checkpointed_nodes(memory_, 0));
+  const config::Generation* generation = memory_.find_generation();
   const bool is_trusted =
       nodes_without_signatures.count() >= memory_.get_config().get_quorums().memory_majority ||
-      memory_.get_membership().verify_checkpoint(*reply.certified);
+      (generation != nullptr &&
+       memory_.get_membership().verify_checkpoint(*reply.certified, *generation));
   const memory::Checkpoint& checkpoint = reply.certified->checkpoint;
   const auto state = decode_checkpoint_state(reply.state);
   if (!is_trusted || !state || crypto::compute_digest(reply.state) != checkpoint.state_digest) {

@@ -63,6 +63,12 @@ void Learner::poll_checkpoint() {
     }
     return;
   }
+  // A replica attests every batch that it applies, which it cannot do for another membership. A
+  // node that has just joined the generation can still offer such a checkpoint.
+  if (checkpointer_ != nullptr && config::get_term_membership(point->checkpoint.prefix.epoch.term) <
+                                      memory_.get_remote().get_config().get_membership_number()) {
+    return;
+  }
   state_ = State::kFollowing;
   if (!is_starting && point->checkpoint.batch_count <= delivered_count_) {
     return;

@@ -3,12 +3,32 @@
 #include <set>
 
 #include "config/config_signatures.h"
+#include "config/lost_history.h"
 
 namespace fenceline::learner {
+namespace {
+
+uint64_t get_membership_number(const config::ReplaceNode& replacement) {
+  return config::get_key_membership(replacement.replacement.key_version);
+}
+
+// The batches of `generation`'s history that the generations of membership `number` decided.
+uint64_t count_shared_batches(const config::Generation& generation, uint64_t number) {
+  uint64_t batch_count = 0;
+  for (const config::SharedPrefix& prefix : config::list_generation_prefixes(generation)) {
+    if (config::get_generation_membership(prefix.generation) == number) {
+      batch_count = std::max(batch_count, prefix.batch_count);
+    }
+  }
+  return batch_count;
+}
+
+}  // namespace
 
 bool Membership::add_change(const config::SignedRegistryChange& change) {
   const auto* replacement = std::get_if<config::ReplaceNode>(&change.statement.action);
-  if (replacement == nullptr || !config_.has_node(replacement->node)) {
+  if (replacement == nullptr || !config_.has_membership(get_membership_number(*replacement)) ||
+      (is_in_current_membership(*replacement) && !config_.has_node(replacement->node))) {
     return false;
   }
   const auto known = replacements_.find(change.statement.number);
@@ -19,7 +39,8 @@ bool Membership::add_change(const config::SignedRegistryChange& change) {
     return false;
   }
   replacements_.emplace(change.statement.number, *replacement);
-  if (replacement->replacement.key_version > get_node(replacement->node).key_version) {
+  if (is_in_current_membership(*replacement) &&
+      replacement->replacement.key_version > get_node(replacement->node).key_version) {
     replaced_nodes_[replacement->node] = replacement->replacement;
   }
   return true;
@@ -82,34 +103,51 @@ ReplicaKeys Membership::get_signing_keys(Epoch epoch,
   for (const auto& [change, applied_epoch] : changes) {
     const auto known = replacements_.find(change.statement.number);
     if (applied_epoch < epoch && known != replacements_.end() &&
-        known->second.node.role == Role::kReplica) {
+        known->second.node.role == Role::kReplica && is_in_current_membership(known->second)) {
       keys[known->second.node.index] = known->second.replacement.key;
     }
   }
   return keys;
 }
 
-bool Membership::verify_checkpoint(const memory::CertifiedCheckpoint& certified) const {
+bool Membership::verify_checkpoint(const memory::CertifiedCheckpoint& certified,
+                                   const config::Generation& generation) const {
+  const memory::Checkpoint& checkpoint = certified.checkpoint;
+  const uint64_t number = config::get_term_membership(checkpoint.prefix.epoch.term);
+  const bool is_current = number == config_.get_membership_number();
+  if (!config_.has_membership(number) ||
+      (!is_current && checkpoint.batch_count > count_shared_batches(generation, number))) {
+    return false;
+  }
+  const config::Membership membership = config_.get_membership(number);
   std::set<ReplicaId> signers;
   for (const memory::CheckpointSignature& entry : certified.signatures) {
     const Principal signer = to_principal(entry.replica);
-    const auto is_signed_with = [&](const crypto::PublicKey& key) {
-      return memory::verify_checkpoint(certified.checkpoint, config_.id, key, entry.signature);
-    };
-    const auto is_signed_before = [&](const auto& change) {
-      return change.second.node == signer && is_signed_with(change.second.previous_key);
-    };
-    if (config_.has_node(signer) && (is_signed_with(get_node(signer).key) ||
-                                     std::ranges::any_of(replacements_, is_signed_before))) {
+    if (signer.index >= membership.replica_keys.size()) {
+      continue;
+    }
+    std::vector keys{is_current ? get_node(signer).key : membership.replica_keys[signer.index]};
+    for (const auto& [change_number, change] : replacements_) {
+      if (change.node == signer && get_membership_number(change) == number) {
+        keys.insert(keys.end(), {change.previous_key, change.replacement.key});
+      }
+    }
+    if (std::ranges::any_of(keys, [&](const crypto::PublicKey& key) {
+          return memory::verify_checkpoint(checkpoint, config_.id, key, entry.signature);
+        })) {
       signers.insert(entry.replica);
     }
   }
-  return signers.size() >= config_.get_quorums().witness;
+  return signers.size() >= membership.get_quorums().witness;
+}
+
+bool Membership::is_in_current_membership(const config::ReplaceNode& replacement) const {
+  return get_membership_number(replacement) == config_.get_membership_number();
 }
 
 const crypto::PublicKey& Membership::get_initial_key(ReplicaId replica) const {
   for (const auto& [number, change] : replacements_) {
-    if (change.node == to_principal(replica)) {
+    if (change.node == to_principal(replica) && is_in_current_membership(change)) {
       return change.previous_key;
     }
   }

@@ -1,5 +1,6 @@
 // The nodes' keys and addresses: the cluster file, updated by the operator's replacements as memory
 // nodes report them, and by its moves. The cluster file may or may not already include either.
+// Replacements in former memberships serve only to verify the checkpoints of those.
 // Thread: the core thread.
 #pragma once
 
@@ -17,7 +18,7 @@ class Membership {
   // `config` must outlive this object.
   explicit Membership(const config::ClusterConfig& config) : config_(config) {}
 
-  // Returns false unless `change` is an authentic replacement of an existing node.
+  // Returns false unless `change` is an authentic replacement of a node of a known membership.
   [[nodiscard]] bool add_change(const config::SignedRegistryChange& change);
   // Returns false unless `key` is authentic and newer than the known key of `node`.
   [[nodiscard]] bool add_key(Principal node, const wire::CertifiedKey& key);
@@ -37,10 +38,14 @@ class Membership {
   // depend only on that node's durable state, so every reader judges its copy alike, for ever.
   [[nodiscard]] ReplicaKeys get_signing_keys(Epoch epoch,
                                              std::span<const memory::NodeChange> changes) const;
-  // Whether a witness quorum has signed `certified`, each replica with any key that it has had.
-  [[nodiscard]] bool verify_checkpoint(const memory::CertifiedCheckpoint& certified) const;
+  // Whether a witness quorum of the membership that owns the checkpoint's term has signed it, each
+  // replica with any key that it has had. A former membership certifies only the part of its
+  // history that the current `generation` shares.
+  [[nodiscard]] bool verify_checkpoint(const memory::CertifiedCheckpoint& certified,
+                                       const config::Generation& generation) const;
 
  private:
+  [[nodiscard]] bool is_in_current_membership(const config::ReplaceNode& replacement) const;
   [[nodiscard]] const crypto::PublicKey& get_initial_key(ReplicaId replica) const;
 
   const config::ClusterConfig& config_;

@@ -53,6 +53,8 @@ Result<std::unique_ptr<NodeState>> NodeState::recover(const config::ClusterConfi
                                                       storage::Store& store) {
   std::unique_ptr<NodeState> state(new NodeState(config, store));
   FENCELINE_RETURN_IF_ERROR(state->load_state());
+  FENCELINE_RETURN_IF_ERROR(
+      config::validate_membership(config, state->generation_.current.statement));
   return state;
 }
 

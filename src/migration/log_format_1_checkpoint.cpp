@@ -61,7 +61,7 @@ std::optional<LogState> decode_checkpoint(const config::ClusterConfig& config,
                  .last_change_signature = stored->last_change_signature,
                  .node_replacements = std::move(stored->node_replacements),
                  .invalid_signature_term = stored->invalid_signature_term};
-  state.signing_terms.resize(config.get_replica_count());
+  state.signing_terms.resize(config.get_membership(0).replica_keys.size());
   for (const config::SignedRegistryChange& change : state.node_replacements) {
     if (const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action)) {
       state.record_node_key(action->node, action->replacement.get_certified_key());

@@ -177,8 +177,7 @@ void BundleSender::forward_next_bundle(ReplicaId ingress) {
   }
   StoredBundle bundle = std::move(*peer.next);
   peer.next.reset();
-  if (!context_.state.get_replica_keys().verify_bundle(context_.config,
-                                                       bundle.get_bundle(ingress))) {
+  if (!context_.state.verify_bundle(bundle.get_bundle(ingress))) {
     ++context_.counters.detected_invalid_signatures;
     peer.has_sent_invalid_signature = true;
     return;

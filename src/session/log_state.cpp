@@ -61,7 +61,9 @@ void start_generation(LogState& state, uint64_t number, StateObserver& observer)
 void record_replacement(LogState& state, const config::SignedRegistryChange& change) {
   const auto& action = std::get<config::ReplaceNode>(change.statement.action);
   const config::NodeConfig* current = state.find_replaced_node(action.node);
-  if (current != nullptr && current->key_version >= action.replacement.key_version) {
+  const uint64_t key_version = action.replacement.key_version;
+  if ((current != nullptr && current->key_version >= key_version) ||
+      config::get_key_membership(key_version) != state.get_membership_number()) {
     return;
   }
   std::erase_if(state.node_replacements, [&](const config::SignedRegistryChange& earlier) {
@@ -165,6 +167,13 @@ void LogState::apply_registry_change(const config::SignedRegistryChange& change,
   observer.on_registry_change(change);
 }
 
+void LogState::reset_nodes(size_t replica_count) {
+  clock.clocks.clear();
+  replica_keys = {};
+  signing_terms.assign(replica_count, std::nullopt);
+  node_replacements.clear();
+}
+
 void LogState::record_node_key(Principal node, const wire::CertifiedKey& key) {
   const ReplicaId replica{node.index};
   if (node.role == Role::kReplica && node.index < kMaxNodeCount &&
@@ -188,7 +197,7 @@ const config::NodeConfig* LogState::find_replaced_node(Principal node) const {
 
 LogState make_initial_state(const config::ClusterConfig& config) {
   LogState state;
-  state.signing_terms.resize(config.get_replica_count());
+  state.signing_terms.resize(config.get_membership(0).replica_keys.size());
   for (const crypto::PublicKey& key : config.initial_client_keys) {
     state.clients.push_back({.key = key, .is_registered = true});
   }

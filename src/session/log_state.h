@@ -20,7 +20,7 @@ struct LogState {
   EntryPosition last_entry;
   LogClock clock;
   ReplicaKeys replica_keys;
-  // Indexed by replica: the term in which its unsigned bundles are skipped.
+  // One for each replica of the membership: the term in which its unsigned bundles are skipped.
   std::vector<std::optional<uint64_t>> signing_terms;
   uint64_t registry_number = 0;
   crypto::Signature last_change_signature{};
@@ -52,6 +52,11 @@ struct LogState {
   [[nodiscard]] std::optional<config::SignedRegistryChange> decode_next_change(
       ByteView payload, uint64_t max_start_number = 0) const;
   void apply_registry_change(const config::SignedRegistryChange& change, StateObserver& observer);
+  [[nodiscard]] uint64_t get_membership_number() const {
+    return config::get_generation_membership(generation);
+  }
+  // Forgets the nodes' keys and clocks, before a membership of `replica_count` replicas starts.
+  void reset_nodes(size_t replica_count);
   // `key` is authentic.
   void record_node_key(Principal node, const wire::CertifiedKey& key);
   // Returns nullptr if `node` was never replaced.

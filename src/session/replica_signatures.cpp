@@ -45,13 +45,15 @@ ReplicaSignature ReplicaSigner::sign_message(std::string_view domain, ByteView m
 
 bool ReplicaKeys::verify_clock(const config::ClusterConfig& config, const ClockStatement& statement,
                                FormatLevel format_version) const {
-  return verify_message(config, statement.replica, get_clock_domain(format_version),
-                        encode_clock(config.id, statement), statement.signature);
+  return verify_message(config, statement.generation, statement.replica,
+                        get_clock_domain(format_version), encode_clock(config.id, statement),
+                        statement.signature);
 }
 
-bool ReplicaKeys::verify_bundle(const config::ClusterConfig& config, const Bundle& bundle) const {
+bool ReplicaKeys::verify_bundle(const config::ClusterConfig& config, const Bundle& bundle,
+                                uint64_t generation) const {
   return bundle.signature &&
-         verify_message(config, bundle.ingress, kBundleDomain,
+         verify_message(config, generation, bundle.ingress, kBundleDomain,
                         encode_bundle(config.id, bundle, bundle.signature->signing_term),
                         bundle.signature->signature);
 }
@@ -78,10 +80,13 @@ bool ReplicaKeys::is_newer_key(ReplicaId replica, const wire::CertifiedKey& key)
   return recorded == nullptr || key.version > recorded->version;
 }
 
-bool ReplicaKeys::verify_message(const config::ClusterConfig& config, ReplicaId replica,
-                                 std::string_view domain, ByteView message,
+bool ReplicaKeys::verify_message(const config::ClusterConfig& config, uint64_t generation,
+                                 ReplicaId replica, std::string_view domain, ByteView message,
                                  const ReplicaSignature& signature) const {
-  if (!config.has_node(to_principal(replica))) {
+  const uint64_t membership = config::get_generation_membership(generation);
+  if (!config.has_membership(membership) ||
+      replica.value >= config.get_membership(membership).replica_keys.size() ||
+      config::get_key_membership(signature.key.version) != membership) {
     return false;
   }
   const bool is_valid_key =

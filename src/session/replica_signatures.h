@@ -32,19 +32,21 @@ class ReplicaSigner {
 // cluster.toml, which differ between learners after a replacement.
 class ReplicaKeys {
  public:
-  // A signature is valid under the recorded key, or a newer one that the operator has certified.
+  // A signature is valid under the recorded key, or a newer one that the operator has certified for
+  // the membership of the generation.
   [[nodiscard]] bool verify_clock(const config::ClusterConfig& config,
                                   const ClockStatement& statement,
                                   FormatLevel format_version = wire::kBaseFormat) const;
-  [[nodiscard]] bool verify_bundle(const config::ClusterConfig& config, const Bundle& bundle) const;
+  [[nodiscard]] bool verify_bundle(const config::ClusterConfig& config, const Bundle& bundle,
+                                   uint64_t generation) const;
   // Records the authentic `key`. Returns whether it is newer than the recorded one.
   bool record_key(ReplicaId replica, const wire::CertifiedKey& key);
 
  private:
   [[nodiscard]] const wire::CertifiedKey* find_key(ReplicaId replica) const;
   [[nodiscard]] bool is_newer_key(ReplicaId replica, const wire::CertifiedKey& key) const;
-  [[nodiscard]] bool verify_message(const config::ClusterConfig& config, ReplicaId replica,
-                                    std::string_view domain, ByteView message,
+  [[nodiscard]] bool verify_message(const config::ClusterConfig& config, uint64_t generation,
+                                    ReplicaId replica, std::string_view domain, ByteView message,
                                     const ReplicaSignature& signature) const;
 
   // Indexed by replica.

@@ -28,9 +28,17 @@ void select_series(ClientState& client, Numbering numbering) {
   }
 }
 
-bool has_valid_replicas(const LogClock& clock, const config::ClusterConfig& config) {
+// In the membership of the generation of `state`.
+uint32_t get_witness_quorum(const config::ClusterConfig& config, const LogState& state) {
+  const uint64_t number = state.get_membership_number();
+  return number == config.get_membership_number()
+             ? config.get_quorums().witness
+             : config.former_memberships.at(number).get_quorums().witness;
+}
+
+bool has_valid_replicas(const LogClock& clock, size_t replica_count) {
   return std::ranges::all_of(clock.clocks, [&](const LogClock::StatedClock& stated) {
-    return config.has_node(to_principal(stated.replica)) &&
+    return stated.replica.value < replica_count &&
            std::ranges::count(clock.clocks, stated.replica, &LogClock::StatedClock::replica) == 1;
   });
 }
@@ -62,10 +70,14 @@ Bytes StateMachine::encode_checkpoint() const { return encode_state(state_); }
 bool StateMachine::restore_checkpoint(ByteView checkpoint) {
   std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
   if (!state || !std::ranges::is_sorted(state->retired_keys.prefixes) ||
-      !has_valid_replicas(state->clock, config_) || state->clock.time < WallTime{} ||
-      state->clock.lease_time < Duration::zero() ||
+      !has_valid_replicas(state->clock, state->signing_terms.size()) ||
+      state->clock.time < WallTime{} || state->clock.lease_time < Duration::zero() ||
       state->clients.size() > config::kMaxClientCount ||
-      state->signing_terms.size() != config_.get_replica_count()) {
+      !config_.has_membership(state->get_membership_number())) {
+    return false;
+  }
+  const config::Membership membership = config_.get_membership(state->get_membership_number());
+  if (state->signing_terms.size() != membership.replica_keys.size()) {
     return false;
   }
   state_ = std::move(*state);
@@ -89,7 +101,7 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
     migration::log_format_1::apply_batch(config_, term, batch, state_, observer);
     return true;
   }
-  if (!decoder_.decode_batch(batch, config_.get_replica_count())) {
+  if (!decoder_.decode_batch(batch, get_replica_count())) {
     return false;
   }
   const std::span<const Bundle> bundles = decoder_.get_bundles();
@@ -122,7 +134,8 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
 
 FormatLevel StateMachine::get_format_version() const {
   const bool has_started = state_.version > migration::log_format_2::kFormatVersion ||
-                           state_.clock.clocks.size() >= config_.get_quorums().witness;
+                           state_.get_membership_number() > 0 ||
+                           state_.clock.clocks.size() >= get_witness_quorum(config_, state_);
   return has_started ? state_.version : 1;
 }
 
@@ -147,7 +160,7 @@ bool StateMachine::is_clock_quorum(const BatchHeader& header) const {
       replicas.set(statement.replica.value);
     }
   }
-  return replicas.count() >= config_.get_quorums().witness;
+  return replicas.count() >= get_witness_quorum(config_, state_);
 }
 
 bool StateMachine::verify_clock(const ClockStatement& statement, FormatLevel format_version) const {
@@ -170,9 +183,10 @@ void StateMachine::apply_header(const BatchHeader& header, StateObserver& observ
     }
   }
   if (is_version_2) {
-    migration::log_format_2::advance_times(state_.clock, header, config_.get_quorums().witness);
+    migration::log_format_2::advance_times(state_.clock, header,
+                                           get_witness_quorum(config_, state_));
   } else {
-    state_.clock.advance_times(header, config_.get_quorums().witness);
+    state_.clock.advance_times(header, get_witness_quorum(config_, state_));
   }
   if (!header.clocks.empty()) {
     for (const ClientId client :
@@ -186,7 +200,7 @@ bool StateMachine::authenticate_bundle(uint64_t term, const Bundle& bundle) {
   if (!bundle.signature) {
     return !requires_signed_bundles(bundle.ingress, term);
   }
-  if (!state_.replica_keys.verify_bundle(config_, bundle)) {
+  if (!verify_bundle(bundle)) {
     return false;
   }
   state_.record_node_key(to_principal(bundle.ingress), bundle.signature->signature.key);
@@ -249,6 +263,15 @@ bool StateMachine::apply_registry_change(const Entry& entry, StateObserver& obse
   if (!change || !change->is_authentic(config_)) {
     return false;
   }
+  if (const auto* start = std::get_if<config::StartGeneration>(&change->statement.action)) {
+    const uint64_t number = config::get_generation_membership(start->number);
+    if (!config_.has_membership(number)) {
+      return false;
+    }
+    if (number != state_.get_membership_number()) {
+      state_.reset_nodes(config_.get_membership(number).replica_keys.size());
+    }
+  }
   state_.apply_registry_change(*change, observer);
   return true;
 }
@@ -256,7 +279,7 @@ bool StateMachine::apply_registry_change(const Entry& entry, StateObserver& obse
 bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer) {
   ClientState& client = state_.clients[entry.client.value];
   const auto move = wire::decode<SessionMove>(entry.payload, decoder_.get_header().version);
-  if (!move || move->number == 0 || move->tokens.size() != config_.get_replica_count()) {
+  if (!move || move->number == 0 || move->tokens.size() != get_replica_count()) {
     return false;
   }
   const SessionAuthorization authorization =

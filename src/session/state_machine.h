@@ -1,9 +1,10 @@
 // The total, deterministic function from decided batches to slots, sessions, the log's time and the
 // client registry. Replicas, subscribers and history replays all run it.
 //
-// Invariant: the state, and every observer call, depend only on the initial registry and the
-// batches applied. Any bytes may be applied: a malformed batch assigns no slot.
-// Thread: that of its owner.
+// Invariant: the state, and every observer call, depend only on the initial registry, the sizes of
+// the memberships and the batches applied. Each batch is judged under the membership of its
+// generation. Any bytes may be applied: a malformed batch assigns no slot. Thread: that of its
+// owner.
 #pragma once
 
 #include "session/checkpoint_encoder.h"
@@ -55,10 +56,12 @@ class StateMachine {
   [[nodiscard]] bool has_clock_quorum() const { return get_format_version() >= wire::kBaseFormat; }
   [[nodiscard]] bool verify_clock(const ClockStatement& statement,
                                   FormatLevel format_version = wire::kBaseFormat) const;
-  [[nodiscard]] const ReplicaKeys& get_replica_keys() const { return state_.replica_keys; }
+  [[nodiscard]] bool verify_bundle(const Bundle& bundle) const {
+    return state_.replica_keys.verify_bundle(config_, bundle, state_.generation);
+  }
   // Whether the unsigned bundles of `ingress` are skipped in `term`.
   [[nodiscard]] bool requires_signed_bundles(ReplicaId ingress, uint64_t term) const {
-    return state_.signing_terms[ingress.value] == term;
+    return ingress.value < get_replica_count() && state_.signing_terms[ingress.value] == term;
   }
   [[nodiscard]] uint64_t get_generation() const { return state_.generation; }
   [[nodiscard]] uint64_t get_registry_number() const { return state_.registry_number; }
@@ -80,6 +83,8 @@ class StateMachine {
   [[nodiscard]] size_t get_batch_signature_count() const { return decoder_.get_signature_count(); }
 
  private:
+  // In the membership of the state's generation.
+  [[nodiscard]] uint32_t get_replica_count() const { return state_.signing_terms.size(); }
   [[nodiscard]] bool is_clock_quorum(const BatchHeader& header) const;
   void apply_header(const BatchHeader& header, StateObserver& observer);
   [[nodiscard]] bool authenticate_bundle(uint64_t term, const Bundle& bundle);

@@ -27,7 +27,8 @@ ReplicaMask ReplicaSet::apply_replacements(const session::NodeReplacements& repl
   for (const config::SignedRegistryChange& change : replacements.changes) {
     const auto* action = std::get_if<config::ReplaceNode>(&change.statement.action);
     const config::NodeConfig* known = action != nullptr ? find_known_node(action->node) : nullptr;
-    if (known == nullptr || action->replacement.key_version <= known->key_version) {
+    if (known == nullptr ||
+        !config::is_later_key_version(action->replacement.key_version, known->key_version)) {
       continue;
     }
     if (!change.is_authentic(context_.config)) {
@@ -109,7 +110,7 @@ bool ReplicaSet::is_current_key(ReplicaId replica, const wire::CertifiedKey& key
     return false;
   }
   const uint64_t known_version = nodes_[replica.value].key_version;
-  return key.version > known_version ||
+  return config::is_later_key_version(key.version, known_version) ||
          (key.version == known_version && (replaced_replicas_ & to_mask(replica)) == 0);
 }
 

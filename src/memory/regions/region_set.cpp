@@ -60,10 +60,11 @@ EpochSummary EpochRegions::make_summary() const {
 }
 
 RegionSet::RegionSet(const config::ClusterConfig& config, ChunkPool& pool)
-    : cluster_id_(config.id),
-      window_bytes_(config.tuning.region_window_bytes),
-      witness_quorum_(config.get_quorums().witness),
-      pool_(pool) {}
+    : cluster_id_(config.id), window_bytes_(config.tuning.region_window_bytes), pool_(pool) {
+  for (uint64_t number = 0; config.has_membership(number); ++number) {
+    witness_quorums_.push_back(config.get_membership(number).get_quorums().witness);
+  }
+}
 
 void RegionSet::apply_register(const RegisterRecord& record, wire::CausalPath path,
                                storage::Position position) {
@@ -116,7 +117,7 @@ std::optional<LogPrefix> RegionSet::record_reported_length(ReplicaId replica,
   std::ranges::sort(lengths, std::greater());
   // Damage can leave the log shorter than a match that a snapshot recorded.
   const uint64_t decided_length =
-      std::min(lengths.at(witness_quorum_ - 1), regions.log.get_length());
+      std::min(lengths.at(witness_quorums_.back() - 1), regions.log.get_length());
   if (decided_length <= std::max(regions.decided_length, regions.log.get_base().length)) {
     return std::nullopt;
   }
@@ -218,7 +219,10 @@ size_t RegionSet::get_ram_bytes() const {
 std::vector<DecidedRange> RegionSet::list_witnessed_ranges(uint64_t first_term) const {
   std::vector<DecidedRange> ranges;
   for (const auto& [epoch, regions] : epochs_) {
-    const uint64_t length = find_witnessed_length(regions, witness_quorum_);
+    const uint64_t membership = config::get_term_membership(epoch.term);
+    const uint64_t length = membership < witness_quorums_.size()
+                                ? find_witnessed_length(regions, witness_quorums_[membership])
+                                : 0;
     // One of the witnesses is correct, and has verified the certificate.
     CertificateHeader header;
     if (epoch.term >= first_term && length > regions.log.get_base().length &&

@@ -93,7 +93,8 @@ class RegionSet {
 
   config::ClusterId cluster_id_;
   uint64_t window_bytes_;
-  uint32_t witness_quorum_;
+  // Indexed by membership: a restored disk holds the logs of a former one.
+  std::vector<uint32_t> witness_quorums_;
   ChunkPool& pool_;
   std::map<Epoch, EpochRegions> epochs_;
   // Bounded by the windows and EchoRegion::kMaxPendingEchoes.

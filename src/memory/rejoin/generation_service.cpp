@@ -5,9 +5,21 @@ namespace {
 
 constexpr Duration kEnterCommandTimeout = std::chrono::seconds(1);
 
+ControlState make_sealed_control(ControlState control) {
+  control.is_waiting = true;
+  control.disk_trust = DiskTrust::kSealed;
+  return control;
+}
+
 }  // namespace
 
+GenerationService::GenerationService(NodeContext& context, const PeerTable& peers)
+    : context_(context), peers_(peers) {
+  leave_former_membership();
+}
+
 void GenerationService::follow_peers() {
+  leave_former_membership();
   const auto newest = std::ranges::max_element(
       peers_, {}, [](const auto& entry) { return entry.second.status.generation.get_number(); });
   if (newest == peers_.end()) {
@@ -29,17 +41,16 @@ Result<> GenerationService::seal_generation(const SealGeneration& command) {
                       generation.min_next_number);
   }
   generation.min_next_number = command.next_number;
-  ControlState control = context_.state.get_control();
-  control.is_waiting = true;
-  control.disk_trust = DiskTrust::kSealed;
-  if (!context_.state.write_generation(generation, control)) {
+  if (!context_.state.write_generation(generation,
+                                       make_sealed_control(context_.state.get_control()))) {
     return make_disk_full_error();
   }
   restart_copy();
-  context_.host.write_log(wire::LogLevel::kWarning,
-                          fmt::format("history generation {} is sealed; if generation {} does not "
-                                      "start, repeat `fenceline admin accept-loss`",
-                                      generation.get_number(), command.next_number));
+  context_.host.write_log(
+      wire::LogLevel::kWarning,
+      fmt::format("history generation {} is sealed; if no generation from {} on "
+                  "starts, run `fenceline admin accept-loss`",
+                  generation.get_number(), command.next_number));
   return {};
 }
 
@@ -100,6 +111,7 @@ Result<> GenerationService::enter_generation(const EnterGeneration& command) {
     return {};
   }
   FENCELINE_RETURN_IF_ERROR(validate_copy(generation.number));
+  FENCELINE_RETURN_IF_ERROR(config::validate_membership(context_.config, generation));
   const Checkpoint& checkpoint = command.checkpoint;
   if (generation.first_term <= context_.state.get_control().epoch.term ||
       checkpoint.prefix.epoch.term != generation.first_term ||
@@ -137,6 +149,19 @@ GenerationReport GenerationService::make_report() const {
 void GenerationService::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("history_generation", context_.state.get_generation().get_number());
   metrics.add_gauge("sealed", is_sealed() ? 1 : 0);
+}
+
+// An empty disk, or one from a backup, is in a generation that other nodes ran. This membership
+// could otherwise start generation 0 again, or continue a log without the former quorums.
+void GenerationService::leave_former_membership() {
+  NodeState& state = context_.state;
+  const uint64_t first_number =
+      context_.config.get_membership_number() * config::kGenerationsPerMembership;
+  if (state.get_generation().min_next_number < first_number) {
+    // This holds even if the disk is too full for the record.
+    state.override_control(make_sealed_control(state.get_control()));
+    std::ignore = seal_generation({first_number});
+  }
 }
 
 // The node's logs may hold abandoned batches. It abstains from them until a trim removes them.

@@ -1,14 +1,16 @@
 // Moves a memory node from one history generation to a later one.
 //
-//   any    -> sealed       on the operator's order, or when a peer shows a later generation
+//   any    -> sealed       on the operator's order, when a peer shows a later generation, or when
+//                          the disk's generation belongs to a former membership
 //   sealed -> voting       the operator has copied the kept history and its first checkpoint
 //   sealed -> abstaining   q peers vote in a later generation that contains this node's checkpoint
 //
 // A node whose checkpoint is not in the later generation stays sealed, and keeps its data.
 //
-// Invariants: a sealed node never votes in its generation again. It takes only the commands of the
-// highest generation for which it was sealed, so two concurrent commands cannot both get a
-// majority. Thread: the memory node's.
+// Invariants: a node votes only in a generation of its cluster file's membership. A sealed node
+// never votes in its generation again. It takes only the commands of the highest generation for
+// which it was sealed, so two concurrent commands cannot both get a majority. Thread: the memory
+// node's.
 #pragma once
 
 #include "memory/node_context.h"
@@ -18,8 +20,7 @@ namespace fenceline::memory {
 
 class GenerationService {
  public:
-  GenerationService(NodeContext& context, const PeerTable& peers)
-      : context_(context), peers_(peers) {}
+  GenerationService(NodeContext& context, const PeerTable& peers);
 
   // Makes the transition that the peers' statuses require, if any.
   void follow_peers();
@@ -46,6 +47,7 @@ class GenerationService {
     TimePoint deadline = kNoDeadline;
   };
 
+  void leave_former_membership();
   void join_generation(const config::SignedGeneration& generation);
   void restart_copy();
   [[nodiscard]] Result<> validate_copy(uint64_t generation) const;

@@ -67,7 +67,7 @@ TEST(ClusterFile, ErrorsNameTheLineTheKeyAndTheRemedy) {
   EXPECT_THAT(get_error_after_edit("stream_key", "# stream_key"),
               HasSubstr("stream_key is missing"));
   EXPECT_THAT(get_error_after_edit("replicas = 2", "replicas = 3"), HasSubstr("needs 7 replicas"));
-  EXPECT_THAT(get_error_after_edit("format_version = 2", "format_version = 3"),
+  EXPECT_THAT(get_error_after_edit("format_version = 2", "format_version = 4"),
               HasSubstr("upgrade Fenceline"));
   EXPECT_THAT(get_error_after_edit("[tuning]", "[tuning]\nmax_batch_bytes = 4194304"),
               HasSubstr("max_batch_bytes must be"));

@@ -1,0 +1,105 @@
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "config/cluster_file.h"
+#include "config/cluster_generator.h"
+#include "config/config_signatures.h"
+#include "config/generation.h"
+#include "config/replica_moves.h"
+
+namespace fenceline::config {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+constexpr Principal kReplica{Role::kReplica, 1};
+constexpr WallTime kNow{1'800'000'000s};
+
+struct SuccessorTest : testing::Test {
+  const GeneratedCluster cluster =
+      generate_cluster({.replica_count = 3, .memory_node_count = 3, .max_byzantine_replicas = 1},
+                       {1})
+          .value();
+  const crypto::PrivateKey& operator_key = cluster.keys.at(kOperatorPrincipal);
+  const ClusterConfig& first = cluster.config;
+  ClusterConfig second = generate_successor(first, {}, {2}, operator_key).value().config;
+};
+
+TEST_F(SuccessorTest, FileKeepsTheIdentityAndTheFormerMembership) {
+  const ClusterConfig parsed = parse_config(format_config(second), "cluster.toml").value();
+  EXPECT_EQ(parsed.id, first.id);
+  EXPECT_EQ(parsed.stream_key, first.stream_key);
+  EXPECT_EQ(parsed.initial_client_keys, first.initial_client_keys);
+  EXPECT_EQ(parsed.get_quorums().witness, 3);
+  const ClusterConfig former = select_membership(parsed, 0);
+  EXPECT_EQ(wire::encode(former.get_membership(0)), wire::encode(first.get_membership(0)));
+  EXPECT_EQ(former.get_leader(4), first.get_leader(4));
+}
+
+TEST_F(SuccessorTest, SignatureCoversTheFormerMemberships) {
+  const std::string text = absl::StrReplaceAll(
+      format_config(second), {{"max_byzantine_replicas = 1", "max_byzantine_replicas = 0"}});
+  EXPECT_THAT(parse_config(text, "cluster.toml").error().message,
+              HasSubstr("signature does not match"));
+}
+
+TEST_F(SuccessorTest, FileRefusesTheNodesOfAnotherMembership) {
+  ClusterConfig mixed = first;
+  mixed.get_node(kReplica) = second.get_node(kReplica);
+  EXPECT_THAT(parse_config(format_config(mixed), "cluster.toml").error().message,
+              HasSubstr("belongs to membership 1"));
+  EXPECT_THAT(generate_successor(first, {}, {1}, operator_key).error().message,
+              HasSubstr("give it a new key"));
+}
+
+TEST_F(SuccessorTest, KeysAndMovesOfOneMembershipDoNotApplyInAnother) {
+  EXPECT_FALSE(apply_newer_key(first, kReplica, first.get_node(kReplica),
+                               second.get_node(kReplica).get_certified_key()));
+  const ReplaceNode former = make_replacement(first, kReplica, {7}, operator_key);
+  EXPECT_FALSE(apply_newer_key(second, kReplica, second.get_node(kReplica),
+                               former.replacement.get_certified_key()));
+  const ReplaceNode current = make_replacement(second, kReplica, {7}, operator_key);
+  EXPECT_TRUE(apply_newer_key(second, kReplica, second.get_node(kReplica),
+                              current.replacement.get_certified_key()));
+  sign_move(second, {kReplica.index}, operator_key);
+  ReplicaMoves message;
+  message.add_move({kReplica.index}, second.get_node(kReplica));
+  EXPECT_THAT(select_newer_moves(first, first.replicas, message).value(), testing::IsEmpty());
+}
+
+TEST_F(SuccessorTest, NoLaterGenerationOfTheFormerMembershipOutranksIt) {
+  const uint64_t promotion = choose_generation_number(second, 0, kNow).value();
+  EXPECT_EQ(get_generation_membership(promotion), 1);
+  EXPECT_LT(choose_generation_number(first, 0, WallTime::max()).value(), promotion);
+  EXPECT_EQ(choose_generation_number(first, promotion, kNow).error().code,
+            ErrorCode::kOutdatedGeneration);
+  EXPECT_EQ(choose_generation_number(second, promotion, kNow - 1h).value(), promotion + 1);
+  EXPECT_EQ(choose_generation_number(second, 0, kNow + 5s).value(), promotion + 5);
+}
+
+TEST_F(SuccessorTest, GenerationNeedsAFileWithItsMembership) {
+  const Generation generation =
+      make_generation(second, choose_generation_number(second, 0, kNow).value(), 0);
+  EXPECT_TRUE(validate_membership(second, generation));
+  EXPECT_TRUE(validate_membership(second, Generation{}));
+  EXPECT_THAT(validate_membership(first, generation).error().message, HasSubstr("has replaced"));
+  const ClusterConfig sibling =
+      generate_successor(first, {.max_byzantine_replicas = 1}, {3}, operator_key).value().config;
+  EXPECT_THAT(validate_membership(sibling, generation).error().message,
+              HasSubstr("max_byzantine_replicas"));
+}
+
+TEST_F(SuccessorTest, SignatureCoversTheSuccessionOfAGeneration) {
+  const SignedGeneration original =
+      sign_statement(make_generation(first, kMinGenerationNumber + 1, 0), first.id, operator_key);
+  ASSERT_TRUE(original.is_authentic(first));
+  SignedGeneration edited = original;
+  edited.statement.succession.value().predecessor = kMinGenerationNumber;
+  EXPECT_FALSE(edited.is_authentic(first));
+  edited.statement.succession.reset();
+  EXPECT_FALSE(edited.is_authentic(first));
+}
+
+}  // namespace
+}  // namespace fenceline::config
