@@ -73,7 +73,7 @@ struct Tuning {
   uint64_t max_batch_entries = 4096;
   // Batches that the leader has written and not yet seen decided.
   uint64_t max_batches_in_flight = 256;
-  // Log bytes between checkpoints. It must be the same on every replica.
+  // The most log bytes between checkpoints. Nodes can differ in it; see learner/checkpointer.h.
   uint64_t checkpoint_interval_bytes = 32 * kMiB;
   // Log bytes that a memory node accepts beyond its trim point.
   uint64_t region_window_bytes = 192 * kMiB;
@@ -89,6 +89,12 @@ struct Tuning {
   // A leader that commits this much counts as overloaded, and not as slow. The default fits a link
   // of 1 Gbit/s, which carries each batch five times. Above this load, a liar can feign overload.
   uint64_t min_leader_bytes_per_second = 15'000'000;
+
+  // The window must hold an interval, and the log that is written during its trim.
+  [[nodiscard]] uint64_t get_max_checkpoint_interval() const {
+    return region_window_bytes -
+           std::min(region_window_bytes, std::max(region_window_bytes / 2, 2 * max_batch_bytes));
+  }
 };
 
 struct ClusterConfig {

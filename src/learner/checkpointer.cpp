@@ -1,6 +1,7 @@
 #include "learner/checkpointer.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 
@@ -11,6 +12,16 @@ namespace {
 constexpr size_t kBytesPerStep = 32 * kKiB;
 // The node's other requests wait behind this.
 constexpr size_t kMaxTransferBacklogBytes = 8 * kBytesPerStep;
+
+// Replicas with different files, or with links to different nodes, get different results. Those are
+// powers of two, so each replica signs at every position of the replicas with a longer interval.
+uint64_t choose_interval(const RemoteMemory& memory) {
+  uint64_t interval = memory.get_config().tuning.checkpoint_interval_bytes;
+  for (const NodeView& node : memory.get_views()) {
+    interval = std::min(interval, node.get_table().max_checkpoint_interval_bytes);
+  }
+  return std::bit_floor(std::max<uint64_t>(interval, 1));
+}
 
 }  // namespace
 
@@ -24,7 +35,7 @@ void Checkpointer::on_restore(const RestorePoint& point) {
 
 void Checkpointer::on_batch(ByteView value, uint64_t term) {
   FENCELINE_CHECK(term >= term_);
-  const uint64_t interval = memory_.get_remote().get_config().tuning.checkpoint_interval_bytes;
+  const uint64_t interval = choose_interval(memory_.get_remote());
   const uint64_t size = value.size() + memory::kRegisterOverheadBytes;
   is_interval_complete_ = history_bytes_ % interval + size >= interval;
   ++batch_count_;

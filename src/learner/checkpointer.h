@@ -2,7 +2,8 @@
 // that state to the memory nodes.
 //
 // Invariant: the positions are every decided opening, and every batch with which the history's size
-// crosses a multiple of Tuning::checkpoint_interval_bytes, so correct replicas sign equal values.
+// crosses a multiple of the interval, so correct replicas sign equal values. The interval is the
+// highest power of two within Tuning::checkpoint_interval_bytes and the memory nodes' windows.
 // It keeps the last memory::kMaxPendingTrims states.
 // Thread: the core thread.
 #pragma once

@@ -1,7 +1,5 @@
 #include "net/datagram_port.h"
 
-#include "net/socket.h"
-
 namespace fenceline::net {
 
 // It answers the way in which the peer last sent, so the answer to a resent request cannot be lost.
@@ -13,6 +11,7 @@ class DatagramPort::AcceptedPath final : public DatagramPath {
         observer_(observer),
         cipher_(make_datagram_cipher(stream, TlsRole::kServer, port.get_route(link))),
         peer_address_(get_peer_address(stream.get_descriptor())),
+        source_(select_datagram_source(port.socket_.get(), stream.get_descriptor())),
         link_(link) {
     port_.paths_.emplace(link_, this);
   }
@@ -21,8 +20,8 @@ class DatagramPort::AcceptedPath final : public DatagramPath {
   bool poll_usability() override { return is_usable_; }
   void record_stream_frame() override { is_usable_ = false; }
   void send_datagram(ByteView frames) override {
-    cipher_.seal_datagram(
-        frames, port_.queue_datagram(peer_address_, frames.size() + kDatagramOverheadBytes));
+    cipher_.seal_datagram(frames, port_.queue_datagram(source_, peer_address_,
+                                                       frames.size() + kDatagramOverheadBytes));
   }
 
   void receive_datagram(const SocketAddress& source, MutableByteView datagram) {
@@ -49,6 +48,7 @@ class DatagramPort::AcceptedPath final : public DatagramPath {
   bool is_usable_ = false;
   DatagramCipher cipher_;
   SocketAddress peer_address_;
+  DatagramSource source_;
   wire::LinkId link_;
 };
 
@@ -110,13 +110,19 @@ void DatagramPort::receive_datagrams() {
   flush_datagrams();
 }
 
-MutableByteView DatagramPort::queue_datagram(const SocketAddress& destination, size_t size) {
+MutableByteView DatagramPort::queue_datagram(const DatagramSource& source,
+                                             const SocketAddress& destination, size_t size) {
   if (outgoing_count_ == Batch::kCapacity) {
     flush_datagrams();
   }
   const size_t index = outgoing_count_++;
   std::memcpy(&outgoing_.addresses[index].storage, &destination.storage, destination.size);
   outgoing_.headers[index].msg_hdr.msg_namelen = destination.size;
+  outgoing_.headers[index].msg_hdr.msg_controllen = source.size;
+  if (source.size > 0) {
+    outgoing_sources_[index] = source;
+    outgoing_.headers[index].msg_hdr.msg_control = outgoing_sources_[index].control.data();
+  }
   outgoing_.vectors[index].iov_len = size;
   return MutableByteView(outgoing_.buffers[index]).first(size);
 }

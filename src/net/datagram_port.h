@@ -8,7 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "net/datagram_path.h"
-#include "net/socket_address.h"
+#include "net/socket.h"
 
 namespace fenceline::net {
 
@@ -43,13 +43,15 @@ class DatagramPort : Immovable {
   };
 
   void receive_datagrams();
-  [[nodiscard]] MutableByteView queue_datagram(const SocketAddress& destination, size_t size);
+  [[nodiscard]] MutableByteView queue_datagram(const DatagramSource& source,
+                                               const SocketAddress& destination, size_t size);
 
   FileDescriptor socket_;
   uint8_t socket_index_;
   absl::flat_hash_map<wire::LinkId, AcceptedPath*> paths_;
   Batch incoming_;
   Batch outgoing_;
+  std::array<DatagramSource, Batch::kCapacity> outgoing_sources_;
   size_t outgoing_count_ = 0;
   DescriptorWatch watch_;
   std::atomic<Duration> receive_delay_{};

@@ -35,12 +35,6 @@ bool has_poll_event(int socket, int16_t events) {
   return ::poll(&request, 1, 0) == 1;
 }
 
-SocketAddress get_local_address(int socket) {
-  SocketAddress address{.size = sizeof(sockaddr_storage)};
-  ::getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size);
-  return address;
-}
-
 Result<FileDescriptor> create_datagram_socket(const SocketAddress& address) {
   FileDescriptor socket(
       ::socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -125,6 +119,12 @@ Result<> get_connect_result(int socket) {
   return {};
 }
 
+SocketAddress get_local_address(int socket) {
+  SocketAddress address{.size = sizeof(sockaddr_storage)};
+  ::getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size);
+  return address;
+}
+
 uint16_t get_local_port(int socket) { return get_local_address(socket).get_port(); }
 
 SocketAddress get_peer_address(int socket) {
@@ -174,6 +174,31 @@ Result<FileDescriptor> open_paired_datagram_socket(int stream_socket) {
     return make_system_error("cannot open the UDP socket of a link");
   }
   return socket;
+}
+
+DatagramSource select_datagram_source(int datagram_socket, int stream_socket) {
+  DatagramSource source;
+  const SocketAddress local = get_local_address(stream_socket);
+  if (local.has_host_of(get_local_address(datagram_socket))) {
+    return source;
+  }
+  const auto write_message = [&]<typename Info>(int level, int type, const Info& info) {
+    const cmsghdr header{
+        .cmsg_len = CMSG_LEN(sizeof(Info)), .cmsg_level = level, .cmsg_type = type};
+    std::memcpy(source.control.data(), &header, sizeof(header));
+    std::memcpy(source.control.data() + CMSG_LEN(0), &info, sizeof(Info));
+    source.size = CMSG_SPACE(sizeof(Info));
+  };
+  if (local.storage.ss_family == AF_INET) {
+    write_message(
+        IPPROTO_IP, IP_PKTINFO,
+        in_pktinfo{.ipi_spec_dst = reinterpret_cast<const sockaddr_in*>(local.get())->sin_addr});
+  } else {
+    write_message(
+        IPPROTO_IPV6, IPV6_PKTINFO,
+        in6_pktinfo{.ipi6_addr = reinterpret_cast<const sockaddr_in6*>(local.get())->sin6_addr});
+  }
+  return source;
 }
 
 bool is_readable(int socket) { return has_poll_event(socket, POLLIN); }

@@ -3,6 +3,8 @@
 // Thread: any.
 #pragma once
 
+#include <netinet/in.h>
+
 #include "base/file_descriptor.h"
 #include "net/link.h"
 #include "net/socket_address.h"
@@ -19,6 +21,7 @@ namespace fenceline::net {
 [[nodiscard]] bool has_connect_result(int socket);
 // The outcome of start_connect, once the socket is writable.
 [[nodiscard]] Result<> get_connect_result(int socket);
+[[nodiscard]] SocketAddress get_local_address(int socket);
 [[nodiscard]] uint16_t get_local_port(int socket);
 // Empty if `socket` is no longer connected.
 [[nodiscard]] SocketAddress get_peer_address(int socket);
@@ -30,6 +33,16 @@ namespace fenceline::net {
 [[nodiscard]] Result<FileDescriptor> connect_datagram_socket(int stream_socket);
 // A UDP socket with the local and remote addresses and ports of `stream_socket`. It may fragment.
 [[nodiscard]] Result<FileDescriptor> open_paired_datagram_socket(int stream_socket);
+
+// The ancillary data of sendmsg that sets a datagram's source address. It is empty by default.
+struct DatagramSource {
+  size_t size = 0;
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(in6_pktinfo))> control{};
+};
+
+// Makes `datagram_socket` send from the local address of `stream_socket`, from which alone the peer
+// accepts datagrams. On all interfaces, the kernel would choose the address by the route.
+[[nodiscard]] DatagramSource select_datagram_source(int datagram_socket, int stream_socket);
 [[nodiscard]] bool is_readable(int socket);
 // The time since the last datagram that was read from `socket` arrived. The first call returns 0.
 [[nodiscard]] Duration get_last_datagram_age(int socket);

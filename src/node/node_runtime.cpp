@@ -21,10 +21,12 @@ constexpr Duration kHealthLogInterval = std::chrono::seconds(1);
 constexpr size_t kBaseDescriptorCount = 128;
 
 std::atomic<net::Notifier*> active_signal_notifier = nullptr;
+std::atomic<net::Notifier*> active_hangup_notifier = nullptr;
 
-void handle_signal(int /*signal_number*/) {
+void handle_signal(int signal_number) {
   const int saved_errno = errno;
-  if (net::Notifier* notifier = active_signal_notifier) {
+  if (net::Notifier* notifier =
+          signal_number == SIGHUP ? active_hangup_notifier : active_signal_notifier) {
     notifier->notify();
   }
   errno = saved_errno;
@@ -107,17 +109,27 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
                  }}),
       metrics_requests_(*loop_),
       metrics_server_([this] { return fetch_report(); }),
-      signal_notifier_(*loop_, [this] {
-        has_received_signal_ = true;
-        stop();
+      signal_notifier_(*loop_,
+                       [this] {
+                         has_received_signal_ = true;
+                         stop();
+                       }),
+      hangup_notifier_(*loop_, [this] {
+        log_.write(wire::LogLevel::kWarning,
+                   "SIGHUP has no effect; restart the node to load cluster.toml again");
       }) {
   FENCELINE_CHECK(active_signal_notifier.exchange(&signal_notifier_) == nullptr);
+  active_hangup_notifier = &hangup_notifier_;
+  std::signal(SIGHUP, handle_signal);
   std::signal(SIGTERM, handle_signal);
   std::signal(SIGINT, handle_signal);
   std::signal(SIGPIPE, SIG_IGN);
 }
 
-NodeRuntime::~NodeRuntime() { active_signal_notifier = nullptr; }
+NodeRuntime::~NodeRuntime() {
+  active_signal_notifier = nullptr;
+  active_hangup_notifier = nullptr;
+}
 
 void NodeRuntime::run(wire::Endpoint& endpoint, const ShutdownHooks& hooks) {
   host_.start(endpoint);

@@ -1,5 +1,5 @@
 // What the replica and memory-node processes share: the event loop and host of the core thread, the
-// listening ports, the log, the metrics server and the handling of SIGTERM and SIGINT.
+// listening ports, the log, the metrics server and the handling of signals.
 //
 // Thread: the one that calls create, which becomes the core thread. One instance per process.
 #pragma once
@@ -69,6 +69,7 @@ class NodeRuntime : net::Immovable {
   bool has_received_signal_ = false;
   bool is_restart_requested_ = false;
   net::Notifier signal_notifier_;
+  net::Notifier hangup_notifier_;
 };
 
 }  // namespace fenceline::node

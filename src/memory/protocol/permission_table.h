@@ -59,9 +59,12 @@ struct PermissionTable {
   bool is_disk_full = false;
   // The seek key at which the retained history starts; 0 if nothing was removed.
   uint64_t retained_seek_key = 0;
+  // Tuning::get_max_checkpoint_interval of the node. With a longer interval, its window would fill.
+  uint64_t max_checkpoint_interval_bytes = UINT64_MAX;
   PublishedHealth health;
   FENCELINE_FIELDS(node_incarnation, epoch, grant_holder, voting_state, restart_epoch,
-                   abstention_epoch, is_disk_full, retained_seek_key, health)
+                   abstention_epoch, is_disk_full, retained_seek_key, max_checkpoint_interval_bytes,
+                   health)
 
   // Whether the node refuses writes in `other` because it restarted. The leader of `other` raises
   // the round to readmit it.

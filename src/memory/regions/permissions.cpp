@@ -67,6 +67,7 @@ PermissionTable Permissions::make_table(bool is_withheld) const {
           .abstention_epoch = control.abstention_epoch,
           .is_disk_full = context_.state.is_disk_full(),
           .retained_seek_key = context_.state.get_history().get_retained_seek_key(),
+          .max_checkpoint_interval_bytes = context_.config.tuning.get_max_checkpoint_interval(),
           .health = health_};
 }
 

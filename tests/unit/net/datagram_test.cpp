@@ -67,7 +67,7 @@ TEST_F(DatagramCipherTest, KeyUpdatesSurviveLossAndNeverRepeatAKeystream) {
 class DatagramPortTest : public HostTest {
  protected:
   void SetUp() override {
-    server->listen({.link_class = LinkClass::kClient, .io_threads = {.thread_count = 3}});
+    start_server({.link_class = LinkClass::kClient, .io_threads = {.thread_count = 3}});
     // The first links occupy the other threads.
     while (dialed.size() < 3) {
       dialed.push_back(
@@ -82,6 +82,7 @@ class DatagramPortTest : public HostTest {
     socket = connect_datagram_socket(dialed.back().stream->get_descriptor()).value();
   }
 
+  virtual void start_server(ListenOptions options) { server->listen(std::move(options)); }
   static Bytes make_frame(uint8_t value) { return wire::encode(Bytes{value}); }
   void send_datagram(const Bytes& datagram) const {
     ::send(socket.get(), datagram.data(), datagram.size(), 0);
@@ -123,6 +124,23 @@ TEST_F(DatagramPortTest, AnswersProbesAndRepliesAsThePeerLastSent) {
     });
   }));
 }
+
+// The parameter is the address of all interfaces. The route back to the client has the source
+// address 127.0.0.1, but the client has dialed another.
+class WildcardDatagramPortTest : public DatagramPortTest,
+                                 public testing::WithParamInterface<const char*> {
+  void start_server(ListenOptions options) override {
+    options.address = {GetParam(), allocate_port()};
+    server->address = {"127.0.0.2", server->host.listen(options).value()};
+  }
+};
+
+TEST_P(WildcardDatagramPortTest, RepliesFromTheDialedAddress) {
+  send_datagram(seal_datagram(*cipher, {}));
+  EXPECT_EQ(receive_payload(), Bytes());
+}
+
+INSTANTIATE_TEST_SUITE_P(Families, WildcardDatagramPortTest, testing::Values("0.0.0.0", "::"));
 
 TEST_F(DatagramPortTest, IgnoresReplaysJunkAndOtherHosts) {
   const FileDescriptor other_socket(::socket(AF_INET, SOCK_DGRAM, 0));
