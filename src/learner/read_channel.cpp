@@ -20,7 +20,9 @@ bool ReadChannel::poll_idle() {
     return true;
   }
   const bool is_connected = memory_->get_link(read_->node) == read_->link;
-  if (is_connected &&
+  const bool is_outpaced =
+      is_connected && !is_backing_off_ && probe_.poll_faster_source(*memory_, *read_, candidates_);
+  if (is_connected && !is_outpaced &&
       (memory_->get_time() < read_->deadline || (!is_backing_off_ && extend_deadline()))) {
     return false;
   }

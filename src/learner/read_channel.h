@@ -3,12 +3,13 @@
 // A read that times out doubles the next one's timeout, and a refused read delays the next one, so
 // that a caller can simply retry whenever the channel is idle. The timeout also follows the latency
 // of the last answered read, or each read on a slow network would be sent several times.
-// A read does not time out while its link still delivers what precedes the reply. One that has
+// A read does not time out while its link still delivers what precedes the reply, unless a
+// SourceProbe finds a much faster node. One that has
 // timed out stays open until the caller accepts another reply, so a late reply is used. Thread: the
 // core thread.
 #pragma once
 
-#include "learner/remote_memory.h"
+#include "learner/source_probe.h"
 
 namespace fenceline::learner {
 
@@ -24,6 +25,7 @@ class ReadChannel {
   template <typename Request>
   void send_request(NodeSet candidates, Request request) {
     if (candidates.any()) {
+      candidates_ = candidates;
       await_reply(memory_->start_read(candidates));
       request.request_id = read_->request_id;
       memory_->send(read_->node, request);
@@ -55,6 +57,9 @@ class ReadChannel {
 
   RemoteMemory* memory_;
   std::shared_ptr<PendingRead> read_;
+  // The nodes that can serve the last request.
+  NodeSet candidates_;
+  SourceProbe probe_;
   Bytes frame_;
   // Whether `read_` was refused and is kept only for its deadline.
   bool is_backing_off_ = false;

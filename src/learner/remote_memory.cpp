@@ -102,8 +102,8 @@ uint64_t RemoteMemory::start_ping(ByteView padding) {
   return last_request_id_;
 }
 
-uint64_t RemoteMemory::start_ping(MemoryNodeId node) {
-  send(node, memory::PingRequest{++last_request_id_, {}});
+uint64_t RemoteMemory::start_ping(MemoryNodeId node, bool should_pad_reply) {
+  send(node, memory::PingRequest{++last_request_id_, {}, should_pad_reply});
   return last_request_id_;
 }
 
@@ -117,8 +117,14 @@ std::shared_ptr<PendingRead> RemoteMemory::start_read(NodeSet candidates) {
   const MemoryNodeId node = *std::ranges::min_element(node_ids_, {}, [&](MemoryNodeId id) {
     return candidates[id.value] ? connections_[id.value].last_failed_read : UINT64_MAX;
   });
-  auto read = std::make_shared<PendingRead>(
-      PendingRead{++last_request_id_, node, get_link(node), kNoDeadline, {}, get_time()});
+  auto read =
+      std::make_shared<PendingRead>(PendingRead{++last_request_id_,
+                                                node,
+                                                get_link(node),
+                                                kNoDeadline,
+                                                {},
+                                                get_time(),
+                                                host_.get_received_byte_count(get_link(node))});
   std::erase_if(reads_, [](const auto& reference) { return reference.expired(); });
   reads_.push_back(read);
   return read;

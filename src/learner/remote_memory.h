@@ -32,6 +32,8 @@ struct PendingRead {
   // Encoded replies; the request bounds their size.
   std::deque<Bytes> replies;
   TimePoint start_time;
+  // What `link` had delivered then.
+  uint64_t start_byte_count = 0;
   // The requester has taken a reply.
   bool is_answered = false;
 };
@@ -82,7 +84,7 @@ class RemoteMemory {
   // The nodes that have answered that request, or a later one.
   [[nodiscard]] size_t count_ping_replies(uint64_t request_id) const;
   // The same for one node.
-  uint64_t start_ping(MemoryNodeId node);
+  uint64_t start_ping(MemoryNodeId node, bool should_pad_reply = false);
   [[nodiscard]] bool has_answered_ping(MemoryNodeId node, uint64_t request_id) const {
     return connections_[node.value].last_ping_id >= request_id;
   }

@@ -238,7 +238,10 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
       },
       [&](const SyncRequest& sync) { watches_.handle_sync(link, sync); },
       [&](const PingRequest& ping) {
-        context_.host.send(link, PingReply{ping.request_id, context_.host.get_wall_time()});
+        const bool is_padded =
+            ping.should_pad_reply && context_.host.get_backlog_bytes(link) < kBulkBacklogBytes;
+        context_.host.send(link, PingReply{ping.request_id, context_.host.get_wall_time(),
+                                           Bytes(is_padded ? kReplyPaddingBytes : 0)});
       },
       [&](const auto& read) { reads_.handle_request(link, read); }};
   std::visit(handle, *request);

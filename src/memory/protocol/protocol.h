@@ -147,15 +147,20 @@ struct PingRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 50;
   uint64_t request_id = 0;
   ByteView padding;
-  FENCELINE_FIELDS(request_id, padding)
+  // The reply has kReplyPaddingBytes of padding, unless its link has a backlog.
+  bool should_pad_reply = false;
+  FENCELINE_FIELDS(request_id, padding, should_pad_reply)
 };
+
+inline constexpr size_t kReplyPaddingBytes = 32 * kKiB;
 
 struct PingReply {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 51;
   uint64_t request_id = 0;
   // The node's own clock.
   WallTime wall_time;
-  FENCELINE_FIELDS(request_id, wall_time)
+  ByteView padding;
+  FENCELINE_FIELDS(request_id, wall_time, padding)
 };
 
 struct GenerationState {

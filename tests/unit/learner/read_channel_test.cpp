@@ -75,6 +75,61 @@ TEST_F(ReadChannelTest, OtherFramesPostponeTheTimeoutOnlyUntilAPingReturns) {
   EXPECT_TRUE(wait_for_timeout(50ms, kKiB));
 }
 
+// Node 0 delivers a long reply at 10 Mbit/s, and any node could serve the read.
+struct SourceProbeTest : ReadChannelTest {
+  static constexpr uint64_t kBytesPerStep = 12'500;
+
+  SourceProbeTest() {
+    channel.send_request(NodeSet(0b11111), memory::HistoryRequest{});
+    EXPECT_FALSE(wait_for_timeout(50ms, kBytesPerStep));
+  }
+
+  // Returns the number of pings that it has answered.
+  size_t answer_pings(uint32_t node) {
+    const auto pings = host.take_sent<memory::PingRequest>(get_memory_link(node));
+    for (const memory::PingRequest& ping : pings) {
+      EXPECT_EQ(ping.should_pad_reply, node != 0);
+      send_from({node}, memory::PingReply{ping.request_id});
+    }
+    return pings.size();
+  }
+};
+
+TEST_F(SourceProbeTest, LeavesANodeThatIsMuchSlowerThanAnother) {
+  host.advance_time(1ms);
+  ASSERT_EQ(answer_pings(1), 1);
+  ASSERT_TRUE(channel.poll_idle());
+  channel.send_request(NodeSet(0b11111), memory::HistoryRequest{});
+  EXPECT_EQ(host.take_sent<memory::HistoryRequest>(get_memory_link(1)).size(), 1);
+}
+
+TEST_F(SourceProbeTest, StaysAndProbesRarelyIfTheReadersOwnLinkIsSlow) {
+  size_t probe_count = 0;
+  for (int step = 0; step < 200; ++step) {
+    ASSERT_FALSE(channel.poll_idle());
+    // The padding of a probe takes 26 ms on the reader's link.
+    host.advance_time(30ms);
+    host.received_byte_count += 3 * kBytesPerStep;
+    probe_count += answer_pings(1) + answer_pings(2) + answer_pings(3) + answer_pings(4);
+  }
+  EXPECT_GT(probe_count, 4);
+  EXPECT_LE(8 * (probe_count - 1) * memory::kReplyPaddingBytes, host.received_byte_count);
+}
+
+TEST_F(SourceProbeTest, ProbesTheNextNodeIfOneHangs) {
+  ASSERT_FALSE(wait_for_timeout(210ms, kBytesPerStep));
+  host.advance_time(1ms);
+  ASSERT_EQ(answer_pings(2), 1);
+  EXPECT_TRUE(channel.poll_idle());
+}
+
+TEST_F(SourceProbeTest, IgnoresTheProbeIfNothingIsQueuedOnTheLink) {
+  host.advance_time(1ms);
+  ASSERT_GT(answer_pings(0), 0);
+  ASSERT_EQ(answer_pings(1), 1);
+  EXPECT_FALSE(channel.poll_idle());
+}
+
 TEST_F(ReadChannelTest, UsesALateReplyAndIgnoresThatOfTheRepeatedRequest) {
   const uint64_t first_id = send_request(0);
   ASSERT_TRUE(wait_for_timeout(1s));
