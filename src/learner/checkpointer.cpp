@@ -29,6 +29,7 @@ void Checkpointer::on_restore(const RestorePoint& point) {
   batch_count_ = point.checkpoint.batch_count;
   term_ = point.state.term;
   history_bytes_ = point.state.history_bytes;
+  signature_count_ = listener_.get_signature_count();
   history_digest_ = point.checkpoint.history_digest;
   is_interval_complete_ = false;
 }
@@ -37,7 +38,10 @@ void Checkpointer::on_batch(ByteView value, uint64_t term) {
   FENCELINE_CHECK(term >= term_);
   const uint64_t interval = choose_interval(memory_.get_remote());
   const uint64_t size = value.size() + memory::kRegisterOverheadBytes;
-  is_interval_complete_ = history_bytes_ % interval + size >= interval;
+  const uint64_t previous_count = std::exchange(signature_count_, listener_.get_signature_count());
+  is_interval_complete_ =
+      history_bytes_ % interval + size >= interval ||
+      previous_count / kSignaturesPerCheckpoint != signature_count_ / kSignaturesPerCheckpoint;
   ++batch_count_;
   term_ = term;
   history_bytes_ += size;

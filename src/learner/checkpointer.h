@@ -4,6 +4,7 @@
 // Invariant: the positions are every decided opening, and every batch with which the history's size
 // crosses a multiple of the interval, so correct replicas sign equal values. The interval is the
 // highest power of two within Tuning::checkpoint_interval_bytes and the memory nodes' windows.
+// A batch that crosses a multiple of kSignaturesPerCheckpoint is a position too.
 // It keeps the last memory::kMaxPendingTrims states.
 // Thread: the core thread.
 #pragma once
@@ -17,11 +18,15 @@
 
 namespace fenceline::learner {
 
+// A signature takes 100 bytes of the log, and as long to replay as 30,000. This many take 0.6 s.
+inline constexpr uint64_t kSignaturesPerCheckpoint = 16384;
+
 class Checkpointer {
  public:
   Checkpointer(MemoryClient& memory, const crypto::PrivateKey& key, ReplicaListener& listener)
       : memory_(memory), key_(key), listener_(listener) {}
 
+  // The listener has just restored `point`.
   void on_restore(const RestorePoint& point);
   // `value` is the register of the batch that the listener has just received.
   void on_batch(ByteView value, uint64_t term);
@@ -68,8 +73,9 @@ class Checkpointer {
   uint64_t batch_count_ = 0;
   uint64_t term_ = 0;
   uint64_t history_bytes_ = 0;
+  uint64_t signature_count_ = 0;
   crypto::Digest history_digest_{};
-  // Whether the last batch crossed a multiple of the interval.
+  // Whether the last batch crossed a multiple of either interval.
   bool is_interval_complete_ = false;
   // The last decided epoch whose opening the learner has reached.
   std::optional<Epoch> opened_epoch_;

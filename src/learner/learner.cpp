@@ -76,10 +76,10 @@ void Learner::poll_checkpoint() {
   delivered_count_ = point->checkpoint.batch_count;
   term_ = point->state.term;
   restore_count_ += point->checkpoint.prefix.length > 0 ? 1 : 0;
+  listener_.on_restore(delivered_count_, point->state.listener_state);
   if (checkpointer_ != nullptr) {
     checkpointer_->on_restore(*point);
   }
-  listener_.on_restore(delivered_count_, point->state.listener_state);
 }
 
 bool Learner::deliver_batches() {

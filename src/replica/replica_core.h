@@ -53,6 +53,7 @@ class ReplicaCore final : public wire::Endpoint,
   void on_restore(uint64_t batch_count, ByteView state) override;
   void on_batch(const learner::DecidedBatch& batch) override;
   learner::Snapshot create_snapshot() override;
+  uint64_t get_signature_count() const override { return state_.get_signature_count(); }
   void on_term_change(uint64_t term) override;
   void on_leadership_gained() override;
   void on_leadership_lost() override;

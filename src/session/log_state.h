@@ -32,9 +32,11 @@ struct LogState {
   // Version 1 only: the latest term with an invalid signature.
   std::optional<uint64_t> invalid_signature_term;
   RetiredKeys retired_keys;
+  // The signatures in all batches since format 7 started. It spaces the checkpoints.
+  uint64_t signature_count = 0;
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
                    last_change_signature, node_replacements, clients, leases, generation,
-                   invalid_signature_term, since<7>(retired_keys))
+                   invalid_signature_term, since<7>(retired_keys), since<7>(signature_count))
 
   // Raises `version` to `format`, if that is higher.
   void enter_format(FormatLevel format);

@@ -119,6 +119,9 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
     state_.enter_format(header.version);
     state_.clock.clocks.clear();
   }
+  if (state_.version >= wire::kBaseFormat) {
+    state_.signature_count += decoder_.get_signature_count();
+  }
   apply_header(header, observer);
   for (size_t index = 0; index < bundles.size() && is_format_supported(); ++index) {
     if (authenticate_bundle(term, bundles[index])) {

@@ -79,6 +79,7 @@ class StateMachine {
   }
   // Entries that this object skipped. It is a local statistic, outside the checkpoint.
   [[nodiscard]] uint64_t get_skipped_entry_count() const { return skipped_entry_count_; }
+  [[nodiscard]] uint64_t get_signature_count() const { return state_.signature_count; }
   // Of the last batch that had bundles or clock statements.
   [[nodiscard]] size_t get_batch_signature_count() const { return decoder_.get_signature_count(); }
 

@@ -102,11 +102,13 @@ struct RecordingListener final : ReplicaListener {
               return false;
             }};
   }
+  uint64_t get_signature_count() const override { return history.size() * signatures_per_byte; }
   void on_term_change(uint64_t /*term*/) override {}
   void on_leadership_gained() override {}
   void on_leadership_lost() override {}
 
   std::string history;
+  uint64_t signatures_per_byte = 0;
   std::optional<Error> error;
 };
 
