@@ -62,7 +62,7 @@ class MembershipChangeTest : public CommandTest, public testing::WithParamInterf
 
   // Returns a copy of the cluster directory, with a backup instead of the nodes' data.
   std::filesystem::path archive_site() {
-    const std::filesystem::path directory = archive_.get_path() / std::to_string(site_count_++);
+    std::filesystem::path directory = archive_.get_path() / std::to_string(site_count_++);
     std::filesystem::create_directories(directory / "operator-log");
     run_successfully({"backup", "--output", directory / "backup"});
     for (const char* name : {"cluster.toml", "keys", "operator-log", "generations"}) {

@@ -207,13 +207,13 @@ TEST_F(Follower, RejectsACertifyRequestFromAnotherReplicaThanTheLeader) {
 
 TEST_F(Follower, SignsACheckpointWheneverTheSignaturesFillAnInterval) {
   listener.signatures_per_byte = learner::kSignaturesPerCheckpoint / 4;
-  std::ignore = host.take_sent<memory::TrimRequest>(get_memory_link(0));
-  for (ScriptedLog extended = first_log; extended.get_length() < 11;) {
+  std::ignore = host.take_sent<memory::TrimRequest>(learner::get_memory_link(0));
+  for (learner::ScriptedLog extended = first_log; extended.get_length() < 11;) {
     extended = extended.add_batches("x");
     receive_from_all_nodes(memory::LogReport{extended.get_run(extended.get_length() - 1), {}});
   }
   std::vector<uint64_t> batch_counts;
-  for (const auto& request : host.take_sent<memory::TrimRequest>(get_memory_link(0))) {
+  for (const auto& request : host.take_sent<memory::TrimRequest>(learner::get_memory_link(0))) {
     batch_counts.push_back(request.checkpoint.batch_count);
   }
   EXPECT_EQ(batch_counts, (std::vector<uint64_t>{4, 8}));
