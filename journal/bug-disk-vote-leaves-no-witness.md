@@ -1,3 +1,5 @@
+Superseded by [copied-stores.md](copied-stores.md).
+
 # Peers confirm a former store after `vote-from-disk` on another host
 
 **Status:** open; no fix keeps the other guarantees.

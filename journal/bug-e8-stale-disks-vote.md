@@ -1,3 +1,5 @@
+Superseded by [rolled-back-disks.md](rolled-back-disks.md), except for the reformatted node.
+
 # E8: a rolled-back or reformatted disk votes as if current
 
 Found by a review of the documents. Both cases reproduce on real processes: 10 orders are acknowledged on

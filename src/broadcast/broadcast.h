@@ -32,7 +32,8 @@ class VoteSet {
   [[nodiscard]] uint64_t get_length_bound(uint32_t quorum) const {
     return votes_.at(quorum - 1).extent.length;
   }
-  // The longest prefix that `quorum` votes support, with the join of their paths.
+  // The longest prefix that `quorum` votes support, with the join of their paths. Of two that tie,
+  // it is that of the longest vote, and then of the one that was added first.
   [[nodiscard]] std::optional<Vote> find_longest_prefix(uint32_t quorum) const;
 
  private:

@@ -26,6 +26,7 @@ struct AdminOptions {
   RegistrationOptions registration;
   LossOptions loss;
   RetentionOptions retention;
+  memory::VoteFromDisk disk_vote;
 };
 
 using AdminAction = std::function<Result<>(OperatorClient&, const AdminOptions&)>;
@@ -281,10 +282,12 @@ void add_admin_command(CLI::App& app) {
       options->retention);
 
   add_action("vote-from-disk",
-             "Let restarted memory nodes with synced disks vote without their peers",
-             [](OperatorClient& client, const AdminOptions& /*parsed*/) {
-               return vote_from_disk(client);
-             });
+             "State that no restarted memory node's disk was rolled back, so that a majority votes",
+             [](OperatorClient& client, const AdminOptions& parsed) {
+               return vote_from_disk(client, parsed.disk_vote);
+             })
+      .add_flag("--former-store-erased", options->disk_vote.is_former_store_erased,
+                "Also state that the original of each copied or moved data directory is erased");
   add_loss_options(
       add_action("accept-loss", "Continue from the longest surviving history, in a new generation",
                  [](const OperatorClient& client, const AdminOptions& parsed) {

@@ -120,6 +120,24 @@ void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
       std::chrono::microseconds(metrics.get_value("retention_max_age_microseconds"))};
 }
 
+// Whether the reachable stores are a majority only with unverified ones, which memory::Rejoin and
+// plan_recovery accept unaided only after a site restart and with one store to spare.
+bool needs_disk_vote(const ClusterStatus& status, const config::ClusterConfig& config) {
+  const auto count_nodes = [&](std::string_view metric, uint64_t value) -> uint32_t {
+    return std::ranges::count_if(status.nodes, [&](const NodeStatus& node) {
+      return node.node.role == Role::kMemoryNode && node.metrics &&
+             node.metrics->get_value(metric) == value;
+    });
+  };
+  const uint32_t majority = config.get_quorums().memory_majority;
+  const uint32_t current_count = count_nodes("store_current", 1);
+  const uint32_t usable_count = current_count + count_nodes("store_unverified", 1);
+  const bool is_site_restart =
+      count_nodes("healthy", 0) > config.get_memory_node_count() - majority;
+  return current_count < majority && usable_count >= majority &&
+         !(is_site_restart && usable_count > majority);
+}
+
 }  // namespace
 
 std::string describe_retention(const memory::RetentionRule& rule) {
@@ -175,6 +193,7 @@ ClusterStatus StatusReader::read_status() const {
   const std::vector<uint64_t> committing = collect_replica_values(status, "committing");
   status.is_committing =
       committing.size() >= quorums.witness && committing[quorums.witness - 1] != 0;
+  status.needs_disk_vote = !status.is_committing && needs_disk_vote(status, config_);
   const monitoring::FailureTolerance tolerance =
       compute_combined_tolerance(collect_links(status), quorums);
   status.tolerable_replica_failures = tolerance.replica_count;

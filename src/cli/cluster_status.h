@@ -39,6 +39,8 @@ struct ClusterStatus {
   // The log's active format; 0 if it is unknown.
   uint64_t log_format = 0;
   bool is_committing = false;
+  // Trading waits for `admin vote-from-disk`, unless another memory node starts.
+  bool needs_disk_vote = false;
   // How many more nodes of each kind can fail while trading continues.
   uint32_t tolerable_replica_failures = 0;
   uint32_t tolerable_memory_node_failures = 0;

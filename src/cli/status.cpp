@@ -17,6 +17,11 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr std::string_view kDiskVoteCommand = "fenceline admin vote-from-disk";
+constexpr std::string_view kDiskVoteReason =
+    "Too few memory nodes have returned to make up for a disk that was rolled back. Start another "
+    "memory node or, if no data directory was restored from a snapshot or an older copy, run";
+
 struct StatusOptions {
   std::filesystem::path directory;
   bool is_json = false;
@@ -91,6 +96,7 @@ std::string format_json(const config::ClusterConfig& config, const StatusReport&
        {{"max_bytes", status.retention.max_bytes},
         {"max_age_seconds", std::chrono::duration<double>(status.retention.max_age).count()}}},
       {"committing", status.is_committing},
+      {"required_command", status.needs_disk_vote ? Json(kDiskVoteCommand) : Json()},
       {"tolerable_failures",
        {{"replicas", status.tolerable_replica_failures},
         {"memory_nodes", status.tolerable_memory_node_failures}}}};
@@ -147,6 +153,9 @@ std::string format_table(const config::ClusterConfig& config, const StatusReport
                         replacing_generation
                             ? fmt::format(", REPLACED by generation {}", *replacing_generation)
                             : "");
+  }
+  if (status.needs_disk_vote) {
+    text += fmt::format("{} `{}`\n", kDiskVoteReason, kDiskVoteCommand);
   }
   if (status.epoch) {
     text += fmt::format("Leader replica-{}, term {}, round {}, {} path\n",

@@ -74,10 +74,10 @@ Result<> check_voting_majority(const OperatorClient& client) {
 
 }  // namespace
 
-Result<> vote_from_disk(OperatorClient& client) {
+Result<> vote_from_disk(OperatorClient& client, const memory::VoteFromDisk& command) {
   exclude_former_stores(client);
   // A node that already votes confirms the command too.
-  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({memory::VoteFromDisk{}}));
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({command}));
   return check_voting_majority(client);
 }
 

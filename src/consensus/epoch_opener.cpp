@@ -8,7 +8,7 @@ namespace fenceline::consensus {
 namespace {
 
 constexpr uint32_t kMaxDoublingCount = 4;
-// Above the 126 read sets of 9 memory nodes. Older attempts are discarded.
+// Above the 210 read sets of 9 memory nodes. Older attempts are discarded.
 constexpr size_t kMaxAttemptCount = 256;
 
 }  // namespace
@@ -106,7 +106,7 @@ void EpochOpener::update_plan(learner::NodeSet synced) {
 std::vector<learner::RecoveryPlan> EpochOpener::rank_plans(learner::NodeSet synced) const {
   std::vector<learner::RecoveryPlan> plans =
       learner::list_recovery_plans(context_.config, context_.remote.get_views(), synced, epoch_);
-  // After a site restart a disk can be old without showing it, so the highest base is the safest.
+  // Every plan survives one rolled-back disk. The highest base also survives most cases of several.
   if (!plans.empty() && context_.remote.select_nodes(&learner::NodeView::is_rejoining).any()) {
     const learner::Position highest = plans.front().base;
     std::erase_if(plans,

@@ -285,8 +285,15 @@ void ClusterSnapshot::choose_history() {
   // A former store lacks acknowledged orders, so it must not shorten a complete history.
   const learner::NodeSet unproven_nodes =
       lossy_nodes | unmarked_nodes | (is_complete_ ? outdated_nodes : learner::NodeSet());
-  for (const learner::RecoveryPlan& plan : plans) {
+  for (const learner::RecoveryPlan& plan :
+       learner::list_recovery_plans(log_config_, views_, readable_nodes, learner::kMaxEpoch,
+                                    learner::RollbackTolerance::kNone)) {
     has_intact_majority |= (plan.read_set & lossy_nodes).none();
+    if (end.is_before(plan.base)) {
+      end = plan.base;
+    }
+  }
+  for (const learner::RecoveryPlan& plan : plans) {
     if ((plan.read_set & unproven_nodes).none()) {
       lowest_base = plan.base.is_before(decided) ? decided : plan.base;
     }

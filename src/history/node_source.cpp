@@ -38,7 +38,13 @@ Result<NodeSource> open_offline_source(const config::ClusterConfig& config, Memo
     forced.may_lack_writes = true;
     std::ignore = forced.reader.send_operator_request({memory::SealGeneration{UINT64_MAX}});
   }
-  return read_source(std::move(forced));
+  return read_source(std::move(forced)).map([](NodeSource unmarked) {
+    // The disk may have been rolled back, and has not learned its peers' epochs.
+    memory::PermissionTable table = unmarked.view.get_table();
+    table.unverified_epoch = learner::kMaxEpoch;
+    unmarked.view.set_table(table);
+    return unmarked;
+  });
 }
 
 Result<NodeSource> open_source(const config::ClusterConfig& config, MemoryNodeId id,

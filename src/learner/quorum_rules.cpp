@@ -124,6 +124,9 @@ Position find_recoverable_prefix(const Scope& scope, Epoch epoch) {
   if (scope.has_member(has_granted_log)) {
     return find_stored_prefix(scope, epoch, 1).position;
   }
+  // The threshold is the same in a read set of q + 1, whose extra copy may be the one that a
+  // rollback removed. Two prefixes that conflict can then both reach it, but only if neither was
+  // decided.
   const config::Quorums quorums = scope.config.get_quorums();
   return epoch.is_fast() ? find_stored_prefix(scope, epoch, quorums.fast_recovery).position
                          : find_confirmed_prefix(scope, epoch, 1).position;
@@ -146,6 +149,17 @@ std::optional<Position> choose_base(const Scope& scope, const Position& checkpoi
     return node.get_table().abstains_from(base.prefix.epoch);
   };
   return scope.has_member(abstains) ? std::nullopt : std::optional(base);
+}
+
+// One more member replaces the copies that a rolled-back disk lacks. A base above a member's
+// unverified epochs extends all that they decided, by its own certificate.
+size_t get_read_set_size(const Scope& scope, Epoch base_epoch, RollbackTolerance tolerance) {
+  const auto is_unverified = [&](const NodeView& node) {
+    return node.get_table().unverified_epoch >= base_epoch;
+  };
+  const bool needs_extra_member =
+      tolerance == RollbackTolerance::kOneDisk && scope.has_member(is_unverified);
+  return scope.config.get_quorums().memory_majority + (needs_extra_member ? 1 : 0);
 }
 
 Position choose_anchor(const Scope& scope, const Position& checkpoint, const Position& base) {
@@ -198,18 +212,19 @@ Decision find_decision(const config::ClusterConfig& config, std::span<const Node
 
 std::optional<RecoveryPlan> plan_recovery(const config::ClusterConfig& config,
                                           std::span<const NodeView> nodes, NodeSet read_set,
-                                          Epoch epoch) {
-  if (read_set.count() != config.get_quorums().memory_majority ||
+                                          Epoch epoch, RollbackTolerance tolerance) {
+  const Scope scope{config, nodes, read_set, /*is_read_set=*/true};
+  if (read_set.count() < config.get_quorums().memory_majority ||
+      read_set.count() > get_read_set_size(scope, Epoch{}, tolerance) ||
       (read_set >> nodes.size()).any()) {
     return std::nullopt;
   }
-  const Scope scope{config, nodes, read_set, /*is_read_set=*/true};
   const Position checkpoint = find_newest_checkpoint(scope);
   if (checkpoint.prefix.length > 0 && checkpoint.prefix.epoch >= epoch) {
     return std::nullopt;
   }
   const std::optional<Position> base = choose_base(scope, checkpoint, epoch);
-  if (!base) {
+  if (!base || read_set.count() != get_read_set_size(scope, base->prefix.epoch, tolerance)) {
     return std::nullopt;
   }
   return RecoveryPlan{read_set, *base, choose_anchor(scope, checkpoint, *base)};
@@ -217,11 +232,11 @@ std::optional<RecoveryPlan> plan_recovery(const config::ClusterConfig& config,
 
 std::vector<RecoveryPlan> list_recovery_plans(const config::ClusterConfig& config,
                                               std::span<const NodeView> nodes, NodeSet candidates,
-                                              Epoch epoch) {
+                                              Epoch epoch, RollbackTolerance tolerance) {
   std::vector<RecoveryPlan> plans;
   const uint64_t mask = candidates.to_ullong();
   for (uint64_t subset = mask; subset != 0; subset = (subset - 1) & mask) {
-    if (const auto plan = plan_recovery(config, nodes, subset, epoch)) {
+    if (const auto plan = plan_recovery(config, nodes, subset, epoch, tolerance)) {
       plans.push_back(*plan);
     }
   }

@@ -1,8 +1,8 @@
 // The rules that make consensus safe: when a prefix is decided, and which history a new epoch must
 // continue.
 //
-// Invariant: the base that any memory majority yields, read after it entered epoch e, extends every
-// prefix that is or will be decided below e.
+// Invariant: the base that any valid read set yields, read after it entered epoch e, extends every
+// prefix that is or will be decided below e, even if one unverified disk was rolled back.
 // Thread: any; these are pure functions of the views, which are indexed by node identifier.
 #pragma once
 
@@ -49,16 +49,24 @@ struct RecoveryPlan {
   [[nodiscard]] uint64_t get_tail_length() const { return base.batch_count - anchor.batch_count; }
 };
 
-// Chooses the base and anchor for opening `epoch` from the nodes in `read_set` alone. Returns
-// nullopt unless they are exactly a memory majority that can answer: none abstains from the base's
-// epoch, has trimmed into `epoch`, or has a relevant log whose check is pending.
-[[nodiscard]] std::optional<RecoveryPlan> plan_recovery(const config::ClusterConfig& config,
-                                                        std::span<const NodeView> nodes,
-                                                        NodeSet read_set, Epoch epoch);
+// Whether a read set makes up for the rollback of one unverified disk.
+enum class RollbackTolerance : uint8_t {
+  kOneDisk,
+  // For tools that salvage what the disks hold. The base may then lack decided batches.
+  kNone,
+};
 
-// The plans of all majorities within `candidates`: highest base first, then shortest tail.
-[[nodiscard]] std::vector<RecoveryPlan> list_recovery_plans(const config::ClusterConfig& config,
-                                                            std::span<const NodeView> nodes,
-                                                            NodeSet candidates, Epoch epoch);
+// Chooses the base and anchor for opening `epoch` from the nodes in `read_set` alone. They must be
+// exactly a memory majority, or one node more if a member is unverified in the base's epoch.
+// Returns nullopt unless they are and can answer: none abstains from the base's epoch, has trimmed
+// into `epoch`, or has a relevant log whose check is pending.
+[[nodiscard]] std::optional<RecoveryPlan> plan_recovery(
+    const config::ClusterConfig& config, std::span<const NodeView> nodes, NodeSet read_set,
+    Epoch epoch, RollbackTolerance tolerance = RollbackTolerance::kOneDisk);
+
+// The plans of all read sets within `candidates`: highest base first, then shortest tail.
+[[nodiscard]] std::vector<RecoveryPlan> list_recovery_plans(
+    const config::ClusterConfig& config, std::span<const NodeView> nodes, NodeSet candidates,
+    Epoch epoch, RollbackTolerance tolerance = RollbackTolerance::kOneDisk);
 
 }  // namespace fenceline::learner

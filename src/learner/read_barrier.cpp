@@ -23,7 +23,7 @@ bool ReadBarrier::poll_round(Round& round, uint64_t delivered_count) {
         list_recovery_plans(remote.get_config(), remote.get_views(), synced, kMaxEpoch);
     if (!plans.empty()) {
       round.synced = synced;
-      // Every majority's base suffices, and the lowest is the first to be decided.
+      // Every read set's base suffices, and the lowest is the first to be decided.
       if (!round.target || plans.back().base.is_before(*round.target)) {
         round.target = plans.back().base;
       }

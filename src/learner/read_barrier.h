@@ -1,5 +1,5 @@
 // A learner's fresh reads. A barrier passes once the learner has delivered the base that a current
-// memory majority yields, because that base extends everything that was decided before.
+// read set yields, because that base extends everything that was decided before.
 //
 // Barriers that start while a read is in progress share the next read.
 // Thread: the core thread.

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "memory/protocol/protocol.h"
+#include "storage/store_identity.h"
 
 namespace fenceline::memory {
 
@@ -21,7 +22,8 @@ enum class DiskTrust : uint8_t {
   kOutdated,    // It is known to be old or empty.
   kSealed,      // Its generation has ended. See GenerationService.
   kKeyUnknown,  // It is old if any peer holds the node's replacement. See former_store.h.
-  kMaxValue = kKeyUnknown
+  kAttested,    // The node votes, and the operator has stated that the disk was not rolled back.
+  kMaxValue = kAttested
 };
 
 // Orders retention rules. The 64-bit count of format versions 1 and 2 has the same encoding.
@@ -60,9 +62,11 @@ struct ControlState {
   std::vector<NodeChange> node_changes;
   // By node, in this generation; see rejoin_counts.h.
   std::vector<uint32_t> rejoin_counts;
+  // Where the store was when the node last voted.
+  storage::StoreIdentity store_identity;
   FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
                    lost_epoch, met_nodes, retention, retention_version, node_changes,
-                   since<4>(rejoin_counts))
+                   since<4>(rejoin_counts), since<7>(store_identity))
 
   [[nodiscard]] uint32_t get_rejoin_count(MemoryNodeId node) const {
     return node.value < rejoin_counts.size() ? rejoin_counts[node.value] : 0;
@@ -107,6 +111,12 @@ struct ControlState {
   // Whether the last restart still keeps the node from showing regions that its disk holds.
   [[nodiscard]] bool is_withholding_disk() const {
     return is_waiting || abstention_epoch != lost_epoch;
+  }
+  // As in PermissionTable.
+  [[nodiscard]] std::optional<Epoch> get_unverified_epoch() const {
+    const bool shows_earlier_regions = !is_waiting && abstention_epoch < restart_epoch;
+    return shows_earlier_regions && disk_trust != DiskTrust::kAttested ? restart_epoch
+                                                                       : std::nullopt;
   }
   [[nodiscard]] VotingState get_voting_state() const {
     if (is_waiting) {

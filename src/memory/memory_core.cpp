@@ -49,16 +49,19 @@ PeerStatus make_empty_disk_status(const PeerStatus& received) {
 Result<std::unique_ptr<MemoryCore>> MemoryCore::create(wire::Host& host,
                                                        const config::ClusterConfig& config,
                                                        MemoryNodeId id, storage::Store& store,
-                                                       const crypto::PrivateKey* key) {
+                                                       const crypto::PrivateKey* key,
+                                                       storage::StoreIdentity store_identity) {
   return NodeState::recover(config, store).map([&](std::unique_ptr<NodeState> state) {
-    return std::unique_ptr<MemoryCore>(new MemoryCore(host, config, id, std::move(state), key));
+    return std::unique_ptr<MemoryCore>(
+        new MemoryCore(host, config, id, std::move(state), key, store_identity));
   });
 }
 
 MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, MemoryNodeId id,
-                       std::unique_ptr<NodeState> state, const crypto::PrivateKey* key)
+                       std::unique_ptr<NodeState> state, const crypto::PrivateKey* key,
+                       storage::StoreIdentity store_identity)
     : state_(std::move(state)),
-      context_{host, config, id, *state_, RecordReader(*state_)},
+      context_{host, config, id, *state_, RecordReader(*state_), store_identity},
       rejoin_(context_, peers_),
       generations_(context_, peers_),
       permissions_(context_),
@@ -280,6 +283,7 @@ void MemoryCore::run_maintenance() {
   confirm_store(context_, peers_);
   resolve_unknown_key(context_, peers_);
   rejoin_.advance_state();
+  record_store_identity(context_);
   permissions_.apply_requests();
   maintain_history();
   report_health();

@@ -27,10 +27,11 @@ class MemoryCore final : public wire::Endpoint {
   static constexpr size_t kMaxReplicaLinks = 4;
 
   // Recovers the node from `store` and dials its peers. `host` and `store` must outlive the core,
-  // which polls the store and includes its metrics. An offline reader lacks the node's `key`.
+  // which polls the store and includes its metrics. An offline reader lacks the node's `key`
+  // and `store_identity`.
   [[nodiscard]] static Result<std::unique_ptr<MemoryCore>> create(
       wire::Host& host, const config::ClusterConfig& config, MemoryNodeId id, storage::Store& store,
-      const crypto::PrivateKey* key = nullptr);
+      const crypto::PrivateKey* key = nullptr, storage::StoreIdentity store_identity = {});
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
@@ -47,7 +48,8 @@ class MemoryCore final : public wire::Endpoint {
   };
 
   MemoryCore(wire::Host& host, const config::ClusterConfig& config, MemoryNodeId id,
-             std::unique_ptr<NodeState> state, const crypto::PrivateKey* key);
+             std::unique_ptr<NodeState> state, const crypto::PrivateKey* key,
+             storage::StoreIdentity store_identity);
 
   // These return false for a frame that is malformed or not permitted to its sender.
   [[nodiscard]] bool handle_request(wire::LinkId link, Principal sender, ByteView frame);

@@ -25,6 +25,8 @@ struct NodeContext {
   MemoryNodeId id;
   NodeState& state;
   RecordReader reader;
+  // Where the store is now. Offline readers leave it unknown.
+  storage::StoreIdentity store_identity;
   // The store reaches its mark, but may be one that the node has left: see confirm_store. Meanwhile
   // the node shows itself as waiting. This never becomes true after the start.
   bool is_store_unconfirmed = false;

@@ -97,7 +97,7 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
   const Overloaded execute{
       [&](const RetentionRule& rule) { return set_retention(rule); },
       [&](const ConfirmRetention& command) { return confirm_retention(command); },
-      [&](VoteFromDisk /*command*/) { return rejoin_.force_vote(); },
+      [&](VoteFromDisk command) { return rejoin_.force_vote(command); },
       [&](const SealGeneration& command) { return generations_.seal_generation(command); },
       [&](const CopyCheckpoint& command) { return generations_.copy_checkpoint(command); },
       [&](const CopyBatches& command) { return generations_.copy_batches(command); },

@@ -135,6 +135,8 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"storage_trailer_bytes_total", "Log bytes spent on padding."},
     {"storage_unstaged_bytes_total", "Log bytes whose commit waited for their sync."},
     {"storage_unsynced_bytes", "Log bytes appended and not yet synced."},
+    {"store_current", "1 if the node is known to hold all that it reported since its checkpoint."},
+    {"store_unverified", "1 if only a rollback of the disk could have made the store outdated."},
     {"stored_writes_total", "Registers stored."},
     {"trim_slot", "Slot of the newest checkpoint."},
     {"trims_total", "Checkpoints installed at the replicas' request."},

@@ -117,7 +117,11 @@ Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id
          (*disk)->list_fallbacks(config.durability == config::Durability::kDisk)) {
       runtime.get_host().write_log(wire::LogLevel::kWarning, message);
     }
-    const auto core = memory::MemoryCore::create(runtime.get_host(), config, id, **store, &key);
+    const Result<storage::StoreIdentity> identity =
+        storage::read_store_identity(config::get_data_directory(directory, id));
+    FENCELINE_RETURN_IF_ERROR(identity);
+    const auto core =
+        memory::MemoryCore::create(runtime.get_host(), config, id, **store, &key, *identity);
     FENCELINE_RETURN_IF_ERROR(core);
     runtime.run(**core);
     return storage::stop_store(**store);

@@ -200,7 +200,7 @@ TEST_F(HistoryCommandsTest, VerifyDetectsADiskFromAnotherHistoryOfTheSameGenerat
 TEST_F(HistoryCommandsTest, InspectReadsStoppedNodesWithoutChangingThem) {
   start_cluster(make_small_options());
   const Orders acknowledged = submit_during([&] { cut_power(); });
-  erase_disks({1, 4});
+  erase_disks({4});
   const std::filesystem::path manifest_path =
       config::get_data_directory(get_cluster().get_directory(), {0}) /
       storage::get_manifest_file_name(0);
@@ -215,6 +215,12 @@ TEST_F(HistoryCommandsTest, InspectReadsStoppedNodesWithoutChangingThem) {
   EXPECT_TRUE(harness::read_file_or_empty(manifest_path) == manifest);
   EXPECT_EQ(parse_orders(run_cli({"inspect", "--json", "--from", "5000"}).output).begin()->first,
             5000);
+
+  // Three disks hold every order, but cannot show that none of them was rolled back.
+  erase_disks({1});
+  const harness::CommandResult unverified = run_cli({"inspect", "--json", "--offline"});
+  expect_all_orders(acknowledged, unverified.output);
+  EXPECT_THAT(unverified.error_output, HasSubstr("may be missing"));
 
   erase_disks({2, 3});
   EXPECT_THAT(run_cli({"inspect", "--offline"}).error_output, HasSubstr("may be missing"));

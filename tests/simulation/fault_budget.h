@@ -1,5 +1,6 @@
 // Keeps random disk faults inside the fault model: at least q memory nodes stay healthy while
-// any node has lost data. Crashes, pauses and cuts lose nothing, so they need no budget.
+// any node has lost data, except that any number may reboot beside one rolled-back disk. Crashes,
+// pauses and cuts lose nothing, so they need no budget.
 #pragma once
 
 #include "simulation/simulation.h"
@@ -11,6 +12,8 @@ enum class DiskFault {
   kNone,
   // The disk is complete, but the node cannot prove it.
   kReboot,
+  // The disk was rolled back during a reboot.
+  kRollback,
   // The disk is old or empty, or lacks unsynced writes that were reported.
   kDataLoss,
   // The node still runs, but can be locked out at any time.
@@ -30,6 +33,8 @@ class FaultBudget {
   // The pending replacement, if there is one, has started with an empty disk.
   void complete_replacement();
   [[nodiscard]] bool are_all_nodes_healthy();
+  // The node that has not yet recovered from a kRollback.
+  [[nodiscard]] std::optional<uint32_t> find_rolled_back_node();
 
  private:
   void clear_repaired_faults();

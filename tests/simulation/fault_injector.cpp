@@ -1,6 +1,9 @@
 #include "simulation/fault_injector.h"
 
+#include <numeric>
+
 #include "consensus/replica_protocol.h"
+#include "simulation/read_set_lie.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -64,33 +67,20 @@ FaultInjector::FaultInjector(Simulation& simulation)
       operator_(simulation, budget_),
       max_fault_duration_(random_.draw_element<Duration>({50ms, 300ms, 1s, 4s})) {
   const std::vector<std::pair<Fault, size_t>> weighted_faults = {
-      {&FaultInjector::crash_process, 8},
-      {&FaultInjector::crash_group, 2},
-      {&FaultInjector::shut_down_leader, 2},
-      {&FaultInjector::shut_down_client, 2},
-      {&FaultInjector::pause_process, 6},
-      {&FaultInjector::cut_process_power, 4},
-      {&FaultInjector::cut_site_power, 1},
-      {&FaultInjector::wipe_disk, 4},
-      {&FaultInjector::roll_back_disk, 6},
-      {&FaultInjector::damage_disk, 1},
-      {&FaultInjector::slow_down_disk, 2},
-      {&FaultInjector::fill_disk, 2},
-      {&FaultInjector::partition_network, 4},
-      {&FaultInjector::cut_routes, 10},
-      {&FaultInjector::delay_routes, 4},
-      {&FaultInjector::hold_frames, 6},
-      {&FaultInjector::reset_links, 4},
-      {&FaultInjector::start_twin, 2},
-      {&FaultInjector::skew_clock, 1},
-      {&FaultInjector::send_client_lie, 4},
-      {&FaultInjector::send_burst, 2},
-      {&FaultInjector::replay_history, 1},
-      {&FaultInjector::limit_reachable_nodes, 10},
-      {&FaultInjector::switch_majority, 10},
-      {&FaultInjector::transfer_leadership, 6},
-      {&FaultInjector::set_retention, 1},
-      {&FaultInjector::change_client_registry, 2},
+      {&FaultInjector::crash_process, 8},    {&FaultInjector::crash_group, 2},
+      {&FaultInjector::shut_down_leader, 2}, {&FaultInjector::shut_down_client, 2},
+      {&FaultInjector::pause_process, 6},    {&FaultInjector::cut_process_power, 4},
+      {&FaultInjector::cut_site_power, 1},   {&FaultInjector::wipe_disk, 4},
+      {&FaultInjector::roll_back_disk, 6},   {&FaultInjector::roll_back_disk_in_site_restart, 3},
+      {&FaultInjector::damage_disk, 1},      {&FaultInjector::slow_down_disk, 2},
+      {&FaultInjector::fill_disk, 2},        {&FaultInjector::partition_network, 4},
+      {&FaultInjector::cut_routes, 10},      {&FaultInjector::delay_routes, 4},
+      {&FaultInjector::hold_frames, 6},      {&FaultInjector::reset_links, 4},
+      {&FaultInjector::start_twin, 2},       {&FaultInjector::skew_clock, 1},
+      {&FaultInjector::send_client_lie, 4},  {&FaultInjector::send_burst, 2},
+      {&FaultInjector::replay_history, 1},   {&FaultInjector::limit_reachable_nodes, 10},
+      {&FaultInjector::switch_majority, 10}, {&FaultInjector::transfer_leadership, 6},
+      {&FaultInjector::set_retention, 1},    {&FaultInjector::change_client_registry, 2},
       {&FaultInjector::replace_node, 2},
   };
   enabled_faults_.assign(random_.draw_between(1, 4), &FaultInjector::start_lie);
@@ -126,6 +116,7 @@ void FaultInjector::end_faults() {
     restore_disk_settings(simulation_.get_memory_node(index));
   }
   simulation_.heal();
+  attest_intact_disks();
   if (twin_ != nullptr) {
     twin_->crash();
   }
@@ -252,6 +243,18 @@ void FaultInjector::stop_spare_nodes() {
   }
 }
 
+// With 3 or 4 memory nodes, the peers of an exposed rollback are a bare majority.
+void FaultInjector::attest_intact_disks() {
+  const config::ClusterConfig& config = simulation_.get_config();
+  const std::optional<uint32_t> rolled_back_node = budget_.find_rolled_back_node();
+  std::vector<uint32_t> intact_nodes(config.get_memory_node_count());
+  std::iota(intact_nodes.begin(), intact_nodes.end(), 0);
+  if (std::erase(intact_nodes, rolled_back_node) > 0 &&
+      intact_nodes.size() == config.get_quorums().memory_majority) {
+    simulation_.attest_disks(intact_nodes);
+  }
+}
+
 void FaultInjector::crash_process() { crash_and_restart(choose_process()); }
 
 void FaultInjector::crash_group() {
@@ -314,6 +317,34 @@ void FaultInjector::roll_back_disk() {
       node.cut_power();
     }
     node.restart_old(snapshot->second);
+  }
+}
+
+// The lost writes are recent, so that no peer exposes the disk, and often reached a bare quorum.
+void FaultInjector::roll_back_disk_in_site_restart() {
+  const config::ClusterConfig& config = simulation_.get_config();
+  if (config.durability != config::Durability::kDisk || !budget_.are_all_nodes_healthy()) {
+    return;
+  }
+  MemoryProcess& node = choose_memory_node();
+  const ProcessGroup peers = subtract_group(simulation_.get_memory_nodes(), {&node});
+  const ProcessGroup other_members =
+      random_.draw_sample(peers, config.get_quorums().memory_majority - 1);
+  disconnect_groups(simulation_.get_replicas(),
+                    random_.draw_sample(other_members, random_.draw_between(1, 2)));
+  SimulatedDisk::Snapshot snapshot = node.get_disk().take_snapshot();
+  simulation_.run_for(random_.draw_log_duration(2ms, 100ms));
+  if (!budget_.are_all_nodes_healthy() ||
+      !budget_.reserve_fault(node.get_index(), DiskFault::kRollback)) {
+    return;
+  }
+  cut_site_power();
+  node.write_trace("disk rolled back");
+  node.get_disk().restore_snapshot(std::move(snapshot));
+  ProcessGroup read_set = other_members;
+  read_set.push_back(&node);
+  for (ReplicaProcess* liar : liars_) {
+    pick_read_set(*liar, read_set);
   }
 }
 

@@ -41,6 +41,7 @@ class FaultInjector {
   void crash_and_restart(Process& process);
   void cut_power(Process& process);
   void stop_spare_nodes();
+  void attest_intact_disks();
 
   void crash_process();
   void crash_group();
@@ -51,6 +52,7 @@ class FaultInjector {
   void cut_site_power();
   void wipe_disk();
   void roll_back_disk();
+  void roll_back_disk_in_site_restart();
   void damage_disk();
   void slow_down_disk();
   void fill_disk();

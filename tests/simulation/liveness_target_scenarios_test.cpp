@@ -186,6 +186,7 @@ TEST(LivenessTargetAtScale, ThreeNodesOfEachKindReturnFromAPowerCut) {
   std::ranges::for_each(cluster.get_nodes(), &Process::cut_power);
   cluster.run_for(4s);
   std::ranges::for_each(cluster.get_nodes({2, 3, 4}), &Process::start);
+  cluster.attest_disks({2, 3, 4});
   cluster.expect_bounded_waits(cluster.get_time());
 }
 

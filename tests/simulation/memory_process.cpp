@@ -58,7 +58,7 @@ Result<> MemoryProcess::open_core() {
   if (store_->get_condition() != storage::DiskCondition::kCurrent) {
     fence_monitor_.forget_fence();
   }
-  auto core = memory::MemoryCore::create(*this, config_, id, *store_, &get_key());
+  auto core = memory::MemoryCore::create(*this, config_, id, *store_, &get_key(), store_identity_);
   FENCELINE_RETURN_IF_ERROR(core);
   core_ = std::move(*core);
   return {};

@@ -18,6 +18,9 @@ class MemoryProcess final : public Process {
   [[nodiscard]] FenceMonitor& get_fence_monitor() { return fence_monitor_; }
   [[nodiscard]] bool is_healthy() const { return get_metric("healthy") == 1; }
 
+  // Applies from the next start on, as if the disk's files were copied there.
+  void set_store_identity(storage::StoreIdentity identity) { store_identity_ = identity; }
+
   void restart_empty();
   // Restarts from `snapshot`, an earlier result of get_disk().take_snapshot().
   void restart_old(SimulatedDisk::Snapshot snapshot);
@@ -36,6 +39,7 @@ class MemoryProcess final : public Process {
   config::ClusterConfig config_;
   FenceMonitor fence_monitor_;
   SimulatedDisk disk_;
+  storage::StoreIdentity store_identity_{.machine = 1, .directory = 1};
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<memory::MemoryCore> core_;
 };

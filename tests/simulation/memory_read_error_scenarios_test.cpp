@@ -94,6 +94,8 @@ TEST_P(ReadErrorScenario, LastingErrorsAtAStartLoseNothing) {
         0);
   }
   simulation.heal();
+  // Three disks are a bare majority. The other two nodes do not start.
+  simulation.attest_disks(node_indexes);
   simulation.end_outage();
   simulation.run_for(random.draw_duration(100ms, 3s));
   for (const uint32_t index : failed_nodes) {

@@ -153,15 +153,31 @@ TEST_F(MemoryScenario, PowerCutOfEveryNodeLosesNothing) {
   }
 }
 
-TEST_F(MemoryScenario, ServiceResumesWhenOnlyThreeNodesReturnFromAPowerCut) {
+TEST_F(MemoryScenario, ServiceResumesWhenOnlyFourNodesReturnFromAPowerCut) {
+  run_load(1s);
+  for (Process* node : simulation.get_memory_nodes()) {
+    node->cut_power();
+  }
+  for (Process* node : simulation.get_memory_nodes({0, 2, 3, 4})) {
+    simulation.run_for(2s);
+    node->start();
+  }
+  simulation.end_outage();
+  ASSERT_TRUE(simulation.wait_until([&] { return sum_node_metric("healthy") == 4; }));
+  EXPECT_EQ(sum_node_metric("rejoins_total", "disk"), 4);
+}
+
+TEST_F(MemoryScenario, ServiceResumesWhenOnlyThreeNodesReturnAndTheOperatorAttestsThem) {
   run_load(1s);
   for (Process* node : simulation.get_memory_nodes()) {
     node->cut_power();
   }
   for (Process* node : simulation.get_memory_nodes({0, 2, 4})) {
-    simulation.run_for(2s);
     node->start();
+    simulation.run_for(2s);
   }
+  EXPECT_EQ(sum_node_metric("waiting"), 3);
+  simulation.attest_disks({0, 2, 4});
   simulation.end_outage();
   ASSERT_TRUE(simulation.wait_until([&] { return sum_node_metric("healthy") == 3; }));
   EXPECT_EQ(sum_node_metric("rejoins_total", "disk"), 3);

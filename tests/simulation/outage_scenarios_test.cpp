@@ -107,6 +107,7 @@ TEST_F(OutageAtScale, BacklogDrainsWithinThreeSecondsOfAPowerCut) {
   std::ranges::for_each(get_nodes(), &Process::cut_power);
   run_load(5s);
   std::ranges::for_each(get_nodes({2, 3, 4}), &Process::start);
+  simulation.attest_disks({2, 3, 4});
   expect_prompt_recovery();
 }
 

@@ -159,6 +159,11 @@ void Simulation::start_replacement(const config::ReplaceNode& action,
   }
 }
 
+void Simulation::attest_disks(const std::vector<uint32_t>& indexes) {
+  add_scripted_peer(kOperatorPrincipal)
+      .send_to(get_memory_nodes(indexes), memory::OperatorRequest{memory::VoteFromDisk{}});
+}
+
 Epoch Simulation::get_epoch() const {
   Epoch epoch;
   for (const MemoryProcess& node : memory_nodes_) {

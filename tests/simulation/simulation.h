@@ -103,6 +103,9 @@ class Simulation {
   // disk.
   void start_replacement(const config::ReplaceNode& action, const crypto::PrivateKey& new_key);
 
+  // Sends `admin vote-from-disk` to the memory nodes with `indexes`, once each is reachable.
+  void attest_disks(const std::vector<uint32_t>& indexes);
+
   // The highest epoch of a running memory node, and its leader.
   [[nodiscard]] Epoch get_epoch() const;
   [[nodiscard]] ReplicaProcess& get_leader();

@@ -55,6 +55,9 @@ struct PermissionTable {
   // Set while kAbstaining. It is below `restart_epoch` if the node voted from disk after its last
   // restart but lost data in an earlier one.
   std::optional<Epoch> abstention_epoch;
+  // Set while the node votes from a disk that may have been rolled back: its regions up to and
+  // including this epoch can lack a suffix.
+  std::optional<Epoch> unverified_epoch;
   // Set from a write that is refused for lack of disk space until there is space again.
   bool is_disk_full = false;
   // The seek key at which the retained history starts; 0 if nothing was removed.
@@ -63,8 +66,8 @@ struct PermissionTable {
   uint64_t max_checkpoint_interval_bytes = UINT64_MAX;
   PublishedHealth health;
   FENCELINE_FIELDS(node_incarnation, epoch, grant_holder, voting_state, restart_epoch,
-                   abstention_epoch, is_disk_full, retained_seek_key, max_checkpoint_interval_bytes,
-                   health)
+                   abstention_epoch, unverified_epoch, is_disk_full, retained_seek_key,
+                   max_checkpoint_interval_bytes, health)
 
   // Whether the node refuses writes in `other` because it restarted. The leader of `other` raises
   // the round to readmit it.

@@ -418,8 +418,13 @@ struct RetentionEstimate {
   [[nodiscard]] uint64_t get_removed_count() const { return seek_key_after - seek_key_before; }
 };
 
-// A restarted node whose disk was synced votes without waiting for its peers.
-struct VoteFromDisk {};
+// States that the node's disk was not rolled back. A restarted node whose disk was synced then
+// votes without waiting for its peers, and is no longer unverified.
+struct VoteFromDisk {
+  // Also states, of a store that is a copy, that the original no longer exists.
+  bool is_former_store_erased = false;
+  FENCELINE_FIELDS(is_former_store_erased)
+};
 
 // Ends the node's part in its generation, for good. It then shows all that its disk holds to the
 // operator, and serves nobody else until it enters generation `next_number` or a later one.

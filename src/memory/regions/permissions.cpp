@@ -65,6 +65,7 @@ PermissionTable Permissions::make_table(bool is_withheld) const {
           .voting_state = is_withheld ? VotingState::kWaiting : control.get_voting_state(),
           .restart_epoch = control.restart_epoch,
           .abstention_epoch = control.abstention_epoch,
+          .unverified_epoch = control.get_unverified_epoch(),
           .is_disk_full = context_.state.is_disk_full(),
           .retained_seek_key = context_.state.get_history().get_retained_seek_key(),
           .max_checkpoint_interval_bytes = context_.config.tuning.get_max_checkpoint_interval(),

@@ -41,6 +41,28 @@ DiskTrust assess_disk(const storage::Store& store) {
   }
 }
 
+bool is_store_copied(const NodeContext& context) {
+  const storage::StoreIdentity recorded = context.state.get_control().store_identity;
+  return recorded != storage::StoreIdentity{} &&
+         context.store_identity != storage::StoreIdentity{} && recorded != context.store_identity;
+}
+
+bool is_store_from_other_machine(const NodeContext& context) {
+  return is_store_copied(context) &&
+         context.state.get_control().store_identity.machine != context.store_identity.machine;
+}
+
+void record_store_identity(NodeContext& context) {
+  const ControlState& current = context.state.get_control();
+  if (!current.is_waiting && !context.is_store_unconfirmed &&
+      context.store_identity != storage::StoreIdentity{} &&
+      current.store_identity != context.store_identity) {
+    ControlState control = current;
+    control.store_identity = context.store_identity;
+    context.state.write_control(control);
+  }
+}
+
 void check_own_key(NodeContext& context) {
   const storage::Store& store = context.state.get_store();
   const ControlState& control = context.state.get_control();

@@ -12,6 +12,14 @@ namespace fenceline::memory {
 // What the store's own files show.
 [[nodiscard]] DiskTrust assess_disk(const storage::Store& store);
 
+// Whether the node last voted with this store in another directory or on another machine, where the
+// original may still exist.
+[[nodiscard]] bool is_store_copied(const NodeContext& context);
+// Whether that was another machine. A mark that was copied along then proves nothing.
+[[nodiscard]] bool is_store_from_other_machine(const NodeContext& context);
+// Stores the current identity once the node votes.
+void record_store_identity(NodeContext& context);
+
 // Makes the node wait if its store has format 1 or 2, whose manifest names no key version, and
 // lacks the replacement that gave the node its key. Call it before the node saves a snapshot.
 void check_own_key(NodeContext& context);

@@ -19,17 +19,23 @@ uint32_t count_peers(const PeerTable& peers, Predicate predicate) {
                        [&](const auto& entry) { return predicate(entry.second); });
 }
 
+bool is_active(const Peer& peer) { return peer.status.is_active(); }
+
+bool has_intact_disk(const Peer& peer) { return peer.status.control.has_intact_disk(); }
+
 }  // namespace
 
 Rejoin::Rejoin(NodeContext& context, const PeerTable& peers) : context_(context), peers_(peers) {
   const DiskCondition condition = context.state.get_store().get_condition();
-  if (condition == DiskCondition::kCurrent || context.state.get_control().is_sealed()) {
+  const bool is_current =
+      condition == DiskCondition::kCurrent && !is_store_from_other_machine(context);
+  if (is_current || context.state.get_control().is_sealed()) {
     return;
   }
   is_first_start_ = condition == DiskCondition::kFormatted;
   ControlState control = context.state.get_control();
   // A rollback that a peer has shown stays known until the node has rejoined.
-  if (!control.is_waiting || condition != DiskCondition::kMarkMissing ||
+  if (!control.is_waiting || condition > DiskCondition::kMarkMissing ||
       !control.may_have_old_disk()) {
     control.start_waiting(assess_disk(context.state.get_store()));
   }
@@ -39,10 +45,11 @@ Rejoin::Rejoin(NodeContext& context, const PeerTable& peers) : context_(context)
                            fmt::format("first start; a new cluster waits for all {} memory nodes",
                                        context.config.get_memory_node_count()));
   } else {
-    context.host.write_log(
-        wire::LogLevel::kWarning,
-        fmt::format("disk condition is {}; waiting for {} voting peers before voting",
-                    to_string(condition), context.config.get_quorums().memory_majority));
+    context.host.write_log(wire::LogLevel::kWarning,
+                           fmt::format("disk condition is {}{}; waiting for {} peers before voting",
+                                       to_string(condition),
+                                       is_store_copied(context) ? ", and the store is a copy" : "",
+                                       context.config.get_quorums().memory_majority));
   }
 }
 
@@ -62,33 +69,29 @@ void Rejoin::advance_state() {
     record_rollback();
     return;
   }
-  if (control.is_waiting && has_voting_quorum()) {
-    announce_rejoin();
-  }
-  if (control.is_waiting && has_merged_counts && is_rejoin_witnessed()) {
+  if (control.is_waiting && collect_witnesses(is_active) && has_merged_counts) {
     start_abstention();
   } else if (has_recovered()) {
     become_healthy();
   } else if (control.is_withholding_disk() && is_site_restart()) {
-    if (control.disk_trust == DiskTrust::kSynced) {
-      vote_from_disk();
-    } else if (control.disk_trust == DiskTrust::kLossy &&
-               !std::exchange(has_reported_loss_, true)) {
-      context_.host.write_log(
-          wire::LogLevel::kError,
-          "a majority of the memory nodes restarted, and this disk was not synced or is damaged; "
-          "if the cluster does not resume, run `fenceline admin accept-loss`");
+    if (control.disk_trust != DiskTrust::kSynced) {
+      report_unusable_disk();
+    } else if (!control.is_waiting || (collect_witnesses(has_intact_disk) && has_merged_counts)) {
+      vote_from_disk(DiskTrust::kSynced);
     }
   }
 }
 
-Result<> Rejoin::force_vote() {
+Result<> Rejoin::force_vote(const VoteFromDisk& command) {
   const ControlState& control = context_.state.get_control();
   // A node that mirrors after a loss of data votes in its epoch, and has no older regions to show.
   const bool is_voting_after_loss =
       !control.is_waiting && control.knows_regions_of(control.epoch) &&
       (control.disk_trust != DiskTrust::kSynced || !control.is_withholding_disk());
   if (control.get_voting_state() == VotingState::kVoting || is_voting_after_loss) {
+    if (control.get_unverified_epoch() && !vote_from_disk(DiskTrust::kAttested)) {
+      return make_disk_full_error();
+    }
     context_.is_store_unconfirmed = false;
     return {};
   }
@@ -112,7 +115,15 @@ Result<> Rejoin::force_vote() {
                       "the disk was not synced or is damaged, so it may lack acknowledged orders; "
                       "use accept-loss to vote with it");
   }
-  if (!vote_from_disk()) {
+  // Too few peers would learn of this run to expose the original if it started again.
+  if (control.is_waiting && is_store_copied(context_) && !command.is_former_store_erased) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the data directory was copied or moved since the node last voted; start {} "
+                      "other memory nodes, or erase the original directory and add "
+                      "--former-store-erased",
+                      context_.config.get_quorums().memory_majority);
+  }
+  if (!vote_from_disk(DiskTrust::kAttested)) {
     return make_disk_full_error();
   }
   context_.is_store_unconfirmed = false;
@@ -124,6 +135,13 @@ void Rejoin::collect_metrics(Metrics& metrics) const {
   const bool is_waiting = control.is_waiting || context_.is_store_unconfirmed;
   metrics.add_gauge("waiting", is_waiting ? 1 : 0);
   metrics.add_gauge("voting", !is_waiting && control.knows_regions_of(control.epoch) ? 1 : 0);
+  // Readers need none of the node's regions below its checkpoint.
+  const Epoch checkpoint_epoch = context_.state.get_trim_point().epoch;
+  const bool is_current = !control.is_waiting && control.abstention_epoch < checkpoint_epoch &&
+                          control.get_unverified_epoch() < checkpoint_epoch;
+  metrics.add_gauge("store_current", is_current ? 1 : 0);
+  metrics.add_gauge("store_unverified", !is_current && control.disk_trust == DiskTrust::kSynced &&
+                                            control.lost_epoch < checkpoint_epoch);
   metrics.add_counter("rejoins_total", abstention_count_, {"method", "abstention"});
   metrics.add_counter("rejoins_total", disk_vote_count_, {"method", "disk"});
   for (MemoryNodeId id; id.value < context_.config.get_memory_node_count(); ++id.value) {
@@ -153,7 +171,7 @@ void Rejoin::advance_first_start() {
     context_.host.write_log(wire::LogLevel::kWarning,
                             "the disk is newly formatted but a peer has met this node before; "
                             "rejoining as a node with an empty disk");
-  } else if (has_voting_quorum() ||
+  } else if (has_peer_majority(is_active) ||
              (has_heard_all_peers && count_peers(peers_, is_reliable) + 1 >=
                                          context_.config.get_quorums().memory_majority)) {
     record_met_nodes();
@@ -197,9 +215,20 @@ void Rejoin::record_rollback() {
   }
 }
 
-bool Rejoin::has_voting_quorum() const {
-  const auto is_voting = [](const Peer& peer) { return peer.status.is_active(); };
-  return count_peers(peers_, is_voting) >= context_.config.get_quorums().memory_majority;
+bool Rejoin::has_peer_majority(PeerPredicate predicate) const {
+  return count_peers(peers_, predicate) >= context_.config.get_quorums().memory_majority;
+}
+
+bool Rejoin::collect_witnesses(PeerPredicate is_witness) {
+  if (!has_peer_majority(is_witness)) {
+    return false;
+  }
+  announce_rejoin();
+  const auto has_stored_rejoin = [&](const Peer& peer) {
+    return is_witness(peer) &&
+           peer.status.control.get_rejoin_count(context_.id) == announced_count_;
+  };
+  return count_peers(peers_, has_stored_rejoin) >= context_.config.get_quorums().memory_majority;
 }
 
 void Rejoin::announce_rejoin() {
@@ -213,14 +242,6 @@ void Rejoin::announce_rejoin() {
   if (context_.state.write_control(control)) {
     announced_count_ = control.get_rejoin_count(context_.id);
   }
-}
-
-bool Rejoin::is_rejoin_witnessed() const {
-  const auto is_witness = [&](const Peer& peer) {
-    return peer.status.is_active() &&
-           peer.status.control.get_rejoin_count(context_.id) == announced_count_;
-  };
-  return count_peers(peers_, is_witness) >= context_.config.get_quorums().memory_majority;
 }
 
 // The restarts must overlap. Statuses of different ages could otherwise add up to a majority while
@@ -245,30 +266,50 @@ bool Rejoin::has_recovered() const {
          state.get_trim_point().epoch > *control.restart_epoch && has_whole_history;
 }
 
-void Rejoin::start_abstention() {
-  ControlState control = context_.state.get_control();
+// A fence is complete on q nodes, so q peers with intact disks include one that has entered its
+// epoch. A disk that lost a suffix must not let a leader write those registers again.
+void Rejoin::fence_known_epochs(ControlState& control) const {
   for (const auto& [id, peer] : peers_) {
     control.enter_epoch(peer.status.control.epoch);
   }
   control.grant_holder = {};
   control.restart_epoch = control.epoch;
+}
+
+void Rejoin::start_abstention() {
+  ControlState control = context_.state.get_control();
+  fence_known_epochs(control);
   control.abstention_epoch = control.epoch;
   if (commit_transition(control, "rejoined; abstaining until the leader raises the round")) {
     ++abstention_count_;
   }
 }
 
-bool Rejoin::vote_from_disk() {
+bool Rejoin::vote_from_disk(DiskTrust trust) {
   ControlState control = context_.state.get_control();
+  const bool was_withholding_disk = control.is_withholding_disk();
   if (control.is_waiting) {
-    // A disk that lost a suffix must not let a live leader write those registers again.
-    control.grant_holder = {};
-    control.restart_epoch = control.epoch;
+    fence_known_epochs(control);
   }
   control.abstention_epoch = control.lost_epoch;
-  const bool is_stored = commit_transition(control, "voting from disk");
-  disk_vote_count_ += is_stored ? 1 : 0;
+  control.disk_trust = trust;
+  const bool is_stored = commit_transition(
+      control, trust == DiskTrust::kAttested
+                   ? "voting from disk; the operator states that it was not rolled back"
+                   : fmt::format("voting from disk; the next opening reads {} memory nodes",
+                                 context_.config.get_quorums().memory_majority + 1));
+  disk_vote_count_ += is_stored && was_withholding_disk ? 1 : 0;
   return is_stored;
+}
+
+void Rejoin::report_unusable_disk() {
+  if (context_.state.get_control().disk_trust == DiskTrust::kLossy &&
+      !std::exchange(has_reported_loss_, true)) {
+    context_.host.write_log(
+        wire::LogLevel::kError,
+        "a majority of the memory nodes restarted, and this disk was not synced or is damaged; "
+        "if the cluster does not resume, run `fenceline admin accept-loss`");
+  }
 }
 
 void Rejoin::become_healthy() {

@@ -1,11 +1,11 @@
 """RD10, OP11: a clean stop and reboot of a deciding quorum keeps every slot without `accept-loss`.
 
-With memory durability, memory-3 and memory-4 are down, and the others stop cleanly and reboot. With
---control all 5 nodes run until the reboot.
+With memory durability, memory-3 and memory-4 are down, and the others stop cleanly and reboot.
+Three intact disks need `vote-from-disk`. With --control all 5 nodes run until the reboot.
 """
 import time
 
-from cluster_harness import Cluster
+from cluster_harness import Cluster, run_checked
 from restore_helpers import commit_orders, read_stream, remove_runtime_directory, start_memory_nodes
 from verdict import IS_CONTROL, finish
 
@@ -26,6 +26,8 @@ with Cluster("--durability", "memory") as cluster:
         cluster.nodes["memory", node_id].wait()
         remove_runtime_directory(cluster, node_id)
     start_memory_nodes(cluster, range(5))
+    if not IS_CONTROL:
+        run_checked(cluster, "admin", "vote-from-disk")
     next_slot = commit_orders(cluster, 1)
     code, orders, errors = read_stream(cluster, timeout=30)
     slot_count = sum(ORDER_COUNTS)

@@ -27,6 +27,8 @@ with Cluster(tuning=SMALL) as cluster:
     limit_peer_bandwidth(cluster, 1000)
     for node_id in (2, 3, 4):
         cluster.start("memory", node_id, group=get_group_id(NODES[node_id]))
+    wait_until(lambda: all(cluster.metrics("memory", node_id) for node_id in (2, 3, 4)), 20)
+    run_checked(cluster, "admin", "vote-from-disk")
 
     def are_nodes_voting() -> bool:
         return all(cluster.metrics("memory", node_id).get("waiting") == 0 for node_id in (2, 3, 4))

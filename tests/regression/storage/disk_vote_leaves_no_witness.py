@@ -1,19 +1,18 @@
-"""P1, DS3: a node that votes from its disk raises no rejoin count, so peers confirm its former
-store.
+"""P1, DS3: a copy of a store voted through `vote-from-disk` without witnesses, so peers later
+confirmed the original, and acknowledged orders were lost.
 
 While memory-3 and memory-4 are stopped, the data directory of memory-0 is copied to another host,
-which has its own runtime directory, and `vote-from-disk` resumes trading. Later memory-0 returns to
-its first host. --control moves the node while all peers run, so that it rejoins by abstention.
+which has its own runtime directory. The command must refuse the copy until the operator states that
+the original is erased. Later memory-0 returns to its first host. --control moves the node while all
+peers run, so that it rejoins by abstention and the original can stay.
 """
 import json
 import shutil
 
-from cluster_harness import NODES, Cluster, get_memory_states, wait_until
+from cluster_harness import NODES, Cluster, get_data_directory, get_memory_states, wait_until
 from operator_support import stop_nodes
 from restore_helpers import commit_orders, read_stream
-from verdict import IS_CONTROL, expect_failure, fail_setup, finish
-
-expect_failure()
+from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()
@@ -28,7 +27,13 @@ with Cluster() as cluster:
         cluster.start(*node)
     if not IS_CONTROL:
         wait_until(lambda: get_memory_states(cluster)[:3] == ["waiting", "healthy", "healthy"], 10)
-        print("vote-from-disk:", cluster.run("admin", "vote-from-disk")[0])
+        code, _, errors = cluster.run("admin", "vote-from-disk")
+        print("vote-from-disk:", code, errors)
+        # The operator erases the original only when told to.
+        if code == 1 and "--former-store-erased" in errors:
+            for path in get_data_directory(cluster, 0).iterdir():
+                path.unlink()
+            print("with the flag:", cluster.run("admin", "vote-from-disk", "--former-store-erased"))
     if not wait_until(lambda: get_memory_states(cluster)[:3] == ["healthy"] * 3, 20):
         fail_setup(f"memory-0 did not rejoin on the second host: {cluster.states()}")
     for node in NODES[3:5]:

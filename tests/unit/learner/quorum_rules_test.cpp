@@ -156,6 +156,64 @@ TEST_F(QuorumRules, ReadSetMustBeExactlyAMajorityOfExistingNodes) {
   EXPECT_EQ(make_plan(0b100011), std::nullopt);
 }
 
+memory::TableReport make_unverified_table(Epoch unverified_epoch) {
+  memory::TableReport report = make_table(kRecoveryEpoch);
+  report.table.unverified_epoch = unverified_epoch;
+  return report;
+}
+
+TEST_F(QuorumRules, UnverifiedMemberNeedsAFourthUntilTheBaseIsInALaterEpoch) {
+  send_from({2}, make_unverified_table(kFastEpoch));
+  report_log(kAllNodes, fast_log.add_batches("a"));
+  EXPECT_EQ(make_plan(0b11100), std::nullopt);
+  EXPECT_NE(make_plan(0b11110), std::nullopt);
+  EXPECT_NE(make_plan(0b11010), std::nullopt);
+  EXPECT_EQ(make_plan(0b11011), std::nullopt);
+  EXPECT_EQ(make_plan(0b11111), std::nullopt);
+
+  report_log({3, 4}, ScriptedLog::open_first(kNextEpoch));
+  EXPECT_NE(make_plan(0b11100), std::nullopt);
+}
+
+TEST_F(QuorumRules, TieInAReadSetOfFourIsBrokenAlikeByEveryReader) {
+  ReaderFixture other_reader;
+  for (ReaderFixture* reader : {static_cast<ReaderFixture*>(this), &other_reader}) {
+    reader->send_from(kAllNodes, make_unverified_table(kFastEpoch));
+  }
+  report_log({0, 1}, fast_log.add_batches("a"));
+  report_log({2, 3}, fast_log.add_batches("b"));
+  other_reader.report_log({3, 2}, fast_log.add_batches("b"));
+  other_reader.report_log({1, 0}, fast_log.add_batches("a"));
+  EXPECT_EQ(make_plan(0b01111).value().base.batch_count, 1);
+  EXPECT_EQ(make_plan(0b01111), plan_recovery(config, other_reader.client.get_remote().get_views(),
+                                              0b01111, kRecoveryEpoch));
+}
+
+TEST_F(QuorumRules, EveryReadSetRecoversADecisionThatOneRolledBackDiskLacks) {
+  EXPECT_TRUE(rc::check([] {
+    ReaderFixture learner;
+    ReaderFixture reader;
+    reader.send_from(kAllNodes, make_unverified_table(kFastEpoch));
+    const auto rolled_back_node = *rc::gen::inRange(0U, 5U);
+    for (const uint32_t node : kAllNodes) {
+      auto batches = *rc::gen::container<std::string>(4, rc::gen::element('a', 'a', 'a', 'a', 'b'));
+      learner.report_log({node}, learner.fast_log.add_batches(batches));
+      if (node == rolled_back_node) {
+        batches.resize(*rc::gen::inRange(0U, 4U));
+      }
+      reader.report_log({node}, reader.fast_log.add_batches(batches));
+    }
+    const auto views = reader.client.get_remote().get_views();
+    const memory::LogPrefix decided = learner.client.get_decision().position.prefix;
+    const auto plans = list_recovery_plans(reader.config, views, 0b11111, kRecoveryEpoch);
+    RC_ASSERT(plans.size() == 5U);
+    for (const RecoveryPlan& plan : plans) {
+      RC_ASSERT(plan.base.prefix.length >= decided.length);
+      RC_ASSERT(find_log(views, plan.base.prefix)->copy.contains(decided));
+    }
+  }));
+}
+
 TEST_F(QuorumRules, EveryMajorityRecoversWhatAnEquivocatingLeaderGotDecided) {
   EXPECT_TRUE(rc::check([] {
     ReaderFixture reader;

@@ -111,6 +111,17 @@ TEST_F(MovedNodeTest, PeersExposeTheStoreInASiteRestart) {
   EXPECT_FALSE(is_voting());
 }
 
+TEST_F(MovedNodeTest, PeersExposeTheStoreAfterItsCopyHasVotedInASiteRestart) {
+  const ScriptedLog log = start_log(1);
+  crash_nodes({4});
+  leave_former_host();
+  reboot_nodes({0, 1, 2, 3});
+  start_successor(log, kLaterEpoch, 3, {0, 1, 2});
+  return_to_former_host();
+  start_nodes({0, 3, 4});
+  EXPECT_FALSE(is_voting());
+}
+
 TEST_F(MovedNodeTest, NodeRejoinsOnlyOnceThreePeersHaveStoredTheRejoin) {
   start_log(1);
   crash_nodes({4});
@@ -139,6 +150,40 @@ TEST_F(MovedNodeTest, CurrentStoreServesItsWatchesOnceTwoPeersAnswer) {
   EXPECT_EQ(table.grant_holder, kLeaderIncarnation);
   EXPECT_FALSE(get_replica(0).get_received<LogReport>().empty());
   EXPECT_TRUE(get_node(0).is_healthy());
+}
+
+constexpr storage::StoreIdentity kOtherDirectory{.machine = 1, .directory = 2};
+constexpr storage::StoreIdentity kOtherMachine{.machine = 2, .directory = 1};
+
+TEST_F(MovedNodeTest, CopyVotesWithoutThreePeersOnlyIfItsOriginalIsErased) {
+  start_log(1);
+  crash_nodes({3, 4});
+  for (const storage::StoreIdentity identity : {kOtherDirectory, kOtherMachine}) {
+    get_node(0).set_store_identity(identity);
+    reboot_nodes({0});
+    EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message,
+                testing::HasSubstr("--former-store-erased"));
+    EXPECT_FALSE(is_voting());
+    EXPECT_TRUE(run_command(0, {VoteFromDisk{.is_former_store_erased = true}}).is_accepted);
+    EXPECT_TRUE(is_voting());
+    reboot_nodes({0});
+    EXPECT_TRUE(run_command(0, {VoteFromDisk{}}).is_accepted);
+  }
+}
+
+TEST_F(MovedNodeTest, MarkVouchesForACopyOnlyOnItsOwnMachine) {
+  start_log(1);
+  crash_nodes({0, 3, 4});
+  get_node(0).set_store_identity(kOtherDirectory);
+  start_nodes({0});
+  EXPECT_TRUE(is_voting());
+
+  crash_nodes({0});
+  get_node(0).set_store_identity(kOtherMachine);
+  start_nodes({0});
+  EXPECT_EQ(read_table(0).voting_state, VotingState::kWaiting);
+  start_nodes({3});
+  EXPECT_EQ(read_table(0).voting_state, VotingState::kAbstaining);
 }
 
 }  // namespace

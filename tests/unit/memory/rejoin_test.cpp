@@ -69,16 +69,54 @@ TEST_F(RejoinTest, SilentPeersAreNoReasonToVote) {
   EXPECT_EQ(read_summary(0).epochs.at(0).log.length, 3);
 }
 
-TEST_F(RejoinTest, ThreeRebootedNodesVoteFromDiskAndNeedANewRound) {
+TEST_F(RejoinTest, FourRebootedNodesVoteFromDiskAndNeedANewRound) {
   const ScriptedLog log = start_log(2);
   crash_nodes({3, 4});
   reboot_nodes({0, 1, 2});
-  for (uint32_t node = 0; node < 3; ++node) {
+  run_for(60s);
+  EXPECT_EQ(sum_metric(get_nodes({0, 1, 2}), "waiting"), 3);
+  reboot_nodes({3});
+  for (uint32_t node = 0; node < 4; ++node) {
     const SummaryReply summary = read_summary(node);
     EXPECT_FALSE(summary.table.abstains_from(kFirstEpoch));
     EXPECT_TRUE(summary.table.needs_epoch_above(kFirstEpoch));
+    EXPECT_EQ(summary.table.unverified_epoch, kFirstEpoch);
     EXPECT_EQ(summary.epochs.at(0).log, log.get_prefix(3));
   }
+}
+
+TEST_F(RejoinTest, NodeThatVotesFromDiskFencesTheHighestEpochOfItsPeers) {
+  start_log(2);
+  enter_epoch({1, 1}, {3});
+  reboot_nodes({});
+  EXPECT_EQ(read_table(0).unverified_epoch, (Epoch{1, 1}));
+  enter_epoch({1, 1}, {0});
+  EXPECT_EQ(read_table(0).grant_holder, Incarnation{});
+}
+
+TEST_F(RejoinTest, DiskStaysUnverifiedUntilACheckpointOfALaterEpoch) {
+  const ScriptedLog log = start_log(2);
+  reboot_nodes({});
+  const ScriptedLog next = start_successor(log, {0, 3}, 1);
+  crash_nodes({0});
+  start_nodes({0});
+  EXPECT_EQ(read_table(0).unverified_epoch, kFirstEpoch);
+  EXPECT_EQ(get_node(0).get_metric("store_unverified"), 1);
+  trim_log(next);
+  ASSERT_TRUE(wait_until_metric(0, "healthy", 1));
+  EXPECT_EQ(read_table(0).unverified_epoch, std::nullopt);
+  EXPECT_EQ(get_node(0).get_metric("store_current"), 1);
+}
+
+TEST_F(RejoinTest, OperatorsStatementLastsUntilTheNextReboot) {
+  start_log(2);
+  reboot_nodes({});
+  ASSERT_TRUE(run_command(0, {VoteFromDisk{}}).is_accepted);
+  crash_nodes({0});
+  start_nodes({0});
+  EXPECT_EQ(read_table(0).unverified_epoch, std::nullopt);
+  reboot_nodes({});
+  EXPECT_EQ(read_table(0).unverified_epoch, kFirstEpoch);
 }
 
 TEST_F(RejoinTest, ThirdRebootInARowDropsAllThreeAbstentions) {
@@ -115,7 +153,7 @@ TEST_F(RejoinTest, OldDiskNeverVotesEvenAfterItsMarkIsGone) {
   get_node(0).restart_old(std::move(snapshot));
   run_for(1s);
   reboot_nodes({0, 1, 2});
-  EXPECT_EQ(read_table(1).voting_state, VotingState::kVoting);
+  EXPECT_TRUE(run_command(1, {VoteFromDisk{}}).is_accepted);
   EXPECT_EQ(read_table(0).voting_state, VotingState::kWaiting);
   EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("old or empty"));
 }
@@ -127,7 +165,7 @@ TEST_F(RejoinTest, PeersExposeADiskThatIsRolledBackDuringASiteRestart) {
   crash_nodes({});
   get_node(0).get_disk().restore_snapshot(std::move(snapshot));
   reboot_nodes({0, 1, 2});
-  EXPECT_EQ(read_table(1).voting_state, VotingState::kVoting);
+  EXPECT_TRUE(run_command(1, {VoteFromDisk{}}).is_accepted);
   EXPECT_EQ(read_table(0).voting_state, VotingState::kWaiting);
   crash_nodes({1, 2});
   reboot_nodes({0});
@@ -142,8 +180,9 @@ TEST_F(RejoinTest, ReplacedDiskThatHasNotCaughtUpIsNotTakenForARollback) {
       get_simulation().wait_until([&] { return read_table(0).abstention_epoch.has_value(); }));
   ASSERT_FALSE(read_summary(0).checkpoint);
   crash_nodes({});
-  reboot_nodes({0, 1, 2});
+  reboot_nodes({0, 1, 2, 3});
   EXPECT_EQ(read_table(0).voting_state, VotingState::kAbstaining);
+  EXPECT_EQ(get_node(0).get_metric("rejoins_total", "disk"), 1);
 }
 
 TEST_F(RejoinTest, CheckpointMirroredAfterARebootIsNotTakenForARollback) {
