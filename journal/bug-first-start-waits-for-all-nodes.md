@@ -13,7 +13,7 @@ reformatted node and those that never ran, so a first start needs all.
 
 ## Fix
 
-**Open.** The fix stays, because the loss was worse. The simulator still reports such seeds.
+None is possible, so this is a limit, which `docs/memory-nodes.md` states under "Restarts". The simulator still reports such seeds.
 
 No rule starts with a node missing and keeps that protection. Take any set S of nodes that omits node x, and two runs:
 
@@ -30,7 +30,7 @@ and the one that never ran would replace the log. A cluster with two nodes down 
 
 ## Tests
 
-`NewClusterScenario.TradesWhileOneMemoryNodeIsCutOff` is expected to fail.
+`NewClusterScenario.WaitsUntilEveryMemoryNodeHasAnswered` requires the wait, and service within 5 s of its end.
 
 Seed 3472 of `bbb220f` is probably the same bug. A node crashes before its first start is durable, and returns formatted. Under lasting link cuts it keeps waiting,
 and no session opens. This is from the seed's log; it was not reduced to a scenario.

@@ -35,6 +35,7 @@ set(CPACK_PACKAGE_CONTACT "Fenceline maintainers")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS libexpected-dev)
+# The gateway's unit reloads it with the kill of procps.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libexpected-dev, procps")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS python3)
 include(CPack)

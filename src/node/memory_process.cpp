@@ -5,6 +5,7 @@
 #include "memory/memory_core.h"
 #include "migration/upgrade_gate.h"
 #include "net/status_query.h"
+#include "node/data_volume.h"
 #include "node/interrupt_core_poller.h"
 #include "node/node_process.h"
 #include "storage/posix_store.h"
@@ -92,8 +93,15 @@ Result<> run_memory_node(const std::filesystem::path& directory, MemoryNodeId id
   }
   const auto run_core = [&](NodeRuntime& runtime, const config::ClusterConfig& config,
                             const crypto::PrivateKey& key) -> Result<> {
+    FENCELINE_RETURN_IF_ERROR(check_data_volume(directory, id));
     const auto disk = storage::open_node_disk(directory, config, id);
     FENCELINE_RETURN_IF_ERROR(disk);
+    if (const Result<> recorded = record_data_volume(directory, id); !recorded) {
+      runtime.get_host().write_log(
+          wire::LogLevel::kWarning,
+          fmt::format("{}; the node cannot notice if it starts before its data volume is mounted",
+                      recorded.error().message));
+    }
     const auto runtime_directory_lock = storage::lock_runtime_directory(directory, config, id);
     FENCELINE_RETURN_IF_ERROR(runtime_directory_lock);
     storage::remove_orphaned_runtime_directories(config);

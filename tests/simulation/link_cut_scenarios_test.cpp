@@ -386,17 +386,15 @@ TEST(ManyReplicasScenario, RaisedTimeoutIsNotSpentAtIsolatedReplicas) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST(NewClusterScenario, TradesWhileOneMemoryNodeIsCutOff) {
+// The four could be reformatted nodes of a cluster whose orders the fifth holds.
+TEST(NewClusterScenario, WaitsUntilEveryMemoryNodeHasAnswered) {
   Simulation simulation;
   simulation.get_network().cut_both_ways(simulation.get_memory_nodes({4}),
                                          simulation.get_memory_nodes({0, 1, 2, 3}));
-  const bool is_ready = simulation.wait_until_ready();
+  EXPECT_FALSE(simulation.wait_until_ready());
   simulation.heal();
   simulation.end_outage();
-  ASSERT_THAT(check_promises(simulation), IsEmpty());
-  if (!is_ready) {
-    GTEST_SKIP() << "known issue: the first start needs all memory nodes";
-  }
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
 // One of nine replicas is connected at any time. The client tries them in ascending order.
