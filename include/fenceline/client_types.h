@@ -59,7 +59,8 @@ struct SlotContent {
   uint64_t slot = 0;
   // Unix time of the slot's batch.
   int64_t timestamp_ns = 0;
-  uint32_t client_id = 0;
+  // The reading client. Empty if the slot belongs to another client, whom no replica names.
+  std::optional<uint32_t> client_id;
   // Empty if the slot belongs to another client, or is void.
   std::optional<OwnOrder> own_order;
   // Set if the slot is void because it holds a message of this client.

@@ -15,8 +15,11 @@ struct ReadOptions {
 };
 
 std::string format_slot_content(const SlotContent& content) {
-  std::string json = fmt::format(R"({{"slot": {}, "timestamp_ns": {}, "client": {})", content.slot,
-                                 content.timestamp_ns, content.client_id);
+  std::string json =
+      fmt::format(R"({{"slot": {}, "timestamp_ns": {})", content.slot, content.timestamp_ns);
+  if (content.client_id) {
+    json += fmt::format(R"(, "client": {})", *content.client_id);
+  }
   if (content.own_order) {
     json += ", ";
     append_payload_member(json, content.own_order->payload);

@@ -65,9 +65,17 @@ void AnswerBuilder::add_record(const session::EntryRecord& record) {
   next_.reset();
   const session::EntryReference& entry = record.entry;
   const session::EntryReference& previous = record.previous;
+  if (record.client != client_) {
+    if (std::holds_alternative<session::SlotQuery>(query_)) {
+      foreign_slot_ = {record.timestamp};
+    }
+    return;
+  }
   const Overloaded add{
       [](const session::StatusQuery& /*status*/) {},
-      [&](const session::SlotQuery& /*slot*/) { keep_record(record, record.client == client_); },
+      [&](const session::SlotQuery& /*slot*/) {
+        keep_record(record, /*should_keep_payload=*/true);
+      },
       [&](const session::AttestationQuery& range) {
         if (entry.session == range.session && entry.sequence - range.first_sequence < range.count) {
           attestations_.push_back(record.get_attestation());
@@ -82,9 +90,6 @@ void AnswerBuilder::add_record(const session::EntryRecord& record) {
         }
       },
       [&](const session::SeriesQuery& series) {
-        if (record.client != client_) {
-          return;
-        }
         if (record.get_last_slot() <= series.max_slot) {
           keep_record(record, /*should_keep_payload=*/true);
         }
@@ -104,6 +109,8 @@ Bytes AnswerBuilder::encode_answer() const {
     answer = session::Attestations{{attestations_.rbegin(), attestations_.rend()}};
   } else if (std::holds_alternative<session::SeriesQuery>(query_)) {
     answer = session::SeriesRecords{records_};
+  } else if (foreign_slot_) {
+    answer = *foreign_slot_;
   } else if (!records_.empty()) {
     answer = records_.front();
   }

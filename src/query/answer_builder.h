@@ -1,7 +1,8 @@
 // Computes the answer to a query by visiting the records of applied entries, newest first.
 //
-// Invariant: the answer depends only on the query and the decided history, and not on how far
-// beyond can_answer_query the replica is. Thread: that of its owner.
+// Invariants: the answer depends only on the query and the decided history, and not on how far
+// beyond can_answer_query the replica is. Of another client's record it holds only the timestamp.
+// Thread: that of its owner.
 #pragma once
 
 #include "query/history_replay.h"
@@ -39,6 +40,7 @@ class AnswerBuilder {
   session::Query query_;
   std::optional<EntryLocation> next_;
   std::vector<session::Attestation> attestations_;
+  std::optional<session::ForeignSlot> foreign_slot_;
   // The records point into `payloads_`.
   std::vector<session::EntryRecord> records_;
   std::vector<Bytes> payloads_;

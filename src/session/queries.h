@@ -22,7 +22,7 @@ struct StatusQuery {
   FENCELINE_FIELDS(nonce)
 };
 
-// Answered by the EntryRecord that holds `slot`, with its payload only if it is the client's own.
+// Answered by the EntryRecord that holds `slot` if it is the client's own, or else by ForeignSlot.
 struct SlotQuery {
   uint64_t slot = 0;
   FENCELINE_FIELDS(slot)
@@ -111,6 +111,14 @@ struct SeriesRecords {
 // Retention has removed an entry that the answer needs.
 struct OutOfRetention {};
 
-using Answer = std::variant<ClientStatus, EntryRecord, Attestations, SeriesRecords, OutOfRetention>;
+// The slot belongs to another client. Every other field of its EntryRecord would identify that
+// client or link its slots, so no answer holds a record of another client.
+struct ForeignSlot {
+  WallTime timestamp;
+  FENCELINE_FIELDS(timestamp)
+};
+
+using Answer = std::variant<ClientStatus, EntryRecord, Attestations, SeriesRecords, OutOfRetention,
+                            ForeignSlot>;
 
 }  // namespace fenceline::session

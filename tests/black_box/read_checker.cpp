@@ -70,13 +70,15 @@ void ReadChecker::check_slot_reply(const SlotReply& reply) {
   }
   const Event& expected = deliveries_[deliveries_.size() - 1 - distance];
   const bool is_own_order = reply.reader_id == expected.client_id;
-  if (!is_own_order && content.order_number != 0) {
-    summary_.violations.add_violation("P7", "client {} read the order of client {} at slot {}",
-                                      reply.reader_id, expected.client_id, content.slot);
+  if (!is_own_order && (content.order_number != 0 || content.client_id != kUndisclosedClientId)) {
+    summary_.violations.add_violation(
+        "P7", "client {} read the order or identifier of client {} at slot {}", reply.reader_id,
+        expected.client_id, content.slot);
   }
-  if (content.client_id != expected.client_id || content.timestamp_ns != expected.timestamp_ns ||
-      (is_own_order && (content.order_number != expected.order_number ||
-                        content.payload_hash != expected.payload_hash))) {
+  if (content.timestamp_ns != expected.timestamp_ns ||
+      (is_own_order &&
+       (content.client_id != expected.client_id || content.order_number != expected.order_number ||
+        content.payload_hash != expected.payload_hash))) {
     summary_.violations.add_violation(
         "P4", "client {} read slot {} as order {} of client {}, unlike the stream's {} of {}",
         reply.reader_id, content.slot, content.order_number, content.client_id,

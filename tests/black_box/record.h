@@ -43,7 +43,7 @@ enum class EventKind : uint8_t {
   kPeerCommitted,     // slot: another recorder has received this acknowledgment
   kReadIssued,        // read_id
   kLatestSlotRead,    // read_id, slot
-  kSlotRead,          // read_id, and the fields of kDelivered; `client_id` is the slot's
+  kSlotRead,          // read_id, and the fields of kDelivered; see kUndisclosedClientId
   kSlotNotFound,      // read_id, slot
   kReadFailed,        // read_id
   kSubscribed,        // A subscriber starts after the last delivered slot.
@@ -62,6 +62,8 @@ enum class EventKind : uint8_t {
 inline constexpr size_t kEventKindCount = static_cast<size_t>(EventKind::kRecordingFinished) + 1;
 // The `client_id` of the subscriber's own events.
 inline constexpr int64_t kSubscriberId = -1;
+// The `client_id` of a kSlotRead whose reply names no client.
+inline constexpr int64_t kUndisclosedClientId = -2;
 // ClientOptions::timeout of every recorded client.
 inline constexpr std::chrono::milliseconds kReadTimeout(60000);
 

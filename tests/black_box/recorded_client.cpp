@@ -203,22 +203,22 @@ void RecordedClient::read_history(int64_t first_number, int64_t last_number) {
 }
 
 void RecordedClient::read_slot(int64_t slot) {
-  client_->read_slot(
-      slot, [this, slot, read_id = begin_read()](const Result<SlotContent>& content) {
-        Event event{.kind = EventKind::kSlotNotFound, .slot = slot, .read_id = read_id};
-        if (content) {
-          event.kind = EventKind::kSlotRead;
-          event.client_id = content->client_id;
-          event.timestamp_ns = content->timestamp_ns;
-          if (const auto& order = content->own_order) {
-            event.order_number = order->order_number;
-            event.payload_hash = hash_payload(order->payload);
-          }
-        } else if (content.error().code != ErrorCode::kNotFound) {
-          return fail_read(read_id, content.error());
-        }
-        finish_read(event);
-      });
+  client_->read_slot(slot, [this, slot,
+                            read_id = begin_read()](const Result<SlotContent>& content) {
+    Event event{.kind = EventKind::kSlotNotFound, .slot = slot, .read_id = read_id};
+    if (content) {
+      event.kind = EventKind::kSlotRead;
+      event.client_id = content->client_id ? int64_t{*content->client_id} : kUndisclosedClientId;
+      event.timestamp_ns = content->timestamp_ns;
+      if (const auto& order = content->own_order) {
+        event.order_number = order->order_number;
+        event.payload_hash = hash_payload(order->payload);
+      }
+    } else if (content.error().code != ErrorCode::kNotFound) {
+      return fail_read(read_id, content.error());
+    }
+    finish_read(event);
+  });
 }
 
 void RecordedClient::read_latest_slot() {

@@ -161,7 +161,10 @@ TEST_F(CommandTest, ReadShowsAPayloadOnlyToItsOwner) {
   EXPECT_EQ(Json::parse(run_successfully({"read", "--client", "0", "--slot", "2"})).at("payload"),
             "two");
   const Json foreign = Json::parse(run_successfully({"read", "--client", "1", "--slot", "2"}));
-  EXPECT_EQ(foreign.at("client"), 0);
+  EXPECT_TRUE(foreign.contains("timestamp_ns"));
+  EXPECT_FALSE(foreign.contains("client"));
+  EXPECT_EQ(Json::parse(run_successfully({"read", "--client", "0", "--slot", "2"})).at("client"),
+            0);
   EXPECT_FALSE(foreign.contains("payload"));
   EXPECT_THAT(run_expecting_error({"read", "--client", "0", "--slot", "3"}), HasSubstr("slot 3"));
 }

@@ -28,14 +28,14 @@ void ClientProcess::read_slot(uint64_t slot) {
   // A later generation may abandon `known_slot`.
   const uint64_t generation = environment_.history.get_generation();
   const WaitTimer timer = start_timer(checker::Operation::kRead);
-  core_->read_slot(slot,
-                   [this, timer, known_slot, generation, slot](const Result<SlotContent>& content) {
-                     --pending_read_count_;
-                     if (core_->get_generation() == environment_.history.get_generation()) {
-                       environment_.history.record_slot_read(
-                           core_->get_generation() == generation ? known_slot : 0, slot, content);
-                     }
-                   });
+  core_->read_slot(
+      slot, [this, timer, known_slot, generation, slot](const Result<SlotContent>& content) {
+        --pending_read_count_;
+        if (core_->get_generation() == environment_.history.get_generation()) {
+          environment_.history.record_slot_read(
+              get_index(), core_->get_generation() == generation ? known_slot : 0, slot, content);
+        }
+      });
 }
 
 void ClientProcess::read_latest_slot() {

@@ -80,15 +80,18 @@ void History::record_latest_slot(uint32_t reader, uint64_t known_slot, uint64_t 
   max_read_slot_ = std::max(max_read_slot_, slot);
 }
 
-void History::record_slot_read(uint64_t known_slot, uint64_t slot,
+void History::record_slot_read(uint32_t reader, uint64_t known_slot, uint64_t slot,
                                const Result<SlotContent>& content) {
   if (!content && content.error().code != ErrorCode::kNotFound) {
     return;
   }
   ++completed_read_count_;
   if (content) {
-    slot_reads_.push_back(*content);
-    slot_reads_.back().slot = slot;
+    slot_reads_.emplace_back(reader, *content).second.slot = slot;
+    if (content->client_id.value_or(reader) != reader) {
+      report_violation("P7: client {} read that client {} holds slot {}", reader,
+                       *content->client_id, slot);
+    }
   } else if (slot <= known_slot) {
     report_violation("P4: slot {} was not found after slot {} was acknowledged", slot, known_slot);
   }
@@ -151,7 +154,7 @@ void History::record_generation(const config::Generation& generation, uint64_t l
     }
   }
   slots_.erase(slots_.upper_bound(last_slot), slots_.end());
-  std::erase_if(slot_reads_, [&](const SlotContent& read) { return read.slot > last_slot; });
+  std::erase_if(slot_reads_, [&](const auto& read) { return read.second.slot > last_slot; });
   known_slot_ = std::min(known_slot_, last_slot);
   max_read_slot_ = std::min(max_read_slot_, last_slot);
   decisions_.clear();
@@ -301,22 +304,27 @@ void History::check_skipped_orders() {
 }
 
 void History::check_slot_reads() {
-  // By expired slot: an earlier read, with the payload if any earlier read had it.
+  // By expired slot: an earlier read, with the client and payload if any earlier read had them.
   std::map<uint64_t, SlotContent> expired_slot_reads;
-  for (const SlotContent& content : slot_reads_) {
+  // By expired slot and reader: whether the first read reported the slot as the reader's own.
+  std::map<std::pair<uint64_t, uint32_t>, bool> is_own_slot;
+  for (const auto& [reader, content] : slot_reads_) {
+    const bool is_own = content.client_id.has_value();
     if (expired_slots_.contains(content.slot)) {
       SlotContent& earlier = expired_slot_reads.try_emplace(content.slot, content).first->second;
-      if (earlier.client_id != content.client_id || earlier.timestamp_ns != content.timestamp_ns ||
+      if (is_own_slot.try_emplace({content.slot, reader}, is_own).first->second != is_own ||
+          (is_own && earlier.client_id && earlier.client_id != content.client_id) ||
+          earlier.timestamp_ns != content.timestamp_ns ||
           (earlier.own_order && content.own_order &&
            earlier.own_order->payload != content.own_order->payload)) {
         report_violation("P4: two reads of expired slot {} differ", content.slot);
-      } else if (content.own_order) {
+      } else if (content.own_order || (is_own && !earlier.client_id)) {
         earlier = content;
       }
       continue;
     }
     const auto slot = slots_.find(content.slot);
-    bool is_equal = slot != slots_.end() && slot->second.client == content.client_id &&
+    bool is_equal = slot != slots_.end() && (slot->second.client == reader) == is_own &&
                     slot->second.timestamp_ns == content.timestamp_ns;
     if (is_equal && content.own_order) {
       const std::optional<size_t> index = slot->second.order_index;

@@ -100,7 +100,8 @@ class History {
   void record_expired_slot(uint64_t slot) { expired_slots_.insert(slot); }
   // In both reads, `known_slot` is get_known_slot() at the time of the call.
   void record_latest_slot(uint32_t reader, uint64_t known_slot, uint64_t slot);
-  void record_slot_read(uint64_t known_slot, uint64_t slot, const Result<SlotContent>& content);
+  void record_slot_read(uint32_t reader, uint64_t known_slot, uint64_t slot,
+                        const Result<SlotContent>& content);
   void record_decision(std::string_view replica, uint64_t entry_count,
                        const crypto::Digest& digest);
   // A checkpoint that a correct replica signed or a memory node installed.
@@ -164,7 +165,8 @@ class History {
   std::map<uint64_t, memory::Checkpoint> checkpoints_;
   BatchCounts longest_decisions_;
   BatchCounts shortest_bases_;
-  std::vector<SlotContent> slot_reads_;
+  // Each with its reader.
+  std::vector<std::pair<uint32_t, SlotContent>> slot_reads_;
   std::vector<ResumptionRecord> resumptions_;
   uint64_t known_slot_ = 0;
   // Records of epochs before it are ignored.

@@ -124,14 +124,20 @@ TEST_F(PlantedViolation, StaleLatestSlotBreaksP4) {
 
 TEST_F(PlantedViolation, MissingAcknowledgedSlotBreaksP4) {
   commit_order(1);
-  history.record_slot_read(1, 1, tl::make_unexpected(Error{ErrorCode::kNotFound}));
+  history.record_slot_read(0, 1, 1, tl::make_unexpected(Error{ErrorCode::kNotFound}));
   EXPECT_THAT(check_history(), Contains(StartsWith("P4")));
 }
 
 TEST_F(PlantedViolation, WrongSlotContentBreaksP4) {
   commit_order(1);
-  history.record_slot_read(1, 1, SlotContent{.slot = 1, .client_id = 3});
+  history.record_slot_read(3, 1, 1, SlotContent{.slot = 1, .client_id = 3});
   EXPECT_THAT(check_history(), Contains(StartsWith("P4")));
+}
+
+TEST_F(PlantedViolation, ReadThatNamesAnotherClientBreaksP7) {
+  commit_order(1);
+  history.record_slot_read(3, 1, 1, SlotContent{.slot = 1, .client_id = 0});
+  EXPECT_THAT(check_history(), Contains(StartsWith("P7")));
 }
 
 TEST_F(PlantedViolation, LateOrderSessionAndReadBreakP5WhileOtherClientsTrade) {
@@ -251,14 +257,14 @@ TEST_F(PlantedViolationAfterLoss, DifferentReadsOfAnExpiredSlotBreakP4) {
   start_generation();
   history.record_expired_slot(2);
   deliver_first_order(2, 3);
-  history.record_slot_read(2, 2, SlotContent{});
-  history.record_slot_read(2, 2, SlotContent{.own_order = OwnOrder{.payload = "a"}});
-  history.record_slot_read(2, 2, SlotContent{.own_order = OwnOrder{.payload = "a"}});
-  history.record_slot_read(2, 2, SlotContent{});
+  history.record_slot_read(3, 2, 2, SlotContent{});
+  history.record_slot_read(3, 2, 2, SlotContent{.own_order = OwnOrder{.payload = "a"}});
+  history.record_slot_read(3, 2, 2, SlotContent{.own_order = OwnOrder{.payload = "a"}});
+  history.record_slot_read(3, 2, 2, SlotContent{});
   ASSERT_THAT(check_history(), IsEmpty());
-  history.record_slot_read(2, 2, SlotContent{.timestamp_ns = 1});
-  history.record_slot_read(2, 2, SlotContent{.client_id = 3});
-  history.record_slot_read(2, 2, SlotContent{.own_order = OwnOrder{.payload = "b"}});
+  history.record_slot_read(3, 2, 2, SlotContent{.timestamp_ns = 1});
+  history.record_slot_read(3, 2, 2, SlotContent{.client_id = 3});
+  history.record_slot_read(3, 2, 2, SlotContent{.own_order = OwnOrder{.payload = "b"}});
   const auto violation = StartsWith("P4: two reads of expired slot 2");
   EXPECT_THAT(check_history(), ElementsAre(violation, violation, violation));
 }

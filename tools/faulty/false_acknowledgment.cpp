@@ -19,6 +19,8 @@ Bytes falsify_answer(ByteView encoded) {
     falsify_status(*status);
   } else if (auto* record = std::get_if<session::EntryRecord>(&answer)) {
     record->client.value ^= 1U;
+  } else if (auto* foreign_slot = std::get_if<session::ForeignSlot>(&answer)) {
+    foreign_slot->timestamp += std::chrono::seconds(1);
   } else if (auto* attestations = std::get_if<session::Attestations>(&answer)) {
     for (session::Attestation& attestation : attestations->values) {
       attestation.digest.front() ^= 1U;

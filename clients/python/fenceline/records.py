@@ -38,12 +38,13 @@ class AddressedMessage(NamedTuple):
 class SlotContent(NamedTuple):
     """A slot. `order_number` and `payload` are None unless it holds the reader's own order.
 
-    `message` is None unless it holds a message that the reader sent.
+    `message` is None unless it holds a message that the reader sent. `client_id` is None if the
+    slot belongs to another client.
     """
 
     slot: int
     timestamp_ns: int
-    client_id: int
+    client_id: int | None
     order_number: int | None
     payload: bytes | None
     message: AddressedMessage | None = None

@@ -60,8 +60,12 @@ py::object to_python(const SlotContent& content) {
     message = py::make_tuple(content.own_message->recipient_id, content.own_message->order_number,
                              py::bytes(content.own_message->payload));
   }
-  return py::make_tuple(content.slot, content.timestamp_ns, content.client_id, order_number,
-                        payload, message);
+  py::object client_id = py::none();
+  if (content.client_id) {
+    client_id = py::int_(*content.client_id);
+  }
+  return py::make_tuple(content.slot, content.timestamp_ns, client_id, order_number, payload,
+                        message);
 }
 
 py::object to_python(const std::vector<OrderRange>& ranges) {

@@ -41,13 +41,14 @@ def test_read_only_client_does_not_disturb_the_session(running_cluster: Path) ->
         with Client(running_cluster, 2, is_read_only=True) as reader:
             assert reader.read_latest_slot() == slot
             assert reader.read_slot(slot).payload == b"first"
+            assert reader.read_slot(slot).client_id == 2
             with pytest.raises(FencelineError) as raised:
                 reader.read_slot(slot + 1)
             assert raised.value.code is ErrorCode.NOT_FOUND
         assert client.commit(b"second").status is OrderStatus.COMMITTED
     with Client(running_cluster, 3) as other_client:
         content = other_client.read_slot(slot)
-    assert (content.client_id, content.payload) == (2, None)
+    assert (content.client_id, content.payload) == (None, None)
 
 
 def test_restarted_client_resumes_and_supersedes_its_predecessor(running_cluster: Path) -> None:

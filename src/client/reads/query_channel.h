@@ -39,6 +39,18 @@ class QueryChannel {
   void start_query(const session::Query& query, TimePoint deadline, Callback<Answer> callback) {
     add_request({query, deadline, wrap_callback(std::move(callback))});
   }
+  // Like start_query, and reports an EntryRecord or a ForeignSlot.
+  void start_slot_query(uint64_t slot, TimePoint deadline, Callback<session::Answer> callback) {
+    add_request({session::SlotQuery{slot}, deadline,
+                 [callback = std::move(callback)](const Result<session::Answer>& result) {
+                   if (!result || std::holds_alternative<session::EntryRecord>(*result) ||
+                       std::holds_alternative<session::ForeignSlot>(*result)) {
+                     callback(result);
+                   } else {
+                     callback(tl::make_unexpected(make_retention_error()));
+                   }
+                 }});
+  }
   // Reports a ClientStatus whose `last_slot` is neither stale nor overstated.
   void start_latest_slot_query(Callback<session::ClientStatus> callback);
   [[nodiscard]] session::StatusQuery make_status_query() const {

@@ -50,17 +50,16 @@ void SlotReader::start_queries() {
       continue;
     }
     ++active_query_count_;
-    queries_.start_query<session::EntryRecord>(
-        session::SlotQuery{slot}, compute_deadline(context_.host.get_time(), timeout_),
+    queries_.start_slot_query(
+        slot, compute_deadline(context_.host.get_time(), timeout_),
         [this, first_slot, slot,
-         start_time = context_.host.get_time()](const Result<session::EntryRecord>& record) {
+         start_time = context_.host.get_time()](const Result<session::Answer>& answer) {
           --active_query_count_;
-          if (record) {
-            grow_window(record->payload.size(), context_.host.get_time() - start_time);
-            handle_record(*record);
-          } else if (record.error().code == ErrorCode::kOutOfRetention) {
+          if (answer) {
+            handle_answer(slot, *answer, context_.host.get_time() - start_time);
+          } else if (answer.error().code == ErrorCode::kOutOfRetention) {
             finish_reads(first_slot, slot,
-                         [&](uint64_t /*slot*/) { return tl::make_unexpected(record.error()); });
+                         [&](uint64_t /*slot*/) { return tl::make_unexpected(answer.error()); });
           } else {
             // No poll of the owner follows a timeout.
             start_queries();
@@ -78,13 +77,26 @@ void SlotReader::grow_window(size_t payload_bytes, Duration latency) {
   }
 }
 
-void SlotReader::handle_record(const session::EntryRecord& record) {
+void SlotReader::handle_answer(uint64_t slot, const session::Answer& answer, Duration latency) {
+  const auto* record = std::get_if<session::EntryRecord>(&answer);
+  const size_t payload_bytes = record != nullptr ? record->payload.size() : 0;
+  grow_window(payload_bytes, latency);
   if (!std::exchange(has_answer_, true)) {
-    expected_payload_bytes_ = record.payload.size();
+    expected_payload_bytes_ = payload_bytes;
   }
-  expected_payload_bytes_ = (3 * expected_payload_bytes_ + record.payload.size()) / 4;
-  const Result<const OrderDecryptor*> decrypted =
-      record.client == context_.id ? decryptor_.decrypt_entry(record) : nullptr;
+  expected_payload_bytes_ = (3 * expected_payload_bytes_ + payload_bytes) / 4;
+  if (record != nullptr) {
+    handle_own_record(*record);
+    return;
+  }
+  const WallTime timestamp = std::get<session::ForeignSlot>(answer).timestamp;
+  finish_reads(slot, slot, [&](uint64_t /*slot*/) {
+    return SlotContent{slot, timestamp.time_since_epoch().count()};
+  });
+}
+
+void SlotReader::handle_own_record(const session::EntryRecord& record) {
+  const Result<const OrderDecryptor*> decrypted = decryptor_.decrypt_entry(record);
   const auto make_content = [&](uint64_t slot) -> Result<SlotContent> {
     FENCELINE_RETURN_IF_ERROR(decrypted);
     SlotContent content{slot, record.timestamp.time_since_epoch().count(), record.client.value};

@@ -1,4 +1,4 @@
-// Reads assigned slots. One answer serves all pending reads of its entry. The queries go out in
+// Reads assigned slots. One answer serves all pending reads of an own entry. The queries go out in
 // *sweeps* of ascending slots, so that a replica replays old history once per sweep. A read that
 // arrives during a sweep joins the next one, unless its slot is recent and needs no replay. Such
 // queries alternate with those of the sweep.
@@ -49,7 +49,8 @@ class SlotReader {
   using Queries = std::map<uint64_t, uint64_t>;
 
   void grow_window(size_t payload_bytes, Duration latency);
-  void handle_record(const session::EntryRecord& record);
+  void handle_answer(uint64_t slot, const session::Answer& answer, Duration latency);
+  void handle_own_record(const session::EntryRecord& record);
   // Reports `get_result(slot)` to the present reads of the slots from `first_slot` to `last_slot`.
   void finish_reads(uint64_t first_slot, uint64_t last_slot,
                     const std::function<Result<SlotContent>(uint64_t slot)>& get_result);

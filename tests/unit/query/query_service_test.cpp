@@ -109,6 +109,9 @@ class QueryServiceTest : public sequencer::SequencerTest {
     record.payload = has_payload ? record.payload : ByteView();
     return wire::encode(session::Answer(record));
   }
+  Bytes encode_foreign_slot(size_t index) const {
+    return wire::encode(session::Answer(session::ForeignSlot{records.at(index).timestamp}));
+  }
   Bytes encode_attestations(const std::vector<size_t>& indexes) const {
     session::Attestations attestations;
     for (const size_t index : indexes) {
@@ -185,11 +188,22 @@ TEST_F(QueryServiceTest, FollowsASeriesBelowTheGivenSlot) {
             wire::encode(session::Answer(session::SeriesRecords{})));
 }
 
-TEST_F(QueryServiceTest, ReadsSlotsAndWithholdsOtherClientsPayloads) {
+TEST_F(QueryServiceTest, AnswerForAnotherClientsSlotHoldsOnlyATagAndTheTimestamp) {
+  apply_entries({bob.make_orders(2), bob.make_orders()});
+  const Bytes cached_answer = run_query(session::SlotQuery{1});
+  EXPECT_EQ(cached_answer.size(), 1 + sizeof(WallTime));
+  EXPECT_EQ(run_query(session::SlotQuery{2}), cached_answer);
+  EXPECT_EQ(run_query(session::SlotQuery{3}), cached_answer);
+  apply_other_traffic();
+  EXPECT_EQ(run_query(session::SlotQuery{1}), cached_answer);
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
+TEST_F(QueryServiceTest, ReadsSlotsAndWithholdsOtherClientsRecords) {
   apply_entries({alice.make_orders(3)});
   apply_other_traffic();
   EXPECT_EQ(run_query(session::SlotQuery{2}), encode_record(2, true));
-  EXPECT_EQ(run_query(session::SlotQuery{603}), encode_record(602, false));
+  EXPECT_EQ(run_query(session::SlotQuery{603}), encode_foreign_slot(602));
   EXPECT_THAT(run_query(session::SlotQuery{604}), IsEmpty());
   EXPECT_EQ(counters.history_replays, 1U);
 }
@@ -305,7 +319,7 @@ TEST_F(QueryServiceTest, EvictedPayloadNeedsAReplayOnlyForAReadByItsOwnClient) {
     apply_entries({bob.make_orders(8, session::kMaxEntryPayloadBytes)});
   }
   EXPECT_EQ(run_query(session::AttestationQuery{1, 1, 1}), encode_attestations({2}));
-  EXPECT_EQ(run_query(session::SlotQuery{2}), encode_record(3, false));
+  EXPECT_EQ(run_query(session::SlotQuery{2}), encode_foreign_slot(3));
   EXPECT_EQ(counters.history_replays, 0U);
   EXPECT_EQ(run_query(session::SlotQuery{1}), encode_record(2, true));
   EXPECT_EQ(counters.history_replays, 1U);
