@@ -55,12 +55,25 @@ Liars could still date these early. None of the fixes changes a format or the st
 
 A client whose clock is behind by less than the delay of a status on its way back does not notice that error.
 
-**Open:** the close by a revocation, or by the release of a lease. Neither passes through a session that could hold a proof. A release is sent
-when its `Client` is destroyed, and a revocation must work against a leader that withholds the time. The state machine has no clock, so only a
-signed minimum timestamp in those two entries could stop a lying leader. That changes the log's format, and was not built.
+## Revocations and releases
+
+Neither passes through a session that could hold a proof. We first concluded that only a signed minimum timestamp, and so a new log format, could stop a lying leader. That was wrong:
+a leader cannot backdate an entry that has not been signed yet, so it suffices that the signer waits.
+
+| Entry | Fix | Cost |
+|---|---|---|
+| A revocation or key replacement | The operator already waits for f + 1 equal registrations with `is_current`. With f > 0, a replica now clears that flag while it waits for the log's time | None in normal operation. The replicas' wait is bounded, so a leader that withholds the time only delays a revocation |
+| The release of a destroyed client's session | The lease sends a numbered `LogTimeCheck`, and signs the release after f + 1 confirmations. A waiting replica ignores the check | One round trip. After 1 s without a quorum the lease dials all replicas. After 32 advances of the lease time it releases without one |
+
+| Rejected for the release | Why |
+|---|---|
+| Compare the clock statements in a `LeaseTimeReply` with the holder's clock | A liar receives current statements from its peers, and can show them to the holder while it keeps them out of the log. They prove the replicas' clocks, not the log's time |
+| A flag in `LeaseTimeReply` | A release would wait up to a second for the next requests. Extra requests would use up the ingress's budget of proofs, which the renewals need |
+
+An outage that begins after the confirmations dates the close at the outage's start, which is when it was requested.
 
 ## Tests
 
 `LogTimeScenario.Lying*`, `LogTimeScenario.Liars*`, `LogTimeScenario.OrderNeedsAMove*` and the regression test `replicas/lying_leader_backdates_after_outage`.
 Without the client's rule, three of these scenarios dated an order 10.2, 10.2 and 6.0 s early.
-`LogTimeScenario.NoBackdatingOf*` cover the table, and failed without its fixes. `LogTimeScenario.NoBackdatingOfARevocationsClose` is expected to fail.
+`LogTimeScenario.NoBackdatingOf*` cover the table, and failed without its fixes. `LogTimeScenario.NoBackdatingOfARevocationsClose` and `LeasedLogTimeScenario.*` cover the last section; without the replicas' hold, both closes were 10.2 s early.

@@ -155,6 +155,11 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
               lease->on_reply(sender, body);
             }
           },
+          [&](const session::LogTimeConfirmation& body) {
+            if (LeaseMember* lease = get_lease()) {
+              lease->on_confirmation(sender, body);
+            }
+          },
           [&](const session::DepositionHint& body) {
             selector_.on_deposition(sender, body.leader);
           },

@@ -230,6 +230,13 @@ bool Ingress::handle_message(wire::LinkId /*link*/, ClientLink& client_link,
   return renewals_.enqueue_renewal(client_link.client, submission.renewal);
 }
 
+// The replica passes on a check only while the log's time is current.
+bool Ingress::handle_message(wire::LinkId link, ClientLink& /*client_link*/,
+                             const session::LogTimeCheck& check) {
+  context_.host.send_urgently(link, session::LogTimeConfirmation{check.check_number});
+  return true;
+}
+
 void Ingress::on_move(const session::EntryRecord& record) {
   sequencer::get_or_create(next_sequences_, record.client) = record.entry.sequence + 1;
   early_runs_.discard_runs(record.client);

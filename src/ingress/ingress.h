@@ -67,6 +67,8 @@ class Ingress {
                       const session::LeaseTimeRequest& request);
   bool handle_message(wire::LinkId link, ClientLink& client_link,
                       const session::RenewalSubmission& submission);
+  bool handle_message(wire::LinkId link, ClientLink& client_link,
+                      const session::LogTimeCheck& check);
   // These three take the submission's entries from `decoded_entries_`.
   void handle_move(wire::LinkId link, ClientLink& client_link,
                    const session::Submission& submission);

@@ -121,17 +121,25 @@ void ReplicaCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& ke
 
 void ReplicaCore::on_frame(wire::LinkId link, ByteView frame) {
   if (ingress::ClientLink* client_link = clients_.find_link(link)) {
-    // Without a memory majority this replica acknowledges nothing, so any delay that it stated
-    // would be false. A client avoids a replica that ignores its survey while others reply.
-    const bool is_ignored = !frame.empty() && frame.front() == session::DelayRequest::kType &&
-                            !log_.get_memory_client().get_remote().has_active_majority();
-    if (!is_ignored && !attestations_.handle_client_frame(link, frame)) {
+    if (!should_ignore_client_frame(frame) && !attestations_.handle_client_frame(link, frame)) {
       ingress_.on_frame(link, *client_link, frame);
     }
   } else if (!attestations_.handle_node_frame(link, frame) && !log_.on_frame(link, frame) &&
              !handle_node_frame(link, frame)) {
     ++counters_.rejected_frames;
   }
+}
+
+bool ReplicaCore::should_ignore_client_frame(ByteView frame) {
+  if (frame.empty()) {
+    return false;
+  }
+  // Without a memory majority this replica acknowledges nothing, so any delay that it stated
+  // would be false. A client avoids a replica that ignores its survey while others reply.
+  if (frame.front() == session::DelayRequest::kType) {
+    return !log_.get_memory_client().get_remote().has_active_majority();
+  }
+  return frame.front() == session::LogTimeCheck::kType && can_leader_backdate();
 }
 
 bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
@@ -149,7 +157,8 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
     return false;
   }
   if (const auto* query = std::get_if<session::RegistrationQuery>(&*message)) {
-    registry_requests_.on_query(link, query->client, !log_.is_catching_up());
+    registry_requests_.on_query(link, query->client,
+                                !log_.is_catching_up() && !can_leader_backdate());
   } else {
     registry_requests_.on_request(link, std::get<session::RegistryChangeRequest>(*message).change);
   }
@@ -229,11 +238,10 @@ TimePoint ReplicaCore::poll_log() {
     start_barrier_.reset();
     start_batch_count_ = log_.get_decided_batch_count();
   }
-  const bool is_stale = is_time_stale();
-  if (!is_stale) {
+  if (!is_time_stale()) {
     mac_sender_.release_runs();
   }
-  query_service_.set_session_statuses_held(is_stale && config_.max_byzantine_replicas > 0);
+  query_service_.set_session_statuses_held(can_leader_backdate());
   return deadline;
 }
 
@@ -243,6 +251,10 @@ Duration ReplicaCore::get_clock_lag() const {
 
 bool ReplicaCore::is_time_stale() const {
   return clock_recovery_.should_wait(context_.host.get_time(), get_clock_lag());
+}
+
+bool ReplicaCore::can_leader_backdate() const {
+  return config_.max_byzantine_replicas > 0 && is_time_stale();
 }
 
 bool ReplicaCore::is_key_replaced() const {

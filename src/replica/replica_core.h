@@ -76,6 +76,9 @@ class ReplicaCore final : public wire::Endpoint,
   [[nodiscard]] bool is_key_replaced() const;
   [[nodiscard]] Duration get_clock_lag() const;
   [[nodiscard]] bool is_time_stale() const;
+  // While this holds, the replica withholds each reply after which a peer would sign an entry.
+  [[nodiscard]] bool can_leader_backdate() const;
+  [[nodiscard]] bool should_ignore_client_frame(ByteView frame);
   TimePoint poll_log();
   void report_stall();
   TimePoint publish_status();

@@ -88,8 +88,16 @@ struct RenewalSubmission {
   FENCELINE_FIELDS(renewal)
 };
 
+// Answered at once by LogTimeConfirmation, unless the replica waits for the log's time to become
+// current after an outage. It needs no session.
+struct LogTimeCheck {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 9;
+  uint64_t check_number = 0;
+  FENCELINE_FIELDS(check_number)
+};
+
 using ClientMessage = std::variant<Submission, QueryRequest, IngressStatusRequest, DelayRequest,
-                                   LeaseTimeRequest, RenewalSubmission>;
+                                   LeaseTimeRequest, RenewalSubmission, LogTimeCheck>;
 
 // ---- Ingress to client ----
 
@@ -178,10 +186,16 @@ struct LeaseTimeReply {
   FENCELINE_FIELDS(clocks)
 };
 
+struct LogTimeConfirmation {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 29;
+  uint64_t check_number = 0;
+  FENCELINE_FIELDS(check_number)
+};
+
 using ReplicaMessage =
     std::variant<Acknowledgment, DelayReply, DepositionHint, QueryReply, IngressStatus,
                  SessionEndHint, NodeReplacements, config::ReplicaMoves,
-                 config::KeyAttestationReply, LeaseTimeReply>;
+                 config::KeyAttestationReply, LeaseTimeReply, LogTimeConfirmation>;
 
 // ---- Operator and replica, on the node port ----
 
@@ -202,7 +216,7 @@ struct RegistrationQuery {
 
 struct ClientRegistration {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 36;
-  // False while the replica is catching up.
+  // False while the replica is catching up, or a lying leader could backdate a change.
   bool is_current = false;
   uint64_t registry_number = 0;
   // A revoked client keeps its key.

@@ -11,6 +11,9 @@ using testing::IsEmpty;
 
 class LogTimeScenario : public testing::Test {
  protected:
+  explicit LogTimeScenario(const SimulationOptions& options = make_spread_options())
+      : simulation(options) {}
+
   void SetUp() override {
     wait_for_placement(simulation);
     simulation.start_load();
@@ -40,7 +43,7 @@ class LogTimeScenario : public testing::Test {
   }
   int64_t measure_close_lag_ms(const std::function<void()>& request_close);
 
-  Simulation simulation{make_spread_options()};
+  Simulation simulation;
 };
 
 TEST_F(LogTimeScenario, LeaderWhoseClockStepsADayNeitherFreezesTheTimeNorLosesItsTerm) {
@@ -219,18 +222,70 @@ TEST_F(LogTimeScenario, NoBackdatingOfAClientsClose) {
   EXPECT_LT(measure_close_lag_ms([&] { simulation.get_client(0).close_session(); }), 5000);
 }
 
-// Expected to fail: the operator signs a change without a proof of the log's time.
+// Like OperatorClient, the operator signs its change once a witness quorum is current. The liar
+// claims that at once.
 TEST_F(LogTimeScenario, NoBackdatingOfARevocationsClose) {
   ScriptedPeer& administrator = simulation.add_scripted_peer(kOperatorPrincipal);
+  const auto has_current_quorum = [&] {
+    administrator.clear_received();
+    administrator.send_to(simulation.get_replicas(), session::RegistrationQuery{});
+    simulation.run_for(1ms);
+    return std::ranges::count_if(administrator.get_received<session::ClientRegistration>(),
+                                 &session::ClientRegistration::is_current) >=
+           simulation.get_config().get_quorums().witness;
+  };
   const int64_t lag_ms = measure_close_lag_ms([&] {
+    const TimePoint deadline = simulation.get_time() + 5s;
+    while (!has_current_quorum()) {
+      ASSERT_LT(simulation.get_time(), deadline);
+    }
     administrator.send_to(simulation.get_replicas(),
                           session::RegistryChangeRequest{config::sign_statement(
                               config::RegistryChange{1, config::RevokeClient{ClientId{0}}},
                               simulation.get_config().id, simulation.get_key(kOperatorPrincipal))});
   });
-  if (lag_ms >= 5000) {
-    GTEST_SKIP() << "expected failure: the timestamp is " << lag_ms << " ms too early";
+  EXPECT_LT(lag_ms, 5000);
+}
+
+class LeasedLogTimeScenario : public LogTimeScenario {
+ protected:
+  LeasedLogTimeScenario() : LogTimeScenario(make_options()) {}
+
+  static SimulationOptions make_options() {
+    SimulationOptions options = make_spread_options();
+    options.clients_per_lease = options.cluster.client_count;
+    return options;
   }
+};
+
+TEST_F(LeasedLogTimeScenario, NoBackdatingOfAReleasesClose) {
+  EXPECT_LT(measure_close_lag_ms([&] { simulation.get_client(0).crash(); }), 5000);
+  EXPECT_NE(simulation.get_subscriber(0).get_session_events().at(0).cause,
+            SessionCloseCause::kLeaseExpired);
+}
+
+// Two replicas answer every request for the lease time, but never confirm the log's time.
+TEST_F(LeasedLogTimeScenario, ReplicasThatWithholdConfirmationsDelayAReleaseBySecondsAtMost) {
+  class WithheldConfirmation final : public faulty::Lie {
+   public:
+    using Lie::Lie;
+    void filter_outgoing(wire::LinkId link, Principal /*peer*/, ByteView frame) override {
+      if (!faulty::decode_frame<session::LogTimeConfirmation>(frame)) {
+        send_frame(link, frame);
+      }
+    }
+  };
+  for (const uint32_t index : {0, 1}) {
+    simulation.get_replica(index).set_lie([](faulty::LieContext& context) {
+      return std::make_unique<WithheldConfirmation>(context);
+    });
+  }
+  simulation.stop_load();
+  simulation.run_for(2s);
+  simulation.get_client(0).crash();
+  const auto& events = simulation.get_subscriber(0).get_session_events();
+  EXPECT_TRUE(
+      simulation.wait_until([&] { return events.at(0).kind == SessionEventKind::kClosed; }, 3s));
 }
 
 TEST_F(LogTimeScenario, NoBackdatingOfASessionEvent) {

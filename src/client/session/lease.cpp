@@ -12,6 +12,9 @@ using session::to_mask;
 // A release is repeated while the lease time advances this often, which takes over kLeaseDuration
 // unless renewals commit. So a renewal that holds it commits, or else the lease expires.
 constexpr uint64_t kAdvancesPerRelease = 32;
+// Ends the hold of a release if too few correct replicas are reachable to confirm the log's time.
+// Over kLeaseDuration of service outlasts the replicas' own wait; see ClockRecovery.
+constexpr uint64_t kMaxAdvancesPerHold = 32;
 // A link with a longer round trip cannot keep a lease, and its replacement still comes in time.
 constexpr Duration kLeaseSilenceTimeout = std::chrono::seconds(5);
 
@@ -52,6 +55,8 @@ void Lease::remove_member(std::list<LeaseMember*>::iterator position) {
     }
   }
   members_.erase(position);
+  // The member may have left a release, or a confirmation may have been on its way to it.
+  has_unsent_check_ = !held_releases_.empty();
   if (members_.empty()) {
     peers_.clear();
   } else {
@@ -60,11 +65,38 @@ void Lease::remove_member(std::list<LeaseMember*>::iterator position) {
 }
 
 void Lease::release_session(const session::SessionIdentity& session) {
-  releases_.push_back({session, advance_count_ + kAdvancesPerRelease});
-  ++unsent_release_count_;
+  held_releases_.push_back({session, ++last_check_number_, advance_count_ + kMaxAdvancesPerHold});
+}
+
+void Lease::send_time_check(ReplicaId replica) {
+  LeaseMember* member = peers_[replica.value].member;
+  if (!held_releases_.empty() && confirmed_check_numbers_[replica.value] < last_check_number_) {
+    (member != nullptr ? member : members_.front())
+        ->send_message(replica, session::LogTimeCheck{last_check_number_});
+  }
+}
+
+void Lease::end_holds() {
+  for (; !held_releases_.empty(); held_releases_.pop_front()) {
+    const HeldRelease& held = held_releases_.front();
+    const auto confirmation_count = std::ranges::count_if(
+        confirmed_check_numbers_, [&](uint64_t number) { return number >= held.check_number; });
+    if (confirmation_count < members_.front()->replicas_.get_quorum_size() &&
+        advance_count_ < held.end_advance_count) {
+      return;
+    }
+    releases_.push_back({held.session, advance_count_ + kAdvancesPerRelease});
+    ++unsent_release_count_;
+    hold_start_time_ = kNoDeadline;
+  }
 }
 
 TimePoint Lease::poll(TimePoint now) {
+  end_holds();
+  if (!held_releases_.empty()) {
+    hold_start_time_ = std::min(hold_start_time_, now);
+  }
+  const bool has_unsent_check = std::exchange(has_unsent_check_, false);
   const size_t release_count = std::exchange(unsent_release_count_, 0);
   TimePoint next_time = kNoDeadline;
   for (ReplicaId replica; replica.value < peers_.size(); ++replica.value) {
@@ -73,9 +105,15 @@ TimePoint Lease::poll(TimePoint now) {
       send_renewals(peer.member != nullptr ? *peer.member : *members_.front(), replica, {},
                     release_count);
     }
-    if (now >= peer.request_time) {
+    const bool is_request_due = now >= peer.request_time;
+    if (is_request_due) {
       peer.request_time = now + kRenewalInterval - (now - peer.request_time) % kRenewalInterval;
       poll_replica(replica, now);
+    } else if (has_unsent_check && peer.member == nullptr && !has_quorum_of_links()) {
+      attach_replica(replica, /*can_dial=*/true);
+    }
+    if (is_request_due || has_unsent_check) {
+      send_time_check(replica);
     }
     next_time = std::min(next_time, peer.request_time);
   }
@@ -84,11 +122,9 @@ TimePoint Lease::poll(TimePoint now) {
 
 void Lease::poll_replica(ReplicaId replica, TimePoint now) {
   Peer& peer = peers_[replica.value];
-  const auto has_link = [replica](const LeaseMember* member) {
-    return member != nullptr && member->has_link(replica);
-  };
-  peer.is_responsive &= has_link(peer.member) && !peer.has_pending_request;
-  if (has_link(peer.member)) {
+  const bool has_link = peer.member != nullptr && peer.member->has_link(replica);
+  peer.is_responsive &= has_link && !peer.has_pending_request;
+  if (has_link) {
     send_request(replica);
     return;
   }
@@ -96,23 +132,35 @@ void Lease::poll_replica(ReplicaId replica, TimePoint now) {
     peer.member->links_.set_pinned(replica, false);
   }
   peer = {.request_time = peer.request_time};
-  if (has_enough_replicas()) {
-    return;
+  if (!has_enough_replicas(now)) {
+    attach_replica(replica, /*can_dial=*/now > first_dial_time_);
   }
-  peer.member = select_member(has_link);
+}
+
+void Lease::attach_replica(ReplicaId replica, bool can_dial) {
+  Peer& peer = peers_[replica.value];
+  peer.member =
+      select_member([replica](const LeaseMember* member) { return member->has_link(replica); });
   if (peer.member != nullptr) {
     peer.member->links_.set_pinned(replica, true);
     send_request(replica);
-  } else if (now > first_dial_time_) {
+  } else if (can_dial) {
     LeaseMember* authorized = select_authorized_member(replica);
     dial_replica(replica, authorized != nullptr ? *authorized : *members_.back());
   }
 }
 
-// A witness quorum of correct replicas is running, or else the lease time stands still.
-bool Lease::has_enough_replicas() const {
-  return std::ranges::count(peers_, false, &Peer::is_responsive) <
+bool Lease::has_quorum_of_links() const {
+  return std::ranges::count_if(peers_, [](const Peer& peer) { return peer.member != nullptr; }) >=
          members_.front()->replicas_.get_quorum_size();
+}
+
+// A witness quorum of correct replicas is running, or else the lease time stands still. Liars can
+// answer the requests for the lease time and withhold the confirmations, so a long hold needs all.
+bool Lease::has_enough_replicas(TimePoint now) const {
+  return now - kRenewalInterval < hold_start_time_ &&
+         std::ranges::count(peers_, false, &Peer::is_responsive) <
+             members_.front()->replicas_.get_quorum_size();
 }
 
 LeaseMember* Lease::select_member(const std::function<bool(const LeaseMember*)>& predicate) const {
@@ -228,6 +276,7 @@ void LeaseMember::on_link_up(ReplicaId replica) {
   if (Lease::Peer& peer = lease_.peers_[replica.value]; peer.member == this) {
     peer.renewed_time = {};
     lease_.send_request(replica);
+    lease_.send_time_check(replica);
   }
 }
 
@@ -250,6 +299,13 @@ void LeaseMember::on_reply(ReplicaId sender, const session::LeaseTimeReply& repl
   if (lease_.peers_[sender.value].member == this) {
     lease_.handle_reply(sender, reply);
   }
+}
+
+void LeaseMember::on_confirmation(ReplicaId sender,
+                                  const session::LogTimeConfirmation& confirmation) {
+  uint64_t& confirmed_number = lease_.confirmed_check_numbers_[sender.value];
+  confirmed_number = std::max(confirmed_number, confirmation.check_number);
+  lease_.members_.front()->binding_.request_poll();
 }
 
 }  // namespace fenceline::client

@@ -3,10 +3,12 @@
 //
 // Invariants: the lease renews through more replicas than can be faulty, so it needs no
 // acknowledgment. It signs only a lease time that a correct replica has reached. A session that may
-// be open has a member, or is released by the next renewals.
+// be open has a member, or is released by the next renewals. A release is *held*, for a bounded
+// time, until a correct replica has confirmed that the log's time is current.
 // Thread: that of all the members' cores.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <list>
@@ -45,13 +47,28 @@ class Lease {
     uint64_t end_advance_count = 0;
   };
 
+  struct HeldRelease {
+    session::SessionIdentity session;
+    // Each LogTimeCheck with at least this number was sent after the session lost its member.
+    uint64_t check_number = 0;
+    // The value of `advance_count_` from which the release needs no confirmation.
+    uint64_t end_advance_count = 0;
+  };
+
   std::list<LeaseMember*>::iterator add_member(LeaseMember& member, uint64_t generation);
   void remove_member(std::list<LeaseMember*>::iterator position);
   void release_session(const session::SessionIdentity& session);
+  void send_time_check(ReplicaId replica);
+  // Moves the releases whose hold has ended to `releases_`.
+  void end_holds();
 
   TimePoint poll(TimePoint now);
   void poll_replica(ReplicaId replica, TimePoint now);
-  [[nodiscard]] bool has_enough_replicas() const;
+  // Gives the lease a link to `replica`: an existing one of any member, or else a new one.
+  void attach_replica(ReplicaId replica, bool can_dial);
+  // Counts the links that are being dialed too.
+  [[nodiscard]] bool has_quorum_of_links() const;
+  [[nodiscard]] bool has_enough_replicas(TimePoint now) const;
   // Returns a random member that satisfies `predicate`, or null. A fixed choice could always be the
   // member that the application closes next.
   [[nodiscard]] LeaseMember* select_member(
@@ -80,6 +97,14 @@ class Lease {
   uint64_t advance_count_ = 0;
   session::ReplicaKeys replica_keys_;
   // Sessions without an owner, oldest first.
+  std::deque<HeldRelease> held_releases_;
+  uint64_t last_check_number_ = 0;
+  bool has_unsent_check_ = false;
+  // When the oldest held release became the oldest.
+  TimePoint hold_start_time_ = kNoDeadline;
+  // By replica: the highest LogTimeConfirmation::check_number.
+  std::array<uint64_t, kMaxNodeCount> confirmed_check_numbers_{};
+  // The releases that are no longer held, oldest first.
   std::deque<Release> releases_;
   size_t unsent_release_count_ = 0;
 };
@@ -109,6 +134,7 @@ class LeaseMember {
   void on_link_up(ReplicaId replica);
   void on_connect_failed(ReplicaId replica, const Error& error);
   void on_reply(ReplicaId sender, const session::LeaseTimeReply& reply);
+  void on_confirmation(ReplicaId sender, const session::LogTimeConfirmation& confirmation);
   TimePoint poll() {
     return position_ == lease_.members_.begin() ? lease_.poll(context_.host.get_time())
                                                 : kNoDeadline;
