@@ -275,7 +275,9 @@ class Engine {
     if (publisher_) {
       publisher_->handle_session_event(event);
     }
-    if (event.kind == fenceline::SessionEventKind::kClosed) {
+    // After a gateway's planned restart, the member's next session keeps its orders.
+    if (event.kind == fenceline::SessionEventKind::kClosed &&
+        event.cause != fenceline::SessionCloseCause::kHandedOver) {
       for (const LimitOrder& order : book_.cancel_client_orders(event.client_id)) {
         last_event_batch_ = batch_number;
         cancellation_batches_.push_back(batch_number);

@@ -14,6 +14,7 @@
 #include "fenceline/client_types.h"
 #include "fenceline/cluster.h"
 #include "fenceline/poller.h"
+#include "fenceline/subscriber_types.h"
 
 namespace fenceline {
 
@@ -56,6 +57,8 @@ class Client {
   // Like close_session, but refuses every order that is unsent or that a failover leaves
   // undelivered. Only orders that are already in flight can commit, and only before the close.
   void abort_session();
+  // The same for a gateway: subscribers see `cause`, which must satisfy is_stated_by_client.
+  [[nodiscard]] Result<> abort_session(SessionCloseCause cause);
   // Closes and redials all connections. The session and the pending orders continue.
   void reconnect();
 

@@ -40,8 +40,9 @@ struct DeliveredOrder {
 
 enum class SessionEventKind { kOpened, kClosed };
 
-enum class SessionCloseCause {
-  // Client::close_session or Client::abort_session, or the destruction of a Client with a lease.
+// An engine that cancels on disconnect should do so for every cause except kHandedOver.
+enum class SessionCloseCause : uint8_t {
+  // Client::close_session or Client::abort_session, or a gateway member's Logout Request.
   kClosedByClient,
   // The client opened its next session.
   kSuperseded,
@@ -50,21 +51,62 @@ enum class SessionCloseCause {
   // See ClientOptions::has_lease.
   kLeaseExpired,
   // The operator started a new history generation.
-  kNewGeneration
+  kNewGeneration,
+  // A Client with a lease was destroyed without a close, as when a gateway's login is given up.
+  kAbandoned,
+  // After a gateway's planned stop, the client opened its next session in time. That opening is the
+  // next event.
+  kHandedOver,
+
+  // A gateway states the remaining causes through Client::abort_session.
+  // It stopped as planned, and no session followed in time. The event comes about 12 s later.
+  kGatewayShutdown,
+  // The member's connection ended without a Logout Request.
+  kDisconnected,
+  kHeartbeatTimeout,
+  // The member sent an invalid order or packet.
+  kProtocolError,
+  // The operator changed or removed the member's login.
+  kLoginRemoved,
+  // The gateway could not serve the member's stream.
+  kGatewayError,
+  kMaxValue = kGatewayError
 };
+
+// Whether a client can state `cause` when it ends its own session.
+[[nodiscard]] constexpr bool is_stated_by_client(SessionCloseCause cause) {
+  return cause == SessionCloseCause::kClosedByClient ||
+         (cause >= SessionCloseCause::kGatewayShutdown && cause <= SessionCloseCause::kMaxValue);
+}
 
 [[nodiscard]] constexpr std::string_view to_string(SessionCloseCause cause) {
   switch (cause) {
     case SessionCloseCause::kClosedByClient:
       return "closed_by_client";
-    case SessionCloseCause::kNewGeneration:
-      return "new_generation";
     case SessionCloseCause::kSuperseded:
       return "superseded";
     case SessionCloseCause::kRevoked:
       return "revoked";
     case SessionCloseCause::kLeaseExpired:
       return "lease_expired";
+    case SessionCloseCause::kNewGeneration:
+      return "new_generation";
+    case SessionCloseCause::kAbandoned:
+      return "abandoned";
+    case SessionCloseCause::kHandedOver:
+      return "handed_over";
+    case SessionCloseCause::kGatewayShutdown:
+      return "gateway_shutdown";
+    case SessionCloseCause::kDisconnected:
+      return "disconnected";
+    case SessionCloseCause::kHeartbeatTimeout:
+      return "heartbeat_timeout";
+    case SessionCloseCause::kProtocolError:
+      return "protocol_error";
+    case SessionCloseCause::kLoginRemoved:
+      return "login_removed";
+    case SessionCloseCause::kGatewayError:
+      return "gateway_error";
   }
   return {};
 }

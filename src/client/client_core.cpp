@@ -60,11 +60,14 @@ void ClientCore::close_session() {
   if (!session_) {
     close_error_ = make_session_closed_error();
   } else if (is_ready()) {
-    session_->request_close(uncertain_order_number_);
+    session_->request_close(close_cause_, uncertain_order_number_);
   }
 }
 
-void ClientCore::abort_session() {
+void ClientCore::abort_session(SessionCloseCause cause) {
+  if (!is_close_requested_) {
+    close_cause_ = cause;
+  }
   is_aborted_ = true;
   close_session();
 }

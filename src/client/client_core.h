@@ -39,7 +39,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     reads_.read_order_history(first_order_number, std::move(callback));
   }
   void close_session();
-  void abort_session();
+  // `cause` satisfies is_stated_by_client.
+  void abort_session(SessionCloseCause cause = SessionCloseCause::kClosedByClient);
   void reconnect();
 
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
@@ -99,6 +100,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   State state_ = State::kStarting;
   bool is_close_requested_ = false;
   bool is_aborted_ = false;
+  SessionCloseCause close_cause_ = SessionCloseCause::kClosedByClient;
   // Why the state is kClosed, or becomes so at the next poll.
   std::optional<Error> close_error_;
   // The resumed order number, if it is only an upper bound.

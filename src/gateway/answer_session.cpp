@@ -84,7 +84,7 @@ void AnswerSession::leave_lagging_index() {
   const bool is_short = replay_end_number_ - next_sequence_number_ <= kMaxShortReplayCount;
   const TimePoint progress_time =
       std::max(index_request_time_, context_.index->get_last_progress_time());
-  if ((is_short && !has_read_history_) ||
+  if (((is_short || is_replay_urgent_) && !has_read_history_) ||
       std::chrono::steady_clock::now() >= progress_time + kIndexStallTimeout) {
     close_stream();
     can_read_index_ = !has_read_history_;

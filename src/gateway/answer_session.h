@@ -18,6 +18,7 @@ class AnswerSession final : public OrderSession {
   bool receive_message(std::string_view payload) override;
   void produce_messages() override;
   bool is_drained() const override;
+  void expedite_replay() override { is_replay_urgent_ = true; }
   bool is_reading_history() const override;
 
  private:
@@ -27,8 +28,8 @@ class AnswerSession final : public OrderSession {
   void on_packets_queued(std::string_view packets, uint64_t end_number) override;
   void on_stream_error(const Error& /*error*/) override { read_history(); }
   void read_index();
-  // Moves a replay that has got nothing from the index to the replicas, if it is short or the index
-  // has stalled.
+  // Moves a replay that has got nothing from the index to the replicas, if it is short or urgent,
+  // or if the index has stalled.
   void leave_lagging_index();
   void read_history();
   void prepend_history(const Result<std::vector<OrderRange>>& ranges);
@@ -39,6 +40,7 @@ class AnswerSession final : public OrderSession {
   // The index has not yet failed or started to serve the replay.
   bool can_read_index_ = false;
   bool has_read_history_ = false;
+  bool is_replay_urgent_ = false;
   // The number of this connection's first order.
   uint64_t replay_end_number_ = 0;
   uint64_t next_sequence_number_ = 0;

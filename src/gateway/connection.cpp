@@ -10,6 +10,7 @@ namespace fenceline::gateway {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using enum SessionCloseCause;
 
 // The specification requires a packet every second.
 constexpr std::chrono::milliseconds kHeartbeatInterval(900);
@@ -18,7 +19,7 @@ constexpr std::chrono::seconds kOpeningTimeout(5);
 // How long after a logout or a shutdown the orders that preceded it can still be sent.
 constexpr std::chrono::seconds kDrainTimeout(1);
 // Leaves time to send the cause before the gateway exits.
-constexpr std::chrono::seconds kShutdownReplayTimeout(3);
+constexpr std::chrono::seconds kShutdownWaitTimeout(3);
 // With a full input, the only sign of life is the member's receive window, which opens in large
 // steps.
 constexpr std::chrono::milliseconds kMinWindowTimeout(30'000);
@@ -47,8 +48,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
       pending_login_(socket.pending_login),
       deadline_(Clock::now() + kOpeningTimeout) {
   if (!request_.session_name.empty() && !context_.requested_generation) {
-    reject_login(kSessionNotAvailable,
-                 "request session names from Login Accepted only, or a blank one");
+    reject_login(kProtocolError, "request session names from Login Accepted only, or a blank one");
   }
   // A consumer that saves no session name must not continue in another history. Only its own orders
   // extend StreamKind::kAnswers, so there the number in Login Accepted shows a loss.
@@ -90,24 +90,27 @@ bool Connection::process_events(TimePoint now) {
   return socket_.continue_closing(now) || session_;
 }
 
-void Connection::end_connection(std::string_view cause) {
-  stop_taking_orders(cause);
+void Connection::shut_down() {
+  stop_taking_orders(kGatewayShutdown, "the gateway is shutting down");
   should_drop_unsent_orders_ = true;
-  replay_deadline_ = Clock::now() + kShutdownReplayTimeout;
+  shutdown_deadline_ = Clock::now() + kShutdownWaitTimeout;
+  if (session_) {
+    session_->expedite_replay();
+  }
 }
 
-void Connection::stop_taking_orders(std::string_view cause) {
+void Connection::stop_taking_orders(SessionCloseCause cause, std::string_view text) {
   if (state_ == State::kOpening) {
-    reject_login(kSessionNotAvailable, cause);
+    reject_login(cause, text);
   } else if (state_ == State::kOpen) {
-    begin_draining(cause);
+    begin_draining(cause, text);
   }
 }
 
 void Connection::validate_login(const Logins& logins) {
   const Login* login = find_login(logins, port_, request_.username);
   if (login == nullptr || *login != context_.login) {
-    stop_taking_orders("the operator has changed or removed this login");
+    stop_taking_orders(kLoginRemoved, "the operator has changed or removed this login");
   }
 }
 
@@ -115,20 +118,20 @@ void Connection::continue_opening(TimePoint now) {
   const EarlyInput early_input = socket_.read_early_input();
   if (early_input == EarlyInput::kOrder) {
     // Dropping only the order would shift the numbers of the member's later orders.
-    reject_login(kSessionNotAvailable,
+    reject_login(kProtocolError,
                  "an order preceded Login Accepted; log in again, and wait for Login Accepted");
   } else if (socket_.has_peer_closed()) {
-    begin_closing("the member abandoned the login");
+    begin_closing(kDisconnected, "the member abandoned the login");
   } else if (pending_login_ && worker_.pending_logins.is_superseded(*pending_login_)) {
-    reject_login(kSessionNotAvailable, "a newer login of this account was accepted");
+    reject_login(kDisconnected, "a newer login of this account was accepted");
   } else if (pending_login_ && !worker_.pending_logins.is_newest(*pending_login_)) {
     session_.reset();
     if (now >= deadline_) {
-      reject_login(kSessionNotAvailable, "a newer login of this account is pending");
+      reject_login(kDisconnected, "a newer login of this account is pending");
     }
   } else if (early_input == EarlyInput::kIncomplete) {
     if (now >= deadline_) {
-      reject_login(kSessionNotAvailable, "an incomplete packet preceded Login Accepted");
+      reject_login(kProtocolError, "an incomplete packet preceded Login Accepted");
     }
   } else if (!session_) {
     // An opening that times out can still commit and end the live connection, so each gets the
@@ -162,8 +165,8 @@ std::unique_ptr<Session> Connection::create_session() const {
 void Connection::answer_login() {
   if (const std::optional<SessionError>& error = session_->get_error()) {
     reject_login(
-        error->cause.code == ErrorCode::kUnauthorized ? kNotAuthorized : kSessionNotAvailable,
-        error->member_message);
+        kGatewayError, error->member_message,
+        error->cause.code == ErrorCode::kUnauthorized ? kNotAuthorized : kSessionNotAvailable);
   } else if (const std::optional<StreamStart>& start = session_->get_start()) {
     socket_.send_acceptance(format_login_accepted(session_names_.format_name(start->generation),
                                                   start->sequence_number));
@@ -185,63 +188,87 @@ void Connection::receive_messages() {
     }
     if (!packet || packet->type == PacketType::kLogoutRequest) {
       should_drop_unsent_orders_ = true;
-      break;
+      return begin_draining(packet ? kClosedByClient : kDisconnected, {});
     }
     if (packet->type == PacketType::kUnsequencedData) {
-      if (session_->receive_message(packet->payload)) {
-        ++worker_.counters.orders;
-      } else if (!session_->get_error()) {
+      if (!session_->receive_message(packet->payload)) {
+        const std::optional<SessionError>& error = session_->get_error();
+        if (error) {
+          const bool is_invalid = error->cause.code == ErrorCode::kInvalidArgument;
+          begin_draining(is_invalid ? kProtocolError : kGatewayError, {});
+        }
         return;
       }
+      ++worker_.counters.orders;
     } else if (!is_ignorable(packet->type)) {
-      return begin_draining(
-          fmt::format("unexpected packet type 0x{:02x}", static_cast<uint8_t>(packet->type)));
+      return begin_draining(kProtocolError, fmt::format("unexpected packet type 0x{:02x}",
+                                                        static_cast<uint8_t>(packet->type)));
     }
     socket_.consume_packet(*packet);
   }
-  begin_draining({});
+  begin_draining(kGatewayError, {});
 }
 
-void Connection::begin_draining(std::string_view cause) {
+void Connection::begin_draining(SessionCloseCause cause, std::string_view text) {
   state_ = State::kDraining;
-  drain_cause_ = cause;
+  record_close_cause(cause);
+  drain_text_ = text;
   deadline_ = Clock::now() + kDrainTimeout;
 }
 
 void Connection::continue_draining(TimePoint now) {
+  discard_input();
+  const bool is_drained = session_->is_drained();
+  if (is_drained ||
+      (now >= deadline_ && (should_drop_unsent_orders_ || !session_->has_pending_orders()))) {
+    session_->begin_close(close_cause_.value_or(kGatewayError));
+  }
+  const bool has_shutdown_expired = now >= shutdown_deadline_;
+  // A member that learned of the shutdown before the log has would supersede its own session.
+  const bool is_handing_over =
+      close_cause_ == kGatewayShutdown && !session_->is_closed() && !has_shutdown_expired;
+  const bool has_replay_expired =
+      has_shutdown_expired && session_->is_closed() && session_->is_reading_history();
+  if (is_handing_over || (!is_drained && !has_replay_expired)) {
+    return;
+  }
+  if (const std::optional<SessionError>& error = session_->get_error();
+      error && drain_text_.empty()) {
+    drain_text_ = error->member_message;
+  }
+  if (!drain_text_.empty()) {
+    socket_.queue_packet(PacketType::kDebug, drain_text_);
+  }
+  begin_closing(close_cause_.value_or(kGatewayError),
+                drain_text_.empty() ? "the member logged out or disconnected" : drain_text_);
+}
+
+void Connection::discard_input() {
   while (const std::optional<Packet> packet = socket_.peek_packet()) {
     if (packet->type == PacketType::kLogoutRequest) {
       should_drop_unsent_orders_ = true;
+      record_close_cause(kClosedByClient);
     }
     socket_.consume_packet(*packet);
   }
   if (socket_.has_input_ended()) {
     should_drop_unsent_orders_ = true;
+    record_close_cause(kDisconnected);
   }
-  if (now >= deadline_ && (should_drop_unsent_orders_ || !session_->has_pending_orders())) {
-    deadline_ = kNoDeadline;
-    session_->begin_close();
-  }
-  const bool has_replay_expired =
-      now >= replay_deadline_ && session_->is_closed() && session_->is_reading_history();
-  if (!session_->is_drained() && !has_replay_expired) {
-    return;
-  }
-  if (const std::optional<SessionError>& error = session_->get_error();
-      error && drain_cause_.empty()) {
-    drain_cause_ = error->member_message;
-  }
-  if (drain_cause_.empty()) {
-    return begin_closing("the member logged out or disconnected");
-  }
-  socket_.queue_packet(PacketType::kDebug, drain_cause_);
-  begin_closing(drain_cause_);
 }
 
-void Connection::reject_login(std::string_view reason_code, std::string_view cause) {
-  socket_.queue_rejection(reason_code, cause);
+// The first cause counts, except that a member's own departure outranks a shutdown.
+void Connection::record_close_cause(SessionCloseCause cause) {
+  if (close_cause_.value_or(kGatewayShutdown) == kGatewayShutdown) {
+    close_cause_ = cause;
+  }
+}
+
+void Connection::reject_login(SessionCloseCause cause, std::string_view text,
+                              std::string_view reason_code) {
+  socket_.queue_rejection(reason_code, text);
   ++worker_.counters.failed_logins;
-  begin_closing(cause);
+  begin_closing(cause, text);
 }
 
 void Connection::check_peer(TimePoint now) {
@@ -253,27 +280,30 @@ void Connection::check_peer(TimePoint now) {
       state_ == State::kDraining && should_drop_unsent_orders_ &&
       now - socket_.get_last_send_time() < std::max(timeout, kMinWindowTimeout);
   if (socket_.has_failed()) {
-    begin_closing("the connection failed");
+    // A reset can follow a Logout Request.
+    discard_input();
+    begin_closing(kDisconnected, "the connection failed");
   } else if (state_ != State::kOpening && !is_awaiting_answers &&
              socket_.is_silent_since(now - timeout)) {
-    const std::string cause =
+    const std::string text =
         fmt::format("no packet arrived within the heartbeat timeout of {} ms", timeout.count());
-    socket_.queue_packet(PacketType::kDebug, cause);
+    socket_.queue_packet(PacketType::kDebug, text);
     ++worker_.counters.heartbeat_timeouts;
-    begin_closing(cause);
+    begin_closing(kHeartbeatTimeout, text);
   }
 }
 
-void Connection::begin_closing(std::string_view cause) {
+void Connection::begin_closing(SessionCloseCause cause, std::string_view text) {
+  record_close_cause(cause);
   if (pending_login_) {
     worker_.pending_logins.remove_login(*pending_login_);
   }
   const std::optional<SessionError> error = session_ ? session_->get_error() : std::nullopt;
   write_log(error ? LogLevel::kWarning : LogLevel::kInfo,
             fmt::format("{}: {}", state_ == State::kOpening ? "login failed" : "closed",
-                        error ? error->cause.message : cause));
+                        error ? error->cause.message : text));
   if (session_) {
-    session_->begin_close();
+    session_->begin_close(close_cause_.value_or(cause));
   }
   state_ = State::kClosing;
 }

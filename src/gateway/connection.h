@@ -55,8 +55,9 @@ class Connection {
 
   // Handles what the last poll brought. Returns false once the connection can be destroyed.
   [[nodiscard]] bool process_events(TimePoint now);
-  // Like a logout, but tells the member `cause`.
-  void end_connection(std::string_view cause);
+  // Like a logout, but the member can continue its session on any gateway; see
+  // SessionCloseCause::kGatewayShutdown.
+  void shut_down();
   // Ends the connection unless `logins` still has its login, unchanged.
   void validate_login(const Logins& logins);
 
@@ -75,12 +76,16 @@ class Connection {
   [[nodiscard]] std::unique_ptr<Session> create_session() const;
   void answer_login();
   void receive_messages();
-  void stop_taking_orders(std::string_view cause);
-  void begin_draining(std::string_view cause);
+  // In these four, subscribers get `cause` and the member gets `text`.
+  void stop_taking_orders(SessionCloseCause cause, std::string_view text);
+  void begin_draining(SessionCloseCause cause, std::string_view text);
+  void reject_login(SessionCloseCause cause, std::string_view text,
+                    std::string_view reason_code = kSessionNotAvailable);
+  void begin_closing(SessionCloseCause cause, std::string_view text);
   void continue_draining(TimePoint now);
-  void reject_login(std::string_view reason_code, std::string_view cause);
+  void discard_input();
   void check_peer(TimePoint now);
-  void begin_closing(std::string_view cause);
+  void record_close_cause(SessionCloseCause cause);
   void write_log(LogLevel level, std::string_view message) const;
 
   WorkerContext& worker_;
@@ -97,10 +102,11 @@ class Connection {
   TimePoint deadline_;
   // At `deadline_` of kDraining. Otherwise the session stays open until they have committed.
   bool should_drop_unsent_orders_ = false;
-  // Ends the wait for Session::is_reading_history.
-  TimePoint replay_deadline_ = kNoDeadline;
+  // Ends the waits for the replicas after shut_down.
+  TimePoint shutdown_deadline_ = kNoDeadline;
+  std::optional<SessionCloseCause> close_cause_;
   // For the member. Empty if the member or the session has ended the connection.
-  std::string drain_cause_;
+  std::string drain_text_;
 };
 
 }  // namespace fenceline::gateway

@@ -186,8 +186,7 @@ void Gateway::shut_down() {
   metrics_server_.reset();
   authenticator_.close_ports();
   for (const std::unique_ptr<Worker>& worker : workers_) {
-    worker->visit_connections(
-        [](Connection& connection) { connection.end_connection("the gateway is shutting down"); });
+    worker->visit_connections(&Connection::shut_down);
   }
   const TimePoint deadline = Clock::now() + kShutdownTimeout;
   while (sum_counter(&Counters::connections) > 0 && Clock::now() < deadline) {

@@ -46,7 +46,8 @@ class Gateway {
   // Reads gateway.toml again, and ends the connections of changed and removed logins. If the file
   // is invalid, it logs the error and changes nothing.
   void reload_logins();
-  // Closes the ports and all sessions. In an outage it leaves the sessions to their leases.
+  // Closes the ports, and hands over all sessions. In an outage it leaves the sessions to their
+  // leases.
   void shut_down();
 
  private:

@@ -1,5 +1,7 @@
 #include "gateway/order_session.h"
 
+#include "base/check.h"
+
 namespace fenceline::gateway {
 namespace {
 
@@ -57,10 +59,9 @@ bool OrderSession::receive_message(std::string_view payload) {
   return order_number.has_value();
 }
 
-void OrderSession::begin_close() {
-  if (!is_closed()) {
-    is_close_requested_ = true;
-    client_->abort_session();
+void OrderSession::begin_close(SessionCloseCause cause) {
+  if (!is_closed() && !std::exchange(is_close_requested_, true)) {
+    FENCELINE_CHECK(client_->abort_session(cause).has_value());
   }
 }
 

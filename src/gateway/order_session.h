@@ -15,7 +15,7 @@ class OrderSession : public IndexedSession {
 
   bool receive_message(std::string_view payload) override;
   bool has_pending_orders() const override { return client_ && client_->get_pending_count() > 0; }
-  void begin_close() override;
+  void begin_close(SessionCloseCause cause) override;
   bool is_closed() const override { return !client_ || !client_->is_ready(); }
   void fail_opening() override;
 

@@ -1,7 +1,5 @@
 #include "gateway/session.h"
 
-#include "fenceline/subscriber_types.h"
-
 namespace fenceline::gateway {
 namespace {
 

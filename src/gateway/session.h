@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "fenceline/cluster.h"
+#include "fenceline/subscriber_types.h"
 #include "gateway/logins.h"
 #include "gateway/packet_socket.h"
 #include "gateway/stream_reader.h"
@@ -56,11 +57,13 @@ class Session {
   // True if every received message has its answer queued, or can get none.
   [[nodiscard]] virtual bool is_drained() const { return !has_pending_orders(); }
   [[nodiscard]] virtual bool has_pending_orders() const { return false; }
+  // The connection is about to end, so a replay must not wait for an index that lags.
+  virtual void expedite_replay() {}
   // True while a replay waits for the replicas.
   [[nodiscard]] virtual bool is_reading_history() const { return false; }
-  // Refuses the orders that are not in flight, and ends the session in the log. The session can be
-  // destroyed once is_closed().
-  virtual void begin_close() {}
+  // Refuses the orders that are not in flight, and ends the session in the log with the first
+  // `cause`. The session can be destroyed once is_closed().
+  virtual void begin_close(SessionCloseCause /*cause*/) {}
   [[nodiscard]] virtual bool is_closed() const { return true; }
   // Sets the error of a session that has not found its start in time.
   virtual void fail_opening();

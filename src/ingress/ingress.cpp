@@ -88,7 +88,9 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
                              const session::Submission& submission) {
   const bool is_move = submission.first_sequence == 0;
   const auto is_permitted = [&](const session::Entry& entry) {
-    return entry.client == client_link.client && entry.kind <= session::EntryKind::kCloseSession &&
+    return entry.client == client_link.client &&
+           (entry.kind <= session::EntryKind::kCloseSession ||
+            entry.kind == session::EntryKind::kCloseWithCause) &&
            (entry.kind == session::EntryKind::kMove) == is_move;
   };
   if (submission.entries.empty() || submission.entries.size() > session::kMaxEntryRunBytes ||
@@ -254,7 +256,7 @@ void Ingress::on_move(const session::EntryRecord& record) {
 }
 
 void Ingress::on_session_closed(ClientId client, uint64_t session, session::CloseCause cause) {
-  if (cause != session::CloseCause::kClosedByClient) {
+  if (!is_stated_by_client(cause)) {
     send_end_hints(context_.host, clients_, client, session);
   }
 }

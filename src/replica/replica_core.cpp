@@ -501,6 +501,10 @@ void ReplicaCore::on_session_closed(ClientId client, uint64_t session, session::
   ingress_.on_session_closed(client, session, cause);
 }
 
+void ReplicaCore::on_close_deferred(ClientId client, uint64_t session, session::CloseCause cause) {
+  ingress_.on_session_closed(client, session, cause);
+}
+
 void ReplicaCore::on_registry_change(const config::SignedRegistryChange& change) {
   context_.host.write_log(wire::LogLevel::kInfo,
                           "operator command applied: " + config::describe_change(change.statement));

@@ -64,6 +64,7 @@ class ReplicaCore final : public wire::Endpoint,
   void on_upcoming_entry(ClientId client) override;
   void on_entry(const session::EntryRecord& record) override;
   void on_session_closed(ClientId client, uint64_t session, session::CloseCause cause) override;
+  void on_close_deferred(ClientId client, uint64_t session, session::CloseCause cause) override;
   void on_registry_change(const config::SignedRegistryChange& change) override;
 
   // Each returns false if the frame is malformed or its sender may not send it.

@@ -27,6 +27,10 @@ bool is_well_formed(const Entry& entry, FormatLevel format) {
       const auto renewal = wire::decode<TimedRenewal>(entry.payload, format);
       return renewal && renewal->released_sessions.size() <= kMaxReleasesPerRenewal;
     }
+    case EntryKind::kCloseWithCause: {
+      const auto statement = wire::decode<CloseStatement>(entry.payload, format);
+      return statement && is_stated_by_client(statement->cause);
+    }
     case EntryKind::kRegistryChange:
       return true;
   }

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "crypto/digest.h"
 #include "crypto/keys.h"
+#include "fenceline/subscriber_types.h"
 #include "wire/codec.h"
 
 namespace fenceline::session {
@@ -41,6 +42,7 @@ enum class EntryKind : uint8_t {
   // `payload` is an OrderNumberStatement: the client refused the orders up to that number.
   kOrderNumberGap,
   // `payload` is an OrderNumberStatement with the last delivered order, if the client knows it.
+  // Releases before 0.4.0 wrote it instead of kCloseWithCause.
   kCloseSession,
   // `payload` is a config::SignedRegistryChange. It belongs to no client.
   kRegistryChange,
@@ -48,7 +50,9 @@ enum class EntryKind : uint8_t {
   kLeaseRenewal,
   // `payload` is a TimedRenewal. It belongs to no session.
   kTimedRenewal,
-  kMaxValue = kTimedRenewal
+  // `payload` is a CloseStatement.
+  kCloseWithCause,
+  kMaxValue = kCloseWithCause
 };
 
 // A batch of an earlier format that holds an entry of `kind` is malformed.
@@ -114,6 +118,18 @@ struct OrderNumberStatement {
   std::optional<uint64_t> order_number;
   crypto::Signature signature{};
   FENCELINE_FIELDS(previous_digest, order_number, signature)
+};
+
+struct CloseStatement {
+  static constexpr FormatLevel kFirstFormat = 7;
+
+  // The last delivered order, if the client knows it.
+  std::optional<uint64_t> order_number;
+  // It satisfies is_stated_by_client.
+  SessionCloseCause cause = SessionCloseCause::kClosedByClient;
+  // By the client. It covers the session digest before the entry.
+  crypto::Signature signature{};
+  FENCELINE_FIELDS(order_number, cause, signature)
 };
 
 // Unlike a session number, which two processes can both try to open, it identifies one session.

@@ -84,8 +84,11 @@ void LogState::enter_format(FormatLevel format) {
 }
 
 void LogState::open_session(ClientId client, StateObserver& observer) {
-  close_session(client, CloseCause::kSuperseded, observer);
   ClientState& state = clients[client.value];
+  if (state.is_session_open) {
+    close_session(client, CloseCause::kSuperseded, observer);
+  }
+  close_session(client, CloseCause::kHandedOver, observer);
   state.is_session_open = true;
   state.is_lease_expired = false;
   state.previous_session_end = state.last_entry;
@@ -125,7 +128,25 @@ void LogState::close_session(ClientId client, CloseCause cause, StateObserver& o
   }
   if (std::exchange(state.is_session_open, false)) {
     state.is_lease_expired = cause == CloseCause::kLeaseExpired;
-    observer.on_session_closed(client, state.last_entry.session, cause);
+    if (handovers.record_session_end(client, state, cause, clock.lease_time)) {
+      return observer.on_close_deferred(client, state.last_entry.session, cause);
+    }
+  } else if (!handovers.take_deferred_close(client)) {
+    return;
+  }
+  observer.on_session_closed(client, state.last_entry.session, cause);
+}
+
+void LogState::close_expired_sessions(StateObserver& observer) {
+  for (const ClientId client : leases.find_expired_sessions(clock.lease_time, clients)) {
+    close_session(client, CloseCause::kLeaseExpired, observer);
+  }
+  for (const HandoverTable::Handover& handover :
+       handovers.take_expired_handovers(clock.lease_time)) {
+    if (handover.deferred_cause && handover.client.value < clients.size()) {
+      observer.on_session_closed(handover.client, clients[handover.client.value].last_entry.session,
+                                 *handover.deferred_cause);
+    }
   }
 }
 

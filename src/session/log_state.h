@@ -4,6 +4,7 @@
 // Thread: that of its owner.
 #pragma once
 
+#include "session/handover_table.h"
 #include "session/lease_table.h"
 #include "session/log_clock.h"
 #include "session/replica_signatures.h"
@@ -34,9 +35,11 @@ struct LogState {
   RetiredKeys retired_keys;
   // The signatures in all batches since format 7 started. It spaces the checkpoints.
   uint64_t signature_count = 0;
+  HandoverTable handovers;
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
                    last_change_signature, node_replacements, clients, leases, generation,
-                   invalid_signature_term, since<7>(retired_keys), since<7>(signature_count))
+                   invalid_signature_term, since<7>(retired_keys), since<7>(signature_count),
+                   since<7>(handovers))
 
   // Raises `version` to `format`, if that is higher.
   void enter_format(FormatLevel format);
@@ -46,8 +49,10 @@ struct LogState {
   // Makes `entry` the next of `session`, with the session digest `digest`, and assigns its slots.
   void append_entry(const Entry& entry, uint64_t session, const crypto::Digest& digest,
                     StateObserver& observer);
-  // Does nothing unless the session of `client` is open.
+  // Does nothing unless the session of `client` is open, or its close is deferred.
   void close_session(ClientId client, CloseCause cause, StateObserver& observer);
+  // Closes the sessions whose lease or handover has ended at `clock.lease_time`.
+  void close_expired_sessions(StateObserver& observer);
 
   // Returns the change in `payload` if it has the next number, or starts a generation with a later
   // one up to `max_start_number`. The caller checks its signature.

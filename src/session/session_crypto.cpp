@@ -7,6 +7,7 @@ constexpr std::string_view kMoveDigestDomain = "fenceline move digest v2";
 constexpr std::string_view kSessionSecretDomain = "fenceline order key v1";
 constexpr std::string_view kOrderSecretDomain = "fenceline order key v2";
 constexpr std::string_view kOrderNumberDomain = "fenceline order number v2";
+constexpr std::string_view kCloseDomain = "fenceline close v7";
 constexpr std::string_view kRenewalDomain = "fenceline lease renewal v2";
 constexpr std::string_view kTimedRenewalDomain = "fenceline lease renewal v3";
 constexpr std::string_view kMacKeyDomain = "fenceline acknowledgment key v1";
@@ -67,6 +68,20 @@ bool verify_order_number(const crypto::PublicKey& client_key, EntryKind kind,
                          const OrderNumberStatement& statement) {
   return crypto::verify_signature(client_key, kOrderNumberDomain,
                                   encode_order_number(kind, statement), statement.signature);
+}
+
+CloseStatement sign_close(const crypto::PrivateKey& client_key,
+                          const crypto::Digest& previous_digest,
+                          std::optional<uint64_t> order_number, SessionCloseCause cause) {
+  const Bytes message = wire::encode(previous_digest, order_number, cause);
+  return {order_number, cause, client_key.sign(kCloseDomain, message)};
+}
+
+bool verify_close(const crypto::PublicKey& client_key, const crypto::Digest& previous_digest,
+                  const CloseStatement& statement) {
+  return crypto::verify_signature(
+      client_key, kCloseDomain,
+      wire::encode(previous_digest, statement.order_number, statement.cause), statement.signature);
 }
 
 LeaseRenewal sign_renewal(const crypto::PrivateKey& lease_key,

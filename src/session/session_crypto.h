@@ -44,6 +44,14 @@ using AssociatedData = std::array<uint8_t, sizeof(crypto::Digest) + sizeof(uint1
 [[nodiscard]] bool verify_order_number(const crypto::PublicKey& client_key, EntryKind kind,
                                        const OrderNumberStatement& statement);
 
+[[nodiscard]] CloseStatement sign_close(const crypto::PrivateKey& client_key,
+                                        const crypto::Digest& previous_digest,
+                                        std::optional<uint64_t> order_number,
+                                        SessionCloseCause cause);
+[[nodiscard]] bool verify_close(const crypto::PublicKey& client_key,
+                                const crypto::Digest& previous_digest,
+                                const CloseStatement& statement);
+
 // The payload of a kLeaseRenewal entry that follows `previous_digest`.
 [[nodiscard]] LeaseRenewal sign_renewal(const crypto::PrivateKey& lease_key,
                                         const crypto::Digest& previous_digest,

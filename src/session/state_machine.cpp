@@ -192,10 +192,7 @@ void StateMachine::apply_header(const BatchHeader& header, StateObserver& observ
     state_.clock.advance_times(header, get_witness_quorum(config_, state_));
   }
   if (!header.clocks.empty()) {
-    for (const ClientId client :
-         state_.leases.find_expired_sessions(get_lease_time(), state_.clients)) {
-      state_.close_session(client, CloseCause::kLeaseExpired, observer);
-    }
+    state_.close_expired_sessions(observer);
   }
 }
 
@@ -252,6 +249,9 @@ bool StateMachine::apply_entry(ReplicaId ingress, const Entry& entry, StateObser
   }
   if (entry.kind == EntryKind::kLeaseRenewal) {
     return apply_renewal(entry, observer);
+  }
+  if (entry.kind == EntryKind::kCloseWithCause) {
+    return apply_close(entry, observer);
   }
   if (entry.kind != EntryKind::kOrders) {
     return apply_order_number(entry, observer);
@@ -341,6 +341,20 @@ bool StateMachine::apply_order_number(const Entry& entry, StateObserver& observe
   return true;
 }
 
+bool StateMachine::apply_close(const Entry& entry, StateObserver& observer) {
+  ClientState& client = state_.clients[entry.client.value];
+  const auto statement = wire::decode<CloseStatement>(entry.payload);
+  if (!statement || !verify_close(client.key, client.digest, *statement)) {
+    return false;
+  }
+  append_session_entry(entry, observer);
+  if (statement->order_number) {
+    client.series.bound = {*statement->order_number, /*is_exact=*/true};
+  }
+  state_.close_session(entry.client, statement->cause, observer);
+  return true;
+}
+
 bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
   ClientState& client = state_.clients[entry.client.value];
   const auto renewal = wire::decode<LeaseRenewal>(entry.payload, decoder_.get_header().version);
@@ -385,9 +399,13 @@ bool StateMachine::is_leased_session(const crypto::PublicKey& lease_key,
 void StateMachine::release_sessions(const crypto::PublicKey& lease_key,
                                     std::span<const SessionIdentity> sessions,
                                     StateObserver& observer) {
+  // A replay must give the events that an earlier release gave.
+  const CloseCause cause = state_.version >= CloseStatement::kFirstFormat
+                               ? CloseCause::kAbandoned
+                               : CloseCause::kClosedByClient;
   for (const SessionIdentity& session : sessions) {
     if (is_leased_session(lease_key, session)) {
-      state_.close_session(session.client, CloseCause::kClosedByClient, observer);
+      state_.close_session(session.client, cause, observer);
     }
   }
 }

@@ -97,6 +97,7 @@ class StateMachine {
                              uint64_t max_start_number = 0);
   bool apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer);
   bool apply_order_number(const Entry& entry, StateObserver& observer);
+  bool apply_close(const Entry& entry, StateObserver& observer);
   bool apply_renewal(const Entry& entry, StateObserver& observer);
   bool apply_timed_renewal(const Entry& entry, StateObserver& observer);
   [[nodiscard]] bool is_leased_session(const crypto::PublicKey& lease_key,

@@ -25,7 +25,9 @@ class StateObserver {
   virtual void on_upcoming_entry(ClientId /*client*/) {}
   // An entry of a session. `record.payload` points into the batch.
   virtual void on_entry(const EntryRecord& /*record*/) {}
-  // Follows the on_entry of a kCloseSession, and precedes that of a superseding opening.
+  // The session has ended, but the HandoverTable defers its on_session_closed.
+  virtual void on_close_deferred(ClientId /*client*/, uint64_t /*session*/, CloseCause /*cause*/) {}
+  // Follows the on_entry of a close, and precedes that of the client's next opening.
   virtual void on_session_closed(ClientId /*client*/, uint64_t /*session*/, CloseCause /*cause*/) {}
   virtual void on_registry_change(const config::SignedRegistryChange& /*change*/) {}
 };

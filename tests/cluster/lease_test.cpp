@@ -75,7 +75,7 @@ TEST_F(LeaseClusterTest, TailShowsMessagesAndTheCauseOfEachClose) {
   }
   EXPECT_THAT(printed_events,
               ElementsAre(R"(["opened",0,null])", R"(["opened",1,null])",
-                          R"(["closed",1,"closed_by_client"])", R"(["closed",0,"lease_expired"])"));
+                          R"(["closed",1,"abandoned"])", R"(["closed",0,"lease_expired"])"));
   const std::vector<Json> slots = read_stream();
   ASSERT_EQ(slots.size(), 1);
   EXPECT_EQ(slots[0].at("void"), true);

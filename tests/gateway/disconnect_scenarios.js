@@ -37,9 +37,11 @@ export default {
     member.socket.write(formatPacket('U', 'order'));
     await waitUntil(() => member.packets.some((packet) => packet.startsWith('SA')));
     assert.equal(await gateway.stop('SIGTERM'), 0);
-    assert.deepEqual(listCloses(), [[1, 'closed_by_client']]);
     await waitUntil(() => member.isClosed);
     assert.equal(member.packets.at(-1), '+the gateway is shutting down');
+    // The successor finds the session handed over, and not open.
+    await logIn((await startGateway()).orderPort, account, 2);
+    assert.deepEqual(listCloses(), [[1, 'handed_over']]);
   },
 
   expireOnlyTheSessionsOfKilledGateway: () => checkLeaseExpiry({ shouldKillLeader: false }),
@@ -67,5 +69,6 @@ export default {
     await waitUntil(() => member.isClosed);
     assert.match(member.packets.join('|'), /^A.{30}(\|H){0,3}\|\+.*heartbeat timeout of 2000 ms$/);
     await waitUntil(() => listCloses().length > 0);
+    assert.deepEqual(listCloses(), [[1, 'heartbeat_timeout']]);
   },
 };

@@ -138,8 +138,7 @@ wire::Endpoint* ClientProcess::create_endpoint() {
 // A core releases its lease once: when it closes, or else when it is destroyed.
 void ClientProcess::record_lease_release() {
   if (lease_ && !close_error_) {
-    environment_.history.get_sessions().record_cause(get_index(),
-                                                     SessionCloseCause::kClosedByClient);
+    environment_.history.get_sessions().record_cause(get_index(), SessionCloseCause::kAbandoned);
   }
 }
 

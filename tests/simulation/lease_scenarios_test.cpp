@@ -272,7 +272,7 @@ TEST_F(LeaseScenario, SessionsOfASharedLeaseEndOnTheirOwn) {
   simulation.get_client(0).crash();
   simulation.get_client(1).close_session();
   simulation.run_for(100ms);
-  EXPECT_EQ(get_close_cause(0), SessionCloseCause::kClosedByClient);
+  EXPECT_EQ(get_close_cause(0), SessionCloseCause::kAbandoned);
   EXPECT_EQ(get_close_cause(1), SessionCloseCause::kClosedByClient);
   check_leases_end(simulation, subscriber, simulation.get_clients({0, 1}));
   check_leases_last(simulation, subscriber, simulation.get_clients());

@@ -86,6 +86,14 @@ class SessionCloseCause(Enum):
     REVOKED = "revoked"
     LEASE_EXPIRED = "lease_expired"
     NEW_GENERATION = "new_generation"
+    ABANDONED = "abandoned"
+    HANDED_OVER = "handed_over"
+    GATEWAY_SHUTDOWN = "gateway_shutdown"
+    DISCONNECTED = "disconnected"
+    HEARTBEAT_TIMEOUT = "heartbeat_timeout"
+    PROTOCOL_ERROR = "protocol_error"
+    LOGIN_REMOVED = "login_removed"
+    GATEWAY_ERROR = "gateway_error"
 
 
 class SessionEvent(NamedTuple):

@@ -156,6 +156,17 @@ void Client::close_session() { impl_->begin_operation().close_session(); }
 
 void Client::abort_session() { impl_->begin_operation().abort_session(); }
 
+Result<> Client::abort_session(SessionCloseCause cause) {
+  if (!is_stated_by_client(cause)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "only the log can state the cause \"{}\"; pass kClosedByClient or a gateway's",
+        to_string(cause));
+  }
+  impl_->begin_operation().abort_session(cause);
+  return {};
+}
+
 void Client::reconnect() { impl_->begin_operation().reconnect(); }
 
 bool Client::is_ready() const { return !impl_->is_inherited() && impl_->get_core().is_ready(); }

@@ -3,14 +3,13 @@
 namespace fenceline::client {
 namespace {
 
-using session::EntryKind;
-
 constexpr size_t kCongestedWindowBytes = 16 * kKiB;
 
 }  // namespace
 
-void EntrySender::request_close(std::optional<uint64_t> uncertain_order_number) {
-  is_close_requested_ = true;
+void EntrySender::request_close(SessionCloseCause cause,
+                                std::optional<uint64_t> uncertain_order_number) {
+  close_cause_ = cause;
   uncertain_order_number_ = uncertain_order_number;
 }
 
@@ -18,7 +17,7 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
   const TimePoint now = context_.host.get_time();
   // The close entry states the last delivered order, which is certain only once none is pending.
   const bool should_close =
-      is_close_requested_ && orders_.get_pending_count() == 0 && !log.has_close_entry();
+      close_cause_ && orders_.get_pending_count() == 0 && !log.has_close_entry();
   if (should_close) {
     close_time_ = std::min(close_time_, now);
   }
@@ -50,8 +49,8 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
   append_orders(log, max_acceptance_time);
   if (should_close) {
     const std::optional<uint64_t> order_number = orders_.get_last_committed_number();
-    log.append_statement(EntryKind::kCloseSession,
-                         order_number == uncertain_order_number_ ? std::nullopt : order_number);
+    log.append_close(close_cause_.value_or(SessionCloseCause::kClosedByClient),
+                     order_number == uncertain_order_number_ ? std::nullopt : order_number);
   }
   while (sequence < log.get_end_sequence()) {
     const EntryRun run = log.get_run(sequence);
@@ -68,7 +67,7 @@ void EntrySender::append_orders(SessionLog& log, TimePoint max_acceptance_time) 
          log.get_entry_count() + 2 <= kMaxPendingEntries && log.get_byte_count() < window_bytes_ &&
          !(orders_.needs_gap() && log.has_statement())) {
     if (const std::optional<uint64_t> bound = orders_.take_gap_bound()) {
-      log.append_statement(EntryKind::kOrderNumberGap, bound);
+      log.append_gap(*bound);
     }
     log.append_orders(orders_.take_run(max_acceptance_time));
   }

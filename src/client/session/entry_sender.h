@@ -30,7 +30,7 @@ class EntrySender {
 
   // Closes the session once no order is pending. `uncertain_order_number` is only a bound, which
   // the close entry must not state as the last delivered order.
-  void request_close(std::optional<uint64_t> uncertain_order_number);
+  void request_close(SessionCloseCause cause, std::optional<uint64_t> uncertain_order_number);
   // Requires an ingress, as do the methods that send.
   [[nodiscard]] AppendResult append_entries(SessionLog& log);
   void send_move(uint32_t move_number, ByteView encoded_move);
@@ -75,7 +75,8 @@ class EntrySender {
   Duration latency_{};
   Duration submission_interval_{};
   TimePoint last_submission_time_;
-  bool is_close_requested_ = false;
+  // Set once the close is requested.
+  std::optional<SessionCloseCause> close_cause_;
   TimePoint close_time_ = kNoDeadline;
   std::optional<uint64_t> uncertain_order_number_;
 };

@@ -287,7 +287,7 @@ void Session::commit_confirmed_entries() {
     const uint64_t first_slot = last_slot - order_count + 1;
     context_.log.last_confirmed_slots = {first_slot, last_slot};
     orders_.commit_run(order_count, first_slot, path);
-    if (kind == EntryKind::kCloseSession) {
+    if (kind == EntryKind::kCloseWithCause) {
       leave_lease();
       enter_ending_phase(make_session_closed_error());
       finish_resolution();

@@ -37,8 +37,8 @@ class Session final : SessionMonitor::Listener {
   void move_session(std::string_view cause);
   void request_retransmission() { sender_.request_retransmission(); }
   // See EntrySender::request_close.
-  void request_close(std::optional<uint64_t> uncertain_order_number) {
-    sender_.request_close(uncertain_order_number);
+  void request_close(SessionCloseCause cause, std::optional<uint64_t> uncertain_order_number) {
+    sender_.request_close(cause, uncertain_order_number);
   }
   // The session will get no further poll. If it is open, another member of its lease closes it.
   void release_lease() { lease_.reset(); }

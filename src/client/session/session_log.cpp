@@ -12,11 +12,19 @@ void SessionLog::append_orders(const OrderRun& run) {
   append_entry(EntryKind::kOrders, run.order_count, payload_buffer_);
 }
 
-void SessionLog::append_statement(EntryKind kind, std::optional<uint64_t> order_number) {
+void SessionLog::append_gap(uint64_t order_number) {
+  constexpr EntryKind kKind = EntryKind::kOrderNumberGap;
   statement_sequence_ = get_end_sequence();
-  append_entry(kind, 0,
-               wire::encode(session::sign_order_number(context_.key, kind, digest_, order_number)));
-  has_close_entry_ = kind == EntryKind::kCloseSession;
+  append_entry(
+      kKind, 0,
+      wire::encode(session::sign_order_number(context_.key, kKind, digest_, order_number)));
+}
+
+void SessionLog::append_close(SessionCloseCause cause, std::optional<uint64_t> order_number) {
+  statement_sequence_ = get_end_sequence();
+  append_entry(EntryKind::kCloseWithCause, 0,
+               wire::encode(session::sign_close(context_.key, digest_, order_number, cause)));
+  has_close_entry_ = true;
 }
 
 void SessionLog::append_entry(EntryKind kind, uint16_t order_count, ByteView payload) {

@@ -48,8 +48,8 @@ class SessionLog {
         key_(order_secret) {}
 
   void append_orders(const OrderRun& run);
-  // `kind` is kOrderNumberGap or kCloseSession.
-  void append_statement(session::EntryKind kind, std::optional<uint64_t> order_number);
+  void append_gap(uint64_t order_number);
+  void append_close(SessionCloseCause cause, std::optional<uint64_t> order_number);
   void remove_oldest_entry();
 
   [[nodiscard]] uint32_t get_move_number() const { return move_number_; }
@@ -77,7 +77,7 @@ class SessionLog {
   FifoBuffer<uint8_t> encoded_entries_;
   Bytes payload_buffer_;
   crypto::AeadKey key_;
-  // Of the last append_statement.
+  // Of the last gap or close.
   uint64_t statement_sequence_ = 0;
   bool has_close_entry_ = false;
 };

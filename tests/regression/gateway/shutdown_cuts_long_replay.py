@@ -1,14 +1,10 @@
-"""GW8: a shutdown must answer the orders that wait behind a replay, which here takes over 3 s.
+"""GW8: a shutdown must answer the orders that wait behind a replay from a stalled index.
 
 With --control SIGTERM follows the order's answer.
 """
 import runpy
 import sys
 from pathlib import Path
-
-from verdict import expect_failure
-
-expect_failure(is_timing_dependent=True)
 
 sys.argv.append("--shutdown")
 runpy.run_path(str(Path(__file__).with_name("logout_with_stalled_index_drops_answers.py")))

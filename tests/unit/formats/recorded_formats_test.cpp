@@ -93,6 +93,7 @@ EncodedTypes list_encoded_types() {
   ADD_TYPE(learner::CheckpointState);
   ADD_TYPE(session::BatchHeader);
   ADD_TYPE(session::Bundle);
+  ADD_TYPE(session::CloseStatement);
   ADD_TYPE(session::EntryKind);
   ADD_TYPE(session::LeaseRenewal);
   ADD_TYPE(session::LogState);

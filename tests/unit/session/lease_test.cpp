@@ -100,7 +100,7 @@ TEST_F(LeaseTest, TimedRenewalReleasesOnlySessionsOfItsLease) {
   const SessionIdentity session = open_session(kBob, other_key).get_identity();
   apply_entries(
       {encode_renewal_entry(make_timed_renewal(other_key, 0s, {alice.get_identity(), session}))});
-  EXPECT_THAT(close_causes, ElementsAre(CloseCause::kClosedByClient));
+  EXPECT_THAT(close_causes, ElementsAre(CloseCause::kAbandoned));
   EXPECT_TRUE(state.find_client(kAlice)->is_session_open);
 }
 
@@ -146,7 +146,7 @@ TEST_F(LeaseTest, RenewalReleasesOnlyTheNamedSession) {
   apply_entries({alice.make_renewal(lease_key, {first_session})});
   open_session(kBob, lease_key, 2);
   apply_entries({alice.make_renewal(lease_key, {first_session})});
-  EXPECT_THAT(close_causes, ElementsAre(CloseCause::kClosedByClient));
+  EXPECT_THAT(close_causes, ElementsAre(CloseCause::kAbandoned));
 }
 
 TEST_F(LeaseTest, NeitherTwoLiarsNorWallClocksMoveTheLeaseTime) {

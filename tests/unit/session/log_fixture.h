@@ -97,6 +97,10 @@ class SessionWriter {
     return make_entry(
         kind, 0, wire::encode(sign_order_number(get_key(client_), kind, digest_, order_number)));
   }
+  Bytes make_close(CloseCause cause, std::optional<uint64_t> order_number = std::nullopt) {
+    return make_entry(EntryKind::kCloseWithCause, 0,
+                      wire::encode(sign_close(get_key(client_), digest_, order_number, cause)));
+  }
   Bytes make_renewal(const crypto::PrivateKey& lease_key,
                      std::vector<SessionIdentity> released_sessions = {}) {
     return make_entry(EntryKind::kLeaseRenewal, 0,
