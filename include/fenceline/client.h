@@ -62,6 +62,12 @@ class Client {
   // Closes and redials all connections. The session and the pending orders continue.
   void reconnect();
 
+  // False if on_ready got only a bound; see ClientOptions::can_skip_order_numbers.
+  [[nodiscard]] bool is_last_order_number_exact() const;
+  // Replaces that bound, before the first submit, with the number of the last delivered order as a
+  // Subscriber has seen it. A lower number would be assigned twice.
+  [[nodiscard]] Result<> set_last_order_number(uint64_t order_number);
+
   // True between on_ready and on_closed.
   [[nodiscard]] bool is_ready() const;
   // The history generation of all of this Client's slots and order numbers; known from on_ready on.

@@ -72,6 +72,19 @@ void ClientCore::abort_session(SessionCloseCause cause) {
   close_session();
 }
 
+Result<> ClientCore::set_last_order_number(uint64_t order_number) {
+  if (!uncertain_order_number_ || order_number > *uncertain_order_number_ ||
+      options_.first_order_number || !orders_.is_next_number(*uncertain_order_number_ + 1)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "order_number {} must replace a bound from on_ready that is at least as "
+                      "high, before the first submit and without first_order_number",
+                      order_number);
+  }
+  uncertain_order_number_.reset();
+  orders_.set_last_committed_number(order_number, context_.host.get_time());
+  return {};
+}
+
 void ClientCore::reconnect() {
   if (!close_error_) {
     selector_.redial_links();

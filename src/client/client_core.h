@@ -43,6 +43,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   void abort_session(SessionCloseCause cause = SessionCloseCause::kClosedByClient);
   void reconnect();
 
+  [[nodiscard]] bool is_last_order_number_exact() const { return !uncertain_order_number_; }
+  [[nodiscard]] Result<> set_last_order_number(uint64_t order_number);
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return context_.log.generation; }
   [[nodiscard]] size_t get_pending_count() const { return orders_.get_pending_count(); }

@@ -1,6 +1,9 @@
 #include "gateway/order_session.h"
 
+#include <fmt/core.h>
+
 #include "base/check.h"
+#include "gateway/stream_index.h"
 
 namespace fenceline::gateway {
 namespace {
@@ -11,14 +14,15 @@ constexpr std::chrono::hours kOrderTimeout(24 * 365);
 }  // namespace
 
 void OrderSession::open_session() {
-  connect_client({.on_ready = [this](uint64_t last_order_number) { on_ready(last_order_number); },
-                  .on_outcome = [this](const OrderOutcome& outcome) { handle_outcome(outcome); },
-                  // A replay never answers a skipped number as accepted.
-                  .can_skip_order_numbers = true,
-                  .has_permanent_order_numbers = true,
-                  .has_lease = true,
-                  // A replay from the replicas can outlast the session.
-                  .can_read_after_close = true});
+  connect_client(
+      {.on_ready = [this](uint64_t last_order_number) { handle_ready(last_order_number); },
+       .on_outcome = [this](const OrderOutcome& outcome) { handle_outcome(outcome); },
+       // handle_ready replaces the bound with the exact number.
+       .can_skip_order_numbers = true,
+       .has_permanent_order_numbers = true,
+       .has_lease = true,
+       // A replay from the replicas can outlast the session.
+       .can_read_after_close = true});
 }
 
 void OrderSession::connect_client(ClientOptions options) {
@@ -31,6 +35,58 @@ void OrderSession::connect_client(ClientOptions options) {
     return set_error(client.error());
   }
   client_ = std::move(*client);
+}
+
+void OrderSession::handle_ready(uint64_t last_order_number) {
+  if (client_->is_last_order_number_exact()) {
+    return on_ready(last_order_number);
+  }
+  order_number_bound_ = last_order_number;
+  if (context_.index == nullptr || (!context_.index->is_ready() && has_member_stated_bound())) {
+    return handle_unknown_order_count();
+  }
+  count_reader_ = std::make_shared<StreamReader>(context_.login.client_id, StreamKind::kAnswers,
+                                                 context_.post_update);
+  context_.index->open_reader(count_reader_, /*sequence_number=*/0, /*min_end_number=*/1);
+}
+
+void OrderSession::update_state() {
+  if (!count_reader_) {
+    return IndexedSession::update_state();
+  }
+  const StreamReader::Output output = count_reader_->take_output();
+  if (!output.start && !output.error) {
+    return;
+  }
+  count_reader_.reset();
+  if (!output.start) {
+    set_error(*output.error);
+  } else if (!output.start->is_end_known) {
+    handle_unknown_order_count();
+  } else if (const Result<> result =
+                 client_->set_last_order_number(output.start->sequence_number - 1)) {
+    on_ready(output.start->sequence_number - 1);
+  } else {
+    set_error(result.error());
+  }
+}
+
+bool OrderSession::has_member_stated_bound() const {
+  return context_.login.stream == StreamKind::kAnswers &&
+         context_.requested_sequence_number == order_number_bound_ + 1;
+}
+
+void OrderSession::handle_unknown_order_count() {
+  // A stream with messages starts after all orders that the index lacks, and states no count.
+  if (context_.login.stream != StreamKind::kAnswers || has_member_stated_bound()) {
+    return on_ready(order_number_bound_);
+  }
+  set_public_error(
+      {ErrorCode::kOutOfRetention,
+       fmt::format("this gateway cannot read the account's last order, and at most {} were "
+                   "delivered; use another gateway, or reconcile the unanswered orders with the "
+                   "operator and log in with sequence number {}",
+                   order_number_bound_, order_number_bound_ + 1)});
 }
 
 void OrderSession::handle_outcome(const OrderOutcome& outcome) {

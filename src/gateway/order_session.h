@@ -1,6 +1,8 @@
 // Order entry for one account, through a Client with a lease. Subscribers see the session close
 // when the connection or the gateway ends, so an engine can cancel the member's orders.
 //
+// Invariant: with StreamKind::kAnswers, Login Accepted counts only delivered orders, unless the
+// member has stated that count itself.
 // Thread: that of its Worker.
 #pragma once
 
@@ -13,6 +15,7 @@ class OrderSession : public IndexedSession {
  public:
   using IndexedSession::IndexedSession;
 
+  void update_state() override;
   bool receive_message(std::string_view payload) override;
   bool has_pending_orders() const override { return client_ && client_->get_pending_count() > 0; }
   void begin_close(SessionCloseCause cause) override;
@@ -31,10 +34,18 @@ class OrderSession : public IndexedSession {
   std::optional<Client> client_;
 
  private:
+  void handle_ready(uint64_t last_order_number);
+  // Continues after `order_number_bound_` if the member cannot be misled by that, or else fails.
+  void handle_unknown_order_count();
+  [[nodiscard]] bool has_member_stated_bound() const;
   void handle_outcome(const OrderOutcome& outcome);
   void handle_close(const Error& error);
 
   bool is_close_requested_ = false;
+  // If the last order is unreadable: the highest number that it can have, and a reader that gets
+  // the exact one from the index.
+  uint64_t order_number_bound_ = 0;
+  std::shared_ptr<StreamReader> count_reader_;
 };
 
 }  // namespace fenceline::gateway

@@ -252,8 +252,11 @@ void StreamIndex::start_reader(const Opening& opening) {
   } else {
     const uint64_t first_number = select_first_number(opening.sequence_number, end_number);
     const IndexState& state = table_.get_state();
-    reader->set_start(
-        {first_number, state.generation, state.next_slot - 1, first_number < end_number});
+    reader->set_start({.sequence_number = first_number,
+                       .generation = state.generation,
+                       .last_slot = state.next_slot - 1,
+                       .has_replay = first_number<end_number, .is_end_known = end_number> 1 ||
+                                     state.first_slot == 1});
     serve_reader(reader);
   }
 }

@@ -23,6 +23,8 @@ struct StreamStart {
   // The last slot that the index had read; 0 without the index.
   uint64_t last_slot = 0;
   bool has_replay = false;
+  // False if the stream's messages may all precede the first slot that the index has read.
+  bool is_end_known = false;
 };
 
 class StreamReader {

@@ -169,6 +169,14 @@ Result<> Client::abort_session(SessionCloseCause cause) {
 
 void Client::reconnect() { impl_->begin_operation().reconnect(); }
 
+bool Client::is_last_order_number_exact() const {
+  return impl_->get_core().is_last_order_number_exact();
+}
+
+Result<> Client::set_last_order_number(uint64_t order_number) {
+  return impl_->begin_operation().set_last_order_number(order_number);
+}
+
 bool Client::is_ready() const { return !impl_->is_inherited() && impl_->get_core().is_ready(); }
 
 std::optional<uint64_t> Client::get_generation() const {

@@ -33,6 +33,7 @@ class OrderQueue {
   [[nodiscard]] Result<uint64_t> add_order(const OrderContent& order, TimePoint now,
                                            Duration timeout);
 
+  [[nodiscard]] bool is_next_number(uint64_t number) const { return next_number_ == number; }
   [[nodiscard]] bool has_unsealed_orders() const { return orders_.contains_index(first_unsealed_); }
   [[nodiscard]] bool has_unsealed_orders(TimePoint max_acceptance_time) const {
     return has_unsealed_orders() && orders_[first_unsealed_].acceptance_time <= max_acceptance_time;

@@ -95,6 +95,32 @@ TEST_F(ResumptionTest, CloseAfterABoundedResumptionDoesNotStateTheBoundAsDeliver
   EXPECT_EQ(cluster.close_error_code, ErrorCode::kOutOfRetention);
 }
 
+TEST_F(ResumptionTest, ExactOrderNumberReplacesTheBoundOnlyOnce) {
+  decide_orders({"void"}, /*tampered_index=*/0);
+  cluster.remove_history();
+  ClientCore& client =
+      cluster.start_ready_client({.should_resume = true, .can_skip_order_numbers = true});
+  EXPECT_FALSE(client.is_last_order_number_exact());
+  EXPECT_FALSE(client.set_last_order_number(4));
+  ASSERT_TRUE(client.set_last_order_number(2));
+  EXPECT_TRUE(client.is_last_order_number_exact());
+  EXPECT_FALSE(client.set_last_order_number(1));
+  client.close_session();
+  cluster.serve_requests();
+
+  cluster.remove_history();
+  restart_client(/*should_resume=*/true);
+  EXPECT_EQ(cluster.resumed_order_number, 2);
+}
+
+TEST_F(ResumptionTest, BoundStaysOnceAnOrderHasFollowedIt) {
+  cluster.remove_history();
+  ClientCore& client =
+      cluster.start_ready_client({.should_resume = true, .can_skip_order_numbers = true});
+  ASSERT_EQ(client.submit("c").value(), 3);
+  EXPECT_FALSE(client.set_last_order_number(2));
+}
+
 TEST_F(ResumptionTest, CloseBeforeTheResumptionEndsKeepsTheOrderNumber) {
   cluster.start_client({.should_resume = true}).close_session();
   cluster.serve_requests();
