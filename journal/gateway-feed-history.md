@@ -29,3 +29,4 @@ A replay of `answers` can still end with an error after Login Accepted. It may r
 ## Tests
 
 `gateway/removed_feed_start_is_accepted` covers the rejection. In `gateway/slow_feed_readers_fill_memory`, 40 logins that read nothing add 361 MiB.
+With 0.3.0 they also opened 410 sockets to the memory nodes, against the limit of 60 in the test.
