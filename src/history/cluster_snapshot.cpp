@@ -301,7 +301,7 @@ void ClusterSnapshot::choose_history() {
       end = plan.base;
     }
   }
-  if (!has_intact_majority && lossy_nodes.any()) {
+  if (!has_intact_majority) {
     end = find_longest_history(views_, get_newest_checkpoint().prefix, end);
   }
   acknowledged_end_ = lowest_base.value_or(end);
