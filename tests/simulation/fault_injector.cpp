@@ -334,11 +334,14 @@ void FaultInjector::roll_back_disk_in_site_restart() {
                     random_.draw_sample(other_members, random_.draw_between(1, 2)));
   SimulatedDisk::Snapshot snapshot = node.get_disk().take_snapshot();
   simulation_.run_for(random_.draw_log_duration(2ms, 100ms));
-  if (!budget_.are_all_nodes_healthy() ||
-      !budget_.reserve_fault(node.get_index(), DiskFault::kRollback)) {
+  if (!budget_.are_all_nodes_healthy()) {
     return;
   }
+  // The budget clears the fault of a healthy node, so the power cut comes first.
   cut_site_power();
+  if (!budget_.reserve_fault(node.get_index(), DiskFault::kRollback)) {
+    return;
+  }
   node.write_trace("disk rolled back");
   node.get_disk().restore_snapshot(std::move(snapshot));
   ProcessGroup read_set = other_members;
