@@ -36,3 +36,8 @@ cluster, and now hold the lock for that.
 
 **A regression of the fix.** The wait at the program's end lasted for the client's timeout, so a client with an infinite one kept the process alive for
 as long as the cluster was down. All tests passed, and then pytest never exited: one of them leaves such a client open. The wait now ends after 10 s at most.
+
+**A silent refusal.** An independent tester (a model) repeated numbered orders with one changed payload, through `submit` and without `on_outcome`. The
+client refused that order and all later ones, and the program exited with 0 and no message, because the end of the block waited only for outcomes. The block now
+raises the conflict if nothing received a refusal, and the background thread logs it. Raising for every refused order was rejected: programs written for 0.3.0
+that ignore outcomes would start to fail. The end of a program cannot change its exit code, so there the log line is all that a caller gets.

@@ -86,6 +86,9 @@ class ClientBase(ABC):
         # Outcomes stay here until on_outcome has seen them, so an exception from it loses none.
         self._undispatched_outcomes: deque[OrderOutcome] = deque()
         self._is_dispatching = False
+        self._has_numbered_orders = first_order_number is not None
+        # A numbered order was refused, which ends the session, and nothing received its outcome.
+        self._has_unreported_refusal = False
         self._request_ids = itertools.count()
         # The reads that a caller waits for. The value is None until the reply arrives.
         self._replies: dict[int, tuple[Any, tuple[int, str] | None] | None] = {}
@@ -154,8 +157,15 @@ class ClientBase(ABC):
         return native is None or (
             native.get_pending_count() <= native.unknown_order_count
             and not native.outcomes
+            and not (self._has_unreported_refusal and native.close_error is None)
             and (self._is_dispatching or not self._undispatched_outcomes)
         )
+
+    def _check_numbered_orders(self) -> None:
+        """Raises the conflict with delivered orders that refused orders, if no call reported it."""
+        error = self._native_client and self._native_client.close_error
+        if self._has_unreported_refusal and error and error[0] == ErrorCode.INVALID_ARGUMENT:
+            raise FencelineError(*error)
 
     def _is_close_finished(self) -> bool:
         """Raises like _is_flushed."""
@@ -269,6 +279,9 @@ class ClientBase(ABC):
                 submission.first_outcomes[number] = outcome
                 submission.on_change()
                 del self._submissions[number]
+            is_reported = self._on_outcome or (submission and submission.is_outcome_awaited)
+            if outcome.status is OrderStatus.REFUSED and not is_reported:
+                self._has_unreported_refusal = self._has_numbered_orders
             if self._on_outcome is not None:
                 self._undispatched_outcomes += (outcome,)
             del outcomes[0]

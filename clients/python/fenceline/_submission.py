@@ -41,6 +41,8 @@ class Submission:
         # Why it never accepts the others.
         self.error: BaseException | None = None
         self.first_outcomes: dict[int, OrderOutcome] = {}
+        # False for submit and submit_message, whose caller does not receive the outcome.
+        self.is_outcome_awaited = True
         self.on_change: Callable[[], None] = lambda: None
         # Whether the next payload has waited under back-pressure, and when its `timeout` began.
         self.has_waited = False

@@ -40,6 +40,8 @@ class AsyncClient(ClientBase):
                 lambda: not self._backlog and self._has_reported_all_orders(), self._timeout
             ):
                 raise self._create_outcome_timeout_error()
+            if exception_type is None:
+                self._check_numbered_orders()
         finally:
             self.close()
 
@@ -158,6 +160,7 @@ class AsyncClient(ClientBase):
         return super()._is_flushed() and not self._backlog
 
     async def _send_order(self, submission: Submission) -> int:
+        submission.is_outcome_awaited = False
         order_numbers = await self._run_submission(
             submission, submission.is_submitted, submission.get_order_numbers
         )

@@ -35,6 +35,8 @@ class Client(ClientBase):
                 self._has_reported_all_orders, self._timeout
             ):
                 raise self._create_outcome_timeout_error()
+            if exception_type is None:
+                self._check_numbered_orders()
         finally:
             self.close()
 
@@ -127,7 +129,9 @@ class Client(ClientBase):
 
     def _start_driver(self, poller: _native.Poller, native: _native.Client) -> None:
         self._driver = BlockingDriver(poller, self._dispatch_events, self._has_undispatched_events)
-        self._background_poller = BackgroundPoller(poller, native, self._driver.lock, self._timeout)
+        self._background_poller = BackgroundPoller(
+            poller, native, self._driver.lock, self._timeout, self._has_numbered_orders
+        )
         # The running calls whose payloads are not all accepted, outermost first.
         self._backlog: deque[Submission] = deque()
         # An exception that on_outcome raised after submit had accepted its order.
@@ -143,6 +147,7 @@ class Client(ClientBase):
         super()._dispatch_events()
 
     def _send_order(self, submission: Submission) -> int:
+        submission.is_outcome_awaited = False
         # A signal handler can raise in any call, so none may follow the `try` block.
         try:
             try:

@@ -1,5 +1,7 @@
 """The keyword `first_order_number`."""
 
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -38,6 +40,22 @@ def test_different_payload_is_refused(running_cluster: Path) -> None:
     assert [outcome.status for outcome in outcomes] == [OrderStatus.REFUSED] * 2
     assert "different payload" in outcomes[0].reason
     assert get_next_order_number(running_cluster) == first_number + 1
+
+
+def test_different_payload_is_reported_without_a_callback(running_cluster: Path) -> None:
+    first_number = get_next_order_number(running_cluster)
+    with Client(running_cluster, CLIENT_ID, first_order_number=first_number) as client:
+        client.commit(b"BUY")
+    with pytest.raises(FencelineError, match="different payload"):
+        with Client(running_cluster, CLIENT_ID, first_order_number=first_number) as client:
+            client.submit(b"SELL")
+    program = (
+        "import sys, fenceline\n"
+        f"client = fenceline.Client(sys.argv[1], {CLIENT_ID}, first_order_number={first_number})\n"
+        "client.submit(b'SELL')"
+    )
+    command = [sys.executable, "-c", program, str(running_cluster)]
+    assert b"different payload" in subprocess.run(command, capture_output=True, timeout=30).stderr
 
 
 def test_invalid_first_number_raises(running_cluster: Path) -> None:
