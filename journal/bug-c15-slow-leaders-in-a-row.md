@@ -42,6 +42,6 @@ at once, and a survey only at the next timeout.
 **Tests.** `TailCopyScenario.*`, `ElectionScenario.SilentLeaders*`, and the regression tests `replicas/slow_leader_copies_tail` and
 `replicas/timeout_cap_assumes_two_liars`.
 
-**Effect of the wider hint on a saturated slow network.** Twelve seeds of `SlowNetworkAtScale.LeaderChangesEndBelow*` had 13 leader changes before it (0 to 5
+**Effect of the wider hint on a saturated slow network.** Twelve seeds of `SaturatedNetworkAtScale.LeaderChangesEndBelow*` had 13 leader changes before it (0 to 5
 each) and 18 after it (0 to 6). That difference is within the spread of the seeds. The test's ceiling of 2 came from one seed, and three of the twelve exceeded
 it on the earlier code too, so it now applies to their mean.

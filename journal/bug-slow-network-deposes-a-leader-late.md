@@ -24,4 +24,4 @@ a vote. [Scaling the ping to all copies](bug-e22-correct-leader-deposed.md) was 
 **Open.** Below about 2.2 MB/s the required rate still exceeds the network's. A longer timeout of the ping was not tried; it would raise what a liar can add.
 
 **Tests.** `SlowNetworkScenario.LeaderChangesEndAndTheLinkIsUsed` is strict again; later changes had shifted its schedule, so it also passed without the fix.
-The scenario of `SlowNetworkScenario.BatchInTransit*` had 2 votes without the fix. `SlowNetworkAtScale.LeaderChangesEndBelow*` is expected to fail.
+The scenario of `SlowNetworkScenario.BatchInTransit*` had 2 votes without the fix. `SaturatedNetworkAtScale.LeaderChangesEndBelow*` is expected to fail.

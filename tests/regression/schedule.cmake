@@ -40,6 +40,7 @@ set(serial_tests overload/reads_fall_behind_the_cache)
 # them while nothing compiles.
 set(load_tests
     ${tests_with_16_processors}
+    core/outage_backlog_expires_leases
     core/recent_read_waits_for_few_old_reads
     gateway/gateway_failover_rejects_logins
     network/replay_livelock_on_shared_link

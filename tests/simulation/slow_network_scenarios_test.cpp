@@ -56,7 +56,7 @@ TEST(SlowNetworkScenario, BatchInTransitEarnsNoVoteForCensorship) {
 
 // Expected to fail: the timeout of LinkRateProbe keeps the required rate above this network's.
 // A single seed has 0 to 6 leader changes, so the ceilings apply to the mean.
-TEST(SlowNetworkAtScale, LeaderChangesEndBelowTheLowestMeasurableRate) {
+TEST(SaturatedNetworkAtScale, LeaderChangesEndBelowTheLowestMeasurableRate) {
   constexpr uint64_t kSeedCount = 12;
   SaturationCounts counts;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
