@@ -81,9 +81,12 @@ TEST_F(HistoryGapScenario, GapThatRetentionHasPassedStartsNoGeneration) {
 TEST_F(HistoryGapScenario, GapOnNodesThatWereOnlyAbsentStartsAGeneration) {
   create_gaps();
   for (const uint32_t index : {2, 0, 1}) {
+    // A held reply would hide the end of its link, and its receiver would not dial the node again.
+    simulation_.get_network().reset_links(simulation_.get_memory_nodes({index}),
+                                          simulation_.get_memory_nodes());
     simulation_.get_memory_node(index).restart_empty();
     if (index == 1) {
-      // The last copy is gone. A held reply would hide the end of its link from the receiver.
+      // The last copy is gone.
       simulation_.get_network().set_frame_filter({});
       simulation_.get_network().release_frames(simulation_.get_memory_nodes(),
                                                simulation_.get_memory_nodes());

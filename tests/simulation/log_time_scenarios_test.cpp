@@ -230,8 +230,12 @@ TEST_F(LogTimeScenario, NoBackdatingOfARevocationsClose) {
     administrator.clear_received();
     administrator.send_to(simulation.get_replicas(), session::RegistrationQuery{});
     simulation.run_for(1ms);
-    return std::ranges::count_if(administrator.get_received<session::ClientRegistration>(),
-                                 &session::ClientRegistration::is_current) >=
+    // One replica can answer several queries at once, which waited for its link.
+    const auto is_current = [&](const Process* replica) {
+      return std::ranges::any_of(administrator.get_received<session::ClientRegistration>(replica),
+                                 &session::ClientRegistration::is_current);
+    };
+    return std::ranges::count_if(simulation.get_replicas(), is_current) >=
            simulation.get_config().get_quorums().witness;
   };
   const int64_t lag_ms = measure_close_lag_ms([&] {
@@ -260,8 +264,8 @@ class LeasedLogTimeScenario : public LogTimeScenario {
 
 TEST_F(LeasedLogTimeScenario, NoBackdatingOfAReleasesClose) {
   EXPECT_LT(measure_close_lag_ms([&] { simulation.get_client(0).crash(); }), 5000);
-  EXPECT_NE(simulation.get_subscriber(0).get_session_events().at(0).cause,
-            SessionCloseCause::kLeaseExpired);
+  EXPECT_EQ(simulation.get_subscriber(0).get_session_events().at(0).cause,
+            SessionCloseCause::kAbandoned);
 }
 
 // Two replicas answer every request for the lease time, but never confirm the log's time.

@@ -9,7 +9,7 @@ import time
 
 from cluster_harness import Cluster, get_program_path, wait_until
 from gateway_support import read_log_records
-from verdict import IS_CONTROL, fail_test, finish
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 CLOCK_ERROR_SECONDS = 3600
 MAX_NORMAL_LAG_SECONDS = 6
@@ -46,6 +46,8 @@ with Cluster("--replicas=3", "--memory-nodes=3", "--max-byzantine-replicas=0") a
     cluster.start("replica", 0)
     time.sleep(MAX_NORMAL_LAG_SECONDS + 4)
     lag = measure_timestamp_lag(cluster)
+    if not IS_CONTROL and lag <= MAX_NORMAL_LAG_SECONDS:
+        fail_setup(f"the slow clock caused a lag of only {lag} s")
     cluster.start("memory", 2)
     recovery_time = wait_until(lambda: measure_timestamp_lag(cluster) <= MAX_NORMAL_LAG_SECONDS, 30)
     max_lag = MAX_NORMAL_LAG_SECONDS if IS_CONTROL else CLOCK_ERROR_SECONDS

@@ -13,6 +13,10 @@ with Cluster() as cluster:
     start_isolated_first_node(
         cluster, cluster.root / "second-host" if IS_CONTROL else cluster.dir, [3, 4]
     )
+    if not IS_CONTROL:
+        exit_code, _, errors = cluster.run("backup", "--output", cluster.root / "refused")
+        if exit_code != 1 or "--allow-incomplete" not in errors:
+            finish(False, f"expected a refusal; got exit code {exit_code} and {errors!r}")
     slot_count, errors = count_backup_slots(cluster, "--allow-incomplete")
     finish(
         slot_count == last_slot or "warning" in errors,

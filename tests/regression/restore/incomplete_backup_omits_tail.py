@@ -32,6 +32,8 @@ for _ in range(6):
         if exit_code != 1 or PAYLOAD not in output + errors:
             finish(False, f"expected the order to be listed; got {exit_code}: {output}{errors}")
         report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
+        if "are not proven committed" not in report:
+            finish(False, f"expected a warning about the kept order; got {report}")
         orders = read_stream(cluster, 1, parse_loss_report(report)[0])[1]
         payloads = [order["payload"] for order in orders]
         finish(payloads == ["first", PAYLOAD], f"expected both orders; got {payloads}")
