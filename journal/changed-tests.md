@@ -108,3 +108,53 @@ Two independent reviewers (models) read the last two changes, and ran nothing. T
 `core/outage_backlog_expires_leases` became the expected failure of [another bug](bug-backlog-outruns-retention.md), and is **weaker**. A client reports the retention error
 instead of an expiry if both occur. An expiry ends all 600 leased sessions of a poller, so the test now fails outright at 600 errors of any kind. It still misses an
 expiry of which fewer clients learn within 30 s, all with the retention error. The prescribed repair was to require that the log has no `lease_expired` close; [a count of the open sessions](ci-schedule.md#ceilings) now does that.
+
+## Changes for release 0.4.0
+
+An independent reviewer, a model that wrote none of these changes, read the tests that were changed or deleted from 308cd93 to e841537. It built and ran nothing.
+A change that the tables omit is as strict as the original, or tests the new rule as strictly. The repairs are prescribed, and none was applied when this was written.
+
+| Test | Verdict | Finding | Prescribed repair |
+|---|---|---|---|
+| `restore/refused_order_on_survivors`, `support/refused_order.py` | weaker | It required that a report which keeps an unproven order says "Slots A to B are not proven committed". The test now drops the order, and no test checks that warning | Require that warning in `restore/incomplete_backup_omits_tail`, which keeps such an order |
+| `replicas/current_file_rejects_replaced_majorities` | weaker | Only the former control remains, and any failure of `submit` passes. The deleted expected failure was the only evidence that the impostor cluster can acknowledge an order, so `replicas/stale_file_trusts_replaced_keys` also passes with a broken impostor | The set-up requires an acknowledgment for the client with the stale file, which is the stated limit |
+| `throttleWrongPasswords` | weaker | It limited checked passwords to 5 plus one a second. It now requires that all 200 concurrent attempts are checked, and only delays them, so no test bounds the rate of guesses. It no longer checks that the throttle ends, or spares the first five attempts. The other account's login is not timed, so the throttle cannot fail it | Require by the metric `logins_total` that five attempts, the other account and a login after the interval are not delayed. State in `docs/gateway.md` that the delay does not limit concurrent guesses |
+| `gateway/fast_clock_rejects_newest_login` | weaker | Either connection may remain, and it need not be accepted. The new rule is that the later opening takes the account | The remaining connection must be accepted and get an answer to an order, with no further opening |
+| `SlowNetworkAtScale.LeaderChangesEndBelow*` | weaker than its first ceiling | Its ceiling of 2 leader changes, new in this release, failed after a change to the deposition hint: seed 1 went from 0 to 3. It then became a mean over 12 seeds, which allows one seed 24. The first ceiling was wrong, since three seeds already exceeded it, but their sum also rose from 13 to 18, and nothing shows that this is noise. The test left the quick and ASan runs. It is stricter than at 308cd93 | Also at most 6 for each seed. Compare more seeds before and after the change |
+| `replicas/slow_memory_clock_stops_log_time` | weaker | Timestamps ascend, so the lag of at most 3,600 s cannot fail. No lag is required, so its end can pass without the trigger. The control measures once after 10 s, formerly after 7, 14 and 21 s | `fail_setup` unless the lag exceeds 6 s; three measurements in the control |
+| `LogTimeScenario.NoBackdatingOfARevocationsClose` | weaker | The scripted operator contains its own copy of the fix, so the test passes if `OperatorClient` stops waiting | A test in which `OperatorClient` signs nothing until f + 1 replicas are current |
+| `RejoinTest.PeersExposeADisk*`, `RejoinTest.OldDiskNeverVotes*` | weaker | Three rebooted nodes now wait in any case, so `kWaiting` no longer shows that the old disk was detected. The refusal of `vote-from-disk` still does | Reboot all five; require that node 1 votes unaided and node 0 does not vote from its disk |
+| `LivenessTargetAtScale.ThreeNodes*`, `OutageAtScale.*PowerCut` | weaker | They send `vote-from-disk`, as the new rule requires. Neither limit now covers the unaided recovery, with its read set of four, under load | A variant of each with four memory nodes and no command |
+| Mutant `no_abstention` | weaker | It also disables the rule for unverified disks, so no mutant removes only the abstention | Keep the former edit as a second mutant, with a test of `RejoinTest` |
+| `--keep-unproven` in 40 files, and as the default of the simulator's `LossOperator` | as strict for the old rule only | One test was seen to need it. The others would not notice if `accept-loss` stopped for orders that the disks prove. That includes `restore/unmirrored_survivors_lose_unproven_orders`, whose fix is to store that proof | Remove the flag where the test idles before the loss: `support/unmirrored_survivors.py`, `restore/running_replicas_trim_survivors`, `restore/old_backup_overrides_survivor`, `restore/decided_slots_not_shared` |
+| `restore/backup_counts_unconfirmed_store` | as strict for the old rule only | The test and its control pass `--allow-incomplete`, so a warning suffices, while the new rule is a refusal | Require the refusal first; no flag in the control |
+| `gateway/stale_login_costs_no_order`, which replaces four tests | weaker | No case has a stale login at a gateway without an index, or checks the number in Login Accepted after the takeover | Add an account at such a gateway, and require the number 2 for a login with sequence number 0 |
+| Property tests | changed seed | Seed 1 no longer runs. The seed follows the checksum of `CHANGELOG.md`, so any edit of that file hides a failure | Run seed 1 too, and keep each seed that has failed |
+| `LeasedLogTimeScenario.NoBackdatingOfAReleasesClose`, a new test | loose | It accepts every close cause but `kLeaseExpired` | Require `kAbandoned` |
+
+These changes need no repair of the test, but a reader should know them:
+
+| Change | Remark |
+|---|---|
+| Expected failures that now assert a limit: `NewClusterScenario.WaitsUntilEveryMemoryNodeHasAnswered`, `KeyAttestationTest.RefusalOfTheKey*`, `SessionFailureTest.NewestClientWithASlowClock*`, `MemoryUpgradeTest.StoreThatStatesNoDurability*`, `SupersededRevocationTest.IsRepeatedOnlyOnRequest*`, `gateway/retention_outruns_index` | They pass because the expectation changed. Their scenarios have the former outcome, at best with a remedy or a better error, so they do not count as fixed bugs |
+| Five deleted gateway tests of clocks and SYN cookies | Four sent an early order, which now rejects the login first; the fifth varied only the gateway's clock. `gateway/skewed_replicas_revive_old_login`, `gateway/lost_handshake_repeats_orders` and `gateway/slow_proxy_repeats_orders` pass through that same rejection |
+| Mutants `timeout_grows_in_outage`, `window_never_grows` | Unit tests catch them. Their former scenarios did not at 308cd93, according to the author, and were not strengthened |
+| The random runs' new fault | Seeds 1 to 200 draw other faults, so results for earlier seeds do not carry over |
+| New ceilings | Stricter than none. That of `support/shared_downlink.py` allows 100 s beyond the limit and any error, also where the measured wait is about 5 s. `library/unhinted_order_stays_unknown` and `gateway/lagging_index_rejects_logins` have none |
+| Simulations' timeout, from 600 to 1,500 s | It only detects hangs; their limits are in virtual time |
+
+**Not read:** the commits 1ce6e33 and 843ef6d, which move files and rename namespaces; new tests, except the named replacements and some of those in changed files;
+binary fixtures, `tests/fixtures/format-7.txt` and `tests/fixtures/history.sh`; the production code, except parts of `accept-loss` and `vote-from-disk`; the proofs of the stated limits; and
+whether the new rules make other, unchanged tests unable to fail. The numbers of leader changes and the measured waits are the authors'.
+
+**Repairs made afterwards.** The warning about a kept order, the refusal of `backup`, the lag in the set-up of `slow_memory_clock_stops_log_time`, the cause
+`kAbandoned`, and the statement about concurrent guesses. The other repairs are open. The reviewer's "seed 1 went from 0 to 3" is unsupported: the twelve
+results were printed in the order in which the runs ended. Seed 1 had at most 2 before, and 4 after.
+
+**Changed after the review, and not reviewed.**
+
+| Test | Change and reason |
+|---|---|
+| `LogTimeScenario.NoBackdatingOfARevocationsClose` | Its operator counted replies, so the liar's three replies to queued queries made a quorum. It counts replicas now, as `OperatorClient` does |
+| `HistoryGapScenario.GapOnNodesThatWereOnlyAbsent*` | It resets the links of a node that it wipes. A trace showed held replies from that node to two peers, which hid the end of those links, so only two peers could witness its rejoin |
+| `core/outage_backlog_expires_leases` | It runs while nothing compiles. Its control, which CI had never run, failed beside the sanitizers' builds with 2 retention errors |
