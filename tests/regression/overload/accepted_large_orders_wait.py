@@ -34,5 +34,5 @@ with Cluster() as cluster:
     finish(
         not report["violations"],
         f"expected no wait of 5000 ms, got {report['longest_wait_ms']}",
-        is_within_ceiling=max(report["longest_wait_ms"].values()) < 14_000,
+        is_within_ceiling=max(report["longest_wait_ms"].values(), default=0) < 14_000,
     )

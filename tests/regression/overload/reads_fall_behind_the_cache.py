@@ -43,5 +43,5 @@ waits = report["longest_wait_ms"]
 finish(
     waits.get("read", 0) < MAX_WAIT_MS,
     f"expected no read to wait 5 s; got {waits} ms",
-    is_within_ceiling=max(waits.values()) < 35_000,
+    is_within_ceiling=max(waits.values(), default=0) < 35_000,
 )
