@@ -50,3 +50,12 @@ Two tests had hidden the size of their bug by stopping early. In `network/many_r
 
 The review of `core/outage_backlog_expires_leases` asked that the log have no `lease_expired` close. Retention removes that part of the log within seconds, and can outrun a subscriber.
 The test reads the replicas' count of open sessions instead. An expiry closes all 600 leased sessions of a process, whatever its clients report.
+
+## The first full run
+
+On 32 cores, with a compiler cache that held part of the release and ASan builds, the run took 1,590 s, which misses the 25 minutes. Other builds and tests ran beside it for
+part of that time, and a cold machine is unmeasured. The lane of the sanitizers' builds decides the length: ASan 798 s, TSan 351 s, then the format and 193 s of clang-tidy.
+The load tests follow with 160 to 200 s. Alone, `release` takes 105 s and `simulation` 16 s.
+
+The run found faults in the schedule itself: two stages wrote one list of tests at once, clang-tidy lacked a generated header, and the control of
+`core/outage_backlog_expires_leases` cannot run beside builds.
