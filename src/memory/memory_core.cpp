@@ -72,7 +72,7 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
       operator_(context_, rejoin_, generations_),
       retention_(context_, peers_),
       exchange_(context_, peers_, permissions_.get_incarnation(), rejoin_, retention_),
-      mirror_(context_, peers_, retention_),
+      backfill_(context_, peers_, retention_),
       scrubber_(context_) {
   if (key != nullptr) {
     attestations_.emplace(context_, *key, config.memory_nodes[id.value].get_certified_key());
@@ -147,7 +147,7 @@ TimePoint MemoryCore::poll() {
   }
   reads_.serve_queues();
   const TimePoint trim_deadline = trims_.poll();
-  mirror_.poll();
+  backfill_.poll();
   const TimePoint task_deadline = std::min({maintenance_time_, trim_deadline, scrubber_.poll()});
 
   const uint64_t read_count = context_.reader.get_read_count();
@@ -159,7 +159,7 @@ TimePoint MemoryCore::poll() {
   const bool has_completed_read = read_count != context_.reader.get_read_count();
   return has_completed_read
              ? now
-             : std::min({task_deadline, store_deadline, report_deadline, mirror_.get_deadline()});
+             : std::min({task_deadline, store_deadline, report_deadline, backfill_.get_deadline()});
 }
 
 void MemoryCore::collect_metrics(Metrics& metrics) const {
@@ -170,7 +170,7 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
   watches_.collect_metrics(metrics);
   reads_.collect_metrics(metrics);
   trims_.collect_metrics(metrics);
-  mirror_.collect_metrics(metrics);
+  backfill_.collect_metrics(metrics);
   scrubber_.collect_metrics(metrics);
   state_->get_store().collect_metrics(metrics);
   const HistoryIndex& history = state_->get_history();
@@ -267,7 +267,7 @@ bool MemoryCore::handle_peer_message(wire::LinkId link, MemoryNodeId peer, ByteV
                    operator_.merge_settings(status.control, peers_);
                    maintenance_time_ = context_.host.get_time();
                  },
-                 [&](const auto& reply) { mirror_.handle_reply(reply); }},
+                 [&](const auto& reply) { backfill_.handle_reply(reply); }},
       *message);
   return true;
 }

@@ -8,7 +8,7 @@
 #include <map>
 #include <memory>
 
-#include "memory/history/mirror.h"
+#include "memory/history/backfill.h"
 #include "memory/history/retention_holds.h"
 #include "memory/history/scrubber.h"
 #include "memory/key_attestation_service.h"
@@ -86,7 +86,7 @@ class MemoryCore final : public wire::Endpoint {
   RetentionService retention_;
   RetentionHolds holds_{context_};
   PeerExchange exchange_;
-  Mirror mirror_;
+  Backfill backfill_;
   Scrubber scrubber_;
   std::optional<KeyAttestationService> attestations_;
 

@@ -1,4 +1,4 @@
-#include "memory/history/mirror.h"
+#include "memory/history/backfill.h"
 
 #include <algorithm>
 
@@ -22,7 +22,7 @@ RecordSpan find_checkpoint_parts(const HistoryIndex& history, uint64_t batch_cou
 
 }  // namespace
 
-void Mirror::handle_reply(const CheckpointReply& reply) {
+void Backfill::handle_reply(const CheckpointReply& reply) {
   if (!task_ || request_id_ == 0 || reply.request_id != request_id_) {
     return;
   }
@@ -38,7 +38,7 @@ void Mirror::handle_reply(const CheckpointReply& reply) {
   }
 }
 
-void Mirror::handle_reply(const HistoryReply& reply) {
+void Backfill::handle_reply(const HistoryReply& reply) {
   auto* copy = task_ ? std::get_if<IntervalCopy>(&task_->goal) : nullptr;
   if (copy == nullptr || request_id_ == 0 || reply.request_id != request_id_) {
     return;
@@ -57,7 +57,7 @@ void Mirror::handle_reply(const HistoryReply& reply) {
   }
 }
 
-void Mirror::poll() {
+void Backfill::poll() {
   while (context_.host.get_time() >= deadline_) {
     if (request_id_ != 0) {
       reply_timeout_ = std::min(2 * reply_timeout_, kMaxReplyTimeout);
@@ -74,7 +74,7 @@ void Mirror::poll() {
   }
 }
 
-void Mirror::collect_metrics(Metrics& metrics) const {
+void Backfill::collect_metrics(Metrics& metrics) const {
   uint64_t remaining_bytes = 0;
   for (const auto& [id, peer] : peers_) {
     remaining_bytes = std::max(remaining_bytes, peer.status.receiver_missing_bytes);
@@ -88,7 +88,7 @@ void Mirror::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("mirror_digest_mismatches_total", mismatch_count_);
 }
 
-std::optional<Mirror::Goal> Mirror::select_goal() {
+std::optional<Backfill::Goal> Backfill::select_goal() {
   if (has_missed_trim()) {
     return FetchNewest{};
   }
@@ -118,7 +118,7 @@ std::optional<Mirror::Goal> Mirror::select_goal() {
   return goal;
 }
 
-bool Mirror::has_missed_trim() {
+bool Backfill::has_missed_trim() {
   const TimePoint now = context_.host.get_time();
   LogPrefix newest = context_.state.get_trim_point();
   if (trim_lag_ && newest.is_before(trim_lag_->trim_point)) {
@@ -138,12 +138,12 @@ bool Mirror::has_missed_trim() {
   return false;
 }
 
-void Mirror::start_task(Goal goal) {
+void Backfill::start_task(Goal goal) {
   task_ = Task{std::move(goal)};
   end_request();
 }
 
-void Mirror::start_copy(uint64_t end_batch) {
+void Backfill::start_copy(uint64_t end_batch) {
   const HistoryIndex& history = context_.state.get_history();
   const std::vector<Interval>& intervals = history.get_intervals();
   suspended_copies_.erase(suspended_copies_.begin(),
@@ -161,7 +161,7 @@ void Mirror::start_copy(uint64_t end_batch) {
   }
 }
 
-void Mirror::end_task(Duration delay) {
+void Backfill::end_task(Duration delay) {
   task_.reset();
   end_request();
   deadline_ += delay;
@@ -171,7 +171,7 @@ void Mirror::end_task(Duration delay) {
 }
 
 template <typename Message>
-void Mirror::send_request(Message request) {
+void Backfill::send_request(Message request) {
   const TimePoint now = context_.host.get_time();
   const auto peer = peers_.find(source_);
   if (peer == peers_.end() || !is_reachable(peer->second)) {
@@ -183,26 +183,26 @@ void Mirror::send_request(Message request) {
   context_.host.send(peer->second.link, request);
 }
 
-void Mirror::end_request() {
+void Backfill::end_request() {
   request_id_ = 0;
   deadline_ = context_.host.get_time();
 }
 
-void Mirror::start_disk_request() {
+void Backfill::start_disk_request() {
   request_id_ = 0;
   deadline_ = kNoDeadline;
 }
 
-bool Mirror::is_reachable(const Peer& peer) const {
+bool Backfill::is_reachable(const Peer& peer) const {
   return context_.host.get_time() - peer.status_time <= reply_timeout_ &&
          peer.status.generation.get_number() == context_.state.get_generation().get_number();
 }
 
-void Mirror::request_checkpoint(uint64_t max_batch_count) {
+void Backfill::request_checkpoint(uint64_t max_batch_count) {
   send_request(CheckpointRequest{0, CheckpointSelector::kBatchCountAtMost, max_batch_count});
 }
 
-void Mirror::continue_task(Goal& goal) {
+void Backfill::continue_task(Goal& goal) {
   std::visit(Overloaded{[&](FetchNewest /*fetch*/) { request_checkpoint(UINT64_MAX); },
                         [&](RepairCheckpoint& repair) { continue_repair(repair); },
                         [&](SplitInterval split) { continue_split(split); },
@@ -210,7 +210,7 @@ void Mirror::continue_task(Goal& goal) {
              goal);
 }
 
-void Mirror::continue_repair(RepairCheckpoint& repair) {
+void Backfill::continue_repair(RepairCheckpoint& repair) {
   const RecordSpan parts = find_checkpoint_parts(context_.state.get_history(), repair.batch_count);
   if (parts.is_empty() || std::exchange(repair.has_read_disk, true)) {
     request_checkpoint(repair.batch_count);
@@ -230,7 +230,7 @@ void Mirror::continue_repair(RepairCheckpoint& repair) {
 }
 
 // A peer whose trims have stopped would answer with its last checkpoint, however old that is.
-void Mirror::continue_split(SplitInterval split) {
+void Backfill::continue_split(SplitInterval split) {
   const auto source = peers_.find(source_);
   const auto is_better_source = [&](const auto& entry) {
     const PeerStatus& status = entry.second.status;
@@ -244,7 +244,7 @@ void Mirror::continue_split(SplitInterval split) {
   }
 }
 
-void Mirror::continue_copy(IntervalCopy& copy) {
+void Backfill::continue_copy(IntervalCopy& copy) {
   HistoryIndex& history = context_.state.get_history();
   const BatchRange remaining = copy.get_remaining();
   const std::optional<Extent> extent = history.locate_batch(remaining.first);
@@ -277,7 +277,7 @@ void Mirror::continue_copy(IntervalCopy& copy) {
   }
 }
 
-void Mirror::verify_local_batches(IntervalCopy& copy, const Extent& extent) {
+void Backfill::verify_local_batches(IntervalCopy& copy, const Extent& extent) {
   start_disk_request();
   copy.enter_local_extent(extent.batches.end);
   const auto on_batches = [this, &copy](const Result<ValueRun>& run) {
@@ -292,7 +292,7 @@ void Mirror::verify_local_batches(IntervalCopy& copy, const Extent& extent) {
   context_.reader.read_batches(extent, copy.get_remaining().end, kMaxRunBytes, on_batches);
 }
 
-void Mirror::copy_local_batches(IntervalCopy& copy, const Extent& extent) {
+void Backfill::copy_local_batches(IntervalCopy& copy, const Extent& extent) {
   start_disk_request();
   const auto on_batches = [this, &copy](const Result<ValueRun>& run) {
     if (run) {
@@ -305,13 +305,13 @@ void Mirror::copy_local_batches(IntervalCopy& copy, const Extent& extent) {
   context_.reader.read_batches(extent, copy.get_remaining().end, kMaxRunBytes, on_batches);
 }
 
-void Mirror::suspend_copy(IntervalCopy& copy) {
+void Backfill::suspend_copy(IntervalCopy& copy) {
   const uint64_t end_batch = copy.get_batches().end;
   suspended_copies_.emplace(end_batch, std::move(copy));
   end_task(kRetryDelay);
 }
 
-void Mirror::apply_checkpoint(const Goal& goal, const std::optional<StoredCheckpoint>& stored) {
+void Backfill::apply_checkpoint(const Goal& goal, const std::optional<StoredCheckpoint>& stored) {
   NodeState& state = context_.state;
   const Checkpoint checkpoint = stored ? stored->certified.checkpoint : Checkpoint{};
   const auto* split = std::get_if<SplitInterval>(&goal);
@@ -342,7 +342,7 @@ void Mirror::apply_checkpoint(const Goal& goal, const std::optional<StoredCheckp
   }
 }
 
-void Mirror::fail_request(std::optional<ReadStatus> status) {
+void Backfill::fail_request(std::optional<ReadStatus> status) {
   FENCELINE_CHECK(task_.has_value());
   ++failed_request_count_;
   end_request();
@@ -354,7 +354,7 @@ void Mirror::fail_request(std::optional<ReadStatus> status) {
   }
 }
 
-void Mirror::abandon_task(Task& task) {
+void Backfill::abandon_task(Task& task) {
   HistoryIndex& history = context_.state.get_history();
   if (auto* copy = std::get_if<IntervalCopy>(&task.goal)) {
     // Every peer was tried, so the next sweep would start with the same one.
@@ -386,7 +386,7 @@ void Mirror::abandon_task(Task& task) {
   end_task(kRetryDelay);
 }
 
-void Mirror::abandon_repair(const Task& task, uint64_t batch_count) {
+void Backfill::abandon_repair(const Task& task, uint64_t batch_count) {
   HistoryIndex& history = context_.state.get_history();
   const bool is_stored = !find_checkpoint_parts(history, batch_count).is_empty();
   // Removing the oldest checkpoint also removes the batches up to the next one. Without any other,
@@ -402,11 +402,11 @@ void Mirror::abandon_repair(const Task& task, uint64_t batch_count) {
   }
 }
 
-bool Mirror::is_refused_by_majority(const Task& task) const {
+bool Backfill::is_refused_by_majority(const Task& task) const {
   return task.refusal_count + 1 >= context_.config.get_quorums().memory_majority;
 }
 
-void Mirror::select_next_source() {
+void Backfill::select_next_source() {
   do {
     source_.value = (source_.value + 1) % context_.config.get_memory_node_count();
   } while (source_ == context_.id);

@@ -15,14 +15,14 @@
 
 namespace fenceline::memory {
 
-class Mirror {
+class Backfill {
  public:
   // How long a peer's newer checkpoint is left to arrive through an ordinary trim.
   static constexpr Duration kTrimTimeout = std::chrono::milliseconds(250);
   // The first timeout for a reply. It doubles on each expiry, up to a limit, until a task succeeds.
   static constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
 
-  Mirror(NodeContext& context, const PeerTable& peers, const RetentionService& retention)
+  Backfill(NodeContext& context, const PeerTable& peers, const RetentionService& retention)
       : context_(context), peers_(peers), retention_(retention), source_(context.id) {
     select_next_source();
   }

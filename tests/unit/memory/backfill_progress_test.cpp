@@ -3,9 +3,9 @@
 namespace fenceline::memory {
 namespace {
 
-using MirrorProgressTest = MemoryFixture;
+using BackfillProgressTest = MemoryFixture;
 
-TEST_F(MirrorProgressTest, RemainingBytesStartAtTheSizeOfAPeersHistory) {
+TEST_F(BackfillProgressTest, RemainingBytesStartAtTheSizeOfAPeersHistory) {
   ScriptedLog log = start_log(0);
   write_batches(log, 40, {}, 16 * kKiB);
   trim_log(log);
