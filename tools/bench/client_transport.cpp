@@ -20,7 +20,8 @@ class ClientTransport final : public Transport {
           Client::connect(poller_, *cluster, options.client_ids[index],
                           {.on_outcome = std::bind_front(options.on_outcome, index),
                            .timeout = kOrderTimeout,
-                           .max_pending_orders = options.max_pending_orders});
+                           .max_pending_orders = options.max_pending_orders,
+                           .should_share_links = options.should_share_links});
       FENCELINE_RETURN_IF_ERROR(client);
       clients_.push_back(std::move(*client));
     }

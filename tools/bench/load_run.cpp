@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kStartDelay = std::chrono::milliseconds(50);
 // An unbatched order costs a generator about 15 microseconds, so this keeps it half idle.
 constexpr double kOrdersPerSecondPerThread = 37'500;
+constexpr double kSharedLinkOrdersPerSecondPerThread = 100'000;
 constexpr size_t kReservedDescriptorCount = 512;
 // Links to the ingress, the standby and a replica to which the client moves, and a datagram socket.
 constexpr size_t kDescriptorsPerClient = 4;
@@ -27,7 +28,9 @@ size_t choose_thread_count(const Workload& workload, size_t cores_per_thread) {
     peak_rate = std::max(peak_rate, phase.orders_per_second);
   }
   const size_t limit = std::max<size_t>(1, net::get_usable_core_count() / cores_per_thread);
-  return std::min<size_t>(limit, std::ceil(peak_rate / kOrdersPerSecondPerThread));
+  const double thread_rate =
+      workload.should_share_links ? kSharedLinkOrdersPerSecondPerThread : kOrdersPerSecondPerThread;
+  return std::min<size_t>(limit, std::ceil(peak_rate / thread_rate));
 }
 
 size_t get_max_clients_per_table() {

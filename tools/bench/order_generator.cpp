@@ -30,6 +30,7 @@ Result<uint64_t> OrderGenerator::connect_clients(const TransportFactory& create_
     clients_.push_back({.id = id});
   }
   options.max_pending_orders = workload_.max_in_flight_per_client;
+  options.should_share_links = workload_.should_share_links;
   options.on_outcome = std::bind_front(&OrderGenerator::handle_outcome, this);
   auto transport = create_transport(options);
   FENCELINE_RETURN_IF_ERROR(transport);

@@ -17,6 +17,7 @@ struct TransportOptions {
   std::filesystem::path cluster_directory;
   std::vector<uint32_t> client_ids;
   size_t max_pending_orders = 0;
+  bool should_share_links = false;
   Duration busy_poll{};
   // Runs inside Transport::poll, once per order.
   std::function<void(uint32_t client_index, const OrderOutcome&)> on_outcome;

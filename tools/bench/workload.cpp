@@ -52,6 +52,15 @@ double read_number(const Json& object, const char* field, double minimum, double
   return value;
 }
 
+bool read_boolean(const Json& object, const char* field) {
+  const Json value = object.value(field, Json(false));
+  if (!value.is_boolean()) {
+    throw std::invalid_argument(
+        fmt::format(R"("{}" is {}; set it to true or false)", field, value.dump()));
+  }
+  return value;
+}
+
 Duration read_milliseconds(const Json& object, const char* field, double minimum) {
   return std::chrono::round<Duration>(
       std::chrono::duration<double, std::milli>(read_number(object, field, minimum, kMaxValue)));
@@ -148,6 +157,7 @@ Workload parse_document(const Json& object) {
   }
   workload.max_in_flight_per_client = read_number(object, "max_in_flight_per_client", 1, kMaxValue,
                                                   workload.max_in_flight_per_client);
+  workload.should_share_links = read_boolean(object, "should_share_links");
   if (object.contains("payload_bytes")) {
     workload.payload_sizes =
         read_list(object, "payload_bytes", parse_payload_size, /*is_required=*/true);

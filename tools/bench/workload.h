@@ -66,6 +66,8 @@ struct Workload {
   // Client i has the weight 1 / (i + 1)^zipf_exponent, so 0 is uniform.
   double zipf_exponent = 0;
   size_t max_in_flight_per_client = 1024;
+  // The clients of each generator thread set ClientOptions::should_share_links.
+  bool should_share_links = false;
   std::vector<PayloadSize> payload_sizes = {PayloadSize{}};
   std::vector<Phase> phases;
   uint32_t subscriber_count = 1;

@@ -76,6 +76,7 @@ TEST(WorkloadTest, ErrorNamesFieldAndValidValues) {
   EXPECT_THAT(
       get_parse_error(R"({"faults": [{"at_ms": 1, "action": "kill", "targets": ["disk:1"]}]})"),
       HasSubstr("replica:N"));
+  EXPECT_THAT(get_parse_error(R"({"should_share_links": 1})"), HasSubstr("true or false"));
   EXPECT_FALSE(parse_workload("{"));
 }
 
