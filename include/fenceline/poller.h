@@ -21,6 +21,9 @@ struct DescriptorEvents {
   // Also set by a hang-up or an error, which the next read reports.
   bool is_readable = false;
   bool is_writable = false;
+  // The connection was reset, or has another error. Data that preceded it can still be read. It has
+  // no effect as an interest.
+  bool has_error = false;
 };
 
 class Poller {

@@ -5,6 +5,7 @@
 #include "gateway/answer_session.h"
 #include "gateway/feed_session.h"
 #include "gateway/message_session.h"
+#include "gateway/poller_thread.h"
 
 namespace fenceline::gateway {
 namespace {
@@ -13,7 +14,7 @@ using Clock = std::chrono::steady_clock;
 using enum SessionCloseCause;
 
 // The specification requires a packet every second.
-constexpr std::chrono::milliseconds kHeartbeatInterval(900);
+constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(950) - 2 * kTickInterval;
 // With tolerated faults, no session takes longer to open.
 constexpr std::chrono::seconds kOpeningTimeout(5);
 // How long after a logout or a shutdown the orders that preceded it can still be sent.
@@ -30,7 +31,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                        const std::function<void()>& schedule_update,
                        std::function<void()> post_update)
     : worker_(worker),
-      socket_(worker.poller, std::move(socket.socket), schedule_update),
+      socket_(worker.poller, std::move(socket.socket), [this] { handle_socket_event(); }),
       peer_address_(std::move(socket.peer_address)),
       port_(socket.port),
       request_(std::move(socket.request)),
@@ -55,6 +56,15 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
   if (request_.session_name.empty() && request_.sequence_number > 1 &&
       context_.login.stream != StreamKind::kAnswers) {
     context_.requested_generation = kUnknownGeneration;
+  }
+}
+
+void Connection::handle_socket_event() {
+  if (state_ == State::kOpen && !socket_.has_failed()) {
+    receive_messages();
+  }
+  if (state_ != State::kOpen || !socket_.is_idle()) {
+    context_.schedule_update();
   }
 }
 

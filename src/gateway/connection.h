@@ -72,6 +72,8 @@ class Connection {
     kClosing,
   };
 
+  // Runs inside the poll, so that the orders leave at its end, ahead of the round's answers.
+  void handle_socket_event();
   void continue_opening(TimePoint now);
   [[nodiscard]] std::unique_ptr<Session> create_session() const;
   void answer_login();

@@ -29,6 +29,7 @@ PacketSocket::PacketSocket(Poller& poller, DetachedSocket socket, std::function<
     : poller_(poller), socket_(std::move(socket.descriptor)), input_(std::move(socket.input)) {
   has_failed_ = !poller_.watch_descriptor(
       socket_.get(), interest_, [this, on_event = std::move(on_event)](DescriptorEvents events) {
+        has_failed_ |= events.has_error;
         if (events.is_readable) {
           receive_input();
         }
@@ -50,7 +51,7 @@ void PacketSocket::discard_input() {
 }
 
 EarlyInput PacketSocket::read_early_input() {
-  const bool has_read_all = !is_input_full() && receive_input();
+  const bool has_read_all = !is_input_full() && receive_unreported_input();
   while (const std::optional<Packet> packet = peek_packet()) {
     if (!is_ignorable(packet->type)) {
       return packet->type == PacketType::kUnsequencedData ? EarlyInput::kOrder
@@ -75,7 +76,7 @@ void PacketSocket::send_acceptance(std::string_view payload) {
 
 bool PacketSocket::is_silent_since(TimePoint time) {
   if (last_receive_time_ <= time && interest_.is_readable) {
-    receive_input();
+    receive_unreported_input();
   }
   return last_receive_time_ <= time;
 }
@@ -96,14 +97,24 @@ bool PacketSocket::receive_input() {
   if (size > 0) {
     input_.erase(0, std::exchange(input_offset_, 0)).append(buffer.data(), size);
     last_receive_time_ = std::chrono::steady_clock::now();
-    // Linux returns the data that preceded a reset before it returns the error.
-    has_failed_ |= (poll_socket(socket_.get(), 0) & POLLERR) != 0;
   } else if (size == 0) {
     has_input_ended_ = true;
   } else if (errno != EAGAIN) {
     has_failed_ = true;
   }
   return size < std::ssize(buffer);
+}
+
+bool PacketSocket::receive_unreported_input() {
+  const bool has_read_all = receive_input();
+  // Linux returns the data that preceded a reset before it returns the error.
+  has_failed_ |= (poll_socket(socket_.get(), 0) & POLLERR) != 0;
+  return has_read_all;
+}
+
+bool PacketSocket::is_idle() const {
+  return get_input_size() == 0 && !has_output() && !has_input_ended_ && !has_failed_ &&
+         interest_.is_readable && !interest_.is_writable;
 }
 
 void PacketSocket::flush_output(TimePoint now) {

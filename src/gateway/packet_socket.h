@@ -63,6 +63,8 @@ class PacketSocket {
   [[nodiscard]] bool is_silent_since(TimePoint time);
 
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
+  // Both buffers are empty and the connection is intact, so flush_output would do nothing.
+  [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool is_output_full() const;
   [[nodiscard]] bool is_input_full() const;
   // The peer has ended its stream. Unconsumed packets may remain.
@@ -76,6 +78,8 @@ class PacketSocket {
  private:
   // Returns false if the kernel may hold more.
   bool receive_input();
+  // The same outside a poll, which would have reported a reset.
+  bool receive_unreported_input();
   [[nodiscard]] size_t get_input_size() const { return input_.size() - input_offset_; }
 
   Poller& poller_;

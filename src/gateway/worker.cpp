@@ -6,6 +6,10 @@ namespace {
 // A login costs about 0.6 ms of key agreements. Thousands in one round would stall the orders and
 // heartbeats of all members, and would make each other time out.
 constexpr size_t kMaxLoginsPerRound = 2;
+// An update costs a send, and a batch acknowledges many members at once. New orders must not wait
+// for all those sends. The share of the backlog keeps a saturated thread's answers flowing.
+constexpr size_t kMinUpdatesPerRound = 8;
+constexpr size_t kMaxBacklogRounds = 4;
 // Holds a few hundred members.
 constexpr size_t kOrderHeapBytes = 16 * kMiB;
 
@@ -55,7 +59,11 @@ void Worker::finish_round() {
   start_logins(kMaxLoginsPerRound);
   const TimePoint now = std::chrono::steady_clock::now();
   const size_t previous_count = connections_.get_size();
-  connections_.update_connections(now);
+  connections_.update_connections(
+      now, std::max(kMinUpdatesPerRound, connections_.get_scheduled_count() / kMaxBacklogRounds));
+  if (connections_.get_scheduled_count() > 0) {
+    context_.poller.wake_up();
+  }
   context_.counters.connections -= previous_count - connections_.get_size();
   last_round_time_.store(now, std::memory_order_relaxed);
 }

@@ -12,7 +12,8 @@ uint32_t to_epoll_events(DescriptorEvents interest) {
 
 DescriptorEvents from_epoll_events(uint32_t events) {
   return {.is_readable = (events & (EPOLLIN | EPOLLHUP | EPOLLERR)) != 0,
-          .is_writable = (events & EPOLLOUT) != 0};
+          .is_writable = (events & EPOLLOUT) != 0,
+          .has_error = (events & EPOLLERR) != 0};
 }
 
 }  // namespace
