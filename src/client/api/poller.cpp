@@ -89,8 +89,10 @@ Result<> Poller::Impl::watch_descriptor(int descriptor, DescriptorEvents interes
   FENCELINE_RETURN_IF_ERROR(validate_process());
   unwatch_descriptor(descriptor);
   auto watch = std::make_unique<net::DescriptorWatch>(
-      *loop_, descriptor,
-      [callback = std::move(callback)](uint32_t events) { callback(from_epoll_events(events)); });
+      *loop_, descriptor, [this, callback = std::move(callback)](uint32_t events) {
+        loop_->record_traffic();
+        callback(from_epoll_events(events));
+      });
   FENCELINE_RETURN_IF_ERROR(watch->set_events(to_epoll_events(interest)));
   watches_.emplace(descriptor, std::move(watch));
   return {};
