@@ -27,6 +27,12 @@ Bytes encode_envelope(std::string_view name, ByteView contents, uint32_t version
   return output;
 }
 
+Bytes encode_unpadded_envelope(std::string_view name, ByteView contents, uint32_t version) {
+  Bytes output = encode_envelope(name, contents, version);
+  output.resize(wire::get_encoded_size(kMagic, version, contents) + sizeof(uint64_t));
+  return output;
+}
+
 Result<Envelope> decode_envelope(std::string_view name, ByteView input) {
   Magic magic{};
   uint32_t version = 0;

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "archive/objects.h"
 #include "crypto/text_encoding.h"
 #include "history/operator_log.h"
 #include "learner/certificate.h"
@@ -101,6 +102,10 @@ EncodedTypes list_encoded_types() {
   ADD_TYPE(session::SessionMove);
   ADD_TYPE(session::TimedRenewal);
   // Files.
+  ADD_TYPE(archive::CheckpointObject);
+  ADD_TYPE(archive::GenerationObject);
+  ADD_TYPE(archive::SegmentObject);
+  ADD_TYPE(archive::UntrimmedLogsObject);
   ADD_TYPE(history::OperatorRecord);
   ADD_TYPE(memory::NodeRecord);
   ADD_TYPE(memory::NodeSnapshot);

@@ -1,0 +1,1 @@
+fenceline_add_test(archive_test LABEL unit DEPENDS fenceline_archive fenceline_harness)
