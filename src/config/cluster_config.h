@@ -64,7 +64,7 @@ struct Tuning {
   // A client whose oldest request has waited this long at one ingress moves to the next. It exceeds
   // a leader change, and two lying ingresses and two lying leaders in a row still fit in 3 s.
   Duration ingress_timeout = std::chrono::milliseconds(500);
-  // A thread polls for this long after its last event before it sleeps.
+  // A thread polls for at most this long after its last event; see net/poll_policy.h.
   Duration busy_poll = std::chrono::milliseconds(10);
   // While a batch is undecided, the next partial one follows no sooner than this. It is about the
   // time that a memory node needs to report a batch.

@@ -39,6 +39,9 @@ class MemoryCore final : public wire::Endpoint {
   void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;
   void on_frame(wire::LinkId link, ByteView frame) override;
   TimePoint poll() override;
+  [[nodiscard]] wire::LatencyRole get_latency_role() const override {
+    return wire::LatencyRole::kOnCommitPath;
+  }
   void collect_metrics(Metrics& metrics) const override;
 
  private:

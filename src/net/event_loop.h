@@ -133,6 +133,7 @@ class EventLoop : Immovable {
   // Reports a frame of the current round to the PollPolicy. Timers and disk completions also occur
   // in an idle cluster, so only frames make the loop poll.
   void record_traffic() { poll_policy_.record_event(round_time_); }
+  void set_poll_eagerness(PollEagerness eagerness) { poll_policy_.set_eagerness(eagerness); }
 
   // The start of the current round, or the present time outside a round.
   [[nodiscard]] TimePoint get_time() const {

@@ -63,7 +63,8 @@ IoThread::IoThread(EventLoop& host_loop, LinkObserver& observer,
           [this](ByteView batch) { handle_events(batch); }),
       worker_(thread_.get_loop(), events_, std::move(datagram_port)) {
   if (heap_bytes > 0) {
-    thread_.get_calls().post([heap_bytes] { reserve_heap(heap_bytes); });
+    thread_.get_calls().post(
+        [heap_bytes] { reserve_heap(heap_bytes, HeapResidency::kAheadOfUse); });
   }
   thread_.start("link-io", ThreadPriority::kNormal);
 }
@@ -133,8 +134,8 @@ Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,
                                    std::vector<FileDescriptor> datagram_sockets) {
   IoThreads threads;
   while (threads.size() < options.thread_count) {
-    // An idle cluster's heartbeats reach no I/O thread, so sparse events already mean orders.
-    auto loop = EventLoop::create({.busy_poll = options.busy_poll, .min_event_count = 3});
+    auto loop =
+        EventLoop::create({.busy_poll = options.busy_poll, .eagerness = PollEagerness::kLow});
     FENCELINE_RETURN_IF_ERROR(loop);
     std::unique_ptr<DatagramPort> port;
     if (!datagram_sockets.empty()) {

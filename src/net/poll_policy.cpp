@@ -1,5 +1,6 @@
 #include "net/poll_policy.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/scheduler_statistics.h"
@@ -16,16 +17,31 @@ constexpr Duration kContentionCheckInterval = milliseconds(50);
 constexpr int kMaxRunQueueDelayPercent = 20;
 constexpr Duration kClaimRetryDelay = milliseconds(20);
 constexpr Duration kSuspensionTime = milliseconds(200);
+constexpr int kLowEagernessDivisor = 50;
+constexpr int kHighEagernessDivisor = 5;
+// Above the time for which one heartbeat keeps a node busy.
+constexpr Duration kMaxStartCredit = std::chrono::microseconds(2500);
 
 }  // namespace
 
-void TrafficMeter::record_event(TimePoint now) {
-  event_count_ = now - last_event_time_ < options_.busy_poll ? event_count_ + 1 : 1;
-  last_event_time_ = now;
+Duration TrafficMeter::get_short_gap() const {
+  switch (options_.eagerness) {
+    case PollEagerness::kLow:
+      return options_.busy_poll / kLowEagernessDivisor;
+    case PollEagerness::kHigh:
+      return options_.busy_poll / kHighEagernessDivisor;
+    case PollEagerness::kNever:
+      break;
+  }
+  return Duration::zero();
 }
 
-bool TrafficMeter::is_dense(TimePoint now) const {
-  return now - last_event_time_ < options_.busy_poll && event_count_ >= options_.min_event_count;
+void TrafficMeter::record_event(TimePoint now) {
+  const Duration gap = now - std::exchange(last_event_time_, now);
+  credit_ = std::clamp(credit_ + 2 * std::min(gap, get_short_gap()) - gap, Duration::zero(),
+                       options_.busy_poll);
+  is_dense_ =
+      credit_ > (is_dense_ ? Duration::zero() : std::min(options_.busy_poll / 4, kMaxStartCredit));
 }
 
 PollPolicy::PollPolicy(PollOptions options)

@@ -1,6 +1,6 @@
 // Decides whether an event loop that has nothing to do polls or sleeps. Waking a sleeping thread
 // costs several times a message's transit, so a loop polls while traffic is dense. It sleeps when
-// only heartbeats arrive, and when other threads wait for its core. See journal/busy-polling.md.
+// events are sparse, and when other threads wait for its core. See journal/busy-polling.md.
 //
 // Thread: the loop's.
 #pragma once
@@ -12,36 +12,54 @@
 
 namespace fenceline::net {
 
+// How sparse the traffic can be for which a loop polls.
+enum class PollEagerness {
+  kNever,
+  // For the many threads of a cluster: from about 4,000 events a second at the default busy_poll.
+  kLow,
+  // For a thread that every order passes several times: from about 400 events a second.
+  kHigh,
+};
+
 struct PollOptions {
-  // How long the loop polls after its last event; with 0 it always sleeps.
+  // The longest time that the loop polls after its last event; with 0 it always sleeps. The event
+  // rates of PollEagerness are inversely proportional to it.
   Duration busy_poll{0};
-  // Polling starts after this many events with no gap of busy_poll between them. The default is
-  // above what one heartbeat causes.
-  uint64_t min_event_count = 64;
+  PollEagerness eagerness = PollEagerness::kHigh;
   // Whether the thread leaves the polled cores. That narrows its affinity mask, so it is only for
   // Fenceline's own threads with a zero busy_poll.
   bool should_avoid_polled_cores = false;
 };
 
+// Traffic is dense while more than half of the time lies shortly after an event. Simultaneous
+// events count once, since one wake-up serves them all.
 class TrafficMeter {
  public:
   explicit TrafficMeter(PollOptions options) : options_(options) {}
 
+  void set_eagerness(PollEagerness eagerness) { options_.eagerness = eagerness; }
   void record_event(TimePoint now);
   // Whether the next event is likely to come soon enough to poll for it.
-  [[nodiscard]] bool is_dense(TimePoint now) const;
+  [[nodiscard]] bool is_dense(TimePoint now) const {
+    return is_dense_ && now - last_event_time_ < credit_;
+  }
 
  private:
+  [[nodiscard]] Duration get_short_gap() const;
+
   PollOptions options_;
   TimePoint last_event_time_;
-  // The events since the last gap.
-  uint64_t event_count_ = 0;
+  // The time within get_short_gap() of an event, minus all other time; from 0 to busy_poll.
+  Duration credit_{0};
+  // Set at a threshold of credit_ and cleared at 0, so that a thread rarely changes its core.
+  bool is_dense_ = false;
 };
 
 class PollPolicy {
  public:
   explicit PollPolicy(PollOptions options);
 
+  void set_eagerness(PollEagerness eagerness) { traffic_.set_eagerness(eagerness); }
   void record_event(TimePoint now) { traffic_.record_event(now); }
   [[nodiscard]] bool should_poll(TimePoint now);
 

@@ -12,6 +12,13 @@ namespace {
 constexpr Duration kMinStatusInterval = std::chrono::milliseconds(5);
 constexpr Duration kMinRefusalLogInterval = std::chrono::seconds(1);
 
+PollEagerness select_poll_eagerness(wire::LatencyRole role) {
+  if (role == wire::LatencyRole::kOffCommitPath) {
+    return PollEagerness::kNever;
+  }
+  return role == wire::LatencyRole::kOnCommitPath ? PollEagerness::kLow : PollEagerness::kHigh;
+}
+
 }  // namespace
 
 TlsHost::TlsHost(EventLoop& loop, Dialer& dialer, const crypto::PrivateKey& key,
@@ -344,6 +351,7 @@ void TlsHost::poll_endpoint() {
       admissions_.poll(*endpoint_, get_time(), std::bind_front(&TlsHost::finish_admission, this));
   poll_timer_.set_deadline(std::min(endpoint_time, admission_time));
   latency_role_ = endpoint_->get_latency_role();
+  loop_.set_poll_eagerness(select_poll_eagerness(latency_role_));
   flush_links();
 }
 

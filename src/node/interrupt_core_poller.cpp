@@ -14,7 +14,7 @@ Result<std::unique_ptr<InterruptCorePoller>> InterruptCorePoller::start(Duration
   if (!CPU_ISSET(core, &allowed_cores)) {
     return nullptr;
   }
-  auto loop = net::EventLoop::create({.busy_poll = busy_poll, .min_event_count = 1});
+  auto loop = net::EventLoop::create({.busy_poll = busy_poll});
   FENCELINE_RETURN_IF_ERROR(loop);
   return std::unique_ptr<InterruptCorePoller>(
       new InterruptCorePoller(std::move(*loop), busy_poll, core));
@@ -24,8 +24,8 @@ InterruptCorePoller::InterruptCorePoller(std::unique_ptr<net::EventLoop> loop, D
                                          int core)
     : thread_(std::move(loop)),
       notifier_(thread_.get_loop(), [this] { thread_.get_loop().record_traffic(); }),
-      syncs_({.busy_poll = busy_poll}),
-      notification_interval_(busy_poll / 2) {
+      syncs_({.busy_poll = busy_poll, .eagerness = net::PollEagerness::kLow}),
+      notification_interval_(busy_poll / 10) {
   thread_.get_calls().post([core] {
     cpu_set_t mask{};
     CPU_SET(core, &mask);

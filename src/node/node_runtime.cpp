@@ -69,7 +69,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
                       to_string(self));
   }
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kBaseDescriptorCount));
-  reserve_heap(estimate_heap_bytes(config.tuning, self.role));
+  reserve_heap(estimate_heap_bytes(config.tuning, self.role), HeapResidency::kAheadOfUse);
   auto loop = net::EventLoop::create({.busy_poll = config.tuning.busy_poll});
   FENCELINE_RETURN_IF_ERROR(loop);
   auto dialer = net::Dialer::create(**loop);

@@ -137,6 +137,7 @@ class Host {
 
 // How much an endpoint's response time adds to the latency of orders.
 enum class LatencyRole {
+  kOffCommitPath,     // Not at all.
   kOnCommitPath,      // Through its node links.
   kOrderDestination,  // Through its node links and its client links.
 };

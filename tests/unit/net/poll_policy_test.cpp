@@ -5,6 +5,7 @@
 namespace fenceline::net {
 namespace {
 
+using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 class TrafficMeterTest : public testing::Test {
@@ -23,8 +24,11 @@ class TrafficMeterTest : public testing::Test {
 };
 
 TEST_F(TrafficMeterTest, HeartbeatsAreNotDense) {
-  record_events(100, milliseconds(20), 30);
-  EXPECT_FALSE(meter.is_dense(now));
+  for (int heartbeat = 0; heartbeat < 100; ++heartbeat) {
+    record_events(1, milliseconds(20), 1);
+    record_events(10, microseconds(100), 3);
+    ASSERT_FALSE(meter.is_dense(now));
+  }
 }
 
 TEST_F(TrafficMeterTest, SteadyOrdersAreDenseUntilBusyPollExpires) {
@@ -33,10 +37,27 @@ TEST_F(TrafficMeterTest, SteadyOrdersAreDenseUntilBusyPollExpires) {
   EXPECT_FALSE(meter.is_dense(now + milliseconds(10)));
 }
 
-TEST_F(TrafficMeterTest, BurstIsDenseAtOnceAndThenExpires) {
-  record_events(1, milliseconds(1), 64);
+TEST_F(TrafficMeterTest, LowEagernessPollsOnlyForThousandsOfEventsPerSecond) {
+  meter.set_eagerness(PollEagerness::kLow);
+  record_events(100, milliseconds(1), 30);
+  EXPECT_FALSE(meter.is_dense(now));
+  record_events(30, microseconds(100), 1);
   EXPECT_TRUE(meter.is_dense(now));
-  record_events(1, milliseconds(100), 1);
+  record_events(100, milliseconds(1), 30);
+  EXPECT_FALSE(meter.is_dense(now));
+}
+
+TEST_F(TrafficMeterTest, OneLongGapDoesNotEndDenseTraffic) {
+  meter.set_eagerness(PollEagerness::kLow);
+  record_events(200, microseconds(100), 1);
+  record_events(1, milliseconds(9), 1);
+  EXPECT_TRUE(meter.is_dense(now));
+}
+
+TEST_F(TrafficMeterTest, ThreadOffTheCommitPathStopsPolling) {
+  record_events(200, microseconds(100), 1);
+  meter.set_eagerness(PollEagerness::kNever);
+  record_events(200, microseconds(100), 1);
   EXPECT_FALSE(meter.is_dense(now));
 }
 
