@@ -257,4 +257,4 @@ The gain is about a tenth, for one core, and p99.9 did not improve. A pinned thr
 with it the exit of its process.
 
 With a retention rule on a file system mounted with `discard`, p99 reaches 15 to 30 ms about every 2 s, which is how often the nodes delete a
-segment. Recycling segments would avoid the deletions, and is not built.
+segment. [Recycling](segment-recycling.md) has since replaced the deletions.

@@ -6,8 +6,12 @@
 
 namespace fenceline::storage {
 
-CopyFiles::CopyFiles(Disk& disk, const Manifest& manifest, const FileSizes& files)
-    : disk_(disk), salt_(manifest.layout.salt), next_number_(manifest.next_copy_number) {
+CopyFiles::CopyFiles(Disk& disk, FileRemover& remover, const Manifest& manifest,
+                     const FileSizes& files)
+    : disk_(disk),
+      remover_(remover),
+      salt_(manifest.layout.salt),
+      next_number_(manifest.next_copy_number) {
   for (const auto& [file_name, size] : files) {
     if (const std::optional<uint64_t> number = parse_copy_file_name(file_name)) {
       add_file(*number, size);
@@ -45,11 +49,8 @@ void CopyFiles::remove_files(std::vector<RecordSpan> retained_spans) {
       files_.push_back(file);
     } else {
       disk_bytes_ -= file.disk_bytes;
-      // The next start lists a file whose removal fails here.
-      disk_.submit(
-          DiskQueue::kRemoval,
-          {DiskOperation::kRemove, get_copy_file_name(get_copy_file_number(file.span.begin))},
-          [](const Result<Bytes>& /*result*/) {});
+      remover_.enqueue_file(get_copy_file_name(get_copy_file_number(file.span.begin)),
+                            file.disk_bytes);
     }
   }
 }
@@ -59,6 +60,7 @@ TimePoint CopyFiles::poll(TimePoint now) {
     is_write_in_flight_ = true;
     retry_.record_submission(now);
     const Bytes& contents = pending_files_.front().contents;
+    remover_.expedite_bytes(contents.size());
     disk_.submit(
         DiskQueue::kCopy,
         {DiskOperation::kCreate, get_copy_file_name(next_number_), 0, contents.size(), contents},

@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "storage/file_remover.h"
 #include "storage/manifest.h"
 #include "storage/retry_state.h"
 
@@ -15,7 +16,7 @@ namespace fenceline::storage {
 
 class CopyFiles {
  public:
-  CopyFiles(Disk& disk, const Manifest& manifest, const FileSizes& files);
+  CopyFiles(Disk& disk, FileRemover& remover, const Manifest& manifest, const FileSizes& files);
 
   // As Store::write_copy_file and Store::remove_copy_files.
   void write_file(const std::vector<Bytes>& payloads, Store::CopyCallback callback);
@@ -37,6 +38,7 @@ class CopyFiles {
   void complete_write(const Result<Bytes>& result);
 
   Disk& disk_;
+  FileRemover& remover_;
   uint64_t salt_;
   // Ascending.
   std::vector<CopyFile> files_;

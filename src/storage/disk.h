@@ -31,7 +31,7 @@ constexpr uint64_t align_up(uint64_t value, uint64_t alignment) {
 enum class DiskOperation : uint8_t {
   // Writes `data` at `offset` of an existing file. Both are multiples of kPageBytes.
   kWrite,
-  // The same without a sync, for `data` of zeros where the file already reads as zeros.
+  // The same without a sync, for `data` of zeros where the log has not written yet.
   kPrewrite,
   // Atomically creates or replaces the file: `data`, then allocated zeros up to `size`.
   kCreate,
@@ -39,6 +39,10 @@ enum class DiskOperation : uint8_t {
   kRead,
   // Removes the file if it exists.
   kRemove,
+  // Atomically renames the file to `new_file_name`, and replaces any file of that name.
+  kRename,
+  // Shortens the file to `size`, if it is longer.
+  kTruncate,
   // Makes durable what an earlier process wrote to the file.
   kSync,
   // Returns the encoded DiskSpace of the file system that holds the file.
@@ -60,6 +64,7 @@ struct DiskRequest {
   ByteView data;
   // A hint for DiskQueue::kCommit: a reply waits for this write.
   bool is_urgent = false;
+  std::string new_file_name;
 };
 
 // Each queue runs its requests in submission order, and never waits for another queue. Callers
@@ -67,8 +72,8 @@ struct DiskRequest {
 enum class DiskQueue : uint8_t {
   kCommit,      // Log writes, one at a time.
   kManifest,    // Manifest writes.
-  kAllocation,  // Segment creation and prewrites.
-  kRemoval,     // File removal.
+  kAllocation,  // Segment creation and recycling, prewrites and sector tables.
+  kRemoval,     // File truncation and removal.
   kRead,        // Record reads and space queries.
   kCopy,        // Creation of copy files.
 };

@@ -65,7 +65,7 @@ DiskRequest LogLayout::make_write_request(Position position, ByteView data) cons
 DiskRequest LogLayout::make_create_request(uint64_t segment) const {
   return {.operation = DiskOperation::kCreate,
           .file_name = get_segment_file_name(segment),
-          .size = segment_bytes};
+          .size = get_segment_file_bytes()};
 }
 
 }  // namespace fenceline::storage

@@ -48,6 +48,11 @@ struct LogLayout {
   }
   // The end of the segment or copy file that contains `position`.
   [[nodiscard]] Position get_file_end(Position position) const;
+  // The size of the SectorTable that follows the log bytes in a segment's file.
+  [[nodiscard]] uint64_t get_table_bytes() const;
+  [[nodiscard]] uint64_t get_segment_file_bytes() const {
+    return segment_bytes + get_table_bytes();
+  }
   // About segment_bytes / `divisor`, in whole pages and at most `limit`. Buffers scale with the
   // segment so that small test stores reach the same boundary cases as large ones.
   [[nodiscard]] size_t get_scaled_size(uint64_t divisor, size_t limit) const;

@@ -49,7 +49,7 @@ Result<LogTail> LogScanner::inspect_tail(Position begin) {
   for (Position position = begin; position < manifest_.get_allocated_end();) {
     const size_t size =
         std::min(kChunkBytes, manifest_.layout.get_segment_end(position) - position);
-    const Result<Bytes> chunk = read_bytes(position, size + kChunkOverlapBytes);
+    const Result<Bytes> chunk = read_written_bytes(position, size + kChunkOverlapBytes);
     FENCELINE_RETURN_IF_ERROR(chunk);
     if (chunk->size() < size) {
       tail.is_readable = false;
@@ -75,10 +75,15 @@ Result<> LogScanner::overwrite_bytes(Position begin, ByteView bytes) {
     const size_t size = std::min(bytes.size(), manifest_.layout.get_segment_end(begin) - begin);
     const Position aligned_begin = align_down(begin, kPageBytes);
     const size_t aligned_size = align_up(begin + size, kPageBytes) - aligned_begin;
-    Result<Bytes> blocks = read_bytes(aligned_begin, aligned_size);
+    // A record before `begin` is valid even if one of its sectors equals the stale one.
+    Result<Bytes> blocks = read_bytes(aligned_begin, begin - aligned_begin);
     FENCELINE_RETURN_IF_ERROR(blocks);
+    blocks->resize(begin - aligned_begin);
+    append_bytes(*blocks, bytes.first(size));
+    const Result<Bytes> rest = read_written_bytes(begin + size, aligned_size - blocks->size());
+    FENCELINE_RETURN_IF_ERROR(rest);
+    append_bytes(*blocks, *rest);
     blocks->resize(aligned_size);
-    std::copy_n(bytes.begin(), size, blocks->begin() + (begin - aligned_begin));
     FENCELINE_RETURN_IF_ERROR(
         disk_.execute(manifest_.layout.make_write_request(aligned_begin, *blocks)));
     begin += size;
@@ -100,6 +105,36 @@ Result<Bytes> LogScanner::read_bytes(Position begin, size_t size) {
                               std::min(begin + size, manifest_.layout.get_segment_end(begin)));
   }
   return bytes;
+}
+
+Result<Bytes> LogScanner::read_written_bytes(Position begin, size_t size) {
+  const Position aligned_begin = align_down(begin, kSectorBytes);
+  Result<Bytes> bytes =
+      read_bytes(aligned_begin, align_up(begin + size, kSectorBytes) - aligned_begin);
+  if (!bytes || bytes->empty()) {
+    return bytes;
+  }
+  const Result<const SectorTable*> table = find_stale_table(manifest_.layout.get_segment(begin));
+  FENCELINE_RETURN_IF_ERROR(table);
+  if (*table != nullptr) {
+    (*table)->erase_matching_sectors(aligned_begin % manifest_.layout.segment_bytes, *bytes);
+  }
+  bytes->erase(bytes->begin(), bytes->begin() + std::min(begin - aligned_begin, bytes->size()));
+  bytes->resize(std::min(bytes->size(), size));
+  return bytes;
+}
+
+Result<const SectorTable*> LogScanner::find_stale_table(uint64_t segment) {
+  if (!stale_tables_.contains(segment)) {
+    Result<Bytes> bytes = disk_.execute(make_table_read_request(manifest_.layout, segment));
+    if (!bytes && !should_skip_unreadable_data_) {
+      return tl::make_unexpected(bytes.error());
+    }
+    stale_tables_[segment] =
+        SectorTable::decode(manifest_.layout, std::move(bytes).value_or(Bytes()));
+  }
+  const std::optional<SectorTable>& table = stale_tables_[segment];
+  return table && table->get_segment() < segment ? &*table : nullptr;
 }
 
 Bytes LogScanner::read_until_failure(Position begin, Position end) {
@@ -130,15 +165,20 @@ Position LogScanner::skip_gaps(Position position) const {
   return position;
 }
 
-// Sectors are written atomically and hold zeros before, so a torn record reads as zeros from its
+// Sectors are written atomically and read as zeros before, so a torn record reads as zeros from its
 // start, or from a sector boundary within it, to the end of that sector. A flipped bit does not.
 Result<bool> LogScanner::has_unwritten_part(Position record_position) {
-  const Result<Bytes> header = read_bytes(record_position, kRecordHeaderBytes);
+  const Result<Bytes> header = read_written_bytes(record_position, kRecordHeaderBytes);
   FENCELINE_RETURN_IF_ERROR(header);
   const size_t record_size =
       align_up(record_position + peek_unpadded_size(*header), kSectorBytes) - record_position;
-  const Result<Bytes> bytes = read_bytes(record_position, record_size + kChunkOverlapBytes);
+  const Result<Bytes> bytes =
+      read_written_bytes(record_position, peek_record_size(*header) + kChunkOverlapBytes);
   FENCELINE_RETURN_IF_ERROR(bytes);
+  // Only sectors of zeros are unwritten, such as the padding of a trailer.
+  if (decode_record(*bytes, record_position, manifest_.layout.salt)) {
+    return true;
+  }
   size_t offset = 0;
   do {
     const size_t size =

@@ -28,6 +28,7 @@ LogWriter::LogWriter(Disk& disk, HighWaterMark& mark, const LogLayout& layout,
       layout_(layout),
       is_sync_urgent_(options.durability == config::Durability::kDisk),
       prewriter_(disk, layout),
+      table_writer_(disk, layout),
       open_group_{.begin = end},
       committed_position_(end),
       durable_position_(end),
@@ -179,6 +180,7 @@ void LogWriter::complete_write(const Result<Bytes>& result, Position end) {
 void LogWriter::release_oldest_group() {
   Group& group = closed_groups_.front();
   synced_bytes_ += group.bytes.size();
+  table_writer_.add_pages(group.begin, group.bytes);
   if (is_sync_urgent_) {
     prewriter_.record_commit(group.bytes.size());
   }

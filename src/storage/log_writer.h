@@ -14,6 +14,7 @@
 #include "storage/layout.h"
 #include "storage/prewriter.h"
 #include "storage/retry_state.h"
+#include "storage/sector_table.h"
 #include "storage/store.h"
 
 namespace fenceline::storage {
@@ -23,7 +24,8 @@ class LogWriter {
   // Appends below AppendPriority::kCheckpoint are refused while this many bytes wait for the disk.
   static constexpr uint64_t kMaxUnsyncedBytes = 128 * kMiB;
 
-  // The log continues at `end`, a page boundary after which the segments hold only zeros.
+  // The log continues at `end`, a page boundary after which the segments hold only zeros and stale
+  // sectors.
   LogWriter(Disk& disk, HighWaterMark& mark, const LogLayout& layout, const StoreOptions& options,
             Position end);
 
@@ -44,6 +46,7 @@ class LogWriter {
   }
   [[nodiscard]] const RetryState& get_retry_state() const { return retry_; }
   [[nodiscard]] const Prewriter& get_prewriter() const { return prewriter_; }
+  [[nodiscard]] Prewriter& get_prewriter() { return prewriter_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -72,6 +75,7 @@ class LogWriter {
   // False with Durability::kMemory, where no reply waits for a sync.
   bool is_sync_urgent_;
   Prewriter prewriter_;
+  SectorTableWriter table_writer_;
   // The closed groups that are not durable, in log order.
   std::deque<Group> closed_groups_;
   Group open_group_;

@@ -46,6 +46,10 @@ Result<Bytes> OverlayDisk::execute(const DiskRequest& request) {
   if (request.operation == DiskOperation::kQuerySpace) {
     return wire::encode(DiskSpace{});
   }
+  if (request.operation == DiskOperation::kRename) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot rename {} in a read-only directory",
+                      request.file_name);
+  }
   if (request.operation == DiskOperation::kRemove) {
     files_.erase(request.file_name);
     return Bytes();
@@ -60,6 +64,10 @@ Result<Bytes> OverlayDisk::execute(const DiskRequest& request) {
   File& file = found->second;
   if (request.operation == DiskOperation::kRead) {
     return read_overlaid(file, request);
+  }
+  if (request.operation == DiskOperation::kTruncate) {
+    file.size = std::min(file.size, request.size);
+    return Bytes();
   }
   file.size = std::max(file.size, request.offset + request.data.size());
   file.writes.push_back({request.offset, copy_bytes(request.data)});

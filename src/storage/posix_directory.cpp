@@ -143,6 +143,12 @@ Result<Bytes> PosixDirectory::execute(const DiskRequest& request) const {
     case DiskOperation::kRemove:
       result = remove_file(request.file_name);
       break;
+    case DiskOperation::kRename:
+      result = rename_file(request);
+      break;
+    case DiskOperation::kTruncate:
+      result = truncate_file(request);
+      break;
     case DiskOperation::kSync:
       result = sync_file(request.file_name);
       break;
@@ -247,6 +253,29 @@ Result<> PosixDirectory::remove_file(const std::string& file_name) const {
     return make_file_error("remove", file_name);
   }
   return sync_file(".");
+}
+
+Result<> PosixDirectory::rename_file(const DiskRequest& request) const {
+  const int directory = descriptor_.get();
+  if (::renameat(directory, request.file_name.c_str(), directory, request.new_file_name.c_str()) !=
+      0) {
+    return make_file_error("rename", request.file_name);
+  }
+  return sync_file(".");
+}
+
+// The sync makes a journaling file system discard the blocks now, and not with those of later
+// steps.
+Result<> PosixDirectory::truncate_file(const DiskRequest& request) const {
+  const FileDescriptor file = open_file(request.file_name, O_WRONLY);
+  const auto new_size = static_cast<off_t>(request.size);
+  struct stat status {};
+  if (!file.is_open() || ::fstat(file.get(), &status) != 0 ||
+      (status.st_size > new_size &&
+       (::ftruncate(file.get(), new_size) != 0 || ::fsync(file.get()) != 0))) {
+    return make_file_error("truncate", request.file_name);
+  }
+  return {};
 }
 
 Result<> PosixDirectory::sync_file(const std::string& file_name) const {

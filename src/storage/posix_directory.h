@@ -38,6 +38,8 @@ class PosixDirectory {
   [[nodiscard]] Result<> write_file(const DiskRequest& request) const;
   [[nodiscard]] Result<> create_file(const DiskRequest& request) const;
   [[nodiscard]] Result<> remove_file(const std::string& file_name) const;
+  [[nodiscard]] Result<> rename_file(const DiskRequest& request) const;
+  [[nodiscard]] Result<> truncate_file(const DiskRequest& request) const;
   [[nodiscard]] Result<> sync_file(const std::string& file_name) const;
   [[nodiscard]] Result<> evict_file(const std::string& file_name) const;
   [[nodiscard]] tl::unexpected<Error> make_file_error(std::string_view operation,

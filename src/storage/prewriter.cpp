@@ -23,7 +23,13 @@ void Prewriter::record_commit(size_t commit_bytes) {
   }
 }
 
+void Prewriter::skip_segment(uint64_t segment) { skipped_segments_.insert(segment); }
+
 void Prewriter::poll(TimePoint now, Position append_position, Position allocated_end) {
+  if (!skipped_segments_.empty() &&
+      *skipped_segments_.begin() < layout_.get_segment(append_position)) {
+    skipped_segments_.erase(skipped_segments_.begin());
+  }
   if (in_flight_begin_ || budget_bytes_ < chunk_bytes_) {
     return;
   }
@@ -31,6 +37,10 @@ void Prewriter::poll(TimePoint now, Position append_position, Position allocated
   const Position begin =
       std::max(next_position_, align_up(append_position, kPageBytes) + chunk_bytes_);
   if (begin >= std::min(allocated_end, append_position + layout_.segment_bytes + phase_bytes_)) {
+    return;
+  }
+  if (skipped_segments_.contains(layout_.get_segment(begin))) {
+    next_position_ = layout_.get_segment_end(begin);
     return;
   }
   zeros_.resize(std::min(chunk_bytes_, layout_.get_segment_end(begin) - begin));

@@ -4,11 +4,12 @@
 // large, which needs the bandwidth more (journal/disk-writes.md).
 //
 // Invariant: a prewrite starts above the append position, and no log write reaches it while it is
-// in flight. It therefore changes no byte, and recovery need not know of it.
+// in flight. It therefore changes no record, and recovery need not know of it.
 // Thread: the store's.
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "storage/layout.h"
 #include "storage/retry_state.h"
@@ -20,6 +21,8 @@ class Prewriter {
   Prewriter(Disk& disk, const LogLayout& layout);
 
   void record_commit(size_t commit_bytes);
+  // Excludes a recycled segment, whose blocks are all written.
+  void skip_segment(uint64_t segment);
   void poll(TimePoint now, Position append_position, Position allocated_end);
 
   // Whether a log write up to `end` must wait for the prewrite in flight.
@@ -38,6 +41,8 @@ class Prewriter {
   // A token bucket of two chunks.
   size_t budget_bytes_;
   Position next_position_ = 0;
+  // The recycled segments that the log has not passed.
+  std::set<uint64_t> skipped_segments_;
   std::optional<Position> in_flight_begin_;
   RetryState retry_;
 };

@@ -22,15 +22,16 @@ uint64_t compute_checksum(ByteView encoded, Position position, uint64_t salt) {
   return XXH3_64bits_withSeed(covered.data(), covered.size(), position ^ salt);
 }
 
-void write_header(MutableByteView encoded, RecordKind kind, Position position, uint64_t salt) {
+}  // namespace
+
+void write_record_header(MutableByteView encoded, RecordKind kind, Position position,
+                         uint64_t salt) {
   const size_t payload_size = encoded.size() - kRecordHeaderBytes;
   FENCELINE_CHECK(payload_size <= kSizeMask);
   const uint32_t size_and_kind = payload_size | static_cast<uint32_t>(kind) << kSizeBits;
   wire::Writer(encoded.subspan(kChecksumBytes)).write(size_and_kind);
   wire::Writer(encoded).write(compute_checksum(encoded, position, salt));
 }
-
-}  // namespace
 
 void append_record(Bytes& output, std::initializer_list<ByteView> parts, Position position,
                    uint64_t salt) {
@@ -39,7 +40,7 @@ void append_record(Bytes& output, std::initializer_list<ByteView> parts, Positio
   for (const ByteView part : parts) {
     append_bytes(output, part);
   }
-  write_header(MutableByteView(output).subspan(offset), RecordKind::kData, position, salt);
+  write_record_header(MutableByteView(output).subspan(offset), RecordKind::kData, position, salt);
 }
 
 void append_trailer(Bytes& output, Position durable_position, Position position, Position end,
@@ -47,7 +48,7 @@ void append_trailer(Bytes& output, Position durable_position, Position position,
   output.resize(output.size() + (end - position));
   const MutableByteView encoded = MutableByteView(output).last(end - position);
   wire::Writer(encoded.subspan(kRecordHeaderBytes)).write(durable_position);
-  write_header(encoded, RecordKind::kTrailer, position, salt);
+  write_record_header(encoded, RecordKind::kTrailer, position, salt);
 }
 
 size_t peek_record_size(ByteView input) {

@@ -50,6 +50,9 @@ struct Record {
   [[nodiscard]] Position get_end() const { return position + kRecordHeaderBytes + payload.size(); }
 };
 
+// Makes `encoded`, whose payload is already in place, a valid record.
+void write_record_header(MutableByteView encoded, RecordKind kind, Position position,
+                         uint64_t salt);
 // Appends a kData record whose payload is the concatenation of `parts`.
 void append_record(Bytes& output, std::initializer_list<ByteView> parts, Position position,
                    uint64_t salt);

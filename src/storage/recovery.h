@@ -17,7 +17,7 @@ struct RecoveredStore {
   // Active if the condition is kCurrent.
   HighWaterMark mark;
   FileSizes files;
-  // A page boundary after which the segments hold only zeros.
+  // A page boundary after which the segments hold only zeros and stale sectors.
   Position log_end = 0;
   bool has_found_damage = false;
   bool has_erased_torn_write = false;

@@ -36,10 +36,12 @@ class SegmentStore final : public Store {
         mark_(recovered.mark),
         manifest_(disk, recovered.manifest,
                   [this](MetadataVersion version) { complete_manifest_update(version); }),
-        allocator_(disk, manifest_),
+        remover_(disk),
+        allocator_(disk, manifest_, remover_,
+                   [this](uint64_t segment) { writer_.get_prewriter().skip_segment(segment); }),
         writer_(disk, mark_, recovered.manifest.layout, options, recovered.log_end),
         reader_(disk, manifest_),
-        copy_files_(disk, recovered.manifest, recovered.files),
+        copy_files_(disk, remover_, recovered.manifest, recovered.files),
         probe_(disk),
         options_(options),
         has_found_damage_(recovered.has_found_damage),
@@ -102,12 +104,14 @@ class SegmentStore final : public Store {
     const TimePoint writer_deadline =
         writer_.poll(now, manifest_.get_durable().get_allocated_end());
     apply_pending_updates();
-    const TimePoint allocator_deadline = allocator_.poll(now, get_append_position());
+    const bool is_disk_full = get_fault() == DiskFault::kFull;
+    const TimePoint allocator_deadline = allocator_.poll(now, get_append_position(), is_disk_full);
     const TimePoint manifest_deadline = manifest_.poll(now, writer_.get_readable_position());
     reader_.poll(writer_.get_readable_position());
     probe_.poll(now);
     return std::min({writer_deadline, allocator_deadline, manifest_deadline,
-                     reader_.poll_probe(now), copy_files_.poll(now)});
+                     reader_.poll_probe(now), copy_files_.poll(now),
+                     remover_.poll(now, is_disk_full)});
   }
 
   std::optional<Position> append(std::initializer_list<ByteView> parts,
@@ -182,7 +186,10 @@ class SegmentStore final : public Store {
 
   void collect_metrics(Metrics& metrics) const override {
     const Manifest& manifest = manifest_.get_durable();
-    metrics.add_gauge("disk_bytes", manifest.get_allocated_end() - manifest.get_first_position() +
+    const uint64_t segment_count =
+        manifest.end_segment - manifest.first_segment + allocator_.get_spare_count();
+    metrics.add_gauge("disk_bytes", segment_count * manifest.layout.get_segment_file_bytes() +
+                                        remover_.get_queued_bytes() +
                                         kManifestCopyCount * manifest.get_reserved_bytes() +
                                         kPartialPageSlotCount * kPageBytes +
                                         copy_files_.get_disk_bytes());
@@ -198,6 +205,7 @@ class SegmentStore final : public Store {
     metrics.add_counter("storage_failed_writes_total", failure_count);
     metrics.add_counter("storage_torn_writes_total", has_erased_torn_write_ ? 1 : 0);
     metrics.add_counter("storage_restored_bytes_total", restored_bytes_);
+    allocator_.collect_metrics(metrics);
     writer_.collect_metrics(metrics);
     reader_.collect_metrics(metrics);
   }
@@ -277,6 +285,7 @@ class SegmentStore final : public Store {
   Disk& disk_;
   HighWaterMark mark_;
   ManifestWriter manifest_;
+  FileRemover remover_;
   SegmentAllocator allocator_;
   LogWriter writer_;
   LogReader reader_;

@@ -161,7 +161,7 @@ class Store {
   // Finds where a read can continue after it failed at `position`. The result is above `position`,
   // and at or past `end` if no record is found.
   virtual void find_next_record(Position position, Position end, PositionCallback callback) = 0;
-  // Removes the segments that lie wholly below both `position` and the saved replay position.
+  // Releases the segments that lie wholly below both `position` and the saved replay position.
   virtual void remove_before(Position position) = 0;
 
   // Copy files.

@@ -87,11 +87,11 @@ Result<> copy_store(Disk& source, Disk& destination, const StoreOptions& options
   FENCELINE_RETURN_IF_ERROR(manifest);
   const LogLayout& layout = manifest->layout;
   for (uint64_t segment = manifest->first_segment; segment < manifest->end_segment; ++segment) {
-    Result<Bytes> contents = source.execute(
-        layout.make_read_request(segment * layout.segment_bytes, layout.segment_bytes));
-    FENCELINE_RETURN_IF_ERROR(contents);
-    contents->resize(layout.segment_bytes);
     DiskRequest request = layout.make_create_request(segment);
+    Result<Bytes> contents =
+        source.execute({DiskOperation::kRead, request.file_name, 0, request.size});
+    FENCELINE_RETURN_IF_ERROR(contents);
+    contents->resize(request.size);
     request.data = *contents;
     FENCELINE_RETURN_IF_ERROR(destination.execute(request));
   }

@@ -17,6 +17,7 @@ class MemoryProcess final : public Process {
   [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
   [[nodiscard]] FenceMonitor& get_fence_monitor() { return fence_monitor_; }
   [[nodiscard]] bool is_healthy() const { return get_metric("healthy") == 1; }
+  [[nodiscard]] const storage::Store& get_store() const { return *store_; }
 
   // Applies from the next start on, as if the disk's files were copied there.
   void set_store_identity(storage::StoreIdentity identity) { store_identity_ = identity; }

@@ -273,6 +273,33 @@ TEST_F(MemoryScenario, SubscriberBehindRetentionGetsAnError) {
   promise_options.first_retained_slot = get_node(0).get_metric("trim_slot");
 }
 
+// A node that took stale sectors for damage would rejoin, and five such nodes would never vote.
+TEST_F(MemoryScenario, PowerCutsOfTheSiteInRecycledSegmentsLoseNoOrder) {
+  simulation.add_scripted_peer(kOperatorPrincipal)
+      .send_to(simulation.get_memory_nodes(),
+               memory::OperatorRequest{memory::RetentionRule{.max_bytes = kMiB}});
+  simulation.start_load({.max_payload_bytes = 4 * kKiB, .read_percent = 0});
+  for (int cut_count = 0; cut_count < 3; ++cut_count) {
+    // A node keeps five segments ahead of its log.
+    ASSERT_TRUE(simulation.wait_until(
+        [&] { return get_node(0).get_metric("storage_recycled_segments_total") >= 8; }, 60s));
+    for (Process* node : simulation.get_memory_nodes()) {
+      node->cut_power();
+    }
+    simulation.heal();
+    simulation.end_outage();
+    if (!wait_until_healthy(5)) {
+      break;
+    }
+    for (size_t index = 0; index < 5; ++index) {
+      EXPECT_FALSE(get_node(index).get_store().has_found_damage());
+    }
+  }
+  simulation.stop_load();
+  simulation.run_for(1s);
+  promise_options.first_retained_slot = get_node(0).get_metric("trim_slot");
+}
+
 TEST_F(MemoryScenario, NodeWithAnOldCheckpointHangsNoSubscriber) {
   simulation.add_scripted_peer(kOperatorPrincipal)
       .send_to(simulation.get_memory_nodes(),

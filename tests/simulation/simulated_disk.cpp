@@ -137,6 +137,16 @@ Result<Bytes> SimulatedDisk::apply_request(const DiskRequest& request) {
         capacity_bytes_, capacity_bytes_ - std::min(capacity_bytes_, get_used_bytes())});
   }
   File& file = found->second;
+  if (request.operation == DiskOperation::kRename) {
+    files_[request.new_file_name] = std::move(file);
+    files_.erase(found);
+    return Bytes();
+  }
+  if (request.operation == DiskOperation::kTruncate) {
+    file.size = std::min(file.size, request.size);
+    file.contents.resize(std::min(file.contents.size(), file.size));
+    return Bytes();
+  }
   if (request.operation == DiskOperation::kRead) {
     if (should_fail_read_ && should_fail_read_(request)) {
       return make_error(ErrorCode::kSystem, "read {}: Input/output error", request.file_name);

@@ -63,7 +63,7 @@ with Cluster(tuning=SMALL) as cluster:
     run_checked(cluster, "restore", "--id", 4, "--input", cluster.root / "whole")
     segments = sorted(get_data_directory(cluster, 4).glob("*.seg"))
     for offset in DAMAGED_OFFSETS:
-        segment_index, segment_offset = divmod(offset, segments[0].stat().st_size)
+        segment_index, segment_offset = divmod(offset, SMALL["segment_bytes"])
         corrupt_segment(segments[segment_index], segment_offset)
     start_memory_nodes(cluster, range(5))
     lost_ranges = accept_loss(cluster)

@@ -3,6 +3,7 @@
 
 #include "memory_fixture.h"
 #include "storage/layout.h"
+#include "storage/segment_allocator.h"
 
 namespace fenceline::memory {
 namespace {
@@ -403,6 +404,7 @@ TEST_F(HistoryTest, RetentionBySizeFreesSegmentsAndReadersGetAnError) {
   write_intervals(log, 16);
   const uint64_t full_size = get_node(3).get_disk().get_used_bytes();
   set_retention({.max_bytes = kMiB});
+  run_for(storage::SegmentAllocator::kSpareTimeout);
   EXPECT_LT(get_node(3).get_disk().get_used_bytes(), full_size);
   EXPECT_EQ(seek_checkpoint(3, 1399).status, ReadStatus::kOutOfRetention);
   EXPECT_EQ(seek_checkpoint(3, 1399).retained_seek_key, 1400);

@@ -39,6 +39,7 @@ class CrashWorkload : StoreFixture {
     const Position promised_replay_position =
         saved_positions_[store->get_durable_metadata_version()];
     saved_positions_.clear();
+    recycled_count += get_metric("storage_recycled_segments_total");
     is_power_cut ? cut_power() : crash_process();
     ASSERT_EQ(open_disk(), is_power_cut ? DiskCondition::kMarkMissing : DiskCondition::kCurrent);
     torn_write_count += get_metric("storage_torn_writes_total");
@@ -60,6 +61,7 @@ class CrashWorkload : StoreFixture {
 
   uint64_t torn_write_count = 0;
   uint64_t restored_bytes = 0;
+  uint64_t recycled_count = 0;
 
  private:
   void append_random_record(size_t max_size) {
@@ -78,6 +80,7 @@ class CrashWorkload : StoreFixture {
 TEST(CrashConsistencyTest, LogIsAlwaysAPrefixThatHoldsEveryCommittedRecord) {
   uint64_t torn_write_count = 0;
   uint64_t restored_bytes = 0;
+  uint64_t recycled_count = 0;
   for (uint64_t seed = 0; seed < 400; ++seed) {
     CrashWorkload workload(seed);
     for (int crash_index = 0; crash_index < 25; ++crash_index) {
@@ -87,9 +90,11 @@ TEST(CrashConsistencyTest, LogIsAlwaysAPrefixThatHoldsEveryCommittedRecord) {
     }
     torn_write_count += workload.torn_write_count;
     restored_bytes += workload.restored_bytes;
+    recycled_count += workload.recycled_count;
   }
   EXPECT_GT(torn_write_count, 0);
   EXPECT_GT(restored_bytes, 0);
+  EXPECT_GT(recycled_count, 100);
 }
 
 }  // namespace
