@@ -4,7 +4,8 @@ fenceline_add_module(client_core
   DEPENDS fenceline_learner fenceline_session)
 
 # The implementation of include/fenceline/.
-add_library(fenceline_client STATIC api/client.cpp api/cluster.cpp api/poller.cpp api/subscriber.cpp)
+add_library(fenceline_client STATIC
+  api/client.cpp api/client_scheduler.cpp api/cluster.cpp api/poller.cpp api/subscriber.cpp)
 target_link_libraries(fenceline_client
   PUBLIC fenceline_base
   PRIVATE fenceline_client_core fenceline_net)

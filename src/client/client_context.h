@@ -3,6 +3,8 @@
 
 #include <functional>
 
+#include "base/prefetch.h"
+#include "client/timeouts.h"
 #include "config/latest_config.h"
 #include "config/replaced_keys.h"
 #include "wire/endpoint.h"
@@ -54,6 +56,7 @@ struct ClientContext {
   wire::Host& host;
   const config::ClusterConfig& config;
   ClientId id;
+  VerifiedLogState log;
   crypto::PrivateKey key;
   // Can be empty.
   StreamSecretLoader load_stream_secret;
@@ -62,7 +65,6 @@ struct ClientContext {
   config::LatestConfig* latest_config = nullptr;
   // Shared by `key` and the stream key. Order keys derive from it.
   crypto::Secret stream_secret;
-  VerifiedLogState log;
   ClientCounters counters;
   // The latest generation that was known before the client sent its first request.
   uint64_t min_generation =

@@ -8,11 +8,19 @@ namespace fenceline::client {
 ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
                        const crypto::PrivateKey& key, ClientOptions options,
                        StreamSecretLoader load_stream_secret, LeaseBinding lease_binding,
-                       config::ReplacedKeys* replaced_keys, config::LatestConfig* latest_config)
+                       config::ReplacedKeys* replaced_keys, config::LatestConfig* latest_config,
+                       SharedKeyAttestation* shared_attestation)
     : options_(std::move(options)),
-      context_{host, config, id, key, std::move(load_stream_secret), replaced_keys, latest_config},
+      context_{.host = host,
+               .config = config,
+               .id = id,
+               .key = key,
+               .load_stream_secret = std::move(load_stream_secret),
+               .replaced_keys = replaced_keys,
+               .latest_config = latest_config},
       replicas_(context_),
       links_(context_, replicas_),
+      verifier_(context_, replicas_, shared_attestation),
       selector_(context_, replicas_, links_, options_.has_standby_connections),
       read_router_(context_, replicas_, links_, selector_),
       session_queries_(context_, replicas_, selector_, selector_, session::QueryClass::kSession),
@@ -20,7 +28,6 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
                     options_.is_read_only ? static_cast<QueryRoute&>(selector_) : read_router_,
                     session::QueryClass::kRead),
       queries_(options_.is_read_only ? read_queries_ : session_queries_),
-      orders_(options_),
       reads_(context_, selector_, read_queries_, orders_, options_) {
   options_.has_permanent_order_numbers |= options_.first_order_number.has_value();
   options_.should_resume |= options_.has_permanent_order_numbers;
@@ -31,6 +38,10 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
                     "stream_key is not a valid Ed25519 public key; restore cluster.toml"};
   }
   if (!options_.is_read_only) {
+    lease_binding.request_poll = [this, request_poll = std::move(lease_binding.request_poll)] {
+      request_full_poll();
+      request_poll();
+    };
     SessionObserver& observer = *this;
     session_.emplace(context_, options_, replicas_, links_, selector_, session_queries_, orders_,
                      observer, std::move(lease_binding));
@@ -56,6 +67,7 @@ Result<uint64_t> ClientCore::submit_content(const OrderContent& order,
 }
 
 void ClientCore::close_session() {
+  request_full_poll();
   is_close_requested_ = true;
   if (!session_) {
     close_error_ = make_session_closed_error();
@@ -80,18 +92,21 @@ Result<> ClientCore::set_last_order_number(uint64_t order_number) {
                       "high, before the first submit and without first_order_number",
                       order_number);
   }
+  request_full_poll();
   uncertain_order_number_.reset();
   orders_.set_last_committed_number(order_number, context_.host.get_time());
   return {};
 }
 
 void ClientCore::reconnect() {
+  request_full_poll();
   if (!close_error_) {
     selector_.redial_links();
   }
 }
 
 void ClientCore::on_link_up(wire::LinkId link, Principal peer, bool /*is_outgoing*/) {
+  request_full_poll();
   verifier_.on_link_up(link, {peer.index});
   links_.on_link_up(link, {peer.index});
   selector_.on_link_up({peer.index});
@@ -102,12 +117,14 @@ void ClientCore::on_link_up(wire::LinkId link, Principal peer, bool /*is_outgoin
 }
 
 void ClientCore::on_link_down(wire::LinkId link) {
+  request_full_poll();
   if (links_.on_link_down(link)) {
-    selector_.on_link_down();
+    selector_.get_rebalancer().schedule_rebalancing();
   }
 }
 
 void ClientCore::on_connect_failed(Principal peer, const Error& error) {
+  request_full_poll();
   links_.on_connect_failed({peer.index}, error);
   if (LeaseMember* lease = get_lease()) {
     lease->on_connect_failed({peer.index}, error);
@@ -115,6 +132,7 @@ void ClientCore::on_connect_failed(Principal peer, const Error& error) {
 }
 
 void ClientCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
+  request_full_poll();
   links_.redial_replicas(replicas_.apply_presented_key(peer, key));
 }
 
@@ -131,7 +149,11 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
     return;
   }
   const auto* reply = std::get_if<session::QueryReply>(&*message);
-  if (reply != nullptr || std::holds_alternative<session::Acknowledgment>(*message)) {
+  const bool is_acknowledgment = std::holds_alternative<session::Acknowledgment>(*message);
+  if (!is_acknowledgment) {
+    request_full_poll();
+  }
+  if (reply != nullptr || is_acknowledgment) {
     const LinkVerifier::HoldResult result = verifier_.hold_frame(sender, frame);
     if (reply != nullptr && result == LinkVerifier::HoldResult::kDropped) {
       (reply->request_id >= kFirstReadRequestId ? read_queries_ : session_queries_)
@@ -151,7 +173,7 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
           },
           [&](const session::QueryReply& body) {
             if (body.request_id == kProbeRequestId) {
-              selector_.on_probe_reply(sender, body);
+              selector_.get_rebalancer().on_probe_reply(sender, body);
             } else {
               handle_query_reply(sender, link, body);
             }
@@ -177,7 +199,7 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
             }
           },
           [&](const session::DepositionHint& body) {
-            selector_.on_deposition(sender, body.leader);
+            selector_.get_rebalancer().on_leader_change(sender, body.leader);
           },
           [&](const config::KeyAttestationReply& body) { handle_attestations(sender, link, body); },
           [&](const config::ReplicaMoves& body) {
@@ -224,6 +246,30 @@ TimePoint ClientCore::get_oldest_request_time() const {
 
 TimePoint ClientCore::poll() {
   const TimePoint now = context_.host.get_time();
+  if (now < std::min(full_poll_time_, orders_.get_expiry_time()) && session_ &&
+      session_->is_taking_entries() && !orders_.has_repeated_orders()) {
+    if (const std::optional<TimePoint> deadline = poll_orders(*session_)) {
+      return *deadline;
+    }
+  }
+  return poll_all_parts(now);
+}
+
+std::optional<TimePoint> ClientCore::poll_orders(Session& session) {
+  const TimePoint selector_time = selector_.poll(session.get_oldest_request_time());
+  if (selector_.has_route_change()) {
+    return std::nullopt;
+  }
+  const TimePoint session_time = session.poll();
+  if (!session.is_taking_entries()) {
+    return std::nullopt;
+  }
+  return std::min({full_poll_time_, selector_time, session_time, orders_.get_expiry_time()});
+}
+
+TimePoint ClientCore::poll_all_parts(TimePoint now) {
+  // A callback in this poll can request the next.
+  full_poll_time_ = kNoDeadline;
   if (!close_error_) {
     close_error_ = context_.log.generation_error;
   }
@@ -286,6 +332,11 @@ TimePoint ClientCore::poll() {
   if (session_) {
     read_time = std::min(read_time, poll_routed_reads());
   }
+  const bool has_only_orders = is_ready() && !is_close_requested_ && reads_.is_idle() &&
+                               session_queries_.is_idle() && read_queries_.is_idle() && session_ &&
+                               session_->is_taking_entries();
+  full_poll_time_ =
+      has_only_orders ? std::min({full_poll_time_, read_time, lease_time}) : TimePoint::min();
   // A request that has just begun needs its timer, and a callback can have repeated an order.
   if (get_oldest_request_time() < oldest_request_time || get_move_time() != move_time ||
       (delivered_orders_ && orders_.has_repeated_orders())) {
@@ -297,7 +348,8 @@ TimePoint ClientCore::poll() {
 
 TimePoint ClientCore::poll_routed_reads() {
   const TimePoint oldest_read_time = read_queries_.get_oldest_request_time();
-  if (context_.host.get_time() >= read_router_.get_timer().get_deadline()) {
+  const TimePoint now = context_.host.get_time();
+  if (now >= read_router_.get_timer().get_deadline()) {
     reads_.reset_window();
   }
   const TimePoint router_time = read_router_.poll(oldest_read_time);
@@ -305,14 +357,14 @@ TimePoint ClientCore::poll_routed_reads() {
   if (read_router_.take_exclusion_change() || has_new_ingress) {
     read_queries_.restart_queries();
   }
-  return std::min({router_time, read_queries_.poll(), links_.poll()});
+  return std::min({router_time, read_queries_.poll(), links_.poll(now)});
 }
 
 void ClientCore::on_session_opened() {
   if (options_.should_resume && session_) {
-    reads_.walk_series(session_queries_, session_->make_last_entry_query(),
-                       SeriesWalk::kLastOrderOnly, Duration::max(),
-                       [this](const auto& walk) { finish_resumption(walk); });
+    reads_.read_series(session_queries_, session_->make_last_entry_query(),
+                       OrderHistoryCursor::kLastOrderOnly, Duration::max(),
+                       [this](const auto& cursor) { finish_resumption(cursor); });
   } else {
     enter_ready_state();
   }
@@ -334,13 +386,13 @@ void ClientCore::on_session_ended(const Error& cause) {
   }
 }
 
-void ClientCore::finish_resumption(const Result<const SeriesWalk*>& walk) {
-  if (!walk) {
-    enter_closed_state({walk.error().code, "cannot resume: " + walk.error().message});
+void ClientCore::finish_resumption(const Result<const OrderHistoryCursor*>& cursor) {
+  if (!cursor) {
+    enter_closed_state({cursor.error().code, "cannot resume: " + cursor.error().message});
     return;
   }
-  const uint64_t order_number = (*walk)->get_last_order_number();
-  if (const std::optional<Error>& error = (*walk)->get_error()) {
+  const uint64_t order_number = (*cursor)->get_last_order_number();
+  if (const std::optional<Error>& error = (*cursor)->get_error()) {
     if (!options_.can_skip_order_numbers) {
       enter_closed_state(
           {error->code, fmt::format("cannot resume: {}; to continue without the last delivered "
@@ -366,18 +418,19 @@ void ClientCore::finish_resumption(const Result<const SeriesWalk*>& walk) {
 void ClientCore::load_delivered_orders(uint64_t first_order_number, uint64_t last_order_number) {
   const auto orders = std::make_shared<DeliveredOrders>(
       first_order_number, context_.host.generate_random<crypto::Secret>());
-  const auto on_walk = [=, this](const Result<const SeriesWalk*>& walk) {
-    if (const std::optional<Error> error = walk ? (*walk)->get_error() : walk.error(); !error) {
+  const auto on_cursor = [=, this](const Result<const OrderHistoryCursor*>& cursor) {
+    if (const std::optional<Error> error = cursor ? (*cursor)->get_error() : cursor.error();
+        !error) {
       delivered_orders_ = orders;
     } else if (state_ == State::kReady) {
       enter_closed_state(
           make_unreadable_orders_error(first_order_number, last_order_number, *error));
     }
   };
-  // The walk can be long, so it must not share the replicas' queues with other clients' openings.
+  // This read can be long, so it must not share the replicas' queues with other clients' openings.
   FENCELINE_CHECK(session_.has_value());
-  reads_.walk_series(read_queries_, session_->make_last_entry_query(), first_order_number,
-                     Duration::max(), on_walk,
+  reads_.read_series(read_queries_, session_->make_last_entry_query(), first_order_number,
+                     Duration::max(), on_cursor,
                      std::bind_front(&DeliveredOrders::add_entry, orders));
 }
 
@@ -393,6 +446,7 @@ void ClientCore::enter_ready_state() {
 }
 
 void ClientCore::enter_closed_state(const Error& error) {
+  request_full_poll();
   if (std::exchange(state_, State::kClosed) == State::kClosed) {
     return;
   }

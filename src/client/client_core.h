@@ -1,6 +1,9 @@
 // The protocol core of fenceline::Client, whose header documents the operations. It connects the
 // client's parts to the host and to each other, and reports when the client is ready or closed.
 //
+// Nearly every poll concerns only orders, so it skips the other parts until an event or a timer
+// concerns them.
+//
 // Thread: the host's. The host must poll the core after each operation.
 #pragma once
 
@@ -13,13 +16,14 @@ namespace fenceline::client {
 
 class ClientCore final : public wire::Endpoint, SessionObserver {
  public:
-  // `host`, `config`, `replaced_keys` and `latest_config` must outlive the core.
+  // `host`, `config` and the last three arguments must outlive the core.
   // `lease_binding` implements `options.has_lease`.
   ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
              const crypto::PrivateKey& key, ClientOptions options,
              StreamSecretLoader load_stream_secret = {}, LeaseBinding lease_binding = {},
              config::ReplacedKeys* replaced_keys = nullptr,
-             config::LatestConfig* latest_config = nullptr);
+             config::LatestConfig* latest_config = nullptr,
+             SharedKeyAttestation* shared_attestation = nullptr);
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 
@@ -30,12 +34,15 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] Result<uint64_t> submit_content(const OrderContent& order,
                                                 std::optional<Duration> timeout);
   void read_slot(uint64_t slot, SlotCallback callback) {
+    request_full_poll();
     reads_.read_slot(slot, std::move(callback));
   }
   void read_latest_slot(LatestSlotCallback callback) {
+    request_full_poll();
     reads_.read_latest_slot(std::move(callback));
   }
   void read_order_history(uint64_t first_order_number, OrderHistoryCallback callback) {
+    request_full_poll();
     reads_.read_order_history(first_order_number, std::move(callback));
   }
   void close_session();
@@ -57,6 +64,27 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] std::optional<ReplicaId> get_ingress() const {
     const std::optional<Ingress>& ingress = selector_.get_ingress();
     return ingress ? std::optional(ingress->replica) : std::nullopt;
+  }
+
+  // Prefetches what submit uses.
+  [[gnu::always_inline]] void prefetch_submission_state() const {
+    prefetch_members(*this, context_.log.last_confirmed_slots);
+  }
+  // Prefetches what the entry and the acknowledgment of an order use, without reading any member.
+  [[gnu::always_inline]] void prefetch_state() const {
+    prefetch_submission_state();
+    replicas_.prefetch_state();
+    links_.prefetch_state();
+    verifier_.prefetch_state();
+    selector_.prefetch_state();
+    Session::prefetch_state(session_);
+  }
+  // Prefetches the memory to which that state points.
+  [[gnu::always_inline]] void prefetch_buffers() const {
+    orders_.prefetch_buffers();
+    if (session_) {
+      session_->prefetch_buffers();
+    }
   }
 
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
@@ -90,28 +118,35 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   void handle_query_reply(ReplicaId sender, wire::LinkId link, const session::QueryReply& reply);
   void handle_attestations(ReplicaId sender, wire::LinkId link,
                            const config::KeyAttestationReply& reply);
+  void request_full_poll() { full_poll_time_ = TimePoint::min(); }
+  // Returns nullopt if a full poll must follow.
+  [[nodiscard]] std::optional<TimePoint> poll_orders(Session& session);
+  TimePoint poll_all_parts(TimePoint now);
   TimePoint poll_routed_reads();
-  void finish_resumption(const Result<const SeriesWalk*>& walk);
+  void finish_resumption(const Result<const OrderHistoryCursor*>& cursor);
   // Reads the orders from ClientOptions::first_order_number to `last_order_number`.
   void load_delivered_orders(uint64_t first_order_number, uint64_t last_order_number);
   void enter_ready_state();
   void enter_closed_state(const Error& error);
 
-  ClientOptions options_;
-  ClientContext context_;
+  // Before this time, only `selector_` and the entries of `session_` need polls.
+  TimePoint full_poll_time_ = TimePoint::min();
   State state_ = State::kStarting;
   bool is_close_requested_ = false;
   bool is_aborted_ = false;
   SessionCloseCause close_cause_ = SessionCloseCause::kClosedByClient;
   // Why the state is kClosed, or becomes so at the next poll.
   std::optional<Error> close_error_;
+  ClientOptions options_;
+  OrderQueue orders_{options_};
+  ClientContext context_;
   // The resumed order number, if it is only an upper bound.
   std::optional<uint64_t> uncertain_order_number_;
   // Set once load_delivered_orders has read them all.
   std::shared_ptr<DeliveredOrders> delivered_orders_;
   ReplicaSet replicas_;
   ReplicaLinks links_;
-  LinkVerifier verifier_{context_, replicas_};
+  LinkVerifier verifier_;
   IngressSelector selector_;
   // Unused in a read-only client.
   ReadRouter read_router_;
@@ -119,7 +154,6 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   QueryChannel read_queries_;
   // The one of these two that uses the ingress of `selector_`, and runs its timeout.
   QueryChannel& queries_;
-  OrderQueue orders_;
   ReadService reads_;
   // Empty in a read-only client.
   std::optional<Session> session_;

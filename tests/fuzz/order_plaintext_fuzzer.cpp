@@ -16,8 +16,9 @@ void run_input(ByteView input) {
   if (!reader.read(first_order_number, order_count)) {
     return;
   }
-  Bytes payload;
-  encrypt_orders(key, 0, {}, {first_order_number, order_count, reader.get_remaining()}, payload);
+  const OrderRun run{first_order_number, order_count, reader.get_remaining()};
+  Bytes payload(run.get_payload_size());
+  encrypt_orders(key, 0, {}, run, payload);
   OrderDecryptor decryptor;
   if (!decryptor.decrypt_entry(
           key, {.order_count = order_count, .binding = {.move_number = 1}, .payload = payload})) {

@@ -32,7 +32,7 @@ class FuzzedCluster {
     if (frame_count_++ % kInputsPerRound == 0) {
       advance_time();
     }
-    ProcessGroup senders = simulation_.get_carriers();
+    ProcessGroup senders = simulation_.get_connections();
     senders.insert(senders.end(), senders_.begin(), senders_.end());
     for (ReplicaProcess* replica : {&simulation_.get_leader(), &simulation_.get_replica(3)}) {
       for (const auto& [link, socket] : replica->get_sockets()) {

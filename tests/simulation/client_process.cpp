@@ -120,14 +120,15 @@ wire::Endpoint* ClientProcess::create_endpoint() {
   };
   const auto request_poll = [this] { request_round(); };
   wire::Host* host = this;
-  if (carrier_pool_) {
+  if (connection_pool_) {
     shared_links_ =
-        std::make_unique<client::SharedLinkHost>(*this, request_poll, carrier_pool_, get_key());
+        std::make_unique<client::SharedLinkHost>(*this, request_poll, connection_pool_, get_key());
     host = shared_links_.get();
   }
-  core_ = std::make_unique<client::ClientCore>(*host, config_, ClientId{get_index()}, get_key(),
-                                               std::move(options), load_stream_secret,
-                                               client::LeaseBinding{lease_, request_poll});
+  core_ = std::make_unique<client::ClientCore>(
+      *host, config_, ClientId{get_index()}, get_key(), std::move(options), load_stream_secret,
+      client::LeaseBinding{lease_, request_poll}, nullptr, nullptr,
+      shared_links_ ? &shared_links_->get_shared_attestation() : nullptr);
   if (shared_links_) {
     shared_links_->attach_core(*core_);
     return shared_links_.get();

@@ -9,15 +9,15 @@ namespace fenceline::simulation {
 
 class ClientProcess final : public Process {
  public:
-  // Processes that share `lease` or `carrier_pool`, which can be null, stand for the clients of one
-  // Poller, so the crash of one alone is the destruction of a Client.
+  // Processes that share `lease` or `connection_pool`, which can be null, stand for the clients of
+  // one Poller, so the crash of one alone is the destruction of a Client.
   ClientProcess(const Environment& environment, ProcessIdentity identity,
                 std::shared_ptr<client::Lease> lease,
-                std::shared_ptr<client::CarrierPool> carrier_pool)
+                std::shared_ptr<client::ConnectionPool> connection_pool)
       : Process(environment.network, std::move(identity)),
         environment_(environment),
         lease_(std::move(lease)),
-        carrier_pool_(std::move(carrier_pool)) {}
+        connection_pool_(std::move(connection_pool)) {}
 
   // The options of the next start, except for the callbacks and `should_resume`.
   [[nodiscard]] ClientOptions& get_options() { return options_; }
@@ -79,7 +79,7 @@ class ClientProcess final : public Process {
 
   Environment environment_;
   std::shared_ptr<client::Lease> lease_;
-  std::shared_ptr<client::CarrierPool> carrier_pool_;
+  std::shared_ptr<client::ConnectionPool> connection_pool_;
   config::ClusterConfig config_;
   ClientOptions options_;
   std::map<crypto::PublicKey, crypto::PrivateKey> retired_keys_;

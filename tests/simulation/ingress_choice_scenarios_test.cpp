@@ -18,7 +18,7 @@ class IngressChoiceScenario : public testing::Test {
     ASSERT_TRUE(simulation.wait_until_ready());
     set_scripts({});
     ASSERT_TRUE(move_client(simulation, client, 3, /*standby=*/4));
-    simulation.run_for(client::AvoidanceList::kMinDuration);
+    simulation.run_for(client::timeouts::kMinAvoidance);
   }
 
   void set_scripts(const IngressScript& script) {

@@ -107,7 +107,7 @@ TEST_F(SharedLinkScenario, RevokedDialerLosesOnlyItsOwnAccess) {
 }
 
 TEST_F(SharedLinkScenario, IdleChannelsDoNotKeepSilentCarriersOpen) {
-  network.hold_frames(simulation.get_replicas(), simulation.get_carriers());
+  network.hold_frames(simulation.get_replicas(), simulation.get_connections());
   ASSERT_EQ(first_client.submit_orders(1), 1);
   check_waits(simulation, kMaxWait);
   EXPECT_THAT(check_promises(simulation), IsEmpty());

@@ -82,7 +82,7 @@ ProcessGroup Simulation::get_subscribers(const std::vector<uint32_t>& indexes) {
   return select_processes(subscribers_, indexes);
 }
 
-ProcessGroup Simulation::get_carriers() { return select_processes(carriers_, {}); }
+ProcessGroup Simulation::get_connections() { return select_processes(connections_, {}); }
 
 ReplicaProcess& Simulation::add_replica(ReplicaId id, const crypto::PrivateKey& key) {
   const config::NodeConfig& node = cluster_.config.replicas.at(id.value);
@@ -100,17 +100,18 @@ MemoryProcess& Simulation::add_memory_node(MemoryNodeId id, const crypto::Privat
 ClientProcess& Simulation::add_client(ClientId id, const crypto::PrivateKey& key) {
   return start_process(
       clients_.emplace_back(environment_, make_identity(to_principal(id), key), select_lease(id),
-                            id.value < sharing_client_count_ ? carrier_pool_ : nullptr));
+                            id.value < sharing_client_count_ ? connection_pool_ : nullptr));
 }
 
-client::CarrierHost Simulation::start_carrier(const crypto::PrivateKey& key,
-                                              wire::Endpoint& carrier) {
-  const auto available = std::ranges::find_if(carriers_, &CarrierProcess::is_available);
-  if (available != carriers_.end()) {
-    return available->start_carrier(key, carrier);
+client::ConnectionHost Simulation::start_connection(const crypto::PrivateKey& key,
+                                                    wire::Endpoint& connection) {
+  const auto available = std::ranges::find_if(connections_, &ConnectionProcess::is_available);
+  if (available != connections_.end()) {
+    return available->start_connection(key, connection);
   }
-  const ProcessIdentity identity{fmt::format("carrier-{}", carriers_.size()), {Role::kClient}, key};
-  return carriers_.emplace_back(network_, identity).start_carrier(key, carrier);
+  const ProcessIdentity identity{
+      fmt::format("connection-{}", connections_.size()), {Role::kClient}, key};
+  return connections_.emplace_back(network_, identity).start_connection(key, connection);
 }
 
 std::shared_ptr<client::Lease> Simulation::select_lease(ClientId id) {

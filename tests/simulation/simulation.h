@@ -15,8 +15,8 @@
 
 #include "config/cluster_generator.h"
 #include "config/config_signatures.h"
-#include "simulation/carrier_process.h"
 #include "simulation/client_process.h"
+#include "simulation/connection_process.h"
 #include "simulation/memory_process.h"
 #include "simulation/nonce_monitor.h"
 #include "simulation/replica_process.h"
@@ -85,7 +85,7 @@ class Simulation {
   [[nodiscard]] ProcessGroup get_clients(const std::vector<uint32_t>& indexes = {});
   [[nodiscard]] ProcessGroup get_subscribers(const std::vector<uint32_t>& indexes = {});
   // The hosts of the shared links so far.
-  [[nodiscard]] ProcessGroup get_carriers();
+  [[nodiscard]] ProcessGroup get_connections();
 
   // Each starts one more process. A node listens on the addresses that get_config() has for `id`;
   // a dialer reaches a random one of the running processes that share an address.
@@ -134,8 +134,8 @@ class Simulation {
   [[nodiscard]] ProcessIdentity make_identity(Principal principal, const crypto::PrivateKey& key,
                                               std::vector<wire::Address> listen_addresses = {});
   [[nodiscard]] std::shared_ptr<client::Lease> select_lease(ClientId id);
-  [[nodiscard]] client::CarrierHost start_carrier(const crypto::PrivateKey& key,
-                                                  wire::Endpoint& carrier);
+  [[nodiscard]] client::ConnectionHost start_connection(const crypto::PrivateKey& key,
+                                                        wire::Endpoint& connection);
   void schedule_load_step(const LoadOptions& options);
   void run_load_step(const LoadOptions& options);
 
@@ -153,9 +153,10 @@ class Simulation {
   std::deque<MemoryProcess> memory_nodes_;
   std::deque<ReplicaProcess> replicas_;
   uint32_t sharing_client_count_;
-  std::deque<CarrierProcess> carriers_;
-  std::shared_ptr<client::CarrierPool> carrier_pool_ =
-      std::make_shared<client::CarrierPool>(std::bind_front(&Simulation::start_carrier, this));
+  std::deque<ConnectionProcess> connections_;
+  std::shared_ptr<client::ConnectionPool> connection_pool_ =
+      std::make_shared<client::ConnectionPool>(
+          std::bind_front(&Simulation::start_connection, this));
   std::deque<ClientProcess> clients_;
   std::deque<SubscriberProcess> subscribers_;
   std::deque<ScriptedPeer> scripted_peers_;

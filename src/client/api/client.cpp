@@ -48,16 +48,17 @@ class Client::Impl final : public client::Attachment {
                    {.cluster_id = cluster.impl_->get_config().id,
                     .outgoing_link_class = net::LinkClass::kClient}),
         cluster_(cluster),
-        shared_links_(options.should_share_links ? create_shared_links(poller, key) : nullptr),
-        core_(shared_links_ ? static_cast<wire::Host&>(*shared_links_) : get_host(),
+        on_outcome_(std::move(options.on_outcome)),
+        shared_links_(create_shared_links(poller, key, options.should_share_links)),
+        core_(shared_links_ ? static_cast<wire::Host&>(shared_links_->get_host()) : get_host(),
               cluster_.impl_->get_config(), id, key, guard_callbacks(std::move(options)),
               std::bind_front(load_stream_secret, cluster.impl_->directory,
                               cluster.impl_->get_config().stream_key, id),
-              {std::move(lease), [this] { get_host().request_poll(); }},
-              &cluster_.impl_->replaced_keys, &cluster_.impl_->latest_config) {
+              {std::move(lease), [this] { request_poll(); }}, &cluster_.impl_->replaced_keys,
+              &cluster_.impl_->latest_config,
+              shared_links_ ? &shared_links_->get_host().get_shared_attestation() : nullptr) {
     if (shared_links_) {
-      shared_links_->attach_core(core_);
-      get_host().start(*shared_links_);
+      shared_links_->start_core(core_);
     } else {
       get_host().start(core_);
     }
@@ -66,8 +67,17 @@ class Client::Impl final : public client::Attachment {
   [[nodiscard]] const client::ClientCore& get_core() const { return core_; }
   // Also schedules the poll that must follow an operation.
   [[nodiscard]] client::ClientCore& begin_operation() {
-    get_host().request_poll();
+    request_poll();
     return core_;
+  }
+
+  [[nodiscard]] Result<uint64_t> submit_content(const client::OrderContent& order,
+                                                std::optional<Duration> timeout) {
+    // These cache misses then overlap.
+    prefetch_bytes(&on_outcome_, 2 * sizeof(on_outcome_));
+    core_.prefetch_submission_state();
+    FENCELINE_RETURN_IF_ERROR(validate_process());
+    return begin_operation().submit_content(order, timeout);
   }
 
   // Calls the core's method `read` with `arguments` and `callback`.
@@ -83,24 +93,40 @@ class Client::Impl final : public client::Attachment {
   }
 
  private:
-  [[nodiscard]] std::unique_ptr<client::SharedLinkHost> create_shared_links(
-      const Poller& poller, const crypto::PrivateKey& key) {
-    return std::make_unique<client::SharedLinkHost>(
-        get_host(), [this] { get_host().request_poll(); },
-        poller.impl_->get_carrier_pool(cluster_.impl_->get_config().id), key);
+  [[nodiscard]] std::optional<client::ScheduledClient> create_shared_links(
+      const Poller& poller, const crypto::PrivateKey& key, bool should_share_links) const {
+    if (!should_share_links) {
+      return std::nullopt;
+    }
+    return std::make_optional<client::ScheduledClient>(
+        poller.impl_->get_scheduler(cluster_.impl_->get_config().id), key);
+  }
+
+  void request_poll() {
+    if (shared_links_) {
+      shared_links_->request_poll();
+    } else {
+      get_host().request_poll();
+    }
   }
 
   [[nodiscard]] ClientOptions guard_callbacks(ClientOptions options) const {
     add_fork_handler(options.on_closed);
     options.on_ready = guard_callback(std::move(options.on_ready));
-    options.on_outcome = guard_callback(std::move(options.on_outcome));
+    // Unlike guard_callback, this allocates nothing, and so adds no cache miss to an order.
+    options.on_outcome = [this](const OrderOutcome& outcome) {
+      if (on_outcome_ && can_run_callbacks()) {
+        on_outcome_(outcome);
+      }
+    };
     options.on_closed = guard_callback(std::move(options.on_closed));
     return options;
   }
 
   Cluster cluster_;
-  // Null without ClientOptions::should_share_links.
-  std::unique_ptr<client::SharedLinkHost> shared_links_;
+  std::function<void(const OrderOutcome&)> on_outcome_;
+  // Empty without ClientOptions::should_share_links. With it, get_host() is unused.
+  std::optional<client::ScheduledClient> shared_links_;
   client::ClientCore core_;
 };
 
@@ -129,14 +155,12 @@ Client::~Client() { Impl::retire_attachment(std::move(impl_)); }
 
 Result<uint64_t> Client::submit(std::string_view payload,
                                 std::optional<std::chrono::nanoseconds> timeout) {
-  FENCELINE_RETURN_IF_ERROR(impl_->validate_process());
-  return impl_->begin_operation().submit(payload, timeout);
+  return impl_->submit_content({payload}, timeout);
 }
 
 Result<uint64_t> Client::submit_message(uint32_t recipient_id, std::string_view payload,
                                         std::optional<std::chrono::nanoseconds> timeout) {
-  FENCELINE_RETURN_IF_ERROR(impl_->validate_process());
-  return impl_->begin_operation().submit_content({payload, ClientId{recipient_id}}, timeout);
+  return impl_->submit_content({payload, ClientId{recipient_id}}, timeout);
 }
 
 void Client::read_slot(uint64_t slot, SlotCallback callback) {

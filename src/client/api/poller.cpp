@@ -26,22 +26,14 @@ std::shared_ptr<client::Lease> Poller::Impl::get_lease(const config::ClusterId& 
   return lease;
 }
 
-std::shared_ptr<client::CarrierPool> Poller::Impl::get_carrier_pool(
+std::shared_ptr<client::ClientScheduler> Poller::Impl::get_scheduler(
     const config::ClusterId& cluster) {
-  const auto create_host = [this, cluster](const crypto::PrivateKey& key,
-                                           wire::Endpoint& endpoint) {
-    const auto host = std::make_shared<net::TlsHost>(
-        *loop_, *dialer_, key,
-        net::HostOptions{.cluster_id = cluster, .outgoing_link_class = net::LinkClass::kClient});
-    host->start(endpoint);
-    return client::CarrierHost{host, std::bind_front(&net::TlsHost::request_poll, host.get())};
-  };
-  std::shared_ptr<client::CarrierPool> pool = carrier_pools_[cluster].lock();
-  if (!pool) {
-    pool = std::make_shared<client::CarrierPool>(create_host);
-    carrier_pools_[cluster] = pool;
+  std::shared_ptr<client::ClientScheduler> scheduler = schedulers_[cluster].lock();
+  if (!scheduler) {
+    scheduler = std::make_shared<client::ClientScheduler>(*loop_, *dialer_, cluster);
+    schedulers_[cluster] = scheduler;
   }
-  return pool;
+  return scheduler;
 }
 
 Result<> Poller::Impl::validate_process() const {

@@ -8,7 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/routing/shared_link_host.h"
+#include "client/api/client_scheduler.h"
 #include "client/session/lease.h"
 #include "fenceline/poller.h"
 #include "net/tls_host.h"
@@ -27,7 +27,7 @@ class Poller::Impl {
   // Shared by all clients of `cluster` with ClientOptions::has_lease.
   [[nodiscard]] std::shared_ptr<client::Lease> get_lease(const config::ClusterId& cluster);
   // Shared by all clients of `cluster` with ClientOptions::should_share_links, which own it.
-  [[nodiscard]] std::shared_ptr<client::CarrierPool> get_carrier_pool(
+  [[nodiscard]] std::shared_ptr<client::ClientScheduler> get_scheduler(
       const config::ClusterId& cluster);
 
   [[nodiscard]] Result<> validate_process() const;
@@ -49,7 +49,7 @@ class Poller::Impl {
   std::unique_ptr<net::EventLoop> loop_;
   std::unique_ptr<net::Dialer> dialer_;
   std::map<config::ClusterId, std::shared_ptr<client::Lease>> leases_;
-  std::map<config::ClusterId, std::weak_ptr<client::CarrierPool>> carrier_pools_;
+  std::map<config::ClusterId, std::weak_ptr<client::ClientScheduler>> schedulers_;
   std::map<int, std::unique_ptr<net::DescriptorWatch>> watches_;
   std::multimap<const void*, ForkHandler> fork_handlers_;
   bool is_polling_ = false;
@@ -78,13 +78,14 @@ class Attachment {
   // poll.
   void add_fork_handler(Poller::Impl::ForkHandler handler) const;
 
-  // Returns a callback that calls `callback` unless it is empty or the attachment is retired or
-  // inherited. It then returns a value-initialized result.
+  [[nodiscard]] bool can_run_callbacks() const { return !is_retired_ && !is_inherited(); }
+  // Returns a callback that calls `callback` unless it is empty or can_run_callbacks is false. It
+  // then returns a value-initialized result.
   template <typename Value, typename Argument>
   [[nodiscard]] std::function<Value(Argument)> guard_callback(
       std::function<Value(Argument)> callback) const {
     return [this, callback = std::move(callback)](Argument argument) {
-      return callback && !is_retired_ && !is_inherited() ? callback(argument) : Value();
+      return callback && can_run_callbacks() ? callback(argument) : Value();
     };
   }
 

@@ -225,10 +225,8 @@ void QueryChannel::finish_request(Requests::iterator position,
   activate_requests();
   if (result) {
     ++context_.counters.answered_queries;
-    // Even if the latency includes an outage or a replay, a lost query is resent before the
-    // timeout.
     latency_ = std::min(request.timer.measure_latency(request.start_time, context_.host.get_time()),
-                        context_.config.tuning.ingress_timeout / 8);
+                        timeouts::get_max_query_latency(context_.config.tuning.ingress_timeout));
     route_.get_timer().record_completion();
   }
   request.callback(result);
@@ -254,7 +252,8 @@ bool QueryChannel::take_receive_progress(wire::LinkId link, Request& request) co
   const ReceiveCounts previous = std::exchange(request.receive_counts, counts);
   return counts.byte_count >= previous.byte_count + kKiB &&
          counts.answer_count == previous.answer_count &&
-         context_.host.get_time() - request.start_time < 3 * context_.config.tuning.ingress_timeout;
+         context_.host.get_time() - request.start_time <
+             timeouts::get_max_receive_time(context_.config.tuning.ingress_timeout);
 }
 
 TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id,

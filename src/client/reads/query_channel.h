@@ -73,6 +73,7 @@ class QueryChannel {
   // `sender` claims to be in `generation`. Each replica can cause one query that checks this.
   void on_generation_hint(ReplicaId sender, uint64_t generation);
 
+  [[nodiscard]] bool is_idle() const { return active_requests_.empty(); }
   // When the oldest active query became active, or kNoDeadline.
   [[nodiscard]] TimePoint get_oldest_request_time() const {
     return active_requests_.empty() ? kNoDeadline : active_requests_.begin()->second.start_time;
@@ -140,7 +141,6 @@ class QueryChannel {
   }
   [[nodiscard]] static Error make_retention_error();
 
-  [[nodiscard]] bool is_idle() const { return active_requests_.empty(); }
   void add_request(Request request);
   void activate_requests();
   TimePoint poll_requests();

@@ -13,7 +13,7 @@ struct Ingress {
   bool is_rejected = false;
   // Whether the timeout has grown during this stay.
   bool is_extended = false;
-  bool has_answered_survey = false;
+  bool has_answered_probe = false;
   // Since the oldest request last completed.
   uint8_t timeout_count = 0;
   // The checks that congestion has postponed since a request last met the configured timeout.
@@ -29,6 +29,7 @@ class QueryRoute {
                                                  session::ReplicaMask replicas, ByteView macs);
 
   [[nodiscard]] IngressTimer& get_timer() { return timer_; }
+  [[nodiscard]] const IngressTimer& get_timer() const { return timer_; }
   [[nodiscard]] const std::optional<Ingress>& get_ingress() const { return ingress_; }
   [[nodiscard]] bool is_ingress(ReplicaId id) const { return ingress_ && ingress_->replica == id; }
   // Whether a new stay has begun since the last call. All pending requests must then be sent again.
@@ -46,10 +47,8 @@ class QueryRoute {
   const ReplicaSet& replicas_;
   std::optional<Ingress> ingress_;
   bool has_new_ingress_ = false;
-  IngressTimer timer_;
-
- private:
   bool has_new_exclusion_ = false;
+  IngressTimer timer_;
 };
 
 }  // namespace fenceline::client

@@ -17,7 +17,7 @@ TimePoint ReadRouter::poll(TimePoint oldest_read_time) {
   if (return_time_ && now >= *return_time_) {
     return_time_.reset();
     used_replicas_ = 0;
-    selector_.schedule_review();
+    selector_.get_rebalancer().schedule_rebalancing();
   }
   if (ingress_ && links_.find_link(ingress_->replica) != ingress_->link) {
     ingress_->is_rejected = return_time_.has_value();
@@ -53,13 +53,13 @@ bool ReadRouter::is_downlink_slow(wire::LinkId link, TimePoint oldest_read_time)
   return byte_count >= std::exchange(received_byte_count_, byte_count) + kMinProgressBytes &&
          replicas_.is_quorum(used_replicas_) &&
          context_.host.get_time() - std::max(stay_start_time_, oldest_read_time) <
-             3 * context_.config.tuning.ingress_timeout;
+             timeouts::get_max_receive_time(context_.config.tuning.ingress_timeout);
 }
 
 void ReadRouter::leave_ingress(Ingress ingress, TimePoint now) {
   ++context_.counters.read_ingress_changes;
   failed_replicas_ |= session::to_mask(ingress.replica);
-  return_time_ = now + AvoidanceList::kMinDuration;
+  return_time_ = now + timeouts::kMinAvoidance;
   timer_.restart_timer(now);
   links_.probe_link(ingress.replica);
 

@@ -94,7 +94,7 @@ void ReadService::query_latest_slot() {
                                     start_time = context_.host.get_time()](const auto& status) {
     is_querying_ = false;
     if (status && is_read_only_) {
-      selector_.record_latency(start_time, context_.host.get_time());
+      selector_.get_rebalancer().record_latency(start_time, context_.host.get_time());
     }
     while (!latest_slot_reads_.empty() && latest_slot_reads_.front().query_index <= query_index) {
       // An acknowledgment can have shown a later slot, and results must not decrease.
@@ -122,44 +122,47 @@ void ReadService::start_history_read(HistoryRead read, const session::EntryQuery
         [callback = std::move(read.callback)] { callback(std::vector<OrderRange>()); });
     return;
   }
-  walk_series(queries_, last_entry, read.first_order_number, timeout_,
-              [callback = std::move(read.callback)](const Result<const SeriesWalk*>& walk) {
-                callback(walk.and_then(&SeriesWalk::get_ranges));
-              });
+  read_series(
+      queries_, last_entry, read.first_order_number, timeout_,
+      [callback = std::move(read.callback)](const Result<const OrderHistoryCursor*>& cursor) {
+        callback(cursor.and_then(&OrderHistoryCursor::get_ranges));
+      });
 }
 
-void ReadService::walk_series(QueryChannel& queries, const session::EntryQuery& last_entry,
+void ReadService::read_series(QueryChannel& queries, const session::EntryQuery& last_entry,
                               uint64_t first_order_number, Duration step_timeout,
-                              WalkCallback callback, const SeriesWalk::EntryVisitor& visit_entry) {
+                              CursorCallback callback,
+                              const OrderHistoryCursor::EntryVisitor& visit_entry) {
   queries.start_query<EntryRecord>(
       last_entry, compute_deadline(context_.host.get_time(), step_timeout),
       [=, this, &queries, callback = std::move(callback)](const Result<EntryRecord>& record) {
         if (record) {
-          continue_walk(
-              queries,
-              std::make_shared<SeriesWalk>(decryptor_, *record, first_order_number, visit_entry),
-              step_timeout, callback);
+          advance_cursor(queries,
+                         std::make_shared<OrderHistoryCursor>(decryptor_, *record,
+                                                              first_order_number, visit_entry),
+                         step_timeout, callback);
         } else {
           callback(tl::make_unexpected(record.error()));
         }
       });
 }
 
-void ReadService::continue_walk(QueryChannel& queries, const std::shared_ptr<SeriesWalk>& walk,
-                                Duration step_timeout, const WalkCallback& callback) {
-  const std::optional<session::SeriesQuery> next_query = walk->make_query();
+void ReadService::advance_cursor(QueryChannel& queries,
+                                 const std::shared_ptr<OrderHistoryCursor>& cursor,
+                                 Duration step_timeout, const CursorCallback& callback) {
+  const std::optional<session::SeriesQuery> next_query = cursor->make_query();
   if (!next_query) {
-    callback(walk.get());
+    callback(cursor.get());
     return;
   }
   queries.start_query<session::SeriesRecords>(
       *next_query, compute_deadline(context_.host.get_time(), step_timeout),
       [=, this, &queries, query = *next_query](const Result<session::SeriesRecords>& answer) {
-        walk->apply_answer(query, answer);
+        cursor->apply_answer(query, answer);
         if (close_error_) {
           callback(tl::make_unexpected(*close_error_));
         } else {
-          continue_walk(queries, walk, step_timeout, callback);
+          advance_cursor(queries, cursor, step_timeout, callback);
         }
       });
 }

@@ -8,8 +8,8 @@
 #include <memory>
 
 #include "client/reads/slot_reader.h"
+#include "client/session/order_history_cursor.h"
 #include "client/session/order_queue.h"
-#include "client/session/series_walk.h"
 
 namespace fenceline::client {
 
@@ -17,10 +17,10 @@ class ReadService {
  public:
   static constexpr size_t kMaxPendingReads = 16384;
 
-  // Gets a walk that has ended, or the reason that none could start.
-  using WalkCallback = std::function<void(const Result<const SeriesWalk*>&)>;
+  // Gets a cursor that has ended, or the reason that none could start.
+  using CursorCallback = std::function<void(const Result<const OrderHistoryCursor*>&)>;
 
-  // ClientOptions::timeout applies to each read, and to each step of a walk.
+  // ClientOptions::timeout applies to each read, and to each step of a cursor.
   ReadService(ClientContext& context, IngressSelector& selector, QueryChannel& queries,
               const OrderQueue& orders, const ClientOptions& options);
 
@@ -28,9 +28,9 @@ class ReadService {
   void read_latest_slot(LatestSlotCallback callback);
   void read_order_history(uint64_t first_order_number, OrderHistoryCallback callback);
   // Walks the series of the client's entry `last_entry`, from that entry back.
-  void walk_series(QueryChannel& queries, const session::EntryQuery& last_entry,
-                   uint64_t first_order_number, Duration step_timeout, WalkCallback callback,
-                   const SeriesWalk::EntryVisitor& visit_entry = {});
+  void read_series(QueryChannel& queries, const session::EntryQuery& last_entry,
+                   uint64_t first_order_number, Duration step_timeout, CursorCallback callback,
+                   const OrderHistoryCursor::EntryVisitor& visit_entry = {});
   void reset_window() { slots_.reset_window(); }
   // Fails all future reads, and the present ones that wait for no query.
   void fail_reads(const Error& error);
@@ -69,8 +69,8 @@ class ReadService {
   void expire_reads(TimePoint time, const Error& error);
   void query_latest_slot();
   void start_history_read(HistoryRead read, const session::EntryQuery& last_entry);
-  void continue_walk(QueryChannel& queries, const std::shared_ptr<SeriesWalk>& walk,
-                     Duration step_timeout, const WalkCallback& callback);
+  void advance_cursor(QueryChannel& queries, const std::shared_ptr<OrderHistoryCursor>& cursor,
+                      Duration step_timeout, const CursorCallback& callback);
 
   size_t pending_count_ = 0;
   std::vector<std::function<void()>> deferred_callbacks_;

@@ -2,31 +2,29 @@
 // by choice, and not those of a client whose ingress has failed. Thread: the core's.
 #pragma once
 
+#include <algorithm>
+#include <array>
+
 #include "base/ids.h"
-#include "client/routing/latency_sampler.h"
+#include "client/timeouts.h"
 
 namespace fenceline::client {
 
 class AvoidanceList {
  public:
-  // A visit to a slow liar lasts 1 to 2 s, so the liar gets too few orders to shift a median. The
-  // duration doubles with each repetition.
-  static constexpr Duration kMinDuration = std::chrono::seconds(10);
-  static constexpr Duration kMaxDuration = 64 * kMinDuration;
-
   void record_failure(ReplicaId replica, TimePoint now) {
     avoid_replica(replica, now).has_failed = true;
   }
 
-  // A measurement expires soon, since a lying leader or a burst may have caused it. It lasts twice
-  // as long each time that it recurs.
+  // A measurement lasts twice as long each time that it recurs.
   void record_latency(ReplicaId replica, Duration latency, TimePoint now) {
     Record& record = avoid_replica(replica, now);
     const bool has_recurred =
         latency <= 2 * record.latency &&
-        now < record.latency_end_time + record.latency_lifetime + kMinDuration;
-    record.latency_lifetime = has_recurred ? std::min(2 * record.latency_lifetime, kMaxDuration)
-                                           : 2 * LatencySampler::kWindow;
+        now < record.latency_end_time + record.latency_lifetime + timeouts::kMinAvoidance;
+    record.latency_lifetime = has_recurred
+                                  ? std::min(2 * record.latency_lifetime, timeouts::kMaxAvoidance)
+                                  : timeouts::kMinLatencyLifetime;
     record.latency_end_time = now + record.latency_lifetime;
     record.latency = latency;
     record.has_failed = false;
@@ -56,10 +54,11 @@ class AvoidanceList {
 
   Record& avoid_replica(ReplicaId replica, TimePoint now) {
     Record& record = records_[replica.value];
-    if (now >= record.end_time + kMaxDuration) {
-      record.duration = kMinDuration;
+    if (now >= record.end_time + timeouts::kMaxAvoidance) {
+      record.duration = timeouts::kMinAvoidance;
     } else if (now >= record.end_time) {
-      record.duration = std::clamp(2 * record.duration, kMinDuration, kMaxDuration);
+      record.duration =
+          std::clamp(2 * record.duration, timeouts::kMinAvoidance, timeouts::kMaxAvoidance);
     }
     record.end_time = now + record.duration;
     return record;

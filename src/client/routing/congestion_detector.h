@@ -1,6 +1,5 @@
 // Tells whether a stalled request waits for the client's own link, which a move would only load
-// with a second copy. It samples the link half of the configured timeout before each check of the
-// ingress, so prompt requests cost nothing.
+// with a second copy. It samples the link before each check of the ingress.
 //
 // A lying ingress can feign congestion, so the owner bounds what it excuses. Thread: the core's.
 #pragma once
@@ -14,17 +13,18 @@ class CongestionDetector {
   explicit CongestionDetector(const ClientContext& context) : context_(context) {}
 
   // Returns the time of the next sample. `check_time` can be kNoDeadline.
-  TimePoint poll(wire::LinkId link, TimePoint check_time) {
-    const TimePoint due_time = check_time - context_.config.tuning.ingress_timeout / 2;
+  TimePoint poll(wire::LinkId link, TimePoint check_time, TimePoint now) {
+    const TimePoint due_time =
+        check_time - timeouts::get_congestion_lead_time(context_.config.tuning.ingress_timeout);
     if (check_time == kNoDeadline || sample_time_ >= due_time) {
       return kNoDeadline;
     }
-    if (context_.host.get_time() < due_time) {
+    if (now < due_time) {
       return due_time;
     }
     link_ = link;
     sample_ = context_.host.get_send_progress(link);
-    sample_time_ = context_.host.get_time();
+    sample_time_ = now;
     return kNoDeadline;
   }
 

@@ -8,24 +8,20 @@
 #include <array>
 #include <optional>
 
-#include "base/time.h"
+#include "client/timeouts.h"
 
 namespace fenceline::client {
 
 class LatencySampler {
  public:
-  // Long enough that a failover does not shift the median, and short enough that a client leaves
-  // two slow liars in a row within 5 s.
-  static constexpr Duration kWindow = std::chrono::seconds(1);
-
   // Takes requests in the order of their acceptance. Returns the median if this one ends a window.
   std::optional<Duration> record_request(TimePoint acceptance_time, TimePoint now) {
     if (acceptance_time < next_sample_time_) {
       return std::nullopt;
     }
-    next_sample_time_ = acceptance_time + kWindow / kIntervalCount;
+    next_sample_time_ = acceptance_time + timeouts::kLatencyWindow / kIntervalCount;
     if (sample_count_ == 0) {
-      window_end_ = acceptance_time + kWindow;
+      window_end_ = acceptance_time + timeouts::kLatencyWindow;
     }
     samples_.at(sample_count_++) = now - acceptance_time;
     if (now < window_end_ || sample_count_ < kMinSampleCount) {
@@ -42,6 +38,8 @@ class LatencySampler {
     next_sample_time_ = now;
     sample_count_ = 0;
   }
+
+  [[nodiscard]] const TimePoint& get_next_sample_time() const { return next_sample_time_; }
 
  private:
   static constexpr int kIntervalCount = 16;

@@ -3,26 +3,57 @@
 namespace fenceline::client {
 
 void LinkVerifier::on_link_up(wire::LinkId link, ReplicaId replica) {
-  request_attestation(links_[replica] = {link});
+  renew_attestation(replica, links_[replica] = {link}, context_.host.get_uptime());
 }
 
-void LinkVerifier::request_attestation(Link& link) {
+void LinkVerifier::renew_attestation(ReplicaId replica, Link& link, Duration now) {
+  if (apply_shared_attestation(replica, link, now)) {
+    return;
+  }
   const config::KeyAttestationRequest request{context_.host.generate_random<crypto::Digest>()};
   link.nonce = request.nonce;
-  link.request_time = context_.host.get_uptime();
-  // The random part keeps the clients of one thread from checking signatures at the same time.
-  link.renewal_time = link.request_time + config::kMinKeyAttestationInterval +
-                      config::kMinKeyAttestationInterval * request.nonce.front() / UINT8_MAX;
+  link.request_time = now;
+  renewal_times_[replica.value] = Duration::min();
   context_.host.send(link.id, request);
 }
 
+bool LinkVerifier::apply_shared_attestation(ReplicaId replica, Link& link, Duration now) {
+  if (shared_attestation_ == nullptr) {
+    return false;
+  }
+  const auto& [request_time, key_versions, connection_times] = *shared_attestation_;
+  if (request_time < std::max(start_time_, connection_times[replica.value]) ||
+      now >= request_time + config::kMinKeyAttestationInterval) {
+    return false;
+  }
+  apply_attestation(replica, link, request_time, key_versions);
+  return true;
+}
+
+void LinkVerifier::apply_attestation(ReplicaId replica, Link& link, Duration request_time,
+                                     const std::vector<uint64_t>& key_versions) {
+  for (ReplicaId id; id.value < key_versions.size(); ++id.value) {
+    replicas_.exclude_keys_below(id, key_versions[id.value]);
+  }
+  link.nonce.reset();
+  link.expiry_time = request_time + config::kKeyAttestationLifetime;
+  // The offset keeps the clients of one thread from checking signatures at the same time.
+  constexpr uint32_t kOffsetCount = 256;
+  renewal_times_[replica.value] =
+      request_time + config::kMinKeyAttestationInterval +
+      config::kMinKeyAttestationInterval * context_.host.generate_random<uint8_t>() / kOffsetCount;
+}
+
 LinkVerifier::HoldResult LinkVerifier::hold_frame(ReplicaId sender, ByteView frame) {
+  const Duration now = context_.host.get_uptime();
+  if (now < renewal_times_[sender.value]) {
+    return HoldResult::kLinkVerified;
+  }
   const auto found = links_.find(sender);
   FENCELINE_CHECK(found != links_.end());
   Link& link = found->second;
-  const Duration now = context_.host.get_uptime();
-  if (!link.nonce && now >= link.renewal_time) {
-    request_attestation(link);
+  if (!link.nonce) {
+    renew_attestation(sender, link, now);
   }
   if (now < link.expiry_time) {
     return HoldResult::kLinkVerified;
@@ -43,17 +74,20 @@ std::optional<std::vector<Bytes>> LinkVerifier::verify_link(
   if (!link.nonce) {
     return std::nullopt;
   }
-  const config::ClusterConfig& config =
-      context_.latest_config != nullptr ? context_.latest_config->get_config() : context_.config;
-  const auto versions = config::verify_key_attestations(config, *link.nonce, reply);
-  if (!versions) {
-    return std::nullopt;
+  const crypto::Digest nonce = *link.nonce;
+  if (!apply_shared_attestation(sender, link, context_.host.get_uptime())) {
+    const config::ClusterConfig& config =
+        context_.latest_config != nullptr ? context_.latest_config->get_config() : context_.config;
+    const auto versions = config::verify_key_attestations(config, nonce, reply);
+    if (!versions) {
+      return std::nullopt;
+    }
+    apply_attestation(sender, link, link.request_time, *versions);
+    if (shared_attestation_ != nullptr && link.request_time > shared_attestation_->request_time) {
+      shared_attestation_->request_time = link.request_time;
+      shared_attestation_->key_versions = *versions;
+    }
   }
-  for (ReplicaId id; id.value < versions->size(); ++id.value) {
-    replicas_.exclude_keys_below(id, (*versions)[id.value]);
-  }
-  link.nonce.reset();
-  link.expiry_time = link.request_time + config::kKeyAttestationLifetime;
   link.held_bytes = 0;
   return std::exchange(link.held_frames, {});
 }

@@ -6,13 +6,9 @@ namespace fenceline::client {
 namespace {
 
 using session::to_mask;
+using timeouts::kDialInterval;
+using timeouts::kLinkSilence;
 
-// The wait for a handshake before the next replica is dialed too, and the wait before a replica
-// that failed is dialed again. It covers a handshake over 100 ms of round trip, and two replicas
-// that drop packets cost 1 s.
-constexpr Duration kDialInterval = std::chrono::milliseconds(500);
-// A link that cannot carry one round trip in twice the time for a handshake is replaced.
-constexpr Duration kSilenceTimeout = 2 * kDialInterval;
 // Exceeds what heartbeats add. A liar gains nothing by sending it, since any frame keeps its link.
 constexpr uint64_t kMinProgressBytes = kKiB;
 
@@ -30,12 +26,12 @@ ReplicaLinks::ReplicaLinks(ClientContext& context, const ReplicaSet& replicas)
 }
 
 void ReplicaLinks::on_link_up(wire::LinkId link, ReplicaId replica) {
-  peers_[replica.value].link = link;
+  links_[replica.value] = link;
   connection_errors_.clear_error(to_principal(replica));
   key_refusals_.clear_refusal(replica);
   dial_time_ = kNoDeadline;
   for (uint32_t index = 0; index < order_.size(); ++index) {
-    if (!peers_[index].link && !pinned_replicas_[index]) {
+    if (!find_link({index}) && !pinned_replicas_[index]) {
       disconnect_replica({index});
     }
   }
@@ -65,17 +61,18 @@ void ReplicaLinks::on_connect_failed(ReplicaId replica, const Error& error) {
 }
 
 std::optional<ReplicaId> ReplicaLinks::record_frame(wire::LinkId link) {
-  for (uint32_t index = 0; index < peers_.size(); ++index) {
-    if (peers_[index].link == link) {
-      peers_[index].silence_deadline = kNoDeadline;
-      return ReplicaId{index};
-    }
+  const auto* found = std::ranges::find(links_, link);
+  if (found == links_.end()) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  const ReplicaId sender{static_cast<uint32_t>(found - links_.begin())};
+  if (silence_check_time_ != kNoDeadline) {
+    peers_[sender.value].silence_deadline = kNoDeadline;
+  }
+  return sender;
 }
 
-TimePoint ReplicaLinks::poll() {
-  const TimePoint now = context_.host.get_time();
+TimePoint ReplicaLinks::poll(TimePoint now) {
   if (now >= silence_check_time_) {
     close_silent_links(now);
   }
@@ -99,9 +96,9 @@ void ReplicaLinks::close_silent_links(TimePoint now) {
   silence_check_time_ = kNoDeadline;
   for (uint32_t index = 0; index < order_.size(); ++index) {
     if (Peer& peer = peers_[index]; now >= peer.silence_deadline) {
-      const uint64_t byte_count = get_received_byte_count(peer);
+      const uint64_t byte_count = get_received_byte_count({index});
       if (byte_count >= std::exchange(peer.received_byte_count, byte_count) + kMinProgressBytes) {
-        peer.silence_deadline = now + kSilenceTimeout;
+        peer.silence_deadline = now + kLinkSilence;
       } else {
         ++context_.counters.silent_links;
         disconnect_replica({index});
@@ -121,9 +118,9 @@ void ReplicaLinks::dial_replica(ReplicaId replica) {
 
 void ReplicaLinks::request_link() {
   if (dial_time_ == kNoDeadline) {
-    const bool is_dialing = std::any_of(peers_.begin(), peers_.end(), [](const Peer& peer) {
-      return peer.is_dialed && !peer.link;
-    });
+    const bool is_dialing = find_replica([&](ReplicaId id) {
+                              return peers_[id.value].is_dialed && !find_link(id);
+                            }).has_value();
     dial_time_ = context_.host.get_time() + (is_dialing ? kDialInterval : Duration::zero());
   }
 }
@@ -131,6 +128,7 @@ void ReplicaLinks::request_link() {
 void ReplicaLinks::redial_replicas(session::ReplicaMask replicas) {
   for (const ReplicaId replica : order_) {
     if ((replicas & to_mask(replica)) != 0 && std::exchange(peers_[replica.value], {}).is_dialed) {
+      links_[replica.value] = {};
       context_.host.disconnect(to_principal(replica));
       dial_replica(replica);
     }
@@ -154,27 +152,29 @@ void ReplicaLinks::demote_replica(ReplicaId replica) {
 
 void ReplicaLinks::probe_link(ReplicaId replica) {
   const Peer& peer = peers_[replica.value];
-  if (peer.link && peer.silence_deadline > context_.host.get_time() + kSilenceTimeout) {
-    context_.host.send_urgently(*peer.link, session::IngressStatusRequest{});
-    start_silence_timer(replica, kSilenceTimeout);
+  const std::optional<wire::LinkId> link = find_link(replica);
+  if (link && peer.silence_deadline > context_.host.get_time() + kLinkSilence) {
+    context_.host.send_urgently(*link, session::IngressStatusRequest{});
+    start_silence_timer(replica, kLinkSilence);
   }
 }
 
 void ReplicaLinks::start_silence_timer(ReplicaId replica, Duration timeout) {
   Peer& peer = peers_[replica.value];
   if (peer.silence_deadline == kNoDeadline) {
-    peer.received_byte_count = get_received_byte_count(peer);
+    peer.received_byte_count = get_received_byte_count(replica);
   }
   peer.silence_deadline = std::min(peer.silence_deadline, context_.host.get_time() + timeout);
   silence_check_time_ = std::min(silence_check_time_, peer.silence_deadline);
 }
 
-uint64_t ReplicaLinks::get_received_byte_count(const Peer& peer) const {
-  return peer.link ? context_.host.get_received_byte_count(*peer.link) : 0;
+uint64_t ReplicaLinks::get_received_byte_count(ReplicaId replica) const {
+  const std::optional<wire::LinkId> link = find_link(replica);
+  return link ? context_.host.get_received_byte_count(*link) : 0;
 }
 
 size_t ReplicaLinks::count_links() const {
-  return std::count_if(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.link; });
+  return links_.size() - std::ranges::count(links_, wire::LinkId{});
 }
 
 std::optional<Error> ReplicaLinks::get_connection_error() const {
@@ -200,6 +200,7 @@ void ReplicaLinks::record_failure(ReplicaId replica) {
 void ReplicaLinks::disconnect_replica(ReplicaId replica) {
   if (peers_[replica.value].is_dialed) {
     peers_[replica.value] = {};
+    links_[replica.value] = {};
     context_.host.disconnect(to_principal(replica));
     move_to_end(replica);
   }

@@ -22,7 +22,7 @@ class ReplicaLinks {
   void on_connect_failed(ReplicaId replica, const Error& error);
   // Returns the sender, or nullopt if the client has closed `link`.
   [[nodiscard]] std::optional<ReplicaId> record_frame(wire::LinkId link);
-  TimePoint poll();
+  TimePoint poll(TimePoint now);
 
   void dial_replica(ReplicaId replica);
   // Dials the replicas in order until one more link is up.
@@ -47,7 +47,8 @@ class ReplicaLinks {
   void set_read_replicas(session::ReplicaMask replicas) { read_replicas_ = replicas; }
 
   [[nodiscard]] std::optional<wire::LinkId> find_link(ReplicaId replica) const {
-    return peers_[replica.value].link;
+    const wire::LinkId link = links_[replica.value];
+    return link != wire::LinkId{} ? std::optional(link) : std::nullopt;
   }
   [[nodiscard]] const std::vector<ReplicaId>& get_order() const { return order_; }
   // The first replica in the order that satisfies `predicate`.
@@ -60,11 +61,12 @@ class ReplicaLinks {
   [[nodiscard]] KeyRefusals& get_key_refusals() { return key_refusals_; }
   [[nodiscard]] std::optional<Error> get_connection_error() const;
 
+  [[gnu::always_inline]] void prefetch_state() const { prefetch_members(dial_time_, links_); }
+
  private:
   struct Peer {
-    std::optional<wire::LinkId> link;
     TimePoint silence_deadline = kNoDeadline;
-    // Of `link`, when the silence timer started.
+    // Of the link, when the silence timer started.
     uint64_t received_byte_count = 0;
     // request_link does not dial the replica before this time.
     TimePoint retry_time;
@@ -73,7 +75,7 @@ class ReplicaLinks {
     TimePoint dial_start_time;
   };
 
-  [[nodiscard]] uint64_t get_received_byte_count(const Peer& peer) const;
+  [[nodiscard]] uint64_t get_received_byte_count(ReplicaId replica) const;
   void dial_next_replica(TimePoint now);
   void close_silent_links(TimePoint now);
   void record_failure(ReplicaId replica);
@@ -86,6 +88,8 @@ class ReplicaLinks {
   TimePoint dial_time_ = kNoDeadline;
   // No later than any Peer::silence_deadline.
   TimePoint silence_check_time_ = kNoDeadline;
+  // By replica; 0 without a link.
+  std::array<wire::LinkId, kMaxNodeCount> links_{};
   std::array<Peer, kMaxNodeCount> peers_;
   std::bitset<kMaxNodeCount> pinned_replicas_;
   session::ReplicaMask read_replicas_ = 0;

@@ -125,7 +125,7 @@ ReplicaMask ReplicaSet::verify_macs(ByteView message, ReplicaMask replicas, Byte
   }
   wire::Reader reader(macs);
   ReplicaMask valid_replicas = 0;
-  for (uint32_t index = 0; index < nodes_.size(); ++index) {
+  for (uint32_t index = 0; index < kMaxNodeCount && (replicas >> index) != 0; ++index) {
     const std::optional<crypto::MacKey>& key = mac_keys_[index];
     crypto::Mac mac;
     if ((replicas & to_mask({index})) != 0 && reader.read(mac) && key &&

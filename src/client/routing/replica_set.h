@@ -37,6 +37,8 @@ class ReplicaSet {
   [[nodiscard]] session::ReplicaMask verify_macs(ByteView message, session::ReplicaMask replicas,
                                                  ByteView macs) const;
 
+  [[gnu::always_inline]] void prefetch_state() const { prefetch_members(quorum_size_, mac_keys_); }
+
  private:
   // Returns nullptr for a node whose replacements are of no use to the process.
   [[nodiscard]] const config::NodeConfig* find_known_node(Principal node) const;

@@ -2,113 +2,129 @@
 
 namespace fenceline::client {
 
-Carrier& CarrierPool::get_or_create_carrier(const CarrierTarget& target,
-                                            const crypto::PrivateKey& key) {
-  std::erase_if(carriers_, std::mem_fn(&Carrier::has_ended));
-  const auto found = std::ranges::find(carriers_, target, &Carrier::get_target);
-  return found != carriers_.end()
+MultiplexedConnection& ConnectionPool::get_or_create_connection(const ConnectionTarget& target,
+                                                                const crypto::PrivateKey& key) {
+  std::erase_if(connections_, std::mem_fn(&MultiplexedConnection::has_ended));
+  const auto found = std::ranges::find(connections_, target, &MultiplexedConnection::get_target);
+  return found != connections_.end()
              ? **found
-             : *carriers_.emplace_back(std::make_unique<Carrier>(create_host_, target, key));
+             : *connections_.emplace_back(std::make_unique<MultiplexedConnection>(
+                   create_host_, target, key, attestation_));
+}
+
+void ConnectionPool::deliver_frames() {
+  for (const std::unique_ptr<MultiplexedConnection>& connection : connections_) {
+    connection->deliver_frames();
+  }
 }
 
 SharedLinkHost::SharedLinkHost(wire::Host& host, std::function<void()> request_poll,
-                               std::shared_ptr<CarrierPool> pool, const crypto::PrivateKey& key)
+                               std::shared_ptr<ConnectionPool> pool, const crypto::PrivateKey& key)
     : LinkAdapter(host),
       request_poll_(std::move(request_poll)),
       pool_(std::move(pool)),
       key_(key) {}
 
 SharedLinkHost::~SharedLinkHost() {
-  for (Peer& peer : peers_) {
-    remove_channel(peer);
+  for (const ConnectionTarget& target : targets_) {
+    remove_channel(target.replica);
   }
 }
 
 void SharedLinkHost::attach_core(ClientCore& core) {
   set_endpoint(core);
-  replicas_ = &core.get_replicas();
+  core_ = &core;
 }
 
 void SharedLinkHost::connect(Principal peer, const wire::Address& address,
                              const crypto::PublicKey& key) {
-  CarrierTarget target{{peer.index}, address, key};
-  if (std::ranges::count(peers_, target, &Peer::target) == 0) {
+  ConnectionTarget target{{peer.index}, address, key};
+  if (std::ranges::count(targets_, target) == 0) {
     disconnect(peer);
-    peers_.push_back({std::move(target)});
+    targets_.push_back(std::move(target));
+    has_new_target_ = true;
   }
 }
 
 void SharedLinkHost::disconnect(Principal peer) {
-  if (const auto found = find_peer({peer.index}); found != peers_.end()) {
-    remove_channel(*found);
-    peers_.erase(found);
-  }
+  const ReplicaId replica{peer.index};
+  remove_channel(replica);
+  std::erase_if(targets_,
+                [&](const ConnectionTarget& target) { return target.replica == replica; });
 }
 
 void SharedLinkHost::close_link(wire::LinkId link) {
-  if (const Peer* peer = find_open_link(link)) {
-    remove_channel(*find_peer(peer->target.replica));
+  if (const MultiplexedConnection* connection = find_connection(link)) {
+    remove_channel(connection->get_target().replica);
   }
 }
 
 MutableByteView SharedLinkHost::allocate_frame(wire::LinkId link, size_t size) {
-  if (const Peer* peer = find_open_link(link)) {
-    return peer->carrier->allocate_frame(peer->channel, size);
+  if (MultiplexedConnection* connection = find_connection(link)) {
+    return connection->allocate_frame({link.value}, size);
   }
   discarded_frame_.resize(size);
   return discarded_frame_;
 }
 
 MutableByteView SharedLinkHost::allocate_urgent_frame(wire::LinkId link, size_t size) {
-  const Peer* peer = find_open_link(link);
-  return peer == nullptr ? allocate_frame(link, size)
-                         : peer->carrier->allocate_urgent_frame(peer->channel, size);
+  MultiplexedConnection* connection = find_connection(link);
+  return connection == nullptr ? allocate_frame(link, size)
+                               : connection->allocate_urgent_frame({link.value}, size);
 }
 
 FormatLevel SharedLinkHost::get_link_format(wire::LinkId link) const {
-  const Peer* peer = find_open_link(link);
-  return peer == nullptr ? wire::kCurrentFormat : peer->carrier->get_link_format();
+  const MultiplexedConnection* connection = find_connection(link);
+  return connection == nullptr ? wire::kCurrentFormat : connection->get_link_format();
 }
 
 size_t SharedLinkHost::get_backlog_bytes(wire::LinkId link) const {
-  const Peer* peer = find_open_link(link);
-  return peer == nullptr ? 0 : peer->carrier->get_backlog_bytes(peer->channel);
+  const MultiplexedConnection* connection = find_connection(link);
+  return connection == nullptr ? 0 : connection->get_backlog_bytes({link.value});
 }
 
 wire::SendProgress SharedLinkHost::get_send_progress(wire::LinkId link) const {
-  const Peer* peer = find_open_link(link);
-  return peer == nullptr ? wire::SendProgress{} : peer->carrier->get_send_progress(peer->channel);
+  const MultiplexedConnection* connection = find_connection(link);
+  return connection == nullptr ? wire::SendProgress{} : connection->get_send_progress({link.value});
 }
 
 uint64_t SharedLinkHost::get_received_byte_count(wire::LinkId link) const {
-  const Peer* peer = find_open_link(link);
-  return peer == nullptr ? 0 : peer->carrier->get_received_byte_count();
+  const MultiplexedConnection* connection = find_connection(link);
+  return connection == nullptr ? 0 : connection->get_received_byte_count();
 }
 
 TimePoint SharedLinkHost::poll() {
-  for (const wire::LinkId link : std::exchange(closed_links_, {})) {
-    get_endpoint().on_link_down(link);
+  if (!closed_links_.empty()) {
+    for (const wire::LinkId link : std::exchange(closed_links_, {})) {
+      get_endpoint().on_link_down(link);
+    }
   }
   const TimePoint deadline = get_endpoint().poll();
-  for (Peer& peer : peers_) {
-    if (peer.carrier == nullptr) {
-      peer.carrier = &pool_->get_or_create_carrier(peer.target, key_);
-      peer.channel = pool_->allocate_channel_id();
-      peer.carrier->add_channel(peer.channel, *this);
-    }
+  if (std::exchange(has_new_target_, false)) {
+    add_channels();
   }
   return closed_links_.empty() ? deadline : get_time();
 }
 
+void SharedLinkHost::add_channels() {
+  for (const ConnectionTarget& target : targets_) {
+    if (Channel& channel = channels_[target.replica.value]; channel.connection == nullptr) {
+      channel = {&pool_->get_or_create_connection(target, key_),
+                 pool_->allocate_channel_id(target.replica)};
+      channel.connection->add_channel(channel.id, *this, *core_);
+    }
+  }
+}
+
 crypto::Mac SharedLinkHost::compute_proof(ReplicaId replica,
                                           const session::ProofInput& input) const {
-  return replicas_->compute_mac(replica, input);
+  return core_->get_replicas().compute_mac(replica, input);
 }
 
 void SharedLinkHost::on_channel_open(ReplicaId replica) {
-  Peer& peer = *find_peer(replica);
-  peer.is_open = true;
-  get_endpoint().on_link_up({peer.channel.value}, to_principal(replica), /*is_outgoing=*/true);
+  open_replicas_ |= session::to_mask(replica);
+  get_endpoint().on_link_up({channels_[replica.value].id.value}, to_principal(replica),
+                            /*is_outgoing=*/true);
   request_poll_();
 }
 
@@ -119,10 +135,8 @@ void SharedLinkHost::on_channel_frame(session::ChannelId channel, ByteView frame
 
 void SharedLinkHost::on_channel_end(ReplicaId replica,
                                     const std::optional<ChannelFailure>& failure) {
-  Peer& peer = *find_peer(replica);
-  peer.carrier = nullptr;
-  if (std::exchange(peer.is_open, false)) {
-    get_endpoint().on_link_down({peer.channel.value});
+  if (detach_channel(replica)) {
+    get_endpoint().on_link_down({channels_[replica.value].id.value});
   } else if (failure) {
     get_endpoint().on_connect_failed(to_principal(replica), failure->error);
     if (failure->unexpected_key) {
@@ -132,21 +146,29 @@ void SharedLinkHost::on_channel_end(ReplicaId replica,
   request_poll_();
 }
 
-std::vector<SharedLinkHost::Peer>::iterator SharedLinkHost::find_peer(ReplicaId replica) {
-  return std::ranges::find(peers_, replica, [](const Peer& peer) { return peer.target.replica; });
+MultiplexedConnection* SharedLinkHost::find_connection(wire::LinkId link) const {
+  const ReplicaId replica{static_cast<uint32_t>(link.value % kMaxNodeCount)};
+  const Channel& channel = channels_[replica.value];
+  return channel.id.value == link.value && (open_replicas_ & session::to_mask(replica)) != 0
+             ? channel.connection
+             : nullptr;
 }
 
-const SharedLinkHost::Peer* SharedLinkHost::find_open_link(wire::LinkId link) const {
-  const auto found = std::ranges::find(peers_, session::ChannelId{link.value}, &Peer::channel);
-  return found != peers_.end() && found->is_open ? &*found : nullptr;
+bool SharedLinkHost::detach_channel(ReplicaId replica) {
+  const bool was_open = (open_replicas_ & session::to_mask(replica)) != 0;
+  open_replicas_ &= ~session::to_mask(replica);
+  channels_[replica.value].connection = nullptr;
+  has_new_target_ = true;
+  return was_open;
 }
 
-void SharedLinkHost::remove_channel(Peer& peer) {
-  if (Carrier* carrier = std::exchange(peer.carrier, nullptr)) {
-    carrier->remove_channel(peer.channel);
+void SharedLinkHost::remove_channel(ReplicaId replica) {
+  const Channel channel = channels_[replica.value];
+  if (detach_channel(replica)) {
+    closed_links_.push_back({channel.id.value});
   }
-  if (std::exchange(peer.is_open, false)) {
-    closed_links_.push_back({peer.channel.value});
+  if (channel.connection != nullptr) {
+    channel.connection->remove_channel(channel.id);
   }
 }
 

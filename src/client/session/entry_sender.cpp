@@ -28,7 +28,7 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
     return {};
   }
   const TimePoint max_acceptance_time =
-      context_.config.max_byzantine_replicas > 0
+      context_.config.max_byzantine_replicas > 0 && now > time_proof_.get_min_expiry_time()
           ? time_proof_.get_expiry_time(monitor_.get_clock_bound(), context_.host)
           : kNoDeadline;
   if (should_close ? close_time_ > max_acceptance_time
@@ -124,9 +124,8 @@ void EntrySender::send_entries(uint32_t move_number, uint64_t first_sequence, By
 }
 
 void EntrySender::record_latency(TimePoint send_time) {
-  // Even if the latency includes an outage, a lost entry is resent before the ingress timeout.
   latency_ = std::min(retransmission_timer_.measure_latency(send_time, context_.host.get_time()),
-                      context_.config.tuning.ingress_timeout / 4);
+                      timeouts::get_max_entry_latency(context_.config.tuning.ingress_timeout));
 }
 
 const Ingress& EntrySender::get_ingress() const {

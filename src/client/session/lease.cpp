@@ -15,8 +15,6 @@ constexpr uint64_t kAdvancesPerRelease = 32;
 // Ends the hold of a release if too few correct replicas are reachable to confirm the log's time.
 // Over kLeaseDuration of service outlasts the replicas' own wait; see ClockRecovery.
 constexpr uint64_t kMaxAdvancesPerHold = 32;
-// A link with a longer round trip cannot keep a lease, and its replacement still comes in time.
-constexpr Duration kLeaseSilenceTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -189,7 +187,7 @@ void Lease::dial_replica(ReplicaId replica, LeaseMember& member) {
 void Lease::send_request(ReplicaId replica) {
   Peer& peer = peers_[replica.value];
   peer.has_pending_request = true;
-  peer.member->links_.start_silence_timer(replica, kLeaseSilenceTimeout);
+  peer.member->links_.start_silence_timer(replica, timeouts::kLeaseLinkSilence);
   peer.member->send_message(replica, session::LeaseTimeRequest{key_.get_public_key()});
 }
 

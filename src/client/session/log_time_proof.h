@@ -46,6 +46,10 @@ struct LogTimeProof {
   TimePoint send_time;
   WallTime timestamp;
 
+  // A lower bound of get_expiry_time that reads no clock.
+  [[nodiscard]] TimePoint get_min_expiry_time() const {
+    return send_time + kMaxBackdating - session::kMaxClockLag;
+  }
   [[nodiscard]] TimePoint get_expiry_time(const ClockBound& bound, const wire::Host& host) const {
     const WallTime send_wall_time = host.get_wall_time() - (host.get_time() - send_time);
     return send_time + kMaxBackdating -

@@ -17,14 +17,13 @@ void encode_order(const OrderContent& order, MutableByteView output) {
 }
 
 void encrypt_orders(const crypto::AeadKey& key, uint64_t sequence,
-                    const crypto::Digest& previous_digest, const OrderRun& run, Bytes& payload) {
-  const size_t plaintext_size = sizeof(run.first_order_number) + run.encoded_orders.size();
-  payload.resize(plaintext_size + crypto::kAeadTagBytes);
+                    const crypto::Digest& previous_digest, const OrderRun& run,
+                    MutableByteView payload) {
   wire::Writer writer(payload);
   writer.write(run.first_order_number);
   writer.write_raw(run.encoded_orders);
   key.encrypt(sequence, session::make_associated_data(previous_digest, run.order_count),
-              ByteView(payload).first(plaintext_size), payload);
+              payload.first(run.get_payload_size() - crypto::kAeadTagBytes), payload);
 }
 
 bool OrderDecryptor::decrypt_entry(const crypto::AeadKey& key, const session::EntryRecord& record) {

@@ -17,9 +17,15 @@ struct OrderRun {
   uint16_t order_count = 0;
   // The concatenated outputs of encode_order.
   ByteView encoded_orders;
+
+  [[nodiscard]] size_t get_payload_size() const {
+    return sizeof(first_order_number) + encoded_orders.size() + crypto::kAeadTagBytes;
+  }
 };
 
 inline constexpr uint16_t kRecipientFlag = 0x8000;
+// How much of an order's buffer is worth a prefetch.
+inline constexpr size_t kTypicalOrderBytes = 64;
 
 // An order, or an addressed message if it has a recipient.
 struct OrderContent {
@@ -33,9 +39,11 @@ struct OrderContent {
 
 void encode_order(const OrderContent& order, MutableByteView output);
 
-// Replaces `payload` with the payload of the entry at `sequence` that follows `previous_digest`.
+// Writes the payload of the entry at `sequence` that follows `previous_digest`. `payload` has
+// run.get_payload_size() bytes.
 void encrypt_orders(const crypto::AeadKey& key, uint64_t sequence,
-                    const crypto::Digest& previous_digest, const OrderRun& run, Bytes& payload);
+                    const crypto::Digest& previous_digest, const OrderRun& run,
+                    MutableByteView payload);
 
 // Decrypts entries into a buffer that it reuses. Thread: that of its owner.
 class OrderDecryptor {

@@ -2,13 +2,11 @@
 
 #include "base/error.h"
 #include "client/deadline.h"
+#include "client/timeouts.h"
 #include "config/cluster_config.h"
 
 namespace fenceline::client {
 namespace {
-
-// expire_orders scans every order, so it runs at most this often.
-constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(1);
 
 constexpr size_t kMaxRunBytes = 32 * kKiB;
 static_assert(sizeof(uint16_t) + sizeof(ClientId) + kMaxOrderBytes <= kMaxRunBytes);
@@ -147,7 +145,8 @@ void OrderQueue::expire_orders(TimePoint now, const Error& error) {
       continue;
     }
     if (order.deadline > now) {
-      expiry_time_ = std::min(expiry_time_, std::max(order.deadline, now + kMinExpiryInterval));
+      expiry_time_ =
+          std::min(expiry_time_, std::max(order.deadline, now + timeouts::kMinExpiryInterval));
     } else if (index >= first_unsealed_ && !options_.first_order_number) {
       refuse_order(index, error);
     } else {

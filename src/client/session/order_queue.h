@@ -85,6 +85,11 @@ class OrderQueue {
   }
   [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
 
+  [[gnu::always_inline]] void prefetch_buffers() const {
+    orders_.prefetch_front();
+    encoded_orders_.prefetch_front<kTypicalOrderBytes>();
+  }
+
  private:
   enum class State : uint8_t { kPending, kUnknown, kRefused };
 

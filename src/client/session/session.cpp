@@ -29,9 +29,9 @@ Session::Session(ClientContext& context, const ClientOptions& options, const Rep
       orders_(orders),
       observer_(observer),
       state_(context),
-      monitor_(context, options, selector, queries, orders, state_, *this),
-      sender_(context, selector, orders, state_, monitor_),
       move_start_time_(context.host.get_time()),
+      sender_(context, selector, orders, state_, monitor_),
+      monitor_(context, options, selector, queries, orders, state_, *this),
       numbering_(select_numbering(options)),
       lease_binding_(std::move(lease_binding)) {}
 
@@ -124,13 +124,12 @@ void Session::move_session(std::string_view cause) {
   }
   const TimePoint now = context_.host.get_time();
   const session::SessionMove payload = issuer_->issue_move(ingress->replica);
-  Move move{
-      .number = payload.number, .digest = compute_move_digest(payload.number), .send_time = now};
+  move_ = std::make_unique<Move>(Move{
+      .number = payload.number, .digest = compute_move_digest(payload.number), .send_time = now});
   session::append_entry(
-      move.encoded_entry,
+      move_->encoded_entry,
       {.kind = EntryKind::kMove, .client = context_.id, .payload = wire::encode(payload)});
-  sender_.send_move(move.number, move.encoded_entry);
-  move_ = std::move(move);
+  sender_.send_move(move_->number, move_->encoded_entry);
   move_start_time_ = std::min(move_start_time_, now);
 }
 
@@ -282,7 +281,7 @@ void Session::commit_confirmed_entries() {
     log_->remove_oldest_entry();
     context_.log.record_assigned_slot(last_slot);
     for (size_t index = 0; index < order_count; ++index) {
-      selector_.record_latency(orders_.get_request_time(index), now);
+      selector_.get_rebalancer().record_latency(orders_.get_request_time(index), now);
     }
     const uint64_t first_slot = last_slot - order_count + 1;
     context_.log.last_confirmed_slots = {first_slot, last_slot};

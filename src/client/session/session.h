@@ -61,6 +61,26 @@ class Session final : SessionMonitor::Listener {
   [[nodiscard]] session::EntryQuery make_last_entry_query() const {
     return {state_.get_number(), last_confirmed_sequence_};
   }
+  // Whether the session takes entries, and so has no move or query of its own under way.
+  [[nodiscard]] bool is_taking_entries() const { return state_.get_phase() == SessionPhase::kOpen; }
+
+  // These two are parts of their namesakes in ClientCore.
+  [[gnu::always_inline]] static void prefetch_state(const std::optional<Session>& session) {
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Winvalid-offsetof"
+    prefetch_bytes(&session, offsetof(Session, monitor_) + sizeof(uint32_t));
+#pragma GCC diagnostic pop
+    // The optional's flag follows its value.
+    __builtin_prefetch(reinterpret_cast<const char*>(&session + 1) - 1);
+  }
+  [[gnu::always_inline]] void prefetch_buffers() const {
+    if (log_) {
+      log_->prefetch_buffers();
+    }
+    if (log_ && orders_.has_unsealed_orders()) {
+      log_->prefetch_key();
+    }
+  }
 
  private:
   struct Move {
@@ -101,20 +121,21 @@ class Session final : SessionMonitor::Listener {
   SessionObserver& observer_;
 
   SessionState state_;
-  SessionMonitor monitor_;
-  EntrySender sender_;
-  // Whether an AttestationQuery is pending. A further move can begin meanwhile.
-  bool is_resolving_ = false;
-  // Earlier moves were superseded before the last acknowledgment of a move. A liar could release
-  // their acknowledgments in an outage.
-  uint32_t first_fresh_move_number_ = 0;
   // The entries after the last completed move. Always set in SessionPhase::kOpen.
   std::optional<SessionLog> log_;
   uint64_t last_confirmed_sequence_ = 0;
   // Since when the session has been unable to take entries.
   TimePoint move_start_time_;
   // The latest move, until it is acknowledged and the entries before it are resolved.
-  std::optional<Move> move_;
+  std::unique_ptr<Move> move_;
+  EntrySender sender_;
+  // An order uses no member after the first of this one.
+  SessionMonitor monitor_;
+  // Whether an AttestationQuery is pending. A further move can begin meanwhile.
+  bool is_resolving_ = false;
+  // Earlier moves were superseded before the last acknowledgment of a move. A liar could release
+  // their acknowledgments in an outage.
+  uint32_t first_fresh_move_number_ = 0;
   // Valid from SessionPhase::kEnding on.
   Error end_cause_{};
 

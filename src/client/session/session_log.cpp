@@ -8,8 +8,12 @@ namespace fenceline::client {
 using session::EntryKind;
 
 void SessionLog::append_orders(const OrderRun& run) {
-  encrypt_orders(key_, get_end_sequence(), digest_, run, payload_buffer_);
-  append_entry(EntryKind::kOrders, run.order_count, payload_buffer_);
+  // All sessions of a thread share it, so it stays in the cache.
+  thread_local Bytes buffer;
+  buffer.resize(std::max(buffer.size(), run.get_payload_size()));
+  const MutableByteView payload(buffer.data(), run.get_payload_size());
+  encrypt_orders(key_, get_end_sequence(), digest_, run, payload);
+  append_entry(EntryKind::kOrders, run.order_count, payload);
 }
 
 void SessionLog::append_gap(uint64_t order_number) {

@@ -66,6 +66,12 @@ class SessionLog {
   // The longest run that starts at `first_sequence`.
   [[nodiscard]] EntryRun get_run(uint64_t first_sequence) const;
 
+  [[gnu::always_inline]] void prefetch_buffers() const {
+    entries_.prefetch_front();
+    encoded_entries_.prefetch_front<2 * kTypicalOrderBytes>();
+  }
+  void prefetch_key() const { key_.prefetch_schedule(); }
+
  private:
   void append_entry(session::EntryKind kind, uint16_t order_count, ByteView payload);
 
@@ -75,7 +81,6 @@ class SessionLog {
   // Indexed by sequence number.
   FifoBuffer<PendingEntry> entries_;
   FifoBuffer<uint8_t> encoded_entries_;
-  Bytes payload_buffer_;
   crypto::AeadKey key_;
   // Of the last gap or close.
   uint64_t statement_sequence_ = 0;

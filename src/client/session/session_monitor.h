@@ -51,6 +51,9 @@ class SessionMonitor {
     return !options_.first_order_number && (!options_.should_resume || options_.has_waiting_orders);
   }
 
+  // Every order reads this member, which therefore follows the owner's other such members.
+  // It counts the replicas' first hints that no status query has both followed and answered.
+  uint32_t unchecked_hint_count_ = 0;
   ClientContext& context_;
   const ClientOptions& options_;
   const IngressSelector& selector_;
@@ -61,8 +64,6 @@ class SessionMonitor {
   bool is_querying_ = false;
   // The replicas that have reported the end of the current session number.
   session::ReplicaMask end_hint_senders_ = 0;
-  // Their first hints that no status query has both followed and answered.
-  uint32_t unchecked_hint_count_ = 0;
   ClockBound clock_bound_;
   StartTime start_time_;
 };

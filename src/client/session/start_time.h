@@ -14,6 +14,7 @@
 #include <algorithm>
 
 #include "client/session/session_nonce.h"
+#include "client/timeouts.h"
 #include "session/queries.h"
 
 namespace fenceline::client {
@@ -47,8 +48,8 @@ class StartTime {
     // An outage delays a status before the replicas state their clocks, so it leaves a correct
     // clock near the lower bound, and hides a fast one below the upper bound.
     const bool is_clock_suspect =
-        time_ != local_wall_time_ || time_ - lower_bound_ > kMaxPreciseLatency;
-    const bool is_imprecise = is_clock_suspect && latency_ > kMaxPreciseLatency;
+        time_ != local_wall_time_ || time_ - lower_bound_ > timeouts::kMaxPreciseStatusLatency;
+    const bool is_imprecise = is_clock_suspect && latency_ > timeouts::kMaxPreciseStatusLatency;
     return status_count_ < kMaxStatusCount && (is_order_uncertain || is_imprecise);
   }
 
@@ -65,7 +66,6 @@ class StartTime {
   }
 
  private:
-  static constexpr Duration kMaxPreciseLatency = std::chrono::milliseconds(100);
   static constexpr uint64_t kMaxStatusCount = 3;
 
   [[nodiscard]] Duration get_age() const { return host_.get_uptime() - uptime_; }

@@ -107,8 +107,9 @@ TEST_F(StreamDecoderTest, CheckpointBeyondTheNextSlotIsAnErrorAndNotAGap) {
 TEST(OrderEncodingTest, AuthenticEntryWithMalformedOrdersIsVoid) {
   const crypto::AeadKey key(crypto::Secret{});
   const auto can_decrypt = [&](uint64_t first_number, uint16_t order_count, const Bytes& orders) {
-    Bytes payload;
-    encrypt_orders(key, 0, {}, {first_number, order_count, orders}, payload);
+    const OrderRun run{first_number, order_count, orders};
+    Bytes payload(run.get_payload_size());
+    encrypt_orders(key, 0, {}, run, payload);
     return OrderDecryptor().decrypt_entry(key, {.order_count = order_count, .payload = payload});
   };
   EXPECT_TRUE(can_decrypt(1, 2, {1, 0, 'a', 1, 0, 'b'}));

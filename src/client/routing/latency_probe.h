@@ -9,7 +9,7 @@
 
 namespace fenceline::client {
 
-class DelaySurvey {
+class LatencyProbe {
  public:
   // Discards the replies to earlier requests, including those that are still in flight.
   void send_requests(wire::Host& host, const ReplicaLinks& links);

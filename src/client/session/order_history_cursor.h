@@ -2,7 +2,7 @@
 // makes queries and takes their answers.
 //
 // A lying ingress can append any number of void entries to a session. They follow all valid entries
-// of the same move, so the walk skips them by exponential and then binary search.
+// of the same move, so the cursor skips them by exponential and then binary search.
 // Invariant: a result omits no delivered order from the requested number on. Thread: the core's.
 #pragma once
 
@@ -12,26 +12,26 @@
 
 namespace fenceline::client {
 
-class SeriesWalk {
+class OrderHistoryCursor {
  public:
   // Finds only the number of the last delivered order.
   static constexpr uint64_t kLastOrderOnly = UINT64_MAX;
 
-  // Gets each entry of delivered orders that the walk passes, with its plaintext, newest first.
+  // Gets each entry of delivered orders that the cursor passes, with its plaintext, newest first.
   using EntryVisitor = std::function<void(const session::EntryRecord&, const OrderDecryptor&)>;
 
   // Finds the orders from `first_order_number` up to and including the entry `last_record`.
-  SeriesWalk(OwnEntryDecryptor& decryptor, const session::EntryRecord& last_record,
-             uint64_t first_order_number, EntryVisitor visit_entry);
+  OrderHistoryCursor(OwnEntryDecryptor& decryptor, const session::EntryRecord& last_record,
+                     uint64_t first_order_number, EntryVisitor visit_entry);
 
-  // The next query, or nullopt once the walk has ended.
+  // The next query, or nullopt once the cursor has ended.
   [[nodiscard]] std::optional<session::SeriesQuery> make_query() const;
   void apply_answer(const session::SeriesQuery& query,
                     const Result<session::SeriesRecords>& answer);
 
-  // These describe a walk that has ended.
+  // These describe a cursor that has ended.
 
-  // Why the walk could not read an entry that it needs.
+  // Why the cursor could not read an entry that it needs.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
   // After an error it is only an upper bound.
   [[nodiscard]] uint64_t get_last_order_number() const;
@@ -66,7 +66,7 @@ class SeriesWalk {
   // The part of the series that is not yet visited.
   session::SeriesEnd remainder_;
   VoidSearch search_{.floor_slot = UINT64_MAX};
-  // Doubles with each answer, so a short walk makes the replicas read little history.
+  // Doubles with each answer, so a short cursor makes the replicas read little history.
   uint32_t record_count_ = 1;
   // Descending.
   std::vector<OrderRange> ranges_;

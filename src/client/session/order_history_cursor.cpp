@@ -1,4 +1,4 @@
-#include "client/session/series_walk.h"
+#include "client/session/order_history_cursor.h"
 
 namespace fenceline::client {
 namespace {
@@ -11,8 +11,8 @@ constexpr uint32_t kMaxRecordCount = 256;
 
 }  // namespace
 
-SeriesWalk::SeriesWalk(OwnEntryDecryptor& decryptor, const EntryRecord& last_record,
-                       uint64_t first_order_number, EntryVisitor visit_entry)
+OrderHistoryCursor::OrderHistoryCursor(OwnEntryDecryptor& decryptor, const EntryRecord& last_record,
+                                       uint64_t first_order_number, EntryVisitor visit_entry)
     : decryptor_(decryptor),
       first_order_number_(first_order_number),
       visit_entry_(std::move(visit_entry)),
@@ -23,7 +23,7 @@ SeriesWalk::SeriesWalk(OwnEntryDecryptor& decryptor, const EntryRecord& last_rec
   }
 }
 
-bool SeriesWalk::has_ended() const {
+bool OrderHistoryCursor::has_ended() const {
   const bool needs_exact_number = first_order_number_ == kLastOrderOnly;
   return error_ || remainder_.last_entry.number == 0 ||
          (!ranges_.empty() && ranges_.back().first_order_number <= first_order_number_) ||
@@ -31,7 +31,7 @@ bool SeriesWalk::has_ended() const {
                              : remainder_.bound.max_value < first_order_number_);
 }
 
-std::optional<session::SeriesQuery> SeriesWalk::make_query() const {
+std::optional<session::SeriesQuery> OrderHistoryCursor::make_query() const {
   if (has_ended()) {
     return std::nullopt;
   }
@@ -44,8 +44,8 @@ std::optional<session::SeriesQuery> SeriesWalk::make_query() const {
                               skipped_slot_count == 0 ? record_count_ : 1};
 }
 
-void SeriesWalk::apply_answer(const session::SeriesQuery& query,
-                              const Result<session::SeriesRecords>& answer) {
+void OrderHistoryCursor::apply_answer(const session::SeriesQuery& query,
+                                      const Result<session::SeriesRecords>& answer) {
   const bool is_removed = !answer && answer.error().code == ErrorCode::kOutOfRetention;
   const bool is_skipping = query.max_slot < query.start.last_slot;
   if (is_skipping && (answer || is_removed)) {
@@ -58,14 +58,14 @@ void SeriesWalk::apply_answer(const session::SeriesQuery& query,
     }
     record_count_ = std::min(2 * record_count_, kMaxRecordCount);
   } else if (is_removed && query.max_count > 1) {
-    // The walk may end before the entry that retention has removed.
+    // The cursor may end before the entry that retention has removed.
     record_count_ = 1;
   } else {
     error_ = answer.error();
   }
 }
 
-bool SeriesWalk::skip_to_record(const EntryRecord& record) {
+bool OrderHistoryCursor::skip_to_record(const EntryRecord& record) {
   if (record.kind != EntryKind::kOrders || !search_.covers_record(record)) {
     return false;
   }
@@ -77,7 +77,7 @@ bool SeriesWalk::skip_to_record(const EntryRecord& record) {
   return true;
 }
 
-void SeriesWalk::visit_next_record(const EntryRecord& record) {
+void OrderHistoryCursor::visit_next_record(const EntryRecord& record) {
   if (record.kind != EntryKind::kOrders) {
     remainder_ = record.series;
     return;
@@ -108,14 +108,14 @@ void SeriesWalk::visit_next_record(const EntryRecord& record) {
   }
 }
 
-uint64_t SeriesWalk::get_last_order_number() const {
+uint64_t OrderHistoryCursor::get_last_order_number() const {
   if (!ranges_.empty()) {
     return ranges_.front().first_order_number + ranges_.front().order_count - 1;
   }
   return error_ || remainder_.bound.is_exact ? remainder_.bound.max_value : 0;
 }
 
-Result<std::vector<OrderRange>> SeriesWalk::get_ranges() const {
+Result<std::vector<OrderRange>> OrderHistoryCursor::get_ranges() const {
   if (error_) {
     return tl::make_unexpected(*error_);
   }

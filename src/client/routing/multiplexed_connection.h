@@ -1,43 +1,50 @@
-// The client side of one carrier of session/channel_protocol.h: one attempt to dial a replica, and
-// the channels on the resulting link. It has a host of its own, so it outlives any one client.
+// The client side of one connection of session/channel_protocol.h: one attempt to dial a replica,
+// and the channels on the resulting link. It has a host of its own, so it outlives any one client.
 //
-// Invariant: a carrier ends when it fails or loses its last channel, and is never used again.
-// Thread: that of all its channels' clients.
+// Invariant: a connection ends when it fails or loses its last channel, and is never used again.
+// Limit: it buffers kMaxBufferedFrameCount received frames, while it prefetches the state of their
+// clients. Thread: that of all its channels' clients.
 #pragma once
 
 #include <functional>
 #include <memory>
-#include <unordered_map>
 
+#include <absl/container/flat_hash_map.h>
+
+#include "client/client_core.h"
 #include "session/channel_sender.h"
 
 namespace fenceline::client {
 
-struct CarrierTarget {
+struct ConnectionTarget {
   ReplicaId replica;
   wire::Address address;
   crypto::PublicKey key{};
 
-  friend bool operator==(const CarrierTarget&, const CarrierTarget&) = default;
+  friend bool operator==(const ConnectionTarget&, const ConnectionTarget&) = default;
 };
 
-struct CarrierHost {
+struct ConnectionHost {
   // Its destruction closes its links without calling the endpoint.
   std::shared_ptr<wire::Host> host;
   std::function<void()> request_poll;
+  // Asks for deliver_frames before any client's next poll. The connection's own poll also calls it.
+  std::function<void()> request_delivery = [] {};
 };
 // Returns a host that runs `endpoint` and dials with `key`.
-using CarrierHostFactory =
-    std::function<CarrierHost(const crypto::PrivateKey& key, wire::Endpoint& endpoint)>;
+using ConnectionHostFactory =
+    std::function<ConnectionHost(const crypto::PrivateKey& key, wire::Endpoint& endpoint)>;
 
 struct ChannelFailure {
   Error error;
   std::optional<wire::CertifiedKey> unexpected_key;
 };
 
-// The client of a channel.
+// The client of a channel. Its first kPrefetchBytes are prefetched before on_channel_frame.
 class ChannelOwner {
  public:
+  static constexpr size_t kPrefetchBytes = 128;
+
   virtual ~ChannelOwner() = default;
 
   [[nodiscard]] virtual const crypto::PublicKey& get_public_key() const = 0;
@@ -45,23 +52,23 @@ class ChannelOwner {
                                                   const session::ProofInput& input) const = 0;
   virtual void on_channel_open(ReplicaId replica) = 0;
   virtual void on_channel_frame(session::ChannelId channel, ByteView frame) = 0;
-  // The carrier has removed the channel. Without `failure`, the channel never opened, and the cause
-  // concerns the dial for another channel.
+  // The connection has removed the channel. Without `failure`, the channel never opened, and the
+  // cause concerns the dial for another channel.
   virtual void on_channel_end(ReplicaId replica, const std::optional<ChannelFailure>& failure) = 0;
 };
 
-class Carrier final : public wire::Endpoint {
+class MultiplexedConnection final : public wire::Endpoint {
  public:
-  Carrier(const CarrierHostFactory& create_host, CarrierTarget target,
-          const crypto::PrivateKey& dial_key);
-  Carrier(const Carrier&) = delete;
-  Carrier& operator=(const Carrier&) = delete;
+  MultiplexedConnection(const ConnectionHostFactory& create_host, ConnectionTarget target,
+                        const crypto::PrivateKey& dial_key, SharedKeyAttestation& attestation);
+  MultiplexedConnection(const MultiplexedConnection&) = delete;
+  MultiplexedConnection& operator=(const MultiplexedConnection&) = delete;
 
-  [[nodiscard]] const CarrierTarget& get_target() const { return target_; }
+  [[nodiscard]] const ConnectionTarget& get_target() const { return target_; }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
   // None of these six calls on_channel_open, on_channel_frame or on_channel_end.
-  void add_channel(session::ChannelId channel, ChannelOwner& owner);
+  void add_channel(session::ChannelId channel, ChannelOwner& owner, const ClientCore& core);
   void remove_channel(session::ChannelId channel);
   // `channel` must be open.
   [[nodiscard]] MutableByteView allocate_frame(session::ChannelId channel, size_t size);
@@ -71,7 +78,9 @@ class Carrier final : public wire::Endpoint {
     return sender_->get_send_progress(channel);
   }
 
-  [[nodiscard]] FormatLevel get_link_format() const { return host_.host->get_link_format(link_); }
+  [[nodiscard]] FormatLevel get_link_format() const { return link_format_; }
+  // Passes the buffered frames to their channels.
+  void deliver_frames();
 
   // Of all channels.
   [[nodiscard]] uint64_t get_received_byte_count() const {
@@ -86,9 +95,17 @@ class Carrier final : public wire::Endpoint {
   TimePoint poll() override;
 
  private:
+  static constexpr size_t kMaxBufferedFrameCount = 16;
+
   struct Channel {
     ChannelOwner* owner = nullptr;
+    const ClientCore* core = nullptr;
     bool is_open = false;
+  };
+
+  struct BufferedFrame {
+    session::ChannelId channel;
+    size_t size = 0;
   };
 
   void handle_message(const session::ChannelFrame& message);
@@ -98,22 +115,29 @@ class Carrier final : public wire::Endpoint {
   void handle_message(const session::ChannelPending& /*message*/) {}
   void request_channel(const session::Challenge& challenge, session::ChannelId channel,
                        const ChannelOwner& owner);
+  // Ascending, since the order of the hash table differs between runs.
+  [[nodiscard]] std::vector<uint64_t> list_channel_ids() const;
   void start_silence_timer();
   [[nodiscard]] ChannelFailure make_failure(ErrorCode code, std::string_view cause) const;
   void record_failure(std::string_view cause);
   void end_channels(const ChannelFailure& failure);
-  void end_carrier();
+  void end_connection();
 
-  CarrierTarget target_;
+  ConnectionTarget target_;
   // The first channel. A refusal of the dial concerns another key than a later one, or predates it.
   std::optional<session::ChannelId> dial_channel_;
-  CarrierHost host_;
+  ConnectionHost host_;
+  SharedKeyAttestation& attestation_;
   wire::LinkId link_;
+  FormatLevel link_format_ = wire::kCurrentFormat;
   // Null until the link is up.
   std::unique_ptr<session::ChannelSender> sender_;
   std::optional<session::Challenge> challenge_;
   // By ChannelId::value.
-  std::unordered_map<uint64_t, Channel> channels_;
+  absl::flat_hash_map<uint64_t, Channel> channels_;
+  std::vector<BufferedFrame> buffered_frames_;
+  // Their concatenated contents.
+  Bytes buffered_bytes_;
   // The next poll reports it to the channels.
   std::optional<ChannelFailure> failure_;
   // kNoDeadline unless a request was sent after the last frame arrived.

@@ -1,8 +1,8 @@
-#include "client/routing/delay_survey.h"
+#include "client/routing/latency_probe.h"
 
 namespace fenceline::client {
 
-void DelaySurvey::send_requests(wire::Host& host, const ReplicaLinks& links) {
+void LatencyProbe::send_requests(wire::Host& host, const ReplicaLinks& links) {
   ++number_;
   start_time_ = host.get_time();
   replies_.clear();
@@ -13,7 +13,7 @@ void DelaySurvey::send_requests(wire::Host& host, const ReplicaLinks& links) {
   }
 }
 
-void DelaySurvey::record_reply(ReplicaId sender, const session::DelayReply& reply, TimePoint now) {
+void LatencyProbe::record_reply(ReplicaId sender, const session::DelayReply& reply, TimePoint now) {
   if (number_ == 0 || reply.survey_number != number_ ||
       (select_replicas({}) & session::to_mask(sender)) != 0) {
     return;
@@ -21,7 +21,7 @@ void DelaySurvey::record_reply(ReplicaId sender, const session::DelayReply& repl
   replies_.push_back({sender, now - start_time_ + std::chrono::milliseconds(reply.delay_ms)});
 }
 
-session::ReplicaMask DelaySurvey::select_replicas(Duration min_delay) const {
+session::ReplicaMask LatencyProbe::select_replicas(Duration min_delay) const {
   session::ReplicaMask replicas = 0;
   for (const Reply& reply : replies_) {
     replicas |= reply.delay >= min_delay ? session::to_mask(reply.sender) : 0;
