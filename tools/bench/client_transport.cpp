@@ -15,13 +15,15 @@ class ClientTransport final : public Transport {
   Result<> connect_clients(const TransportOptions& options) {
     const Result<Cluster> cluster = Cluster::load(options.cluster_directory);
     FENCELINE_RETURN_IF_ERROR(cluster);
+    on_outcome_ = options.on_outcome;
     for (uint32_t index = 0; index < options.client_ids.size(); ++index) {
-      Result<Client> client =
-          Client::connect(poller_, *cluster, options.client_ids[index],
-                          {.on_outcome = std::bind_front(options.on_outcome, index),
-                           .timeout = kOrderTimeout,
-                           .max_pending_orders = options.max_pending_orders,
-                           .should_share_links = options.should_share_links});
+      Result<Client> client = Client::connect(
+          poller_, *cluster, options.client_ids[index],
+          {.on_outcome = [this,
+                          index](const OrderOutcome& outcome) { on_outcome_(index, outcome); },
+           .timeout = kOrderTimeout,
+           .max_pending_orders = options.max_pending_orders,
+           .should_share_links = options.should_share_links});
       FENCELINE_RETURN_IF_ERROR(client);
       clients_.push_back(std::move(*client));
     }
@@ -55,6 +57,8 @@ class ClientTransport final : public Transport {
   void reconnect_client(uint32_t client_index) override { clients_[client_index].reconnect(); }
 
  private:
+  // The clients share it, since a copy for each would cost every order two cache misses.
+  decltype(TransportOptions::on_outcome) on_outcome_;
   Poller poller_;
   std::vector<Client> clients_;
 };

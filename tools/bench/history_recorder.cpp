@@ -1,5 +1,7 @@
 #include "bench/history_recorder.h"
 
+#include <pthread.h>
+
 namespace fenceline::bench {
 namespace {
 
@@ -8,15 +10,20 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
-HistoryRecorder::HistoryRecorder(const std::optional<CheckerOptions>& checker_options)
-    : checker_(checker_options), thread_([this](const std::stop_token& stop) {
+HistoryRecorder::Consumer::Consumer(std::function<void(const Batch&)> handle_batch)
+    : handle_batch_(std::move(handle_batch)), thread_([this](const std::stop_token& stop) {
+        ::pthread_setname_np(::pthread_self(), "recorder");
+        // A wake-up under this policy does not preempt a thread that is being measured.
+        const sched_param parameters{};
+        ::pthread_setschedparam(::pthread_self(), SCHED_BATCH, &parameters);
         while (!stop.stop_requested()) {
-          process_batches();
+          handle_batches();
           std::this_thread::sleep_for(kPollInterval);
         }
+        handle_batches();
       }) {}
 
-void HistoryRecorder::add_batch(Batch batch) {
+void HistoryRecorder::Consumer::add_batch(std::shared_ptr<const Batch> batch) {
   std::unique_lock lock(mutex_);
   while (queued_batches_.size() >= kMaxQueuedBatches) {
     lock.unlock();
@@ -26,29 +33,47 @@ void HistoryRecorder::add_batch(Batch batch) {
   queued_batches_.push_back(std::move(batch));
 }
 
-void HistoryRecorder::process_batches() {
-  std::vector<Batch> batches;
+void HistoryRecorder::Consumer::handle_batches() {
+  std::vector<std::shared_ptr<const Batch>> batches;
   {
     const std::lock_guard lock(mutex_);
     batches.swap(queued_batches_);
   }
-  for (const Batch& batch : batches) {
+  for (std::shared_ptr<const Batch>& batch : batches) {
+    handle_batch_(*batch);
+    batch.reset();
+  }
+}
+
+HistoryRecorder::HistoryRecorder(const std::optional<CheckerOptions>& checker_options,
+                                 uint32_t partition_count) {
+  consumers_.emplace_back([this](const Batch& batch) {
     if (const auto* client_batch = std::get_if<ClientBatch>(&batch)) {
       statistics_->add_batch(*client_batch);
     }
-    if (checker_) {
-      std::visit([this](const auto& records) { checker_->add_batch(records); }, batch);
-    }
+  });
+  for (uint32_t index = 0; checker_options && index < partition_count; ++index) {
+    CheckerOptions options = *checker_options;
+    options.partition = {index, partition_count};
+    consumers_.emplace_back([&checker = checkers_.emplace_back(options)](const Batch& batch) {
+      std::visit([&](const auto& records) { checker.add_batch(records); }, batch);
+    });
+  }
+}
+
+void HistoryRecorder::add_batch(Batch batch) {
+  const auto shared_batch = std::make_shared<const Batch>(std::move(batch));
+  for (Consumer& consumer : consumers_) {
+    consumer.add_batch(shared_batch);
   }
 }
 
 RecordedHistory HistoryRecorder::finish_recording() {
-  thread_ = {};
-  process_batches();
+  consumers_.clear();
   RecordedHistory history{.orders = std::move(*statistics_)};
-  if (checker_) {
-    history.violations = checker_->finish_check();
-    history.delivery_latency = checker_->get_delivery_latency();
+  for (HistoryChecker& checker : checkers_) {
+    append_violations(history.violations, checker.finish_check());
+    history.delivery_latency.add_histogram(checker.get_delivery_latency());
   }
   return history;
 }

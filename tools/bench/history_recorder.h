@@ -1,9 +1,10 @@
-// Feeds the checker and the statistics on a thread of its own, so that neither delays the load.
-// While kMaxQueuedBatches are queued, add_batch waits.
+// Feeds the statistics and each partition of the checker on a thread of its own, so that none
+// delays the load. While one of them is kMaxQueuedBatches behind, add_batch waits.
 //
 // Thread: add_batch is thread-safe; the rest belongs to the owner.
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -24,7 +25,7 @@ class HistoryRecorder {
   using Batch = std::variant<ClientBatch, StreamBatch>;
 
   // Without `checker_options` it only measures.
-  explicit HistoryRecorder(const std::optional<CheckerOptions>& checker_options);
+  HistoryRecorder(const std::optional<CheckerOptions>& checker_options, uint32_t partition_count);
 
   // Must precede the first ClientBatch.
   void start_statistics(const Workload& workload, TimePoint start_time) {
@@ -35,15 +36,27 @@ class HistoryRecorder {
   [[nodiscard]] RecordedHistory finish_recording();
 
  private:
-  static constexpr size_t kMaxQueuedBatches = 16384;
+  static constexpr size_t kMaxQueuedBatches = 8192;
 
-  void process_batches();
+  // A thread that passes each added batch to its handler. The destructor waits for all of them.
+  class Consumer {
+   public:
+    explicit Consumer(std::function<void(const Batch&)> handle_batch);
+
+    void add_batch(std::shared_ptr<const Batch> batch);
+
+   private:
+    void handle_batches();
+
+    std::function<void(const Batch&)> handle_batch_;
+    std::mutex mutex_;
+    std::vector<std::shared_ptr<const Batch>> queued_batches_;
+    std::jthread thread_;
+  };
 
   std::optional<OrderStatistics> statistics_;
-  std::optional<HistoryChecker> checker_;
-  std::mutex mutex_;
-  std::vector<Batch> queued_batches_;
-  std::jthread thread_;
+  std::deque<HistoryChecker> checkers_;
+  std::deque<Consumer> consumers_;
 };
 
 }  // namespace fenceline::bench

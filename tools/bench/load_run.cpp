@@ -17,20 +17,34 @@ namespace {
 constexpr Duration kStartDelay = std::chrono::milliseconds(50);
 // An unbatched order costs a generator about 15 microseconds, so this keeps it half idle.
 constexpr double kOrdersPerSecondPerThread = 37'500;
-constexpr double kSharedLinkOrdersPerSecondPerThread = 100'000;
+// On shared links it costs about 2 microseconds.
+constexpr double kSharedLinkOrdersPerSecondPerThread = 350'000;
+// Of orders times matched streams. It keeps a partition of the checker half idle.
+constexpr double kMatchesPerSecondPerPartition = 2'500'000;
+constexpr uint32_t kMaxPartitionCount = 4;
 constexpr size_t kReservedDescriptorCount = 512;
 // Links to the ingress, the standby and a replica to which the client moves, and a datagram socket.
 constexpr size_t kDescriptorsPerClient = 4;
 
-size_t choose_thread_count(const Workload& workload, size_t cores_per_thread) {
+double find_peak_rate(const Workload& workload) {
   double peak_rate = 1;
   for (const Phase& phase : workload.phases) {
     peak_rate = std::max(peak_rate, phase.orders_per_second);
   }
+  return peak_rate;
+}
+
+uint32_t choose_partition_count(const Workload& workload, const CheckerOptions& checker) {
+  const double match_rate = find_peak_rate(workload) * checker.matched_stream_count;
+  return std::min<double>(kMaxPartitionCount,
+                          std::ceil(match_rate / kMatchesPerSecondPerPartition));
+}
+
+size_t choose_thread_count(const Workload& workload, size_t cores_per_thread) {
   const size_t limit = std::max<size_t>(1, net::get_usable_core_count() / cores_per_thread);
   const double thread_rate =
       workload.should_share_links ? kSharedLinkOrdersPerSecondPerThread : kOrdersPerSecondPerThread;
-  return std::min<size_t>(limit, std::ceil(peak_rate / thread_rate));
+  return std::min<size_t>(limit, std::ceil(find_peak_rate(workload) / thread_rate));
 }
 
 size_t get_max_clients_per_table() {
@@ -80,7 +94,8 @@ Result<std::unique_ptr<LoadRun>> LoadRun::connect(Workload workload, LoadOptions
       .shard = run->options_.shard,
       .first_slot = run->first_slot_,
       .matched_stream_count = std::max(1U, run->workload_.subscriber_count)};
-  run->recorder_.emplace(run->options_.baseline_transport ? std::nullopt : std::optional(checker));
+  run->recorder_.emplace(run->options_.baseline_transport ? std::nullopt : std::optional(checker),
+                         choose_partition_count(run->workload_, checker));
   FENCELINE_RETURN_IF_ERROR(run->connect_subscribers());
   return run;
 }

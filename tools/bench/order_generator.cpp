@@ -8,30 +8,39 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A generator that is behind its schedule still polls after this many orders.
-constexpr size_t kMaxArrivalsPerRound = 2048;
+// A generator that is behind its schedule still polls after this many orders. The more a round
+// takes, the more of a client's orders share an entry, which is how a saturated thread keeps up.
+constexpr size_t kMaxArrivalsPerRound = 65536;
+// Drawing this many together keeps the schedule's tables in the cache.
+constexpr size_t kArrivalsPerDraw = 64;
+// How many orders ahead a client's state is prefetched.
+constexpr size_t kPrefetchDistance = 8;
 constexpr uint64_t kSlotReadsPerLatestRead = 10;
 constexpr Duration kConnectPollInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
-OrderGenerator::OrderGenerator(const Workload& workload, std::function<void(ClientBatch)> on_batch)
+OrderGenerator::OrderGenerator(const Workload& workload, std::function<void(ClientBatch)> on_batch,
+                               uint64_t max_waiting_count)
     : workload_(workload),
       on_batch_(std::move(on_batch)),
       schedule_(workload),
       payloads_(workload),
       read_random_(make_random_stream(workload.seed, SeedPurpose::kReads)),
-      client_indexes_(workload.client_count) {}
+      client_indexes_(workload.client_count, kForeignClient),
+      max_waiting_count_(max_waiting_count) {}
 
 Result<uint64_t> OrderGenerator::connect_clients(const TransportFactory& create_transport,
                                                  TransportOptions options, Duration timeout) {
   for (const uint32_t id : options.client_ids) {
     client_indexes_[id] = clients_.size();
-    clients_.push_back({.id = id});
+    clients_.emplace_back().id = id;
   }
   options.max_pending_orders = workload_.max_in_flight_per_client;
   options.should_share_links = workload_.should_share_links;
-  options.on_outcome = std::bind_front(&OrderGenerator::handle_outcome, this);
+  options.on_outcome = [this](uint32_t client_index, const OrderOutcome& outcome) {
+    handle_outcome(client_index, outcome);
+  };
   auto transport = create_transport(options);
   FENCELINE_RETURN_IF_ERROR(transport);
 
@@ -50,28 +59,51 @@ Result<uint64_t> OrderGenerator::connect_clients(const TransportFactory& create_
   }
   transport_ = std::move(*transport);
   for (uint32_t index = 0; index < clients_.size(); ++index) {
-    clients_[index].first_order_number = transport_->get_first_order_number(index);
+    clients_[index].orders = FifoBuffer<PendingOrder>(transport_->get_first_order_number(index));
   }
   return *latest_slot;
 }
 
 void OrderGenerator::start_arrivals(TimePoint start_time) {
   start_time_ = start_time;
-  draw_next_arrival();
+  draw_arrivals();
 }
 
 void OrderGenerator::stop_arrivals() {
   stop_time_ = std::min<TimePoint>(stop_time_, Clock::now());
-  if (next_arrival_ && start_time_ + next_arrival_->offset > stop_time_) {
-    next_arrival_.reset();
+  for (FifoBuffer<OwnArrival> drawn = std::exchange(arrivals_, FifoBuffer<OwnArrival>());
+       !drawn.is_empty(); drawn.pop_front()) {
+    if (const OwnArrival arrival = drawn[drawn.get_begin_index()];
+        arrival.scheduled_time <= stop_time_) {
+      arrivals_.push_back(arrival);
+    }
   }
 }
 
-void OrderGenerator::draw_next_arrival() {
-  next_arrival_ = schedule_.draw_arrival();
-  if (next_arrival_ && start_time_ + next_arrival_->offset > stop_time_) {
-    next_arrival_.reset();
+void OrderGenerator::draw_arrivals() {
+  if (arrivals_.get_size() > kPrefetchDistance) {
+    return;
   }
+  while (!has_schedule_ended_ && arrivals_.get_size() < kArrivalsPerDraw) {
+    const std::optional<Arrival> arrival = schedule_.draw_arrival();
+    if (!arrival || start_time_ + arrival->offset > stop_time_) {
+      has_schedule_ended_ = true;
+    } else if (const uint32_t index = client_indexes_[arrival->client]; index != kForeignClient) {
+      arrivals_.push_back({start_time_ + arrival->offset, index});
+    }
+  }
+}
+
+OrderGenerator::OwnArrival OrderGenerator::take_arrival() {
+  const uint64_t index = arrivals_.get_begin_index();
+  const OwnArrival arrival = arrivals_[index];
+  if (arrivals_.get_size() > kPrefetchDistance) {
+    prefetch_object(clients_[arrivals_[index + kPrefetchDistance].client_index]);
+    clients_[arrivals_[index + kPrefetchDistance / 2].client_index].orders.prefetch_front();
+  }
+  arrivals_.pop_front();
+  draw_arrivals();
+  return arrival;
 }
 
 void OrderGenerator::run_round(Duration max_sleep) {
@@ -84,53 +116,75 @@ void OrderGenerator::run_round(Duration max_sleep) {
     max_sleep = Duration::zero();
   }
   const TimePoint now = Clock::now();
-  for (size_t count = 0; next_arrival_ && count < kMaxArrivalsPerRound; draw_next_arrival()) {
-    if (const std::optional<uint32_t> index = client_indexes_[next_arrival_->client]) {
-      const TimePoint scheduled_time = start_time_ + next_arrival_->offset;
-      if (scheduled_time > now) {
-        break;
-      }
-      ClientState& client = clients_[*index];
-      client.orders.push_back({scheduled_time});
-      submit_waiting_orders(*index);
-      client.orders.back().was_held = client.submitted_count < client.orders.size();
-      ++outstanding_count_;
-      ++count;
+  Duration idle_time = max_sleep;
+  for (size_t count = 0; !arrivals_.is_empty() && waiting_count_ < max_waiting_count_; ++count) {
+    idle_time = arrivals_[arrivals_.get_begin_index()].scheduled_time - now;
+    if (idle_time > Duration::zero() || count == kMaxArrivalsPerRound) {
+      break;
     }
+    add_order(take_arrival());
   }
-  const Duration idle_time = next_arrival_ ? start_time_ + next_arrival_->offset - now : max_sleep;
   transport_->poll(std::clamp(idle_time, Duration::zero(), max_sleep));
 }
 
-void OrderGenerator::submit_waiting_orders(uint32_t client_index) {
-  ClientState& client = clients_[client_index];
-  const size_t window = std::min(client.orders.size(), workload_.max_in_flight_per_client);
-  while (client.submitted_count < window) {
-    const uint64_t order_number = client.first_order_number + client.submitted_count;
-    const std::string_view payload = payloads_.generate_payload(client.id, order_number);
-    const TimePoint submit_time = Clock::now();
-    if (!transport_->submit_order(client_index, payload)) {
+void OrderGenerator::add_order(const OwnArrival& arrival) {
+  ++outstanding_count_;
+  std::unique_ptr<std::deque<TimePoint>>& waiting_times =
+      clients_[arrival.client_index].waiting_times;
+  if (waiting_times) {
+    submit_waiting_orders(arrival.client_index);
+  }
+  if (!waiting_times) {
+    if (submit_order(arrival.client_index, arrival.scheduled_time, /*was_held=*/false)) {
       return;
     }
-    PendingOrder& order = client.orders[client.submitted_count++];
-    order.submit_time = submit_time;
-    order.preceding_slot = highest_acknowledged_slot_;
+    waiting_times = std::make_unique<std::deque<TimePoint>>();
+  }
+  waiting_times->push_back(arrival.scheduled_time);
+  ++waiting_count_;
+}
+
+bool OrderGenerator::submit_order(uint32_t client_index, TimePoint scheduled_time, bool was_held) {
+  ClientState& client = clients_[client_index];
+  if (client.orders.get_size() >= workload_.max_in_flight_per_client) {
+    return false;
+  }
+  const std::string_view payload =
+      payloads_.generate_payload(client.id, client.orders.get_end_index());
+  const TimePoint submit_time = Clock::now();
+  if (!transport_->submit_order(client_index, payload)) {
+    return false;
+  }
+  client.orders.push_back({scheduled_time, submit_time, highest_acknowledged_slot_, was_held});
+  return true;
+}
+
+void OrderGenerator::submit_waiting_orders(uint32_t client_index) {
+  std::unique_ptr<std::deque<TimePoint>>& waiting_times = clients_[client_index].waiting_times;
+  while (waiting_times && submit_order(client_index, waiting_times->front(), /*was_held=*/true)) {
+    --waiting_count_;
+    waiting_times->pop_front();
+    if (waiting_times->empty()) {
+      waiting_times.reset();
+    }
   }
 }
 
 void OrderGenerator::handle_outcome(uint32_t client_index, const OrderOutcome& outcome) {
   ClientState& client = clients_[client_index];
-  FENCELINE_CHECK(outcome.order_number - client.first_order_number < client.submitted_count);
+  PendingOrder& order = client.orders[outcome.order_number];
+  FENCELINE_CHECK(!order.is_recorded);
+  order.is_recorded = true;
+  --outstanding_count_;
   const bool is_committed = outcome.status == OrderStatus::kCommitted;
-  record_order(client, {.result = is_committed ? OrderResult::kAcknowledged : OrderResult::kRefused,
-                        .message_delays = outcome.message_delays,
-                        .memory_round_trips = outcome.memory_round_trips,
-                        .order_number = outcome.order_number,
-                        .slot = outcome.slot});
-  while (!client.orders.empty() && client.orders.front().is_recorded) {
+  record_order(client, order,
+               {.result = is_committed ? OrderResult::kAcknowledged : OrderResult::kRefused,
+                .message_delays = outcome.message_delays,
+                .memory_round_trips = outcome.memory_round_trips,
+                .order_number = outcome.order_number,
+                .slot = outcome.slot});
+  while (!client.orders.is_empty() && client.orders[client.orders.get_begin_index()].is_recorded) {
     client.orders.pop_front();
-    ++client.first_order_number;
-    --client.submitted_count;
   }
   highest_acknowledged_slot_ = std::max(highest_acknowledged_slot_, outcome.slot);
   acknowledged_count_ += is_committed ? 1 : 0;
@@ -140,11 +194,8 @@ void OrderGenerator::handle_outcome(uint32_t client_index, const OrderOutcome& o
   submit_waiting_orders(client_index);
 }
 
-void OrderGenerator::record_order(ClientState& client, OrderRecord record) {
-  PendingOrder& order = client.orders[record.order_number - client.first_order_number];
-  FENCELINE_CHECK(!order.is_recorded);
-  order.is_recorded = true;
-  --outstanding_count_;
+void OrderGenerator::record_order(const ClientState& client, const PendingOrder& order,
+                                  OrderRecord record) {
   record.client = client.id;
   record.has_client_reconnected = client.has_reconnected;
   record.was_held = order.was_held;
@@ -156,6 +207,13 @@ void OrderGenerator::record_order(ClientState& client, OrderRecord record) {
   if (batch_.orders.size() == kRecordsPerBatch) {
     flush_records();
   }
+}
+
+void OrderGenerator::record_unsubmitted_order(const ClientState& client, uint64_t order_number,
+                                              TimePoint scheduled_time) {
+  record_order(client,
+               {.scheduled_time = scheduled_time, .submit_time = kNoDeadline, .was_held = true},
+               {.result = OrderResult::kNotSubmitted, .order_number = order_number});
 }
 
 void OrderGenerator::issue_reads(uint32_t client_index, const OrderOutcome& outcome) {
@@ -215,22 +273,23 @@ void OrderGenerator::reconnect_clients(const RandomStream& random, double fracti
 }
 
 void OrderGenerator::finish_records() {
-  // Orders that were due, and that an overloaded generator did not reach, count as well.
-  stop_arrivals();
-  for (; next_arrival_; draw_next_arrival()) {
-    if (const std::optional<uint32_t> index = client_indexes_[next_arrival_->client]) {
-      clients_[*index].orders.push_back({start_time_ + next_arrival_->offset});
-      ++outstanding_count_;
-    }
-  }
-  for (ClientState& client : clients_) {
-    for (size_t index = 0; index < client.orders.size(); ++index) {
-      if (!client.orders[index].is_recorded) {
-        record_order(client, {.result = index < client.submitted_count ? OrderResult::kUnresolved
-                                                                       : OrderResult::kNotSubmitted,
-                              .order_number = client.first_order_number + index});
+  std::vector<uint64_t> next_numbers;
+  for (const ClientState& client : clients_) {
+    uint64_t number = client.orders.get_begin_index();
+    for (; number < client.orders.get_end_index(); ++number) {
+      if (const PendingOrder& order = client.orders[number]; !order.is_recorded) {
+        record_order(client, order, {.result = OrderResult::kUnresolved, .order_number = number});
       }
     }
+    for (size_t index = 0; client.waiting_times && index < client.waiting_times->size(); ++index) {
+      record_unsubmitted_order(client, number++, (*client.waiting_times)[index]);
+    }
+    next_numbers.push_back(number);
+  }
+  // Orders that were due, and that an overloaded generator did not reach, count as well.
+  for (stop_arrivals(); !arrivals_.is_empty();) {
+    const auto [scheduled_time, index] = take_arrival();
+    record_unsubmitted_order(clients_[index], next_numbers[index]++, scheduled_time);
   }
   while (!pending_reads_.empty()) {
     finish_read(pending_reads_.begin()->first);

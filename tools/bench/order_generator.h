@@ -1,13 +1,14 @@
 // Open-loop load on the clients of one thread. An order is due at its scheduled time whatever
-// happened to earlier ones; beyond its client's window it waits here, in 32 bytes, until the run
-// ends.
+// happened to earlier ones; beyond its client's window it waits here, in 8 bytes.
 //
-// Thread: one at a time.
+// Limit: while `max_waiting_count` orders wait, the later ones of all clients stay in the schedule.
+// Their latency still runs from their scheduled time. Thread: one at a time.
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "base/fifo_buffer.h"
 #include "bench/arrival_schedule.h"
 #include "bench/history.h"
 #include "bench/payload_generator.h"
@@ -19,8 +20,11 @@ using TransportFactory = std::function<Result<std::unique_ptr<Transport>>(const 
 
 class OrderGenerator {
  public:
+  static constexpr uint64_t kDefaultMaxWaitingCount = uint64_t{1} << 25;
+
   // `on_batch` receives the records.
-  OrderGenerator(const Workload& workload, std::function<void(ClientBatch)> on_batch);
+  OrderGenerator(const Workload& workload, std::function<void(ClientBatch)> on_batch,
+                 uint64_t max_waiting_count = kDefaultMaxWaitingCount);
   OrderGenerator(const OrderGenerator&) = delete;
   OrderGenerator& operator=(const OrderGenerator&) = delete;
 
@@ -41,34 +45,47 @@ class OrderGenerator {
 
   // True if no order is scheduled or outstanding, and no read is outstanding.
   [[nodiscard]] bool is_drained() const {
-    return !next_arrival_ && outstanding_count_ == 0 && pending_reads_.empty();
+    return arrivals_.is_empty() && outstanding_count_ == 0 && pending_reads_.empty();
   }
   [[nodiscard]] uint64_t get_acknowledged_count() const { return acknowledged_count_; }
 
  private:
   struct PendingOrder {
     TimePoint scheduled_time;
-    TimePoint submit_time = kNoDeadline;
+    TimePoint submit_time;
     uint64_t preceding_slot = 0;
     bool was_held = false;
     bool is_recorded = false;
   };
 
-  struct ClientState {
+  struct alignas(64) ClientState {
     uint32_t id = 0;
     bool has_reconnected = false;
-    // The order number of orders.front().
-    uint64_t first_order_number = 1;
-    // The first `submitted_count` of `orders` are in flight, and the rest wait.
-    size_t submitted_count = 0;
-    std::deque<PendingOrder> orders;
+    // The orders in flight, indexed by order number.
+    FifoBuffer<PendingOrder> orders;
+    // The scheduled times of the orders that wait. Null if there is none.
+    std::unique_ptr<std::deque<TimePoint>> waiting_times;
   };
 
-  void draw_next_arrival();
+  struct OwnArrival {
+    TimePoint scheduled_time;
+    uint32_t client_index = 0;
+  };
+
+  static constexpr uint32_t kForeignClient = UINT32_MAX;
+
+  // Refills arrivals_ from the schedule if few remain.
+  void draw_arrivals();
+  [[nodiscard]] OwnArrival take_arrival();
+  void add_order(const OwnArrival& arrival);
+  // Returns false if the window is full, or the transport accepts no order.
+  [[nodiscard]] bool submit_order(uint32_t client_index, TimePoint scheduled_time, bool was_held);
   void submit_waiting_orders(uint32_t client_index);
   void handle_outcome(uint32_t client_index, const OrderOutcome& outcome);
   // Completes `record`, which has its order number and outcome.
-  void record_order(ClientState& client, OrderRecord record);
+  void record_order(const ClientState& client, const PendingOrder& order, OrderRecord record);
+  void record_unsubmitted_order(const ClientState& client, uint64_t order_number,
+                                TimePoint scheduled_time);
   void issue_reads(uint32_t client_index, const OrderOutcome& outcome);
   // Returns the identifier that finish_read takes.
   [[nodiscard]] uint64_t start_read(uint32_t client);
@@ -84,11 +101,15 @@ class OrderGenerator {
   RandomStream read_random_;
   std::vector<ClientState> clients_;
   std::vector<uint32_t> reconnecting_indexes_;
-  // The index in clients_ of each of the workload's clients that belongs to this generator.
-  std::vector<std::optional<uint32_t>> client_indexes_;
+  // The index in clients_ of each of the workload's clients, or kForeignClient.
+  std::vector<uint32_t> client_indexes_;
   TimePoint start_time_;
   TimePoint stop_time_ = kNoDeadline;
-  std::optional<Arrival> next_arrival_;
+  // The next orders of this generator. It is empty only before the start and at the end.
+  FifoBuffer<OwnArrival> arrivals_;
+  bool has_schedule_ended_ = false;
+  uint64_t max_waiting_count_;
+  uint64_t waiting_count_ = 0;
   uint64_t outstanding_count_ = 0;
   uint64_t acknowledged_count_ = 0;
   uint64_t highest_acknowledged_slot_ = 0;

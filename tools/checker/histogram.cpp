@@ -31,6 +31,15 @@ void Histogram::add_value(uint64_t value) {
   maximum_ = std::max(maximum_, value);
 }
 
+void Histogram::add_histogram(const Histogram& other) {
+  bucket_counts_.resize(std::max(bucket_counts_.size(), other.bucket_counts_.size()));
+  for (size_t index = 0; index < other.bucket_counts_.size(); ++index) {
+    bucket_counts_[index] += other.bucket_counts_[index];
+  }
+  count_ += other.count_;
+  maximum_ = std::max(maximum_, other.maximum_);
+}
+
 uint64_t Histogram::get_quantile(double fraction) const {
   const auto rank = static_cast<uint64_t>(std::ceil(fraction * count_));
   uint64_t cumulative_count = 0;

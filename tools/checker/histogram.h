@@ -12,6 +12,7 @@ namespace fenceline::checker {
 class Histogram {
  public:
   void add_value(uint64_t value);
+  void add_histogram(const Histogram& other);
 
   [[nodiscard]] uint64_t get_count() const { return count_; }
   [[nodiscard]] uint64_t get_maximum() const { return maximum_; }

@@ -32,20 +32,35 @@ HistoryChecker::Stream& HistoryChecker::get_stream(uint32_t index) {
 void HistoryChecker::add_batch(const ClientBatch& batch) {
   for (const OrderRecord& order : batch.orders) {
     if (order.result == OrderResult::kAcknowledged) {
-      check_acknowledgment(order);
+      highest_acknowledged_slot_ = std::max(highest_acknowledged_slot_, order.slot);
+      if (is_in_partition(order.client)) {
+        check_acknowledgment(order);
+      }
     }
   }
   for (uint32_t index = 0; index < options_.matched_stream_count; ++index) {
     Stream& stream = get_stream(index);
     for (const OrderRecord& order : batch.orders) {
-      const OrderKey key(order.client, order.order_number);
-      if (const auto delivery = stream.unmatched_deliveries.extract(key)) {
-        check_match(stream, order, delivery.mapped());
-      } else if (order.result != OrderResult::kNotSubmitted) {
-        stream.unmatched_orders.emplace(key, order);
+      if (is_in_partition(order.client)) {
+        match_order(stream, order);
       }
     }
   }
+  if (is_first_partition()) {
+    check_reads(batch);
+  }
+}
+
+void HistoryChecker::match_order(Stream& stream, const OrderRecord& order) {
+  const OrderKey key(order.client, order.order_number);
+  if (const auto delivery = stream.unmatched_deliveries.extract(key)) {
+    check_match(stream, order, delivery.mapped());
+  } else if (order.result != OrderResult::kNotSubmitted) {
+    stream.unmatched_orders.emplace(key, order);
+  }
+}
+
+void HistoryChecker::check_reads(const ClientBatch& batch) {
   for (const SlotReadRecord& read : batch.slot_reads) {
     if (read.result != ReadResult::kExpectedOrder) {
       report_violation(
@@ -77,7 +92,6 @@ void HistoryChecker::check_acknowledgment(const OrderRecord& order) {
                           describe_order(order), order.slot, preceding_slot));
   }
   last = {order.order_number, order.slot};
-  highest_acknowledged_slot_ = std::max(highest_acknowledged_slot_, order.slot);
 }
 
 void HistoryChecker::add_batch(const StreamBatch& batch) {
@@ -89,10 +103,13 @@ void HistoryChecker::add_batch(const StreamBatch& batch) {
   }
   stream.is_complete |= batch.is_complete;
   for (const DeliveryRecord& delivery : batch.deliveries) {
-    check_stream_order(stream, delivery);
-    check_agreement(stream, delivery);
+    if (is_first_partition()) {
+      check_stream_order(stream, delivery);
+      check_agreement(stream, delivery);
+    }
+    stream.next_slot = delivery.slot + 1;
     if (!delivery.is_void && delivery.client < options_.client_count &&
-        options_.shard.contains(delivery.client)) {
+        options_.shard.contains(delivery.client) && is_in_partition(delivery.client)) {
       check_delivered_order(stream, delivery);
     }
   }
@@ -109,7 +126,6 @@ void HistoryChecker::check_stream_order(Stream& stream, const DeliveryRecord& de
                                        describe_delivery(stream.index, delivery),
                                        delivery.timestamp_ns, stream.timestamp_ns));
   }
-  stream.next_slot = delivery.slot + 1;
   stream.timestamp_ns = delivery.timestamp_ns;
 }
 
@@ -173,7 +189,8 @@ void HistoryChecker::check_match(const Stream& stream, const OrderRecord& order,
 }
 
 void HistoryChecker::check_stream_end(const Stream& stream) {
-  if (stream.is_complete && stream.next_slot <= highest_acknowledged_slot_) {
+  if (is_first_partition() && stream.is_complete &&
+      stream.next_slot <= highest_acknowledged_slot_) {
     report_violation("P1",
                      fmt::format("subscriber {} caught up at slot {}, but slot {} was acknowledged",
                                  stream.index, stream.next_slot - 1, highest_acknowledged_slot_));

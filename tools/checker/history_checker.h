@@ -24,6 +24,9 @@ struct CheckerOptions {
   uint64_t first_slot = 1;
   // Streams with a lower index are matched with the orders; all are compared with each other.
   uint32_t matched_stream_count = 1;
+  // Checkers that get the same batches can divide the clients of `shard` among them. The first also
+  // runs the checks that concern no single client. Together they find what one checker would.
+  Shard partition;
 };
 
 class HistoryChecker {
@@ -61,7 +64,13 @@ class HistoryChecker {
     uint64_t slot = 0;
   };
 
+  [[nodiscard]] bool is_first_partition() const { return options_.partition.index == 0; }
+  [[nodiscard]] bool is_in_partition(uint32_t client) const {
+    return options_.partition.contains(client / options_.shard.count);
+  }
   Stream& get_stream(uint32_t index);
+  void match_order(Stream& stream, const OrderRecord& order);
+  void check_reads(const ClientBatch& batch);
   void check_acknowledgment(const OrderRecord& order);
   void check_stream_order(Stream& stream, const DeliveryRecord& delivery);
   void check_agreement(const Stream& stream, const DeliveryRecord& delivery);

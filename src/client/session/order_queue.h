@@ -11,9 +11,9 @@
 // Thread: the core's. on_outcome may call add_order.
 #pragma once
 
+#include "base/fifo_buffer.h"
 #include "base/time.h"
 #include "client/session/delivered_orders.h"
-#include "client/session/fifo_buffer.h"
 #include "client/session/order_encoding.h"
 #include "fenceline/client_types.h"
 #include "wire/message.h"

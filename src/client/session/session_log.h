@@ -6,8 +6,8 @@
 // Thread: the core's.
 #pragma once
 
+#include "base/fifo_buffer.h"
 #include "client/client_context.h"
-#include "client/session/fifo_buffer.h"
 #include "client/session/order_encoding.h"
 
 namespace fenceline::client {

@@ -32,8 +32,18 @@ class HistoryCheckerTest : public testing::TestWithParam<bool> {
     }
   }
 
+  // Also expects the same result from two partitions.
   std::vector<std::string> list_broken_promises() {
-    HistoryChecker checker({.client_count = 2, .shard = shard});
+    std::vector<std::string> promises = check_partition({});
+    std::vector<std::string> partitioned_promises = check_partition({.index = 0, .count = 2});
+    std::ranges::copy(check_partition({.index = 1, .count = 2}),
+                      std::back_inserter(partitioned_promises));
+    EXPECT_THAT(partitioned_promises, testing::UnorderedElementsAreArray(promises));
+    return promises;
+  }
+
+  std::vector<std::string> check_partition(Shard partition) {
+    HistoryChecker checker({.client_count = 2, .shard = shard, .partition = partition});
     if (GetParam()) {
       checker.add_batch(clients);
     }

@@ -47,7 +47,9 @@ class OrderGeneratorTest : public testing::Test {
                     .read_fraction = 1};
   TimePoint start_time = std::chrono::steady_clock::now() - 1s;
   ClientBatch records;
-  OrderGenerator generator{workload, [this](ClientBatch batch) { records = std::move(batch); }};
+  // The fifth order stays in the schedule at first.
+  OrderGenerator generator{workload, [this](ClientBatch batch) { records = std::move(batch); },
+                           /*max_waiting_count=*/2};
   FakeTransport* transport = nullptr;
 };
 
@@ -71,9 +73,22 @@ TEST_F(OrderGeneratorTest, OrdersBeyondWindowWaitAndKeepScheduledTime) {
   EXPECT_EQ(records.orders[3].result, OrderResult::kNotSubmitted);
 }
 
+TEST_F(OrderGeneratorTest, OrderBeyondWaitingLimitStaysInScheduleAndKeepsScheduledTime) {
+  for (uint64_t number = 1; number <= 4; ++number) {
+    transport->acknowledge_order(number);
+  }
+  EXPECT_EQ(transport->submitted_count, 4);
+  generator.run_round(0s);
+  EXPECT_EQ(transport->submitted_count, 5);
+  generator.finish_records();
+  ASSERT_EQ(records.orders.size(), 5);
+  EXPECT_EQ(records.orders[4].scheduled_time, start_time + 4ms);
+}
+
 TEST_F(OrderGeneratorTest, RecordsReadsThatMissAcknowledgedSlot) {
   for (uint64_t number = 1; number <= 5; ++number) {
     transport->acknowledge_order(number);
+    generator.run_round(0s);
   }
   EXPECT_TRUE(generator.is_drained());
   generator.finish_records();

@@ -12,7 +12,7 @@
 #include "base/check.h"
 #include "base/prefetch.h"
 
-namespace fenceline::client {
+namespace fenceline {
 
 template <typename T>
 class FifoBuffer {
@@ -88,4 +88,4 @@ class FifoBuffer {
   uint64_t end_index_;
 };
 
-}  // namespace fenceline::client
+}  // namespace fenceline
