@@ -1,6 +1,5 @@
 """The thread that sends a blocking client's accepted orders between the application's calls."""
 
-import logging
 import math
 import select
 import threading
@@ -8,8 +7,8 @@ import time
 from contextlib import suppress
 
 from fenceline import _native
+from fenceline._refusal_reporter import RefusalReporter
 from fenceline.errors import FencelineError
-from fenceline.records import OrderStatus
 
 # The pause between two polls, which leaves the lock and the GIL to a busy application.
 MIN_SLEEP_SECONDS = 0.001
@@ -35,14 +34,15 @@ class BackgroundPoller:
         client: _native.Client,
         lock: threading.RLock,
         exit_timeout: float,
-        should_log_refusal: bool,
+        refusal_reporter: RefusalReporter | None,
     ) -> None:
         """The application's thread holds `lock` while it polls or waits for a poll's effect."""
         self._poller = poller
         self._client = client
         self._lock = lock
         self._exit_timeout = min(exit_timeout, MAX_EXIT_TIMEOUT_SECONDS)
-        self._should_log_refusal = should_log_refusal
+        # It must outlive the polls, even if the application has dropped its client.
+        self._refusal_reporter = refusal_reporter
         self._thread: threading.Thread | None = None
         self._is_stopped = False
 
@@ -63,15 +63,6 @@ class BackgroundPoller:
             with self._lock:
                 self._thread = None
 
-    def _log_unreported_refusal(self) -> None:
-        """The application may make no further call that could report its refused orders."""
-        if self._is_stopped or not self._should_log_refusal:
-            return
-        for number, status, _, _, reason, _ in self._client.outcomes:
-            if status == OrderStatus.REFUSED.value:
-                logging.getLogger("fenceline").error("order %d was refused: %s", number, reason)
-                return
-
     def _run(self) -> None:
         selector = select.poll()
         selector.register(self._poller.get_descriptor(), select.POLLIN)
@@ -91,7 +82,9 @@ class BackgroundPoller:
                     timeout = min(self._poller.get_timeout(), MAX_SLEEP_SECONDS)
                 elif self._is_stopped or now >= idle_deadline:
                     self._thread = None
-                    self._log_unreported_refusal()
+                    # A child of `multiprocessing` runs no exit handlers.
+                    if self._refusal_reporter is not None and exit_deadline < math.inf:
+                        self._refusal_reporter.log_refusal()
                     return
                 else:
                     continue

@@ -4,20 +4,18 @@ import itertools
 import time
 import weakref
 from abc import ABC, abstractmethod
-from collections import deque
 from collections.abc import Callable
 from os import PathLike
 from typing import Any
 
 from fenceline import _native
 from fenceline._cluster_cache import load_cluster
+from fenceline._refusal_reporter import RefusalReporter
 from fenceline._submission import Submission
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
-from fenceline.records import OrderOutcome, OrderStatus
+from fenceline.records import OrderOutcome
 
 OutcomeHandler = Callable[[OrderOutcome], None]
-
-_STATUS_BY_VALUE = {status.value: status for status in OrderStatus}
 
 
 class ClientBase(ABC):
@@ -41,6 +39,8 @@ class ClientBase(ABC):
         has_lease: bool = False,
         has_standby_connections: bool = True,
         should_share_links: bool = False,
+        can_read_after_close: bool = False,
+        state_directory: str | PathLike[str] | None = None,
     ) -> None:
         """Loads the key of `client_id` from `cluster_directory`, without waiting for the cluster.
 
@@ -53,10 +53,11 @@ class ClientBase(ABC):
         A submission waits while `max_pending_orders` orders have no final outcome.
         `has_lease` ends the session within 15 s after the client stops polling.
         `should_share_links` shares connections among such AsyncClients of one event loop.
+        `state_directory` records the history generation if `cluster_directory` is read-only.
         The other keywords are the fields of the C++ library's ClientOptions.
         """
         # It keeps the cluster in the cache.
-        self._cluster = load_cluster(cluster_directory)
+        self._cluster = load_cluster(cluster_directory, state_directory)
         poller = self._select_poller(should_share_links)
         native = _native.Client(
             poller,
@@ -74,6 +75,8 @@ class ClientBase(ABC):
             has_lease=has_lease,
             has_standby_connections=has_standby_connections,
             should_share_links=should_share_links,
+            can_read_after_close=can_read_after_close,
+            should_queue_outcomes=on_outcome is not None,
         )
         self._native_client: _native.Client | None = native
         # The driver owns the poller, so that close can release it.
@@ -81,14 +84,12 @@ class ClientBase(ABC):
         self._on_outcome = on_outcome
         self._is_read_only = is_read_only
         self._timeout = timeout
-        # By order number, until the order's first outcome.
-        self._submissions: dict[int, Submission] = {}
         # Outcomes stay here until on_outcome has seen them, so an exception from it loses none.
-        self._undispatched_outcomes: deque[OrderOutcome] = deque()
+        self._undispatched_outcomes = native.outcomes
         self._is_dispatching = False
-        self._has_numbered_orders = first_order_number is not None
-        # A numbered order was refused, which ends the session, and nothing received its outcome.
-        self._has_unreported_refusal = False
+        self._finished_order_numbers = native.finished_order_numbers
+        self._unrouted_replies = native.replies
+        self._refusal_reporter = None if first_order_number is None else RefusalReporter(native)
         self._request_ids = itertools.count()
         # The reads that a caller waits for. The value is None until the reply arrives.
         self._replies: dict[int, tuple[Any, tuple[int, str] | None] | None] = {}
@@ -103,6 +104,10 @@ class ClientBase(ABC):
     def last_order_number(self) -> int:
         """The number of the last order or message that this object submitted, or 0."""
         return self._get_native().last_order_number
+
+    def get_generation(self) -> int | None:
+        """Returns the history generation of this client's slots, or None until it is known."""
+        return self._get_native().get_generation()
 
     @abstractmethod
     def _select_poller(self, should_share_links: bool) -> _native.Poller:
@@ -123,6 +128,8 @@ class ClientBase(ABC):
         native, self._native_client = self._native_client, None
         if native is not None:
             native.close()
+        if self._refusal_reporter is not None:
+            self._refusal_reporter.log_refusal()
 
     def _has_session_ended(self) -> bool:
         return self._get_native().close_error is not None and not self._has_undispatched_events()
@@ -140,7 +147,10 @@ class ClientBase(ABC):
         return native.resumed_order_number or 0
 
     def _is_flushed(self) -> bool:
-        """Raises the cause of the session's end if that has left an order unknown."""
+        """Raises the cause of the session's end if it has left an order unknown.
+
+        Also raises like _check_numbered_orders.
+        """
         if self.pending_count > 0 or self._has_undispatched_events():
             return False
         native = self._get_native()
@@ -149,6 +159,7 @@ class ClientBase(ABC):
             raise FencelineError(
                 code, f"{native.unknown_order_count} orders stay unknown: {message}"
             )
+        self._check_numbered_orders()
         return True
 
     def _has_reported_all_orders(self) -> bool:
@@ -156,16 +167,20 @@ class ClientBase(ABC):
         native = self._native_client
         return native is None or (
             native.get_pending_count() <= native.unknown_order_count
-            and not native.outcomes
-            and not (self._has_unreported_refusal and native.close_error is None)
             and (self._is_dispatching or not self._undispatched_outcomes)
         )
 
     def _check_numbered_orders(self) -> None:
         """Raises the conflict with delivered orders that refused orders, if no call reported it."""
-        error = self._native_client and self._native_client.close_error
-        if self._has_unreported_refusal and error and error[0] == ErrorCode.INVALID_ARGUMENT:
-            raise FencelineError(*error)
+        if self._refusal_reporter is not None:
+            self._refusal_reporter.raise_conflict()
+
+    def _take_outcomes(self, submission: Submission) -> list[OrderOutcome]:
+        """Returns the outcomes of `submission`, which the caller passes to the application."""
+        outcomes = submission.get_outcomes()
+        if submission.group.has_refusal and self._native_client is not None:
+            self._native_client.unreported_refusal = None
+        return outcomes
 
     def _is_close_finished(self) -> bool:
         """Raises like _is_flushed."""
@@ -174,36 +189,28 @@ class ClientBase(ABC):
     def _has_undispatched_events(self) -> bool:
         """Whether _dispatch_events has work even without a poll."""
         can_call_back = self._undispatched_outcomes and not self._is_dispatching
-        native = self._get_native()
-        return bool(native.outcomes or native.replies or can_call_back)
+        self._get_native()  # Raises once the client is closed.
+        return bool(self._unrouted_replies or can_call_back)
 
     def _submit_payloads(self, submission: Submission) -> bool:
         """Submits until back-pressure. Returns whether that changed `submission`."""
-        first_index = len(submission.order_numbers)
+        group = submission.group
+        first_index = group.accepted_count
         try:
-            if self._expire_if_due(submission):
+            if submission.has_waited and self._expire_if_due(submission):
                 return True
-            native = self._get_native()
-            for index in range(first_index, len(submission.payloads)):
-                order_number = native.try_submit(
-                    submission.payloads[index],
-                    submission.get_next_timeout() if index == first_index else submission.timeout,
-                    submission.recipient_id,
-                    submission.order_numbers,
-                )
-                if order_number is None:
-                    submission.has_waited = True
-                    if index > first_index:
-                        submission.start_time = time.monotonic()
-                    return index > first_index
-                self._submissions[order_number] = submission
+            self._get_native().submit_payloads(
+                group, submission.get_next_timeout(), submission.timeout
+            )
         except (FencelineError, TypeError) as error:
             submission.error = error
-        finally:
-            # A signal handler can raise directly after try_submit.
-            if submission.order_numbers[first_index:]:
-                self._submissions[submission.order_numbers[-1]] = submission
-        return True
+        if submission.is_submitted():
+            return True
+        submission.has_waited = True
+        has_progress = group.accepted_count > first_index
+        if has_progress:
+            submission.start_time = time.monotonic()
+        return has_progress
 
     def _expire_if_due(self, submission: Submission) -> bool:
         """Gives up the waiting payloads of `submission` if the next one's timeout has passed."""
@@ -250,38 +257,30 @@ class ClientBase(ABC):
         # The outermost call runs all callbacks, so they neither nest nor change their order.
         if self._on_outcome is None or self._is_dispatching:
             return
+        outcomes, on_outcome = self._undispatched_outcomes, self._on_outcome
         try:
             self._is_dispatching = True
-            for _ in range(len(self._undispatched_outcomes)):
+            for _ in range(len(outcomes)):
                 if self._native_client is not None:
-                    outcome = self._undispatched_outcomes[0]
-                    del self._undispatched_outcomes[0]
-                    self._on_outcome(outcome)
+                    outcome = outcomes[0]
+                    del outcomes[0]
+                    on_outcome(outcome)
         finally:
             self._is_dispatching = False
 
     def _route_events(self) -> None:
         # A signal handler can raise in any call. Each event therefore stays in its deque until the
         # last call, and the steps before that can be repeated.
-        native = self._get_native()
-        replies, outcomes = native.replies, native.outcomes
+        self._get_native()  # Raises once the client is closed.
+        replies, order_numbers = self._unrouted_replies, self._finished_order_numbers
         while replies:
             request_id, value, error = replies[0]
             if request_id in self._replies:
                 self._store_reply(request_id, (value, error))
             del replies[0]
-        while outcomes:
-            number, status, slot, was_unknown, reason, was_skipped = outcomes[0]
-            outcome = OrderOutcome(
-                number, _STATUS_BY_VALUE[status], slot, was_unknown, reason, was_skipped
-            )
-            if submission := self._submissions.get(number):
-                submission.first_outcomes[number] = outcome
-                submission.on_change()
-                del self._submissions[number]
-            is_reported = self._on_outcome or (submission and submission.is_outcome_awaited)
-            if outcome.status is OrderStatus.REFUSED and not is_reported:
-                self._has_unreported_refusal = self._has_numbered_orders
-            if self._on_outcome is not None:
-                self._undispatched_outcomes += (outcome,)
-            del outcomes[0]
+        while order_numbers:
+            self._handle_finished_submission(order_numbers[0])
+            del order_numbers[0]
+
+    def _handle_finished_submission(self, first_order_number: int) -> None:
+        """All accepted orders of the submission with `first_order_number` have an outcome."""

@@ -1,13 +1,18 @@
 from collections import deque
+from collections.abc import Iterable
 from os import PathLike
 from typing import Any
+
+from fenceline.records import DeliveredOrder, OrderOutcome, SessionEvent
 
 _Error = tuple[int, str]
 
 MAX_ORDER_BYTES: int
 
 class Cluster:
-    def __init__(self, directory: str | PathLike[str], /) -> None: ...
+    def __init__(
+        self, directory: str | PathLike[str], state_directory: str | PathLike[str] | None, /
+    ) -> None: ...
 
 class Poller:
     def poll(self) -> None: ...
@@ -15,8 +20,22 @@ class Poller:
     def get_descriptor(self) -> int: ...
     def get_timeout(self) -> float: ...
 
+class OrderGroup:
+    payload_count: int
+    first_order_number: int
+    accepted_count: int
+    outcomes: list[OrderOutcome]
+    has_refusal: bool
+    def __init__(
+        self, payloads: Iterable[object], recipient_id: int | None, needs_outcomes: bool, /
+    ) -> None: ...
+    def is_accepted(self) -> bool: ...
+    def has_all_outcomes(self) -> bool: ...
+
 class Client:
-    outcomes: deque[tuple[int, int, int, bool, str, bool]]
+    outcomes: deque[OrderOutcome]
+    unreported_refusal: OrderOutcome | None
+    finished_order_numbers: deque[int]
     replies: deque[tuple[int, Any, _Error | None]]
     last_order_number: int
     unknown_order_count: int
@@ -40,27 +59,26 @@ class Client:
         has_lease: bool,
         has_standby_connections: bool,
         should_share_links: bool,
+        can_read_after_close: bool,
+        should_queue_outcomes: bool,
     ) -> None: ...
     def report_events_to(self, due_keys: set[int], key: int, /) -> None: ...
-    def try_submit(
-        self,
-        payload: bytes,
-        timeout: float | None,
-        recipient_id: int | None,
-        order_numbers: list[int],
-        /,
-    ) -> int | None: ...
+    def submit_payloads(
+        self, group: OrderGroup, first_timeout: float, timeout: float, /
+    ) -> None: ...
     def read_slot(self, request_id: int, slot: int, /) -> None: ...
     def read_latest_slot(self, request_id: int, /) -> None: ...
     def read_order_history(self, request_id: int, first_order_number: int, /) -> None: ...
     def describe_connection_error(self) -> str: ...
     def close_session(self) -> None: ...
     def abort_session(self) -> None: ...
+    def reconnect(self) -> None: ...
+    def get_generation(self) -> int | None: ...
     def close(self) -> None: ...
     def get_pending_count(self) -> int: ...
 
 class Subscriber:
-    events: deque[tuple[bool, tuple[Any, ...]]]
+    events: deque[DeliveredOrder | SessionEvent]
     error: _Error | None
     is_finished: bool
     def __init__(

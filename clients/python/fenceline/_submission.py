@@ -3,12 +3,22 @@
 import math
 import time
 from collections.abc import Callable, Iterable
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 from fenceline import _native
-from fenceline.errors import ErrorCode, FencelineError
 from fenceline.records import OrderOutcome, OrderStatus
 
-Payload = bytes | bytearray | memoryview
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer
+
+    Payload: TypeAlias = ReadableBuffer
+else:
+    # Python 3.11 has no class for the buffer protocol.
+    Payload = Any
+
+
+def _ignore_change() -> None:
+    pass
 
 
 class Submission:
@@ -20,30 +30,14 @@ class Submission:
         timeout: float | None,
         default_timeout: float,
         recipient_id: int | None = None,
+        needs_outcomes: bool = False,
     ) -> None:
-        self.payloads: list[bytes] = []
-        for index, payload in enumerate(payloads):
-            if not isinstance(payload, bytes):
-                # The caller can change a mutable buffer while its order waits.
-                payload = memoryview(payload).tobytes()
-            if not 0 < len(payload) <= _native.MAX_ORDER_BYTES:
-                raise FencelineError(
-                    ErrorCode.INVALID_ARGUMENT,
-                    f"payload {index} has {len(payload)} bytes; "
-                    f"an order has 1 to {_native.MAX_ORDER_BYTES}",
-                )
-            self.payloads.append(payload)
+        self.group = _native.OrderGroup(payloads, recipient_id, needs_outcomes)
         self.has_own_timeout = timeout is not None
         self.timeout = default_timeout if timeout is None else timeout
-        self.recipient_id = recipient_id
-        # The numbers of the leading payloads that the native client has accepted.
-        self.order_numbers: list[int] = []
-        # Why it never accepts the others.
+        # Why the native client never accepts the remaining payloads.
         self.error: BaseException | None = None
-        self.first_outcomes: dict[int, OrderOutcome] = {}
-        # False for submit and submit_message, whose caller does not receive the outcome.
-        self.is_outcome_awaited = True
-        self.on_change: Callable[[], None] = lambda: None
+        self.on_change: Callable[[], None] = _ignore_change
         # Whether the next payload has waited under back-pressure, and when its `timeout` began.
         self.has_waited = False
         self.start_time = time.monotonic()
@@ -63,29 +57,32 @@ class Submission:
 
     def is_submitted(self) -> bool:
         """Whether no payload still waits under back-pressure."""
-        return self.error is not None or len(self.order_numbers) == len(self.payloads)
+        return self.error is not None or self.group.is_accepted()
 
     def has_all_outcomes(self) -> bool:
-        return self.is_submitted() and len(self.first_outcomes) == len(self.order_numbers)
+        return self.is_submitted() and self.group.has_all_outcomes()
 
-    def get_order_numbers(self) -> list[int]:
-        """Raises `error` if no payload was accepted."""
-        if self.error is not None and not self.order_numbers:
+    def get_order_number(self) -> int:
+        """Returns that of the first payload. Raises `error` if no payload was accepted."""
+        if self.error is not None and not self.group.accepted_count:
             raise self.error
-        return self.order_numbers
+        return self.group.first_order_number
 
     def get_outcomes(self) -> list[OrderOutcome]:
         """A payload that was not accepted is refused, with the order number 0."""
-        is_refusal = self.is_expired and self.has_own_timeout
-        numbers = self.order_numbers if is_refusal else self.get_order_numbers()
-        outcomes = [self.first_outcomes[number] for number in numbers]
-        refusal = OrderOutcome(0, OrderStatus.REFUSED, 0, False, str(self.error))
-        return outcomes + [refusal] * (len(self.payloads) - len(outcomes))
+        if not (self.is_expired and self.has_own_timeout):
+            self.get_order_number()
+        outcomes = self.group.outcomes
+        if refused_count := self.group.payload_count - len(outcomes):
+            refusal = OrderOutcome(0, OrderStatus.REFUSED, 0, False, str(self.error))
+            return outcomes + [refusal] * refused_count
+        return outcomes
 
     def annotate_exception(self, error: BaseException) -> None:
         """Names the accepted orders in `error`, which has interrupted the wait for them."""
-        if self.order_numbers:
+        group = self.group
+        if group.accepted_count:
             error.add_note(
-                f"{len(self.order_numbers)} of {len(self.payloads)} payloads were submitted, from "
-                f"order number {self.order_numbers[0]} on, and may commit"
+                f"{group.accepted_count} of {group.payload_count} payloads were submitted, from "
+                f"order number {group.first_order_number} on, and may commit"
             )

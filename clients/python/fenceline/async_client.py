@@ -5,16 +5,16 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Any, Self, TypeVar
-from weakref import WeakValueDictionary
 
 from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import AsyncDriver, wait_for_condition
 from fenceline._submission import Payload, Submission
+from fenceline._weak_cache import WeakCache
 from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
 # The driver of each event loop's clients. A poller has a thread, so they share one.
-_shared_drivers = WeakValueDictionary[asyncio.AbstractEventLoop, AsyncDriver]()
+_shared_drivers = WeakCache[asyncio.AbstractEventLoop, AsyncDriver]()
 
 _Result = TypeVar("_Result")
 
@@ -72,9 +72,9 @@ class AsyncClient(ClientBase):
         self, payloads: Iterable[Payload], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
-        submission = Submission(payloads, timeout, self._timeout)
+        submission = Submission(payloads, timeout, self._timeout, needs_outcomes=True)
         return await self._run_submission(
-            submission, submission.has_all_outcomes, submission.get_outcomes
+            submission, submission.has_all_outcomes, lambda: self._take_outcomes(submission)
         )
 
     async def flush(self, timeout: float | None = None) -> bool:
@@ -101,6 +101,11 @@ class AsyncClient(ClientBase):
         )
         return [OrderRange(*row) for row in rows]
 
+    def reconnect(self) -> None:
+        """Closes and redials all connections. The session and the pending orders continue."""
+        self._get_native().reconnect()
+        self._driver.request_poll()
+
     async def close_session(self) -> bool:
         """Ends the session after the pending orders. Returns False if that times out."""
         self._get_native()  # Raises once the client is closed.
@@ -123,20 +128,22 @@ class AsyncClient(ClientBase):
             event.set()
 
     def _select_poller(self, should_share_links: bool) -> _native.Poller:
-        driver = _shared_drivers.get(asyncio.get_running_loop())
+        driver = _shared_drivers.get_value(asyncio.get_running_loop())
         return driver.poller if driver and driver.poller else _native.Poller()
 
     def _start_driver(self, poller: _native.Poller, native: _native.Client) -> None:
         loop = asyncio.get_running_loop()
-        driver = _shared_drivers.get(loop)
+        driver = _shared_drivers.get_value(loop)
         self._driver = driver if driver and driver.poller is poller else AsyncDriver(poller)
-        _shared_drivers[loop] = self._driver
+        _shared_drivers.set_value(loop, self._driver)
         self._dispatcher_key = self._driver.add_dispatcher(self._dispatch_events)
         native.report_events_to(self._driver.due_keys, self._dispatcher_key)
         self._driver.request_poll()
         self._loop = loop
         # Pulsed whenever a condition of _wait_until can have changed.
         self._change = asyncio.Event()
+        # Those whose callers wait for outcomes, by their first order number.
+        self._submissions: dict[int, Submission] = {}
         self._read_events: dict[int, asyncio.Event] = {}
         # The calls that wait under back-pressure, with their times. None is close_session. They
         # belong to the client, so that cancelling a task withdraws none.
@@ -160,11 +167,9 @@ class AsyncClient(ClientBase):
         return super()._is_flushed() and not self._backlog
 
     async def _send_order(self, submission: Submission) -> int:
-        submission.is_outcome_awaited = False
-        order_numbers = await self._run_submission(
-            submission, submission.is_submitted, submission.get_order_numbers
+        return await self._run_submission(
+            submission, submission.is_submitted, submission.get_order_number
         )
-        return order_numbers[0]
 
     async def _run_submission(
         self, submission: Submission, is_done: Callable[[], bool], get_result: Callable[[], _Result]
@@ -177,7 +182,7 @@ class AsyncClient(ClientBase):
                 self._get_native()  # Raises once the client is closed.
                 change = asyncio.Event()
                 submission.on_change = change.set
-                await change.wait()
+                await self._wait_for_change(submission, change)
             return get_result()
         except asyncio.CancelledError:
             submission.on_change = lambda: self._report_unsubmitted_orders(submission)
@@ -189,10 +194,26 @@ class AsyncClient(ClientBase):
             self._driver.request_poll()
             raise
 
+    async def _wait_for_change(self, submission: Submission, change: asyncio.Event) -> None:
+        # The backlog reports the changes of a submission until it is submitted.
+        if not submission.is_submitted():
+            await change.wait()
+            return
+        first_order_number = submission.group.first_order_number
+        try:
+            self._submissions[first_order_number] = submission
+            await change.wait()
+        finally:
+            self._submissions.pop(first_order_number, None)
+
+    def _handle_finished_submission(self, first_order_number: int) -> None:
+        if submission := self._submissions.get(first_order_number):
+            submission.on_change()
+
     def _report_unsubmitted_orders(self, submission: Submission) -> None:
         if submission.error is not None and self._native_client is not None:
             submission.on_change = lambda: None
-            count = len(submission.payloads) - len(submission.order_numbers)
+            count = submission.group.payload_count - submission.group.accepted_count
             message = f"{count} orders of a cancelled call could not be submitted"
             self._loop.call_soon(
                 self._loop.call_exception_handler,

@@ -67,13 +67,13 @@ class Client(ClientBase):
         self, payloads: Iterable[Payload], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
-        submission = Submission(payloads, timeout, self._timeout)
+        submission = Submission(payloads, timeout, self._timeout, needs_outcomes=True)
         try:
             self._enqueue_orders(submission)
             self._driver.wait_until(submission.has_all_outcomes)
             if self._native_client is not None:
                 self._dispatch_events()  # For the outcomes that arrived during a callback.
-            return submission.get_outcomes()
+            return self._take_outcomes(submission)
         except BaseException as error:
             submission.annotate_exception(error)
             raise
@@ -103,6 +103,10 @@ class Client(ClientBase):
         )
         return [OrderRange(*row) for row in rows]
 
+    def reconnect(self) -> None:
+        """Closes and redials all connections. The session and the pending orders continue."""
+        self._get_native().reconnect()
+
     def close_session(self) -> bool:
         """Ends the session after the pending orders. Returns False if that times out."""
         self._get_native().close_session()
@@ -130,7 +134,7 @@ class Client(ClientBase):
     def _start_driver(self, poller: _native.Poller, native: _native.Client) -> None:
         self._driver = BlockingDriver(poller, self._dispatch_events, self._has_undispatched_events)
         self._background_poller = BackgroundPoller(
-            poller, native, self._driver.lock, self._timeout, self._has_numbered_orders
+            poller, native, self._driver.lock, self._timeout, self._refusal_reporter
         )
         # The running calls whose payloads are not all accepted, outermost first.
         self._backlog: deque[Submission] = deque()
@@ -147,21 +151,21 @@ class Client(ClientBase):
         super()._dispatch_events()
 
     def _send_order(self, submission: Submission) -> int:
-        submission.is_outcome_awaited = False
+        group = submission.group
         # A signal handler can raise in any call, so none may follow the `try` block.
         try:
             try:
                 self._enqueue_orders(submission)
                 self._driver.poll()
             finally:
-                if submission.order_numbers:
+                if group.accepted_count:
                     self._background_poller.start_polling()
-            return submission.get_order_numbers()[0]
+            return submission.get_order_number()
         except Exception as error:
-            if not submission.order_numbers:
+            if not group.accepted_count:
                 raise
             self._deferred_error = error
-            return submission.order_numbers[0]
+            return group.first_order_number
         except BaseException as error:
             submission.annotate_exception(error)
             raise

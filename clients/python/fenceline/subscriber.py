@@ -1,44 +1,36 @@
 """Subscribers to the decrypted total order, blocking and asyncio."""
 
+import os
 import weakref
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections import deque
+from collections.abc import AsyncIterator, Iterator
 from os import PathLike
-from typing import Any, Self, TypeVar
+from typing import Any, Self
 
 from fenceline import _native
 from fenceline._cluster_cache import load_cluster
 from fenceline._drivers import AsyncDriver, BlockingDriver
+from fenceline._weak_cache import WeakCache
 from fenceline.errors import ErrorCode, FencelineError, create_timeout_error
-from fenceline.records import (
-    AddressedMessage,
-    DeliveredOrder,
-    SessionCloseCause,
-    SessionEvent,
-    StreamPosition,
-)
+from fenceline.records import DeliveredOrder, SessionEvent, StreamPosition
 
 # For `generation`, if the application holds no state from earlier slots.
 CURRENT_GENERATION = 2**64 - 1
 # The default: the slot before `from_slot` must be equal in all generations.
 _UNKNOWN_GENERATION = 2**64 - 2
 
-_Event = TypeVar("_Event")
+# The `events` of each subscriber, by their identity.
+_event_queues = WeakCache[int, deque[Any]]()
 
 
-def _convert_order(is_order: bool, fields: tuple[Any, ...]) -> DeliveredOrder | None:
-    """Returns None for a session event."""
-    if not is_order:
-        return None
-    order = DeliveredOrder._make(fields)
-    return order._replace(message=AddressedMessage._make(order.message)) if order.message else order
+def _discard_inherited_events() -> None:
+    """Makes the iterators of a forked child raise at once, without a test for each event."""
+    for events in _event_queues.list_values():
+        events.clear()
 
 
-def _convert_event(is_order: bool, fields: tuple[Any, ...]) -> DeliveredOrder | SessionEvent:
-    if order := _convert_order(is_order, fields):
-        return order
-    event = SessionEvent._make(fields)
-    return event._replace(cause=SessionCloseCause(event.cause)) if event.cause else event
+os.register_at_fork(after_in_child=_discard_inherited_events)
 
 
 class _SubscriberBase(ABC):
@@ -54,6 +46,7 @@ class _SubscriberBase(ABC):
         last_event_batch: int | None = None,
         should_follow: bool = True,
         timeout: float | None = None,
+        state_directory: str | PathLike[str] | None = None,
     ) -> None:
         """Loads the stream key from `cluster_directory`, without waiting for the cluster.
 
@@ -63,9 +56,10 @@ class _SubscriberBase(ABC):
         `generation` is the value of get_generation that was saved with slot `from_slot` - 1.
         Iteration raises HISTORY_CHANGED if a restore has abandoned that slot or a delivered one.
         `delivered_batch_count` and `last_event_batch` come from get_position.
+        `state_directory` records the history generation if `cluster_directory` is read-only.
         """
         # It keeps the cluster in the cache.
-        self._cluster = load_cluster(cluster_directory)
+        self._cluster = load_cluster(cluster_directory, state_directory)
         poller = _native.Poller()
         self._native_subscriber: _native.Subscriber | None = _native.Subscriber(
             poller,
@@ -80,6 +74,7 @@ class _SubscriberBase(ABC):
         self._poller = weakref.ref(poller)
         self._timeout = timeout
         self._events = self._native_subscriber.events
+        _event_queues.set_value(id(self._events), self._events)
         self._start_driver(poller)
 
     def get_generation(self) -> int | None:
@@ -114,15 +109,6 @@ class _SubscriberBase(ABC):
         assert poller is not None
         return poller
 
-    def _peek_event(self) -> tuple[bool, tuple[Any, ...]]:
-        """The caller deletes the event directly before it yields it.
-
-        No call may lie between these two steps, because a signal handler can raise in any call.
-        """
-        if self._native_subscriber is not None:
-            self._get_poller().validate_process()
-        return self._events[0]
-
     def _has_progressed(self) -> bool:
         native = self._get_native()
         return bool(self._events) or native.is_finished or native.error is not None
@@ -152,11 +138,11 @@ class Subscriber(_SubscriberBase):
 
     def iterate_events(self) -> Iterator[DeliveredOrder | SessionEvent]:
         """Yields every slot and every session event, in order."""
-        return self._iterate_stream(_convert_event)
+        return self._iterate_stream(yields_session_events=True)
 
     def iterate_orders(self) -> Iterator[DeliveredOrder]:
         """Yields every slot, in order."""
-        return self._iterate_stream(_convert_order)
+        return self._iterate_stream(yields_session_events=False)
 
     def close(self) -> None:
         """Drops the connections."""
@@ -165,17 +151,20 @@ class Subscriber(_SubscriberBase):
     def _start_driver(self, poller: _native.Poller) -> None:
         self._driver = BlockingDriver(poller, lambda: None, lambda: False)
 
-    def _iterate_stream(self, convert: Callable[..., _Event | None]) -> Iterator[_Event]:
-        self._start_iteration(convert is _convert_event)
+    def _iterate_stream(self, yields_session_events: bool) -> Iterator[Any]:
+        self._start_iteration(yields_session_events)
+        events = self._events
         while True:
-            while self._events:
-                event = convert(*self._peek_event())
-                del self._events[0]
-                if event is not None:
+            while events:
+                event = events[0]
+                is_yielded = yields_session_events or type(event) is DeliveredOrder
+                # A signal handler can raise in any call, so none lies between here and the yield.
+                del events[0]
+                if is_yielded:
                     yield event
             self._get_native().resume_delivery()
             self._driver.wait_until(self._has_progressed, self._timeout)
-            if not self._has_more_events(convert is _convert_event):
+            if not self._has_more_events(yields_session_events):
                 return
 
 
@@ -190,11 +179,11 @@ class AsyncSubscriber(_SubscriberBase):
 
     def iterate_events(self) -> AsyncIterator[DeliveredOrder | SessionEvent]:
         """Yields every slot and every session event, in order."""
-        return self._iterate_stream(_convert_event)
+        return self._iterate_stream(yields_session_events=True)
 
     def iterate_orders(self) -> AsyncIterator[DeliveredOrder]:
         """Yields every slot, in order."""
-        return self._iterate_stream(_convert_order)
+        return self._iterate_stream(yields_session_events=False)
 
     def close(self) -> None:
         """Drops the connections. A waiting iteration raises."""
@@ -204,15 +193,18 @@ class AsyncSubscriber(_SubscriberBase):
     def _start_driver(self, poller: _native.Poller) -> None:
         self._driver = AsyncDriver(poller)
 
-    async def _iterate_stream(self, convert: Callable[..., _Event | None]) -> AsyncIterator[_Event]:
-        self._start_iteration(convert is _convert_event)
+    async def _iterate_stream(self, yields_session_events: bool) -> AsyncIterator[Any]:
+        self._start_iteration(yields_session_events)
+        events = self._events
         while True:
-            while self._events:
-                event = convert(*self._peek_event())
-                del self._events[0]
-                if event is not None:
+            while events:
+                event = events[0]
+                is_yielded = yields_session_events or type(event) is DeliveredOrder
+                # A signal handler can raise in any call, so none lies between here and the yield.
+                del events[0]
+                if is_yielded:
                     yield event
             self._get_native().resume_delivery()
             await self._driver.wait_until(self._has_progressed, self._timeout)
-            if not self._has_more_events(convert is _convert_event):
+            if not self._has_more_events(yields_session_events):
                 return

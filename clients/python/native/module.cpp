@@ -1,4 +1,4 @@
-// fenceline._native: the C++ library with its callbacks replaced by deques of tuples. No Python
+// fenceline._native: the C++ library with its callbacks replaced by queues of records. No Python
 // code runs inside Poller::poll, so no signal handler can raise an exception through the library.
 //
 // Thread: nothing here blocks or releases the GIL. The Python layer waits on the descriptor.
@@ -7,7 +7,10 @@
 #include <pybind11/stl/filesystem.h>
 
 #include <deque>
+#include <map>
 
+#include "base/check.h"
+#include "base/error.h"
 #include "fenceline/client.h"
 #include "fenceline/subscriber.h"
 
@@ -41,6 +44,54 @@ std::chrono::nanoseconds to_duration(double seconds) {
 }
 
 py::object create_deque() { return py::module_::import("collections").attr("deque")(); }
+
+// The classes and constants of fenceline.records.
+struct RecordTypes {
+  py::module_ records = py::module_::import("fenceline.records");
+  py::object order_outcome = records.attr("OrderOutcome");
+  py::object addressed_message = records.attr("AddressedMessage");
+  py::object delivered_order = records.attr("DeliveredOrder");
+  py::object session_event = records.attr("SessionEvent");
+  // Indexed by OrderStatus.
+  py::tuple statuses = records.attr("OrderStatus");
+  py::object causes_by_name = records.attr("SessionCloseCause").attr("_value2member_map_");
+  py::str empty_text{""};
+};
+
+// The first call imports Python code, so it must precede any poll.
+const RecordTypes& get_record_types() {
+  // Never destroyed, since the interpreter ends first.
+  static const RecordTypes* const types = new RecordTypes();
+  return *types;
+}
+
+// Creates an instance of the NamedTuple `type`, whose own constructor is Python code.
+template <typename... Fields>
+py::object create_record(const py::object& type, Fields&&... fields) {
+  auto* record_type = reinterpret_cast<PyTypeObject*>(type.ptr());
+  auto record =
+      py::reinterpret_steal<py::object>(record_type->tp_alloc(record_type, sizeof...(fields)));
+  if (!record) {
+    throw py::error_already_set();
+  }
+  // A record is in no cycle, and millions of tracked ones would slow the garbage collector.
+  PyObject_GC_UnTrack(record.ptr());
+  py::ssize_t index = 0;
+  (PyTuple_SET_ITEM(record.ptr(), index++,
+                    py::object(std::forward<Fields>(fields)).release().ptr()),
+   ...);
+  return record;
+}
+
+py::object to_python(const OrderOutcome& outcome) {
+  const RecordTypes& types = get_record_types();
+  return create_record(
+      types.order_outcome, py::int_(outcome.order_number),
+      types.statuses[static_cast<size_t>(outcome.status)], py::int_(outcome.slot),
+      py::bool_(outcome.was_unknown),
+      outcome.error != nullptr ? py::str(outcome.error->message) : types.empty_text,
+      py::bool_(outcome.was_skipped));
+}
 
 py::object to_python(uint64_t slot) { return py::int_(slot); }
 
@@ -76,8 +127,55 @@ py::object to_python(const std::vector<OrderRange>& ranges) {
   return py::tuple(rows);
 }
 
+// The payloads of one call. The client accepts them in order, with consecutive numbers.
+struct OrderGroup {
+  // Validates all of `objects`, so that an invalid one submits no other.
+  OrderGroup(const py::object& objects, std::optional<uint32_t> recipient_id, bool needs_outcomes)
+      : recipient_id(recipient_id), needs_outcomes(needs_outcomes) {
+    for (const py::handle object : objects) {
+      payloads.push_back(convert_payload(object));
+    }
+  }
+
+  [[nodiscard]] py::bytes convert_payload(py::handle object) const {
+    if (PyObject_CheckBuffer(object.ptr()) == 0) {
+      throw py::type_error(fmt::format("payload {} has the type {}; pass a bytes-like object",
+                                       payloads.size(), Py_TYPE(object.ptr())->tp_name));
+    }
+    // This copies any other buffer than `bytes`, which the caller can change while it waits.
+    auto payload = py::reinterpret_steal<py::bytes>(PyBytes_FromObject(object.ptr()));
+    if (!payload) {
+      throw py::error_already_set();
+    }
+    if (const size_t size = std::string_view(payload).size(); size == 0 || size > kMaxOrderBytes) {
+      get_value_or_raise<void>(make_error(ErrorCode::kInvalidArgument,
+                                          "payload {} has {} bytes; an order has 1 to {}",
+                                          payloads.size(), size, kMaxOrderBytes));
+    }
+    return payload;
+  }
+
+  [[nodiscard]] bool has_all_outcomes() const { return outcome_count == accepted_count; }
+
+  std::vector<py::bytes> payloads;
+  std::optional<uint32_t> recipient_id;
+  bool needs_outcomes;
+  // 0 until a payload is accepted.
+  uint64_t first_order_number = 0;
+  size_t accepted_count = 0;
+  // With `needs_outcomes`: the first outcome of each accepted order, or None.
+  py::list outcomes;
+  size_t outcome_count = 0;
+  bool has_refusal = false;
+};
+
 struct BoundClient {
-  BoundClient(Poller& poller, const Cluster& cluster, uint32_t client_id, ClientOptions options) {
+  // By OrderGroup::first_order_number.
+  using Groups = std::map<uint64_t, std::shared_ptr<OrderGroup>, std::greater<>>;
+
+  BoundClient(Poller& poller, const Cluster& cluster, uint32_t client_id, ClientOptions options,
+              bool should_queue_outcomes)
+      : should_queue_outcomes(should_queue_outcomes) {
     options.on_ready = [this](uint64_t order_number) {
       resumed_order_number = order_number;
       report_event();
@@ -100,10 +198,40 @@ struct BoundClient {
   void append_outcome(const OrderOutcome& outcome) {
     unknown_order_count += outcome.status == OrderStatus::kUnknown ? 1 : 0;
     unknown_order_count -= outcome.was_unknown ? 1 : 0;
-    append_to_outcomes(py::make_tuple(
-        outcome.order_number, static_cast<int>(outcome.status), outcome.slot, outcome.was_unknown,
-        outcome.error != nullptr ? outcome.error->message : "", outcome.was_skipped));
+    const auto group = outcome.was_unknown ? groups.end() : find_group(outcome.order_number);
+    const bool is_refusal = outcome.status == OrderStatus::kRefused;
+    if (group != groups.end() || should_queue_outcomes || is_refusal) {
+      const py::object record = to_python(outcome);
+      if (group != groups.end()) {
+        store_outcome(group, outcome, record);
+      }
+      if (should_queue_outcomes) {
+        append_to_outcomes(record);
+      } else if (is_refusal && unreported_refusal.is_none()) {
+        unreported_refusal = record;
+      }
+    }
     report_event();
+  }
+
+  [[nodiscard]] Groups::iterator find_group(uint64_t order_number) {
+    // The map descends, so this is the last group that starts at or before `order_number`.
+    const auto group = groups.lower_bound(order_number);
+    return group != groups.end() && order_number - group->first < group->second->accepted_count
+               ? group
+               : groups.end();
+  }
+
+  void store_outcome(Groups::iterator position, const OrderOutcome& outcome,
+                     const py::object& record) {
+    OrderGroup& group = *position->second;
+    group.outcomes[outcome.order_number - group.first_order_number] = record;
+    group.has_refusal |= outcome.status == OrderStatus::kRefused;
+    ++group.outcome_count;
+    if (group.has_all_outcomes()) {
+      finished_order_numbers.attr("append")(group.first_order_number);
+      groups.erase(position);
+    }
   }
 
   // Appends (request_id, value, None) or (request_id, None, error) to `replies`.
@@ -117,22 +245,33 @@ struct BoundClient {
     };
   }
 
-  // Returns nullopt under back-pressure. It also appends the number to `order_numbers`, because a
-  // signal handler can raise before the caller has stored it.
-  std::optional<uint64_t> try_submit(const py::bytes& payload, std::optional<double> timeout,
-                                     std::optional<uint32_t> recipient_id,
-                                     py::list& order_numbers) {
-    const auto duration = timeout ? std::optional(to_duration(*timeout)) : std::nullopt;
-    Result<uint64_t> order_number =
-        recipient_id
-            ? client.value().submit_message(*recipient_id, std::string_view(payload), duration)
-            : client.value().submit(std::string_view(payload), duration);
-    if (!order_number && order_number.error().code == ErrorCode::kBackPressure) {
-      return std::nullopt;
+  // Submits the remaining payloads of `group` until back-pressure. The first has `first_timeout`.
+  // The result is in `group`, because a signal handler can raise before the caller has stored one.
+  void submit_payloads(const std::shared_ptr<OrderGroup>& group, double first_timeout,
+                       double timeout) {
+    auto duration = to_duration(first_timeout);
+    for (; group->accepted_count < group->payloads.size(); duration = to_duration(timeout)) {
+      const std::string_view payload(group->payloads[group->accepted_count]);
+      Result<uint64_t> order_number =
+          group->recipient_id
+              ? client.value().submit_message(*group->recipient_id, payload, duration)
+              : client.value().submit(payload, duration);
+      if (!order_number && order_number.error().code == ErrorCode::kBackPressure) {
+        return;
+      }
+      last_order_number = get_value_or_raise(std::move(order_number));
+      if (group->accepted_count == 0) {
+        group->first_order_number = last_order_number;
+      }
+      FENCELINE_CHECK(last_order_number == group->first_order_number + group->accepted_count);
+      if (group->needs_outcomes) {
+        if (group->has_all_outcomes()) {
+          groups.emplace(group->first_order_number, group);
+        }
+        group->outcomes.append(py::none());
+      }
+      ++group->accepted_count;
     }
-    last_order_number = get_value_or_raise(std::move(order_number));
-    order_numbers.append(last_order_number);
-    return last_order_number;
   }
 
   void read_slot(uint64_t request_id, uint64_t slot) {
@@ -152,8 +291,16 @@ struct BoundClient {
     return client.value().get_connection_error().value_or(Error{}).message;
   }
 
+  bool should_queue_outcomes;
+  // With `should_queue_outcomes`: every outcome.
   py::object outcomes = create_deque();
   py::object append_to_outcomes = outcomes.attr("append");
+  // Without it: the first refusal since the Python layer last reset this.
+  py::object unreported_refusal = py::none();
+  // Those that need outcomes and lack some.
+  Groups groups;
+  // The first order number of each group that has left `groups`.
+  py::object finished_order_numbers = create_deque();
   py::object replies = create_deque();
   std::optional<uint64_t> resumed_order_number;
   uint64_t last_order_number = 0;
@@ -171,7 +318,8 @@ std::unique_ptr<BoundClient> create_client(
     std::optional<uint64_t> first_order_number, bool should_resume,
     bool has_permanent_order_numbers, bool can_skip_order_numbers, bool has_waiting_orders,
     bool is_read_only, double timeout, size_t max_pending_orders, size_t max_pending_bytes,
-    bool has_lease, bool has_standby_connections, bool should_share_links) {
+    bool has_lease, bool has_standby_connections, bool should_share_links,
+    bool can_read_after_close, bool should_queue_outcomes) {
   return std::make_unique<BoundClient>(
       poller, cluster, client_id,
       ClientOptions{.first_order_number = first_order_number,
@@ -185,7 +333,9 @@ std::unique_ptr<BoundClient> create_client(
                     .has_standby_connections = has_standby_connections,
                     .has_permanent_order_numbers = has_permanent_order_numbers,
                     .has_lease = has_lease,
-                    .should_share_links = should_share_links});
+                    .should_share_links = should_share_links,
+                    .can_read_after_close = can_read_after_close},
+      should_queue_outcomes);
 }
 
 struct BoundSubscriber {
@@ -340,29 +490,37 @@ struct BoundSubscriber {
   }
 
   void append_order(const DeliveredOrder& order) {
+    const RecordTypes& types = get_record_types();
     py::object message = py::none();
     if (order.message) {
-      message = py::make_tuple(order.message->recipient_id, order.message->order_number,
-                               py::bytes(order.message->payload));
+      message =
+          create_record(types.addressed_message, py::int_(order.message->recipient_id),
+                        py::int_(order.message->order_number), py::bytes(order.message->payload));
     }
-    append_event(true, order.slot,
-                 py::make_tuple(order.slot, order.timestamp_ns, order.client_id, order.is_void,
-                                order.order_number, py::bytes(order.payload), message));
+    append_event(
+        true, {.next_slot = order.slot + 1},
+        create_record(types.delivered_order, py::int_(order.slot), py::int_(order.timestamp_ns),
+                      py::int_(order.client_id), py::bool_(order.is_void),
+                      py::int_(order.order_number), py::bytes(order.payload), message));
   }
 
   void append_session_event(const SessionEvent& event) {
+    const RecordTypes& types = get_record_types();
     const py::object cause = event.cause ? py::cast(to_string(*event.cause)) : py::none();
-    append_event(false, event.next_slot,
-                 py::make_tuple(event.kind == SessionEventKind::kOpened, event.client_id,
+    const bool is_open = event.kind == SessionEventKind::kOpened;
+    const py::ssize_t event_hash =
+        py::hash(py::make_tuple(positions.back().event_hash, is_open, event.client_id,
                                 event.session_number, event.next_slot, event.timestamp_ns, cause));
+    append_event(false, {event.next_slot, event_hash},
+                 create_record(types.session_event, py::bool_(is_open), py::int_(event.client_id),
+                               py::int_(event.session_number), py::int_(event.next_slot),
+                               py::int_(event.timestamp_ns),
+                               types.causes_by_name.attr("get")(cause, cause)));
     last_event_batch = subscriber.value().get_event_batch();
   }
 
-  void append_event(bool is_order, uint64_t next_slot, const py::tuple& fields) {
-    const Position position =
-        is_order
-            ? Position{.next_slot = next_slot + 1}
-            : Position{next_slot, py::hash(py::make_tuple(positions.back().event_hash, fields))};
+  // `position` follows `record`.
+  void append_event(bool is_order, Position position, const py::object& record) {
     if (resume_position) {
       if (is_order) {
         return report_abandoned_events();
@@ -382,7 +540,7 @@ struct BoundSubscriber {
       batch_positions.pop_front();
     }
     has_started = true;
-    append_to_events(py::make_tuple(is_order, fields));
+    append_to_events(record);
     if (py::len(events) >= kMaxEventCount) {
       is_paused = true;
       subscriber->pause_delivery();
@@ -427,11 +585,15 @@ struct BoundSubscriber {
 };
 
 void define_module(py::module_& module) {
+  get_record_types();
   module.attr("MAX_ORDER_BYTES") = kMaxOrderBytes;
 
-  py::class_<Cluster>(module, "Cluster").def(py::init([](const std::filesystem::path& directory) {
-    return get_value_or_raise(Cluster::load(directory));
-  }));
+  py::class_<Cluster>(module, "Cluster")
+      .def(py::init([](const std::filesystem::path& directory,
+                       const std::optional<std::filesystem::path>& state_directory) {
+        return get_value_or_raise(state_directory ? Cluster::load(directory, *state_directory)
+                                                  : Cluster::load(directory));
+      }));
 
   py::class_<Poller>(module, "Poller")
       .def(py::init([] { return get_value_or_raise(Poller::create()); }))
@@ -443,25 +605,43 @@ void define_module(py::module_& module) {
         return std::chrono::duration<double>(poller.get_timeout()).count();
       });
 
+  py::class_<OrderGroup, std::shared_ptr<OrderGroup>>(module, "OrderGroup")
+      .def(py::init<const py::object&, std::optional<uint32_t>, bool>())
+      .def("has_all_outcomes", &OrderGroup::has_all_outcomes)
+      .def("is_accepted",
+           [](const OrderGroup& group) { return group.accepted_count == group.payloads.size(); })
+      .def_property_readonly("payload_count",
+                             [](const OrderGroup& group) { return group.payloads.size(); })
+      .def_readonly("first_order_number", &OrderGroup::first_order_number)
+      .def_readonly("accepted_count", &OrderGroup::accepted_count)
+      .def_readonly("outcomes", &OrderGroup::outcomes)
+      .def_readonly("has_refusal", &OrderGroup::has_refusal);
+
   py::class_<BoundClient>(module, "Client")
       .def(py::init(&create_client), py::arg("poller"), py::arg("cluster"), py::arg("client_id"),
            py::kw_only(), py::arg("first_order_number"), py::arg("should_resume"),
            py::arg("has_permanent_order_numbers"), py::arg("can_skip_order_numbers"),
            py::arg("has_waiting_orders"), py::arg("is_read_only"), py::arg("timeout"),
            py::arg("max_pending_orders"), py::arg("max_pending_bytes"), py::arg("has_lease"),
-           py::arg("has_standby_connections"), py::arg("should_share_links"))
+           py::arg("has_standby_connections"), py::arg("should_share_links"),
+           py::arg("can_read_after_close"), py::arg("should_queue_outcomes"))
       .def("report_events_to", &BoundClient::report_events_to)
-      .def("try_submit", &BoundClient::try_submit)
+      .def("submit_payloads", &BoundClient::submit_payloads)
       .def("read_slot", &BoundClient::read_slot)
       .def("read_latest_slot", &BoundClient::read_latest_slot)
       .def("read_order_history", &BoundClient::read_order_history)
       .def("describe_connection_error", &BoundClient::describe_connection_error)
       .def("close_session", [](BoundClient& bound) { bound.client.value().close_session(); })
       .def("abort_session", [](BoundClient& bound) { bound.client.value().abort_session(); })
+      .def("reconnect", [](BoundClient& bound) { bound.client.value().reconnect(); })
+      .def("get_generation",
+           [](const BoundClient& bound) { return bound.client.value().get_generation(); })
       .def("close", [](BoundClient& bound) { bound.client.reset(); })
       .def("get_pending_count",
            [](const BoundClient& bound) { return bound.client.value().get_pending_count(); })
       .def_readonly("outcomes", &BoundClient::outcomes)
+      .def_readwrite("unreported_refusal", &BoundClient::unreported_refusal)
+      .def_readonly("finished_order_numbers", &BoundClient::finished_order_numbers)
       .def_readonly("replies", &BoundClient::replies)
       .def_readonly("resumed_order_number", &BoundClient::resumed_order_number)
       .def_readonly("last_order_number", &BoundClient::last_order_number)

@@ -1,5 +1,7 @@
 """The blocking Client and Subscriber."""
 
+import tomllib
+from array import array
 from itertools import islice
 from pathlib import Path
 
@@ -25,6 +27,31 @@ def test_orders_are_delivered_at_their_acknowledged_slots(running_cluster: Path)
     with Subscriber(running_cluster, slots[0], should_follow=False) as subscriber:
         delivered = [(order.slot, order.payload) for order in subscriber.iterate_orders()]
     assert delivered == list(zip(slots, payloads))
+
+
+def test_any_bytes_like_object_is_a_payload(running_cluster: Path) -> None:
+    with Client(running_cluster, 0) as client:
+        outcomes = client.commit_all([array("H", [0x6261]), memoryview(b"a-b")[::2]])
+        assert [client.read_slot(outcome.slot).payload for outcome in outcomes] == [b"ab"] * 2
+        with pytest.raises(TypeError, match="payload 1 has the type int"):
+            client.commit_all([b"a", 5])  # type: ignore[list-item]
+
+
+def test_state_directory_supplies_the_latest_generation(
+    running_cluster: Path, tmp_path: Path
+) -> None:
+    cluster_id = tomllib.loads((running_cluster / "cluster.toml").read_text())["cluster_id"]
+    (tmp_path / "generations" / cluster_id).mkdir(parents=True)
+    (tmp_path / "generations" / cluster_id / "99").touch()
+    with pytest.raises(FencelineError, match="generation 99"):
+        Client(running_cluster, 0, state_directory=tmp_path).wait_until_ready()
+
+
+def test_client_continues_after_reconnect(running_cluster: Path) -> None:
+    with Client(running_cluster, 0) as client:
+        assert client.get_generation() is not None
+        client.reconnect()
+        assert client.commit(b"a").status is OrderStatus.COMMITTED
 
 
 def test_new_iterator_continues_a_long_stream(running_cluster: Path) -> None:

@@ -1,12 +1,13 @@
 """The keyword `first_order_number`."""
 
+import asyncio
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
-from fenceline import Client, ErrorCode, FencelineError, OrderStatus
+from fenceline import AsyncClient, Client, ErrorCode, FencelineError, OrderStatus
 
 CLIENT_ID = 9
 
@@ -56,6 +57,53 @@ def test_different_payload_is_reported_without_a_callback(running_cluster: Path)
     )
     command = [sys.executable, "-c", program, str(running_cluster)]
     assert b"different payload" in subprocess.run(command, capture_output=True, timeout=30).stderr
+
+
+@pytest.fixture
+def used_number(running_cluster: Path) -> int:
+    """An order number that was delivered with the payload BUY."""
+    order_number = get_next_order_number(running_cluster)
+    with Client(running_cluster, CLIENT_ID, first_order_number=order_number) as client:
+        client.commit(b"BUY")
+    return order_number
+
+
+@pytest.mark.parametrize("method_name", ["flush", "close_session"])
+def test_waiting_call_raises_a_conflict_once(
+    running_cluster: Path, used_number: int, method_name: str, caplog: pytest.LogCaptureFixture
+) -> None:
+    client = Client(running_cluster, CLIENT_ID, first_order_number=used_number)
+    client.submit(b"SELL")
+    with pytest.raises(FencelineError, match="different payload"):
+        getattr(client, method_name)()
+    client.close()
+    assert not caplog.records
+
+
+def test_close_logs_a_conflict_that_only_a_poll_has_received(
+    running_cluster: Path, used_number: int, caplog: pytest.LogCaptureFixture
+) -> None:
+    client = Client(running_cluster, CLIENT_ID, first_order_number=used_number)
+    client.submit(b"SELL")
+    while client.pending_count > 0:
+        client.poll(0.01)
+    client.close()
+    assert "different payload" in caplog.text
+
+
+def test_conflict_of_a_cancelled_call_is_raised(running_cluster: Path, used_number: int) -> None:
+    async def cancel_commit() -> None:
+        client = AsyncClient(running_cluster, CLIENT_ID, first_order_number=used_number)
+        task = asyncio.create_task(client.commit(b"SELL"))
+        await asyncio.sleep(0)
+        task.cancel()
+        try:
+            await client.flush()
+        finally:
+            client.close()
+
+    with pytest.raises(FencelineError, match="different payload"):
+        asyncio.run(cancel_commit())
 
 
 def test_invalid_first_number_raises(running_cluster: Path) -> None:

@@ -6,7 +6,7 @@ busy. With --control, the consumer takes them before the restore.
 import asyncio
 
 from cluster_harness import Cluster, run_checked
-from fenceline import AsyncSubscriber, ErrorCode, FencelineError
+from fenceline import AsyncSubscriber, DeliveredOrder, ErrorCode, FencelineError
 from restore_helpers import commit_orders
 from site_restore import restore_cluster
 from verdict import IS_CONTROL, finish
@@ -16,7 +16,7 @@ async def read_after_restore() -> list[object]:
     async with AsyncSubscriber(cluster.dir, timeout=60) as subscriber, asyncio.timeout(300):
         # No public method shows the buffer, or an error that iteration has not reached.
         native = subscriber._get_native()
-        while sum(is_order for is_order, _ in native.events) < 10:
+        while sum(isinstance(event, DeliveredOrder) for event in native.events) < 10:
             await asyncio.sleep(0.05)
         orders = subscriber.iterate_orders()
         for _ in range(10 if IS_CONTROL else 6):
