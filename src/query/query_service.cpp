@@ -22,7 +22,7 @@ QueryService::QueryService(const sequencer::ReplicaContext& context, sequencer::
                            AnswerSink send_answer)
     : context_(context),
       mac_keys_(mac_keys),
-      recent_entries_(context),
+      recent_entries_(context.config.tuning, context.state),
       barriers_(std::move(barriers)),
       send_answer_(std::move(send_answer)),
       classes_{{ClassQueues{{context, recent_entries_, history}},

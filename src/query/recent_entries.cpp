@@ -19,9 +19,9 @@ bool is_session_tail(const session::StateMachine& state, const session::EntryRec
 
 }  // namespace
 
-RecentEntries::RecentEntries(const sequencer::ReplicaContext& context)
-    : state_(context.state),
-      capacity_(compute_cache_capacity(context.config.tuning)),
+RecentEntries::RecentEntries(const config::Tuning& tuning, const session::StateMachine& state)
+    : state_(state),
+      capacity_(compute_cache_capacity(tuning)),
       cache_(capacity_, [this](const session::EntryRecord& record) {
         // Beside large orders, a payload leaves the cache long before its record.
         retain_if_last(record);

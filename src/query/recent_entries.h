@@ -8,13 +8,12 @@
 #include <absl/container/node_hash_map.h>
 
 #include "query/history_replay.h"
-#include "sequencer/replica_context.h"
 
 namespace fenceline::query {
 
 class RecentEntries {
  public:
-  explicit RecentEntries(const sequencer::ReplicaContext& context);
+  RecentEntries(const config::Tuning& tuning, const session::StateMachine& state);
 
   void append_record(const session::EntryRecord& record);
   // The state has been replaced by a checkpoint.

@@ -10,7 +10,12 @@ namespace fenceline::sequencer {
 
 class MacKeys {
  public:
-  explicit MacKeys(const ReplicaContext& context) : context_(context) {}
+  // The arguments must outlive this object.
+  MacKeys(const config::ClusterConfig& config, const crypto::PrivateKey& key,
+          const session::StateMachine& state)
+      : config_(config), key_(key), state_(state) {}
+  explicit MacKeys(const ReplicaContext& context)
+      : MacKeys(context.config, context.key, context.state) {}
 
   // Under the key that the registry has, or last had, for the known `client`.
   [[nodiscard]] crypto::Mac compute_mac(ClientId client, ByteView message) {
@@ -41,7 +46,7 @@ class MacKeys {
   };
 
   const std::optional<crypto::MacKey>& get_cached_key(ClientId client) {
-    const session::ClientState& state = context_.state.get_clients()[client.value];
+    const session::ClientState& state = state_.get_clients()[client.value];
     CachedKey& cached = get_or_create(keys_, client);
     if (cached.key_number != state.key_number) {
       cached = {state.key_number, derive_key(state.key)};
@@ -51,10 +56,12 @@ class MacKeys {
 
   std::optional<crypto::MacKey> derive_key(const crypto::PublicKey& client_key) {
     ++key_agreement_count_;
-    return session::derive_mac_key(context_.key, client_key, context_.config.id);
+    return session::derive_mac_key(key_, client_key, config_.id);
   }
 
-  const ReplicaContext& context_;
+  const config::ClusterConfig& config_;
+  const crypto::PrivateKey& key_;
+  const session::StateMachine& state_;
   std::vector<CachedKey> keys_;
   uint64_t key_agreement_count_ = 0;
 };

@@ -12,7 +12,7 @@ class RecentEntriesTest : public sequencer::SequencerTest {
   RecentEntriesTest() {
     // The cache holds 256 records and 320 KiB of payloads.
     config.tuning.checkpoint_interval_bytes = 16 * kKiB;
-    entries = std::make_unique<RecentEntries>(context);
+    entries = std::make_unique<RecentEntries>(config.tuning, state);
   }
 
   void on_entry(const session::EntryRecord& record) override {
