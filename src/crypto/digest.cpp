@@ -3,7 +3,18 @@
 
 #include "crypto/digest.h"
 
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
 namespace fenceline::crypto {
+namespace {
+
+// The byte 0x80 and the message's length in bits, as a big-endian uint64.
+constexpr size_t kMinPaddingBytes = 9;
+constexpr size_t kMaxPaddedBytes = 4 * SHA256_CBLOCK;
+
+}  // namespace
 
 Hasher::Hasher() { SHA256_Init(&context_); }
 
@@ -18,10 +29,35 @@ Digest Hasher::finish() {
   return digest;
 }
 
-Digest compute_digest(ByteView bytes) { return Hasher().update(bytes).finish(); }
+Digest compute_digest(ByteView bytes) { return compute_digest({}, bytes); }
+
+// SHA256_Update and SHA256_Final would copy and erase partial blocks, and compress them singly.
+Digest compute_digest(ByteView prefix, ByteView bytes) {
+  const size_t size = prefix.size() + bytes.size();
+  if (size + kMinPaddingBytes > kMaxPaddedBytes) {
+    return Hasher().update(prefix).update(bytes).finish();
+  }
+  const size_t padded_size = ((size + kMinPaddingBytes - 1) | (SHA256_CBLOCK - 1)) + 1;
+  alignas(SHA256_CBLOCK) std::array<uint8_t, kMaxPaddedBytes + SHA256_CBLOCK> message;
+  uint8_t* padding = std::copy(prefix.begin(), prefix.end(), message.data());
+  padding = std::copy(bytes.begin(), bytes.end(), padding);
+  // The length overwrites any padding beyond these bytes.
+  std::memset(padding, 0, SHA256_CBLOCK);
+  *padding = 0x80;
+  const uint64_t bit_count = __builtin_bswap64(8 * size);
+  std::memcpy(&message[padded_size - sizeof(bit_count)], &bit_count, sizeof(bit_count));
+
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  SHA256_Update(&context, message.data(), padded_size);
+  for (SHA_LONG& word : context.h) {
+    word = __builtin_bswap32(word);
+  }
+  return std::bit_cast<Digest>(context.h);
+}
 
 Digest extend_digest(const Digest& previous, ByteView bytes) {
-  return Hasher().update(previous).update(bytes).finish();
+  return compute_digest(previous, bytes);
 }
 
 }  // namespace fenceline::crypto

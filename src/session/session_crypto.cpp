@@ -33,7 +33,7 @@ crypto::Digest compute_move_digest(const config::ClusterId& cluster, ClientId cl
 crypto::Digest extend_session_digest(const crypto::Digest& previous, const Entry& entry) {
   std::array<uint8_t, sizeof(AssociatedData) + sizeof(EntryKind)> prefix;
   wire::Writer(prefix).write(previous, entry.order_count, entry.kind);
-  return crypto::Hasher().update(prefix).update(entry.payload).finish();
+  return crypto::compute_digest(prefix, entry.payload);
 }
 
 crypto::Secret derive_session_secret(const crypto::Secret& stream_secret,

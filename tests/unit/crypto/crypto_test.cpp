@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include <gtest/gtest.h>
 
 #include "crypto/aead.h"
@@ -14,6 +16,17 @@ const ByteView kMessage = to_byte_view("abc");
 TEST(Digest, MatchesTheSha256TestVector) {
   EXPECT_EQ(encode_hex(compute_digest(kMessage)),
             "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad");
+}
+
+TEST(Digest, ShortMessagesOfEverySizeMatchTheHasher) {
+  Bytes message(300);
+  std::iota(message.begin(), message.end(), 1);
+  for (size_t size = 0; size <= message.size(); ++size) {
+    const ByteView bytes = ByteView(message).first(size);
+    EXPECT_EQ(compute_digest(bytes.first(size / 3), bytes.subspan(size / 3)),
+              Hasher().update(bytes).finish())
+        << size;
+  }
 }
 
 TEST(Signature, IsBoundToKeyDomainAndMessage) {
