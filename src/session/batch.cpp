@@ -5,20 +5,20 @@
 namespace fenceline::session {
 namespace {
 
-// Like count_bundle, and passes each entry to `on_entry`.
-template <typename OnEntry>
+// Like count_bundle. It decodes each entry into the result of `allocate_entry`, because a copy
+// would wait for the stores of the entry's fields.
+template <typename AllocateEntry>
 std::optional<BundleCounts> scan_bundle(const Bundle& bundle, uint32_t replica_count,
-                                        FormatLevel format, const OnEntry& on_entry) {
+                                        FormatLevel format, const AllocateEntry& allocate_entry) {
   size_t entry_count = 0;
   size_t signed_entry_count = 0;
   for (wire::Reader reader(bundle.entries, format); !reader.is_at_end();) {
-    Entry entry;
+    Entry& entry = allocate_entry();
     if (!read_entry(reader, entry)) {
       return std::nullopt;
     }
-    signed_entry_count += has_signature(entry, format) ? 1 : 0;
+    signed_entry_count += entry.kind != EntryKind::kOrders && has_signature(entry, format) ? 1 : 0;
     ++entry_count;
-    on_entry(entry);
   }
   if (bundle.ingress.value >= replica_count || signed_entry_count > kMaxSignedEntriesPerBundle) {
     return std::nullopt;
@@ -29,7 +29,9 @@ std::optional<BundleCounts> scan_bundle(const Bundle& bundle, uint32_t replica_c
 }  // namespace
 
 std::optional<BundleCounts> count_bundle(const Bundle& bundle, uint32_t replica_count) {
-  return scan_bundle(bundle, replica_count, wire::kCurrentFormat, [](const Entry& /*entry*/) {});
+  Entry entry;
+  return scan_bundle(bundle, replica_count, wire::kCurrentFormat,
+                     [&entry]() -> Entry& { return entry; });
 }
 
 bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
@@ -50,7 +52,7 @@ bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {
     }
     const std::optional<BundleCounts> count =
         scan_bundle(bundles_.back(), replica_count, format,
-                    [this](const Entry& entry) { entries_.push_back(entry); });
+                    [this]() -> Entry& { return entries_.emplace_back(); });
     if (!count) {
       return false;
     }

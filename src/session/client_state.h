@@ -15,7 +15,10 @@ struct SessionLease {
   FENCELINE_FIELDS(key, opening_time, anchor_time)
 };
 
-struct ClientState {
+// An entry of orders reads only this prefix of a ClientState: three cache lines.
+inline constexpr size_t kOrderStateBytes = 192;
+
+struct alignas(64) ClientState {
   // Its session field is the client's latest session number.
   EntryReference last_entry;
   crypto::Digest digest{};
@@ -57,5 +60,6 @@ struct ClientState {
                                      : session <= last_entry.session;
   }
 };
+static_assert(offsetof(ClientState, is_session_open) <= kOrderStateBytes);
 
 }  // namespace fenceline::session

@@ -7,15 +7,11 @@ namespace {
 
 static_assert(config::kMaxClientCount <= UINT16_MAX && kMaxEntryPayloadBytes <= UINT16_MAX);
 
-bool is_well_formed(const Entry& entry, FormatLevel format) {
-  if (get_first_format(entry.kind) > format || entry.payload.size() > kMaxEntryPayloadBytes ||
-      (entry.order_count > 0) != (entry.kind == EntryKind::kOrders)) {
-    return false;
-  }
+// It is not inlined, so that read_entry needs no stack frame for an entry of orders.
+[[gnu::noinline]] bool has_valid_statement(const Entry& entry, FormatLevel format) {
   switch (entry.kind) {
     case EntryKind::kOrders:
-      // An order has at least one byte, so the number of slots is bounded by the size of the log.
-      return entry.order_count <= kMaxOrdersPerEntry && entry.order_count <= entry.payload.size();
+      return false;
     case EntryKind::kMove:
       return wire::decode<SessionMove>(entry.payload, format).has_value();
     case EntryKind::kOrderNumberGap:
@@ -37,6 +33,18 @@ bool is_well_formed(const Entry& entry, FormatLevel format) {
   return false;
 }
 
+bool is_well_formed(const Entry& entry, FormatLevel format) {
+  if (get_first_format(entry.kind) > format || entry.payload.size() > kMaxEntryPayloadBytes) {
+    return false;
+  }
+  if (entry.order_count == 0) {
+    return has_valid_statement(entry, format);
+  }
+  // An order has at least one byte, so the number of slots is bounded by the size of the log.
+  return entry.kind == EntryKind::kOrders && entry.order_count <= kMaxOrdersPerEntry &&
+         entry.order_count <= entry.payload.size();
+}
+
 }  // namespace
 
 void write_entry(wire::Writer& writer, const Entry& entry) {
@@ -51,7 +59,7 @@ void append_entry(Bytes& output, const Entry& entry) {
   write_entry(writer, entry);
 }
 
-bool read_entry(wire::Reader& reader, Entry& entry) {
+[[gnu::flatten]] bool read_entry(wire::Reader& reader, Entry& entry) {
   uint16_t client = 0;
   uint16_t payload_size = 0;
   if (!reader.read(entry.kind, client, entry.order_count, payload_size, entry.previous_tag)) {

@@ -30,7 +30,8 @@ crypto::Digest compute_move_digest(const config::ClusterId& cluster, ClientId cl
                                              session, session_nonce, move_number));
 }
 
-crypto::Digest extend_session_digest(const crypto::Digest& previous, const Entry& entry) {
+[[gnu::flatten]] crypto::Digest extend_session_digest(const crypto::Digest& previous,
+                                                      const Entry& entry) {
   std::array<uint8_t, sizeof(AssociatedData) + sizeof(EntryKind)> prefix;
   wire::Writer(prefix).write(previous, entry.order_count, entry.kind);
   return crypto::compute_digest(prefix, entry.payload);
@@ -50,7 +51,8 @@ crypto::Secret derive_order_secret(const crypto::Secret& session_secret, uint32_
              : crypto::derive_secret(session_secret, kOrderSecretDomain, wire::encode(move_number));
 }
 
-AssociatedData make_associated_data(const crypto::Digest& previous_digest, uint16_t order_count) {
+[[gnu::flatten]] AssociatedData make_associated_data(const crypto::Digest& previous_digest,
+                                                     uint16_t order_count) {
   AssociatedData data;
   wire::Writer(data).write(previous_digest, order_count);
   return data;
@@ -121,7 +123,7 @@ std::optional<crypto::MacKey> derive_mac_key(const crypto::PrivateKey& own_key,
   return crypto::MacKey(crypto::derive_secret(*shared_secret, kMacKeyDomain, cluster));
 }
 
-MacInput make_mac_input(const Attestation& attestation, WallTime timestamp) {
+[[gnu::flatten]] MacInput make_mac_input(const Attestation& attestation, WallTime timestamp) {
   static_assert(std::has_unique_object_representations_v<Attestation>);
   MacInput input;
   wire::Writer(input).write(attestation, timestamp);

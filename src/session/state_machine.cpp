@@ -14,7 +14,8 @@
 namespace fenceline::session {
 namespace {
 
-constexpr size_t kPrefetchDistance = 3;
+// In entries. It covers a load from memory at about 150 ns per entry.
+constexpr size_t kPrefetchDistance = 4;
 
 void select_series(ClientState& client, Numbering numbering) {
   if (numbering == Numbering::kRestart) {
@@ -123,6 +124,7 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
     state_.signature_count += decoder_.get_signature_count();
   }
   apply_header(header, observer);
+  prefetched_entry_count_ = 0;
   for (size_t index = 0; index < bundles.size() && is_format_supported(); ++index) {
     if (authenticate_bundle(term, bundles[index])) {
       observer.on_bundle_begin(bundles[index]);
@@ -212,22 +214,23 @@ bool StateMachine::authenticate_bundle(uint64_t term, const Bundle& bundle) {
 
 void StateMachine::apply_entries(ReplicaId ingress, std::span<const Entry> entries,
                                  StateObserver& observer) {
-  for (size_t index = 0; index < entries.size() + kPrefetchDistance; ++index) {
-    if (index < entries.size()) {
-      prefetch_entry(entries[index], observer);
-    }
-    if (index >= kPrefetchDistance && is_format_supported() &&
-        !apply_entry(ingress, entries[index - kPrefetchDistance], observer)) {
+  for (const Entry& entry : entries) {
+    prefetch_entries(&entry - decoder_.get_entries().data() + kPrefetchDistance, observer);
+    if (is_format_supported() && !apply_entry(ingress, entry, observer)) {
       ++skipped_entry_count_;
     }
   }
 }
 
-void StateMachine::prefetch_entry(const Entry& entry, StateObserver& observer) const {
-  if (const ClientState* state = find_client(entry.client)) {
-    prefetch_object(*state);
+void StateMachine::prefetch_entries(size_t end_index, StateObserver& observer) {
+  const std::span<const Entry> entries = decoder_.get_entries();
+  for (; prefetched_entry_count_ < std::min(end_index, entries.size()); ++prefetched_entry_count_) {
+    const ClientId client = entries[prefetched_entry_count_].client;
+    if (const ClientState* state = find_client(client)) {
+      prefetch_bytes(state, kOrderStateBytes);
+    }
+    observer.on_upcoming_entry(client);
   }
-  observer.on_upcoming_entry(entry.client);
 }
 
 bool StateMachine::apply_entry(ReplicaId ingress, const Entry& entry, StateObserver& observer) {

@@ -90,7 +90,8 @@ class StateMachine {
   void apply_header(const BatchHeader& header, StateObserver& observer);
   [[nodiscard]] bool authenticate_bundle(uint64_t term, const Bundle& bundle);
   void apply_entries(ReplicaId ingress, std::span<const Entry> entries, StateObserver& observer);
-  void prefetch_entry(const Entry& entry, StateObserver& observer) const;
+  // Up to `end_index` in the entries of the whole batch.
+  void prefetch_entries(size_t end_index, StateObserver& observer);
   // Each returns false if it skips the entry.
   bool apply_entry(ReplicaId ingress, const Entry& entry, StateObserver& observer);
   bool apply_registry_change(const Entry& entry, StateObserver& observer,
@@ -109,6 +110,7 @@ class StateMachine {
   const config::ClusterConfig& config_;
   LogState state_;
   BatchDecoder decoder_;
+  size_t prefetched_entry_count_ = 0;
   uint64_t skipped_entry_count_ = 0;
 };
 

@@ -77,9 +77,9 @@ void LogGenerator::append_order(ClientId client, Bytes& entries) {
   const client::OrderContent order{text};
   Bytes encoded_order(order.get_encoded_size());
   client::encode_order(order, encoded_order);
-  Bytes payload;
-  client::encrypt_orders(*session.key, session.next_sequence++, session.digest,
-                         {session.next_order_number++, 1, encoded_order}, payload);
+  const client::OrderRun run{session.next_order_number++, 1, encoded_order};
+  Bytes payload(run.get_payload_size());
+  client::encrypt_orders(*session.key, session.next_sequence++, session.digest, run, payload);
   const session::Entry entry{.client = client,
                              .order_count = 1,
                              .previous_tag = session::get_digest_tag(session.digest),
