@@ -45,19 +45,20 @@ TimePoint EntryFinder::poll() {
   return std::min(deadline, retention_.poll());
 }
 
-const session::EntryRecord* EntryFinder::find_record(const Lookup& lookup) const {
-  const session::EntryRecord* record =
+std::optional<session::EntryRecord> EntryFinder::find_record(const Lookup& lookup) const {
+  std::optional<session::EntryRecord> record =
       recent_entries_.find_record(lookup.location, lookup.payload_client);
-  for (size_t index = 0; record == nullptr && index < replay_queues_.size(); ++index) {
+  for (size_t index = 0; !record && index < replay_queues_.size(); ++index) {
     record = replay_queues_[index].find_record(lookup);
   }
   return record;
 }
 
-const session::EntryRecord* EntryFinder::find_recent_record(
+std::optional<session::EntryRecord> EntryFinder::find_recent_record(
     EntryLocation location, std::optional<ClientId> payload_client) {
-  const session::EntryRecord* record = recent_entries_.find_record(location, payload_client);
-  return record != nullptr && retention_.admit_record(*record) ? record : nullptr;
+  std::optional<session::EntryRecord> record =
+      recent_entries_.find_record(location, payload_client);
+  return record && retention_.admit_record(*record) ? record : std::nullopt;
 }
 
 void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
@@ -67,15 +68,14 @@ void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
     std::optional<EntryLocation> next = lookup.location;
     for (size_t record_count = 0; next; ++record_count) {
       lookup.location = *next;
-      const session::EntryRecord* record = find_record(lookup);
-      if (record != nullptr
-              ? !retention_.admit_record(*record)
-              : next->slot < history_.get_last_removed_slot() &&
-                    history_.is_removed_after(std::max<uint64_t>(next->slot, 1) - 1)) {
+      std::optional<session::EntryRecord> record = find_record(lookup);
+      if (record ? !retention_.admit_record(*record)
+                 : next->slot < history_.get_last_removed_slot() &&
+                       history_.is_removed_after(std::max<uint64_t>(next->slot, 1) - 1)) {
         lookup.on_failure(/*is_out_of_retention=*/true);
         break;
       }
-      if (record == nullptr) {
+      if (!record) {
         replay_queues_[next->slot / slots_per_range_ % replay_queues_.size()].add_lookup(
             std::move(lookup));
         break;

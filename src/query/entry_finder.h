@@ -16,14 +16,14 @@ class EntryFinder {
   EntryFinder(const sequencer::ReplicaContext& context, const RecentEntries& recent_entries,
               HistorySource history);
 
-  // Returns null unless the entry is in the cache of recent ones, and retained.
-  [[nodiscard]] const session::EntryRecord* find_recent_record(
+  // Returns nullopt unless the entry is in the cache of recent ones, and retained.
+  [[nodiscard]] std::optional<session::EntryRecord> find_recent_record(
       EntryLocation location, std::optional<ClientId> payload_client);
   void start_lookup(Lookup lookup);
   TimePoint poll();
 
  private:
-  [[nodiscard]] const session::EntryRecord* find_record(const Lookup& lookup) const;
+  [[nodiscard]] std::optional<session::EntryRecord> find_record(const Lookup& lookup) const;
   void run_lookups(std::deque<Lookup>& queue);
 
   const sequencer::ReplicaContext& context_;

@@ -2,13 +2,13 @@
 
 namespace fenceline::query {
 
-const session::EntryRecord* EntryLocation::find_record(
+std::optional<session::EntryRecord> EntryLocation::find_record(
     const EntryCache& cache, std::optional<ClientId> payload_client) const {
-  const session::EntryRecord* record =
+  std::optional<session::EntryRecord> record =
       number != 0 ? cache.find_by_number(number) : cache.find_by_slot(slot);
-  const bool lacks_payload = record != nullptr && record->client == payload_client &&
-                             !cache.has_payload(record->entry.position.number);
-  return lacks_payload ? nullptr : record;
+  const bool lacks_payload =
+      record && record->client == payload_client && !cache.has_payload(*record);
+  return lacks_payload ? std::nullopt : record;
 }
 
 void HistoryReplay::set_target(EntryLocation target, uint64_t last_number) {

@@ -26,8 +26,8 @@ struct EntryLocation {
     return number == 0 ? position.last_slot >= slot
                        : position.number >= number || position.last_slot > slot;
   }
-  // Returns null on a miss. A record of `payload_client` must have its payload.
-  [[nodiscard]] const session::EntryRecord* find_record(
+  // Returns nullopt on a miss. A record of `payload_client` must have its payload.
+  [[nodiscard]] std::optional<session::EntryRecord> find_record(
       const EntryCache& cache, std::optional<ClientId> payload_client = std::nullopt) const;
 };
 

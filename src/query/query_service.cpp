@@ -132,9 +132,10 @@ void QueryService::answer_status(ReplicaId ingress, const sequencer::PeerQuery& 
 void QueryService::answer_from_records(ReplicaId ingress, const sequencer::PeerQuery& query) {
   AnswerBuilder builder(context_.state, query.client, query.query);
   for (size_t record_count = 0; const auto location = builder.get_next_location(); ++record_count) {
-    const session::EntryRecord* record = classes_[query.query_class].finder.find_recent_record(
-        *location, builder.get_payload_client());
-    if (record == nullptr || record_count == size_t{2} * session::kMaxAttestationCount) {
+    std::optional<session::EntryRecord> record =
+        classes_[query.query_class].finder.find_recent_record(*location,
+                                                              builder.get_payload_client());
+    if (!record || record_count == size_t{2} * session::kMaxAttestationCount) {
       start_lookup(ingress, query, *location, std::move(builder));
       return;
     }

@@ -39,6 +39,7 @@ class QueryService {
   // Drops the queued queries of `ingress`, whose process may have ended.
   void on_link_down(ReplicaId ingress);
 
+  void on_upcoming_entry(ClientId client) const { recent_entries_.prefetch_client(client); }
   void on_entry(const session::EntryRecord& record);
   void on_restore();
   // Sets ClientStatus::wall_time. It must precede each poll.

@@ -1,7 +1,5 @@
 #include "query/recent_entries.h"
 
-#include "sequencer/per_client.h"
-
 namespace fenceline::query {
 namespace {
 
@@ -17,23 +15,51 @@ bool is_session_tail(const session::StateMachine& state, const session::EntryRec
          last_entry.sequence - record.entry.sequence < kSessionTailEntryCount;
 }
 
+// Reads wait for up to 8 s in a partition, and a client for 1 s or less before it moves. A shorter
+// checkpoint interval makes replays cheaper, and the cache smaller in proportion.
+CacheCapacity compute_recent_capacity(const config::Tuning& tuning) {
+  constexpr std::chrono::seconds kDefaultAge(10);
+  constexpr size_t kMaxIntervalCount = 14;
+  const uint64_t default_interval = config::Tuning().checkpoint_interval_bytes;
+  const uint64_t interval = std::min(tuning.checkpoint_interval_bytes, default_interval);
+  CacheCapacity capacity = compute_cache_capacity(tuning);
+  capacity.min_age = kDefaultAge * interval / default_interval;
+  capacity.max_bytes = kMaxIntervalCount * interval;
+  return capacity;
+}
+
 }  // namespace
 
 RecentEntries::RecentEntries(const config::Tuning& tuning, const session::StateMachine& state)
     : state_(state),
-      capacity_(compute_cache_capacity(tuning)),
-      cache_(capacity_, [this](const session::EntryRecord& record) {
-        // Beside large orders, a payload leaves the cache long before its record.
-        retain_if_last(record);
-        return is_session_tail(state_, record);
-      }) {}
+      capacity_(compute_recent_capacity(tuning)),
+      cache_(capacity_,
+             {.should_retain_payload =
+                  [this](const session::EntryRecord& record) {
+                    // Beside large orders, a payload is evicted long before its record.
+                    retain_if_last(record);
+                    return is_session_tail(state_, record);
+                  },
+              .on_records_evicted = std::bind_front(&RecentEntries::retain_last_records, this)}) {}
 
 void RecentEntries::append_record(const session::EntryRecord& record) {
-  if (const session::EntryRecord* evicted =
-          cache_.find_by_number(record.entry.position.number - capacity_.record_count)) {
-    retain_if_last(*evicted);
-  }
   cache_.append_record(record);
+  EntryNumbers& numbers = sequencer::get_or_create(last_numbers_, record.client);
+  (record.kind == session::EntryKind::kOrders ? numbers.orders_entry : numbers.other_entry) =
+      record.entry.position.number;
+}
+
+void RecentEntries::retain_last_records(uint64_t first_number, uint64_t end_number) {
+  for (const EntryNumbers& numbers : last_numbers_) {
+    for (const uint64_t number : {numbers.orders_entry, numbers.other_entry}) {
+      if (number - first_number >= end_number - first_number) {
+        continue;
+      }
+      if (const std::optional<session::EntryRecord> record = cache_.find_by_number(number)) {
+        retain_if_last(*record);
+      }
+    }
+  }
 }
 
 void RecentEntries::retain_if_last(const session::EntryRecord& record) {
@@ -44,12 +70,12 @@ void RecentEntries::retain_if_last(const session::EntryRecord& record) {
       retained_records_.contains(number)) {
     return;
   }
-  RetainedNumbers& numbers = sequencer::get_or_create(retained_numbers_, record.client);
+  EntryNumbers& numbers = sequencer::get_or_create(retained_numbers_, record.client);
   if (const auto previous = retained_records_.extract(
           std::exchange(has_orders ? numbers.orders_entry : numbers.other_entry, number))) {
     retained_bytes_ -= previous.mapped().payload.size();
   }
-  if (cache_.has_payload(number) &&
+  if (cache_.has_payload(record) &&
       retained_bytes_ + record.payload.size() <= 2 * capacity_.payload_bytes) {
     retained_bytes_ += record.payload.size();
     RetainedRecord& retained = retained_records_[number] = {record, copy_bytes(record.payload)};
@@ -60,17 +86,19 @@ void RecentEntries::retain_if_last(const session::EntryRecord& record) {
 void RecentEntries::on_restore() {
   cache_.reset(state_.get_entry_count());
   retained_records_.clear();
+  last_numbers_.clear();
   retained_numbers_.clear();
   retained_bytes_ = 0;
 }
 
-const session::EntryRecord* RecentEntries::find_record(
+std::optional<session::EntryRecord> RecentEntries::find_record(
     EntryLocation location, std::optional<ClientId> payload_client) const {
-  if (const session::EntryRecord* record = location.find_record(cache_, payload_client)) {
+  if (std::optional<session::EntryRecord> record = location.find_record(cache_, payload_client)) {
     return record;
   }
   const auto retained = retained_records_.find(location.number);
-  return retained == retained_records_.end() ? nullptr : &retained->second.record;
+  return retained == retained_records_.end() ? std::nullopt
+                                             : std::optional(retained->second.record);
 }
 
 }  // namespace fenceline::query

@@ -71,9 +71,11 @@ void ReplayQueue::start_replay(const Lookup& lookup) {
   } else {
     ++context_.counters.history_replays;
     if (!cache_) {
-      cache_ = std::make_unique<EntryCache>(
-          compute_cache_capacity(context_.config.tuning),
-          [this](const session::EntryRecord& record) { return record.client == payload_client_; });
+      cache_ =
+          std::make_unique<EntryCache>(compute_cache_capacity(context_.config.tuning),
+                                       EvictionHooks{[this](const session::EntryRecord& record) {
+                                         return record.client == payload_client_;
+                                       }});
     }
     payload_client_ = lookup.payload_client;
     replay_ = std::make_unique<Replay>(context_.config, *cache_);
@@ -105,7 +107,7 @@ TimePoint ReplayQueue::advance_replay() {
 }
 
 void ReplayQueue::resume_lookups() {
-  while (!sweep_.empty() && find_record(sweep_.begin()->second) != nullptr) {
+  while (!sweep_.empty() && find_record(sweep_.begin()->second)) {
     resumed_.push_back(std::move(sweep_.extract(sweep_.begin()).mapped()));
   }
 }
@@ -122,7 +124,7 @@ void ReplayQueue::suspend_replay() {
   charge_replay_time();
   cache_expiry_ = context_.host.get_time() + kReplayCacheLifetime;
   is_replaying_ = false;
-  if (Lookup& lookup = sweep_.begin()->second; find_record(lookup) == nullptr) {
+  if (Lookup& lookup = sweep_.begin()->second; !find_record(lookup)) {
     const bool is_out_of_retention = replay_->listener.is_out_of_retention();
     if (!replay_->is_conclusive) {
       lookup.origin = lookup.location;

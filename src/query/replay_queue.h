@@ -40,9 +40,9 @@ class ReplayQueue {
   }
   // Lookups that a replay has reached. It waits until the owner has taken them.
   [[nodiscard]] std::deque<Lookup>& get_resumed_lookups() { return resumed_; }
-  // Returns null unless the last replay has cached the record at `lookup.location`.
-  [[nodiscard]] const session::EntryRecord* find_record(const Lookup& lookup) const {
-    return cache_ ? lookup.location.find_record(*cache_, lookup.payload_client) : nullptr;
+  // Returns nullopt unless the last replay has cached the record at `lookup.location`.
+  [[nodiscard]] std::optional<session::EntryRecord> find_record(const Lookup& lookup) const {
+    return cache_ ? lookup.location.find_record(*cache_, lookup.payload_client) : std::nullopt;
   }
   TimePoint poll() {
     // Every replay has a cache.

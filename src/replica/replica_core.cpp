@@ -457,7 +457,10 @@ void ReplicaCore::on_bundle_begin(const session::Bundle& bundle) {
   bundle_macs_.clear();
 }
 
-void ReplicaCore::on_upcoming_entry(ClientId client) { mac_keys_.prefetch_key(client); }
+void ReplicaCore::on_upcoming_entry(ClientId client) {
+  mac_keys_.prefetch_key(client);
+  query_service_.on_upcoming_entry(client);
+}
 
 void ReplicaCore::on_entry(const session::EntryRecord& record) {
   query_service_.on_entry(record);

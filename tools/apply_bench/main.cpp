@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ctime>
 
-#include <CLI/CLI.hpp>
 #include <fmt/core.h>
+#include <CLI/CLI.hpp>
 
 #include "base/heap.h"
 #include "client/subscriber/stream_decoder.h"
@@ -58,7 +58,10 @@ class Follower final : session::StateObserver {
   [[nodiscard]] session::StateMachine& get_state() { return state_; }
 
  private:
-  void on_upcoming_entry(ClientId client) override { mac_keys_.prefetch_key(client); }
+  void on_upcoming_entry(ClientId client) override {
+    mac_keys_.prefetch_key(client);
+    recent_entries_.prefetch_client(client);
+  }
   void on_entry(const session::EntryRecord& record) override {
     if (has_cache_) {
       recent_entries_.append_record(record);
@@ -148,7 +151,7 @@ Log generate_log(const Options& options, const config::GeneratedCluster& cluster
 
 void run_benchmark(const Options& options, const config::GeneratedCluster& cluster) {
   const Log log = generate_log(options, cluster);
-  reserve_heap(64 * kMiB);
+  reserve_heap(640 * kMiB);
   const auto is_selected = [&](std::string_view name) { return name.starts_with(options.filter); };
   const auto measure_follower = [&](std::string_view name, bool has_macs, bool has_cache) {
     if (is_selected(name)) {

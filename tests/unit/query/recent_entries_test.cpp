@@ -31,10 +31,18 @@ TEST_F(RecentEntriesTest, LastOrderOutlivesTheLargeOrdersOfAnotherClient) {
   const Bytes expected = wire::encode(records.back());
   for (int entry_count = 1; entry_count <= 300; ++entry_count) {
     apply_entries({bob.make_orders()});
-    const session::EntryRecord* record = entries->find_record({3, 1}, kAlice);
-    ASSERT_NE(record, nullptr) << "after " << entry_count << " large entries";
+    const auto record = entries->find_record({3, 1}, kAlice);
+    ASSERT_TRUE(record) << "after " << entry_count << " large entries";
     ASSERT_EQ(wire::encode(*record), expected);
   }
+}
+
+TEST_F(RecentEntriesTest, LastSmallOrderOutlivesItsChunk) {
+  apply_entries({alice.make_move(), alice.make_orders(1, 50), alice.make_orders(1, 50)});
+  const Bytes expected = wire::encode(records.back());
+  apply_entries({bob.make_move(), make_run(bob, 300)});
+  EXPECT_FALSE(entries->find_record({2, 1}, kAlice));
+  EXPECT_EQ(wire::encode(entries->find_record({3, 2}, kAlice).value()), expected);
 }
 
 }  // namespace
