@@ -32,6 +32,10 @@ void Checkpointer::on_restore(const RestorePoint& point) {
   signature_count_ = listener_.get_signature_count();
   history_digest_ = point.checkpoint.history_digest;
   is_interval_complete_ = false;
+  // The restored checkpoint supersedes it.
+  if (unsigned_state_ && unsigned_state_->append_state) {
+    unsigned_state_.reset();
+  }
 }
 
 void Checkpointer::on_batch(ByteView value, uint64_t term) {

@@ -43,7 +43,8 @@ struct Snapshot {
   uint64_t seek_key = 0;
   // For retention by age.
   WallTime timestamp;
-  // Appends the next part of the state as it was at the snapshot. Returns whether more remains.
+  // Appends the next part of the state as it was at the snapshot. Returns whether more remains. It
+  // is not called after the next snapshot or restore.
   std::function<bool(Bytes&)> append_state;
 };
 

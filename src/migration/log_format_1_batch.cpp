@@ -129,7 +129,7 @@ class BatchApplier {
   }
 
   void apply_session_entry(const StoredEntry& entry) {
-    ClientState& client = state_.clients[entry.client.value];
+    ClientState& client = state_.clients.edit_state(entry.client);
     if (entry.kind == StoredKind::kOpenSession) {
       open_session(entry, client);
     }

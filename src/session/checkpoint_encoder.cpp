@@ -7,14 +7,15 @@ namespace fenceline::session {
 namespace {
 
 // About 15 microseconds.
-constexpr size_t kClientsPerPart = 128;
+constexpr size_t kClientsPerPart = 64;
 
 }  // namespace
 
-CheckpointEncoder::CheckpointEncoder(const LogState& state)
-    : format_(state.version), clients_(state.clients) {
+CheckpointEncoder::CheckpointEncoder(LogState& state)
+    : format_(state.version), clients_(&state.clients) {
+  clients_->begin_snapshot();
   Bytes* output = &head_;
-  const Overloaded encode_field{[&](const std::vector<ClientState>& clients) {
+  const Overloaded encode_field{[&](const ClientTable& clients) {
                                   wire::append_encoded(head_,
                                                        static_cast<uint32_t>(clients.size()));
                                   output = &tail_;
@@ -26,20 +27,21 @@ CheckpointEncoder::CheckpointEncoder(const LogState& state)
   migration::append_checkpoint_extension(state, tail_);
 }
 
-bool CheckpointEncoder::append_part(Bytes& output) {
-  if (encoded_count_ == 0) {
-    output.reserve(output.size() + head_.size() + std::span(clients_).size_bytes() + tail_.size());
-    append_bytes(output, head_);
+[[gnu::flatten]] bool CheckpointEncoder::append_part(Bytes& output) {
+  if (!head_.empty()) {
+    output.reserve(output.size() + head_.size() + clients_->size() * sizeof(ClientState) +
+                   tail_.size());
+    append_bytes(output, std::exchange(head_, {}));
   }
-  const size_t end_count = std::min(encoded_count_ + kClientsPerPart, clients_.size());
-  for (; encoded_count_ < end_count; ++encoded_count_) {
-    wire::append_encoded(output, wire::InFormat{format_, clients_[encoded_count_]});
+  for (size_t count = 0; count < kClientsPerPart; ++count) {
+    const ClientState* client = clients_->take_snapshot_state();
+    if (client == nullptr) {
+      append_bytes(output, tail_);
+      return false;
+    }
+    wire::append_encoded(output, wire::InFormat{format_, *client});
   }
-  if (encoded_count_ < clients_.size()) {
-    return true;
-  }
-  append_bytes(output, tail_);
-  return false;
+  return true;
 }
 
 }  // namespace fenceline::session

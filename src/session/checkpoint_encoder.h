@@ -1,5 +1,5 @@
-// Encodes a LogState in short steps, from a copy. All replicas take a checkpoint at the same batch,
-// so the time of a single step would delay every order; copying takes a fifth of it.
+// Encodes a LogState in short steps, from a snapshot of its clients. All replicas take a checkpoint
+// at the same batch, so the time of a single step would delay every order.
 //
 // Thread: that of its owner.
 #pragma once
@@ -10,18 +10,18 @@ namespace fenceline::session {
 
 class CheckpointEncoder {
  public:
-  explicit CheckpointEncoder(const LogState& state);
+  // `state` must outlive the encoder, and not be replaced.
+  explicit CheckpointEncoder(LogState& state);
 
   // Appends the next part of the checkpoint to `output`. Returns whether more remains.
   bool append_part(Bytes& output);
 
  private:
   FormatLevel format_;
-  // The encodings of the fields before and after the clients.
+  // The encodings of the fields before and after the clients. The first part empties `head_`.
   Bytes head_;
   Bytes tail_;
-  std::vector<ClientState> clients_;
-  size_t encoded_count_ = 0;
+  ClientTable* clients_;
 };
 
 }  // namespace fenceline::session

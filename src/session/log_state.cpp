@@ -16,21 +16,22 @@ const config::NodeConfig* find_replacement(const config::SignedRegistryChange& c
 
 void revoke_client(LogState& state, ClientId client, StateObserver& observer) {
   if (client.value < state.clients.size()) {
-    state.clients[client.value].is_registered = false;
+    state.clients.edit_state(client).is_registered = false;
     state.close_session(client, CloseCause::kRevoked, observer);
   }
 }
 
 void add_client(LogState& state, const config::AddClient& action, StateObserver& observer) {
   // A key identifies its client in a handshake, and a member can hand in another's public key.
-  const auto holder = std::ranges::find(state.clients, action.key, &ClientState::key);
+  const std::vector<ClientState>& clients = state.clients.get_states();
+  const auto holder = std::ranges::find(clients, action.key, &ClientState::key);
   if (action.client.value >= config::kMaxClientCount ||
       state.retired_keys.contains_key(action.key) ||
-      (holder != state.clients.end() && holder - state.clients.begin() != action.client.value)) {
+      (holder != clients.end() && holder - clients.begin() != action.client.value)) {
     return;
   }
-  state.clients.resize(std::max<size_t>(state.clients.size(), action.client.value + 1));
-  ClientState& client = state.clients[action.client.value];
+  state.clients.extend_to(action.client);
+  ClientState& client = state.clients.edit_state(action.client);
   if (client.key != action.key) {
     revoke_client(state, action.client, observer);
     client.key = action.key;
@@ -46,7 +47,7 @@ void retire_key(LogState& state, const config::RetireClientKey& action, StateObs
   if (action.replacement) {
     add_client(state, *action.replacement, observer);
   }
-  if (std::ranges::count(state.clients, action.key, &ClientState::key) == 0) {
+  if (std::ranges::count(state.clients.get_states(), action.key, &ClientState::key) == 0) {
     state.retired_keys.add_key(action.key);
   }
 }
@@ -84,7 +85,7 @@ void LogState::enter_format(FormatLevel format) {
 }
 
 void LogState::open_session(ClientId client, StateObserver& observer) {
-  ClientState& state = clients[client.value];
+  ClientState& state = clients.edit_state(client);
   if (state.is_session_open) {
     close_session(client, CloseCause::kSuperseded, observer);
   }
@@ -96,7 +97,7 @@ void LogState::open_session(ClientId client, StateObserver& observer) {
 
 void LogState::append_entry(const Entry& entry, uint64_t session, const crypto::Digest& digest,
                             StateObserver& observer) {
-  ClientState& client = clients[entry.client.value];
+  ClientState& client = clients.edit_state(entry.client);
   last_entry = {last_entry.number + 1, last_entry.last_slot + entry.order_count};
   const bool is_opening = session != client.last_entry.session;
   const EntryRecord record{
@@ -121,7 +122,7 @@ void LogState::append_entry(const Entry& entry, uint64_t session, const crypto::
 }
 
 void LogState::close_session(ClientId client, CloseCause cause, StateObserver& observer) {
-  ClientState& state = clients[client.value];
+  ClientState& state = clients.edit_state(client);
   state.ingress.reset();
   if (const std::optional<SessionLease> lease = std::exchange(state.lease, std::nullopt)) {
     leases.remove_session(lease->key, client);
@@ -138,7 +139,8 @@ void LogState::close_session(ClientId client, CloseCause cause, StateObserver& o
 }
 
 void LogState::close_expired_sessions(StateObserver& observer) {
-  for (const ClientId client : leases.find_expired_sessions(clock.lease_time, clients)) {
+  for (const ClientId client :
+       leases.find_expired_sessions(clock.lease_time, clients.get_states())) {
     close_session(client, CloseCause::kLeaseExpired, observer);
   }
   for (const HandoverTable::Handover& handover :

@@ -4,6 +4,7 @@
 // Thread: that of its owner.
 #pragma once
 
+#include "session/client_table.h"
 #include "session/handover_table.h"
 #include "session/lease_table.h"
 #include "session/log_clock.h"
@@ -26,7 +27,7 @@ struct LogState {
   uint64_t registry_number = 0;
   crypto::Signature last_change_signature{};
   std::vector<config::SignedRegistryChange> node_replacements;
-  std::vector<ClientState> clients;
+  ClientTable clients;
   LeaseTable leases;
   // See config/generation.h.
   uint64_t generation = 0;

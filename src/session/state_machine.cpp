@@ -283,7 +283,7 @@ bool StateMachine::apply_registry_change(const Entry& entry, StateObserver& obse
 }
 
 bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer) {
-  ClientState& client = state_.clients[entry.client.value];
+  ClientState& client = state_.clients.edit_state(entry.client);
   const auto move = wire::decode<SessionMove>(entry.payload, decoder_.get_header().version);
   if (!move || move->number == 0 || move->tokens.size() != get_replica_count()) {
     return false;
@@ -326,7 +326,7 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
 }
 
 bool StateMachine::apply_order_number(const Entry& entry, StateObserver& observer) {
-  ClientState& client = state_.clients[entry.client.value];
+  ClientState& client = state_.clients.edit_state(entry.client);
   const auto statement =
       wire::decode<OrderNumberStatement>(entry.payload, decoder_.get_header().version);
   if (!statement || statement->previous_digest != client.digest ||
@@ -345,7 +345,7 @@ bool StateMachine::apply_order_number(const Entry& entry, StateObserver& observe
 }
 
 bool StateMachine::apply_close(const Entry& entry, StateObserver& observer) {
-  ClientState& client = state_.clients[entry.client.value];
+  ClientState& client = state_.clients.edit_state(entry.client);
   const auto statement = wire::decode<CloseStatement>(entry.payload);
   if (!statement || !verify_close(client.key, client.digest, *statement)) {
     return false;
@@ -359,7 +359,7 @@ bool StateMachine::apply_close(const Entry& entry, StateObserver& observer) {
 }
 
 bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
-  ClientState& client = state_.clients[entry.client.value];
+  ClientState& client = state_.clients.edit_state(entry.client);
   const auto renewal = wire::decode<LeaseRenewal>(entry.payload, decoder_.get_header().version);
   if (!renewal || !client.lease || !verify_renewal(client.lease->key, client.digest, *renewal)) {
     return false;

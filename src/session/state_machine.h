@@ -22,7 +22,9 @@ class StateMachine {
   bool apply_batch(uint64_t term, ByteView batch, StateObserver& observer);
 
   [[nodiscard]] Bytes encode_checkpoint() const;
-  [[nodiscard]] CheckpointEncoder create_encoder() const { return CheckpointEncoder(state_); }
+  // The encoder yields the present state, even after later batches. It must not be used after the
+  // next call of this or of restore_checkpoint.
+  [[nodiscard]] CheckpointEncoder create_encoder() { return CheckpointEncoder(state_); }
   // Replaces the state; an empty `checkpoint` is the state before the first batch. Returns false,
   // and changes nothing, if it is malformed or has an unknown format version.
   [[nodiscard]] bool restore_checkpoint(ByteView checkpoint);
@@ -35,7 +37,9 @@ class StateMachine {
     return client.value < state_.clients.size() ? &state_.clients[client.value] : nullptr;
   }
   // Indexed by client identifier.
-  [[nodiscard]] const std::vector<ClientState>& get_clients() const { return state_.clients; }
+  [[nodiscard]] const std::vector<ClientState>& get_clients() const {
+    return state_.clients.get_states();
+  }
   [[nodiscard]] const RetiredKeys& get_retired_keys() const { return state_.retired_keys; }
   [[nodiscard]] uint64_t get_last_slot() const { return state_.last_entry.last_slot; }
   [[nodiscard]] uint64_t get_entry_count() const { return state_.last_entry.number; }

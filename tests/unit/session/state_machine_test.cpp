@@ -220,6 +220,29 @@ TEST_F(StateMachineTest, RegistryChangesApplyOnceAndInOrder) {
   EXPECT_EQ(state.get_entry_count(), 2U);
 }
 
+TEST_F(StateMachineTest, EncoderYieldsTheStateAtItsCreationWhileBatchesAreApplied) {
+  constexpr ClientId kLastClient{200};
+  const auto add_client = [](uint64_t number, ClientId client) {
+    return make_registry_entry(
+        {number, config::AddClient{client, crypto::PublicKey{static_cast<uint8_t>(number)}}});
+  };
+  apply_entries({add_client(1, kLastClient), alice.make_move(), bob.make_move()});
+  // The second snapshot must not reuse the copies of the first.
+  for (const uint64_t number : {2, 4}) {
+    const Bytes expected = state.encode_checkpoint();
+    CheckpointEncoder encoder = state.create_encoder();
+    apply_entries({alice.make_orders(), alice.make_orders(), alice.make_move()});
+    Bytes checkpoint;
+    ASSERT_TRUE(encoder.append_part(checkpoint));
+    apply_entries({bob.make_orders(), add_client(number, kLastClient),
+                   add_client(number + 1, ClientId{300 + static_cast<uint32_t>(number)})});
+    ASSERT_EQ(state.get_clients()[kLastClient.value].key_number, number);
+    while (encoder.append_part(checkpoint)) {
+    }
+    EXPECT_EQ(checkpoint, expected);
+  }
+}
+
 TEST_F(StateMachineTest, RetiredKeyStaysExcludedForEveryClientAfterACheckpoint) {
   const crypto::PublicKey old_key = get_key(kAlice).get_public_key();
   const crypto::PublicKey new_key{1};
