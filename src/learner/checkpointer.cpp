@@ -8,7 +8,7 @@
 namespace fenceline::learner {
 namespace {
 
-// Hashing or sending this much takes about 20 microseconds.
+// Sending this much takes about 20 microseconds.
 constexpr size_t kBytesPerStep = 32 * kKiB;
 // The node's other requests wait behind this.
 constexpr size_t kMaxTransferBacklogBytes = 8 * kBytesPerStep;
@@ -30,12 +30,10 @@ void Checkpointer::on_restore(const RestorePoint& point) {
   term_ = point.state.term;
   history_bytes_ = point.state.history_bytes;
   signature_count_ = listener_.get_signature_count();
-  history_digest_ = point.checkpoint.history_digest;
+  history_hasher_.restart_at(point.checkpoint.history_digest);
   is_interval_complete_ = false;
   // The restored checkpoint supersedes it.
-  if (unsigned_state_ && unsigned_state_->append_state) {
-    unsigned_state_.reset();
-  }
+  unencoded_state_.reset();
 }
 
 void Checkpointer::on_batch(ByteView value, uint64_t term) {
@@ -49,7 +47,7 @@ void Checkpointer::on_batch(ByteView value, uint64_t term) {
   ++batch_count_;
   term_ = term;
   history_bytes_ += size;
-  history_digest_ = crypto::extend_digest(history_digest_, value);
+  history_hasher_.append_batch(value);
   poll();
 }
 
@@ -83,8 +81,9 @@ void Checkpointer::on_state_request(MemoryNodeId node, const memory::StateReques
 }
 
 bool Checkpointer::continue_work() {
-  const bool is_signing = continue_signing();
-  return continue_transfers() || is_signing;
+  const bool is_encoding = continue_encoding();
+  sign_hashed_states();
+  return continue_transfers() || is_encoding;
 }
 
 bool Checkpointer::continue_transfers() {
@@ -114,53 +113,59 @@ bool Checkpointer::continue_transfers() {
 void Checkpointer::request_trim(const memory::LogPrefix& prefix, const Certificate& certificate) {
   const memory::LogPrefix& decided = memory_.get_decision().position.prefix;
   FENCELINE_CHECK(prefix.epoch == decided.epoch && prefix.length <= decided.length);
-  while (continue_signing()) {
+  while (continue_encoding()) {
   }
+  sign_hashed_states();
   Snapshot snapshot = listener_.create_snapshot();
   Bytes state = wire::encode(CheckpointState{.term = term_, .history_bytes = history_bytes_});
   const memory::Checkpoint checkpoint{.prefix = prefix,
                                       .certificate = wire::encode(certificate),
                                       .batch_count = batch_count_,
-                                      .history_digest = history_digest_,
                                       .seek_key = snapshot.seek_key,
                                       .timestamp = snapshot.timestamp};
-  unsigned_state_ = std::make_unique<UnsignedState>(
-      UnsignedState{checkpoint, std::move(state), std::move(snapshot.append_state)});
+  unencoded_state_ = std::make_unique<UnencodedState>(
+      UnencodedState{checkpoint, history_hasher_.request_digest(), std::move(state),
+                     std::move(snapshot.append_state)});
 }
 
-bool Checkpointer::continue_signing() {
-  if (!unsigned_state_) {
+bool Checkpointer::continue_encoding() {
+  if (!unencoded_state_) {
     return false;
   }
-  auto& [checkpoint, state, append_state, hasher, hashed_size] = *unsigned_state_;
-  if (append_state) {
-    if (append_state(state)) {
-      return true;
-    }
-    append_state = nullptr;
-    const size_t header_size = wire::get_encoded_size(CheckpointState{});
-    wire::Writer(MutableByteView(state).first(header_size).last(sizeof(uint32_t)))
-        .write(static_cast<uint32_t>(state.size() - header_size));
-  }
-  const size_t size = std::min(kBytesPerStep, state.size() - hashed_size);
-  hasher.update(ByteView(state).subspan(hashed_size, size));
-  hashed_size += size;
-  if (hashed_size < state.size()) {
+  auto& [checkpoint, history_digest, state, append_state] = *unencoded_state_;
+  if (append_state(state)) {
     return true;
   }
-  checkpoint.state_digest = hasher.finish();
-  if (states_.size() == memory::kMaxPendingTrims) {
-    states_.pop_front();
-  }
-  states_.push_back({checkpoint.state_digest, std::move(state)});
-  FENCELINE_CHECK(states_.size() <= memory::kMaxPendingTrims);
-
-  RemoteMemory& remote = memory_.get_remote();
-  remote.set_standing_request(memory::TrimRequest{
-      checkpoint, memory::sign_checkpoint(checkpoint, remote.get_config().id, key_)});
-  ++signed_count_;
-  unsigned_state_.reset();
+  const size_t header_size = wire::get_encoded_size(CheckpointState{});
+  wire::Writer(MutableByteView(state).first(header_size).last(sizeof(uint32_t)))
+      .write(static_cast<uint32_t>(state.size() - header_size));
+  auto hash_state = [bytes = std::move(state)]() mutable {
+    return SignedState{crypto::compute_digest(bytes), std::move(bytes)};
+  };
+  unsigned_states_.push_back(
+      {std::move(checkpoint), history_digest,
+       start_background_task(memory_.get_remote().get_host(), std::move(hash_state))});
+  unencoded_state_.reset();
   return false;
+}
+
+void Checkpointer::sign_hashed_states() {
+  for (; unsigned_states_.size() > memory::kMaxPendingTrims ||
+         (!unsigned_states_.empty() && is_ready(unsigned_states_.front().state));
+       unsigned_states_.pop_front()) {
+    auto& [checkpoint, history_digest, state] = unsigned_states_.front();
+    if (states_.size() == memory::kMaxPendingTrims) {
+      states_.pop_front();
+    }
+    checkpoint.state_digest = states_.emplace_back(state.get()).digest;
+    checkpoint.history_digest = history_digest.get();
+    FENCELINE_CHECK(states_.size() <= memory::kMaxPendingTrims);
+
+    RemoteMemory& remote = memory_.get_remote();
+    remote.set_standing_request(memory::TrimRequest{
+        checkpoint, memory::sign_checkpoint(checkpoint, remote.get_config().id, key_)});
+    ++signed_count_;
+  }
 }
 
 }  // namespace fenceline::learner

@@ -33,6 +33,9 @@ struct HostOptions {
   // Implements Host::request_restart.
   std::function<void()> request_restart = [] {};
   wire::LinkFormats link_formats;
+  // Implements Host::run_in_background.
+  std::function<void(const std::function<void()>&)> run_in_background =
+      [](const std::function<void()>& task) { task(); };
 };
 
 class TlsHost final : public wire::Host, LinkObserver, Immovable {
@@ -64,6 +67,9 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void write_log(wire::LogLevel level, std::string_view message) override;
   void connect(Principal peer, const wire::Address& address, const crypto::PublicKey& key) override;
   void disconnect(Principal peer) override;
+  void run_in_background(const std::function<void()>& task) override {
+    options_.run_in_background(task);
+  }
   void request_restart() override { options_.request_restart(); }
   void close_link(wire::LinkId link) override;
   [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;

@@ -76,6 +76,12 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
   FENCELINE_RETURN_IF_ERROR(dialer);
   std::unique_ptr<NodeRuntime> runtime(
       new NodeRuntime(std::move(*loop), std::move(*dialer), config, self, key));
+  if (self.role == Role::kReplica) {
+    auto task_loop = net::EventLoop::create();
+    FENCELINE_RETURN_IF_ERROR(task_loop);
+    runtime->task_thread_.emplace(std::move(*task_loop))
+        .start("background", net::ThreadPriority::kBackground);
+  }
   // Clients that share links, as a gateway's accounts do, need no descriptor of their own.
   const size_t client_count = self.role == Role::kReplica ? config.initial_client_keys.size() : 0;
   if (const Result<> result = net::raise_descriptor_limit(kBaseDescriptorCount + client_count);
@@ -106,7 +112,8 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
                  [this] {
                    is_restart_requested_ = true;
                    stop();
-                 }}),
+                 },
+             .run_in_background = std::bind_front(&NodeRuntime::run_in_background, this)}),
       metrics_requests_(*loop_),
       metrics_server_([this] { return fetch_report(); }),
       signal_notifier_(*loop_,
@@ -129,6 +136,16 @@ NodeRuntime::NodeRuntime(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<n
 NodeRuntime::~NodeRuntime() {
   active_signal_notifier = nullptr;
   active_hangup_notifier = nullptr;
+}
+
+void NodeRuntime::run_in_background(const std::function<void()>& task) {
+  if (!task_thread_) {
+    return task();
+  }
+  task_thread_->get_calls().post([this, task] {
+    task();
+    task_notifier_.notify();
+  });
 }
 
 void NodeRuntime::run(wire::Endpoint& endpoint, const ShutdownHooks& hooks) {

@@ -10,6 +10,7 @@
 #include "config/cluster_config.h"
 #include "monitoring/node_health.h"
 #include "net/event_loop.h"
+#include "net/loop_thread.h"
 #include "net/tls_host.h"
 #include "node/node_log.h"
 
@@ -56,6 +57,7 @@ class NodeRuntime : net::Immovable {
                                     const config::Tuning& tuning);
   // Runs on a thread of the metrics server.
   [[nodiscard]] std::optional<monitoring::HealthReport> fetch_report();
+  void run_in_background(const std::function<void()>& task);
   void log_health_change(const wire::Endpoint& endpoint);
 
   Role role_;
@@ -70,6 +72,9 @@ class NodeRuntime : net::Immovable {
   bool is_restart_requested_ = false;
   net::Notifier signal_notifier_;
   net::Notifier hangup_notifier_;
+  // These serve Host::run_in_background. Only a replica has the thread.
+  net::Notifier task_notifier_{*loop_, [this] { host_.request_poll(); }};
+  std::optional<net::LoopThread> task_thread_;
 };
 
 }  // namespace fenceline::node

@@ -6,6 +6,7 @@
 // calls back into the Endpoint.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -65,6 +66,10 @@ class Host {
   [[nodiscard]] virtual Duration get_receive_delay() const { return {}; }
   // Records a rare event for the operator. Never blocks.
   virtual void write_log(LogLevel level, std::string_view message) = 0;
+
+  // Runs `task`, which must own all that it uses, after all earlier tasks: on another thread, or
+  // within this call. A poll follows each task. The caller bounds their number.
+  virtual void run_in_background(const std::function<void()>& task) { task(); }
 
   // Asks a replica's host to close all links and replace the core by a new one, after this round.
   virtual void request_restart() {}

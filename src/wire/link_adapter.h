@@ -24,6 +24,9 @@ class LinkAdapter : public Host, public Endpoint {
   void connect(Principal peer, const Address& address, const crypto::PublicKey& key) override {
     host_.connect(peer, address, key);
   }
+  void run_in_background(const std::function<void()>& task) override {
+    host_.run_in_background(task);
+  }
   void request_restart() override { host_.request_restart(); }
   void disconnect(Principal peer) override { host_.disconnect(peer); }
   void close_link(LinkId link) override { host_.close_link(link); }

@@ -163,6 +163,7 @@ void run_benchmark(const Options& options, const config::GeneratedCluster& clust
     }
   };
   if (is_selected("history digest")) {
+    // A replica computes this on another thread.
     crypto::Digest digest{};
     measure_log("history digest", options, log,
                 [&](ByteView batch) { digest = crypto::extend_digest(digest, batch); });

@@ -219,6 +219,27 @@ TEST_F(Follower, SignsACheckpointWheneverTheSignaturesFillAnInterval) {
   EXPECT_EQ(batch_counts, (std::vector<uint64_t>{4, 8}));
 }
 
+TEST_F(Follower, SignsEachCheckpointOnceTheBackgroundTasksHaveItsDigests) {
+  listener.signatures_per_byte = learner::kSignaturesPerCheckpoint / 2;
+  std::ignore = host.take_sent<memory::TrimRequest>(learner::get_memory_link(0));
+  host.should_defer_tasks = true;
+  const learner::ScriptedLog extended = first_log.add_batches("xy");
+  receive_from_all_nodes(memory::LogReport{extended.get_run(first_log.get_length()), {}});
+  EXPECT_TRUE(host.take_sent<memory::TrimRequest>(learner::get_memory_link(0)).empty());
+
+  host.run_deferred_tasks();
+  receive_from_all_nodes(memory::LogReport{extended.get_run(extended.get_length()), {}});
+  const auto requests = host.take_sent<memory::TrimRequest>(learner::get_memory_link(0));
+  ASSERT_EQ(requests.size(), 2U);
+  EXPECT_EQ(requests[0].checkpoint.batch_count, 3U);
+  crypto::Digest expected{};
+  for (const ByteView value : extended.get_registers(1).get_slice(0, 4)) {
+    expected = crypto::extend_digest(expected, value);
+  }
+  EXPECT_EQ(requests[1].checkpoint.batch_count, 4U);
+  EXPECT_EQ(requests[1].checkpoint.history_digest, expected);
+}
+
 TEST_F(Follower, SignsACheckpointAtADecidedOpeningAndServesItsState) {
   const learner::ScriptedLog next_log = first_log.open_next({1, 1}, 2, "bc").add_batches("bcd");
   receive_from_all_nodes(memory::LogReport{next_log.get_run(), {}});

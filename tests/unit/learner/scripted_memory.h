@@ -81,10 +81,21 @@ class RecordingHost final : public wire::Host {
     return received_byte_count;
   }
 
+  void run_in_background(const std::function<void()>& task) override {
+    should_defer_tasks ? deferred_tasks_.push_back(task) : task();
+  }
+  void run_deferred_tasks() {
+    for (const std::function<void()>& task : std::exchange(deferred_tasks_, {})) {
+      task();
+    }
+  }
+
   uint64_t received_byte_count = 0;
+  bool should_defer_tasks = false;
 
  private:
   TimePoint now_;
+  std::vector<std::function<void()>> deferred_tasks_;
   std::vector<std::pair<wire::LinkId, Bytes>> frames_;
   std::vector<wire::LinkId> closed_links_;
 };

@@ -301,7 +301,10 @@ TEST(CheckpointEncoder, EncodesTheStateAsItWasAtConstruction) {
     }
     const Bytes expected = wire::encode(state);
     CheckpointEncoder encoder(state);
-    state = {};
+    state.generation = 8;
+    for (ClientId client; client.value < client_count; client.value += 2) {
+      state.clients.edit_state(client) = {};
+    }
     Bytes encoded;
     while (encoder.append_part(encoded)) {
     }
