@@ -32,15 +32,15 @@ void handle_signal(int signal_number) {
   errno = saved_errno;
 }
 
-// A node's buffers hold a few checkpoint intervals.
+// A node's buffers hold a few checkpoint intervals, and a replica's cache of entries up to 14.
 size_t estimate_heap_bytes(const config::Tuning& tuning, Role role) {
-  const size_t interval_count = role == Role::kReplica ? 10 : 3;
+  const size_t interval_count = role == Role::kReplica ? 20 : 3;
   return interval_count *
          std::min(tuning.checkpoint_interval_bytes, config::Tuning().checkpoint_interval_bytes);
 }
 
 size_t estimate_io_heap_bytes(const config::Tuning& tuning) {
-  return estimate_heap_bytes(tuning, Role::kReplica) / 40;
+  return estimate_heap_bytes(tuning, Role::kReplica) / 80;
 }
 
 size_t choose_handshake_thread_count() {
