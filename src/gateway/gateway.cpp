@@ -55,7 +55,7 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
       gateway->authenticator_.open_port(PortKind::kOrder, {*listen_host, options.order_port}));
   FENCELINE_RETURN_IF_ERROR(
       gateway->authenticator_.open_port(PortKind::kFeed, {*listen_host, options.feed_port}));
-  FENCELINE_RETURN_IF_ERROR(gateway->start_index(options, config->tuning.busy_poll));
+  FENCELINE_RETURN_IF_ERROR(gateway->start_index(options));
   FENCELINE_RETURN_IF_ERROR(gateway->start_feed());
   FENCELINE_RETURN_IF_ERROR(gateway->start_workers(
       options.thread_count > 0
@@ -92,7 +92,7 @@ Gateway::~Gateway() {
   }
 }
 
-Result<> Gateway::start_index(const GatewayOptions& options, Duration busy_poll) {
+Result<> Gateway::start_index(const GatewayOptions& options) {
   const MessageRule& rule = service_.message_rule;
   const Result<crypto::PrivateKey> stream_key = config::load_key(directory_, kSubscriberPrincipal);
   if (!stream_key && rule.engine_ids.empty()) {
@@ -108,11 +108,10 @@ Result<> Gateway::start_index(const GatewayOptions& options, Duration busy_poll)
   const std::string file_name =
       fmt::format("index-{}-{}.sqlite", kIndexFormatVersion,
                   SessionNames(service_.cluster_id, StreamKind::kCombined, rule).format_name(0));
-  Result<std::unique_ptr<StreamIndex>> index =
-      StreamIndex::create(service_.cluster,
-                          {index_directory / file_name,
-                           options.max_index_gigabytes * uint64_t{1'000'000'000}, rule, busy_poll},
-                          service_.write_log);
+  Result<std::unique_ptr<StreamIndex>> index = StreamIndex::create(
+      service_.cluster,
+      {index_directory / file_name, options.max_index_gigabytes * uint64_t{1'000'000'000}, rule},
+      service_.write_log);
   FENCELINE_RETURN_IF_ERROR(index);
   index_ = std::move(*index);
   service_.index = index_.get();

@@ -53,7 +53,7 @@ class Gateway {
  private:
   Gateway(std::filesystem::path directory, Service service, Logins logins, Poller poller);
 
-  [[nodiscard]] Result<> start_index(const GatewayOptions& options, Duration busy_poll);
+  [[nodiscard]] Result<> start_index(const GatewayOptions& options);
   [[nodiscard]] Result<> start_feed();
   [[nodiscard]] Result<> start_workers(size_t count_per_port, Duration busy_poll);
   void assign_worker(AuthenticatedSocket socket);

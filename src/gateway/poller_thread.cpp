@@ -1,6 +1,5 @@
 #include "gateway/poller_thread.h"
 
-#include <poll.h>
 #include <pthread.h>
 
 #include "base/heap.h"
@@ -32,13 +31,6 @@ void PollerThread::post_task(Task task) {
     tasks_.push_back(std::move(task));
   }
   poller_.wake_up();
-}
-
-void PollerThread::sleep_if_idle(std::chrono::nanoseconds duration) {
-  pollfd request{.fd = poller_.get_descriptor(), .events = POLLIN};
-  if (::poll(&request, 1, /*timeout=*/0) == 0) {
-    std::this_thread::sleep_for(std::min(duration, poller_.get_timeout()));
-  }
 }
 
 void PollerThread::run_tasks() {

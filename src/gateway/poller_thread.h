@@ -26,8 +26,6 @@ class PollerThread {
   // Runs the tasks that were posted before the call, and joins the thread.
   void stop();
   void post_task(Task task);
-  // For `finish_round`. Unless the Poller has work, sleeps for `duration` despite any new event.
-  void sleep_if_idle(std::chrono::nanoseconds duration);
 
   [[nodiscard]] Poller& get_poller() { return poller_; }
 

@@ -17,9 +17,6 @@ constexpr std::chrono::seconds kRetryInterval(1);
 constexpr std::chrono::seconds kFileReadTimeout(10);
 // The index catches up at least this often, and is not ready if that takes longer.
 constexpr std::chrono::seconds kMaxLag(1);
-// Without engine messages no member waits for the index, so it reads a busy log at this interval.
-// In between it waits on no socket, which spares the memory nodes a wake-up for every batch.
-constexpr std::chrono::milliseconds kLazyReadInterval(1);
 
 }  // namespace
 
@@ -28,8 +25,7 @@ Result<std::unique_ptr<StreamIndex>> StreamIndex::create(const Cluster& cluster,
                                                          LogWriter write_log) {
   Result<FileDescriptor> lock = lock_index_directory(options.path.parent_path());
   FENCELINE_RETURN_IF_ERROR(lock);
-  Result<Poller> log_poller =
-      Poller::create(options.rule.engine_ids.empty() ? Duration::zero() : options.busy_poll);
+  Result<Poller> log_poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(log_poller);
   Result<Poller> file_poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(file_poller);
@@ -80,9 +76,7 @@ void StreamIndex::finish_round() {
     return;
   }
   const uint64_t next_slot = table_.get_state().next_slot;
-  const bool has_advanced =
-      last_slot_.exchange(next_slot - 1, std::memory_order_relaxed) != next_slot - 1;
-  if (has_advanced) {
+  if (last_slot_.exchange(next_slot - 1, std::memory_order_relaxed) != next_slot - 1) {
     last_progress_time_ = now;
   }
   if (const uint64_t batch_count = subscriber_->get_applied_batch_count();
@@ -104,9 +98,6 @@ void StreamIndex::finish_round() {
       (now >= store_time_ || table_.get_unstored_bytes() >= kMaxUnstoredBytes)) {
     store_update();
     subscriber_->resume_delivery();
-  }
-  if (has_advanced && is_ready_ && options_.rule.engine_ids.empty()) {
-    log_thread_.sleep_if_idle(kLazyReadInterval);
   }
 }
 

@@ -23,8 +23,6 @@ struct IndexOptions {
   std::filesystem::path path;
   uint64_t max_bytes = 0;
   MessageRule rule;
-  // For the thread that follows the log, if `rule` has engines.
-  Duration busy_poll{};
 };
 
 class StreamIndex {
