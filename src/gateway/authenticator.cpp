@@ -28,6 +28,11 @@ Result<> Authenticator::open_port(PortKind port, const wire::Address& address) {
                    sizeof(no_timeout)) != 0) {
     return make_system_error("cannot clear TCP_USER_TIMEOUT");
   }
+  const int is_enabled = 1;
+  if (::setsockopt(listener->get(), SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled)) !=
+      0) {
+    return make_system_error("cannot set SO_TIMESTAMPNS");
+  }
   listeners_[port] = std::move(*listener);
   return poller_.watch_descriptor(listeners_[port].get(), {.is_readable = true},
                                   [this, port](DescriptorEvents) { accept_connection(port); });

@@ -40,6 +40,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                worker.service.cluster,
                worker.service.index,
                *worker.service.feed,
+               worker.latency_monitor,
                socket_,
                std::move(socket.login),
                request_.sequence_number,
@@ -47,6 +48,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                schedule_update,
                std::move(post_update)},
       pending_login_(socket.pending_login),
+      account_counters_(std::move(socket.account_counters)),
       deadline_(Clock::now() + kOpeningTimeout) {
   if (!request_.session_name.empty() && !context_.requested_generation) {
     reject_login(kProtocolError, "request session names from Login Accepted only, or a blank one");
@@ -61,6 +63,9 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
 
 void Connection::handle_socket_event() {
   if (state_ == State::kOpen && !socket_.has_failed()) {
+    if (socket_.has_new_input() && port_ == PortKind::kOrder) {
+      worker_.latency_monitor.record_read(socket_.get_arrival_time());
+    }
     receive_messages();
   }
   if (state_ != State::kOpen || !socket_.is_idle()) {
@@ -185,6 +190,9 @@ void Connection::answer_login() {
     }
     state_ = State::kOpen;
     ++worker_.counters.accepted_logins;
+    if (account_counters_) {
+      ++account_counters_->logins;
+    }
     write_log(LogLevel::kInfo,
               fmt::format("logged in at sequence number {}", start->sequence_number));
   }
@@ -210,6 +218,8 @@ void Connection::receive_messages() {
         return;
       }
       ++worker_.counters.orders;
+      ++account_counters_->orders;
+      account_counters_->order_bytes += packet->payload.size();
     } else if (!is_ignorable(packet->type)) {
       return begin_draining(kProtocolError, fmt::format("unexpected packet type 0x{:02x}",
                                                         static_cast<uint8_t>(packet->type)));

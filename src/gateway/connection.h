@@ -9,6 +9,7 @@
 
 #include <memory>
 
+#include "gateway/account_metrics.h"
 #include "gateway/counters.h"
 #include "gateway/log.h"
 #include "gateway/pending_logins.h"
@@ -32,6 +33,7 @@ struct Service {
 struct WorkerContext {
   const Service& service;
   Poller& poller;
+  LatencyMonitor latency_monitor{service.write_log};
   PendingLogins pending_logins;
   Counters counters;
 };
@@ -43,6 +45,8 @@ struct AuthenticatedSocket {
   PortKind port;
   LoginRequest request;
   Login login;
+  // Set by the Gateway for PortKind::kOrder.
+  std::shared_ptr<AccountCounters> account_counters;
   // Set by the Worker for PortKind::kOrder.
   std::optional<PendingLogins::Entry> pending_login;
 };
@@ -98,6 +102,8 @@ class Connection {
   SessionNames session_names_;
   SessionContext context_;
   std::optional<PendingLogins::Entry> pending_login_;
+  // Null on the feed port.
+  std::shared_ptr<AccountCounters> account_counters_;
   std::unique_ptr<Session> session_;
   State state_ = State::kOpening;
   // Ends kOpening, and the time in which kDraining still sends orders.

@@ -143,6 +143,9 @@ void Gateway::assign_worker(AuthenticatedSocket socket) {
   const size_t index = socket.port == PortKind::kOrder
                            ? hash * count_per_port >> 32
                            : count_per_port + feed_login_count_++ % count_per_port;
+  if (socket.port == PortKind::kOrder) {
+    socket.account_counters = account_metrics_.get_or_create_counters(socket.request.username);
+  }
   workers_[index]->add_connection(std::move(socket));
 }
 
@@ -173,6 +176,7 @@ void Gateway::reload_logins() {
                               "the logins are unchanged: " + logins.error().message);
   }
   logins_ = std::move(*logins);
+  account_metrics_.remove_other_accounts(logins_.accounts);
   const auto snapshot = std::make_shared<const Logins>(logins_);
   for (const std::unique_ptr<Worker>& worker : workers_) {
     worker->visit_connections(
@@ -243,7 +247,7 @@ std::string_view Gateway::find_health_problem() const {
              : "the index lacks messages.first_slot; run copy-gateway-index on another gateway";
 }
 
-monitoring::HealthReport Gateway::make_health_report() const {
+monitoring::HealthReport Gateway::make_health_report() {
   const std::string_view problem = find_health_problem();
   Metrics metrics;
   net::collect_process_metrics(metrics);
@@ -258,6 +262,13 @@ monitoring::HealthReport Gateway::make_health_report() const {
   metrics.add_counter("gateway_orders_total", sum_counter(&Counters::orders));
   metrics.add_counter("gateway_heartbeat_timeouts_total",
                       sum_counter(&Counters::heartbeat_timeouts));
+  LatencyHistograms latencies;
+  for (const std::unique_ptr<Worker>& worker : workers_) {
+    worker->get_latency_monitor().add_samples_to(latencies);
+  }
+  latencies.read_delay.collect_metrics("gateway_read_delay_microseconds", metrics);
+  latencies.order_latency.collect_metrics("gateway_order_latency_microseconds", metrics);
+  account_metrics_.collect_metrics(Clock::now(), metrics);
   if (index_) {
     metrics.add_gauge("gateway_index_ready", index_->is_ready() ? 1 : 0);
     metrics.add_gauge("gateway_index_slot", index_->get_last_slot());

@@ -60,7 +60,7 @@ class Gateway {
   [[nodiscard]] uint64_t sum_counter(std::atomic<uint64_t> Counters::*counter) const;
   // Empty if the gateway is healthy.
   [[nodiscard]] std::string_view find_health_problem() const;
-  [[nodiscard]] monitoring::HealthReport make_health_report() const;
+  [[nodiscard]] monitoring::HealthReport make_health_report();
 
   std::filesystem::path directory_;
   Service service_;
@@ -69,6 +69,7 @@ class Gateway {
   std::atomic<bool> has_feeds_ = true;
   std::atomic<bool> has_accounts_ = false;
   std::atomic<TimePoint> last_poll_time_ = std::chrono::steady_clock::now();
+  AccountMetrics account_metrics_;
   Poller poller_;
   // Declared before the workers, whose sessions hold its permits.
   std::unique_ptr<SharedFeed> feed_;

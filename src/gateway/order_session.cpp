@@ -51,6 +51,10 @@ void OrderSession::handle_ready(uint64_t last_order_number) {
 }
 
 void OrderSession::update_state() {
+  if (timed_order_ && timed_order_->is_committed) {
+    context_.latency_monitor.record_acknowledgment(timed_order_->arrival_time);
+    timed_order_.reset();
+  }
   if (!count_reader_) {
     return IndexedSession::update_state();
   }
@@ -91,6 +95,9 @@ void OrderSession::handle_unknown_order_count() {
 
 void OrderSession::handle_outcome(const OrderOutcome& outcome) {
   if (outcome.status == OrderStatus::kCommitted) {
+    if (timed_order_ && timed_order_->number == outcome.order_number) {
+      timed_order_->is_committed = true;
+    }
     on_committed(outcome);
     context_.schedule_update();
   } else {
@@ -111,6 +118,9 @@ bool OrderSession::receive_message(std::string_view payload) {
   const Result<uint64_t> order_number = client_->submit(payload);
   if (!order_number && order_number.error().code != ErrorCode::kBackPressure) {
     set_public_error(order_number.error());
+  }
+  if (order_number && !timed_order_) {
+    timed_order_ = {*order_number, context_.socket.get_arrival_time()};
   }
   return order_number.has_value();
 }

@@ -41,6 +41,14 @@ class OrderSession : public IndexedSession {
   void handle_outcome(const OrderOutcome& outcome);
   void handle_close(const Error& error);
 
+  struct TimedOrder {
+    uint64_t number = 0;
+    WallTime arrival_time;
+    bool is_committed = false;
+  };
+
+  // The first order after the acknowledgment of the previous timed one.
+  std::optional<TimedOrder> timed_order_;
   bool is_close_requested_ = false;
   // If the last order is unreadable: the highest number that it can have, and a reader that gets
   // the exact one from the index.

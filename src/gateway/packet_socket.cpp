@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstring>
+#include <span>
 
 #include "base/bytes.h"
 
@@ -23,6 +25,26 @@ int poll_socket(int socket, short events) {
   return request.revents;
 }
 
+// Like recv. If it returns data, it sets `arrival_time`, by default to the present.
+ssize_t receive_with_timestamp(int socket, std::span<char> buffer, WallTime& arrival_time) {
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(socket, &message, 0);
+  const cmsghdr* header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
+  if (header != nullptr && header->cmsg_type == SCM_TIMESTAMPNS) {
+    timespec time{};
+    std::memcpy(&time, CMSG_DATA(header), sizeof(time));
+    arrival_time = WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  } else if (size > 0) {
+    arrival_time = std::chrono::system_clock::now();
+  }
+  return size;
+}
+
 }  // namespace
 
 PacketSocket::PacketSocket(Poller& poller, DetachedSocket socket, std::function<void()> on_event)
@@ -34,6 +56,7 @@ PacketSocket::PacketSocket(Poller& poller, DetachedSocket socket, std::function<
           receive_input();
         }
         on_event();
+        has_new_input_ = false;
       });
 }
 
@@ -93,8 +116,9 @@ bool PacketSocket::has_peer_closed() const { return poll_socket(socket_.get(), P
 
 bool PacketSocket::receive_input() {
   std::array<char, 64 * kKiB> buffer;
-  const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  const ssize_t size = receive_with_timestamp(socket_.get(), buffer, arrival_time_);
   if (size > 0) {
+    has_new_input_ = true;
     input_.erase(0, std::exchange(input_offset_, 0)).append(buffer.data(), size);
     last_receive_time_ = std::chrono::steady_clock::now();
   } else if (size == 0) {
@@ -109,6 +133,7 @@ bool PacketSocket::receive_unreported_input() {
   const bool has_read_all = receive_input();
   // Linux returns the data that preceded a reset before it returns the error.
   has_failed_ |= (poll_socket(socket_.get(), 0) & POLLERR) != 0;
+  has_new_input_ = false;
   return has_read_all;
 }
 
@@ -142,6 +167,9 @@ void PacketSocket::flush_output(TimePoint now) {
                                   .is_writable = has_output() || was_output_full};
   if (interest.is_readable != interest_.is_readable ||
       interest.is_writable != interest_.is_writable) {
+    if (!interest_.is_readable) {
+      read_start_time_ = std::chrono::system_clock::now();
+    }
     interest_ = interest;
     poller_.set_interest(socket_.get(), interest);
   }

@@ -72,6 +72,13 @@ class PacketSocket {
   // Like has_input_ended, but it asks the kernel, so it also sees past data that is not yet read.
   [[nodiscard]] bool has_peer_closed() const;
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  // Whether the poll that runs `on_event` has read data.
+  [[nodiscard]] bool has_new_input() const { return has_new_input_; }
+  // When the kernel got the last data that was read, or when this side resumed reading if that is
+  // later. The socket needs SO_TIMESTAMPNS.
+  [[nodiscard]] WallTime get_arrival_time() const {
+    return std::max(arrival_time_, read_start_time_);
+  }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
 
@@ -90,8 +97,11 @@ class PacketSocket {
   DescriptorEvents interest_{.is_readable = true};
   TimePoint close_deadline_ = kNoDeadline;
   bool is_output_shut_down_ = false;
+  bool has_new_input_ = false;
   bool has_input_ended_ = false;
   bool has_failed_ = false;
+  WallTime arrival_time_;
+  WallTime read_start_time_;
   TimePoint last_receive_time_ = std::chrono::steady_clock::now();
   TimePoint last_send_time_ = last_receive_time_;
 };

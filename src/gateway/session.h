@@ -7,6 +7,7 @@
 
 #include "fenceline/cluster.h"
 #include "fenceline/subscriber_types.h"
+#include "gateway/latency_monitor.h"
 #include "gateway/logins.h"
 #include "gateway/packet_socket.h"
 #include "gateway/stream_reader.h"
@@ -23,6 +24,7 @@ struct SessionContext {
   // Null in a gateway without the stream key.
   StreamIndex* index;
   SharedFeed& feed;
+  LatencyMonitor& latency_monitor;
   PacketSocket& socket;
   Login login;
   // From the Login Request.

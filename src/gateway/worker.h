@@ -22,8 +22,11 @@ class Worker {
   // Joins the thread. Other threads can still post updates, which have no effect.
   void stop() { thread_.stop(); }
 
-  // The next two are thread-safe.
+  // The next three are thread-safe.
   [[nodiscard]] const Counters& get_counters() const { return context_.counters; }
+  [[nodiscard]] const LatencyMonitor& get_latency_monitor() const {
+    return context_.latency_monitor;
+  }
   [[nodiscard]] TimePoint get_last_round_time() const { return last_round_time_; }
 
  private:

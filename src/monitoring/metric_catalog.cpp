@@ -146,6 +146,9 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"waiting", "1 while the node waits for its peers after a restart."},
     {"watches", "Readers that follow the log."},
     // Gateways.
+    {"gateway_account_logins_total", "Accepted logins of the busiest accounts."},
+    {"gateway_account_order_bytes_total", "Bytes of the orders of the busiest accounts."},
+    {"gateway_account_orders_total", "Orders of the busiest accounts."},
     {"gateway_connections",
      "Authenticated connections, including those that are opening or closing."},
     {"gateway_healthy", "1 if /health answers 200."},
@@ -153,7 +156,11 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"gateway_index_ready", "1 unless the replay index is catching up or has failed."},
     {"gateway_index_slot", "Last slot in the replay index."},
     {"gateway_logins_total", "Answered logins, by result."},
+    {"gateway_order_latency_microseconds",
+     "From an order's arrival to its acknowledgment, for one order of each account at a time."},
     {"gateway_orders_total", "Orders taken from members."},
+    {"gateway_read_delay_microseconds",
+     "From the arrival of a member's data until the gateway reads it."},
 });
 
 }  // namespace

@@ -1,28 +1,6 @@
 #include "sequencer/counters.h"
 
-#include <algorithm>
-
 namespace fenceline::sequencer {
-
-void LatencyHistogram::record_sample(Duration latency) {
-  const uint64_t microseconds = latency / std::chrono::microseconds(1);
-  const auto* bound =
-      std::lower_bound(kBoundsMicroseconds.begin(), kBoundsMicroseconds.end(), microseconds);
-  ++bucket_counts_[bound - kBoundsMicroseconds.begin()];
-  sum_microseconds_ += microseconds;
-}
-
-void LatencyHistogram::collect_metrics(const std::string& name, Metrics& metrics) const {
-  uint64_t cumulative_count = 0;
-  for (size_t index = 0; index < bucket_counts_.size(); ++index) {
-    cumulative_count += bucket_counts_[index];
-    const std::string bound =
-        index < kBoundsMicroseconds.size() ? std::to_string(kBoundsMicroseconds[index]) : "+Inf";
-    metrics.samples.push_back(
-        {name, MetricKind::kHistogramBucket, {"le", bound}, cumulative_count});
-  }
-  metrics.samples.push_back({name, MetricKind::kHistogramSum, {}, sum_microseconds_});
-}
 
 void Counters::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("decided_orders_total", fast_path_orders, {"path", "fast"});
