@@ -47,6 +47,7 @@ Result<> run_gateway(const gateway::GatewayOptions& options) {
   while (!is_stop_requested) {
     (*gateway)->poll();
     if (is_reload_requested.exchange(false)) {
+      (*gateway)->reload_certificate();
       (*gateway)->reload_logins();
     }
   }
@@ -92,10 +93,21 @@ void add_gateway_command(CLI::App& app) {
       ->required();
   parser
       .add_option("--listen-host", options.listen_host,
-                  "Address to listen on; beyond loopback it needs --allow-plaintext")
+                  "Address to listen on; beyond loopback it needs TLS or --allow-plaintext")
       ->capture_default_str();
-  parser.add_flag("--allow-plaintext", options.is_plaintext_allowed,
-                  "Let passwords and orders cross the network unencrypted");
+  CLI::Option* certificate = parser
+                                 .add_option("--tls-cert", options.tls_files.certificate_path,
+                                             "PEM certificate chain; both ports then require TLS")
+                                 ->check(CLI::ExistingFile);
+  CLI::Option* key =
+      parser.add_option("--tls-key", options.tls_files.key_path, "PEM key of that certificate")
+          ->check(CLI::ExistingFile);
+  certificate->needs(key);
+  key->needs(certificate);
+  parser
+      .add_flag("--allow-plaintext", options.is_plaintext_allowed,
+                "Let passwords and orders cross the network unencrypted")
+      ->excludes(certificate);
   add_integer_option(parser, "--metrics-port", options.metrics_port, 1, UINT16_MAX,
                      "HTTP port of /metrics and /health");
   parser.add_option("--metrics-host", options.metrics_host, "Address of the HTTP port")

@@ -2,4 +2,4 @@ pkg_check_modules(index_libraries REQUIRED IMPORTED_TARGET GLOBAL libxxhash sqli
 
 fenceline_add_module(gateway
   DEPENDS fenceline_client fenceline_config fenceline_monitoring fenceline_net absl::flat_hash_map
-          PkgConfig::index_libraries)
+          OpenSSL::SSL PkgConfig::index_libraries)

@@ -82,11 +82,20 @@ Authenticator::NewConnection::NewConnection(Authenticator& owner, ConnectionId i
                                             FileDescriptor socket, std::string peer_address)
     : owner_(owner),
       port_(port),
-      socket_(owner.poller_, {std::move(socket)},
-              [&owner, id] { owner.connections_.schedule_update(id); }),
+      socket_(
+          owner.poller_,
+          {.descriptor = std::move(socket),
+           .tls = owner.tls_context_ ? std::make_unique<TlsCodec>(owner.tls_context_) : nullptr},
+          [&owner, id] { owner.connections_.schedule_update(id); }),
       peer_address_(std::move(peer_address)) {}
 
 bool Authenticator::NewConnection::process_events(TimePoint now) {
+  if (const std::optional<std::string> error = socket_.get_tls_error()) {
+    if (state_ != State::kRejected) {
+      record_rejection({}, *error);
+    }
+    return false;
+  }
   if (state_ == State::kAwaitingRequest) {
     state_ = read_request(now);
   }
@@ -125,7 +134,13 @@ Authenticator::NewConnection::State Authenticator::NewConnection::read_request(T
     }
     return State::kAwaitingCheck;
   }
-  return State::kAwaitingRequest;
+  if (can_precede_login(socket_.get_input())) {
+    return State::kAwaitingRequest;
+  }
+  reject_login({}, is_tls_handshake(socket_.get_input())
+                       ? "the peer speaks TLS, and this gateway has no --tls-cert"
+                       : "the peer does not speak SoupBinTCP");
+  return State::kRejected;
 }
 
 Authenticator::NewConnection::State Authenticator::NewConnection::check_password(TimePoint now) {
@@ -151,11 +166,16 @@ LoginThrottle::Key Authenticator::NewConnection::make_throttle_key() const {
 }
 
 void Authenticator::NewConnection::reject_login(std::string_view username, std::string_view cause) {
+  record_rejection(username, cause);
+  socket_.queue_rejection(kNotAuthorized, cause);
+}
+
+void Authenticator::NewConnection::record_rejection(std::string_view username,
+                                                    std::string_view cause) {
   ++owner_.counters_.invalid_logins;
   owner_.write_log_(LogLevel::kWarning,
                     fmt::format("\"{}\" from {}: login rejected: {}",
                                 absl::CHexEscape(std::string(username)), peer_address_, cause));
-  socket_.queue_rejection(kNotAuthorized, cause);
 }
 
 }  // namespace fenceline::gateway

@@ -1,5 +1,5 @@
-// Accepts connections on both ports and checks their Login Request, so that no unauthenticated peer
-// reaches a thread that serves members.
+// Accepts connections on both ports, runs their TLS handshakes and checks their Login Requests, so
+// that no handshake and no unauthenticated peer reaches a thread that serves members.
 //
 // Limit: the descriptor limit; further connections wait in the listen queue.
 // Thread: that of its Poller.
@@ -26,6 +26,8 @@ class Authenticator {
 
   // `address` is numeric.
   [[nodiscard]] Result<> open_port(PortKind port, const wire::Address& address);
+  // For the connections that it accepts from now on. Null selects plaintext.
+  void set_tls_context(TlsContext context) { tls_context_ = std::move(context); }
   // Also drops the connections that are not yet authenticated.
   void close_ports();
   // Runs after every poll.
@@ -47,6 +49,7 @@ class Authenticator {
     [[nodiscard]] State check_password(TimePoint now);
     [[nodiscard]] LoginThrottle::Key make_throttle_key() const;
     void reject_login(std::string_view username, std::string_view cause);
+    void record_rejection(std::string_view username, std::string_view cause);
 
     Authenticator& owner_;
     PortKind port_;
@@ -66,6 +69,7 @@ class Authenticator {
   const Logins& logins_;
   LogWriter write_log_;
   std::function<void(AuthenticatedSocket)> on_authenticated_;
+  TlsContext tls_context_;
   std::map<PortKind, FileDescriptor> listeners_;
   // When to accept again after the descriptors ran out.
   TimePoint resume_time_ = kNoDeadline;

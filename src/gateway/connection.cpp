@@ -302,7 +302,7 @@ void Connection::check_peer(TimePoint now) {
   if (socket_.has_failed()) {
     // A reset can follow a Logout Request.
     discard_input();
-    begin_closing(kDisconnected, "the connection failed");
+    begin_closing(kDisconnected, socket_.get_tls_error().value_or("the connection failed"));
   } else if (state_ != State::kOpening && !is_awaiting_answers &&
              socket_.is_silent_since(now - timeout)) {
     const std::string text =

@@ -22,10 +22,11 @@ Result<std::string> resolve_listen_host(const GatewayOptions& options) {
   const Result<net::SocketAddress> address =
       net::resolve_address({options.listen_host, options.order_port});
   FENCELINE_RETURN_IF_ERROR(address);
-  if (!address->is_loopback() && !options.is_plaintext_allowed) {
+  if (!address->is_loopback() && options.tls_files.certificate_path.empty() &&
+      !options.is_plaintext_allowed) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--listen-host {} is not a loopback address, and SoupBinTCP sends passwords "
-                      "and orders unencrypted; listen on loopback behind a TLS proxy, or pass "
+                      "and orders unencrypted; pass --tls-cert and --tls-key, or "
                       "--allow-plaintext on a private network",
                       options.listen_host);
   }
@@ -38,6 +39,8 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
                                                  LogWriter write_log) {
   const Result<std::string> listen_host = resolve_listen_host(options);
   FENCELINE_RETURN_IF_ERROR(listen_host);
+  const Result<TlsContext> tls_context = load_tls_context(options.tls_files);
+  FENCELINE_RETURN_IF_ERROR(tls_context);
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kMinDescriptorCount));
   const Result<config::ClusterConfig> config = config::load_config(options.directory);
   FENCELINE_RETURN_IF_ERROR(config);
@@ -48,9 +51,10 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   Result<Poller> poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(poller);
 
-  std::unique_ptr<Gateway> gateway(new Gateway(
-      options.directory, {*cluster, config->id, logins->message_rule, std::move(write_log)},
-      *logins, std::move(*poller)));
+  std::unique_ptr<Gateway> gateway(
+      new Gateway(options, {*cluster, config->id, logins->message_rule, std::move(write_log)},
+                  *logins, std::move(*poller)));
+  gateway->authenticator_.set_tls_context(*tls_context);
   FENCELINE_RETURN_IF_ERROR(
       gateway->authenticator_.open_port(PortKind::kOrder, {*listen_host, options.order_port}));
   FENCELINE_RETURN_IF_ERROR(
@@ -74,8 +78,9 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   return gateway;
 }
 
-Gateway::Gateway(std::filesystem::path directory, Service service, Logins logins, Poller poller)
-    : directory_(std::move(directory)),
+Gateway::Gateway(const GatewayOptions& options, Service service, Logins logins, Poller poller)
+    : directory_(options.directory),
+      tls_files_(options.tls_files),
       service_(std::move(service)),
       logins_(std::move(logins)),
       poller_(std::move(poller)),
@@ -184,6 +189,17 @@ void Gateway::reload_logins() {
   }
   service_.write_log(LogLevel::kInfo, fmt::format("reloaded {} accounts and {} feed logins",
                                                   logins_.accounts.size(), logins_.feeds.size()));
+}
+
+void Gateway::reload_certificate() {
+  const Result<TlsContext> context = load_tls_context(tls_files_);
+  if (!context) {
+    service_.write_log(LogLevel::kError,
+                       "the certificate is unchanged: " + context.error().message);
+  } else if (*context) {
+    authenticator_.set_tls_context(*context);
+    service_.write_log(LogLevel::kInfo, "reloaded the certificate");
+  }
 }
 
 void Gateway::shut_down() {

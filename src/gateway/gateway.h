@@ -19,8 +19,10 @@ namespace fenceline::gateway {
 struct GatewayOptions {
   std::filesystem::path directory;
   std::string listen_host = "127.0.0.1";
-  // Permits a `listen_host` beyond loopback. It is off because passwords and orders are then
-  // readable on the network; set it only on a private one.
+  // For both ports.
+  TlsFiles tls_files;
+  // Permits a `listen_host` beyond loopback without TLS. It is off because passwords and orders are
+  // then readable on the network; set it only on a private one.
   bool is_plaintext_allowed = false;
   uint16_t order_port = 0;
   uint16_t feed_port = 0;
@@ -46,12 +48,15 @@ class Gateway {
   // Reads gateway.toml again, and ends the connections of changed and removed logins. If the file
   // is invalid, it logs the error and changes nothing.
   void reload_logins();
+  // Reads the TLS files again, for new connections. If they are invalid, it logs the error and
+  // changes nothing.
+  void reload_certificate();
   // Closes the ports, and hands over all sessions. In an outage it leaves the sessions to their
   // leases.
   void shut_down();
 
  private:
-  Gateway(std::filesystem::path directory, Service service, Logins logins, Poller poller);
+  Gateway(const GatewayOptions& options, Service service, Logins logins, Poller poller);
 
   [[nodiscard]] Result<> start_index(const GatewayOptions& options);
   [[nodiscard]] Result<> start_feed();
@@ -63,6 +68,7 @@ class Gateway {
   [[nodiscard]] monitoring::HealthReport make_health_report();
 
   std::filesystem::path directory_;
+  TlsFiles tls_files_;
   Service service_;
   Logins logins_;
   // For the thread of the metrics server.

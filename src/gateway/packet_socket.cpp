@@ -48,7 +48,10 @@ ssize_t receive_with_timestamp(int socket, std::span<char> buffer, WallTime& arr
 }  // namespace
 
 PacketSocket::PacketSocket(Poller& poller, DetachedSocket socket, std::function<void()> on_event)
-    : poller_(poller), socket_(std::move(socket.descriptor)), input_(std::move(socket.input)) {
+    : poller_(poller),
+      socket_(std::move(socket.descriptor)),
+      tls_(std::move(socket.tls)),
+      input_(std::move(socket.input)) {
   has_failed_ = !poller_.watch_descriptor(
       socket_.get(), interest_, [this, on_event = std::move(on_event)](DescriptorEvents events) {
         has_failed_ |= events.has_error;
@@ -58,13 +61,14 @@ PacketSocket::PacketSocket(Poller& poller, DetachedSocket socket, std::function<
         on_event();
         has_new_input_ = false;
       });
+  copy_tls_state();
 }
 
 PacketSocket::~PacketSocket() { poller_.unwatch_descriptor(socket_.get()); }
 
 DetachedSocket PacketSocket::detach_socket() {
   poller_.unwatch_descriptor(socket_.get());
-  return {std::move(socket_), input_.substr(input_offset_)};
+  return {std::move(socket_), input_.substr(input_offset_), std::move(tls_)};
 }
 
 void PacketSocket::discard_input() {
@@ -82,7 +86,8 @@ EarlyInput PacketSocket::read_early_input() {
     }
     consume_packet(*packet);
   }
-  return has_read_all && get_input_size() == 0 ? EarlyInput::kNoOrder : EarlyInput::kIncomplete;
+  const bool has_partial_packet = get_input_size() > 0 || (tls_ && tls_->has_partial_record());
+  return has_read_all && !has_partial_packet ? EarlyInput::kNoOrder : EarlyInput::kIncomplete;
 }
 
 void PacketSocket::queue_rejection(std::string_view reason_code, std::string_view cause) {
@@ -104,22 +109,28 @@ bool PacketSocket::is_silent_since(TimePoint time) {
   return last_receive_time_ <= time;
 }
 
-std::optional<Packet> PacketSocket::peek_packet() const {
-  return parse_packet(std::string_view(input_).substr(input_offset_));
-}
+std::optional<Packet> PacketSocket::peek_packet() const { return parse_packet(get_input()); }
 
 bool PacketSocket::is_output_full() const { return output_.size() >= kBufferLimitBytes; }
 
 bool PacketSocket::is_input_full() const { return get_input_size() >= kBufferLimitBytes; }
 
-bool PacketSocket::has_peer_closed() const { return poll_socket(socket_.get(), POLLRDHUP) != 0; }
+bool PacketSocket::has_peer_closed() const {
+  return has_input_ended_ || has_failed_ || poll_socket(socket_.get(), POLLRDHUP) != 0;
+}
 
 bool PacketSocket::receive_input() {
   std::array<char, 64 * kKiB> buffer;
   const ssize_t size = receive_with_timestamp(socket_.get(), buffer, arrival_time_);
   if (size > 0) {
     has_new_input_ = true;
-    input_.erase(0, std::exchange(input_offset_, 0)).append(buffer.data(), size);
+    input_.erase(0, std::exchange(input_offset_, 0));
+    if (tls_) {
+      tls_->decrypt_input(std::string_view(buffer.data(), size), input_);
+      copy_tls_state();
+    } else {
+      input_.append(buffer.data(), size);
+    }
     last_receive_time_ = std::chrono::steady_clock::now();
   } else if (size == 0) {
     has_input_ended_ = true;
@@ -127,6 +138,33 @@ bool PacketSocket::receive_input() {
     has_failed_ = true;
   }
   return size < std::ssize(buffer);
+}
+
+void PacketSocket::copy_tls_state() {
+  if (!tls_) {
+    return;
+  }
+  has_input_ended_ |= tls_->has_input_ended();
+  if (tls_->get_error() && !std::exchange(has_failed_, true)) {
+    // The alert tells the peer the cause.
+    send_output();
+  }
+}
+
+bool PacketSocket::send_output() {
+  if (tls_ && tls_->get_output().empty()) {
+    tls_->encrypt_output(output_);
+    output_.clear();
+    has_failed_ |= tls_->get_error().has_value();
+  }
+  std::string& bytes = tls_ ? tls_->get_output() : output_;
+  const ssize_t size = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size >= 0) {
+    bytes.erase(0, size);
+  } else if (errno != EAGAIN) {
+    has_failed_ = true;
+  }
+  return size >= 0;
 }
 
 bool PacketSocket::receive_unreported_input() {
@@ -149,14 +187,8 @@ void PacketSocket::flush_output(TimePoint now) {
   }
   // A producer that stopped at a full buffer needs another round, even if all of it is sent now.
   const bool was_output_full = is_output_full();
-  if (has_output()) {
-    const ssize_t size = ::send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
-    if (size >= 0) {
-      output_.erase(0, size);
-      last_send_time_ = now;
-    } else if (errno != EAGAIN) {
-      has_failed_ = true;
-    }
+  if (has_output() && send_output()) {
+    last_send_time_ = now;
   }
   if (is_input_full() && (!has_output() || last_send_time_ == now)) {
     // The peer's heartbeats are waiting behind data that this side declines to read, so it counts
@@ -182,6 +214,10 @@ bool PacketSocket::continue_closing(TimePoint now) {
   close_deadline_ = std::min(close_deadline_, now + kCloseTimeout);
   discard_input();
   flush_output(now);
+  if (tls_ && !has_output() && !std::exchange(is_tls_closed_, true)) {
+    tls_->close_output();
+    flush_output(now);
+  }
   if (!has_output() && !std::exchange(is_output_shut_down_, true)) {
     ::shutdown(socket_.get(), SHUT_WR);
   }

@@ -1,4 +1,4 @@
-// A non-blocking TCP socket that carries SoupBinTCP packets.
+// A non-blocking TCP socket that carries SoupBinTCP packets, in plaintext or in TLS.
 //
 // Both buffers are bounded: the socket stops reading while its input is full, and producers stop
 // while is_output_full(). Thread: that of its Poller.
@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "fenceline/poller.h"
 #include "gateway/soupbintcp.h"
+#include "gateway/tls_codec.h"
 
 namespace fenceline::gateway {
 
@@ -17,6 +18,8 @@ namespace fenceline::gateway {
 struct DetachedSocket {
   FileDescriptor descriptor;
   std::string input;
+  // Null for plaintext.
+  std::unique_ptr<TlsCodec> tls;
 };
 
 // What a member has sent between its Login Request and Login Accepted.
@@ -41,6 +44,10 @@ class PacketSocket {
 
   // The oldest unconsumed packet; valid until the next poll.
   [[nodiscard]] std::optional<Packet> peek_packet() const;
+  // All unconsumed input, which can end inside a packet.
+  [[nodiscard]] std::string_view get_input() const {
+    return std::string_view(input_).substr(input_offset_);
+  }
   void consume_packet(const Packet& packet) { input_offset_ += packet.encoded_size; }
   void discard_input();
   // Reads from the kernel first, and consumes the heartbeats and Debug packets.
@@ -62,7 +69,9 @@ class PacketSocket {
   // Reads pending input first, since this process may have been the one that paused.
   [[nodiscard]] bool is_silent_since(TimePoint time);
 
-  [[nodiscard]] bool has_output() const { return !output_.empty(); }
+  [[nodiscard]] bool has_output() const {
+    return !output_.empty() || (tls_ && !tls_->get_output().empty());
+  }
   // Both buffers are empty and the connection is intact, so flush_output would do nothing.
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] bool is_output_full() const;
@@ -72,6 +81,10 @@ class PacketSocket {
   // Like has_input_ended, but it asks the kernel, so it also sees past data that is not yet read.
   [[nodiscard]] bool has_peer_closed() const;
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  // Set if TLS is why the socket has failed.
+  [[nodiscard]] std::optional<std::string> get_tls_error() const {
+    return tls_ ? tls_->get_error() : std::nullopt;
+  }
   // Whether the poll that runs `on_event` has read data.
   [[nodiscard]] bool has_new_input() const { return has_new_input_; }
   // When the kernel got the last data that was read, or when this side resumed reading if that is
@@ -87,15 +100,21 @@ class PacketSocket {
   bool receive_input();
   // The same outside a poll, which would have reported a reset.
   bool receive_unreported_input();
+  void copy_tls_state();
+  // Returns whether the kernel accepted anything.
+  bool send_output();
   [[nodiscard]] size_t get_input_size() const { return input_.size() - input_offset_; }
 
   Poller& poller_;
   FileDescriptor socket_;
+  std::unique_ptr<TlsCodec> tls_;
+  // Both are plaintext.
   std::string input_;
-  size_t input_offset_ = 0;
   std::string output_;
+  size_t input_offset_ = 0;
   DescriptorEvents interest_{.is_readable = true};
   TimePoint close_deadline_ = kNoDeadline;
+  bool is_tls_closed_ = false;
   bool is_output_shut_down_ = false;
   bool has_new_input_ = false;
   bool has_input_ended_ = false;

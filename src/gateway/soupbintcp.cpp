@@ -40,6 +40,16 @@ std::optional<Packet> parse_packet(std::string_view input) {
   return packet;
 }
 
+bool can_precede_login(std::string_view input) {
+  if (input.size() <= kLengthBytes) {
+    return true;
+  }
+  const auto type = static_cast<PacketType>(input[kLengthBytes]);
+  const bool is_short = input[0] == 0;
+  return type == PacketType::kDebug ||
+         (is_short && (type == PacketType::kLoginRequest || type == PacketType::kClientHeartbeat));
+}
+
 std::string_view skip_packets(std::string_view packets, uint64_t packet_count) {
   for (; packet_count > 0; --packet_count) {
     const std::optional<Packet> packet = parse_packet(packets);

@@ -66,6 +66,9 @@ struct LoginRequest {
 
 // Returns the packet at the start of `input`, or nullopt if it is incomplete.
 [[nodiscard]] std::optional<Packet> parse_packet(std::string_view input);
+// False if the packet at the start of `input`, complete or not, is no Login Request, heartbeat or
+// Debug packet. Three bytes suffice, so a peer with another protocol is recognized at once.
+[[nodiscard]] bool can_precede_login(std::string_view input);
 // The rest of `packets`, which holds at least `packet_count` complete packets.
 [[nodiscard]] std::string_view skip_packets(std::string_view packets, uint64_t packet_count);
 // Accepts the 3.00 and the 4.10 layout, with padding on either side of each field.

@@ -136,7 +136,11 @@ INSTANTIATE_TEST_SUITE_P(
         "addAndRemoveMembersWithoutRestart", "exportValidMetricsAndFollowOutageInHealth",
         "throttleWrongPasswords", "useOneDescriptorPerMember", "keepLocalPathsInTheLog",
         "replayTenMembersAndAnswerTheirNewOrders", "tradeDuringFourUnfinishedFeedReplays",
-        "runCommandsOfUnitFileAndLogEachConnection"),
+        "runCommandsOfUnitFileAndLogEachConnection", "attributeDelayToPausedGateway",
+        "serveStockClientThroughOpensslWithBothTlsVersions",
+        "reloadCertificateWithoutEndingConnections", "nameTheInvalidTlsFile",
+        "closePeersWithAnotherProtocol", "rejectEarlyOrderInPartialTlsRecord",
+        "answerOrdersBeforeCloseNotify"),
     get_scenario_name);
 
 }  // namespace

@@ -120,8 +120,7 @@ export function formatLogin({
 }
 
 // A connection that records each packet as its type and payload.
-export async function connectRaw(port) {
-  const socket = net.connect({ host, port, noDelay: true });
+export function recordPackets(socket) {
   const connection = { socket, packets: [], isClosed: false };
   let input = Buffer.alloc(0);
   socket.on('data', (chunk) => {
@@ -133,7 +132,12 @@ export async function connectRaw(port) {
     }
   });
   socket.on('close', () => (connection.isClosed = true));
-  await once(socket, 'connect');
+  return connection;
+}
+
+export async function connectRaw(port) {
+  const connection = recordPackets(net.connect({ host, port, noDelay: true }));
+  await once(connection.socket, 'connect');
   return connection;
 }
 

@@ -4,9 +4,9 @@ import { execFileSync } from 'node:child_process';
 import { cpSync, readdirSync, readFileSync, rmSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import {
-  account, directory, editLogins, endOutage, formatUsername, listNumbers, logIn, logInAndOut, ports,
-  program, runCommand, sendOrders, startGateway, startOutage, startProcess, waitForIndex,
-  waitForMessages, waitUntil,
+  account, connectRaw, directory, editLogins, endOutage, formatLogin, formatPacket, formatUsername,
+  listNumbers, logIn, logInAndOut, ports, program, runCommand, sendOrders, startGateway, startOutage,
+  startProcess, waitForIndex, waitForMessages, waitUntil,
 } from './fixture.js';
 
 async function reloadLogins(gateway, transform, expectedLogText) {
@@ -74,6 +74,33 @@ export default {
     await waitForHealth(503);
     endOutage();
     await waitForHealth(200);
+  },
+
+  async attributeDelayToPausedGateway() {
+    const username = 'A"\\}';
+    editLogins((text) => text.replace(/"C00001"\npassword = ".*"/, `'${username}'\npassword = "SECRET"`));
+    const gateway = await startGateway(0, ['--metrics-port', ports.at(-1)]);
+    const { socket, packets } = await connectRaw(gateway.orderPort);
+    socket.write(formatLogin({ username: username.toLowerCase(), password: 'SECRET' }));
+    await waitUntil(() => packets[0]?.startsWith('A'));
+    gateway.child.kill('SIGSTOP');
+    await waitUntil(() => readdirSync(`/proc/${gateway.child.pid}/task`).every(
+      (id) => readFileSync(`/proc/${gateway.child.pid}/task/${id}/stat`, 'utf8').includes(') T ')));
+    socket.write(formatPacket('U', 'order'));
+    await sleep(300);
+    gateway.child.kill('SIGCONT');
+    await waitUntil(() => packets.some((packet) => packet[0] === 'S'));
+    await waitUntil(() => /waited \d{3,} ms for this gateway/.test(gateway.log));
+    const metrics = await (await fetch(`http://127.0.0.1:${ports.at(-1)}/metrics`)).text();
+    execFileSync('promtool', ['check', 'metrics'], { input: metrics });
+    const label = `{account=${JSON.stringify(username)}}`;
+    for (const sample of [
+      `account_logins_total${label} 1`, `account_orders_total${label} 1`, `account_order_bytes_total${label} 5`,
+      ...['read_delay', 'order_latency'].flatMap(
+        (name) => [`${name}_seconds_bucket{le="0.2"} 0`, `${name}_seconds_count 1`]),
+    ]) {
+      assert(metrics.includes(`\nfenceline_gateway_${sample}\n`), `${sample} in ${metrics}`);
+    }
   },
 
   // Only the unit's ports and cluster directory are replaced.

@@ -4,10 +4,11 @@ import messageScenarios from './message_scenarios.js';
 import operationScenarios from './operation_scenarios.js';
 import protocolScenarios from './protocol_scenarios.js';
 import replayScenarios from './replay_scenarios.js';
+import tlsScenarios from './tls_scenarios.js';
 
 const scenarios = {
   ...disconnectScenarios, ...messageScenarios, ...operationScenarios, ...protocolScenarios,
-  ...replayScenarios,
+  ...replayScenarios, ...tlsScenarios,
 };
 await scenarios[process.argv[3]]();
 process.exit(0);
