@@ -158,6 +158,7 @@ void Gateway::poll() {
   poller_.poll(kTickInterval);
   const TimePoint now = Clock::now();
   last_poll_time_ = now;
+  core_avoidance_.update_affinity(now);
   authenticator_.update_connections(now);
   has_feeds_ = !logins_.feeds.empty();
   has_accounts_ = !logins_.accounts.empty();

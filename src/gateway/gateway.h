@@ -7,6 +7,7 @@
 // worker.
 #pragma once
 
+#include "base/core_claim.h"
 #include "gateway/authenticator.h"
 #include "gateway/cluster_probe.h"
 #include "gateway/shared_feed.h"
@@ -76,6 +77,8 @@ class Gateway {
   std::atomic<bool> has_accounts_ = false;
   std::atomic<TimePoint> last_poll_time_ = std::chrono::steady_clock::now();
   AccountMetrics account_metrics_;
+  // Keeps the handshakes off the cores of the order workers.
+  CoreAvoidance core_avoidance_;
   Poller poller_;
   // Declared before the workers, whose sessions hold its permits.
   std::unique_ptr<SharedFeed> feed_;

@@ -2,18 +2,23 @@
 
 #include <pthread.h>
 
+#include "base/core_claim.h"
 #include "base/heap.h"
 
 namespace fenceline::gateway {
 
-void PollerThread::start(const char* name, Task finish_round, size_t heap_bytes) {
+void PollerThread::start(const char* name, Task finish_round, ThreadOptions options) {
   thread_ = std::jthread(
-      [this, heap_bytes, finish_round = std::move(finish_round)](const std::stop_token& token) {
+      [this, options, finish_round = std::move(finish_round)](const std::stop_token& token) {
         const std::stop_callback wake_up(token, [this] { poller_.wake_up(); });
-        if (heap_bytes > 0) {
-          reserve_heap(heap_bytes);
+        if (options.heap_bytes > 0) {
+          reserve_heap(options.heap_bytes);
         }
+        CoreAvoidance core_avoidance;
         while (!token.stop_requested()) {
+          if (!options.is_polling) {
+            core_avoidance.update_affinity(std::chrono::steady_clock::now());
+          }
           poller_.poll(kTickInterval);
           run_tasks();
           finish_round();

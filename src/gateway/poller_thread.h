@@ -15,6 +15,13 @@ namespace fenceline::gateway {
 // The resolution of heartbeats and timeouts.
 inline constexpr std::chrono::milliseconds kTickInterval(50);
 
+struct ThreadOptions {
+  size_t heap_bytes = 0;
+  // Whether the Poller spins. Other threads leave the cores of those that do, where each of their
+  // rounds would delay orders.
+  bool is_polling = false;
+};
+
 class PollerThread {
  public:
   using Task = std::function<void()>;
@@ -22,7 +29,7 @@ class PollerThread {
   explicit PollerThread(Poller poller) : poller_(std::move(poller)) {}
 
   // `finish_round` runs after every poll and its tasks, so at least every kTickInterval.
-  void start(const char* name, Task finish_round, size_t heap_bytes = 0);
+  void start(const char* name, Task finish_round, ThreadOptions options = {});
   // Runs the tasks that were posted before the call, and joins the thread.
   void stop();
   void post_task(Task task);

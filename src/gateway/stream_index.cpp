@@ -48,8 +48,8 @@ StreamIndex::StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_
     continue_storing();
     last_file_round_time_ = Clock::now();
   });
-  log_thread_.start(
-      "index-log", [this] { finish_round(); }, kMaxUnstoredBytes + kMaxUnstoredBytes / 2);
+  log_thread_.start("index-log", [this] { finish_round(); },
+                    {.heap_bytes = kMaxUnstoredBytes + kMaxUnstoredBytes / 2});
 }
 
 StreamIndex::~StreamIndex() {

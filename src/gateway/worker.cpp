@@ -18,9 +18,8 @@ constexpr size_t kOrderHeapBytes = 16 * kMiB;
 Worker::Worker(const Service& service, Poller poller, PortKind port)
     : thread_(std::move(poller)), context_{service, thread_.get_poller()} {
   const bool takes_orders = port == PortKind::kOrder;
-  thread_.start(
-      takes_orders ? "order-worker" : "feed-worker", [this] { finish_round(); },
-      takes_orders ? kOrderHeapBytes : 0);
+  thread_.start(takes_orders ? "order-worker" : "feed-worker", [this] { finish_round(); },
+                {.heap_bytes = takes_orders ? kOrderHeapBytes : 0, .is_polling = takes_orders});
 }
 
 void Worker::add_connection(AuthenticatedSocket socket) {
