@@ -32,6 +32,8 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Feed logins behind the shared buffer](gateway-feed-history.md)
 - [Serving messages after retention has run](gateway-index-copy.md)
 - [Which login owns an account](gateway-logins.md)
+- [A bound on concurrent password guesses](gateway-password-guesses.md)
+- [TLS at the gateway](gateway-tls.md)
 - [The gateway](gateway.md)
 - [One definition of health](health.md)
 - [Keeping RSS flat across failovers](heap-growth.md)

@@ -72,6 +72,8 @@ void Authenticator::set_accepting(bool is_accepting) {
 
 void Authenticator::update_connections(TimePoint now) {
   connections_.update_connections(now);
+  guess_limiter_.run_checks(now);
+  connections_.update_connections(now);
   if (now >= resume_time_) {
     resume_time_ = kNoDeadline;
     set_accepting(true);
@@ -81,6 +83,7 @@ void Authenticator::update_connections(TimePoint now) {
 Authenticator::NewConnection::NewConnection(Authenticator& owner, ConnectionId id, PortKind port,
                                             FileDescriptor socket, std::string peer_address)
     : owner_(owner),
+      id_(id),
       port_(port),
       socket_(
           owner.poller_,
@@ -99,8 +102,8 @@ bool Authenticator::NewConnection::process_events(TimePoint now) {
   if (state_ == State::kAwaitingRequest) {
     state_ = read_request(now);
   }
-  if (state_ == State::kAwaitingCheck && now >= check_time_) {
-    state_ = check_password(now);
+  if (state_ == State::kDelayed && now >= check_time_) {
+    request_check();
   }
   if (state_ == State::kPassedOn) {
     return false;
@@ -111,7 +114,7 @@ bool Authenticator::NewConnection::process_events(TimePoint now) {
   // Stops the reads at a full input.
   socket_.flush_output(now);
   return !socket_.has_input_ended() && !socket_.has_failed() &&
-         (state_ == State::kAwaitingCheck || now < deadline_);
+         (state_ != State::kAwaitingRequest || now < deadline_);
 }
 
 Authenticator::NewConnection::State Authenticator::NewConnection::read_request(TimePoint now) {
@@ -132,7 +135,7 @@ Authenticator::NewConnection::State Authenticator::NewConnection::read_request(T
     if (owner_.throttle_.is_throttled(make_throttle_key(), now)) {
       check_time_ = now + LoginThrottle::kAnswerDelay;
     }
-    return State::kAwaitingCheck;
+    return State::kDelayed;
   }
   if (can_precede_login(socket_.get_input())) {
     return State::kAwaitingRequest;
@@ -141,6 +144,18 @@ Authenticator::NewConnection::State Authenticator::NewConnection::read_request(T
                        ? "the peer speaks TLS, and this gateway has no --tls-cert"
                        : "the peer does not speak SoupBinTCP");
   return State::kRejected;
+}
+
+void Authenticator::NewConnection::request_check() {
+  state_ = State::kAwaitingCheck;
+  const auto run_check = [this] {
+    state_ = check_password(std::chrono::steady_clock::now());
+    owner_.connections_.schedule_update(id_);
+    return state_ == State::kPassedOn;
+  };
+  check_request_.emplace(owner_.guess_limiter_,
+                         GuessLimiter::Attempt{absl::AsciiStrToUpper(request_.username),
+                                               request_.password, peer_address_, run_check});
 }
 
 Authenticator::NewConnection::State Authenticator::NewConnection::check_password(TimePoint now) {

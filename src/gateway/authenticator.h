@@ -7,6 +7,7 @@
 
 #include "gateway/connection.h"
 #include "gateway/connection_set.h"
+#include "gateway/guess_limiter.h"
 #include "gateway/login_throttle.h"
 
 namespace fenceline::gateway {
@@ -43,15 +44,17 @@ class Authenticator {
     [[nodiscard]] bool process_events(TimePoint now);
 
    private:
-    enum class State { kAwaitingRequest, kAwaitingCheck, kRejected, kPassedOn };
+    enum class State { kAwaitingRequest, kDelayed, kAwaitingCheck, kRejected, kPassedOn };
 
     [[nodiscard]] State read_request(TimePoint now);
+    void request_check();
     [[nodiscard]] State check_password(TimePoint now);
     [[nodiscard]] LoginThrottle::Key make_throttle_key() const;
     void reject_login(std::string_view username, std::string_view cause);
     void record_rejection(std::string_view username, std::string_view cause);
 
     Authenticator& owner_;
+    ConnectionId id_;
     PortKind port_;
     PacketSocket socket_;
     std::string peer_address_;
@@ -60,6 +63,7 @@ class Authenticator {
     LoginRequest request_;
     // Set if the LoginThrottle delays the check of the password.
     std::optional<TimePoint> check_time_;
+    std::optional<GuessLimiter::Request> check_request_;
   };
 
   void accept_connection(PortKind port);
@@ -74,6 +78,7 @@ class Authenticator {
   // When to accept again after the descriptors ran out.
   TimePoint resume_time_ = kNoDeadline;
   LoginThrottle throttle_;
+  GuessLimiter guess_limiter_;
   Counters counters_;
   ConnectionSet<NewConnection> connections_;
 };

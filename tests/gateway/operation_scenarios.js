@@ -145,6 +145,17 @@ export default {
     assert.doesNotMatch(gateway.log, /WRONG/);
   },
 
+  async limitConcurrentPasswordGuesses() {
+    const { orderPort } = await startGateway();
+    const startTime = Date.now();
+    const answers = await Promise.all(
+      listNumbers(100).map((number) => logInAndOut(orderPort, { password: `WRONG${number}` })));
+    assert(answers.every((answer) => answer.startsWith('JA|+wrong username')));
+    // A burst of 25, and then 25 a second.
+    assert(Date.now() - startTime >= 2990, `100 guesses took ${Date.now() - startTime} ms`);
+    await logIn(orderPort, account, 1);
+  },
+
   async keepLocalPathsInTheLog() {
     rmSync(`${directory}/keys/client-1.key`);
     const gateway = await startGateway();

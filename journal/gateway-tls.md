@@ -1,0 +1,23 @@
+# TLS at the gateway
+
+Passwords and orders crossed the network in plaintext, or through a proxy that hid every member's address.
+
+| Option | Verdict |
+|---|---|
+| The cluster's own record layer | Only TLS 1.3 with one cipher. Members bring their own libraries, so it is plain OpenSSL |
+| OpenSSL on the socket | Two reads for each record, or read-ahead that epoll cannot see. It also loses the receive timestamp |
+| OpenSSL between two memory buffers | Chosen. A round still makes one read and one send, and the socket's limits and close are the same code for both |
+
+None was timed. The handshake happens inside the first reads, on the main thread, which already kept unauthenticated peers from the workers.
+Renegotiation is off because it would run on a worker.
+
+## Early orders
+
+An order before Login Accepted must reject the login, also if only a part of it has arrived. With TLS, that part can be inside OpenSSL.
+`SSL_has_pending` is not enough: it is false when exactly the five bytes of a record header have arrived. The codec also asks for the
+state of the record layer, and `rejectEarlyOrderInPartialTlsRecord` splits a record at 3, 5 and 10 bytes.
+
+## Other protocols
+
+`GET ` reads as a SoupBinTCP packet of 18,245 bytes, and a TLS ClientHello as one of 5,635, so such a peer waited 30 s without a log line.
+The third byte is a packet's type, and only three types can precede a login.
