@@ -83,7 +83,7 @@ template <typename Checkpoint>
     if (*found && !is_early(**found)) {
       end = std::min(middle, (*found)->batch_count);
     } else {
-      best = std::move(*found);
+      best = *found ? *found : best;
       first = middle + 1;
     }
   }

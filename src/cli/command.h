@@ -29,6 +29,7 @@ void add_inspect_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_export_command(CLI::App& app);
 
 // Runs `action` once `command` is parsed. An error goes to standard error, with exit code 1.
 void set_action(CLI::App& command, std::function<Result<>()> action);

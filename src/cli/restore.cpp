@@ -1,38 +1,48 @@
-// `fenceline restore`: fills a memory node's data directory from a backup.
+// `fenceline restore`: fills a memory node's data directory from an archive or a backup.
 #include "history/restore.h"
 
-#include "cli/command.h"
+#include "cli/archive_options.h"
 #include "cli/output.h"
 
 namespace fenceline::cli {
 namespace {
 
-struct RestoreOptions {
-  std::filesystem::path cluster_directory;
-  std::filesystem::path backup_directory;
-  uint32_t id = 0;
-};
-
-Result<> run_restore(const RestoreOptions& options) {
-  FENCELINE_RETURN_IF_ERROR(history::restore_backup(
-      options.backup_directory, options.cluster_directory, MemoryNodeId{options.id}));
+Result<> run_restore(const history::RestoreOptions& options) {
+  const Result<std::optional<history::RestoreSummary>> result = history::restore_history(options);
+  FENCELINE_RETURN_IF_ERROR(result);
+  if (const std::optional<history::RestoreSummary>& summary = *result) {
+    write_output(fmt::format("the decided history runs from slot {} through slot {}, at {}\n",
+                             summary->first_slot, summary->last_slot,
+                             history::format_wall_time(summary->last_time)));
+    if (options.to_slot && summary->last_slot > *options.to_slot) {
+      write_output(
+          fmt::format("slots {} to {} were committed as one batch, which is kept whole; --to-slot "
+                      "{} omits it\n",
+                      summary->previous_slot + 1, summary->last_slot, summary->previous_slot));
+    }
+  }
   write_output(fmt::format(
       "restored memory-{}; if a majority was restored, start the nodes and run `fenceline admin "
       "accept-loss`\n",
-      options.id));
+      options.id.value));
   return flush_output();
 }
 
 }  // namespace
 
 void add_restore_command(CLI::App& app) {
-  auto [parser, options] =
-      add_command(app, "restore", "Fill an empty memory node from a backup", run_restore);
+  auto [parser, options] = add_command(
+      app, "restore", "Fill an empty memory node from an archive or a backup", run_restore);
   add_cluster_option(parser, options.cluster_directory);
-  parser.add_option("--input", options.backup_directory, "The directory that backup created")
+  add_archive_options(parser, "--input", options.input)->required();
+  add_integer_option(parser, "--id", options.id.value, 0, kMaxNodeCount - 1, "The memory node")
       ->required();
-  add_integer_option(parser, "--id", options.id, 0, kMaxNodeCount - 1, "The memory node")
-      ->required();
+  add_integer_option(parser, "--from", options.from_slot, 1, INT64_MAX,
+                     "First slot to restore; the default is the first stored one");
+  CLI::Option* to_slot = add_integer_option(parser, "--to-slot", options.to_slot, 1, INT64_MAX,
+                                            "End with the batch that holds this slot");
+  add_time_option(parser, "--until", options.until_time, "End with the last order up to this time")
+      ->excludes(to_slot);
 }
 
 }  // namespace fenceline::cli

@@ -1,17 +1,22 @@
-// `fenceline verify`: compares the history digests of all memory nodes.
+// `fenceline verify`: compares the history digests of all memory nodes, or replays an archive.
 #include "history/verify.h"
 
 #include <nlohmann/json.hpp>
 
+#include "cli/archive_options.h"
 #include "cli/output.h"
 #include "cli/source_options.h"
+#include "config/cluster_directory.h"
 #include "crypto/text_encoding.h"
+#include "history/verify_archive.h"
 
 namespace fenceline::cli {
 namespace {
 
 struct VerifyOptions {
   history::SourceOptions source;
+  history::ArchiveOptions archive;
+  uint64_t from_slot = 0;
   bool is_json = false;
 };
 
@@ -65,13 +70,72 @@ Result<> verify_cluster(const VerifyOptions& options) {
   return {};
 }
 
+std::string format_archive_json(uint64_t generation, const history::VerifiedArchive& archive) {
+  nlohmann::ordered_json object = {
+      {"ok", archive.problems.empty()},
+      {"generation", generation},
+      {"first_slot", archive.first_slot},
+      {"last_slot", archive.last_slot},
+      {"last_signed_slot", archive.last_signed_slot},
+      {"batch_count", archive.end.batch_count},
+      {"history_digest", crypto::encode_hex(archive.end.history_digest)}};
+  for (const Error& problem : archive.problems) {
+    object["errors"].push_back(problem.message);
+  }
+  return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
+std::string format_archive_text(uint64_t generation, const history::VerifiedArchive& archive) {
+  std::string lines;
+  for (const Error& problem : archive.problems) {
+    lines += fmt::format("failed: {}\n", problem.message);
+  }
+  return !lines.empty()
+             ? lines
+             : fmt::format(
+                   "generation {}: ok from slot {} through slot {}, signed through "
+                   "slot {}, {} batches, digest {}\n",
+                   generation, archive.first_slot, archive.last_slot, archive.last_signed_slot,
+                   archive.end.batch_count, crypto::encode_hex(archive.end.history_digest));
+}
+
+Result<> verify_archive(const VerifyOptions& options) {
+  const Result<config::ClusterConfig> config =
+      config::load_config(options.source.cluster_directory);
+  FENCELINE_RETURN_IF_ERROR(config);
+  Result<history::OpenArchive> input = history::open_archive(options.archive, *config);
+  FENCELINE_RETURN_IF_ERROR(input);
+  const Result<history::VerifiedArchive> archive =
+      history::verify_archive(input->reader, *config, options.from_slot);
+  FENCELINE_RETURN_IF_ERROR(archive);
+  write_output((options.is_json ? format_archive_json : format_archive_text)(
+      input->reader.get_generation().generation.statement.number, *archive));
+  FENCELINE_RETURN_IF_ERROR(flush_output());
+  if (!archive->problems.empty()) {
+    return make_error(ErrorCode::kCorrupt,
+                      "{} failed verification; replace the named objects with those of a copy or a "
+                      "backup",
+                      options.archive.location);
+  }
+  return {};
+}
+
+Result<> run_verify(const VerifyOptions& options) {
+  return options.archive.location.empty() ? verify_cluster(options) : verify_archive(options);
+}
+
 }  // namespace
 
 void add_verify_command(CLI::App& app) {
-  auto [parser, options] =
-      add_command(app, "verify", "Compare the history on all memory nodes", verify_cluster);
+  auto [parser, options] = add_command(
+      app, "verify", "Compare the history on all memory nodes, or check an archive", run_verify);
   add_source_options(parser, options.source);
-  parser.add_flag("--json", options.is_json, "Print one JSON object per memory node");
+  CLI::Option* archive =
+      add_archive_options(parser, "--archive", options.archive)->excludes("--offline");
+  add_integer_option(parser, "--from", options.from_slot, 1, INT64_MAX,
+                     "First slot of the archive to check")
+      ->needs(archive);
+  parser.add_flag("--json", options.is_json, "Print one JSON object per memory node or archive");
 }
 
 }  // namespace fenceline::cli

@@ -3,10 +3,11 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "archive/directory_store.h"
 #include "base/error.h"
-#include "config/cluster_directory.h"
 #include "history/backup_writer.h"
 #include "history/history_start.h"
+#include "storage/posix_directory.h"
 
 namespace fenceline::history {
 namespace {
@@ -18,13 +19,6 @@ using memory::CheckpointSelector;
 constexpr int kMaxAttemptCount = 50;
 // Consecutive snapshots from which no batch could be copied.
 constexpr int kMaxStalledPassCount = 3;
-
-struct CopiedLog {
-  memory::LogPrefix prefix;
-  uint64_t first_index = 0;
-  memory::LogPrefix decided;
-  Bytes registers;
-};
 
 // The first checkpoint after `batch_count` batches, or else the snapshot's newest.
 Result<LoadedCheckpoint> read_next_checkpoint(ClusterSnapshot& snapshot, uint64_t batch_count) {
@@ -79,9 +73,9 @@ memory::LogPrefix find_decided_prefix(const ClusterSnapshot& snapshot,
 }
 
 // The nodes' windows bound the result.
-Result<std::vector<CopiedLog>> read_untrimmed_logs(ClusterSnapshot& snapshot,
-                                                   const memory::LogPrefix& trim_point) {
-  std::vector<CopiedLog> logs;
+Result<std::vector<archive::UntrimmedLog>> read_untrimmed_logs(
+    ClusterSnapshot& snapshot, const memory::LogPrefix& trim_point) {
+  std::vector<archive::UntrimmedLog> logs;
   for (const ClusterSnapshot::UntrimmedLog& log : snapshot.get_untrimmed_logs()) {
     if (!trim_point.is_before(log.prefix)) {
       continue;
@@ -98,16 +92,19 @@ Result<std::vector<CopiedLog>> read_untrimmed_logs(ClusterSnapshot& snapshot,
   return logs;
 }
 
-memory::ControlState make_control(const ClusterSnapshot& snapshot, Epoch checkpoint_epoch) {
-  memory::ControlState control{.epoch = checkpoint_epoch, .is_waiting = false};
-  control.met_nodes = (1U << snapshot.get_views().size()) - 1;
+std::vector<memory::NodeChange> list_node_changes(const ClusterSnapshot& snapshot) {
+  return std::ranges::max_element(
+             snapshot.get_views(), {},
+             [](const learner::NodeView& view) { return view.get_changes().size(); })
+      ->get_changes();
+}
+
+Epoch find_highest_epoch(const ClusterSnapshot& snapshot) {
+  Epoch epoch;
   for (const learner::NodeView& view : snapshot.get_views()) {
-    control.enter_epoch(view.get_table().epoch);
-    if (view.get_changes().size() > control.node_changes.size()) {
-      control.node_changes = view.get_changes();
-    }
+    epoch = std::max(epoch, view.get_table().epoch);
   }
-  return control;
+  return epoch;
 }
 
 // Copies the history after the writer's last batch, and returns the batch count of the backup.
@@ -116,18 +113,20 @@ Result<uint64_t> complete_backup(ClusterSnapshot& snapshot, uint64_t required_ba
   FENCELINE_RETURN_IF_ERROR(copy_trimmed_history(snapshot, required_batch_count, writer));
   const memory::Checkpoint checkpoint = writer.get_checkpoint();
   uint64_t batch_count = checkpoint.batch_count;
+  std::vector<archive::UntrimmedLog> logs;
   // Under load, trims could overtake the newest log in every pass.
   if (batch_count <= required_batch_count) {
     batch_count = std::max(batch_count, snapshot.get_preserved_batch_count());
-    const Result<std::vector<CopiedLog>> logs = read_untrimmed_logs(snapshot, checkpoint.prefix);
-    FENCELINE_RETURN_IF_ERROR(logs);
-    for (const CopiedLog& log : *logs) {
-      FENCELINE_RETURN_IF_ERROR(
-          writer.write_log(log.prefix, log.first_index, {log.registers}, log.decided));
-    }
+    auto untrimmed_logs = read_untrimmed_logs(snapshot, checkpoint.prefix);
+    FENCELINE_RETURN_IF_ERROR(untrimmed_logs);
+    logs = std::move(*untrimmed_logs);
+    // Only a restore reads the logs, so their decided batches are also written as segments.
+    FENCELINE_RETURN_IF_ERROR(snapshot.visit_batches(
+        writer.get_batch_count(), std::min(batch_count, snapshot.get_decided_batch_count()),
+        [&](ByteView batch) { return writer.write_batch(batch); }));
   }
-  FENCELINE_RETURN_IF_ERROR(writer.finish_backup(make_control(snapshot, checkpoint.prefix.epoch),
-                                                 snapshot.get_generation()));
+  FENCELINE_RETURN_IF_ERROR(writer.finish_backup(
+      {find_highest_epoch(snapshot), list_node_changes(snapshot), std::move(logs)}));
   return batch_count;
 }
 
@@ -164,7 +163,7 @@ bool is_expired_before(ClusterSnapshot& snapshot, const LoadedCheckpoint& origin
 }
 
 // Fails with kOutOfRetention if retention overtakes the copy.
-Result<BackupSummary> write_backup(const BackupOptions& options, BackupWriter& writer) {
+Result<BackupSummary> write_backup(const BackupOptions& options, archive::ObjectStore& store) {
   const uint64_t from_slot = options.from_slot;
   Result<ClusterSnapshot> snapshot = ClusterSnapshot::take(options.source);
   FENCELINE_RETURN_IF_ERROR(snapshot);
@@ -181,6 +180,8 @@ Result<BackupSummary> write_backup(const BackupOptions& options, BackupWriter& w
     return make_error(ErrorCode::kOutOfRetention, "the retention rule removed batch {}",
                       required_batch_count);
   }
+  BackupWriter writer(store, snapshot->get_config().id, snapshot->get_generation(),
+                      list_node_changes(*snapshot));
   FENCELINE_RETURN_IF_ERROR(writer.write_origin(*origin, is_expired_before(*snapshot, *origin)));
   std::vector<config::LostRange> lost_ranges =
       config::LostHistory(snapshot->get_generation().statement).get_ranges();
@@ -246,6 +247,20 @@ Result<> create_private_directory(const std::filesystem::path& path) {
   return {};
 }
 
+// In ascending order, so that generations/, which marks a finished backup, goes before history/.
+Result<> remove_contents(const std::filesystem::path& directory) {
+  const auto entries = archive::DirectoryStore(directory).list_directory("");
+  FENCELINE_RETURN_IF_ERROR(entries);
+  for (const std::string& entry : *entries) {
+    std::error_code error;
+    if (std::filesystem::remove_all(directory / entry, error); error) {
+      return make_error(ErrorCode::kSystem, "cannot remove {}: {}", (directory / entry).string(),
+                        error.message());
+    }
+  }
+  return {};
+}
+
 Result<> rename_durably(const std::filesystem::path& source,
                         const std::filesystem::path& destination) {
   if (::rename(source.c_str(), destination.c_str()) != 0) {
@@ -259,24 +274,21 @@ Result<> rename_durably(const std::filesystem::path& source,
 
 Result<BackupSummary> attempt_backup(const BackupOptions& options,
                                      const std::filesystem::path& destination) {
-  const Result<config::ClusterConfig> config =
-      config::load_config(options.source.cluster_directory);
-  FENCELINE_RETURN_IF_ERROR(config);
   const std::filesystem::path partial_directory = destination.string() + ".partial-backup";
   FENCELINE_RETURN_IF_ERROR(create_private_directory(partial_directory));
-  Result<BackupSummary> summary;
-  {
-    // The writer's lock covers the rename.
-    Result<BackupWriter> writer = BackupWriter::create(*config, partial_directory);
-    if (!writer && writer.error().code == ErrorCode::kUnavailable) {
-      return make_error(ErrorCode::kUnavailable,
-                        "another backup is writing to {}; wait for it, or name another --output",
-                        destination.string());
-    }
-    summary = writer.and_then([&](BackupWriter& opened) { return write_backup(options, opened); });
-    if (summary) {
-      return rename_durably(partial_directory, destination).and_then([&] { return summary; });
-    }
+  // The lock covers the rename and the removal.
+  const auto lock = storage::PosixDirectory::open_exclusive(partial_directory);
+  if (!lock && lock.error().code == ErrorCode::kUnavailable) {
+    return make_error(ErrorCode::kUnavailable,
+                      "another backup is writing to {}; wait for it, or name another --output",
+                      destination.string());
+  }
+  archive::DirectoryStore store(partial_directory);
+  Result<BackupSummary> summary =
+      lock.and_then([&](const auto& /*locked*/) { return remove_contents(partial_directory); })
+          .and_then([&] { return write_backup(options, store); });
+  if (summary) {
+    return rename_durably(partial_directory, destination).and_then([&] { return summary; });
   }
   std::error_code ignored;
   std::filesystem::remove_all(partial_directory, ignored);

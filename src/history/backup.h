@@ -1,4 +1,4 @@
-// Copies the retained history. A backup is a memory node's data directory. It holds
+// Copies the retained history. A backup has the format of an archive. It holds
 // encrypted orders and no key.
 //
 // Thread: any. The functions block.

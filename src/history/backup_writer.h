@@ -1,58 +1,56 @@
-// Builds the store of a backup through memory::NodeState, so a backup has no format of its own.
+// Writes a backup, batch by batch, in the format of an archive.
 //
-// Thread: one. Every call blocks while the disk is behind.
+// Thread: one. Every call blocks.
 #pragma once
 
+#include "archive/archive_writer.h"
 #include "history/node_reader.h"
-#include "memory/node_state.h"
-#include "storage/posix_disk.h"
 
 namespace fenceline::history {
 
 class BackupWriter {
  public:
-  // Locks `directory`, and removes the files that an interrupted writer left in it.
-  [[nodiscard]] static Result<BackupWriter> create(const config::ClusterConfig& config,
-                                                   const std::filesystem::path& directory);
+  // `store` must be empty, and outlive the writer.
+  BackupWriter(archive::ObjectStore& store, const config::ClusterId& cluster_id,
+               const config::SignedGeneration& generation,
+               std::vector<memory::NodeChange> node_changes)
+      : store_(store),
+        generation_(generation.statement.number),
+        node_changes_(std::move(node_changes)),
+        writer_(store, cluster_id, generation) {}
 
-  // The last checkpoint written; the default value before the first.
-  [[nodiscard]] memory::Checkpoint get_checkpoint() const;
+  // The last checkpoint written.
+  [[nodiscard]] const memory::Checkpoint& get_checkpoint() const { return checkpoint_; }
   // The end of the batches written.
-  [[nodiscard]] uint64_t get_batch_count() const { return extent_.batches.end; }
+  [[nodiscard]] uint64_t get_batch_count() const {
+    return writer_.get_batch_count() + buffered_count_;
+  }
   // After a failed call, no further one is valid.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
   // Writes the checkpoint at which the history starts. It must be the first call. `is_expired`
   // states that a retention rule removed the earlier history.
-  [[nodiscard]] Result<> write_origin(const LoadedCheckpoint& origin, bool is_expired = false);
+  [[nodiscard]] Result<> write_origin(const LoadedCheckpoint& origin, bool is_expired);
   [[nodiscard]] Result<> write_batch(ByteView batch);
   // Fails unless the batches since the last checkpoint lead to this one.
   [[nodiscard]] Result<> write_checkpoint(const LoadedCheckpoint& loaded);
   // The same without that check, for the checkpoint after a lost range.
   [[nodiscard]] Result<> skip_to_checkpoint(const LoadedCheckpoint& loaded);
-  // Writes the registers of `prefix` from `first_index` on, and the proof that its part `decided`
-  // is decided.
-  [[nodiscard]] Result<> write_log(const memory::LogPrefix& prefix, uint64_t first_index,
-                                   memory::PackedRegisters registers,
-                                   const memory::LogPrefix& decided);
-  // Writes `control` and `generation`, syncs everything, and then marks the backup as finished.
-  [[nodiscard]] Result<> finish_backup(const memory::ControlState& control,
-                                       const config::SignedGeneration& generation);
+  // Writes `logs`, and then the object without which readers refuse the backup.
+  [[nodiscard]] Result<> finish_backup(const archive::UntrimmedLogsObject& logs);
 
  private:
-  BackupWriter() = default;
+  // Writes the buffered batches, and then runs `write`.
+  [[nodiscard]] Result<> flush_batches(const std::function<Result<>()>& write);
 
-  [[nodiscard]] Result<> install_checkpoint(const LoadedCheckpoint& loaded);
-  // Polls the store until `write` finds room.
-  [[nodiscard]] Result<> retry_write(const std::function<bool()>& write);
-
-  uint32_t replica_count_ = 0;
-  std::unique_ptr<storage::PosixDisk> disk_;
-  std::unique_ptr<storage::Store> store_;
-  std::unique_ptr<memory::NodeState> state_;
-  // The batches since the last checkpoint, and the history digest after them.
-  memory::Extent extent_;
-  crypto::Digest history_digest_{};
+  archive::ObjectStore& store_;
+  uint64_t generation_;
+  std::vector<memory::NodeChange> node_changes_;
+  archive::ArchiveWriter writer_;
+  memory::Checkpoint checkpoint_;
+  bool is_origin_expired_ = false;
+  Bytes buffer_;
+  uint64_t buffered_count_ = 0;
   bool has_failed_ = false;
 };
 

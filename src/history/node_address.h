@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/error.h"
-#include "config/operator_statements.h"
+#include "memory/protocol/protocol.h"
 
 namespace fenceline::history {
 
@@ -22,6 +22,17 @@ namespace fenceline::history {
                     "{}; start from the current cluster.toml",
                     source_name, to_string(action.node), replacement.key_version,
                     to_string(replacement.get_address()));
+}
+
+// The same for the replacements that a backup or an archive holds.
+[[nodiscard]] inline Result<> check_node_addresses(const config::ClusterConfig& config,
+                                                   const std::vector<memory::NodeChange>& changes) {
+  for (const memory::NodeChange& entry : changes) {
+    if (const auto* action = std::get_if<config::ReplaceNode>(&entry.change.statement.action)) {
+      FENCELINE_RETURN_IF_ERROR(check_node_address(config, *action, "the source"));
+    }
+  }
+  return {};
 }
 
 }  // namespace fenceline::history

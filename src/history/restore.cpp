@@ -1,124 +1,306 @@
 #include "history/restore.h"
 
-#include "base/error.h"
 #include "config/cluster_directory.h"
 #include "history/node_address.h"
-#include "memory/node_state.h"
+#include "history/state_replay.h"
+#include "history/store_writer.h"
+#include "migration/store_backup.h"
 #include "storage/manifest.h"
-#include "storage/overlay_disk.h"
 #include "storage/posix_store.h"
-#include "storage/store_copy.h"
 
 namespace fenceline::history {
 namespace {
 
-// Appears empty, and skips the creation of each file that `disk` holds with the same contents. It
-// changes nothing until all of the existing files have matched.
-class ResumedDisk final : public storage::Disk {
+using archive::ArchiveReader;
+using archive::CheckpointName;
+
+// The store is built in this subdirectory of the data directory, and its files then move up.
+constexpr std::string_view kStagingDirectory = "partial-restore";
+
+// Replays up to the end that the options select.
+class EndFinder final : public HistoryVisitor {
  public:
-  ResumedDisk(storage::Disk& disk, storage::FileSizes files, MemoryNodeId id)
-      : disk_(disk), unmatched_files_(std::move(files)), id_(id) {}
+  EndFinder(const config::ClusterConfig& config, const RestoreOptions& options)
+      : options_(options), replay_(config) {}
 
-  [[nodiscard]] Result<> check_all_files_matched() const {
-    if (!unmatched_files_.empty()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the data directory of memory-{} is not empty; move it away first",
-                        id_.value);
-    }
-    return {};
+  Result<> on_start(const LoadedCheckpoint& loaded) override {
+    return replay_.restore_checkpoint(loaded).map([&] { record_position(); });
   }
+  Result<> on_batch(ByteView batch) override {
+    replay_.apply_batch(batch);
+    record_position();
+    return replay_.get_state().validate_format();
+  }
+  Result<> on_checkpoint(const LoadedCheckpoint& /*loaded*/) override { return {}; }
+  bool is_done() const override { return is_done_; }
 
-  Result<Bytes> execute(const storage::DiskRequest& request) override {
-    const auto file = unmatched_files_.find(request.file_name);
-    if (request.operation == storage::DiskOperation::kCreate && file != unmatched_files_.end()) {
-      const Result<Bytes> contents =
-          disk_.execute({storage::DiskOperation::kRead, file->first, 0, file->second});
-      FENCELINE_RETURN_IF_ERROR(contents);
-      Bytes expected = copy_bytes(request.data);
-      expected.resize(request.size);
-      if (*contents == expected) {
-        unmatched_files_.erase(file);
-        return {};
-      }
-    }
-    FENCELINE_RETURN_IF_ERROR(check_all_files_matched());
-    return disk_.execute(request);
-  }
-
-  Result<storage::FileSizes> list_files() override { return {}; }
-  Result<MutableByteView> map_runtime_file(size_t size) override {
-    return disk_.map_runtime_file(size);
-  }
-  void submit(storage::DiskQueue /*queue*/, storage::DiskRequest request,
-              storage::DiskCallback callback) override {
-    callback(execute(request));
-  }
-  void run_callbacks() override {}
-  void cancel_requests() override {}
+  archive::Position position;
+  RestoreSummary summary;
 
  private:
-  storage::Disk& disk_;
-  storage::FileSizes unmatched_files_;
-  MemoryNodeId id_;
+  void record_position() {
+    const session::StateMachine& state = replay_.get_state();
+    if (options_.until_time && state.get_timestamp() > *options_.until_time) {
+      is_done_ = true;
+      return;
+    }
+    position = {replay_.get_batch_count(), replay_.get_history_digest()};
+    summary.previous_slot = std::exchange(summary.last_slot, state.get_last_slot());
+    summary.last_time = state.get_timestamp();
+    is_done_ = options_.to_slot && summary.last_slot >= *options_.to_slot;
+  }
+
+  const RestoreOptions& options_;
+  StateReplay replay_;
+  bool is_done_ = false;
 };
 
-Result<> check_node_addresses(const config::ClusterConfig& config,
-                              const std::vector<memory::NodeChange>& changes) {
-  for (const memory::NodeChange& entry : changes) {
-    if (const auto* action = std::get_if<config::ReplaceNode>(&entry.change.statement.action)) {
-      FENCELINE_RETURN_IF_ERROR(check_node_address(config, *action, "the source"));
+struct RestorePlan {
+  CheckpointName start;
+  // The last one up to `end`.
+  CheckpointName last_checkpoint;
+  archive::Position end;
+  config::SignedGeneration generation;
+  bool is_origin_expired = false;
+  // What follows `last_checkpoint`.
+  archive::UntrimmedLogsObject logs;
+  RestoreSummary summary;
+
+  // The mark identifier of the restored store. A node replaces it when it starts.
+  [[nodiscard]] uint64_t compute_identifier() const {
+    const crypto::Digest digest =
+        crypto::compute_digest(wire::encode(start, end, generation, logs));
+    return *wire::decode<uint64_t>(ByteView(digest).first(sizeof(uint64_t))) | 1U;
+  }
+};
+
+// The earliest generation of the archive whose history includes `batch_count` batches of this one.
+Result<config::SignedGeneration> select_generation(ArchiveReader& reader,
+                                                   const config::ClusterConfig& config,
+                                                   uint64_t batch_count) {
+  const config::SignedGeneration& latest = reader.get_generation().generation;
+  const Result<std::vector<uint64_t>> numbers = archive::list_generations(reader.get_store());
+  FENCELINE_RETURN_IF_ERROR(numbers);
+  for (const uint64_t number : *numbers) {
+    if (number < latest.statement.number &&
+        latest.statement.get_shared_prefix(number).batch_count >= batch_count) {
+      return ArchiveReader::open(reader.get_store(), config, number)
+          .map([](const ArchiveReader& earlier) { return earlier.get_generation().generation; });
     }
   }
-  return {};
+  return latest;
 }
 
-// Recovers the source in RAM. copy_store reports a missing or foreign store, and a damaged log.
-Result<> check_source(const std::filesystem::path& directory, const config::ClusterConfig& config) {
-  const auto disk = storage::OverlayDisk::open(directory, directory);
-  FENCELINE_RETURN_IF_ERROR(disk);
-  storage::Disk& source = **disk;
-  const auto loaded = source.list_files().and_then(
-      [&](const storage::FileSizes& files) { return storage::load_manifest(source, files); });
-  FENCELINE_RETURN_IF_ERROR(loaded);
-  const std::optional<storage::LoadedManifest>& newest = *loaded;
-  if (!newest || newest->manifest.cluster_id != config.id) {
-    return {};
+// The decided batches after `checkpoint`, as the rest of the log in which that checkpoint lies.
+Result<archive::UntrimmedLog> read_decided_log(ArchiveReader& reader,
+                                               const memory::Checkpoint& checkpoint,
+                                               uint64_t end_batch) {
+  archive::UntrimmedLog log{checkpoint.prefix, checkpoint.prefix.length};
+  for (auto position = archive::Position::create(checkpoint); position.batch_count < end_batch;) {
+    const Result<ByteView> batch = reader.read_batch(position);
+    FENCELINE_RETURN_IF_ERROR(batch);
+    memory::append_register(log.registers, *batch);
+    ++log.prefix.length;
+    log.prefix.digest = crypto::extend_digest(log.prefix.digest, *batch);
   }
-  // BackupWriter::finish_backup sets the mark identifier last.
-  if (newest->manifest.mark_identifier == 0) {
+  log.decided = log.prefix;
+  return log;
+}
+
+Result<archive::UntrimmedLogsObject> read_logs(ArchiveReader& reader, const RestorePlan& plan,
+                                               bool is_whole) {
+  const archive::GenerationObject& generation = reader.get_generation();
+  // A mirror can have continued a backup as its archive.
+  if (is_whole && generation.backup &&
+      generation.backup->decided_batch_count == reader.get_batch_count() &&
+      !generation.backup->last_checkpoint.is_before(plan.last_checkpoint)) {
+    Bytes buffer;
+    return archive::read_object<archive::UntrimmedLogsObject>(
+        reader.get_store(),
+        archive::get_untrimmed_logs_name(generation.generation.statement.number), buffer);
+  }
+  const Result<archive::CheckpointObject> last = reader.read_checkpoint(plan.last_checkpoint);
+  FENCELINE_RETURN_IF_ERROR(last);
+  const memory::Checkpoint& checkpoint = last->certified.checkpoint;
+  if (checkpoint.prefix.length == 0) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the source is an unfinished backup; name the output directory of a "
-                      "`fenceline backup` that succeeded");
+                      "{} holds no signed checkpoint up to that point; name a later one",
+                      reader.get_store().get_location());
   }
-  const auto store =
-      storage::open_store(source, storage::make_store_options(config, newest->manifest.node));
-  FENCELINE_RETURN_IF_ERROR(store);
-  const auto state = memory::NodeState::recover(config, **store);
-  FENCELINE_RETURN_IF_ERROR(state);
-  for (const storage::RecordSpan span : (*state)->get_history().list_spans()) {
-    FENCELINE_RETURN_IF_ERROR(storage::check_copy_files(source, newest->manifest.layout, span));
+  Result<archive::UntrimmedLog> log = read_decided_log(reader, checkpoint, plan.end.batch_count);
+  FENCELINE_RETURN_IF_ERROR(log);
+  // Keys that were replaced after the end stay locked out.
+  return archive::UntrimmedLogsObject{
+      checkpoint.prefix.epoch,
+      reader.read_checkpoint(reader.get_last_checkpoint()).value_or(*last).node_changes,
+      {std::move(*log)}};
+}
+
+Result<RestorePlan> plan_restore(ArchiveReader& reader, const config::ClusterConfig& config,
+                                 const RestoreOptions& options) {
+  const std::string location = reader.get_store().get_location();
+  const Result<CheckpointName> start = find_archive_start(reader, options.from_slot);
+  FENCELINE_RETURN_IF_ERROR(start);
+  const auto base = reader.find_last_checkpoint([&](const CheckpointName& name) {
+    return name.last_slot < options.to_slot.value_or(UINT64_MAX) &&
+           name.timestamp <= options.until_time.value_or(WallTime::max());
+  });
+  FENCELINE_RETURN_IF_ERROR(base);
+  if (!*base || (*base)->is_before(*start)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the history to restore from {} starts at slot {}, after the requested end",
+                      location, start->last_slot + 1);
   }
-  return check_node_addresses(config, (*state)->get_control().node_changes);
+  EndFinder finder(config, options);
+  FENCELINE_RETURN_IF_ERROR(walk_archive(reader, **base, reader.get_batch_count(), finder));
+  if (options.to_slot && !finder.is_done()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--to-slot is {}, but the last decided slot in {} is {}", *options.to_slot,
+                      location, finder.summary.last_slot);
+  }
+  const auto last = reader.find_last_checkpoint(
+      [&](const CheckpointName& name) { return name.batch_count <= finder.position.batch_count; });
+  FENCELINE_RETURN_IF_ERROR(last);
+  const auto generation = select_generation(reader, config, finder.position.batch_count);
+  FENCELINE_RETURN_IF_ERROR(generation);
+  const std::optional<archive::BackupManifest>& backup = reader.get_generation().backup;
+  RestorePlan plan{
+      .start = *start,
+      .last_checkpoint = last->value_or(**base),
+      .end = finder.position,
+      .generation = *generation,
+      .is_origin_expired = backup && backup->is_origin_expired && options.from_slot == 0,
+      .summary = finder.summary};
+  plan.summary.first_slot = start->last_slot + 1;
+  auto logs = read_logs(reader, plan, !options.to_slot && !options.until_time);
+  FENCELINE_RETURN_IF_ERROR(logs);
+  plan.logs = std::move(*logs);
+  FENCELINE_RETURN_IF_ERROR(check_node_addresses(config, plan.logs.node_changes));
+  return plan;
+}
+
+class HistoryCopier final : public HistoryVisitor {
+ public:
+  HistoryCopier(StoreWriter& writer, bool is_origin_expired)
+      : writer_(writer), is_origin_expired_(is_origin_expired) {}
+
+  Result<> on_start(const LoadedCheckpoint& loaded) override {
+    return std::exchange(has_origin_, true) ? writer_.skip_to_checkpoint(loaded)
+                                            : writer_.write_origin(loaded, is_origin_expired_);
+  }
+  Result<> on_batch(ByteView batch) override { return writer_.write_batch(batch); }
+  Result<> on_checkpoint(const LoadedCheckpoint& loaded) override {
+    return writer_.write_checkpoint(loaded);
+  }
+
+ private:
+  StoreWriter& writer_;
+  bool is_origin_expired_;
+  bool has_origin_ = false;
+};
+
+Result<> write_store(ArchiveReader& reader, const config::ClusterConfig& config,
+                     const RestorePlan& plan, const std::filesystem::path& directory) {
+  Result<StoreWriter> writer = StoreWriter::create(config, directory);
+  FENCELINE_RETURN_IF_ERROR(writer);
+  HistoryCopier copier(*writer, plan.is_origin_expired);
+  FENCELINE_RETURN_IF_ERROR(
+      walk_archive(reader, plan.start, plan.last_checkpoint.batch_count, copier));
+  for (const archive::UntrimmedLog& log : plan.logs.logs) {
+    FENCELINE_RETURN_IF_ERROR(
+        writer->write_log(log.prefix, log.first_index, {log.registers}, log.decided));
+  }
+  return writer->finish_store({.epoch = std::max(plan.logs.epoch, plan.last_checkpoint.epoch),
+                               .is_waiting = false,
+                               .met_nodes = (1U << config.get_memory_node_count()) - 1,
+                               .node_changes = plan.logs.node_changes},
+                              plan.generation, plan.compute_identifier());
+}
+
+// Moves the finished store from `staging_directory` into its parent, which `disk` has locked. It
+// opens as kDamaged, because it lacks whatever was committed later.
+Result<> move_store(const std::filesystem::path& staging_directory, storage::Disk& disk,
+                    MemoryNodeId id) {
+  const auto staging = storage::PosixDisk::open(staging_directory, /*runtime_directory=*/{});
+  FENCELINE_RETURN_IF_ERROR(staging);
+  Result<storage::FileSizes> files = (*staging)->list_files();
+  FENCELINE_RETURN_IF_ERROR(files);
+  const auto loaded = storage::load_manifest(**staging, *files);
+  FENCELINE_RETURN_IF_ERROR(loaded);
+  storage::Manifest manifest = loaded->value().manifest;
+  manifest.node = id;
+  manifest.condition = storage::DiskCondition::kDamaged;
+  files->erase(storage::get_manifest_file_name(0));
+  files->erase(storage::get_manifest_file_name(1));
+  for (const auto& [file_name, size] : *files) {
+    const std::filesystem::path destination = staging_directory.parent_path() / file_name;
+    if (::rename((staging_directory / file_name).c_str(), destination.c_str()) != 0) {
+      return make_system_error("create " + destination.string());
+    }
+  }
+  FENCELINE_RETURN_IF_ERROR(disk.execute({storage::DiskOperation::kSync, "."}));
+  return storage::store_manifest(disk, {}, {manifest});
+}
+
+Result<> fill_data_directory(ArchiveReader& reader, const config::ClusterConfig& config,
+                             const RestorePlan& plan, const RestoreOptions& options) {
+  const auto disk = storage::open_node_disk(options.cluster_directory, config, options.id);
+  FENCELINE_RETURN_IF_ERROR(disk);
+  const Result<storage::FileSizes> files = (*disk)->list_files();
+  FENCELINE_RETURN_IF_ERROR(files);
+  const auto loaded = storage::load_manifest(**disk, *files);
+  FENCELINE_RETURN_IF_ERROR(loaded);
+  const std::filesystem::path directory =
+      config::get_data_directory(options.cluster_directory, options.id);
+  const std::filesystem::path staging_directory = directory / kStagingDirectory;
+  std::error_code ignored;
+  if (*loaded && (*loaded)->manifest.node == options.id &&
+      (*loaded)->manifest.mark_identifier == plan.compute_identifier()) {
+    std::filesystem::remove_all(staging_directory, ignored);
+    return storage::store_manifest(**disk, *files, **loaded);
+  }
+  const bool is_interrupted =
+      std::filesystem::exists(staging_directory, ignored) && !migration::is_store_backup(directory);
+  if (!files->empty() && !is_interrupted) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the data directory of memory-{} is not empty; move it away first",
+                      options.id.value);
+  }
+  for (const auto& [file_name, size] : *files) {
+    FENCELINE_RETURN_IF_ERROR((*disk)->execute({storage::DiskOperation::kRemove, file_name}));
+  }
+  Result<> written = write_store(reader, config, plan, staging_directory);
+  if (written) {
+    FENCELINE_RETURN_IF_ERROR(move_store(staging_directory, **disk, options.id));
+  }
+  std::filesystem::remove_all(staging_directory, ignored);
+  return written;
 }
 
 }  // namespace
 
-Result<> restore_backup(const std::filesystem::path& backup_directory,
-                        const std::filesystem::path& cluster_directory, MemoryNodeId id) {
-  const Result<config::ClusterConfig> config = config::load_config(cluster_directory);
+Result<std::optional<RestoreSummary>> restore_history(const RestoreOptions& options) {
+  const Result<config::ClusterConfig> config = config::load_config(options.cluster_directory);
   FENCELINE_RETURN_IF_ERROR(config);
-  FENCELINE_RETURN_IF_ERROR(config->validate_node(to_principal(id)));
-  const auto source = storage::OverlayDisk::open(backup_directory, backup_directory);
-  FENCELINE_RETURN_IF_ERROR(source);
-  FENCELINE_RETURN_IF_ERROR(check_source(backup_directory, *config));
-  const auto disk = storage::open_node_disk(cluster_directory, *config, id);
-  FENCELINE_RETURN_IF_ERROR(disk);
-  Result<storage::FileSizes> files = (*disk)->list_files();
-  FENCELINE_RETURN_IF_ERROR(files);
-  ResumedDisk destination(**disk, std::move(*files), id);
-  FENCELINE_RETURN_IF_ERROR(
-      storage::copy_store(**source, destination, storage::make_store_options(*config, id)));
-  return destination.check_all_files_matched();
+  FENCELINE_RETURN_IF_ERROR(config->validate_node(to_principal(options.id)));
+  if (migration::is_store_backup(options.input.location)) {
+    if (options.from_slot > 0 || options.to_slot || options.until_time ||
+        options.input.generation) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is a backup of a release before 0.4.0, which is restored only whole; "
+                        "restore it, and then take a new backup with --offline",
+                        options.input.location);
+    }
+    FENCELINE_RETURN_IF_ERROR(migration::restore_store_backup(
+        options.input.location, options.cluster_directory, *config, options.id));
+    return std::nullopt;
+  }
+  Result<OpenArchive> input = open_archive(options.input, *config);
+  FENCELINE_RETURN_IF_ERROR(input);
+  const Result<RestorePlan> plan = plan_restore(input->reader, *config, options);
+  FENCELINE_RETURN_IF_ERROR(plan);
+  FENCELINE_RETURN_IF_ERROR(fill_data_directory(input->reader, *config, *plan, options));
+  return plan->summary;
 }
 
 }  // namespace fenceline::history

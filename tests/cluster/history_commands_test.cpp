@@ -319,7 +319,9 @@ TEST_F(HistoryCommandsTest, BackupAndRestoreOverwriteNothingAndRefuseDamage) {
   get_cluster().kill_nodes({make_memory_node(0)});
   expect_failure(make_restore_command(0), "not empty");
   erase_disks({0});
-  std::filesystem::resize_file(get_backup_path() / storage::get_segment_file_name(1), 1000);
+  std::filesystem::resize_file(
+      *std::filesystem::directory_iterator(get_backup_path() / "history/0/batches/000000/000/000"),
+      100);
   expect_failure(make_restore_command(0), "damaged");
 }
 

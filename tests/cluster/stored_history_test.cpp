@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "disk_fixture.h"
-#include "history/backup_writer.h"
 #include "history/cluster_snapshot.h"
+#include "history/store_writer.h"
 
 namespace fenceline {
 namespace {
@@ -39,12 +39,12 @@ class StoredHistoryTest : public DiskTest {
     *match ^= 1U;
     checkpoint.state_digest = crypto::compute_digest(loaded.state);
 
-    auto writer = require_value(history::BackupWriter::create(config, get_path("backup")));
+    auto writer = require_value(history::StoreWriter::create(config, get_path("backup")));
     require_value(snapshot.visit_batches(
         0, checkpoint.batch_count, [&](ByteView batch) { return writer.write_batch(batch); }));
     require_value(writer.write_checkpoint(loaded));
-    require_value(writer.finish_backup({.epoch = checkpoint.prefix.epoch, .is_waiting = false},
-                                       snapshot.get_generation()));
+    require_value(writer.finish_store({.epoch = checkpoint.prefix.epoch, .is_waiting = false},
+                                      snapshot.get_generation(), /*mark_identifier=*/1));
   }
 };
 

@@ -39,6 +39,7 @@ class StreamDecoder final : private session::StateObserver {
   [[nodiscard]] bool is_blocked() const { return is_paused_ || !buffered_events_.empty(); }
 
   [[nodiscard]] uint64_t get_next_slot() const { return next_slot_; }
+  [[nodiscard]] WallTime get_timestamp() const { return state_.get_timestamp(); }
   [[nodiscard]] uint64_t get_last_applied_slot() const { return state_.get_last_slot(); }
   // The number of the batch of the last delivered session event, or 0.
   [[nodiscard]] uint64_t get_last_event_batch() const { return last_event_batch_; }

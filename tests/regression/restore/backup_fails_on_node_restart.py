@@ -5,6 +5,7 @@ With --control, memory-3 is restarted instead.
 """
 import time
 
+from archive_helpers import count_partial_backup_bytes
 from cluster_harness import PIPE, SMALL, Cluster, wait_until
 from restore_helpers import commit_orders
 from verdict import IS_CONTROL, fail_setup, finish
@@ -19,7 +20,7 @@ with Cluster(tuning=SMALL) as cluster:
         backup = cluster.spawn(
             "backup", "--output", cluster.root / f"backup{attempt}", stdout=PIPE, stderr=PIPE
         )
-        if not wait_until(lambda: len(list(cluster.root.glob("backup*.partial-*/*.seg"))) > 3, 20):
+        if not wait_until(lambda: count_partial_backup_bytes(cluster) > 8 << 20, 20):
             fail_setup("the backup did not start copying")
         cluster.nodes["memory", node_id].terminate()
         cluster.nodes["memory", node_id].wait()

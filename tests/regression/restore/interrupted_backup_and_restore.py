@@ -5,9 +5,21 @@ import shutil
 from pathlib import Path
 
 from cluster_harness import NODES, SMALL, Cluster, get_data_directory, run_checked
-from interruption import draw_call_numbers, interrupt_command, read_files, repeat_command
+from interruption import draw_call_numbers, interrupt_command, repeat_command
 from restore_helpers import commit_orders, erase_node
 from verdict import IS_CONTROL, fail_test, finish
+
+
+def inspect_offline(cluster: Cluster, directory: Path) -> str:
+    return cluster.run("inspect", "--offline", dir=directory)[1].replace("preserved\t", "decided\t")
+
+
+def describe_restored_node(cluster: Cluster) -> tuple[set[str], str, str]:
+    """Returns what memory-0 holds. Each restore salts its records anew, so their bytes differ."""
+    paths = get_data_directory(cluster, 0).iterdir()
+    names = {path.name for path in paths if path.suffix != ".seg"}
+    verdict = cluster.run("verify", "--offline")[1].splitlines()[0]
+    return names, verdict, inspect_offline(cluster, cluster.dir)
 
 
 def read_backup(cluster: Cluster, backup_directory: Path) -> str | None:
@@ -17,7 +29,7 @@ def read_backup(cluster: Cluster, backup_directory: Path) -> str | None:
     shutil.copytree(cluster.dir, directory, ignore=shutil.ignore_patterns("data"))
     if cluster.run("restore", "--id", 0, "--input", backup_directory, dir=directory)[0] == 1:
         return None
-    return cluster.run("inspect", "--offline", dir=directory)[1].replace("preserved\t", "decided\t")
+    return inspect_offline(cluster, directory)
 
 
 kill_counts = [0, 0]
@@ -45,15 +57,18 @@ with Cluster(tuning={**SMALL, "segment_bytes": 2 << 20}) as cluster:
     for node in NODES:
         cluster.kill(*node)
     arguments = ("restore", "--id", 0, "--input", output_directory)
-    erase_node(cluster, 0)
+    for node_id in range(5):
+        erase_node(cluster, node_id)
     run_checked(cluster, *arguments)
-    expected_files = read_files(get_data_directory(cluster, 0))
+    expected_node = describe_restored_node(cluster)
+    if expected_node[2] != expected_orders or "memory-0: ok" not in expected_node[1]:
+        fail_test(f"the restored node lacks orders, or is damaged: {expected_node[1]}")
     for call_number in draw_call_numbers(2):
         erase_node(cluster, 0)
         if not interrupt_command(cluster, call_number, *arguments):
             break
         kill_counts[1] += 1
         repeat_command(cluster, call_number, *arguments)
-        if read_files(get_data_directory(cluster, 0)) != expected_files:
-            fail_test(f"after a kill at call {call_number}, restore wrote other files")
+        if describe_restored_node(cluster) != expected_node:
+            fail_test(f"after a kill at call {call_number}, restore wrote another store")
 finish(IS_CONTROL or min(kill_counts) > 5, f"expected over 5 kills of each kind; got {kill_counts}")

@@ -5,6 +5,7 @@ restored.
 """
 import signal
 
+from archive_helpers import count_partial_backup_bytes
 from cluster_harness import NULL, SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders, erase_node, read_stream, start_memory_nodes
 from verdict import IS_CONTROL, fail_setup, finish
@@ -14,7 +15,7 @@ with Cluster(tuning=SMALL) as cluster:
     last_slot = commit_orders(cluster, 12000, size=8000)
     backup = cluster.spawn("backup", "--output", cluster.root / "backup", stdout=NULL, stderr=NULL)
     if not IS_CONTROL:
-        if not wait_until(lambda: len(list(cluster.root.glob("backup.partial-*/*.seg"))) > 8, 20):
+        if not wait_until(lambda: count_partial_backup_bytes(cluster) > 28 << 20, 20):
             fail_setup("the backup did not start copying")
         backup.send_signal(signal.SIGINT)
     expected_code = 0 if IS_CONTROL else -signal.SIGINT

@@ -4,7 +4,6 @@ import os
 import random
 import signal
 from collections.abc import Iterator
-from pathlib import Path
 
 from cluster_harness import Cluster, get_program_path
 from verdict import IS_CONTROL, fail_test
@@ -37,7 +36,3 @@ def repeat_command(cluster: Cluster, call_number: int, *arguments: object) -> No
     exit_code, _, errors = cluster.run(*arguments, timeout=90)
     if exit_code != 0:
         fail_test(f"after a kill at call {call_number}, {arguments} failed: {errors}")
-
-
-def read_files(directory: Path) -> dict[str, bytes]:
-    return {path.name: path.read_bytes() for path in directory.iterdir()}

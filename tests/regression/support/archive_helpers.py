@@ -1,0 +1,52 @@
+"""Operator steps shared by the scripts that read an archive or a backup."""
+import contextlib
+import json
+import shutil
+from pathlib import Path
+
+from cluster_harness import Cluster, JsonObject, run_checked
+from verdict import fail_test
+
+
+def list_objects(directory: Path, kind: str) -> list[Path]:
+    """Returns the objects of `kind`, which is "batches" or "checkpoints", oldest first."""
+    return sorted(path for path in directory.glob(f"history/*/{kind}/*/*/*/*") if not path.suffix)
+
+
+def count_partial_backup_bytes(cluster: Cluster) -> int:
+    with contextlib.suppress(FileNotFoundError):
+        return sum(
+            path.stat().st_size
+            for directory in cluster.root.glob("backup*.partial-*")
+            for path in list_objects(directory, "batches")
+        )
+    return 0
+
+
+def parse_rows(output: str) -> list[JsonObject]:
+    return [json.loads(line) for line in output.splitlines()]
+
+
+def export_rows(cluster: Cluster, *options: object) -> list[JsonObject]:
+    return parse_rows(run_checked(cluster, "export", *options))
+
+
+def list_orders(rows: list[JsonObject]) -> list[tuple[int, int, int, str]]:
+    """Returns the members that `tail`, `inspect` and `export` share."""
+    return [(row["slot"], row["timestamp_ns"], row["client"], row["payload"]) for row in rows]
+
+
+def require_same_orders(subject: str, actual: list[JsonObject], expected: list[JsonObject]) -> None:
+    if not expected or list_orders(actual) != list_orders(expected):
+        ranges = [
+            (len(rows), rows and (rows[0]["slot"], rows[-1]["slot"])) for rows in (expected, actual)
+        ]
+        fail_test(f"{subject}: expected the order count and slots {ranges[0]}; got {ranges[1]}")
+
+
+def create_public_directory(cluster: Cluster) -> Path:
+    """Returns a new cluster directory that holds only cluster.toml."""
+    directory = cluster.root / "public"
+    directory.mkdir()
+    shutil.copy(cluster.dir / "cluster.toml", directory)
+    return directory
