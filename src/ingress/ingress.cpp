@@ -1,5 +1,9 @@
 #include "ingress/ingress.h"
 
+#include "base/overloaded.h"
+#include "ingress/ingress_shard.h"
+#include "ingress/submission_decoder.h"
+
 namespace fenceline::ingress {
 namespace {
 
@@ -35,20 +39,20 @@ void send_end_hints(wire::Host& host, ClientTable& clients, ClientId client, uin
 }  // namespace
 
 Ingress::Ingress(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers,
-                 ClientTable& clients, sequencer::BundleSender& bundles,
-                 AcknowledgmentAssembler& assembler, QueryRelay& queries)
+                 ClientTable& clients, sequencer::BundleSender& bundles, QueryRelay& queries,
+                 const ShardOptions& shard_options)
     : context_(context),
       clients_(clients),
       bundles_(bundles),
-      assembler_(assembler),
       queries_(queries),
-      scheduler_(context),
+      shard_reports_(context.host.start_shards([&](wire::ShardHost& host) {
+        return std::make_unique<IngressShard>(host, shard_options);
+      })),
+      entries_(context.host, shard_reports_.size(), shard_options.max_bundle_entries),
+      macs_(context, shard_reports_.size(), shard_options.ring_capacity),
       load_(context, peers),
       builder_{.max_entry_count = context.config.tuning.max_batch_entries} {
-  assembler_.set_interval_source([this](ClientId client) {
-    return load_.get_submission_interval(
-        scheduler_.has_backlog(client) ? scheduler_.get_round_duration() : Duration::zero());
-  });
+  FENCELINE_CHECK(!shard_reports_.empty());
 }
 
 void Ingress::on_link_up(wire::LinkId link, ClientId client) {
@@ -65,8 +69,8 @@ void Ingress::on_link_up(wire::LinkId link, ClientId client) {
 void Ingress::on_link_down(wire::LinkId link) {
   const ClientLink& client_link = *clients_.find_link(link);
   // A client that still runs sends another move on its next link.
-  scheduler_.remove_move(client_link.client, client_link.move);
-  early_runs_.discard_runs(client_link.client);
+  entries_.get_scheduler().remove_move(client_link.client, client_link.move);
+  sessions_.on_link_down(client_link.client, link);
   queries_.on_link_down(link);
   clients_.remove_link(link);
 }
@@ -84,22 +88,42 @@ void Ingress::on_frame(wire::LinkId link, ClientLink& client_link, ByteView fram
   }
 }
 
+void Ingress::on_shard_frame(uint32_t shard_index, ByteView frame) {
+  visit_shard_frame<ShardMessage>(frame,
+                                  Overloaded{[&](const EntryRun& run, ByteView entries) {
+                                               entries_.add_run(shard_index, run, entries);
+                                             },
+                                             [&](const ShardReport& report, ByteView /*tail*/) {
+                                               record_report(shard_index, report);
+                                             }});
+}
+
+void Ingress::record_report(uint32_t shard_index, const ShardReport& report) {
+  shard_reports_[shard_index] = report;
+  load_.record_submissions(report.submission_weight);
+  sequencer::Counters& counters = context_.counters;
+  counters.awaited_acknowledgments += report.awaited_acknowledgments;
+  counters.relayed_acknowledgments += report.relayed_acknowledgments;
+  counters.rejected_acknowledgments += report.rejected_acknowledgments;
+  counters.resent_submissions += report.resent_submissions;
+  counters.refused_sequence_gap += report.refused_sequence_gap;
+  counters.refused_queue_full += report.refused_queue_full;
+  counters.rejected_mac_sets |= report.rejected_mac_sets;
+}
+
+Duration Ingress::get_submission_interval() const {
+  return compute_submission_interval(
+      load_.get_packet_interval(),
+      std::max(entries_.get_round_duration(),
+               std::ranges::max(shard_reports_, {}, &ShardReport::round_duration).round_duration));
+}
+
 bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
                              const session::Submission& submission) {
-  const bool is_move = submission.first_sequence == 0;
-  const auto is_permitted = [&](const session::Entry& entry) {
-    return entry.client == client_link.client &&
-           (entry.kind <= session::EntryKind::kCloseSession ||
-            entry.kind == session::EntryKind::kCloseWithCause) &&
-           (entry.kind == session::EntryKind::kMove) == is_move;
-  };
-  if (submission.entries.empty() || submission.entries.size() > session::kMaxEntryRunBytes ||
-      !session::decode_entries(submission.entries, decoded_entries_) ||
-      !std::ranges::all_of(decoded_entries_, is_permitted) ||
-      (is_move && decoded_entries_.size() > 1)) {
+  if (!decode_submission(submission, decoded_entries_) ||
+      decoded_entries_.front().client != client_link.client) {
     return false;
   }
-  load_.record_submission(submission.entries.size());
   if (const session::ClientState* state = context_.state.find_client(client_link.client);
       state != nullptr && !client_link.is_revoked &&
       wait_meter_.record_submission(client_link.client, *state, context_.host.get_time()) >
@@ -109,7 +133,7 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& client_link,
   if (client_link.is_revoked) {
     ++context_.counters.refused_revoked_key;
     context_.host.send(link, session::SessionEndHint{submission.session});
-  } else if (is_move) {
+  } else if (submission.first_sequence == 0) {
     handle_move(link, client_link, submission);
   } else {
     handle_entries(link, client_link.client, submission);
@@ -127,17 +151,25 @@ void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
       state.has_open_session(move.session) &&
       (!move.authorization || move.authorization->nonce == state.binding.session_nonce);
   client_link.excluded_replicas = submission.excluded_replicas;
+  load_.record_submissions(
+      compute_submission_weight(submission.entries.size(), /*is_shared_link=*/false));
   if (!is_own_session && move.session <= state.last_entry.session) {
     context_.host.send(link, session::SessionEndHint{move.session});
   } else if (is_own_session && move.number == state.binding.move_number) {
     ++context_.counters.resent_submissions;
-    assembler_.set_destination(client, link, submission.excluded_replicas);
-    assembler_.repeat_acknowledgments(client, submission, 1);
+    context_.counters.record_rejected_macs(submission.excluded_replicas);
+    sessions_.bind_session(link, {.client = client,
+                                  .position = get_session_position(state),
+                                  .excluded_replicas = submission.excluded_replicas,
+                                  .should_accept_entries = state.ingress == context_.self,
+                                  .should_repeat_move_acknowledgment = true});
   } else if (!std::ranges::equal(payload, client_link.move)) {
-    scheduler_.remove_move(client, get_superseded_move(client_link, move));
-    if (scheduler_.enqueue_move(client, submission.entries, submission.path)) {
+    entries_.get_scheduler().remove_move(client, get_superseded_move(client_link, move));
+    if (entries_.get_scheduler().enqueue_move(client, submission.entries, submission.path)) {
       client_link.move = copy_bytes(payload);
       client_link.session = move.session;
+    } else {
+      ++context_.counters.refused_queue_full;
     }
   }
 }
@@ -147,42 +179,16 @@ void Ingress::handle_entries(wire::LinkId link, ClientId client,
   const session::ClientState& state = context_.state.get_clients()[client.value];
   const bool is_latest_binding = state.last_entry.session == submission.session &&
                                  state.binding.move_number == submission.move_number;
-  if (is_latest_binding) {
-    assembler_.set_destination(client, link, submission.excluded_replicas);
-    if (submission.first_sequence <= state.last_entry.sequence) {
-      assembler_.repeat_acknowledgments(client, submission, decoded_entries_.size());
-    }
-  }
   if (!is_latest_binding || state.ingress != context_.self) {
     if (state.has_passed(submission.session, UINT64_MAX)) {
       context_.host.send(link, session::SessionEndHint{submission.session});
     }
-    return;
-  }
-
-  if (submission.first_sequence > sequencer::get_or_create(next_sequences_, client)) {
-    context_.counters.refused_sequence_gap += early_runs_.store_run(client, submission) ? 0 : 1;
-    return;
-  }
-  enqueue_new_entries(client, submission.first_sequence, submission.entries, submission.path);
-  while (const auto run = early_runs_.take_run(client, next_sequences_[client.value])) {
-    const bool is_well_formed = session::decode_entries(run->entries, decoded_entries_);
-    FENCELINE_CHECK(is_well_formed);
-    enqueue_new_entries(client, run->first_sequence, run->entries, run->path);
-  }
-}
-
-void Ingress::enqueue_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
-                                  wire::CausalPath path) {
-  uint64_t& next_sequence = next_sequences_[client.value];
-  const size_t known_count =
-      std::min<uint64_t>(next_sequence - first_sequence, decoded_entries_.size());
-  context_.counters.resent_submissions += known_count > 0 ? 1 : 0;
-  for (size_t index = 0; index < known_count; ++index) {
-    run = run.subspan(session::get_entry_size(decoded_entries_[index]));
-  }
-  if (!run.empty() && scheduler_.enqueue_entries(client, run, path)) {
-    next_sequence += decoded_entries_.size() - known_count;
+  } else if (!sessions_.is_bound(client, link)) {
+    // The shard takes the client's next resend.
+    sessions_.bind_session(link, {.client = client,
+                                  .position = get_session_position(state),
+                                  .excluded_replicas = submission.excluded_replicas,
+                                  .should_accept_entries = true});
   }
 }
 
@@ -215,7 +221,7 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& /*client_link*/,
   const bool is_recent = now < timing.decision_time + kTurnaroundLifetime;
   const Duration delay = std::max(now - timing.oldest_start_time.value_or(now),
                                   is_recent ? timing.turnaround : Duration::zero()) +
-                         load_.get_submission_interval(scheduler_.get_round_duration());
+                         get_submission_interval();
   const auto delay_ms = static_cast<uint32_t>(delay / std::chrono::milliseconds(1));
   context_.host.send(link, session::DelayReply{request.survey_number, delay_ms});
   return true;
@@ -239,29 +245,41 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& /*client_link*/,
   return true;
 }
 
-void Ingress::on_move(const session::EntryRecord& record) {
-  sequencer::get_or_create(next_sequences_, record.client) = record.entry.sequence + 1;
-  early_runs_.discard_runs(record.client);
-  assembler_.set_destination(record.client, {}, 0);
+void Ingress::bind_moved_session(const session::EntryRecord& record) {
+  std::optional<wire::LinkId> destination;
   for (const wire::LinkId link : clients_.get_links(record.client)) {
     const ClientLink& client_link = *clients_.find_link(link);
     // A superseded move is acknowledged too, or the client would never raise a short timeout.
     if (client_link.session == record.entry.session) {
-      assembler_.set_destination(record.client, link, client_link.excluded_replicas);
+      destination = link;
     }
     if (std::ranges::equal(record.payload, client_link.move)) {
       break;
     }
   }
+  if (!destination) {
+    sessions_.end_binding(record.client);
+    return;
+  }
+  const ClientLink& client_link = *clients_.find_link(*destination);
+  context_.counters.record_rejected_macs(client_link.excluded_replicas);
+  sessions_.bind_session(
+      *destination,
+      {.client = record.client,
+       .position = {record.entry.session, record.binding.move_number, record.entry.sequence},
+       .excluded_replicas = client_link.excluded_replicas,
+       .should_accept_entries = !client_link.is_revoked});
 }
 
 void Ingress::on_session_closed(ClientId client, uint64_t session, session::CloseCause cause) {
+  sessions_.on_session_closed(client, session);
   if (!is_stated_by_client(cause)) {
     send_end_hints(context_.host, clients_, client, session);
   }
 }
 
 void Ingress::on_restore() {
+  sessions_.on_restore();
   synchronize_registry();
   const std::vector<session::ClientState>& states = context_.state.get_clients();
   for (ClientId client; client.value < states.size(); ++client.value) {
@@ -286,9 +304,8 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
   const auto has_new_change = [&] {
     return change != nullptr && change->statement.number != submitted_registry_number_;
   };
-  while ((has_queued_entries() || has_new_change()) &&
-         bundles_.has_room(scheduler_.get_queued_bytes() >= sequencer::kMaxBundleBytes) &&
-         !assembler_.is_backlogged()) {
+  while ((!entries_.is_empty() || renewals_.has_queued_entries() || has_new_change()) &&
+         bundles_.has_room(entries_.can_fill_bundle()) && !macs_.is_backlogged()) {
     builder_.clear_entries();
     if (has_new_change()) {
       submitted_registry_number_ = change->statement.number;
@@ -299,17 +316,20 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
       FENCELINE_CHECK(has_room);
     }
     renewals_.fill_bundle(builder_);
-    scheduler_.fill_bundle(builder_);
+    entries_.fill_bundle(builder_);
     if (builder_.entry_count > 0) {
       last_bundle_time_ = context_.host.get_time();
       bundles_.submit_bundle(builder_);
     }
   }
+  if (bundles_.has_room(/*is_bundle_full=*/true) && !macs_.is_backlogged()) {
+    entries_.send_window_updates();
+  }
 }
 
 TimePoint Ingress::get_next_bundle_time() const {
   const std::optional<TimePoint>& oldest = bundles_.get_timing(context_.self).oldest_start_time;
-  if (!oldest || scheduler_.get_queued_bytes() >= sequencer::kMaxBundleBytes) {
+  if (!oldest || entries_.can_fill_bundle()) {
     return TimePoint::min();
   }
   return last_bundle_time_ + std::max(context_.config.tuning.min_batch_interval,
@@ -360,10 +380,13 @@ void Ingress::send_status(wire::LinkId link, ClientLink& client_link) {
 
 void Ingress::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("client_links", clients_.get_link_count());
-  metrics.add_gauge("queued_submission_bytes", scheduler_.get_queued_bytes());
+  size_t queued_bytes = entries_.get_queued_bytes();
+  for (const ShardReport& report : shard_reports_) {
+    queued_bytes += report.queued_bytes;
+  }
+  metrics.add_gauge("queued_submission_bytes", queued_bytes);
   metrics.add_gauge("submission_interval_microseconds",
-                    load_.get_submission_interval(scheduler_.get_round_duration()) /
-                        std::chrono::microseconds(1));
+                    get_submission_interval() / std::chrono::microseconds(1));
 }
 
 void Ingress::publish_moves(const learner::Membership& membership) {

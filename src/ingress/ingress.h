@@ -1,17 +1,18 @@
-// A replica's side of the client protocol. It validates the frames of client links, queues each
-// entry once, packs the entries into bundles, and returns acknowledgments and hints. A malformed
-// frame closes its link.
+// A replica's side of the client protocol. Its shards take the sessions' entries and acknowledge
+// them. This class handles all other frames of client links, binds sessions to shards, packs the
+// shards' entries into bundles, and sends hints. A malformed frame closes its link.
 //
 // It verifies no signature and no token: learners do, and the scheduler charges the client for it.
 // Thread: the core thread.
 #pragma once
 
 #include "ingress/acknowledgment_assembler.h"
+#include "ingress/entry_collector.h"
 #include "ingress/load_controller.h"
+#include "ingress/mac_router.h"
 #include "ingress/query_relay.h"
 #include "ingress/renewal_service.h"
-#include "ingress/reorder_buffer.h"
-#include "ingress/submission_scheduler.h"
+#include "ingress/session_router.h"
 #include "learner/membership.h"
 #include "sequencer/bundle_sender.h"
 #include "sequencer/client_wait_meter.h"
@@ -20,21 +21,33 @@ namespace fenceline::ingress {
 
 class Ingress {
  public:
+  // Starts the shards of `context.host`, which must have at least one.
   Ingress(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers,
-          ClientTable& clients, sequencer::BundleSender& bundles,
-          AcknowledgmentAssembler& assembler, QueryRelay& queries);
+          ClientTable& clients, sequencer::BundleSender& bundles, QueryRelay& queries,
+          const ShardOptions& shard_options);
 
   void on_link_up(wire::LinkId link, ClientId client);
   void on_link_down(wire::LinkId link);
   // Sends the replicas' moves to every client if `membership` has changed.
   void publish_moves(const learner::Membership& membership);
   void on_frame(wire::LinkId link, ClientLink& client_link, ByteView frame);
+  void on_shard_frame(uint32_t shard_index, ByteView frame);
 
   void on_clock_statement(const session::ClockStatement& statement) {
     renewals_.record_clock(statement);
   }
-  // A move to this ingress was applied.
-  void on_move(const session::EntryRecord& record);
+  // An entry of this ingress was applied. get_macs().send_entries() must follow its bundle.
+  void on_own_entry(const session::EntryRecord& record, const crypto::Mac& own_mac,
+                    wire::CausalPath path) {
+    if (record.kind == session::EntryKind::kMove) {
+      bind_moved_session(record);
+    }
+    if (const std::optional<uint32_t> shard_index = sessions_.find_shard(record.client)) {
+      macs_.add_entry(*shard_index, {record.timestamp, path, load_.get_packet_interval()}, record,
+                      own_mac);
+    }
+  }
+  void on_move_to_other_ingress(ClientId client) { sessions_.end_binding(client); }
   void on_session_closed(ClientId client, uint64_t session, session::CloseCause cause);
   // The state has been replaced by a checkpoint, which can skip any number of closes.
   void on_restore();
@@ -46,11 +59,12 @@ class Ingress {
   // The time from which a follower should call submit_bundles.
   [[nodiscard]] TimePoint get_next_bundle_time() const;
   [[nodiscard]] bool has_queued_entries() const {
-    return !scheduler_.is_empty() || renewals_.has_queued_entries();
+    return !entries_.is_empty() || entries_.has_blocked_shard() || renewals_.has_queued_entries();
   }
   void update_hints(uint64_t term, bool is_storage_full);
 
   [[nodiscard]] LoadController& get_load() { return load_; }
+  [[nodiscard]] MacRouter& get_macs() { return macs_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -69,12 +83,14 @@ class Ingress {
                       const session::RenewalSubmission& submission);
   bool handle_message(wire::LinkId link, ClientLink& client_link,
                       const session::LogTimeCheck& check);
-  // These three take the submission's entries from `decoded_entries_`.
+  // Takes the move from `decoded_entries_`.
   void handle_move(wire::LinkId link, ClientLink& client_link,
                    const session::Submission& submission);
+  // For entries that a shard has seen before, or has not accepted.
   void handle_entries(wire::LinkId link, ClientId client, const session::Submission& submission);
-  void enqueue_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
-                           wire::CausalPath path);
+  void bind_moved_session(const session::EntryRecord& record);
+  void record_report(uint32_t shard_index, const ShardReport& report);
+  [[nodiscard]] Duration get_submission_interval() const;
 
   [[nodiscard]] session::IngressStatus make_status(ClientId client) const {
     return {load_.choose_ingress(client, context_.config.get_leader(term_)), is_storage_full_,
@@ -86,15 +102,15 @@ class Ingress {
   const sequencer::ReplicaContext& context_;
   ClientTable& clients_;
   sequencer::BundleSender& bundles_;
-  AcknowledgmentAssembler& assembler_;
   QueryRelay& queries_;
-  SubmissionScheduler scheduler_;
-  RenewalService renewals_{context_, scheduler_};
+  // The last one of each shard.
+  std::vector<ShardReport> shard_reports_;
+  EntryCollector entries_;
+  SessionRouter sessions_{context_};
+  MacRouter macs_;
+  RenewalService renewals_{context_, entries_.get_scheduler()};
   LoadController load_;
 
-  // For each client that is bound to this ingress, the sequence number after its last queued entry.
-  std::vector<uint64_t> next_sequences_;
-  ReorderBuffer early_runs_;
   std::vector<session::Entry> decoded_entries_;
   sequencer::ClientWaitMeter wait_meter_;
   sequencer::BundleBuilder builder_;

@@ -65,6 +65,16 @@ FormatLevel LinkDemultiplexer::get_link_format(wire::LinkId link) const {
                                                                : channel->second.carrier->link);
 }
 
+wire::ShardRoute LinkDemultiplexer::get_shard_route(wire::LinkId link) const {
+  const auto channel = channels_.find(link);
+  if (channel == channels_.end()) {
+    return get_host().get_shard_route(link);
+  }
+  wire::ShardRoute route = get_host().get_shard_route(channel->second.carrier->link);
+  route.channel = channel->second.id.value;
+  return route;
+}
+
 size_t LinkDemultiplexer::get_backlog_bytes(wire::LinkId link) const {
   if (!is_channel(link)) {
     return get_host().get_backlog_bytes(link);

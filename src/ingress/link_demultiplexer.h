@@ -31,6 +31,7 @@ class LinkDemultiplexer : public wire::LinkAdapter {
   [[nodiscard]] MutableByteView allocate_urgent_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
   [[nodiscard]] FormatLevel get_link_format(wire::LinkId link) const override;
+  [[nodiscard]] wire::ShardRoute get_shard_route(wire::LinkId link) const override;
   // `link` must not be a channel.
   void set_reading(wire::LinkId link, bool is_enabled) override;
 

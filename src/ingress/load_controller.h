@@ -7,6 +7,7 @@
 // Thread: the core thread.
 #pragma once
 
+#include "ingress/pacing.h"
 #include "sequencer/delay_meter.h"
 #include "sequencer/peer_table.h"
 
@@ -15,8 +16,6 @@ namespace fenceline::ingress {
 // Long enough to count hundreds of packets at the rates that matter, and short against a queue's
 // growth.
 inline constexpr Duration kLoadPeriod = std::chrono::milliseconds(20);
-// Well below a client's timeout, which includes the wait for the interval.
-inline constexpr Duration kMaxSubmissionInterval = std::chrono::milliseconds(100);
 // After a busy period or a leader change, the leader waits this long before it attracts all
 // clients. Each change of placement costs every client a handshake and a move.
 inline constexpr Duration kPlacementHoldDown = std::chrono::seconds(10);
@@ -26,20 +25,15 @@ class LoadController {
   LoadController(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers)
       : context_(context), peers_(peers), sample_start_(context.host.get_time()) {}
 
-  // A large submission counts as up to 2.5, because the core thread also hashes and copies it.
-  void record_submission(size_t size_bytes) {
-    submission_count_ += std::clamp(static_cast<double>(size_bytes) / 256, 1.0, 2.5);
-  }
+  // `weight` is a sum of compute_submission_weight.
+  void record_submissions(double weight) { submission_count_ += weight; }
   // One of this replica's own proposals is decided.
   void record_commit(Duration commit_time);
   void on_term_change() { hold_down_end_ = context_.host.get_time() + kPlacementHoldDown; }
   // Call in every round.
   void update_interval(const sequencer::BundleTiming& own_bundles);
 
-  // `round_duration` is that of the scheduler: submitting more often only lengthens the queue.
-  [[nodiscard]] Duration get_submission_interval(Duration round_duration) const {
-    return std::min(std::max(packet_interval_, round_duration), kMaxSubmissionInterval);
-  }
+  [[nodiscard]] Duration get_packet_interval() const { return packet_interval_; }
   // See ClientStatus::latency_margin_us.
   [[nodiscard]] Duration get_latency_margin() const { return 2 * commit_time_ + packet_interval_; }
   // Whether this replica, if it leads, should be the ingress of all clients.

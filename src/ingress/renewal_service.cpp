@@ -50,9 +50,9 @@ bool RenewalService::enqueue_renewal(ClientId client, const session::TimedRenewa
   if (renewal.lease_time > Duration::zero() && entries_.get_size_bytes() < kTotalQueueLimitBytes &&
       ++get_usage(client).renewal_count <= kMaxLinksPerClient) {
     entries_.push_run(entry);
-  } else {
+  } else if (!scheduler_.enqueue_entries(client, entry, {})) {
     // The holder repeats its releases.
-    std::ignore = scheduler_.enqueue_entries(client, entry, {});
+    ++context_.counters.refused_queue_full;
   }
   return true;
 }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "ingress/submission_scheduler.h"
+#include "sequencer/replica_context.h"
 #include "session/client_protocol.h"
 
 namespace fenceline::ingress {

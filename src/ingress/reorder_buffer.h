@@ -2,7 +2,7 @@
 // overtake a frame of the stream, and without this buffer its successors would be resent too.
 //
 // Limits: kMaxBytesPerClient and kMaxTotalBytes; beyond them a submission is discarded.
-// Thread: the core thread.
+// Thread: its shard's.
 #pragma once
 
 #include <map>

@@ -22,7 +22,6 @@ bool SubmissionScheduler::enqueue_entries(ClientId client, ByteView run, wire::C
     rotation_.push_back(client);
   } else if (queue.entries.get_size_bytes() + run.size() > kClientQueueLimitBytes ||
              (queued_bytes_ > kTotalQueueLimitBytes && !queue.entries.is_empty())) {
-    ++context_.counters.refused_queue_full;
     return false;
   }
   queue.entries.push_run(run);
@@ -48,10 +47,16 @@ void SubmissionScheduler::remove_move(ClientId client, ByteView payload) {
   }
 }
 
-void SubmissionScheduler::fill_bundle(sequencer::BundleBuilder& builder) {
+void SubmissionScheduler::discard_entries(ClientId client) {
+  if (has_backlog(client)) {
+    queued_bytes_ -= std::exchange(queues_[client.value].entries, {}).get_size_bytes();
+  }
+}
+
+void SubmissionScheduler::fill_bundle(sequencer::BundleBuilder& builder, TimePoint now) {
   while (!rotation_.empty()) {
     if (round_client_count_ == 0) {
-      start_round();
+      start_round(now);
     }
     const ClientId client = rotation_.front();
     if (!serve_queue(client, builder)) {
@@ -72,8 +77,7 @@ void SubmissionScheduler::fill_bundle(sequencer::BundleBuilder& builder) {
   round_durations_ = {};
 }
 
-void SubmissionScheduler::start_round() {
-  const TimePoint now = context_.host.get_time();
+void SubmissionScheduler::start_round(TimePoint now) {
   round_durations_ = {round_durations_[1], now - round_start_time_.value_or(now)};
   round_start_time_ = now;
   round_client_count_ = rotation_.size();
@@ -82,19 +86,15 @@ void SubmissionScheduler::start_round() {
 
 bool SubmissionScheduler::serve_queue(ClientId client, sequencer::BundleBuilder& builder) {
   ClientQueue& queue = queues_[client.value];
-  const bool is_bound = context_.state.get_clients()[client.value].ingress == context_.self;
   while (queue.used_cost < granted_cost_ && !queue.entries.is_empty()) {
     const QueuedEntry front = queue.entries.peek_entry();
-    if (is_bound || front.entry.kind == session::EntryKind::kMove ||
-        front.entry.kind == session::EntryKind::kTimedRenewal) {
-      const bool is_signed = session::has_signature(front.entry);
-      if (!builder.append_entry(front.encoded, is_signed)) {
-        return false;
-      }
-      builder.path = builder.path.join(queue.path);
-      queue.used_cost += front.encoded.size() + (is_signed ? sequencer::kSignatureCost : 0);
-      max_used_cost_ = std::max(max_used_cost_, queue.used_cost);
+    const bool is_signed = session::has_signature(front.entry);
+    if (!builder.append_entry(front.encoded, is_signed)) {
+      return false;
     }
+    builder.path = builder.path.join(queue.path);
+    queue.used_cost += front.encoded.size() + (is_signed ? sequencer::kSignatureCost : 0);
+    max_used_cost_ = std::max(max_used_cost_, queue.used_cost);
     queued_bytes_ -= front.encoded.size();
     queue.entries.pop_entry(front);
   }

@@ -1,18 +1,17 @@
-// An ingress's queues of submitted entries, one per client, served round robin so that backlogged
+// Queues of submitted entries, one per client, served round robin so that backlogged
 // clients get equal cost (see bundle_limits.h). An entry may exceed its client's quantum. The
 // client then waits as many rounds as it has used, even if its queue empties in between.
 //
 // Limits: enqueue_entries fails above kClientQueueLimitBytes, and for a client with any backlog
 // while all queues together exceed kTotalQueueLimitBytes.
 // Invariant: a client is in the rotation while its queue is not empty, and at most once.
-// Thread: the core thread.
+// Thread: that of its owner.
 #pragma once
 
 #include <deque>
 
 #include "ingress/entry_queue.h"
 #include "sequencer/bundle_builder.h"
-#include "sequencer/replica_context.h"
 
 namespace fenceline::ingress {
 
@@ -22,8 +21,6 @@ inline constexpr size_t kTotalQueueLimitBytes = 64 * kMiB;
 
 class SubmissionScheduler {
  public:
-  explicit SubmissionScheduler(const sequencer::ReplicaContext& context) : context_(context) {}
-
   // `run` must have passed decode_entries, and hold at least one entry, all of a known `client`.
   [[nodiscard]] bool enqueue_entries(ClientId client, ByteView run, wire::CausalPath path);
   // Like enqueue_entries, for one move.
@@ -31,8 +28,8 @@ class SubmissionScheduler {
   // Removes a move with `payload` from the end of the queue, so that the moves of a long outage do
   // not accumulate.
   void remove_move(ClientId client, ByteView payload);
-  // Drops the entries of sessions that have left this ingress.
-  void fill_bundle(sequencer::BundleBuilder& builder);
+  void discard_entries(ClientId client);
+  void fill_bundle(sequencer::BundleBuilder& builder, TimePoint now);
 
   [[nodiscard]] bool is_empty() const { return rotation_.empty(); }
   [[nodiscard]] bool has_backlog(ClientId client) const {
@@ -55,12 +52,11 @@ class SubmissionScheduler {
     bool is_in_rotation = false;
   };
 
-  void start_round();
+  void start_round(TimePoint now);
   // Returns false if the bundle is full.
   bool serve_queue(ClientId client, sequencer::BundleBuilder& builder);
   void recycle_buffer(EntryQueue& entries);
 
-  const sequencer::ReplicaContext& context_;
   std::vector<ClientQueue> queues_;
   std::deque<ClientId> rotation_;
   // The clients at the front of `rotation_` that belong to the current round.

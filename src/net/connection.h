@@ -36,6 +36,7 @@ struct ConnectionSetup {
   std::optional<DatagramRoute> datagram_route;
   // Releases the stream, so that thousands of links can close without delaying the others.
   CallQueue* cleanup_queue = nullptr;
+  FormatLevel format = wire::kCurrentFormat;
 };
 
 class Connection final : public Link, DatagramObserver, ChannelTransport {

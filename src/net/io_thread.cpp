@@ -77,6 +77,13 @@ std::unique_ptr<Link> IoThread::create_link(ConnectionSetup setup) {
   return std::make_unique<ProxyLink>(*this, id);
 }
 
+void IoThread::start_shard(const wire::ShardFactory& create_shard,
+                           std::function<void(ByteView)> handle_frame) {
+  handle_shard_frame_ = std::move(handle_frame);
+  worker_.enqueue_shard(create_shard(worker_));
+  append_command(IoCommand::kStartShard, {});
+}
+
 void IoThread::publish_commands() {
   commands_.publish();
   const size_t pending_bytes = commands_.get_pending_batch().size();
@@ -109,6 +116,9 @@ void IoThread::handle_events(ByteView batch) {
         break;
       case IoEvent::kFailed:
         observer_.on_link_failed(id, wire::decode<CloseCause>(body).value());
+        break;
+      case IoEvent::kShardFrame:
+        handle_shard_frame_(body);
         break;
       case IoEvent::kBarrier:
         barrier_callbacks_.front()();

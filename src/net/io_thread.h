@@ -22,7 +22,10 @@ class IoThread : Immovable {
   ~IoThread();
 
   [[nodiscard]] std::unique_ptr<Link> create_link(ConnectionSetup setup);
-  // Returns the command's body. `link` must exist.
+  // `handle_frame` gets the shard's frames, on the host's thread.
+  void start_shard(const wire::ShardFactory& create_shard,
+                   std::function<void(ByteView)> handle_frame);
+  // Returns the command's body. `link` must exist, if the command names one.
   MutableByteView append_command(IoCommand command, wire::LinkId link, size_t body_size = 0) {
     return append_io_record(commands_.get_pending_batch(), command, link, body_size);
   }
@@ -32,6 +35,8 @@ class IoThread : Immovable {
   // got all earlier events.
   void publish_barrier(std::function<void()> callback);
   [[nodiscard]] Duration get_receive_delay() const { return worker_.get_receive_delay(); }
+  [[nodiscard]] uint64_t get_shard_sent_bytes() const { return worker_.get_sent_bytes(); }
+  [[nodiscard]] uint64_t get_shard_send_count() const { return worker_.get_send_count(); }
   [[nodiscard]] size_t get_link_count() const { return links_.size(); }
 
  private:
@@ -47,6 +52,7 @@ class IoThread : Immovable {
   alignas(kCacheLineBytes) absl::flat_hash_map<wire::LinkId, ProxyLink*> links_;
   size_t unpublished_bytes_ = 0;
   std::deque<std::function<void()>> barrier_callbacks_;
+  std::function<void(ByteView)> handle_shard_frame_;
 };
 
 struct IoThreadOptions {

@@ -13,10 +13,20 @@ IoWorker::IoWorker(EventLoop& loop, BatchChannel& events,
     : loop_(loop),
       events_(events),
       datagram_port_(std::move(datagram_port)),
-      flush_task_(loop, [this] {
-        publish_events();
-        flush_links();
-      }) {}
+      flush_task_(loop,
+                  [this] {
+                    if (shard_) {
+                      shard_timer_.set_deadline(shard_->poll());
+                    }
+                    publish_events();
+                    flush_links();
+                  }),
+      shard_timer_(loop, [this] { schedule_flush(); }) {}
+
+void IoWorker::enqueue_shard(std::unique_ptr<wire::Shard> shard) {
+  const std::lock_guard lock(setup_mutex_);
+  enqueued_shard_ = std::move(shard);
+}
 
 void IoWorker::enqueue_setup(ConnectionSetup setup) {
   const std::lock_guard lock(setup_mutex_);
@@ -31,56 +41,105 @@ ConnectionSetup IoWorker::dequeue_setup() {
 }
 
 void IoWorker::handle_commands(ByteView batch) {
-  visit_io_records<IoCommand>(batch, [this](IoCommand command, wire::LinkId id, ByteView body) {
-    if (command == IoCommand::kBarrier) {
-      std::ignore = append_event(IoEvent::kBarrier, id, 0);
-    } else {
-      handle_command(command, id, body);
-    }
-  });
+  visit_io_records<IoCommand>(batch, std::bind_front(&IoWorker::handle_command, this));
   schedule_flush();
 }
 
+// A link's first command is kOpen and its last is kClose, also after it has failed.
 void IoWorker::handle_command(IoCommand command, wire::LinkId id, ByteView body) {
-  // A link's first command is kOpen and its last is kClose, also after it has failed.
-  LinkState& link = links_[id];
   switch (command) {
     case IoCommand::kOpen: {
       LinkObserver& observer = *this;
       ConnectionSetup setup = dequeue_setup();
       DatagramPort* port = setup.link_class == LinkClass::kClient ? datagram_port_.get() : nullptr;
-      link.connection = std::make_unique<Connection>(loop_, observer, std::move(setup), port);
+      links_[id].format = setup.format;
+      links_[id].connection = std::make_unique<Connection>(loop_, observer, std::move(setup), port);
       break;
     }
     case IoCommand::kSendFrame:
+      wire::Writer(prepare_to_send(id)->allocate_frame(body.size())).write_raw(body);
+      break;
     case IoCommand::kSendUnreliableFrame:
-      loop_.record_traffic();
-      wire::Writer(command == IoCommand::kSendFrame
-                       ? link.connection->allocate_frame(body.size())
-                       : link.connection->allocate_unreliable_frame(body.size()))
-          .write_raw(body);
-      if (!std::exchange(link.is_unflushed, true)) {
-        // A write to a memory node holds up a whole batch, an acknowledgment only one client.
-        const bool is_urgent = link.connection->get_link_class() == LinkClass::kNode;
-        unflushed_links_.insert(is_urgent ? unflushed_links_.begin() : unflushed_links_.end(), id);
-      }
+      wire::Writer(prepare_to_send(id)->allocate_unreliable_frame(body.size())).write_raw(body);
       break;
     case IoCommand::kStopReading:
     case IoCommand::kResumeReading:
-      link.is_reading = command == IoCommand::kResumeReading;
-      link.apply_reading();
+      links_.at(id).is_reading = command == IoCommand::kResumeReading;
+      links_.at(id).apply_reading();
       break;
     case IoCommand::kClose:
-      link.connection->flush();
+      links_.at(id).connection->flush();
       links_.erase(id);
       break;
+    case IoCommand::kStartShard: {
+      const std::lock_guard lock(setup_mutex_);
+      shard_ = std::move(enqueued_shard_);
+      break;
+    }
+    case IoCommand::kShardFrame:
+      shard_->on_core_frame(body);
+      break;
     case IoCommand::kBarrier:
+      std::ignore = append_event(IoEvent::kBarrier, id, 0);
       break;
   }
 }
 
+Connection* IoWorker::prepare_to_send(wire::LinkId id) {
+  const auto found = links_.find(id);
+  if (found == links_.end()) {
+    return nullptr;
+  }
+  LinkState& link = found->second;
+  if (!std::exchange(link.is_unflushed, true)) {
+    loop_.record_traffic();
+    // A write to a memory node holds up a whole batch, an acknowledgment only one client.
+    const bool is_urgent = link.connection->get_link_class() == LinkClass::kNode;
+    unflushed_links_.insert(is_urgent ? unflushed_links_.begin() : unflushed_links_.end(), id);
+  }
+  return link.connection.get();
+}
+
+MutableByteView IoWorker::allocate_frame(wire::LinkId link, size_t size) {
+  return allocate_shard_output(link, size, /*is_reliable=*/true);
+}
+
+MutableByteView IoWorker::allocate_unreliable_frame(wire::LinkId link, size_t size) {
+  return allocate_shard_output(link, size, /*is_reliable=*/false);
+}
+
+MutableByteView IoWorker::allocate_shard_output(wire::LinkId id, size_t size, bool is_reliable) {
+  const size_t unflushed_count = unflushed_links_.size();
+  Connection* connection = prepare_to_send(id);
+  if (connection == nullptr) {
+    discarded_frame_.resize(size);
+    return discarded_frame_;
+  }
+  // Only this thread writes the counters, so they need no atomic addition.
+  sent_bytes_.store(sent_bytes_ + size, std::memory_order_relaxed);
+  send_count_.store(send_count_ + unflushed_links_.size() - unflushed_count,
+                    std::memory_order_relaxed);
+  return is_reliable ? connection->allocate_frame(size)
+                     : connection->allocate_unreliable_frame(size);
+}
+
+FormatLevel IoWorker::get_link_format(wire::LinkId link) const {
+  // Only a release that speaks two formats pays for the lookup.
+  const auto found = wire::kCurrentFormat == wire::kBaseFormat ? links_.end() : links_.find(link);
+  return found == links_.end() ? wire::kBaseFormat : found->second.format;
+}
+
+// Every call into the shard is followed by the flush task, or is part of it.
+MutableByteView IoWorker::allocate_core_frame(size_t size) {
+  return append_io_record(events_.get_pending_batch(), IoEvent::kShardFrame, {}, size);
+}
+
 void IoWorker::on_frame(wire::LinkId link, ByteView frame) {
   loop_.record_traffic();
+  if (shard_ && shard_->on_frame(link, frame)) {
+    schedule_flush();
+    return;
+  }
   append_event(IoEvent::kFrame, link, frame.size()).write_raw(frame);
   if (events_.get_pending_batch().size() > kMaxPendingBatchBytes) {
     LinkState& state = links_.at(link);

@@ -11,6 +11,7 @@
 
 #include "net/batch_channel.h"
 #include "net/connection.h"
+#include "wire/shard.h"
 
 namespace fenceline::net {
 
@@ -21,12 +22,22 @@ enum class IoCommand : uint8_t {
   kStopReading,
   kResumeReading,
   kClose,
-  kBarrier,  // Names no link, and is answered by IoEvent::kBarrier.
+  // These name no link.
+  kStartShard,  // Takes the enqueued shard.
+  kShardFrame,  // The body is for Shard::on_core_frame.
+  kBarrier,     // It is answered by IoEvent::kBarrier.
   kMaxValue = kBarrier
 };
 
 // The body is the last argument of the LinkObserver call that the event stands for, if any.
-enum class IoEvent : uint8_t { kFrame, kBacklogChanged, kFailed, kBarrier, kMaxValue = kBarrier };
+enum class IoEvent : uint8_t {
+  kFrame,
+  kBacklogChanged,
+  kFailed,
+  kShardFrame,
+  kBarrier,
+  kMaxValue = kBarrier
+};
 
 // A channel whose pending batch is larger than this is congested.
 inline constexpr size_t kMaxPendingBatchBytes = 256 * kKiB;
@@ -53,13 +64,18 @@ void visit_io_records(ByteView batch, const Visitor& visitor) {
   }
 }
 
-class IoWorker final : LinkObserver, Immovable {
+class IoWorker final : public wire::ShardHost, LinkObserver, Immovable {
  public:
   // `datagram_port` is null unless the thread serves a client port.
   IoWorker(EventLoop& loop, BatchChannel& events, std::unique_ptr<DatagramPort> datagram_port);
 
   // Thread-safe. Precedes each kOpen command.
   void enqueue_setup(ConnectionSetup setup);
+  // Thread-safe. Precedes the kStartShard command.
+  void enqueue_shard(std::unique_ptr<wire::Shard> shard);
+  // These two are thread-safe, and count the frames of the shard.
+  [[nodiscard]] uint64_t get_sent_bytes() const { return sent_bytes_; }
+  [[nodiscard]] uint64_t get_send_count() const { return send_count_; }
   // Thread-safe.
   [[nodiscard]] Duration get_receive_delay() const {
     return datagram_port_ ? datagram_port_->get_receive_delay() : Duration::zero();
@@ -68,9 +84,16 @@ class IoWorker final : LinkObserver, Immovable {
   // Publishes the events and starts to send the frames at the end of this round.
   void schedule_flush() { flush_task_.schedule(); }
 
+  [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
+  [[nodiscard]] MutableByteView allocate_unreliable_frame(wire::LinkId link, size_t size) override;
+  [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;
+  [[nodiscard]] FormatLevel get_link_format(wire::LinkId link) const override;
+  [[nodiscard]] MutableByteView allocate_core_frame(size_t size) override;
+
  private:
   struct LinkState {
     std::unique_ptr<Connection> connection;
+    FormatLevel format = 0;
     bool is_unflushed = false;
     bool is_reading = true;
     // Whether the link delivered a frame while the event channel was congested.
@@ -84,6 +107,10 @@ class IoWorker final : LinkObserver, Immovable {
   void on_link_failed(wire::LinkId link, CloseCause cause) override;
 
   void handle_command(IoCommand command, wire::LinkId id, ByteView body);
+  // The result is flushed later. It is null if `id` is closed.
+  [[nodiscard]] Connection* prepare_to_send(wire::LinkId id);
+  [[nodiscard]] MutableByteView allocate_shard_output(wire::LinkId id, size_t size,
+                                                      bool is_reliable);
   [[nodiscard]] ConnectionSetup dequeue_setup();
   [[nodiscard]] wire::Writer append_event(IoEvent event, wire::LinkId link, size_t body_size);
   void publish_events();
@@ -97,8 +124,16 @@ class IoWorker final : LinkObserver, Immovable {
   std::deque<wire::LinkId> unflushed_links_;
   std::vector<wire::LinkId> throttled_links_;
   Task flush_task_;
+  // Null unless the host has started shards.
+  std::unique_ptr<wire::Shard> shard_;
+  Timer shard_timer_;
+  Bytes discarded_frame_;
+  std::atomic<uint64_t> sent_bytes_ = 0;
+  std::atomic<uint64_t> send_count_ = 0;
+  // Guards the two members below.
   std::mutex setup_mutex_;
   std::deque<ConnectionSetup> setups_;
+  std::unique_ptr<wire::Shard> enqueued_shard_;
 };
 
 }  // namespace fenceline::net

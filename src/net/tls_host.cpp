@@ -72,8 +72,14 @@ Metrics TlsHost::collect_metrics() const {
   metrics.add_gauge("open_links", links_.size());
   metrics.add_gauge("node_links_offloaded", offloader_ && offloader_->is_offloading());
   metrics.add_gauge("node_links_on_datagrams", datagram_link_count);
-  metrics.add_counter("sent_bytes_total", sent_bytes_);
-  metrics.add_counter("sends_total", send_count_);
+  uint64_t sent_bytes = sent_bytes_;
+  uint64_t send_count = send_count_;
+  for (const IoThread* thread : shard_threads_) {
+    sent_bytes += thread->get_shard_sent_bytes();
+    send_count += thread->get_shard_send_count();
+  }
+  metrics.add_counter("sent_bytes_total", sent_bytes);
+  metrics.add_counter("sends_total", send_count);
   metrics.add_counter("refused_connections_total", refusal_count_);
   for (size_t index = 0; index < close_counts_.size(); ++index) {
     metrics.add_counter("closed_links_total", close_counts_[index],
@@ -135,22 +141,16 @@ void TlsHost::disconnect(Principal peer) {
 void TlsHost::close_link(wire::LinkId link) { on_link_failed(link, CloseCause::kLocal); }
 
 MutableByteView TlsHost::allocate_frame(wire::LinkId link, size_t size) {
-  return queue_frame(link, find_open_link(link), size, &Link::allocate_frame);
+  return queue_frame(link, size, &Link::allocate_frame);
 }
 
 MutableByteView TlsHost::allocate_unreliable_frame(wire::LinkId link, size_t size) {
-  LinkRecord* record = find_open_link(link);
-  // With thousands of clients, each object of a link that an acknowledgment visits is a cache miss.
-  if (record != nullptr && record->fixed_thread != nullptr && size <= kMaxDatagramPayloadBytes) {
-    sent_bytes_ += size;
-    ++send_count_;
-    return record->fixed_thread->append_command(IoCommand::kSendUnreliableFrame, link, size);
-  }
-  return queue_frame(link, record, size, &Link::allocate_unreliable_frame);
+  return queue_frame(link, size, &Link::allocate_unreliable_frame);
 }
 
-MutableByteView TlsHost::queue_frame(wire::LinkId link, LinkRecord* record, size_t size,
+MutableByteView TlsHost::queue_frame(wire::LinkId link, size_t size,
                                      MutableByteView (Link::*allocate)(size_t)) {
+  LinkRecord* record = find_open_link(link);
   if (record == nullptr) {
     discarded_frame_.resize(size);
     return discarded_frame_;
@@ -196,6 +196,40 @@ FormatLevel TlsHost::get_link_format(wire::LinkId link) const {
   const wire::LinkFormats formats = options_.link_formats;
   const auto record = formats.oldest == formats.newest ? links_.end() : links_.find(link);
   return record == links_.end() ? formats.oldest : record->second.format;
+}
+
+size_t TlsHost::start_shards(const wire::ShardFactory& create_shard) {
+  for (const std::unique_ptr<Listener>& listener : listeners_) {
+    for (const std::unique_ptr<IoThread>& thread : listener->get_io_threads()) {
+      thread->start_shard(
+          create_shard, std::bind_front(&TlsHost::handle_shard_frame, this, shard_threads_.size()));
+      shard_threads_.push_back(thread.get());
+    }
+  }
+  return shard_threads_.size();
+}
+
+wire::ShardRoute TlsHost::get_shard_route(wire::LinkId link) const {
+  const auto record = links_.find(link);
+  if (record == links_.end()) {
+    return {.link = link};
+  }
+  const auto thread = std::ranges::find(shard_threads_, record->second.fixed_thread);
+  FENCELINE_CHECK(thread != shard_threads_.end());
+  return {static_cast<uint32_t>(thread - shard_threads_.begin()), link};
+}
+
+MutableByteView TlsHost::allocate_shard_frame(uint32_t shard_index, size_t size) {
+  return shard_threads_[shard_index]->append_command(IoCommand::kShardFrame, {}, size);
+}
+
+void TlsHost::handle_shard_frame(uint32_t shard_index, ByteView frame) {
+  loop_.record_traffic();
+  if (offloader_ && latency_role_ == wire::LatencyRole::kOrderDestination) {
+    offloader_->record_client_frame(frame.size());
+  }
+  endpoint_->on_shard_frame(shard_index, frame);
+  request_poll();
 }
 
 void TlsHost::on_frame(wire::LinkId link, ByteView frame) {
@@ -320,6 +354,7 @@ void TlsHost::record_refusal(std::string_view reason) {
 void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal peer, bool is_outgoing,
                        FormatLevel format) {
   const wire::LinkId id = setup.id;
+  setup.format = format;
   const Duration interval = get_link_limits(setup.link_class).heartbeat_interval;
   // Thousands of client links open in one round, and their heartbeats must not share one too.
   const Duration phase = setup.link_class == LinkClass::kClient

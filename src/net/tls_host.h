@@ -79,6 +79,10 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void set_reading(wire::LinkId link, bool is_enabled) override;
   [[nodiscard]] uint64_t get_received_byte_count(wire::LinkId link) const override;
   [[nodiscard]] FormatLevel get_link_format(wire::LinkId link) const override;
+  // Each I/O thread of the client port runs one shard.
+  [[nodiscard]] size_t start_shards(const wire::ShardFactory& create_shard) override;
+  [[nodiscard]] wire::ShardRoute get_shard_route(wire::LinkId link) const override;
+  [[nodiscard]] MutableByteView allocate_shard_frame(uint32_t shard_index, size_t size) override;
 
  private:
   struct LinkRecord {
@@ -108,9 +112,10 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void on_backlog_changed(wire::LinkId link, size_t backlog_bytes) override;
   void on_link_failed(wire::LinkId link, CloseCause cause) override;
 
+  void handle_shard_frame(uint32_t shard_index, ByteView frame);
   // Returns null if `link` is closing or down.
   [[nodiscard]] LinkRecord* find_open_link(wire::LinkId link);
-  [[nodiscard]] MutableByteView queue_frame(wire::LinkId link, LinkRecord* record, size_t size,
+  [[nodiscard]] MutableByteView queue_frame(wire::LinkId link, size_t size,
                                             MutableByteView (Link::*allocate)(size_t));
   void handle_dial_result(Principal peer, Result<AuthenticatedStream> result);
   void report_dial_failure(Principal peer, const Error& cause);
@@ -132,6 +137,8 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   std::vector<std::unique_ptr<Listener>> listeners_;
   // Null without a listener that has several I/O threads.
   std::unique_ptr<LinkOffloader> offloader_;
+  // Indexed by shard.
+  std::vector<IoThread*> shard_threads_;
   absl::flat_hash_map<wire::LinkId, LinkRecord> links_;
   wire::AdmissionQueue<IncomingStream> admissions_;
   // These three lists hold each link at most once.

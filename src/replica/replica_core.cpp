@@ -68,9 +68,9 @@ ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, 
                      make_barrier_source(log_), std::bind_front(&ReplicaCore::send_answer, this)),
       registry_requests_(context_),
       clients_(context_),
-      assembler_(context_, ingress::compute_assembler_capacity(config_.tuning)),
       query_relay_(context_, peers_, query_service_),
-      ingress_(context_, peers_, clients_, bundles_, assembler_, query_relay_),
+      ingress_(context_, peers_, clients_, bundles_, query_relay_,
+               ingress::make_shard_options(config_, id)),
       statistics_(state_, config_.get_replica_count()) {
   if (config_.max_byzantine_replicas == 0) {
     start_barrier_ = log_.start_barrier();
@@ -108,7 +108,7 @@ void ReplicaCore::on_link_down(wire::LinkId link) {
     const ReplicaId replica{removed.mapped().index};
     peers_.on_link_down(link, replica);
     bundles_.on_link_down(link);
-    assembler_.reset_progress(replica);
+    ingress_.get_macs().reset_progress(replica);
     query_service_.on_link_down(replica);
   }
   log_.on_link_down(link);
@@ -167,7 +167,7 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
 
 bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame) {
   const Overloaded handle{
-      [&](const sequencer::MacRun& run) { return assembler_.add_mac_run(sender, run); },
+      [&](const sequencer::MacRun& run) { return ingress_.get_macs().add_mac_run(sender, run); },
       [&](const sequencer::BundleSubmission& submission) {
         if (submission.bundle.ingress != sender && log_.is_leading()) {
           rate_limiter_.on_forwarded_bundle();
@@ -183,7 +183,7 @@ bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, Byte
         }
         peers_.on_status(link, sender, status);
         proposals_.add_clock(status.clock);
-        assembler_.record_progress(sender, status.entry_count);
+        ingress_.get_macs().record_progress(sender, status.entry_count);
         return true;
       },
       [&](const sequencer::PeerQuery& query) {
@@ -355,7 +355,7 @@ TimePoint ReplicaCore::advance_shutdown() {
   const TimePoint now = context_.host.get_time();
   if (phase_ == Phase::kDraining) {
     if (now < phase_deadline_ && (bundles_.get_timing(context_.self).oldest_start_time ||
-                                  assembler_.is_waiting_for_macs())) {
+                                  ingress_.get_macs().is_waiting_for_macs())) {
       return phase_deadline_;
     }
     log_.resign();
@@ -412,7 +412,7 @@ void ReplicaCore::apply_batch(const learner::DecidedBatch& batch) {
     exit_with_error(state_.validate_format().error().message.c_str());
   }
   bundles_.record_decided_cost(state_.get_batch_signature_count() * sequencer::kSignatureCost);
-  assembler_.apply_early_macs();
+  ingress_.get_macs().route_early_macs();
   count_commit(state_.get_last_slot() - previous_slot, batch.path);
   if (const std::optional<Duration> commit_time = proposals_.on_batch_decided()) {
     ingress_.get_load().record_commit(*commit_time);
@@ -472,20 +472,21 @@ void ReplicaCore::on_entry(const session::EntryRecord& record) {
   const bool is_own = bundle_ingress_ == context_.self;
   if (record.kind == session::EntryKind::kMove) {
     statistics_.record_move(bundle_ingress_, record);
-    if (is_own) {
-      ingress_.on_move(record);
+    if (!is_own) {
+      ingress_.on_move_to_other_ingress(record.client);
     }
   }
   const crypto::Mac mac = mac_keys_.compute_mac(
       record.client, session::make_mac_input(record.get_attestation(), record.timestamp));
   if (is_own) {
-    assembler_.add_entry(record, mac, batch_path_);
+    ingress_.on_own_entry(record, mac, batch_path_);
   } else {
     append_bytes(bundle_macs_, mac);
   }
 }
 
 void ReplicaCore::on_bundle_end(const session::Bundle& bundle) {
+  ingress_.get_macs().send_entries();
   if (!bundle_macs_.empty()) {
     const sequencer::MacRun run{batch_path_.add_message(), entry_count_before_bundle_ + 1,
                                 bundle_macs_};

@@ -21,7 +21,7 @@ class ReplicaCore final : public wire::Endpoint,
                           private learner::ReplicaListener,
                           private session::StateObserver {
  public:
-  // Copies `config` and `key`. `host` must outlive the core.
+  // Copies `config` and `key`. `host` must outlive the core, and must run shards.
   ReplicaCore(wire::Host& host, const config::ClusterConfig& config, ReplicaId id,
               const crypto::PrivateKey& key);
 
@@ -34,6 +34,9 @@ class ReplicaCore final : public wire::Endpoint,
   void on_link_down(wire::LinkId link) override;
   void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;
   void on_frame(wire::LinkId link, ByteView frame) override;
+  void on_shard_frame(uint32_t shard_index, ByteView frame) override {
+    ingress_.on_shard_frame(shard_index, frame);
+  }
   TimePoint poll() override;
   [[nodiscard]] wire::LatencyRole get_latency_role() const override;
   void collect_metrics(Metrics& metrics) const override;
@@ -109,7 +112,6 @@ class ReplicaCore final : public wire::Endpoint,
   KeyAttestationRelay attestations_{log_.get_memory_client().get_remote()};
 
   ingress::ClientTable clients_;
-  ingress::AcknowledgmentAssembler assembler_;
   ingress::QueryRelay query_relay_;
   ingress::Ingress ingress_;
   IngressStatistics statistics_;

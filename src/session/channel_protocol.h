@@ -61,6 +61,13 @@ struct ChannelFrame {
   FENCELINE_FIELDS(channel, frame)
 };
 
+inline constexpr size_t kChannelHeaderBytes = 1 + sizeof(ChannelId) + sizeof(uint32_t);
+
+// Writes what precedes the `frame_size` bytes of ChannelFrame::frame.
+inline void write_channel_header(wire::Writer& writer, ChannelId channel, uint32_t frame_size) {
+  writer.write(ChannelFrame::kType, channel, frame_size);
+}
+
 // The request waits for a registry barrier. This tells that wait from a silent link.
 struct ChannelPending {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 102;

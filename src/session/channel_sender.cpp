@@ -48,11 +48,9 @@ TimePoint ChannelSender::send_queued_frames() {
 
 MutableByteView ChannelSender::allocate_urgent_frame(ChannelId channel, size_t size) {
   has_new_output_ = true;
-  const auto length = static_cast<uint32_t>(size);
-  const size_t header_size = wire::get_encoded_size(ChannelFrame::kType, channel, length);
-  const MutableByteView output = host_.allocate_frame(carrier_, header_size + size);
-  wire::Writer(output.first(header_size)).write(ChannelFrame::kType, channel, length);
-  return output.subspan(header_size);
+  wire::Writer writer(host_.allocate_frame(carrier_, kChannelHeaderBytes + size));
+  write_channel_header(writer, channel, size);
+  return writer.get_remaining();
 }
 
 }  // namespace fenceline::session

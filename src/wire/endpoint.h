@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -51,6 +52,19 @@ struct SendProgress {
 };
 
 enum class LogLevel { kInfo, kWarning, kError };
+
+// See wire/shard.h.
+class Shard;
+class ShardHost;
+using ShardFactory = std::function<std::unique_ptr<Shard>(ShardHost&)>;
+
+// How a shard reaches a client link of the core.
+struct ShardRoute {
+  uint32_t shard_index = 0;
+  LinkId link;
+  // Set if the client link is one channel of `link`.
+  std::optional<uint64_t> channel;
+};
 
 class Host {
  public:
@@ -108,6 +122,17 @@ class Host {
   // The highest format that both sides of `link` speak. The send methods encode in it.
   [[nodiscard]] virtual FormatLevel get_link_format(LinkId /*link*/) const {
     return kCurrentFormat;
+  }
+
+  // Creates the shards that precede the endpoint on all client links, and returns their number. It
+  // is called at most once, before any link is up.
+  [[nodiscard]] virtual size_t start_shards(const ShardFactory& /*create_shard*/) { return 0; }
+  // `link` is a client link. The route is constant while it is up.
+  [[nodiscard]] virtual ShardRoute get_shard_route(LinkId link) const { return {.link = link}; }
+  // Like allocate_frame, for Shard::on_core_frame.
+  [[nodiscard]] virtual MutableByteView allocate_shard_frame(uint32_t /*shard_index*/,
+                                                             size_t /*size*/) {
+    return {};
   }
 
   template <typename Message>
@@ -173,6 +198,8 @@ class Endpoint {
   virtual void on_unexpected_key(Principal /*peer*/, const CertifiedKey& /*key*/) {}
   // `frame` is untrusted and valid only during the call.
   virtual void on_frame(LinkId link, ByteView frame) = 0;
+  // `frame` is from ShardHost::allocate_core_frame, and valid only during the call.
+  virtual void on_shard_frame(uint32_t /*shard_index*/, ByteView /*frame*/) {}
 
   // Runs once at the start, after every round of events, and no later than the time that it last
   // returned. Cores batch here: they send whatever the round's events accumulated.

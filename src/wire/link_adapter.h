@@ -46,6 +46,15 @@ class LinkAdapter : public Host, public Endpoint {
   [[nodiscard]] FormatLevel get_link_format(LinkId link) const override {
     return host_.get_link_format(link);
   }
+  [[nodiscard]] size_t start_shards(const ShardFactory& create_shard) override {
+    return host_.start_shards(create_shard);
+  }
+  [[nodiscard]] ShardRoute get_shard_route(LinkId link) const override {
+    return host_.get_shard_route(link);
+  }
+  [[nodiscard]] MutableByteView allocate_shard_frame(uint32_t shard_index, size_t size) override {
+    return host_.allocate_shard_frame(shard_index, size);
+  }
 
   [[nodiscard]] std::optional<Principal> identify_peer(
       const crypto::PublicKey& key) const override {
@@ -68,6 +77,9 @@ class LinkAdapter : public Host, public Endpoint {
     endpoint_->on_unexpected_key(peer, key);
   }
   void on_frame(LinkId link, ByteView frame) override { endpoint_->on_frame(link, frame); }
+  void on_shard_frame(uint32_t shard_index, ByteView frame) override {
+    endpoint_->on_shard_frame(shard_index, frame);
+  }
   TimePoint poll() override { return endpoint_->poll(); }
   [[nodiscard]] LatencyRole get_latency_role() const override {
     return endpoint_->get_latency_role();

@@ -49,7 +49,7 @@ std::function<void(Simulation&)> start_lies(const std::vector<uint32_t>& indexes
 
 bool needs_leadership(faulty::Behavior behavior) {
   using enum faulty::Behavior;
-  return behavior == kImpersonate || behavior == kMalform || behavior == kStopTime;
+  return behavior == kMalform || behavior == kStopTime;
 }
 
 std::vector<Fault> list_faults() {
@@ -67,8 +67,9 @@ std::vector<Fault> list_faults() {
   for (size_t index = 1; index < faulty::kBehaviorNames.size(); ++index) {
     const auto behavior = static_cast<faulty::Behavior>(index);
     const std::string name(to_string(behavior));
-    // These two affect only the bundles of other ingresses, which need clients for that.
-    if (behavior == faulty::Behavior::kIsolate || behavior == faulty::Behavior::kFeignOverload) {
+    // These three affect only the bundles of other ingresses, which need clients for that.
+    if (behavior == faulty::Behavior::kIsolate || behavior == faulty::Behavior::kFeignOverload ||
+        behavior == faulty::Behavior::kImpersonate) {
       faults.push_back({name + "_two_leaders", start_lies({0, 1}, behavior)});
       faults.push_back({name + "_two_leaders_spread", start_lies({0, 1}, behavior),
                         "lies_told_total", /*is_spread=*/true});

@@ -58,13 +58,18 @@ LieFactory get_lie_factory(Behavior behavior) {
 FaultyReplica::FaultyReplica(wire::Host& host, const config::ClusterConfig& config, ReplicaId id,
                              const crypto::PrivateKey& key, const SharedKeys& shared_keys)
     : capturing_host_(host),
-      core_(capturing_host_, config, id, key),
+      // With two shards, the simulator also meets sessions that move between them.
+      shards_(capturing_host_, /*shard_count=*/2),
+      core_(shards_, config, id, key),
       context_{.host = host,
                .core = core_,
+               .endpoint = shards_,
                .config = config,
                .self = id,
                .key = key,
-               .shared_keys = shared_keys} {}
+               .shared_keys = shared_keys} {
+  shards_.set_endpoint(core_);
+}
 
 std::optional<Principal> FaultyReplica::identify_peer(const crypto::PublicKey& key) const {
   return core_.identify_peer(key);
@@ -95,13 +100,13 @@ void FaultyReplica::on_frame(wire::LinkId link, ByteView frame) {
   if (lie_) {
     lie_->filter_incoming(link, context_.links.at(link), frame);
   } else {
-    core_.on_frame(link, frame);
+    shards_.on_frame(link, frame);
   }
 }
 
 TimePoint FaultyReplica::poll() {
   const TimePoint lie_deadline = lie_ ? lie_->poll() : kNoDeadline;
-  const TimePoint core_deadline = core_.poll();
+  const TimePoint core_deadline = shards_.poll();
   capturing_host_.drain_frames([this](wire::LinkId link, ByteView frame) {
     if (const auto peer = context_.links.find(link); peer != context_.links.end()) {
       lie_->filter_outgoing(link, peer->second, frame);

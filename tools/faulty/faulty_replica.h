@@ -8,6 +8,7 @@
 
 #include "faulty/capturing_host.h"
 #include "faulty/lie.h"
+#include "wire/inline_shards.h"
 
 namespace fenceline::faulty {
 
@@ -50,6 +51,7 @@ class FaultyReplica : public wire::Endpoint {
   void replace_lie(const LieFactory& create_lie);
 
   CapturingHost capturing_host_;
+  wire::InlineShards shards_;
   replica::ReplicaCore core_;
   LieContext context_;
   // Null while the replica is honest.

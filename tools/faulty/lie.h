@@ -20,7 +20,9 @@ using SharedKeys = std::map<ReplicaId, crypto::PrivateKey>;
 struct LieContext {
   // The real host: frames sent here bypass the lie.
   wire::Host& host;
-  replica::ReplicaCore& core;
+  const replica::ReplicaCore& core;
+  // The core behind its shards.
+  wire::Endpoint& endpoint;
   const config::ClusterConfig& config;
   ReplicaId self;
   const crypto::PrivateKey& key;
@@ -66,7 +68,7 @@ class Lie {
   [[nodiscard]] uint64_t draw_below(uint64_t bound) { return random_() % bound; }
 
   void count_lie() { ++context_.lie_count; }
-  void deliver_frame(wire::LinkId link, ByteView frame) { context_.core.on_frame(link, frame); }
+  void deliver_frame(wire::LinkId link, ByteView frame) { context_.endpoint.on_frame(link, frame); }
   void send_frame(wire::LinkId link, ByteView frame) {
     wire::Writer(context_.host.allocate_frame(link, frame.size())).write_raw(frame);
   }

@@ -1,96 +1,11 @@
-#include "ingress/ingress.h"
-
-#include "../sequencer/sequencer_fixture.h"
+#include "ingress_fixture.h"
 
 namespace fenceline::ingress {
 namespace {
 
-using namespace session::log_fixture;
-
 using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
-
-constexpr size_t kRingCapacity = 16;
-
-wire::LinkId get_peer_link(uint32_t replica) { return {10 + replica}; }
-
-// Replica 1 leads, and Alice has opened her session here with entry number 1.
-class IngressTest : public sequencer::SequencerTest {
- protected:
-  IngressTest() {
-    for (uint32_t replica = 1; replica < config.get_replica_count(); ++replica) {
-      peers.on_link_up(get_peer_link(replica), {replica}, /*is_outgoing=*/true);
-    }
-    bundles.poll({.epoch = {1, 1}, .leader_link = get_peer_link(1)}, 0);
-    ingress.on_link_up(sequencer::kAliceLink, kAlice);
-    ingress.on_link_up(sequencer::kBobLink, kBob);
-    submit_entries(0, opening);
-    apply_entries({take_bundled_entries()});
-  }
-
-  void on_entry(const session::EntryRecord& record) override {
-    service.on_entry(record);
-    if (record.kind == session::EntryKind::kMove) {
-      ingress.on_move(record);
-    }
-    assembler.add_entry(record, {}, {});
-  }
-
-  template <typename Message>
-  void receive_message(const Message& message, wire::LinkId link = sequencer::kAliceLink) {
-    ingress.on_frame(link, *clients.find_link(link), wire::encode_message(message));
-  }
-  void submit_entries(uint64_t first_sequence, ByteView run,
-                      session::ReplicaMask excluded_replicas = 0) {
-    receive_message(session::Submission{{}, excluded_replicas, 1, 1, first_sequence, run});
-  }
-  Bytes take_bundled_entries() {
-    host.frames.erase(get_peer_link(1));
-    ingress.submit_bundles(nullptr);
-    Bytes entries;
-    for (const auto& submission :
-         host.get_messages<sequencer::BundleSubmission>(get_peer_link(1))) {
-      append_bytes(entries, submission.bundle.entries);
-    }
-    return entries;
-  }
-  void add_macs(const std::vector<uint32_t>& replicas, uint64_t first_number, size_t mac_count) {
-    for (const uint32_t replica : replicas) {
-      const Bytes macs(mac_count * sizeof(crypto::Mac), replica);
-      ASSERT_TRUE(assembler.add_mac_run({replica}, {{}, first_number, macs}));
-    }
-  }
-  std::vector<uint64_t> take_acknowledged_sequences() {
-    std::vector<uint64_t> sequences;
-    for (const session::Acknowledgment& acknowledgment :
-         host.get_messages<session::Acknowledgment>(sequencer::kAliceLink)) {
-      sequences.push_back(acknowledgment.sequence);
-    }
-    host.frames.erase(sequencer::kAliceLink);
-    return sequences;
-  }
-  std::vector<sequencer::PeerQuery> forward_queries() {
-    relay.poll();
-    service.poll();
-    return host.get_messages<sequencer::PeerQuery>(get_peer_link(2));
-  }
-
-  const Bytes opening = alice.make_move();
-  sequencer::PeerTable peers{context};
-  sequencer::ProposalQueue proposals{context};
-  sequencer::BundleSender bundles{context, peers, proposals};
-  sequencer::MacKeys mac_keys{context};
-  query::QueryService service{context,
-                              mac_keys,
-                              {},
-                              {[] { return 1; }, [](uint64_t /*barrier*/) { return true; }},
-                              std::bind_front(&QueryRelay::on_answer, &relay)};
-  ClientTable clients{context};
-  AcknowledgmentAssembler assembler{context, kRingCapacity};
-  QueryRelay relay{context, peers, service};
-  Ingress ingress{context, peers, clients, bundles, assembler, relay};
-};
 
 TEST_F(IngressTest, BundlesEachEntryOnceAndInSequence) {
   const std::vector<Bytes> entries = {alice.make_orders(), alice.make_orders(),
@@ -138,7 +53,7 @@ TEST_F(IngressTest, ClosesALinkThatSubmitsForAnotherClientOrTheOperator) {
 TEST_F(IngressTest, AcknowledgesOnceWithEarlyAndLateMacsOfAWitnessQuorum) {
   add_macs({1, 1}, 2, 3);
   apply_entries({make_run(alice, 3)});
-  assembler.apply_early_macs();
+  ingress.get_macs().route_early_macs();
   EXPECT_THAT(take_acknowledged_sequences(), IsEmpty());
   add_macs({2, 3}, 1, 3);
   EXPECT_THAT(take_acknowledged_sequences(), ElementsAre(1, 2, 0));
@@ -167,10 +82,10 @@ TEST_F(IngressTest, RepeatsOnlyTheAcknowledgmentsThatItsRingStillHolds) {
 TEST_F(IngressTest, DoesNotOutrunTheMacsOfAWitnessQuorum) {
   apply_entries({make_run(alice, kRingCapacity / 4)});
   const Bytes entry = alice.make_orders();
-  submit_entries(1, entry);
+  submit_entries(kRingCapacity / 4 + 1, entry);
   add_macs({1}, 1, 2);
   EXPECT_THAT(take_bundled_entries(), IsEmpty());
-  assembler.record_progress({2}, 2);
+  ingress.get_macs().record_progress({2}, 2);
   EXPECT_EQ(take_bundled_entries(), entry);
 }
 

@@ -19,7 +19,7 @@ class SubmissionSchedulerTest : public sequencer::SequencerTest {
     EXPECT_TRUE(scheduler.enqueue_entries(kAlice, entry, {}));
     size_t bob_bytes = 0;
     for (int entry_count = 0; entry_count < 100; builder.clear_entries()) {
-      scheduler.fill_bundle(builder);
+      scheduler.fill_bundle(builder, host.time);
       const bool is_alice = builder.entries == entry;
       entry_count += is_alice ? 1 : 0;
       bob_bytes += is_alice ? 0 : builder.entries.size();
@@ -28,7 +28,7 @@ class SubmissionSchedulerTest : public sequencer::SequencerTest {
     return static_cast<double>(bob_bytes) / 100;
   }
 
-  SubmissionScheduler scheduler{context};
+  SubmissionScheduler scheduler;
 };
 
 TEST_F(SubmissionSchedulerTest, OneLargeEntryAtATimeEarnsNoLargerShare) {
@@ -47,12 +47,14 @@ TEST_F(SubmissionSchedulerTest, FullQueueRefusesOnlyItsOwnClient) {
   EXPECT_TRUE(scheduler.enqueue_entries(kBob, bob.make_orders(), {}));
 }
 
-TEST_F(SubmissionSchedulerTest, DropsTheEntriesOfASessionThatHasMovedAway) {
+TEST_F(SubmissionSchedulerTest, DiscardsTheEntriesOfOneClient) {
   ASSERT_TRUE(scheduler.enqueue_entries(kAlice, make_run(alice, 10), {}));
-  apply_entries({alice.make_move(kOtherIngress)}, kOtherIngress);
+  ASSERT_TRUE(scheduler.enqueue_entries(kBob, bob.make_orders(), {}));
+  scheduler.discard_entries(kAlice);
   sequencer::BundleBuilder builder;
-  scheduler.fill_bundle(builder);
-  EXPECT_EQ(builder.entry_count, 0U);
+  scheduler.fill_bundle(builder, host.time);
+  EXPECT_EQ(builder.entry_count, 1U);
+  EXPECT_EQ(scheduler.get_queued_bytes(), 0U);
   EXPECT_TRUE(scheduler.is_empty());
 }
 
@@ -65,7 +67,7 @@ TEST_F(SubmissionSchedulerTest, RoundDurationIgnoresOneStallAndEndsWithTheBacklo
   for (const Duration elapsed : {0ms, 900ms, 5ms, 5ms}) {
     host.time += elapsed;
     builder.clear_entries();
-    scheduler.fill_bundle(builder);
+    scheduler.fill_bundle(builder, host.time);
     durations.push_back(scheduler.get_round_duration());
   }
   EXPECT_THAT(durations, testing::ElementsAre(0ms, 0ms, 5ms, 0ms));

@@ -1,0 +1,51 @@
+// The core's record of the link, and so of the shard, that serves each session of this ingress. It
+// tells the shards of every change.
+//
+// Invariant: at most one shard accepts the entries of a client.
+// Thread: the core thread.
+#pragma once
+
+#include "ingress/shard_protocol.h"
+#include "sequencer/replica_context.h"
+
+namespace fenceline::ingress {
+
+[[nodiscard]] inline SessionPosition get_session_position(const session::ClientState& state) {
+  return {state.last_entry.session, state.binding.move_number, state.last_entry.sequence};
+}
+
+class SessionRouter {
+ public:
+  explicit SessionRouter(const sequencer::ReplicaContext& context) : context_(context) {}
+
+  // The route of `binding` is that of `link`.
+  void bind_session(wire::LinkId link, BindSession binding);
+  // The log skips the binding's further entries.
+  void end_binding(ClientId client);
+  void on_session_closed(ClientId client, uint64_t session);
+  void on_link_down(ClientId client, wire::LinkId link);
+  // Ends all bindings, since the shards have missed entries. A client's next resend restores its
+  // own.
+  void on_restore();
+
+  // Whether the client's latest session and move are bound to `link`.
+  [[nodiscard]] bool is_bound(ClientId client, wire::LinkId link) const;
+  // The shard that acknowledges the client's entries.
+  [[nodiscard]] std::optional<uint32_t> find_shard(ClientId client) const {
+    return client.value < shards_.size() ? shards_[client.value] : std::nullopt;
+  }
+
+ private:
+  struct Binding {
+    wire::LinkId link;
+    uint64_t session = 0;
+    uint32_t move_number = 0;
+  };
+
+  const sequencer::ReplicaContext& context_;
+  // Both are indexed by client. The second is read for each entry, so it stays compact.
+  std::vector<Binding> bindings_;
+  std::vector<std::optional<uint8_t>> shards_;
+};
+
+}  // namespace fenceline::ingress

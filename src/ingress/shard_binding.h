@@ -1,0 +1,28 @@
+// What a shard knows of a session that the core has bound to it. One cache line serves a submission
+// and its acknowledgment. Thread: the shard's.
+#pragma once
+
+#include "session/client_protocol.h"
+
+namespace fenceline::ingress {
+
+struct alignas(64) ShardBinding {
+  wire::LinkId link;
+  // It counts only if `is_channel`.
+  uint64_t channel = 0;
+  uint64_t session = 0;
+  // The sequence number after the last queued or applied entry.
+  uint64_t next_sequence = 0;
+  uint64_t applied_sequence = 0;
+  // The AcknowledgmentAssembler's index of the last applied entry.
+  uint64_t last_index = 0;
+  uint32_t move_number = 0;
+  session::ReplicaMask excluded_replicas = 0;
+  bool is_channel = false;
+  bool is_accepting = false;
+};
+
+// Indexed by client.
+using ShardBindings = std::vector<ShardBinding>;
+
+}  // namespace fenceline::ingress
