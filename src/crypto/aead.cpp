@@ -79,7 +79,14 @@ GcmKey::GcmKey(GcmKey&&) noexcept = default;
 GcmKey& GcmKey::operator=(GcmKey&&) noexcept = default;
 GcmKey::~GcmKey() = default;
 
-void GcmKey::prefetch_schedule() const { prefetch_object(*schedule_); }
+// A short message uses the round keys, and the lowest powers of the hash key. Those are the last
+// ones with VAES, and otherwise follow the round keys.
+void GcmKey::prefetch_schedule() const {
+  constexpr size_t kPowerBytes = 8 * 16;
+  const auto* bytes = reinterpret_cast<const uint8_t*>(schedule_.get());
+  prefetch_bytes(bytes, sizeof(schedule_->expanded_keys) + kPowerBytes);
+  prefetch_bytes(bytes + sizeof(gcm_key_data) - kPowerBytes, kPowerBytes);
+}
 
 void GcmKey::encrypt(const GcmNonce& nonce, ByteView associated_data, ByteView plaintext,
                      MutableByteView output) const {

@@ -32,6 +32,9 @@ class HistoryReader {
   // The register of the batch that follows `batch_count` others.
   [[nodiscard]] std::optional<ByteView> read_batch(uint64_t batch_count);
 
+  // The result of the last read_batch and the batches after it, with the same index.
+  [[nodiscard]] const RegisterQueue& get_buffered_batches() const { return batches_; }
+
   // Whether a memory majority has answered that retention removed what was last asked for.
   [[nodiscard]] bool is_out_of_retention() const;
 

@@ -132,7 +132,7 @@ std::optional<Learner::NextBatch> Learner::read_from_history() {
   }
   if (const auto value = history_reader_.read_batch(delivered_count_)) {
     ++history_batch_count_;
-    return NextBatch{*value, {}};
+    return NextBatch{*value, {}, &history_reader_.get_buffered_batches()};
   }
   if (history_reader_.is_out_of_retention()) {
     if (options_.may_skip_ahead || checkpointer_ != nullptr) {
@@ -157,7 +157,7 @@ void Learner::deliver_batch(const NextBatch& next) {
   const BatchRegister batch = decode_batch_register(next.value);
   term_ = std::max(term_, batch.term);
   ++delivered_count_;
-  listener_.on_batch({delivered_count_, term_, batch.payload, next.path});
+  listener_.on_batch({delivered_count_, term_, batch.payload, next.path, next.buffered_batches});
   if (checkpointer_ != nullptr) {
     checkpointer_->on_batch(next.value, term_);
   }

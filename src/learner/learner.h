@@ -62,6 +62,7 @@ class Learner {
   struct NextBatch {
     ByteView value;
     wire::CausalPath path;
+    const RegisterQueue* buffered_batches = nullptr;
   };
 
   void poll_checkpoint();

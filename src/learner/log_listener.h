@@ -11,6 +11,8 @@
 
 namespace fenceline::learner {
 
+class RegisterQueue;
+
 struct DecidedBatch {
   // The position in the decided history, from 1.
   uint64_t number = 0;
@@ -21,6 +23,9 @@ struct DecidedBatch {
   ByteView payload;
   // The causal path up to the decision; zero for a batch that was not decided as it arrived.
   wire::CausalPath path;
+  // During a replay, the registers of this batch and of the following ones that have arrived,
+  // indexed by `number` - 1. Otherwise null.
+  const RegisterQueue* buffered_batches = nullptr;
 };
 
 class LearnerListener {

@@ -215,7 +215,8 @@ bool StateMachine::authenticate_bundle(uint64_t term, const Bundle& bundle) {
 void StateMachine::apply_entries(ReplicaId ingress, std::span<const Entry> entries,
                                  StateObserver& observer) {
   for (const Entry& entry : entries) {
-    prefetch_entries(&entry - decoder_.get_entries().data() + kPrefetchDistance, observer);
+    prefetch_entries(&entry - decoder_.get_entries().data() + kPrefetchDistance * partition_.count,
+                     observer);
     if (is_format_supported() && !apply_entry(ingress, entry, observer)) {
       ++skipped_entry_count_;
     }
@@ -226,10 +227,11 @@ void StateMachine::prefetch_entries(size_t end_index, StateObserver& observer) {
   const std::span<const Entry> entries = decoder_.get_entries();
   for (; prefetched_entry_count_ < std::min(end_index, entries.size()); ++prefetched_entry_count_) {
     const ClientId client = entries[prefetched_entry_count_].client;
-    if (const ClientState* state = find_client(client)) {
+    if (const ClientState* state = find_client(client);
+        state != nullptr && partition_.contains_client(client)) {
       prefetch_bytes(state, kOrderStateBytes);
+      observer.on_upcoming_entry(client);
     }
-    observer.on_upcoming_entry(client);
   }
 }
 
@@ -241,7 +243,7 @@ bool StateMachine::apply_entry(ReplicaId ingress, const Entry& entry, StateObser
     return apply_timed_renewal(entry, observer);
   }
   const ClientState* client = find_client(entry.client);
-  if (client == nullptr) {
+  if (client == nullptr || !partition_.contains_client(entry.client)) {
     return false;
   }
   if (entry.kind == EntryKind::kMove) {
@@ -299,6 +301,7 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
   }
   const crypto::Digest token_root = compute_token_root(*move, ingress);
   if ((is_opening || token_root != client.token_root) &&
+      (hints_ == nullptr || !hints_->is_verified_opening(entry)) &&
       !verify_authorization(client.key, config_.id, entry.client, *move, token_root,
                             state_.generation)) {
     return false;
@@ -415,7 +418,10 @@ void StateMachine::release_sessions(const crypto::PublicKey& lease_key,
 
 void StateMachine::append_session_entry(const Entry& entry, StateObserver& observer) {
   const ClientState& client = state_.clients[entry.client.value];
-  state_.append_entry(entry, client.last_entry.session, extend_session_digest(client.digest, entry),
+  const crypto::Digest* hint =
+      hints_ != nullptr ? hints_->find_digest(client.digest, entry) : nullptr;
+  state_.append_entry(entry, client.last_entry.session,
+                      hint != nullptr ? *hint : extend_session_digest(client.digest, entry),
                       observer);
 }
 

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "session/checkpoint_encoder.h"
+#include "session/entry_hints.h"
 
 namespace fenceline::session {
 
@@ -20,6 +21,11 @@ class StateMachine {
   // correct leader writes: BatchDecoder rejects it, a later format has started, or it has bundles
   // although its clock statements do not start its format.
   bool apply_batch(uint64_t term, ByteView batch, StateObserver& observer);
+
+  // From now on it skips the entries of all other clients. Its slots are then meaningless.
+  void set_partition(ClientPartition partition) { partition_ = partition; }
+  // `hints` can be null, and must stay valid while batches are applied.
+  void set_hints(EntryHints* hints) { hints_ = hints; }
 
   [[nodiscard]] Bytes encode_checkpoint() const;
   // The encoder yields the present state, even after later batches. It must not be used after the
@@ -114,6 +120,8 @@ class StateMachine {
   const config::ClusterConfig& config_;
   LogState state_;
   BatchDecoder decoder_;
+  ClientPartition partition_;
+  EntryHints* hints_ = nullptr;
   size_t prefetched_entry_count_ = 0;
   uint64_t skipped_entry_count_ = 0;
 };

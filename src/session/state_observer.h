@@ -21,7 +21,7 @@ class StateObserver {
   // signature is invalid, or missing in its ingress's signing term.
   virtual void on_bundle_begin(const Bundle& /*bundle*/) {}
   virtual void on_bundle_end(const Bundle& /*bundle*/) {}
-  // A hint that an entry of `client` follows shortly, for prefetching. `client` is untrusted.
+  // A hint that an entry of the known `client` follows shortly, for prefetching.
   virtual void on_upcoming_entry(ClientId /*client*/) {}
   // An entry of a session. `record.payload` points into the batch.
   virtual void on_entry(const EntryRecord& /*record*/) {}

@@ -7,7 +7,10 @@
 #include <CLI/CLI.hpp>
 
 #include "base/heap.h"
+#include "client/api/replay_workers.h"
 #include "client/subscriber/stream_decoder.h"
+#include "learner/formats.h"
+#include "learner/register_queue.h"
 #include "log_generator.h"
 #include "query/recent_entries.h"
 #include "sequencer/mac_keys.h"
@@ -39,6 +42,8 @@ Duration get_thread_time() {
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
+
+void check_order(const DeliveredOrder& order) { FENCELINE_CHECK(!order.is_void); }
 
 // A replica's work for each entry, other than that of its ingress.
 class Follower final : session::StateObserver {
@@ -134,6 +139,37 @@ void measure_checkpoint(session::StateMachine& state) {
              std::ranges::max(steps).count() / 1000);
 }
 
+// Passes the batches as a learner does that reads the history in replies of 2 MiB.
+void measure_replay(const config::GeneratedCluster& cluster, const Log& log) {
+  const SubscriberOptions options{.on_order = check_order};
+  client::StreamDecoder decoder(cluster.config, cluster.keys.at(kSubscriberPrincipal), options,
+                                client::make_replay_pool_factory());
+  learner::RegisterQueue registers;
+  uint64_t batch_count = 0;
+  const auto replay_batches = [&](std::span<const Bytes> batches) {
+    const auto start_time = std::chrono::steady_clock::now();
+    for (Bytes value; !batches.empty() || registers.contains(batch_count); ++batch_count) {
+      registers.trim_below(batch_count);
+      if (registers.get_size_from(batch_count) < 2 * kMiB) {
+        for (; !batches.empty() && registers.get_size_from(batch_count) < 4 * kMiB;
+             batches = batches.subspan(1)) {
+          learner::encode_batch_register({kTerm, batches.front()}, value);
+          registers.append_register(value);
+        }
+      }
+      const ByteView payload =
+          learner::decode_batch_register(registers.get_register(batch_count)).payload;
+      decoder.apply_batch({batch_count + 1, kTerm, payload, {}, &registers});
+    }
+    return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  };
+  const double opening_seconds = replay_batches(log.openings);
+  const double order_seconds = replay_batches(log.orders);
+  fmt::print("{:<16} {:.2f} million entries/s of wall time, after {:.2f} s for the openings\n",
+             "replay", static_cast<double>(decoder.get_next_slot() - 1) / order_seconds / 1e6,
+             opening_seconds);
+}
+
 Log generate_log(const Options& options, const config::GeneratedCluster& cluster) {
   LogGenerator generator(cluster);
   const auto generate_batches = [&](size_t batch_count) {
@@ -172,13 +208,15 @@ void run_benchmark(const Options& options, const config::GeneratedCluster& clust
   measure_follower("state and MAC", /*has_macs=*/true, /*has_cache=*/false);
   measure_follower("follower", /*has_macs=*/true, /*has_cache=*/true);
   if (is_selected("subscriber")) {
-    const SubscriberOptions subscriber_options{
-        .on_order = [](const DeliveredOrder& order) { FENCELINE_CHECK(!order.is_void); }};
+    const SubscriberOptions subscriber_options{.on_order = check_order};
     client::StreamDecoder decoder(cluster.config, cluster.keys.at(kSubscriberPrincipal),
                                   subscriber_options);
     measure_log("subscriber", options, log,
                 [&](ByteView batch) { decoder.apply_batch(kTerm, batch); });
     FENCELINE_CHECK(decoder.get_next_slot() > options.entry_count);
+  }
+  if (is_selected("replay")) {
+    measure_replay(cluster, log);
   }
 }
 

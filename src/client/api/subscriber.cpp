@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "client/api/cluster_impl.h"
 #include "client/api/poller_impl.h"
+#include "client/api/replay_workers.h"
 #include "client/subscriber/subscriber_core.h"
 #include "config/cluster_directory.h"
 
@@ -15,7 +16,8 @@ class Subscriber::Impl final : public client::Attachment {
       : Attachment(poller.impl_, stream_key, {.cluster_id = cluster.impl_->get_config().id}),
         cluster_(cluster),
         core_(get_host(), cluster_.impl_->get_config(), stream_key,
-              guard_callbacks(std::move(options)), &cluster_.impl_->latest_config) {
+              guard_callbacks(std::move(options)), &cluster_.impl_->latest_config,
+              client::make_replay_pool_factory()) {
     get_host().start(core_);
   }
 

@@ -38,7 +38,9 @@ bool OrderDecryptor::decrypt_entry(const crypto::AeadKey& key, const session::En
          parse_plaintext(plaintext, record);
 }
 
-bool OrderDecryptor::parse_plaintext(ByteView plaintext, const session::EntryRecord& record) {
+[[gnu::flatten]] bool OrderDecryptor::parse_plaintext(ByteView plaintext,
+                                                      const session::EntryRecord& record) {
+  plaintext_ = plaintext;
   wire::Reader reader(plaintext);
   if (!reader.read(first_order_number_) || first_order_number_ == 0 ||
       first_order_number_ > UINT64_MAX - record.order_count) {

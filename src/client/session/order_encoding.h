@@ -51,8 +51,11 @@ class OrderDecryptor {
   // Returns false if the entry is void: it fails authentication, or its client encrypted something
   // other than `record.order_count` valid orders.
   [[nodiscard]] bool decrypt_entry(const crypto::AeadKey& key, const session::EntryRecord& record);
+  // The same, for an entry that is already decrypted. The orders point into `plaintext`.
+  [[nodiscard]] bool parse_plaintext(ByteView plaintext, const session::EntryRecord& record);
 
   // These describe the entry of the last call, if it returned true.
+  [[nodiscard]] ByteView get_plaintext() const { return plaintext_; }
   [[nodiscard]] uint64_t get_first_order_number() const { return first_order_number_; }
   [[nodiscard]] std::string_view get_payload(size_t index) const { return orders_[index].payload; }
   [[nodiscard]] std::optional<ClientId> get_recipient(size_t index) const {
@@ -60,9 +63,8 @@ class OrderDecryptor {
   }
 
  private:
-  [[nodiscard]] bool parse_plaintext(ByteView plaintext, const session::EntryRecord& record);
-
   Bytes buffer_;
+  ByteView plaintext_;
   uint64_t first_order_number_ = 0;
   std::vector<OrderContent> orders_;
 };

@@ -1,4 +1,5 @@
 // A subscriber's decryption keys: one per client, for the session and the move that it saw last.
+// Only a client's first session under a key costs a key agreement.
 //
 // Limit: config::kMaxClientCount keys. Thread: that of its owner.
 #pragma once
@@ -12,15 +13,29 @@
 
 namespace fenceline::client {
 
+// The result of a key agreement between a client and the stream key.
+struct StreamSecret {
+  ClientId client;
+  crypto::PublicKey client_key{};
+  // Empty if `client_key` is not a valid public key.
+  std::optional<crypto::Secret> value;
+};
+
 class SessionKeyCache {
  public:
   SessionKeyCache(const config::ClusterId& cluster_id, const crypto::PrivateKey& stream_key)
       : cluster_id_(cluster_id), stream_key_(stream_key) {}
 
-  // The key of `record`, or nullptr if `record.client_key` is not a valid public key.
-  [[nodiscard]] const crypto::AeadKey* load_key(const session::EntryRecord& record);
-
+  // The key of `record`, or nullptr if `record.client_key` is not a valid public key. The result of
+  // a key agreement is also appended to `new_secrets`, unless that is null.
+  [[nodiscard]] const crypto::AeadKey* load_key(const session::EntryRecord& record,
+                                                std::vector<StreamSecret>* new_secrets = nullptr);
   void prefetch_key(ClientId client) const;
+
+  // `secret` is from a cache with the same stream key.
+  void add_secret(const StreamSecret& secret);
+  // A cache that has the results of this one's key agreements, and no keys.
+  [[nodiscard]] SessionKeyCache copy_secrets() const;
 
  private:
   struct CachedKey {
@@ -28,14 +43,16 @@ class SessionKeyCache {
     uint64_t session = 0;
     uint32_t move_number = 0;
     std::optional<crypto::AeadKey> key;
-    // Kept so that a move costs no key agreement.
-    std::optional<crypto::Secret> session_secret;
   };
+
+  [[nodiscard]] CachedKey derive_key(const session::EntryRecord& record,
+                                     std::vector<StreamSecret>* new_secrets);
 
   config::ClusterId cluster_id_;
   crypto::PrivateKey stream_key_;
   // Indexed by client identifier.
   std::vector<CachedKey> keys_;
+  std::vector<std::optional<StreamSecret>> secrets_;
 };
 
 }  // namespace fenceline::client

@@ -2,9 +2,14 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "base/prefetch.h"
+#include "learner/register_queue.h"
 
 namespace fenceline::client {
 namespace {
+
+// A shorter replay is not worth starting threads.
+constexpr size_t kMinParallelBytes = 64 * kKiB;
 
 std::string_view& get_payload(DeliveredOrder& order) {
   return order.message ? order.message->payload : order.payload;
@@ -13,13 +18,17 @@ std::string_view& get_payload(DeliveredOrder& order) {
 }  // namespace
 
 StreamDecoder::StreamDecoder(const config::ClusterConfig& config,
-                             const crypto::PrivateKey& stream_key, const SubscriberOptions& options)
-    : options_(options),
+                             const crypto::PrivateKey& stream_key, const SubscriberOptions& options,
+                             WorkerPoolFactory create_pool)
+    : config_(config),
+      options_(options),
+      create_pool_(std::move(create_pool)),
       state_(config),
       keys_(config.id, stream_key),
       next_slot_(std::max<uint64_t>(options.from_slot, 1)) {}
 
 Result<> StreamDecoder::restore_checkpoint(ByteView checkpoint) {
+  parallel_decoder_.reset();
   if (!state_.restore_checkpoint(checkpoint)) {
     return make_error(ErrorCode::kCorrupt,
                       "the checkpoint has an unknown format; use the cluster's library version");
@@ -36,6 +45,37 @@ void StreamDecoder::continue_after(const StreamDecoder& previous) {
   last_event_batch_ = previous.last_event_batch_;
   batch_event_count_ = previous.batch_event_count_;
   repeated_event_count_ = batch_event_count_;
+}
+
+void StreamDecoder::apply_batch(const learner::DecidedBatch& batch) {
+  batch_number_ = batch.number;
+  select_hints(batch);
+  state_.apply_batch(batch.term, batch.payload, *this);
+}
+
+void StreamDecoder::select_hints(const learner::DecidedBatch& batch) {
+  if (!parallel_decoder_ && create_pool_ && batch.buffered_batches != nullptr &&
+      batch.buffered_batches->get_size_from(batch.number) >= kMinParallelBytes &&
+      state_.is_format_supported()) {
+    if (std::unique_ptr<WorkerPool> pool = create_pool_()) {
+      parallel_decoder_ =
+          std::make_unique<ParallelDecoder>(config_, state_, batch.number, keys_, std::move(pool));
+    }
+  }
+  if (parallel_decoder_ && !parallel_decoder_->select_batch(batch)) {
+    if (parallel_decoder_->has_timed_out()) {
+      create_pool_ = nullptr;
+    }
+    parallel_decoder_.reset();
+  }
+  state_.set_hints(parallel_decoder_.get());
+}
+
+void StreamDecoder::on_upcoming_entry(ClientId client) {
+  prefetch_object(state_.get_clients()[client.value].suspended_series);
+  if (!parallel_decoder_) {
+    keys_.prefetch_key(client);
+  }
 }
 
 void StreamDecoder::deliver_buffered_events() {
@@ -55,7 +95,9 @@ void StreamDecoder::on_entry(const session::EntryRecord& record) {
     emit_orders(record);
   } else if (record.is_opening() && last_slot + 1 >= options_.from_slot) {
     // Keeps the key agreement out of the latency of the session's first order.
-    std::ignore = keys_.load_key(record);
+    if (!parallel_decoder_) {
+      std::ignore = keys_.load_key(record);
+    }
     emit_session_event(record.client, record.entry.session, std::nullopt);
   }
 }
@@ -67,10 +109,18 @@ void StreamDecoder::on_session_closed(ClientId client, uint64_t session,
   }
 }
 
-void StreamDecoder::emit_orders(const session::EntryRecord& record) {
+bool StreamDecoder::decrypt_entry(const session::EntryRecord& record) {
+  if (const std::optional<ByteView> plaintext =
+          parallel_decoder_ ? parallel_decoder_->find_plaintext(record) : std::nullopt) {
+    return decryptor_.parse_plaintext(*plaintext, record);
+  }
   const crypto::AeadKey* key = keys_.load_key(record);
+  return key != nullptr && decryptor_.decrypt_entry(*key, record);
+}
+
+void StreamDecoder::emit_orders(const session::EntryRecord& record) {
   const uint64_t first_slot = record.get_first_slot();
-  const bool is_authentic = key != nullptr && decryptor_.decrypt_entry(*key, record);
+  const bool is_authentic = decrypt_entry(record);
   const bool is_permanent_number =
       is_authentic && !state_.get_clients()[record.client.value].suspended_series;
   for (uint64_t slot = std::max(first_slot, options_.from_slot); record.contains_slot(slot);

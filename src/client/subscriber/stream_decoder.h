@@ -9,7 +9,7 @@
 #include <variant>
 
 #include "client/session/order_encoding.h"
-#include "client/subscriber/session_key_cache.h"
+#include "client/subscriber/parallel_decoder.h"
 #include "fenceline/subscriber_types.h"
 #include "session/state_machine.h"
 
@@ -17,18 +17,19 @@ namespace fenceline::client {
 
 class StreamDecoder final : private session::StateObserver {
  public:
-  // `config` and `options` must outlive the decoder.
+  // `config` and `options` must outlive the decoder. Without `create_pool`, a replay uses only
+  // the calling thread.
   StreamDecoder(const config::ClusterConfig& config, const crypto::PrivateKey& stream_key,
-                const SubscriberOptions& options);
+                const SubscriberOptions& options, WorkerPoolFactory create_pool = {});
 
   // Fails if `checkpoint` is malformed or lies beyond the next slot.
   [[nodiscard]] Result<> restore_checkpoint(ByteView checkpoint);
   // Drops the session events that `previous` has delivered after its last slot.
   void continue_after(const StreamDecoder& previous);
-  // Only get_last_event_batch and continue_after need `number`, which counts from 1.
+  // Only get_last_event_batch, continue_after and a parallel replay need `batch.number`.
+  void apply_batch(const learner::DecidedBatch& batch);
   void apply_batch(uint64_t term, ByteView batch, uint64_t number = 0) {
-    batch_number_ = number;
-    state_.apply_batch(term, batch, *this);
+    apply_batch({number, term, batch});
   }
 
   [[nodiscard]] Result<> validate_format() const { return state_.validate_format(); }
@@ -52,18 +53,25 @@ class StreamDecoder final : private session::StateObserver {
     std::string payload;
   };
 
-  void on_upcoming_entry(ClientId client) override { keys_.prefetch_key(client); }
+  void on_upcoming_entry(ClientId client) override;
   void on_entry(const session::EntryRecord& record) override;
   void on_session_closed(ClientId client, uint64_t session, session::CloseCause cause) override;
+  // Starts, continues or ends the parallel replay.
+  void select_hints(const learner::DecidedBatch& batch);
+  [[nodiscard]] bool decrypt_entry(const session::EntryRecord& record);
   void emit_orders(const session::EntryRecord& record);
   void emit_session_event(ClientId client, uint64_t session,
                           std::optional<SessionCloseCause> cause);
   void deliver_order(const DeliveredOrder& order);
   void deliver_session_event(const SessionEvent& event);
 
+  const config::ClusterConfig& config_;
   const SubscriberOptions& options_;
+  WorkerPoolFactory create_pool_;
   session::StateMachine state_;
   SessionKeyCache keys_;
+  // Null outside a parallel replay.
+  std::unique_ptr<ParallelDecoder> parallel_decoder_;
   OrderDecryptor decryptor_;
   uint64_t next_slot_;
   uint64_t batch_number_ = 0;

@@ -36,19 +36,20 @@ config::SharedPrefix find_shared_prefix(const config::Generation& current, uint6
 
 SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
                                const crypto::PrivateKey& stream_key, SubscriberOptions options,
-                               config::LatestConfig* latest_config)
+                               config::LatestConfig* latest_config, WorkerPoolFactory create_pool)
     : host_(host),
       config_(config),
       latest_config_(latest_config),
       stream_key_(stream_key),
       options_(std::move(options)),
+      create_pool_(std::move(create_pool)),
       stream_(std::make_unique<Stream>(*this)),
       last_event_batch_(options_.on_session_event ? options_.last_event_batch.value_or(
                                                         options_.delivered_batch_count.value_or(0))
                                                   : 0) {}
 
 SubscriberCore::Stream::Stream(SubscriberCore& core)
-    : decoder(core.config_, core.stream_key_, core.options_),
+    : decoder(core.config_, core.stream_key_, core.options_, core.create_pool_),
       memory(core.host_,
              core.latest_config_ != nullptr ? core.latest_config_->get_config() : core.config_,
              /*reader_index=*/core.host_.generate_random<uint16_t>()),
@@ -211,7 +212,7 @@ void SubscriberCore::on_restore(uint64_t batch_count, ByteView state) {
 void SubscriberCore::on_batch(const learner::DecidedBatch& batch) {
   ++applied_batch_count_;
   if (!has_failed_) {
-    stream_->decoder.apply_batch(batch.term, batch.payload, batch.number);
+    stream_->decoder.apply_batch(batch);
     if (const Result<> result = stream_->decoder.validate_format(); !result) {
       on_learner_error(result.error());
     }

@@ -19,7 +19,7 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   // `host`, `config` and `latest_config`, which can be null, must outlive the core.
   SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
                  const crypto::PrivateKey& stream_key, SubscriberOptions options,
-                 config::LatestConfig* latest_config = nullptr);
+                 config::LatestConfig* latest_config = nullptr, WorkerPoolFactory create_pool = {});
 
   void pause_delivery() { stream_->decoder.set_paused(true); }
   void resume_delivery();
@@ -88,6 +88,7 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   config::LatestConfig* latest_config_;
   crypto::PrivateKey stream_key_;
   SubscriberOptions options_;
+  WorkerPoolFactory create_pool_;
   std::unique_ptr<Stream> stream_;
   // The latest generation that was known before the subscriber dialed the nodes.
   uint64_t min_generation_ =
