@@ -36,6 +36,11 @@ class FifoBuffer {
   }
 
   void push_back(const T& element) { append_elements(1).front() = element; }
+  // Unlike push_back, it reads no fresh stack copy, which would wait for earlier cache misses.
+  template <typename... Fields>
+  void emplace_back(const Fields&... fields) {
+    new (append_elements(1).data()) T{fields...};
+  }
   // Appends `count` elements for the caller to fill.
   [[nodiscard]] std::span<T> append_elements(size_t count) {
     if (end_index_ + count > storage_index_ + capacity_) {

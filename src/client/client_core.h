@@ -70,6 +70,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[gnu::always_inline]] void prefetch_submission_state() const {
     prefetch_members(*this, context_.log.last_confirmed_slots);
   }
+  [[gnu::always_inline]] void prefetch_order_buffers() const { orders_.prefetch_buffers(); }
   // Prefetches what the entry and the acknowledgment of an order use, without reading any member.
   [[gnu::always_inline]] void prefetch_state() const {
     prefetch_submission_state();
@@ -81,7 +82,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   }
   // Prefetches the memory to which that state points.
   [[gnu::always_inline]] void prefetch_buffers() const {
-    orders_.prefetch_buffers();
+    prefetch_order_buffers();
     if (session_) {
       session_->prefetch_buffers();
     }

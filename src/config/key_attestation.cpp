@@ -3,6 +3,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/recent_values.h"
 #include "config/config_signatures.h"
 
 namespace fenceline::config {
@@ -15,14 +16,23 @@ crypto::Digest compute_parent(const crypto::Digest& left, const crypto::Digest& 
   return crypto::extend_digest(std::min(left, right), std::max(left, right));
 }
 
+// One signature answers many clients, and those of one thread check it once.
+bool verify_signature(const ClusterConfig& config, const KeyAttestation& attestation) {
+  thread_local RecentValues<crypto::Digest, bool, 32> results;
+  const crypto::PublicKey& key = attestation.signer_key.key;
+  const Bytes message = wire::encode(config.id, attestation.statement);
+  return results.get_or_compute(
+      crypto::compute_digest(wire::encode(key, attestation.signature), message),
+      [&] { return crypto::verify_signature(key, kDomain, message, attestation.signature); });
+}
+
 bool is_authentic(const ClusterConfig& config, const KeyAttestation& attestation) {
   const Principal signer = to_principal(attestation.signer);
   const wire::CertifiedKey& key = attestation.signer_key;
   return config.has_node(signer) &&
          (key.key == config.get_node(signer).key ||
           apply_newer_key(config, signer, config.get_node(signer), key)) &&
-         crypto::verify_signature(key.key, kDomain, wire::encode(config.id, attestation.statement),
-                                  attestation.signature);
+         verify_signature(config, attestation);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "base/recent_values.h"
 #include "crypto/digest.h"
 #include "crypto/sodium_init.h"
 
@@ -10,6 +11,19 @@ namespace {
 
 Digest bind_to_domain(std::string_view domain, ByteView message) {
   return extend_digest(compute_digest(to_byte_view(domain)), message);
+}
+
+// The conversion costs as much as the key agreement, and all clients of a thread have the same
+// peers.
+std::optional<PublicKey> convert_to_x25519(const PublicKey& key) {
+  thread_local RecentValues<PublicKey, std::optional<PublicKey>, 16> points;
+  return points.get_or_compute(key, [&]() -> std::optional<PublicKey> {
+    PublicKey point;
+    if (crypto_sign_ed25519_pk_to_curve25519(point.data(), key.data()) != 0) {
+      return std::nullopt;
+    }
+    return point;
+  });
 }
 
 }  // namespace
@@ -41,11 +55,11 @@ Signature PrivateKey::sign(std::string_view domain, ByteView message) const {
 
 std::optional<Secret> PrivateKey::compute_shared_secret(const PublicKey& peer) const {
   Secret own_scalar;
-  PublicKey peer_point;
+  const std::optional<PublicKey> peer_point = convert_to_x25519(peer);
   Secret shared_secret;
   crypto_sign_ed25519_sk_to_curve25519(own_scalar.data(), signing_key_.data());
-  if (crypto_sign_ed25519_pk_to_curve25519(peer_point.data(), peer.data()) != 0 ||
-      crypto_box_beforenm(shared_secret.data(), peer_point.data(), own_scalar.data()) != 0) {
+  if (!peer_point ||
+      crypto_box_beforenm(shared_secret.data(), peer_point->data(), own_scalar.data()) != 0) {
     return std::nullopt;
   }
   return shared_secret;

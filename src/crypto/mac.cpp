@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <openssl/crypto.h>
 #include <sodium.h>
 
 namespace fenceline::crypto {
@@ -15,7 +16,8 @@ Mac MacKey::compute_mac(ByteView message) const {
 }
 
 bool MacKey::verify_mac(ByteView message, const Mac& mac) const {
-  return crypto_verify_16(compute_mac(message).data(), mac.data()) == 0;
+  // libsodium's comparison takes a quarter as long as the MAC itself.
+  return CRYPTO_memcmp(compute_mac(message).data(), mac.data(), mac.size()) == 0;
 }
 
 }  // namespace fenceline::crypto

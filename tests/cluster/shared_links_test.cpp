@@ -38,7 +38,8 @@ class SharedLinksTest : public CommandTest {
     return poller.poll_until([&] { return slots.size() == expected_count; }, kDefaultTimeout);
   }
 
-  static constexpr uint32_t kClientCount = 200;
+  // More than one round polls.
+  static constexpr uint32_t kClientCount = 300;
   Poller poller = require_value(Poller::create());
   size_t ready_count = 0;
   std::set<uint64_t> slots;

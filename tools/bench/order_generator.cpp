@@ -155,7 +155,7 @@ bool OrderGenerator::submit_order(uint32_t client_index, TimePoint scheduled_tim
   if (!transport_->submit_order(client_index, payload)) {
     return false;
   }
-  client.orders.push_back({scheduled_time, submit_time, highest_acknowledged_slot_, was_held});
+  client.orders.emplace_back(scheduled_time, submit_time, highest_acknowledged_slot_, was_held);
   return true;
 }
 

@@ -61,7 +61,7 @@ class ClientBase(ABC):
         poller = self._select_poller(should_share_links)
         native = _native.Client(
             poller,
-            self._cluster,
+            self._cluster.native,
             client_id,
             first_order_number=first_order_number,
             should_resume=should_resume,

@@ -63,7 +63,7 @@ class _SubscriberBase(ABC):
         poller = _native.Poller()
         self._native_subscriber: _native.Subscriber | None = _native.Subscriber(
             poller,
-            self._cluster,
+            self._cluster.native,
             from_slot,
             should_follow,
             generation,

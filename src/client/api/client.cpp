@@ -77,6 +77,7 @@ class Client::Impl final : public client::Attachment {
     prefetch_bytes(&on_outcome_, 2 * sizeof(on_outcome_));
     core_.prefetch_submission_state();
     FENCELINE_RETURN_IF_ERROR(validate_process());
+    core_.prefetch_order_buffers();
     return begin_operation().submit_content(order, timeout);
   }
 

@@ -21,8 +21,8 @@ ConnectionHost ClientScheduler::create_host(const crypto::PrivateKey& key,
 }
 
 void ClientScheduler::add_client(ScheduledClient& client) {
-  client.queue_index_ = queue_.size();
-  queue_.push_back({&client, client.core_});
+  client.queue_index_ = queue_.get_end_index();
+  queue_.emplace_back(&client, client.core_);
   if (!is_polling_) {
     poll_task_.schedule();
   }
@@ -34,8 +34,11 @@ void ClientScheduler::poll_clients() {
   constexpr size_t kBufferDistance = 2;
   is_polling_ = true;
   pool_->deliver_frames();
-  batch_.swap(queue_);
-  std::erase_if(batch_, [](const QueueEntry& entry) { return entry.client == nullptr; });
+  for (; !queue_.is_empty() && batch_.size() < kMaxPollsPerRound; queue_.pop_front()) {
+    if (const QueueEntry entry = queue_[queue_.get_begin_index()]; entry.client != nullptr) {
+      batch_.push_back(entry);
+    }
+  }
   const size_t count = batch_.size();
   for (size_t step = 0; step < count + kStateDistance; ++step) {
     if (step < count) {
@@ -55,7 +58,7 @@ void ClientScheduler::poll_clients() {
   }
   batch_.clear();
   is_polling_ = false;
-  if (!queue_.empty()) {
+  if (!queue_.is_empty()) {
     poll_task_.schedule();
   }
 }

@@ -3,9 +3,11 @@
 // polls the preceding ones. See journal/client-cost.md.
 //
 // Invariant: clients get the frames that a round has received before any of them is polled.
-// Limit: the queue holds each client once. Thread: the poller's.
+// Limit: the queue holds each client once, and a round polls kMaxPollsPerRound. The others keep
+// accepting orders, so a saturated thread sends more of them in each entry. Thread: the poller's.
 #pragma once
 
+#include "base/fifo_buffer.h"
 #include "client/routing/shared_link_host.h"
 #include "net/tls_host.h"
 
@@ -19,6 +21,9 @@ class ClientScheduler {
 
  private:
   friend class ScheduledClient;
+
+  // A round reads about 500 acknowledgments from a connection, and must not cause more.
+  static constexpr size_t kMaxPollsPerRound = 256;
 
   struct QueueEntry {
     // Null if the client has been destroyed.
@@ -38,7 +43,7 @@ class ClientScheduler {
   std::shared_ptr<ConnectionPool> pool_;
   net::Task poll_task_;
   bool is_polling_ = false;
-  std::vector<QueueEntry> queue_;
+  FifoBuffer<QueueEntry> queue_;
   // The clients of the current poll_clients.
   std::vector<QueueEntry> batch_;
 };
@@ -52,7 +57,7 @@ class ScheduledClient : net::Immovable {
   [[nodiscard]] SharedLinkHost& get_host() { return host_; }
   // `core` uses get_host(), and is polled in the next round.
   void start_core(ClientCore& core);
-  // Polls the core at the end of this round, or in the next.
+  // Polls the core at the end of this round, or in a later one.
   void request_poll() {
     if (queue_index_ == kNotQueued && core_ != nullptr) {
       scheduler_->add_client(*this);

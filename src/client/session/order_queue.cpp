@@ -47,8 +47,8 @@ Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now,
   }
   const uint64_t order_number = next_number_++;
   const TimePoint deadline = compute_deadline(now, timeout);
-  orders_.push_back(
-      {order_number, now, deadline, encoded_orders_.get_end_index(), static_cast<uint16_t>(size)});
+  orders_.emplace_back(order_number, now, deadline, encoded_orders_.get_end_index(),
+                       static_cast<uint16_t>(size));
   encode_order(order, encoded_orders_.append_elements(size));
   first_unsealed_ += order_number <= max_repeated_number_ ? 1 : 0;
   ++pending_count_;
