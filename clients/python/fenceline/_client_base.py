@@ -192,6 +192,11 @@ class ClientBase(ABC):
         self._get_native()  # Raises once the client is closed.
         return bool(self._unrouted_replies or can_call_back)
 
+    def _try_submit(self, group: _native.OrderGroup, timeout: float | None) -> bool:
+        """Submits the one payload of `group`. Returns False under back-pressure."""
+        seconds = self._timeout if timeout is None else timeout
+        return (self._native_client or self._get_native()).submit_payloads(group, seconds, seconds)
+
     def _submit_payloads(self, submission: Submission) -> bool:
         """Submits until back-pressure. Returns whether that changed `submission`."""
         group = submission.group
@@ -271,7 +276,8 @@ class ClientBase(ABC):
     def _route_events(self) -> None:
         # A signal handler can raise in any call. Each event therefore stays in its deque until the
         # last call, and the steps before that can be repeated.
-        self._get_native()  # Raises once the client is closed.
+        if self._native_client is None:
+            self._get_native()  # Raises the error for a closed client.
         replies, order_numbers = self._unrouted_replies, self._finished_order_numbers
         while replies:
             request_id, value, error = replies[0]

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 from fenceline import _native
@@ -21,18 +21,22 @@ def _ignore_change() -> None:
     pass
 
 
+def annotate_exception(error: BaseException, group: _native.OrderGroup) -> None:
+    """Names the accepted orders of `group` in `error`, which has interrupted their call."""
+    if group.accepted_count:
+        error.add_note(
+            f"{group.accepted_count} of {group.payload_count} payloads were submitted, from "
+            f"order number {group.first_order_number} on, and may commit"
+        )
+
+
 class Submission:
-    """Validates all `payloads` at construction, so that an invalid one submits no other."""
+    """The state of a call that waits for capacity or for outcomes."""
 
     def __init__(
-        self,
-        payloads: Iterable[Payload],
-        timeout: float | None,
-        default_timeout: float,
-        recipient_id: int | None = None,
-        needs_outcomes: bool = False,
+        self, group: _native.OrderGroup, timeout: float | None, default_timeout: float
     ) -> None:
-        self.group = _native.OrderGroup(payloads, recipient_id, needs_outcomes)
+        self.group = group
         self.has_own_timeout = timeout is not None
         self.timeout = default_timeout if timeout is None else timeout
         # Why the native client never accepts the remaining payloads.
@@ -62,27 +66,22 @@ class Submission:
     def has_all_outcomes(self) -> bool:
         return self.is_submitted() and self.group.has_all_outcomes()
 
-    def get_order_number(self) -> int:
-        """Returns that of the first payload. Raises `error` if no payload was accepted."""
+    def raise_if_rejected(self) -> None:
+        """Raises `error` if no payload was accepted."""
         if self.error is not None and not self.group.accepted_count:
             raise self.error
+
+    def get_order_number(self) -> int:
+        """Returns that of the first payload, and raises like raise_if_rejected."""
+        self.raise_if_rejected()
         return self.group.first_order_number
 
     def get_outcomes(self) -> list[OrderOutcome]:
         """A payload that was not accepted is refused, with the order number 0."""
         if not (self.is_expired and self.has_own_timeout):
-            self.get_order_number()
+            self.raise_if_rejected()
         outcomes = self.group.outcomes
         if refused_count := self.group.payload_count - len(outcomes):
             refusal = OrderOutcome(0, OrderStatus.REFUSED, 0, False, str(self.error))
             return outcomes + [refusal] * refused_count
         return outcomes
-
-    def annotate_exception(self, error: BaseException) -> None:
-        """Names the accepted orders in `error`, which has interrupted the wait for them."""
-        group = self.group
-        if group.accepted_count:
-            error.add_note(
-                f"{group.accepted_count} of {group.payload_count} payloads were submitted, from "
-                f"order number {group.first_order_number} on, and may commit"
-            )

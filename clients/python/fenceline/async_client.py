@@ -9,7 +9,7 @@ from typing import Any, Self, TypeVar
 from fenceline import _native
 from fenceline._client_base import ClientBase
 from fenceline._drivers import AsyncDriver, wait_for_condition
-from fenceline._submission import Payload, Submission
+from fenceline._submission import Payload, Submission, annotate_exception
 from fenceline._weak_cache import WeakCache
 from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
@@ -56,13 +56,13 @@ class AsyncClient(ClientBase):
 
     async def submit(self, payload: Payload, timeout: float | None = None) -> int:
         """Queues `payload` and returns its order number. Its outcome goes to `on_outcome`."""
-        return await self._send_order(Submission([payload], timeout, self._timeout))
+        return await self._send_order(_native.OrderGroup((payload,), None, False), timeout)
 
     async def submit_message(
         self, recipient_id: int, payload: Payload, timeout: float | None = None
     ) -> int:
         """Like submit, for a message to the client `recipient_id`, such as a fill."""
-        return await self._send_order(Submission([payload], timeout, self._timeout, recipient_id))
+        return await self._send_order(_native.OrderGroup((payload,), recipient_id, False), timeout)
 
     async def commit(self, payload: Payload, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome. Cancellation does not withdraw the order."""
@@ -72,7 +72,7 @@ class AsyncClient(ClientBase):
         self, payloads: Iterable[Payload], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
-        submission = Submission(payloads, timeout, self._timeout, needs_outcomes=True)
+        submission = Submission(_native.OrderGroup(payloads, None, True), timeout, self._timeout)
         return await self._run_submission(
             submission, submission.has_all_outcomes, lambda: self._take_outcomes(submission)
         )
@@ -166,7 +166,17 @@ class AsyncClient(ClientBase):
     def _is_flushed(self) -> bool:
         return super()._is_flushed() and not self._backlog
 
-    async def _send_order(self, submission: Submission) -> int:
+    async def _send_order(self, group: _native.OrderGroup, timeout: float | None) -> int:
+        try:
+            if not self._backlog and self._try_submit(group, timeout):
+                self._driver.request_poll()
+                return group.first_order_number
+        except BaseException as error:
+            annotate_exception(error, group)
+            if group.accepted_count:
+                self._driver.request_poll()
+            raise
+        submission = Submission(group, timeout, self._timeout)
         return await self._run_submission(
             submission, submission.is_submitted, submission.get_order_number
         )
@@ -190,7 +200,7 @@ class AsyncClient(ClientBase):
             raise
         except BaseException as error:
             submission.error = error  # The backlog must not submit more than the note states.
-            submission.annotate_exception(error)
+            annotate_exception(error, submission.group)
             self._driver.request_poll()
             raise
 

@@ -8,7 +8,7 @@ from fenceline import _native
 from fenceline._background_poller import BackgroundPoller
 from fenceline._client_base import ClientBase
 from fenceline._drivers import BlockingDriver
-from fenceline._submission import Payload, Submission
+from fenceline._submission import Payload, Submission, annotate_exception
 from fenceline.errors import ErrorCode, FencelineError
 from fenceline.records import OrderOutcome, OrderRange, SlotContent, make_slot_content
 
@@ -51,13 +51,13 @@ class Client(ClientBase):
 
     def submit(self, payload: Payload, timeout: float | None = None) -> int:
         """Sends `payload` and returns its order number. Its outcome goes to `on_outcome`."""
-        return self._send_order(Submission([payload], timeout, self._timeout))
+        return self._send_order(_native.OrderGroup((payload,), None, False), timeout)
 
     def submit_message(
         self, recipient_id: int, payload: Payload, timeout: float | None = None
     ) -> int:
         """Like submit, for a message to the client `recipient_id`, such as a fill."""
-        return self._send_order(Submission([payload], timeout, self._timeout, recipient_id))
+        return self._send_order(_native.OrderGroup((payload,), recipient_id, False), timeout)
 
     def commit(self, payload: Payload, timeout: float | None = None) -> OrderOutcome:
         """Sends `payload` and waits for its outcome."""
@@ -67,7 +67,7 @@ class Client(ClientBase):
         self, payloads: Iterable[Payload], timeout: float | None = None
     ) -> list[OrderOutcome]:
         """Pipelines `payloads` in batches and returns their outcomes in the same order."""
-        submission = Submission(payloads, timeout, self._timeout, needs_outcomes=True)
+        submission = Submission(_native.OrderGroup(payloads, None, True), timeout, self._timeout)
         try:
             self._enqueue_orders(submission)
             self._driver.wait_until(submission.has_all_outcomes)
@@ -75,7 +75,7 @@ class Client(ClientBase):
                 self._dispatch_events()  # For the outcomes that arrived during a callback.
             return self._take_outcomes(submission)
         except BaseException as error:
-            submission.annotate_exception(error)
+            annotate_exception(error, submission.group)
             raise
 
     def poll(self, timeout: float = 0.0) -> None:
@@ -150,24 +150,26 @@ class Client(ClientBase):
         self._raise_deferred_error()
         super()._dispatch_events()
 
-    def _send_order(self, submission: Submission) -> int:
-        group = submission.group
+    def _send_order(self, group: _native.OrderGroup, timeout: float | None) -> int:
         # A signal handler can raise in any call, so none may follow the `try` block.
         try:
             try:
-                self._enqueue_orders(submission)
+                if self._backlog or self._deferred_error or not self._try_submit(group, timeout):
+                    submission = Submission(group, timeout, self._timeout)
+                    self._enqueue_orders(submission)
+                    submission.raise_if_rejected()
                 self._driver.poll()
             finally:
                 if group.accepted_count:
                     self._background_poller.start_polling()
-            return submission.get_order_number()
+            return group.first_order_number
         except Exception as error:
             if not group.accepted_count:
                 raise
             self._deferred_error = error
             return group.first_order_number
         except BaseException as error:
-            submission.annotate_exception(error)
+            annotate_exception(error, group)
             raise
 
     def _enqueue_orders(self, submission: Submission) -> None:

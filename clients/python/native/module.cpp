@@ -247,7 +247,8 @@ struct BoundClient {
 
   // Submits the remaining payloads of `group` until back-pressure. The first has `first_timeout`.
   // The result is in `group`, because a signal handler can raise before the caller has stored one.
-  void submit_payloads(const std::shared_ptr<OrderGroup>& group, double first_timeout,
+  // Returns whether all are accepted.
+  bool submit_payloads(const std::shared_ptr<OrderGroup>& group, double first_timeout,
                        double timeout) {
     auto duration = to_duration(first_timeout);
     for (; group->accepted_count < group->payloads.size(); duration = to_duration(timeout)) {
@@ -257,7 +258,7 @@ struct BoundClient {
               ? client.value().submit_message(*group->recipient_id, payload, duration)
               : client.value().submit(payload, duration);
       if (!order_number && order_number.error().code == ErrorCode::kBackPressure) {
-        return;
+        return false;
       }
       last_order_number = get_value_or_raise(std::move(order_number));
       if (group->accepted_count == 0) {
@@ -272,6 +273,7 @@ struct BoundClient {
       }
       ++group->accepted_count;
     }
+    return true;
   }
 
   void read_slot(uint64_t request_id, uint64_t slot) {
