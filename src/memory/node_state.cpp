@@ -24,6 +24,18 @@ tl::unexpected<Error> make_format_error(std::string_view subject) {
 
 Bytes encode_record(const NodeRecord& record) { return wire::encode(wire::kCurrentFormat, record); }
 
+std::optional<NodeSnapshot> load_snapshot(const storage::Store& store) {
+  std::optional<NodeSnapshot> snapshot = decode_snapshot(store.get_metadata());
+  const std::optional<std::vector<Interval>> older_intervals =
+      decode_index_pages(store.get_metadata_pages(), store.get_metadata().front());
+  if (!snapshot || !older_intervals) {
+    return std::nullopt;
+  }
+  snapshot->intervals.insert(snapshot->intervals.begin(), older_intervals->begin(),
+                             older_intervals->end());
+  return snapshot;
+}
+
 // A log of the snapshot, whose registers replay reloads.
 struct ReloadedLog {
   RecordSpan span;
@@ -61,7 +73,7 @@ Result<std::unique_ptr<NodeState>> NodeState::recover(const config::ClusterConfi
 Result<> NodeState::load_state() {
   std::optional<NodeSnapshot> snapshot(std::in_place);
   if (!store_.get_metadata().empty()) {
-    snapshot = decode_snapshot(store_.get_metadata());
+    snapshot = load_snapshot(store_);
     if (snapshot) {
       migration::complete_snapshot(store_, *snapshot);
     }
@@ -404,7 +416,7 @@ void NodeState::save_snapshot() {
                               .control = control_,
                               .checkpoint = checkpoint_,
                               .epochs = regions_.make_snapshot(),
-                              .intervals = history_.get_intervals(),
+                              .intervals = index_pages_.update_pages(history_),
                               .resolver = resolver_.make_snapshot(),
                               .generation = generation_,
                               .annotations = history_.get_annotations(),
@@ -421,16 +433,17 @@ void NodeState::save_snapshot() {
   for (const LogSnapshot& log : snapshot.resolver.retired_logs) {
     include_log(log);
   }
-  std::vector<RecordSpan> spans = history_.list_spans();
+  std::vector<RecordSpan> spans = index_pages_.list_spans();
+  std::ranges::copy(list_record_spans(snapshot.intervals), std::back_inserter(spans));
   spans.push_back({replay_position, snapshot.position});
   spans.push_back(store_.get_unwritten_copy_span());
   std::erase_if(pinned_files_, [](const auto& file) { return file.expired(); });
   for (const auto& file : pinned_files_) {
     spans.push_back(file.lock()->span);
   }
-  pending_snapshot_ = {
-      store_.save_metadata(wire::encode(wire::kCurrentFormat, snapshot), replay_position),
-      std::move(spans)};
+  pending_snapshot_ = {store_.save_paged_metadata(wire::encode(wire::kCurrentFormat, snapshot),
+                                                  index_pages_.list_pages(), replay_position),
+                       std::move(spans)};
   saved_history_version_ = history_.get_version();
 }
 

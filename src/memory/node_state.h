@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "memory/history/history_index.h"
+#include "memory/history/index_pages.h"
 #include "memory/history/range_resolver.h"
 #include "memory/regions/region_set.h"
 #include "storage/store.h"
@@ -154,6 +155,7 @@ class NodeState {
   ChunkPool pool_;
   RegionSet regions_;
   HistoryIndex history_;
+  IndexPages index_pages_;
   RangeResolver resolver_;
   std::optional<Checkpoint> checkpoint_;
   GenerationState generation_;

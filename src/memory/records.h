@@ -183,6 +183,7 @@ struct NodeSnapshot {
   ControlState control;
   std::optional<Checkpoint> checkpoint;
   std::vector<EpochSnapshot> epochs;
+  // The newest ones. The store's metadata pages hold the others: see IndexPages.
   std::vector<Interval> intervals;
   ResolverSnapshot resolver;
   GenerationState generation;

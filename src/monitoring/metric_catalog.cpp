@@ -126,6 +126,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"storage_corrupt_reads_total", "Disk reads that failed or found a damaged record."},
     {"storage_created_segments_total", "Segments created because none could be recycled."},
     {"storage_failed_writes_total", "Failed disk requests, other than reads of the log."},
+    {"storage_manifest_bytes_total", "Bytes written to both copies of the manifest."},
     {"storage_read_bytes_total", "Bytes read from the log."},
     {"storage_recycled_segments_total", "Expired segments reused for the log."},
     {"storage_refused_appends_total",

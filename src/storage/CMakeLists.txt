@@ -1,3 +1,4 @@
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 
-fenceline_add_module(storage DEPENDS fenceline_config PkgConfig::xxhash Threads::Threads)
+fenceline_add_module(storage DEPENDS fenceline_config absl::flat_hash_map
+                     PkgConfig::xxhash Threads::Threads)

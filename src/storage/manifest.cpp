@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/error.h"
 #include "storage/envelope.h"
 #include "wire/codec.h"
@@ -34,8 +36,58 @@ Position Manifest::skip_padding(Position position) const {
   return gap != gaps.end() && gap->begin == position && gap->is_padding() ? gap->end : position;
 }
 
-Bytes encode_manifest(const Manifest& manifest) {
-  return encode_envelope(kEnvelopeName, wire::encode(manifest));
+std::vector<MetadataPage> Manifest::list_pages() const {
+  std::vector<MetadataPage> result(pages.size());
+  std::ranges::transform(pages, result.begin(), &PageEntry::page);
+  return result;
+}
+
+void Manifest::replace_pages(std::vector<MetadataPage> new_pages) {
+  absl::flat_hash_map<uint64_t, uint32_t> slots(pages.size());
+  for (const PageEntry& entry : pages) {
+    slots[entry.checksum] = entry.slot;
+  }
+  pages.clear();
+  for (MetadataPage& page : new_pages) {
+    pages.push_back({std::exchange(slots[page.get_checksum()], 0),
+                     static_cast<uint32_t>(page.get_bytes().size()), page.get_checksum(),
+                     std::move(page)});
+  }
+}
+
+Bytes encode_manifest_root(Manifest& manifest) {
+  const auto encode_root = [&] { return encode_envelope(kEnvelopeName, wire::encode(manifest)); };
+  Bytes root = encode_root();
+  const size_t first_slot = root.size() / kPageBytes;
+  const auto lacks_slot = [&](const PageEntry& entry) { return entry.slot < first_slot; };
+  if (std::ranges::none_of(manifest.pages, lacks_slot)) {
+    return root;
+  }
+  std::vector<bool> is_used(first_slot + manifest.pages.size());
+  for (const PageEntry& entry : manifest.pages) {
+    if (entry.slot < is_used.size()) {
+      is_used[entry.slot] = true;
+    }
+  }
+  size_t slot = first_slot;
+  for (PageEntry& entry : manifest.pages) {
+    if (lacks_slot(entry)) {
+      while (is_used[slot]) {
+        ++slot;
+      }
+      entry.slot = slot++;
+    }
+  }
+  return encode_root();
+}
+
+Bytes encode_manifest(Manifest manifest) {
+  Bytes encoded = encode_manifest_root(manifest);
+  for (const PageEntry& entry : manifest.pages) {
+    encoded.resize(std::max(encoded.size(), (entry.slot + 1) * kPageBytes));
+    std::ranges::copy(entry.page.get_bytes(), encoded.begin() + entry.slot * kPageBytes);
+  }
+  return encoded;
 }
 
 Result<Manifest> decode_manifest(ByteView input) {
@@ -44,6 +96,17 @@ Result<Manifest> decode_manifest(ByteView input) {
   std::optional<Manifest> manifest = wire::decode<Manifest>(envelope->contents, envelope->version);
   if (!manifest || !is_consistent(*manifest)) {
     return make_error(ErrorCode::kCorrupt, "the manifest is malformed");
+  }
+  for (PageEntry& entry : manifest->pages) {
+    const size_t offset = entry.slot * kPageBytes;
+    const bool is_present = entry.size <= kPageBytes && offset + entry.size <= input.size();
+    if (is_present) {
+      entry.page = MetadataPage(input.subspan(offset, entry.size));
+    }
+    if (!is_present || entry.page.get_checksum() != entry.checksum) {
+      return make_error(ErrorCode::kCorrupt, "page {} of the manifest is missing or damaged",
+                        entry.slot);
+    }
   }
   return std::move(*manifest);
 }

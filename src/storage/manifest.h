@@ -1,4 +1,6 @@
 // The manifest: the root of a store. It names the segments that exist and holds the metadata.
+// Each copy is a file that starts with the root, which locates the metadata pages behind it. A copy
+// is intact if all of them are.
 //
 // Invariant: its two copies are overwritten one after the other, so one is always intact, and an
 // update counts only once both hold it, so damage to one copy never rolls an update back.
@@ -21,6 +23,15 @@ struct LogGap {
   FENCELINE_FIELDS(begin, end)
 
   [[nodiscard]] bool is_padding() const { return end - begin < kPageBytes; }
+};
+
+struct PageEntry {
+  // The page's offset in both copies, in units of kPageBytes. 0 until encode_manifest_root.
+  uint32_t slot = 0;
+  uint32_t size = 0;
+  uint64_t checksum = 0;
+  MetadataPage page;
+  FENCELINE_FIELDS(slot, size, checksum)
 };
 
 struct Manifest {
@@ -52,24 +63,32 @@ struct Manifest {
   std::optional<uint64_t> key_version;
   // The latest values that `mark_identifier` had before.
   std::vector<uint64_t> former_mark_identifiers;
+  std::vector<PageEntry> pages;
   FENCELINE_FIELDS(sequence, cluster_id, node, layout, condition, mark_identifier, first_segment,
                    end_segment, durable_position, replay_position, gaps, metadata,
                    since<2>(has_partial_page_file), since<3>(may_lack_commits),
                    since<3>(next_copy_number), since<3>(key_version),
-                   since<4>(former_mark_identifiers))
+                   since<4>(former_mark_identifiers), since<7>(pages))
 
   [[nodiscard]] Position get_first_position() const { return first_segment * layout.segment_bytes; }
   [[nodiscard]] Position get_allocated_end() const { return end_segment * layout.segment_bytes; }
   // The end of the padding that starts at `position`, or `position` if there is none.
   [[nodiscard]] Position skip_padding(Position position) const;
+  [[nodiscard]] std::vector<MetadataPage> list_pages() const;
+  // A page that the manifest already has keeps its slot.
+  void replace_pages(std::vector<MetadataPage> new_pages);
   // The size with which each copy is created. Updates that fit need no free space.
   [[nodiscard]] uint64_t get_reserved_bytes() const {
     return layout.get_scaled_size(64, SIZE_MAX) + kPageBytes;
   }
 };
 
-[[nodiscard]] Bytes encode_manifest(const Manifest& manifest);
-// Fails as decode_envelope does, and with kCorrupt for fields that contradict each other.
+// First moves each page that has no slot behind the root to the lowest free one.
+[[nodiscard]] Bytes encode_manifest_root(Manifest& manifest);
+// The whole contents of a copy.
+[[nodiscard]] Bytes encode_manifest(Manifest manifest);
+// Fails as decode_envelope does, and with kCorrupt for fields that contradict each other or a
+// damaged page.
 [[nodiscard]] Result<Manifest> decode_manifest(ByteView input);
 
 // The format of the manifest copy `input`, or nullopt if it is damaged or of a later release.

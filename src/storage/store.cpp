@@ -60,12 +60,13 @@ class SegmentStore final : public Store {
   }
 
   ByteView get_metadata() const override {
-    for (auto update = pending_updates_.rbegin(); update != pending_updates_.rend(); ++update) {
-      if (update->metadata) {
-        return *update->metadata;
-      }
-    }
-    return manifest_.get_latest().metadata;
+    const Metadata* pending = find_pending_metadata();
+    return pending != nullptr ? pending->bytes : manifest_.get_latest().metadata;
+  }
+
+  std::vector<MetadataPage> get_metadata_pages() const override {
+    const Metadata* pending = find_pending_metadata();
+    return pending != nullptr ? pending->pages : manifest_.get_latest().list_pages();
   }
 
   Result<> replay(const std::function<void(const Record&)>& visit) override {
@@ -152,10 +153,11 @@ class SegmentStore final : public Store {
     copy_files_.remove_files(std::move(retained_spans));
   }
 
-  MetadataVersion save_metadata(Bytes metadata, Position replay_position) override {
+  MetadataVersion save_paged_metadata(Bytes metadata, std::vector<MetadataPage> pages,
+                                      Position replay_position) override {
     FENCELINE_CHECK(replay_position <= get_append_position());
     PendingUpdate& update = add_pending_update();
-    update.metadata = std::move(metadata);
+    update.metadata = {std::move(metadata), std::move(pages)};
     update.replay_position = std::max(update.replay_position, replay_position);
     return latest_version_;
   }
@@ -205,17 +207,22 @@ class SegmentStore final : public Store {
     metrics.add_counter("storage_failed_writes_total", failure_count);
     metrics.add_counter("storage_torn_writes_total", has_erased_torn_write_ ? 1 : 0);
     metrics.add_counter("storage_restored_bytes_total", restored_bytes_);
+    metrics.add_counter("storage_manifest_bytes_total", manifest_.get_written_bytes());
     allocator_.collect_metrics(metrics);
     writer_.collect_metrics(metrics);
     reader_.collect_metrics(metrics);
   }
 
  private:
+  struct Metadata {
+    Bytes bytes;
+    std::vector<MetadataPage> pages;
+  };
   // Calls of save_metadata and renew_mark that wait until the log is durable up to `log_position`.
   struct PendingUpdate {
     MetadataVersion version = 0;
     Position log_position = 0;
-    std::optional<Bytes> metadata;
+    std::optional<Metadata> metadata;
     Position replay_position = 0;
     std::optional<uint64_t> mark_identifier;
     bool is_clean_stop = false;
@@ -232,6 +239,15 @@ class SegmentStore final : public Store {
             &writer_.get_prewriter().get_retry_state(),
             &copy_files_.get_retry_state(),
             &reader_.get_retry_state()};
+  }
+
+  const Metadata* find_pending_metadata() const {
+    for (auto update = pending_updates_.rbegin(); update != pending_updates_.rend(); ++update) {
+      if (const std::optional<Metadata>& metadata = update->metadata) {
+        return &*metadata;
+      }
+    }
+    return nullptr;
   }
 
   PendingUpdate& add_pending_update() {
@@ -251,7 +267,8 @@ class SegmentStore final : public Store {
       PendingUpdate& update = pending_updates_.front();
       Manifest& manifest = manifest_.edit_latest(update.version);
       if (update.metadata) {
-        manifest.metadata = std::move(*update.metadata);
+        manifest.metadata = std::move(update.metadata->bytes);
+        manifest.replace_pages(std::move(update.metadata->pages));
         manifest.next_copy_number = copy_files_.get_next_number();
         manifest.replay_position = std::max(manifest.replay_position, update.replay_position);
         std::erase_if(manifest.gaps, [&](const LogGap& gap) {

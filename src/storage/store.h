@@ -1,5 +1,5 @@
 // A memory node's persistent state: one append-only log of opaque records, copy files of such
-// records, one small atomic metadata value, and the high-water mark that shows whether the disk is
+// records, one atomic metadata value, and the high-water mark that shows whether the disk is
 // current.
 //
 // Invariants:
@@ -25,6 +25,7 @@
 #include "base/time.h"
 #include "config/cluster_config.h"
 #include "storage/disk.h"
+#include "storage/metadata_page.h"
 #include "storage/record.h"
 
 namespace fenceline::storage {
@@ -119,6 +120,7 @@ class Store {
   [[nodiscard]] virtual uint64_t get_segment_bytes() const = 0;
   // The value last passed to save_metadata; empty if there is none.
   [[nodiscard]] virtual ByteView get_metadata() const = 0;
+  [[nodiscard]] virtual std::vector<MetadataPage> get_metadata_pages() const = 0;
   // Visits the records from the saved replay position on, in order. Call it before append. After
   // kDamaged, the records between the damage and that restart are absent, in later replays too.
   [[nodiscard]] virtual Result<> replay(const std::function<void(const Record&)>& visit) = 0;
@@ -178,9 +180,13 @@ class Store {
   // Metadata.
 
   // Atomically replaces the metadata and the position at which replay starts, which never
-  // decreases. Takes two syncs; calls in the meantime are coalesced. Up to segment_bytes / 64 fit
-  // even on a full disk.
-  virtual MetadataVersion save_metadata(Bytes metadata, Position replay_position) = 0;
+  // decreases. Takes two syncs, and two for each run of new pages; calls in the meantime are
+  // coalesced. Up to segment_bytes / 64 fit even on a full disk.
+  virtual MetadataVersion save_paged_metadata(Bytes metadata, std::vector<MetadataPage> pages,
+                                              Position replay_position) = 0;
+  MetadataVersion save_metadata(Bytes metadata, Position replay_position) {
+    return save_paged_metadata(std::move(metadata), {}, replay_position);
+  }
   // Calls up to this version are durable, and the mark covers them.
   [[nodiscard]] virtual MetadataVersion get_durable_metadata_version() const = 0;
 

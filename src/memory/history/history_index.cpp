@@ -6,6 +6,7 @@ namespace fenceline::memory {
 namespace {
 
 constexpr size_t kMaxSeekHints = 512;
+constexpr size_t kMaxChangedRanges = 64;
 
 Extent get_suffix(Extent extent, uint64_t first_batch) {
   extent.location.first_index += first_batch - extent.batches.first;
@@ -51,6 +52,15 @@ bool insert_sorted(std::vector<uint64_t>& values, uint64_t value) {
   return true;
 }
 
+// Replaces the elements of `values` whose key is in `keys`. Both vectors ascend by key.
+template <typename Value, typename Projection>
+void replace_sorted(std::vector<Value>& values, BatchRange keys,
+                    const std::vector<Value>& replacements, Projection get_key) {
+  const auto next = values.erase(std::ranges::lower_bound(values, keys.first, {}, get_key),
+                                 std::ranges::lower_bound(values, keys.end, {}, get_key));
+  values.insert(next, replacements.begin(), replacements.end());
+}
+
 bool are_intervals_valid(const std::vector<Interval>& intervals) {
   for (size_t index = 1; index < intervals.size(); ++index) {
     BatchRange rest{intervals[index - 1].batch_count, intervals[index].batch_count};
@@ -69,6 +79,19 @@ bool are_intervals_valid(const std::vector<Interval>& intervals) {
 
 }  // namespace
 
+std::vector<RecordSpan> list_record_spans(std::span<const Interval> intervals) {
+  std::vector<RecordSpan> spans;
+  for (const Interval& interval : intervals) {
+    if (!interval.checkpoint_parts.is_empty()) {
+      spans.push_back(interval.checkpoint_parts);
+    }
+    for (const Extent& extent : interval.extents) {
+      spans.push_back(extent.location.span);
+    }
+  }
+  return spans;
+}
+
 bool HistoryIndex::restore_intervals(std::vector<Interval> intervals,
                                      IndexAnnotations annotations) {
   if (!are_intervals_valid(intervals)) {
@@ -76,7 +99,11 @@ bool HistoryIndex::restore_intervals(std::vector<Interval> intervals,
   }
   intervals_ = std::move(intervals);
   annotations_ = std::move(annotations);
-  update_totals();
+  disk_bytes_ = 0;
+  for (const Interval& interval : intervals_) {
+    disk_bytes_ += interval.disk_bytes;
+  }
+  record_change(0, intervals_.size());
   return true;
 }
 
@@ -86,10 +113,12 @@ void HistoryIndex::add_checkpoint(const Checkpoint& checkpoint, RecordSpan parts
   if (index == 0) {
     return;
   }
+  disk_bytes_ += disk_bytes;
   if (Interval& previous = intervals_[index - 1]; previous.batch_count == checkpoint.batch_count) {
     std::erase(annotations_.suspect_checkpoints, checkpoint.batch_count);
     previous.checkpoint_parts = parts;
     previous.disk_bytes += disk_bytes;
+    record_change(index - 1, index);
   } else {
     Interval interval{checkpoint.batch_count,
                       checkpoint.history_digest,
@@ -108,13 +137,13 @@ void HistoryIndex::add_checkpoint(const Checkpoint& checkpoint, RecordSpan parts
       }
     }
     intervals_.insert(intervals_.begin() + index, std::move(interval));
+    record_change(index, std::min(index + 2, intervals_.size()));
     // Only a trim merges: the mirror relies on the checkpoint that it has just inserted.
     const bool is_newest = index + 1 == intervals_.size();
     while (is_newest && intervals_.size() > kMaxIntervals) {
       merge_smallest_intervals();
     }
   }
-  update_totals();
 }
 
 void HistoryIndex::add_extent(const Extent& extent, uint64_t disk_bytes) {
@@ -124,13 +153,15 @@ void HistoryIndex::add_extent(const Extent& extent, uint64_t disk_bytes) {
   if (extent.batches.is_empty() || std::none_of(gaps_.begin(), gaps_.end(), contains_extent)) {
     return;
   }
-  Interval& interval = intervals_[find_interval(extent.batches.first)];
+  const size_t index = find_interval(extent.batches.first);
+  Interval& interval = intervals_[index];
   const auto next = std::partition_point(
       interval.extents.begin(), interval.extents.end(),
       [&](const Extent& other) { return other.batches.first < extent.batches.first; });
   interval.extents.insert(next, extent);
   interval.disk_bytes += disk_bytes;
-  update_totals();
+  disk_bytes_ += disk_bytes;
+  record_change(index, index + 1);
   if (extent.location.span.begin < suspect_records_.end &&
       suspect_records_.begin < extent.location.span.end) {
     mark_batch_suspect(extent.batches.first);
@@ -152,8 +183,10 @@ void HistoryIndex::replace_extent(const Extent& extent, uint64_t disk_bytes) {
   }
   lower.push_back(extent);
   interval.extents.insert(interval.extents.begin(), lower.begin(), lower.end());
-  interval.disk_bytes += disk_bytes / extent.batches.get_count() * added_count;
-  update_totals();
+  const uint64_t added_bytes = disk_bytes / extent.batches.get_count() * added_count;
+  interval.disk_bytes += added_bytes;
+  disk_bytes_ += added_bytes;
+  record_change(index, index + 1);
 }
 
 bool HistoryIndex::mark_batch_suspect(uint64_t batch) {
@@ -164,7 +197,7 @@ bool HistoryIndex::mark_batch_suspect(uint64_t batch) {
     return false;
   }
   insert_sorted(annotations_.suspect_batches, batch);
-  update_totals();
+  update_annotations();
   return true;
 }
 
@@ -175,7 +208,7 @@ bool HistoryIndex::mark_checkpoint_suspect(uint64_t batch_count) {
   } else if (!insert_sorted(annotations_.suspect_checkpoints, batch_count)) {
     return false;
   }
-  update_totals();
+  record_checkpoint_change(batch_count);
   return true;
 }
 
@@ -189,12 +222,12 @@ void HistoryIndex::mark_records_suspect(RecordSpan span) {
 void HistoryIndex::clear_suspect_batches(BatchRange batches) {
   std::erase_if(annotations_.suspect_batches,
                 [&](uint64_t batch) { return batches.contains(batch); });
-  update_totals();
+  update_annotations();
 }
 
 void HistoryIndex::clear_suspect_checkpoint(uint64_t batch_count) {
   std::erase(annotations_.suspect_checkpoints, batch_count);
-  update_totals();
+  record_checkpoint_change(batch_count);
 }
 
 void HistoryIndex::remove_checkpoint(uint64_t batch_count) {
@@ -206,7 +239,6 @@ void HistoryIndex::remove_checkpoint(uint64_t batch_count) {
     expire_oldest(1);
   } else {
     merge_into_next(next - 1);
-    update_totals();
   }
 }
 
@@ -220,14 +252,12 @@ void HistoryIndex::expire_before(uint64_t batch_count) {
 
 void HistoryIndex::raise_newest_timestamp(WallTime now) {
   intervals_.back().timestamp = std::max(intervals_.back().timestamp, now);
-  ++version_;
+  record_change(intervals_.size() - 1, intervals_.size());
 }
 
 void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now, WallTime log_time) {
   // A timestamp beyond both times comes from a clock step, and would suspend retention by age.
-  for (Interval& interval : intervals_) {
-    interval.timestamp = std::min(interval.timestamp, std::max(now, log_time));
-  }
+  limit_timestamps(std::max(now, log_time));
   const WallTime time = std::min(now, log_time);
   uint64_t remaining_bytes = disk_bytes_;
   size_t count = 0;
@@ -257,7 +287,7 @@ void HistoryIndex::extend_origin(const Interval& origin) {
   FENCELINE_CHECK(origin.batch_count < get_origin().batch_count);
   intervals_.insert(intervals_.begin(), make_missing_origin(origin));
   annotations_.origin_size_limit = 0;
-  update_totals();
+  record_change(0, 2);
 }
 
 void HistoryIndex::skip_missing_prefix(const Interval& origin) {
@@ -266,14 +296,14 @@ void HistoryIndex::skip_missing_prefix(const Interval& origin) {
       intervals_[1].extents.empty()) {
     intervals_.front() = make_missing_origin(origin);
     record_expiry(origin.batch_count);
-    update_totals();
+    record_change(0, 2);
   }
 }
 
 void HistoryIndex::set_generation(const config::Generation& generation) {
   if (generation.surviving_origin.batch_count > 0 || !lost_history_.get_ranges().empty()) {
     lost_history_ = config::LostHistory(generation);
-    update_totals();
+    record_change(0, intervals_.size());
   }
 }
 
@@ -372,19 +402,6 @@ uint64_t HistoryIndex::measure_disk_bytes(BatchRange batches) const {
   return bytes;
 }
 
-std::vector<RecordSpan> HistoryIndex::list_spans() const {
-  std::vector<RecordSpan> spans;
-  for (const Interval& interval : intervals_) {
-    if (!interval.checkpoint_parts.is_empty()) {
-      spans.push_back(interval.checkpoint_parts);
-    }
-    for (const Extent& extent : interval.extents) {
-      spans.push_back(extent.location.span);
-    }
-  }
-  return spans;
-}
-
 void HistoryIndex::merge_into_next(size_t index) {
   std::vector<Extent> extents = std::move(intervals_[index].extents);
   Interval& next = intervals_[index + 1];
@@ -399,6 +416,7 @@ void HistoryIndex::merge_into_next(size_t index) {
   next.extents = std::move(extents);
   next.disk_bytes += intervals_[index].disk_bytes;
   intervals_.erase(intervals_.begin() + index);
+  record_change(index, index + 1);
 }
 
 void HistoryIndex::merge_smallest_intervals() {
@@ -418,9 +436,12 @@ void HistoryIndex::merge_smallest_intervals() {
 
 void HistoryIndex::remove_oldest(size_t count) {
   if (count > 0) {
+    for (size_t index = 0; index < count; ++index) {
+      disk_bytes_ -= intervals_[index].disk_bytes;
+    }
     intervals_.erase(intervals_.begin(), intervals_.begin() + count);
     intervals_.front().extents.clear();
-    update_totals();
+    record_change(0, 1);
   }
 }
 
@@ -436,6 +457,7 @@ void HistoryIndex::record_expiry(uint64_t batch_count) {
 }
 
 void HistoryIndex::update_annotations() {
+  ++version_;
   std::erase_if(annotations_.suspect_checkpoints, [&](uint64_t batch_count) {
     const size_t index = find_interval(batch_count);
     return index == 0 || intervals_[index - 1].batch_count != batch_count;
@@ -449,19 +471,42 @@ void HistoryIndex::update_annotations() {
   }
 }
 
-void HistoryIndex::update_totals() {
-  ++version_;
+// A restart limits the timestamps again, so this needs no snapshot of its own.
+void HistoryIndex::limit_timestamps(WallTime limit) {
+  if (max_timestamp_ <= limit) {
+    return;
+  }
+  max_timestamp_ = limit;
+  for (Interval& interval : intervals_) {
+    if (interval.timestamp > limit) {
+      interval.timestamp = limit;
+      add_changed_range({interval.batch_count, interval.batch_count + 1});
+    }
+  }
+}
+
+void HistoryIndex::add_changed_range(BatchRange batch_counts) {
+  changed_ranges_.push_back(batch_counts);
+  if (changed_ranges_.size() == kMaxChangedRanges) {
+    changed_ranges_ = {{0, UINT64_MAX}};
+  }
+}
+
+void HistoryIndex::record_change(size_t first, size_t end) {
   update_annotations();
-  gaps_.clear();
-  lost_checkpoints_.clear();
-  disk_bytes_ = 0;
-  intervals_.front().disk_bytes = 0;
-  for (size_t index = 0; index < intervals_.size(); ++index) {
+  disk_bytes_ -= std::exchange(intervals_.front().disk_bytes, 0);
+  const BatchRange changed{
+      first == 0 ? 0 : intervals_[first - 1].batch_count + 1,
+      end == intervals_.size() ? UINT64_MAX : intervals_[end - 1].batch_count + 1};
+  add_changed_range(changed);
+  std::vector<BatchRange> gaps;
+  std::vector<uint64_t> lost_checkpoints;
+  for (size_t index = first; index < end; ++index) {
     const Interval& interval = intervals_[index];
     BatchRange rest = get_required_batches(index);
     const auto add_gap_before = [&](uint64_t batch) {
       if (const BatchRange gap = rest.intersect({0, batch}); !gap.is_empty()) {
-        gaps_.push_back(gap);
+        gaps.push_back(gap);
       }
     };
     for (const Extent& extent : interval.extents) {
@@ -472,10 +517,17 @@ void HistoryIndex::update_totals() {
     if (interval.batch_count > 0 && lost_history_.find_range(interval.batch_count) == nullptr &&
         (interval.checkpoint_parts.is_empty() ||
          std::ranges::binary_search(annotations_.suspect_checkpoints, interval.batch_count))) {
-      lost_checkpoints_.push_back(interval.batch_count);
+      lost_checkpoints.push_back(interval.batch_count);
     }
-    disk_bytes_ += interval.disk_bytes;
+    max_timestamp_ = std::max(max_timestamp_, interval.timestamp);
   }
+  replace_sorted(gaps_, changed, gaps, &BatchRange::end);
+  replace_sorted(lost_checkpoints_, changed, lost_checkpoints, std::identity());
+}
+
+void HistoryIndex::record_checkpoint_change(uint64_t batch_count) {
+  const size_t end = std::max<size_t>(find_interval(batch_count), 1);
+  record_change(end - 1, end);
 }
 
 }  // namespace fenceline::memory

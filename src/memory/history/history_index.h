@@ -8,12 +8,16 @@
 
 #include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "config/lost_history.h"
 #include "memory/records.h"
 
 namespace fenceline::memory {
+
+// The records of the checkpoints and extents of `intervals`.
+[[nodiscard]] std::vector<RecordSpan> list_record_spans(std::span<const Interval> intervals);
 
 class HistoryIndex {
  public:
@@ -109,7 +113,11 @@ class HistoryIndex {
   [[nodiscard]] uint64_t measure_disk_bytes(BatchRange batches) const;
   [[nodiscard]] uint64_t get_disk_bytes() const { return disk_bytes_; }
   // The records of every checkpoint and extent.
-  [[nodiscard]] std::vector<RecordSpan> list_spans() const;
+  [[nodiscard]] std::vector<RecordSpan> list_spans() const { return list_record_spans(intervals_); }
+  // Covers the batch_count of each interval that was added, changed or removed since the last call.
+  [[nodiscard]] std::vector<BatchRange> take_changed_ranges() {
+    return std::exchange(changed_ranges_, {});
+  }
   // Rises with every change.
   [[nodiscard]] uint64_t get_version() const { return version_; }
 
@@ -128,7 +136,12 @@ class HistoryIndex {
   void expire_oldest(size_t count);
   void record_expiry(uint64_t batch_count);
   void update_annotations();
-  void update_totals();
+  void limit_timestamps(WallTime limit);
+  void add_changed_range(BatchRange batch_counts);
+  // Every change to the intervals ends here. Those in [first, end) have replaced all that followed
+  // interval `first - 1`, up to the last of them. The cost depends only on that range.
+  void record_change(size_t first, size_t end);
+  void record_checkpoint_change(uint64_t batch_count);
 
   std::vector<Interval> intervals_;
   IndexAnnotations annotations_;
@@ -140,6 +153,10 @@ class HistoryIndex {
   std::vector<BatchRange> gaps_;
   std::vector<BatchRange> suspect_ranges_;
   std::vector<uint64_t> lost_checkpoints_;
+  // At kMaxChangedRanges, they become one range that covers everything.
+  std::vector<BatchRange> changed_ranges_;
+  // At least that of every interval.
+  WallTime max_timestamp_;
   uint64_t disk_bytes_ = 0;
   uint64_t version_ = 0;
   uint64_t held_batch_ = UINT64_MAX;

@@ -1,0 +1,24 @@
+# The history index in the manifest
+
+## Problem
+
+The index has one interval of about 150 bytes for each retained checkpoint, up to 4,096. Every checkpoint copied and encoded all of them
+on the core thread, and every manifest update, of which `peak` causes two or three a second, wrote them twice. So the cost grew for an hour, to 600 KiB a copy.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Save the snapshot less often | Segments still update the manifest. Retention and restarts would lag |
+| Pages of the index as records of the log | The log has one copy, so damage to one record would lose the location of all history |
+| A base file and a list of changes | Needs a compaction, which is the same stall at a lower rate |
+| **Pages in both manifest files, located by the root** | Chosen: one recovery path, and each copy is still valid or invalid as a whole |
+
+The root holds a checksum of each page, so pages are overwritten in place, as the whole copy was. Copy-on-write would keep a copy valid for longer,
+but needs free slots on a full disk. The newest 8 KiB of intervals stay in the root, so an index below about 55 checkpoints has no pages.
+
+The index records which range of it each change touched. The same range limits the recomputation of its gaps and totals, which had walked all
+intervals three times for each checkpoint.
+
+A first version assumed that the pages on disk were those that recovery had loaded. But recovery can move them when its root grows, so the writer now
+trusts only what it has written itself, and the first update after a start writes all pages.
