@@ -11,8 +11,6 @@ using Clock = std::chrono::steady_clock;
 // A generator that is behind its schedule still polls after this many orders. The more a round
 // takes, the more of a client's orders share an entry, which is how a saturated thread keeps up.
 constexpr size_t kMaxArrivalsPerRound = 65536;
-// Drawing this many together keeps the schedule's tables in the cache.
-constexpr size_t kArrivalsPerDraw = 64;
 // How many orders ahead a client's state is prefetched.
 constexpr size_t kPrefetchDistance = 8;
 constexpr uint64_t kSlotReadsPerLatestRead = 10;
@@ -24,18 +22,16 @@ OrderGenerator::OrderGenerator(const Workload& workload, std::function<void(Clie
                                uint64_t max_waiting_count)
     : workload_(workload),
       on_batch_(std::move(on_batch)),
-      schedule_(workload),
       payloads_(workload),
       read_random_(make_random_stream(workload.seed, SeedPurpose::kReads)),
-      client_indexes_(workload.client_count, kForeignClient),
       max_waiting_count_(max_waiting_count) {}
 
 Result<uint64_t> OrderGenerator::connect_clients(const TransportFactory& create_transport,
                                                  TransportOptions options, Duration timeout) {
   for (const uint32_t id : options.client_ids) {
-    client_indexes_[id] = clients_.size();
     clients_.emplace_back().id = id;
   }
+  schedule_ = std::make_unique<ArrivalSchedule>(workload_, options.client_ids);
   options.max_pending_orders = workload_.max_in_flight_per_client;
   options.should_share_links = workload_.should_share_links;
   options.on_outcome = [this](uint32_t client_index, const OrderOutcome& outcome) {
@@ -81,15 +77,12 @@ void OrderGenerator::stop_arrivals() {
 }
 
 void OrderGenerator::draw_arrivals() {
-  if (arrivals_.get_size() > kPrefetchDistance) {
-    return;
-  }
-  while (!has_schedule_ended_ && arrivals_.get_size() < kArrivalsPerDraw) {
-    const std::optional<Arrival> arrival = schedule_.draw_arrival();
+  while (!has_schedule_ended_ && arrivals_.get_size() <= kPrefetchDistance) {
+    const std::optional<Arrival> arrival = schedule_->draw_arrival();
     if (!arrival || start_time_ + arrival->offset > stop_time_) {
       has_schedule_ended_ = true;
-    } else if (const uint32_t index = client_indexes_[arrival->client]; index != kForeignClient) {
-      arrivals_.push_back({start_time_ + arrival->offset, index});
+    } else {
+      arrivals_.emplace_back(start_time_ + arrival->offset, arrival->client_index);
     }
   }
 }

@@ -72,9 +72,7 @@ class OrderGenerator {
     uint32_t client_index = 0;
   };
 
-  static constexpr uint32_t kForeignClient = UINT32_MAX;
-
-  // Refills arrivals_ from the schedule if few remain.
+  // Refills arrivals_ from the schedule.
   void draw_arrivals();
   [[nodiscard]] OwnArrival take_arrival();
   void add_order(const OwnArrival& arrival);
@@ -96,13 +94,12 @@ class OrderGenerator {
 
   const Workload& workload_;
   std::function<void(ClientBatch)> on_batch_;
-  ArrivalSchedule schedule_;
+  // Set by connect_clients.
+  std::unique_ptr<ArrivalSchedule> schedule_;
   PayloadGenerator payloads_;
   RandomStream read_random_;
   std::vector<ClientState> clients_;
   std::vector<uint32_t> reconnecting_indexes_;
-  // The index in clients_ of each of the workload's clients, or kForeignClient.
-  std::vector<uint32_t> client_indexes_;
   TimePoint start_time_;
   TimePoint stop_time_ = kNoDeadline;
   // The next orders of this generator. It is empty only before the start and at the end.

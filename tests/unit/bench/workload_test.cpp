@@ -26,8 +26,9 @@ constexpr const char* kWorkloadText = R"({
     {"at_ms": 5, "action": "partition", "targets": ["follower", "memory:3"]}]
 })";
 
-std::vector<Arrival> list_arrivals(const Workload& workload) {
-  ArrivalSchedule schedule(workload);
+std::vector<Arrival> list_arrivals(const Workload& workload,
+                                   const std::vector<uint32_t>& client_ids = {0, 1, 2, 3}) {
+  ArrivalSchedule schedule(workload, client_ids);
   std::vector<Arrival> arrivals;
   while (const std::optional<Arrival> arrival = schedule.draw_arrival()) {
     arrivals.push_back(*arrival);
@@ -95,7 +96,7 @@ TEST(ArrivalScheduleTest, PoissonPhaseHasRateGapsAndSkewOfWorkload) {
   size_t first_client_count = 0;
   size_t long_gap_count = 0;
   for (size_t index = 1; index < arrivals.size(); ++index) {
-    first_client_count += arrivals[index].client == 0 ? 1 : 0;
+    first_client_count += arrivals[index].client_index == 0 ? 1 : 0;
     long_gap_count += arrivals[index].offset - arrivals[index - 1].offset > 10us ? 1 : 0;
   }
   EXPECT_NEAR(arrivals.size(), 100'000, 1000);
@@ -105,6 +106,18 @@ TEST(ArrivalScheduleTest, PoissonPhaseHasRateGapsAndSkewOfWorkload) {
   EXPECT_TRUE(list_arrivals(workload) == arrivals);
   ++workload.seed;
   EXPECT_FALSE(list_arrivals(workload) == arrivals);
+}
+
+TEST(ArrivalScheduleTest, TimesOfAClientDoNotDependOnTheSelection) {
+  Workload workload = parse_workload(kWorkloadText).value();
+  workload.phases = {{10ms, 100'000, ArrivalProcess::kPoisson},
+                     {10ms, 100'000, ArrivalProcess::kBurst, 300},
+                     {10ms, 50'000, ArrivalProcess::kPoisson}};
+  std::vector<Arrival> expected = list_arrivals(workload, {2, 0, 1, 3});
+  EXPECT_TRUE(std::ranges::is_sorted(expected, {}, &Arrival::offset));
+  std::erase_if(expected, [](const Arrival& arrival) { return arrival.client_index != 0; });
+  EXPECT_GT(expected.size(), 300);
+  EXPECT_TRUE(list_arrivals(workload, {2}) == expected);
 }
 
 TEST(PayloadGeneratorTest, PayloadsAreDistinctRepeatableAndWeighted) {
