@@ -30,6 +30,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [The gap at a failover](failover-gap.md)
 - [Fills](fills.md)
 - [One format number, and fields that name their first format](format-numbers.md)
+- [The drop copy](gateway-drop-copy.md)
 - [Feed logins behind the shared buffer](gateway-feed-history.md)
 - [Serving messages after retention has run](gateway-index-copy.md)
 - [Which login owns an account](gateway-logins.md)

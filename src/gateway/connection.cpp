@@ -4,6 +4,7 @@
 
 #include "gateway/answer_session.h"
 #include "gateway/feed_session.h"
+#include "gateway/index_set.h"
 #include "gateway/message_session.h"
 #include "gateway/poller_thread.h"
 
@@ -35,10 +36,12 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
       peer_address_(std::move(socket.peer_address)),
       port_(socket.port),
       request_(std::move(socket.request)),
-      session_names_(worker.service.cluster_id, socket.login.stream, worker.service.message_rule),
+      session_names_(worker.service.cluster_id, socket.login.stream,
+                     socket.login.drop_copy.value_or(worker.service.message_rule)),
       context_{worker.poller,
                worker.service.cluster,
-               worker.service.index,
+               worker.service.indexes != nullptr ? &worker.service.indexes->get_index(socket.login)
+                                                 : nullptr,
                *worker.service.feed,
                worker.latency_monitor,
                socket_,

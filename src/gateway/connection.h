@@ -18,6 +18,8 @@
 
 namespace fenceline::gateway {
 
+class IndexSet;
+
 // What all threads share. It is immutable.
 struct Service {
   Cluster cluster;
@@ -25,7 +27,7 @@ struct Service {
   MessageRule message_rule;
   LogWriter write_log;
   // Null in a gateway without the stream key.
-  StreamIndex* index = nullptr;
+  const IndexSet* indexes = nullptr;
   SharedFeed* feed = nullptr;
 };
 

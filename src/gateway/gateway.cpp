@@ -59,7 +59,8 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
       gateway->authenticator_.open_port(PortKind::kOrder, {*listen_host, options.order_port}));
   FENCELINE_RETURN_IF_ERROR(
       gateway->authenticator_.open_port(PortKind::kFeed, {*listen_host, options.feed_port}));
-  FENCELINE_RETURN_IF_ERROR(gateway->start_index(options));
+  FENCELINE_RETURN_IF_ERROR(gateway->start_indexes(options));
+  FENCELINE_RETURN_IF_ERROR(gateway->add_drop_copies(*logins));
   FENCELINE_RETURN_IF_ERROR(gateway->start_feed());
   FENCELINE_RETURN_IF_ERROR(gateway->start_workers(
       options.thread_count > 0
@@ -97,7 +98,7 @@ Gateway::~Gateway() {
   }
 }
 
-Result<> Gateway::start_index(const GatewayOptions& options) {
+Result<> Gateway::start_indexes(const GatewayOptions& options) {
   const MessageRule& rule = service_.message_rule;
   const Result<crypto::PrivateKey> stream_key = config::load_key(directory_, kSubscriberPrincipal);
   if (!stream_key && rule.engine_ids.empty()) {
@@ -110,16 +111,25 @@ Result<> Gateway::start_index(const GatewayOptions& options) {
       options.index_directory.empty()
           ? directory_ / "data" / fmt::format("gateway-{}", options.order_port)
           : options.index_directory;
-  const std::string file_name =
-      fmt::format("index-{}-{}.sqlite", kIndexFormatVersion,
-                  SessionNames(service_.cluster_id, StreamKind::kCombined, rule).format_name(0));
-  Result<std::unique_ptr<StreamIndex>> index = StreamIndex::create(
-      service_.cluster,
-      {index_directory / file_name, options.max_index_gigabytes * uint64_t{1'000'000'000}, rule},
-      service_.write_log);
-  FENCELINE_RETURN_IF_ERROR(index);
-  index_ = std::move(*index);
-  service_.index = index_.get();
+  Result<std::unique_ptr<IndexSet>> indexes =
+      IndexSet::create({service_.cluster, service_.cluster_id, index_directory,
+                        options.max_index_gigabytes * uint64_t{1'000'000'000}, service_.write_log},
+                       rule);
+  FENCELINE_RETURN_IF_ERROR(indexes);
+  indexes_ = std::move(*indexes);
+  service_.indexes = indexes_.get();
+  return {};
+}
+
+Result<> Gateway::add_drop_copies(const Logins& logins) {
+  if (indexes_) {
+    return indexes_->add_drop_copies(logins.feeds);
+  }
+  if (std::ranges::any_of(logins.feeds,
+                          [](const auto& entry) { return entry.second.drop_copy.has_value(); })) {
+    return make_error(ErrorCode::kNotFound,
+                      "a drop copy needs keys/subscriber.key at the gateway's start");
+  }
   return {};
 }
 
@@ -164,8 +174,8 @@ void Gateway::poll() {
   has_accounts_ = !logins_.accounts.empty();
   if (probe_) {
     probe_->update_probe(poller_, service_.cluster, logins_.accounts, now);
-    if (index_) {
-      index_->set_overdue_slot(probe_->get_overdue_slot());
+    if (indexes_) {
+      indexes_->set_overdue_slot(probe_->get_overdue_slot());
     }
   }
 }
@@ -177,9 +187,10 @@ void Gateway::reload_logins() {
         make_error(ErrorCode::kInvalidArgument,
                    "a change of [messages] renumbers the streams; restart the gateway to apply it");
   }
-  if (!logins) {
+  if (const Result<> result = logins.and_then(std::bind_front(&Gateway::add_drop_copies, this));
+      !result) {
     return service_.write_log(LogLevel::kError,
-                              "the logins are unchanged: " + logins.error().message);
+                              "the logins are unchanged: " + result.error().message);
   }
   logins_ = std::move(*logins);
   account_metrics_.remove_other_accounts(logins_.accounts);
@@ -238,28 +249,29 @@ std::string_view Gateway::find_health_problem() const {
   if (!probe_->is_cluster_reachable()) {
     return "the cluster does not answer";
   }
-  if (index_ && (has_feeds_ || !service_.message_rule.engine_ids.empty())) {
-    if (const std::string_view problem = index_->find_disk_problem(); !problem.empty()) {
+  const StreamIndex* index = indexes_ ? &indexes_->get_client_index() : nullptr;
+  if (index != nullptr && (has_feeds_ || !service_.message_rule.engine_ids.empty())) {
+    if (const std::string_view problem = index->find_disk_problem(); !problem.empty()) {
       return problem;
     }
   }
   // The probe needs an account. Without one, only new batches show that the replicas work.
-  if (!has_accounts_ && has_feeds_ && index_ &&
-      Clock::now() > index_->get_last_batch_time() + kStreamTimeout) {
+  if (!has_accounts_ && has_feeds_ && index != nullptr &&
+      Clock::now() > index->get_last_batch_time() + kStreamTimeout) {
     return "the cluster commits nothing, or the index does not receive it in time";
   }
-  if (service_.message_rule.engine_ids.empty()) {
-    const bool is_feed_stalled =
-        has_feeds_ && index_ && Clock::now() > index_->get_last_progress_time() + kStreamTimeout;
+  if (index == nullptr || service_.message_rule.engine_ids.empty()) {
+    const bool is_feed_stalled = has_feeds_ && index != nullptr &&
+                                 Clock::now() > index->get_last_progress_time() + kStreamTimeout;
     return is_feed_stalled ? "the memory nodes do not answer, or the index has failed" : "";
   }
-  if (!index_->is_ready()) {
+  if (!index->is_ready()) {
     return "the index is not ready";
   }
-  if (index_->get_last_slot() + 1 < service_.message_rule.first_slot) {
+  if (index->get_last_slot() + 1 < service_.message_rule.first_slot) {
     return "messages.first_slot is beyond the end of the log; lower it";
   }
-  return index_->can_number_messages()
+  return index->can_number_messages()
              ? ""
              : "the index lacks messages.first_slot; run copy-gateway-index on another gateway";
 }
@@ -286,9 +298,8 @@ monitoring::HealthReport Gateway::make_health_report() {
   latencies.read_delay.collect_metrics("gateway_read_delay_microseconds", metrics);
   latencies.order_latency.collect_metrics("gateway_order_latency_microseconds", metrics);
   account_metrics_.collect_metrics(Clock::now(), metrics);
-  if (index_) {
-    metrics.add_gauge("gateway_index_ready", index_->is_ready() ? 1 : 0);
-    metrics.add_gauge("gateway_index_slot", index_->get_last_slot());
+  if (indexes_) {
+    indexes_->collect_metrics(metrics);
   }
   return {std::move(metrics), problem.empty(), std::string(problem.empty() ? "healthy" : problem)};
 }

@@ -10,8 +10,8 @@
 #include "base/core_claim.h"
 #include "gateway/authenticator.h"
 #include "gateway/cluster_probe.h"
+#include "gateway/index_set.h"
 #include "gateway/shared_feed.h"
-#include "gateway/stream_index.h"
 #include "gateway/worker.h"
 #include "monitoring/metrics_server.h"
 
@@ -59,7 +59,8 @@ class Gateway {
  private:
   Gateway(const GatewayOptions& options, Service service, Logins logins, Poller poller);
 
-  [[nodiscard]] Result<> start_index(const GatewayOptions& options);
+  [[nodiscard]] Result<> start_indexes(const GatewayOptions& options);
+  [[nodiscard]] Result<> add_drop_copies(const Logins& logins);
   [[nodiscard]] Result<> start_feed();
   [[nodiscard]] Result<> start_workers(size_t count_per_port, Duration busy_poll);
   void assign_worker(AuthenticatedSocket socket);
@@ -85,7 +86,8 @@ class Gateway {
   // The first half serves the order port.
   std::vector<std::unique_ptr<Worker>> workers_;
   size_t feed_login_count_ = 0;
-  std::unique_ptr<StreamIndex> index_;
+  // Null without the stream key.
+  std::unique_ptr<IndexSet> indexes_;
   Authenticator authenticator_;
   std::unique_ptr<ClusterProbe> probe_;
   std::unique_ptr<monitoring::MetricsServer> metrics_server_;

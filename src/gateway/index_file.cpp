@@ -43,8 +43,11 @@ uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
 
 }  // namespace
 
-IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes)
-    : database_(path), reserve_path_(path.parent_path() / "reserve"), max_bytes_(max_bytes) {
+IndexFile::IndexFile(const std::filesystem::path& path, uint64_t max_bytes, bool has_session_events)
+    : database_(path),
+      reserve_path_(path.parent_path() / "reserve"),
+      max_bytes_(max_bytes),
+      has_session_events_(has_session_events) {
   free_space_for_opening(reserve_path_);
   create_tables();
 }
@@ -65,6 +68,10 @@ void IndexFile::create_tables() {
   database_.run_statement(
       "CREATE TABLE IF NOT EXISTS chunks (stream, first_number, first_packet_number, end_number, "
       "checksum, packets, UNIQUE (stream, end_number))");
+  if (has_session_events_) {
+    database_.run_statement(
+        "CREATE TABLE IF NOT EXISTS batches (id INTEGER PRIMARY KEY, delivered_count, last_event)");
+  }
   bool has_checksum_tables = false;
   database_.run_statement("PRAGMA user_version", {}, [&](const Row& row) {
     return has_checksum_tables = row.get_integer(0) != 0;
@@ -93,6 +100,14 @@ void IndexFile::load_summary() {
                             state_ = {row.get_integer(0), row.get_integer(1), row.get_integer(2)};
                             return true;
                           });
+  if (has_session_events_) {
+    database_.run_statement("SELECT delivered_count, last_event FROM batches", {},
+                            [&](const Row& row) {
+                              state_.delivered_batch_count = row.get_integer(0);
+                              state_.last_event_batch = row.get_integer(1);
+                              return true;
+                            });
+  }
   database_.run_statement("SELECT id, end_number FROM streams", {}, [&](const Row& row) {
     ranges_[row.get_integer(0)].end_number = row.get_integer(1);
     return true;
@@ -105,6 +120,9 @@ void IndexFile::load_summary() {
 
 uint64_t IndexFile::compute_summary_checksum() const {
   std::vector values{state_.first_slot, state_.next_slot, state_.generation};
+  if (has_session_events_) {
+    values.insert(values.end(), {state_.delivered_batch_count, state_.last_event_batch});
+  }
   for (const auto& [id, range] : ranges_) {
     values.insert(values.end(), {id, range.first_number, range.end_number});
   }
@@ -244,6 +262,10 @@ bool IndexFile::write_chunks(size_t max_bytes) {
   state_ = update_->state;
   database_.run_statement("REPLACE INTO state VALUES (0, ?, ?, ?)",
                           {state_.first_slot, state_.next_slot, state_.generation});
+  if (has_session_events_) {
+    database_.run_statement("REPLACE INTO batches VALUES (0, ?, ?)",
+                            {state_.delivered_batch_count, state_.last_event_batch});
+  }
   store_summary_checksum();
   return true;
 }

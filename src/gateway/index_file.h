@@ -26,6 +26,11 @@ struct IndexState {
   uint64_t first_slot = 1;
   uint64_t next_slot = 1;
   uint64_t generation = 0;
+  // Session events take no slot, so a drop copy also needs these two of SubscriberOptions.
+  uint64_t delivered_batch_count = 0;
+  uint64_t last_event_batch = 0;
+
+  friend bool operator==(const IndexState&, const IndexState&) = default;
 };
 
 struct StreamUpdate {
@@ -46,7 +51,8 @@ struct IndexUpdate {
 
 class IndexFile {
  public:
-  IndexFile(const std::filesystem::path& path, uint64_t max_bytes);
+  // Only a file with `has_session_events` stores the batch numbers of IndexState.
+  IndexFile(const std::filesystem::path& path, uint64_t max_bytes, bool has_session_events = false);
 
   // The state and the end of every stream, without chunks. It precedes all other calls.
   [[nodiscard]] Result<IndexUpdate> read_summary();
@@ -100,6 +106,7 @@ class IndexFile {
   Database database_;
   std::filesystem::path reserve_path_;
   uint64_t max_bytes_;
+  bool has_session_events_;
   bool may_have_stale_chunks_ = true;
   // What the file must hold. The checksum comes from these copies, so it never covers later damage.
   IndexState state_;

@@ -31,14 +31,28 @@ uint32_t read_client_id(const TomlValue& value) {
   return value.get_integer(0, config::kMaxClientCount - 1);
 }
 
+std::set<uint32_t> read_client_ids(const TomlValue& list) {
+  std::set<uint32_t> client_ids;
+  for (const TomlValue& element : list.get_elements()) {
+    client_ids.insert(read_client_id(element));
+  }
+  return client_ids;
+}
+
+uint64_t read_first_slot(const TomlValue& table) {
+  return table.contains("first_slot") ? table["first_slot"].get_integer(1, INT64_MAX) : 1;
+}
+
 MessageRule read_message_rule(const TomlValue& table) {
   table.expect_keys({"engines", "first_slot"});
-  MessageRule rule;
-  for (const TomlValue& engine : table["engines"].get_elements()) {
-    rule.engine_ids.insert(read_client_id(engine));
-  }
-  if (table.contains("first_slot")) {
-    rule.first_slot = table["first_slot"].get_integer(1, INT64_MAX);
+  return {read_client_ids(table["engines"]), read_first_slot(table)};
+}
+
+MessageRule read_drop_copy(const TomlValue& feed, const MessageRule& message_rule) {
+  const MessageRule rule{message_rule.engine_ids, read_first_slot(feed),
+                         read_client_ids(feed["drop_copy"])};
+  if (!rule.is_drop_copy()) {
+    feed["drop_copy"].report_error("must list at least one client");
   }
   return rule;
 }
@@ -61,11 +75,10 @@ StreamKind read_stream_kind(const TomlValue& value, const MessageRule& rule) {
   return name == "combined" ? StreamKind::kCombined : StreamKind::kMessages;
 }
 
-void add_login(const TomlValue& entry, uint32_t client_id, std::optional<StreamKind> stream,
-               LoginTable& table) {
+void add_login(const TomlValue& entry, Login login, LoginTable& table) {
   const std::string username = read_credential(entry["username"], kUsernameBytes);
-  const Login login{read_credential(entry["password"], kPasswordBytes), client_id, stream};
-  if (!table.emplace(username, login).second) {
+  login.password = read_credential(entry["password"], kPasswordBytes);
+  if (!table.emplace(username, std::move(login)).second) {
     entry["username"].report_error("repeats an earlier username; case is ignored");
   }
 }
@@ -86,18 +99,30 @@ Logins read_logins(const TomlValue& root) {
     if (!client_ids.insert(client_id).second) {
       account["client"].report_error("belongs to an earlier account; give each its own client");
     }
-    add_login(account, client_id,
-              account.contains("stream") ? read_stream_kind(account["stream"], logins.message_rule)
-                                         : StreamKind::kAnswers,
+    add_login(account,
+              {.client_id = client_id,
+               .stream = account.contains("stream")
+                             ? read_stream_kind(account["stream"], logins.message_rule)
+                             : StreamKind::kAnswers},
               logins.accounts);
   }
   for (const TomlValue& feed : list_entries("feeds")) {
-    feed.expect_keys({"username", "password", "client"});
+    if (feed.contains("drop_copy")) {
+      feed.expect_keys({"username", "password", "drop_copy", "first_slot"});
+      add_login(
+          feed,
+          {.stream = StreamKind::kDropCopy, .drop_copy = read_drop_copy(feed, logins.message_rule)},
+          logins.feeds);
+      continue;
+    }
+    feed.expect_keys({"username", "password", "client", "drop_copy"});
     if (feed.contains("client")) {
       require_engines(feed["client"], logins.message_rule);
-      add_login(feed, read_client_id(feed["client"]), StreamKind::kMessages, logins.feeds);
+      add_login(feed,
+                {.client_id = read_client_id(feed["client"]), .stream = StreamKind::kMessages},
+                logins.feeds);
     } else {
-      add_login(feed, 0, std::nullopt, logins.feeds);
+      add_login(feed, {}, logins.feeds);
     }
   }
   return logins;

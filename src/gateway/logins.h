@@ -18,6 +18,8 @@ struct Login {
   uint32_t client_id = 0;
   // Absent for the feed of all slots.
   std::optional<StreamKind> stream;
+  // Set for StreamKind::kDropCopy.
+  std::optional<MessageRule> drop_copy;
 
   [[nodiscard]] bool has_password(std::string_view candidate) const;
   friend bool operator==(const Login&, const Login&) = default;

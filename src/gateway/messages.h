@@ -47,6 +47,29 @@ struct [[gnu::packed]] SlotHeader {
   uint32_t client;
 };
 
+// StreamKind::kDropCopy: precedes an order, an engine's message, or the text of a session event.
+struct [[gnu::packed]] DropCopyHeader {
+  explicit DropCopyHeader(const DeliveredOrder& order)
+      : type(order.message ? 'M' : 'O'),
+        slot(htobe64(order.slot)),
+        timestamp_ns(htobe64(order.timestamp_ns)),
+        client(htobe32(order.message ? order.message->recipient_id : order.client_id)),
+        number(htobe64(order.message ? order.client_id : order.order_number)) {}
+  explicit DropCopyHeader(const SessionEvent& event)
+      : type('E'),
+        slot(htobe64(event.next_slot)),
+        timestamp_ns(htobe64(event.timestamp_ns)),
+        client(htobe32(event.client_id)),
+        number(htobe64(event.session_number)) {}
+
+  char type;
+  uint64_t slot;
+  uint64_t timestamp_ns;
+  uint32_t client;
+  // The order's number, the engine's client, or the session's number.
+  uint64_t number;
+};
+
 // Returns nullopt unless `message` starts with an AcceptedMessage.
 [[nodiscard]] inline std::optional<uint64_t> parse_accepted_slot(std::string_view message) {
   AcceptedMessage accepted(0);

@@ -24,9 +24,10 @@ SessionNames::SessionNames(const config::ClusterId& cluster_id, std::optional<St
                            const MessageRule& rule)
     : prefix_(get_prefix(cluster_id)) {
   if (stream && *stream != StreamKind::kAnswers) {
-    prefix_ = get_prefix(crypto::compute_digest(
-        to_byte_view(fmt::format("{} {} {} {}", prefix_, static_cast<int>(*stream), rule.first_slot,
-                                 fmt::join(rule.engine_ids, " ")))));
+    prefix_ = get_prefix(crypto::compute_digest(to_byte_view(
+        fmt::format("{} {} {} {}{}{}", prefix_, static_cast<int>(*stream), rule.first_slot,
+                    fmt::join(rule.engine_ids, " "), rule.is_drop_copy() ? "/" : "",
+                    fmt::join(rule.copied_client_ids, " ")))));
   }
 }
 

@@ -1,5 +1,5 @@
-// The sequenced streams of one client, each a function of the log. Value types, usable on any
-// thread.
+// The sequenced streams of one client or one drop copy, each a function of the log. Value types,
+// usable on any thread.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +17,8 @@ enum class StreamKind : uint8_t {
   kMessages,
   // Both, in log order.
   kCombined,
+  // The orders, engine messages and session events of several clients. Its client is 0.
+  kDropCopy,
 };
 
 using StreamId = uint64_t;
@@ -25,10 +27,14 @@ using StreamId = uint64_t;
   return uint64_t{client_id} << 8 | static_cast<uint8_t>(kind);
 }
 
-// Defines the content, and so the numbering, of the kMessages and kCombined streams.
+// Defines the content, and so the numbering, of all streams but kAnswers.
 struct MessageRule {
   std::set<uint32_t> engine_ids;
   uint64_t first_slot = 1;
+  // Unless it is empty, the rule defines the kDropCopy stream of these clients, and no other.
+  std::set<uint32_t> copied_client_ids;
+
+  [[nodiscard]] bool is_drop_copy() const { return !copied_client_ids.empty(); }
 
   friend bool operator==(const MessageRule&, const MessageRule&) = default;
 };

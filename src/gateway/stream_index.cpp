@@ -1,7 +1,6 @@
 #include "gateway/stream_index.h"
 
 #include "base/error.h"
-#include "gateway/index_directory.h"
 #include "gateway/soupbintcp.h"
 
 namespace fenceline::gateway {
@@ -23,23 +22,20 @@ constexpr std::chrono::seconds kMaxLag(1);
 Result<std::unique_ptr<StreamIndex>> StreamIndex::create(const Cluster& cluster,
                                                          IndexOptions options,
                                                          LogWriter write_log) {
-  Result<FileDescriptor> lock = lock_index_directory(options.path.parent_path());
-  FENCELINE_RETURN_IF_ERROR(lock);
   Result<Poller> log_poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(log_poller);
   Result<Poller> file_poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(file_poller);
-  return std::unique_ptr<StreamIndex>(
-      new StreamIndex(cluster, std::move(options), std::move(write_log), std::move(*lock),
-                      std::move(*log_poller), std::move(*file_poller)));
+  return std::unique_ptr<StreamIndex>(new StreamIndex(cluster, std::move(options),
+                                                      std::move(write_log), std::move(*log_poller),
+                                                      std::move(*file_poller)));
 }
 
 StreamIndex::StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_log,
-                         FileDescriptor lock, Poller log_poller, Poller file_poller)
+                         Poller log_poller, Poller file_poller)
     : cluster_(std::move(cluster)),
       options_(std::move(options)),
       write_log_(std::move(write_log)),
-      directory_lock_(std::move(lock)),
       log_thread_(std::move(log_poller)),
       file_thread_(std::move(file_poller)),
       table_(options_.rule, {}) {
@@ -54,7 +50,7 @@ StreamIndex::StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_
 
 StreamIndex::~StreamIndex() {
   log_thread_.stop();
-  if (subscriber_) {
+  if (subscriber_ && update_position()) {
     store_update();
   }
   file_thread_.stop();
@@ -94,8 +90,8 @@ void StreamIndex::finish_round() {
   if (table_.get_unstored_bytes() >= kMaxUnstoredBytes && !find_disk_problem().empty()) {
     table_.fail_readers({ErrorCode::kSystem, std::string(find_disk_problem())});
   }
-  if (!is_storing_ && next_slot != stored_next_slot_ &&
-      (now >= store_time_ || table_.get_unstored_bytes() >= kMaxUnstoredBytes)) {
+  if (!is_storing_ && (now >= store_time_ || table_.get_unstored_bytes() >= kMaxUnstoredBytes) &&
+      update_position()) {
     store_update();
     subscriber_->resume_delivery();
   }
@@ -106,15 +102,15 @@ void StreamIndex::follow_log(const IndexUpdate& summary) {
   if (retry_time_ != kNoDeadline) {
     return;
   }
+  if (const uint64_t first_slot = options_.rule.first_slot;
+      options_.rule.is_drop_copy() && summary.state.next_slot < first_slot) {
+    return follow_log({.state = {first_slot, first_slot}, .is_restarted = true});
+  }
   table_ = StreamTable(options_.rule, summary);
-  stored_next_slot_ = summary.state.next_slot;
-  last_slot_ = stored_next_slot_ - 1;
-  Result<Subscriber> subscriber = Subscriber::connect(
-      log_thread_.get_poller(), cluster_,
-      {.from_slot = summary.state.next_slot,
-       .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
-       .on_error = [this](const Error& error) { handle_stream_error(error); },
-       .generation = summary.is_restarted ? kCurrentGeneration : summary.state.generation});
+  stored_state_ = summary.state;
+  last_slot_ = stored_state_.next_slot - 1;
+  Result<Subscriber> subscriber =
+      Subscriber::connect(log_thread_.get_poller(), cluster_, make_subscriber_options(summary));
   if (!subscriber) {
     return enter_failed_state(subscriber.error());
   }
@@ -122,7 +118,29 @@ void StreamIndex::follow_log(const IndexUpdate& summary) {
   error_.reset();
   is_ready_ = false;
   is_catching_up_ = false;
-  write_log_(LogLevel::kInfo, fmt::format("indexing from slot {}", stored_next_slot_));
+  write_log_(LogLevel::kInfo, fmt::format("indexing from slot {}", stored_state_.next_slot));
+}
+
+SubscriberOptions StreamIndex::make_subscriber_options(const IndexUpdate& summary) {
+  const IndexState& state = summary.state;
+  SubscriberOptions options{
+      .from_slot = state.next_slot,
+      .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
+      .on_error = [this](const Error& error) { handle_stream_error(error); },
+      .generation = summary.is_restarted ? kCurrentGeneration : state.generation};
+  if (options_.rule.is_drop_copy()) {
+    options.on_session_event = [this](const SessionEvent& event) {
+      follow_generation();
+      table_.add_session_event(event, subscriber_->get_event_batch());
+    };
+    options.can_omit_leading_session_events =
+        state.first_slot > 1 && state.next_slot == state.first_slot;
+    if (state.delivered_batch_count > 0) {
+      options.delivered_batch_count = state.delivered_batch_count;
+    }
+    options.last_event_batch = state.last_event_batch;
+  }
+  return options;
 }
 
 void StreamIndex::add_slot(const DeliveredOrder& order) {
@@ -160,9 +178,17 @@ void StreamIndex::handle_stream_error(const Error& error) {
   }
 }
 
+bool StreamIndex::update_position() {
+  if (options_.rule.is_drop_copy()) {
+    follow_generation();
+    table_.update_batch_count(subscriber_->get_delivered_batch_count().value_or(0));
+  }
+  return table_.get_state() != stored_state_;
+}
+
 void StreamIndex::store_update() {
   is_storing_ = true;
-  stored_next_slot_ = table_.get_state().next_slot;
+  stored_state_ = table_.get_state();
   store_time_ = Clock::now() + kStoreInterval;
   file_thread_.post_task([this, update = table_.take_update()]() mutable {
     if (const Result<> result = file_ ? (*file_)->start_update(std::move(update)) : Result<>();
@@ -296,7 +322,8 @@ std::string_view StreamIndex::find_disk_problem() const {
 
 void StreamIndex::open_file() {
   file_ = nullptr;
-  file_ = std::make_unique<IndexFile>(options_.path, options_.max_bytes);
+  file_ =
+      std::make_unique<IndexFile>(options_.path, options_.max_bytes, options_.rule.is_drop_copy());
   if (Result<IndexUpdate> summary = (*file_)->read_summary()) {
     log_thread_.post_task([this, summary = std::move(*summary)] { follow_log(summary); });
   } else {

@@ -1,5 +1,5 @@
-// The streams of all clients, readable from any sequence number. One Subscriber fills a
-// StreamTable, whose chunks move to an IndexFile every few seconds.
+// The streams of all clients, or one drop copy, readable from any sequence number. One Subscriber
+// fills a StreamTable, whose chunks move to an IndexFile every few seconds.
 //
 // Invariant: a reader starts only after the index has passed every order that was acknowledged
 // before open_reader, so it never gets a stale end or an abandoned history.
@@ -10,7 +10,6 @@
 
 #include <atomic>
 
-#include "base/file_descriptor.h"
 #include "base/time.h"
 #include "fenceline/subscriber.h"
 #include "gateway/log.h"
@@ -27,7 +26,7 @@ struct IndexOptions {
 
 class StreamIndex {
  public:
-  // Creates and locks the directory of `options.path`.
+  // The caller has locked the directory of `options.path`.
   [[nodiscard]] static Result<std::unique_ptr<StreamIndex>> create(const Cluster& cluster,
                                                                    IndexOptions options,
                                                                    LogWriter write_log);
@@ -63,18 +62,21 @@ class StreamIndex {
     uint64_t min_end_number = 1;
   };
 
-  StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_log, FileDescriptor lock,
-              Poller log_poller, Poller file_poller);
+  StreamIndex(Cluster cluster, IndexOptions options, LogWriter write_log, Poller log_poller,
+              Poller file_poller);
 
   // On the log thread.
   void finish_round();
   void follow_log(const IndexUpdate& summary);
+  [[nodiscard]] SubscriberOptions make_subscriber_options(const IndexUpdate& summary);
   void add_slot(const DeliveredOrder& order);
   void follow_generation();
   void handle_stream_error(const Error& error);
   void start_catch_up();
   void start_reader(const Opening& opening);
   void serve_reader(const std::shared_ptr<StreamReader>& reader);
+  // Returns whether the file lacks a part of the table.
+  [[nodiscard]] bool update_position();
   void store_update();
   // Fails all readers. The index later starts again from its file.
   void enter_failed_state(const Error& error);
@@ -87,7 +89,6 @@ class StreamIndex {
   Cluster cluster_;
   IndexOptions options_;
   LogWriter write_log_;
-  FileDescriptor directory_lock_;
   PollerThread log_thread_;
   PollerThread file_thread_;
   std::atomic<bool> is_ready_ = false;
@@ -111,7 +112,7 @@ class StreamIndex {
   bool is_catching_up_ = false;
   TimePoint catch_up_start_time_;
   bool is_storing_ = false;
-  uint64_t stored_next_slot_ = 0;
+  IndexState stored_state_;
   TimePoint store_time_;
   std::optional<Error> error_;
   TimePoint retry_time_ = kNoDeadline;

@@ -6,6 +6,11 @@
 #include "gateway/soupbintcp.h"
 
 namespace fenceline::gateway {
+namespace {
+
+constexpr StreamId kDropCopyId = make_stream_id(/*client_id=*/0, StreamKind::kDropCopy);
+
+}  // namespace
 
 StreamTable::StreamTable(MessageRule rule, const IndexUpdate& summary)
     : rule_(std::move(rule)), state_(summary.state), is_restarted_(summary.is_restarted) {
@@ -17,18 +22,49 @@ StreamTable::StreamTable(MessageRule rule, const IndexUpdate& summary)
 void StreamTable::add_slot(const DeliveredOrder& order) {
   FENCELINE_CHECK(order.slot == state_.next_slot);
   ++state_.next_slot;
+  if (rule_.is_drop_copy()) {
+    return add_copied_slot(order);
+  }
   if (order.is_permanent_number) {
     add_answer(order);
   }
-  if (order.message && order.slot >= rule_.first_slot &&
-      rule_.engine_ids.contains(order.client_id) &&
-      order.message->recipient_id < config::kMaxClientCount) {
+  if (is_engine_message(order)) {
     const uint32_t recipient_id = order.message->recipient_id;
     add_message(streams_[make_stream_id(recipient_id, StreamKind::kMessages)],
                 order.message->payload);
     add_message(streams_[make_stream_id(recipient_id, StreamKind::kCombined)], kEngineMessageHeader,
                 order.message->payload);
   }
+}
+
+bool StreamTable::is_engine_message(const DeliveredOrder& order) const {
+  return order.message && order.slot >= rule_.first_slot &&
+         rule_.engine_ids.contains(order.client_id) &&
+         order.message->recipient_id < config::kMaxClientCount;
+}
+
+void StreamTable::add_copied_slot(const DeliveredOrder& order) {
+  trailing_event_batch_ = 0;
+  if (is_engine_message(order) && rule_.copied_client_ids.contains(order.message->recipient_id)) {
+    add_message(streams_[kDropCopyId], view_message(DropCopyHeader(order)), order.message->payload);
+  } else if (!order.is_void && rule_.copied_client_ids.contains(order.client_id)) {
+    add_message(streams_[kDropCopyId], view_message(DropCopyHeader(order)), order.payload);
+  }
+}
+
+void StreamTable::add_session_event(const SessionEvent& event, uint64_t batch_number) {
+  // Retention can remove the events just before a retained slot, so those are never part of it.
+  const bool precedes_stream = rule_.first_slot > 1 && event.next_slot <= rule_.first_slot;
+  if (!precedes_stream && rule_.copied_client_ids.contains(event.client_id)) {
+    state_.last_event_batch = trailing_event_batch_ = batch_number;
+    add_message(streams_[kDropCopyId], view_message(DropCopyHeader(event)),
+                event.cause ? to_string(*event.cause) : "opened");
+  }
+}
+
+// A restart delivers the events after the last slot again, unless their batch is counted.
+void StreamTable::update_batch_count(uint64_t delivered_batch_count) {
+  state_.delivered_batch_count = std::max(delivered_batch_count, trailing_event_batch_);
 }
 
 void StreamTable::add_answer(const DeliveredOrder& order) {

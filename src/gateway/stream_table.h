@@ -1,5 +1,5 @@
-// Turns the log into the streams of all clients. It holds their ends, the chunks that are not yet
-// stored, and the readers that have reached an end. No I/O.
+// Turns the log into the streams of all clients, or into one drop copy. It holds their ends, the
+// chunks that are not yet stored, and the readers that have reached an end. No I/O.
 //
 // Limit: the owner calls take_update before get_unstored_bytes() grows large. Thread: its owner's.
 #pragma once
@@ -18,6 +18,10 @@ class StreamTable {
 
   // `order.slot` must be get_state().next_slot.
   void add_slot(const DeliveredOrder& order);
+  // For a drop copy. `batch_number` is that of Subscriber::get_event_batch.
+  void add_session_event(const SessionEvent& event, uint64_t batch_number);
+  // Requires that the Subscriber is between two batches, or has paused after a slot.
+  void update_batch_count(uint64_t delivered_batch_count);
   void set_generation(uint64_t generation) { state_.generation = generation; }
   // The changes since the last call. The file must have them before it serves a later read.
   [[nodiscard]] IndexUpdate take_update();
@@ -39,12 +43,16 @@ class StreamTable {
     std::vector<std::weak_ptr<StreamReader>> readers;
   };
 
+  [[nodiscard]] bool is_engine_message(const DeliveredOrder& order) const;
+  void add_copied_slot(const DeliveredOrder& order);
   void add_answer(const DeliveredOrder& order);
   void add_message(Stream& stream, std::string_view header, std::string_view body = {});
   void start_chunk(Stream& stream, uint64_t first_packet_number);
 
   MessageRule rule_;
   IndexState state_;
+  // The batch of the last session event, or 0 if a slot has followed.
+  uint64_t trailing_event_batch_ = 0;
   bool is_restarted_;
   absl::flat_hash_map<StreamId, Stream> streams_;
   size_t unstored_bytes_ = 0;

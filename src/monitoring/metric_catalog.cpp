@@ -152,6 +152,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"gateway_account_orders_total", "Orders of the busiest accounts."},
     {"gateway_connections",
      "Authenticated connections, including those that are opening or closing."},
+    {"gateway_drop_copy_ready", "1 if the gateway can serve the drop copy of this feed login."},
     {"gateway_healthy", "1 if /health answers 200."},
     {"gateway_heartbeat_timeouts_total", "Connections closed because the member was silent."},
     {"gateway_index_ready", "1 unless the replay index is catching up or has failed."},

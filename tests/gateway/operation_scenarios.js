@@ -20,9 +20,16 @@ export default {
     const gateway = await startGateway();
     const unchanged = await logIn(gateway.orderPort, 'C00000', 1);
     const removed = await logIn(gateway.orderPort, account, 1);
+    const validText = readFileSync(`${directory}/gateway.toml`, 'utf8');
     await reloadLogins(gateway, (text) => `invalid\n${text}`, 'the logins are unchanged');
     await reloadLogins(
       gateway, (text) => text.replace('invalid', 'messages.engines = [2]'), 'restart the gateway');
+    const addFeeds = (...settings) => () => settings.reduce(
+      (text, line, index) => `${text}[[feeds]]\nusername = "D${index}"\npassword = "X"\n${line}\n`, validText);
+    await reloadLogins(gateway, addFeeds('drop_copy = []'), 'must list at least one client');
+    await reloadLogins(
+      gateway, addFeeds(...listNumbers(17).map((id) => `drop_copy = [${id}]`)), 'at most 16 different');
+    editLogins(() => validText);
     assert(!removed.isClosed);
 
     const publicKey = runCommand(['keygen', '--client', 500]).trim();
@@ -32,7 +39,7 @@ export default {
     }
     execFileSync(program, ['admin', 'add-client', '--client', 500, '--public-key', publicKey,
       '--cluster', operatorDirectory]);
-    await reloadLogins(gateway, (text) => text.replace('messages.engines = [2]', '')
+    await reloadLogins(gateway, (text) => text
       .replace(account, 'NEW').replace('client = 1\n', 'client = 500\n'), 'reloaded');
     for (const member of [unchanged, await logIn(gateway.orderPort, 'NEW', 1)]) {
       sendOrders(member, 1, 1);
