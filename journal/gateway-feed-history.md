@@ -21,12 +21,25 @@ A login keeps its subscriber while nobody waits. Otherwise it gives way when its
 returns to the shared buffer, which none did before.
 
 A login is answered once a subscriber has applied one batch, which shows that it found a checkpoint before the slot. Waiting for the slot itself would put
-the download since that checkpoint inside the login's 5 s. This check takes no permit, so long replays delay no login. A burst of
-such logins still takes a subscriber each for a moment.
+the download since that checkpoint inside the login's 5 s. This check has four permits of its own, so long replays delay no login.
 
 A replay of `answers` can still end with an error after Login Accepted. It may read the replicas' history for minutes, and orders must not wait for it.
 
+## A bound for all logins together
+
+The first version left two costs for each login: its backlog of 4 MiB, whose strings had up to twice that capacity, and a subscriber for its check. 64 slow
+readers still added 647 MiB, and 100 logins that arrived 20 at a time added 501 MiB.
+
+| Option | Verdict |
+|---|---|
+| Backlogs grow while a total is free | Readers that have stopped keep all of it, and the others get nothing for a turn |
+| Equal shares, applied when a backlog is filled | The earlier logins keep their larger shares, so the total still grows, with the logarithm of the count |
+| Equal shares of 64 MiB, and a login discards the end of its backlog when its share shrinks | Chosen. The log can supply those slots again |
+
+With that, exact capacities and permits for the checks, the 100 logins add 178 MiB. The three changes were not measured separately. The cost: with over 16 lagging
+logins, a turn yields less for the same download.
+
 ## Tests
 
-`gateway/removed_feed_start_is_accepted` covers the rejection. In `gateway/slow_feed_readers_fill_memory`, 40 logins that read nothing add 361 MiB.
-With 0.3.0 they also opened 410 sockets to the memory nodes, against the limit of 60 in the test.
+`gateway/removed_feed_start_is_accepted` covers the rejection. `gateway/slow_feed_readers_fill_memory` has the 100 logins.
+With 0.3.0, 40 of them opened 410 sockets to the memory nodes, against the limit of 60 in the test.

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "gateway/messages.h"
 #include "gateway/shared_feed.h"
 
 namespace fenceline::gateway {
@@ -10,10 +9,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A new Subscriber first downloads the log since a checkpoint, so each turn must yield much more
-// than the socket holds.
-constexpr size_t kMaxBacklogBytes = 4 * kMiB;
-constexpr size_t kRefillBacklogBytes = kMiB;
 // How long a Subscriber delivers while other logins wait for its permit.
 constexpr std::chrono::seconds kTurnDuration(2);
 
@@ -34,8 +29,10 @@ void FeedSession::select_source(Source source) {
   if (source == Source::kSharedFeed) {
     reader_ = std::make_shared<StreamReader>(context_.post_update);
     context_.feed.open_reader(reader_, next_slot_);
-  } else if (source != Source::kNone) {
+  } else if (source == Source::kHistory) {
     connect_subscriber();
+  } else if (source == Source::kPositionCheck) {
+    check_position();
   }
 }
 
@@ -61,6 +58,9 @@ void FeedSession::connect_subscriber() {
 void FeedSession::update_state() {
   if (get_error()) {
     return select_source(Source::kNone);
+  }
+  if (backlog_share_) {
+    trim_backlog();
   }
   switch (source_) {
     case Source::kSharedFeed:
@@ -89,7 +89,7 @@ void FeedSession::read_shared_feed() {
   }
   if (!output.packets.empty()) {
     backlog_bytes_ += output.packets.size();
-    backlog_.push_back(std::move(output.packets));
+    backlog_.push_back({next_slot_, next_slot_, output.end_number, std::move(output.packets)});
   }
   next_slot_ = std::max(next_slot_, output.end_number);
   if (output.error) {
@@ -128,13 +128,20 @@ void FeedSession::handle_shared_start(const StreamStart& shared_start) {
 
 // A Subscriber applies a batch only after it has found a checkpoint that precedes its first slot.
 void FeedSession::check_position() {
+  if (!subscriber_) {
+    if (acquire_permit(context_.feed.get_check_permits())) {
+      connect_subscriber();
+    }
+    return;
+  }
   const std::optional<uint64_t> generation = subscriber_->get_generation();
   if (!generation || (subscriber_->get_applied_batch_count() == 0 && !has_caught_up_)) {
     return;
   }
   generation_ = *generation;
   set_start({context_.requested_sequence_number, generation_});
-  if (permit_request_.emplace(context_.feed.get_history_permits()).is_granted()) {
+  permit_request_.reset();
+  if (acquire_permit(context_.feed.get_history_permits())) {
     source_ = Source::kHistory;
     continue_history();
   } else {
@@ -143,18 +150,43 @@ void FeedSession::check_position() {
   }
 }
 
+bool FeedSession::acquire_permit(HistoryPermits& permits) {
+  return (permit_request_ ? *permit_request_
+                          : permit_request_.emplace(permits, context_.post_update))
+      .is_granted();
+}
+
 void FeedSession::request_permit() {
-  if (backlog_bytes_ > kRefillBacklogBytes) {
+  if (backlog_bytes_ > get_max_backlog_bytes() / 4) {
     permit_request_.reset();
-  } else if ((permit_request_ ? *permit_request_
-                              : permit_request_.emplace(context_.feed.get_history_permits()))
-                 .is_granted()) {
+  } else if (acquire_permit(context_.feed.get_history_permits())) {
     select_source(Source::kHistory);
   }
 }
 
+size_t FeedSession::get_max_backlog_bytes() {
+  return (backlog_share_ ? *backlog_share_
+                         : backlog_share_.emplace(context_.feed.get_backlog_budget()))
+      .get_max_bytes();
+}
+
+void FeedSession::trim_backlog() {
+  const size_t max_bytes = get_max_backlog_bytes();
+  // The few logins with a Subscriber keep theirs, since a restart of it is expensive.
+  for (; !subscriber_ && !backlog_.empty() &&
+         backlog_bytes_ - backlog_.back().packets.size() >= max_bytes;
+       backlog_.pop_back()) {
+    backlog_bytes_ -= backlog_.back().packets.size();
+    next_slot_ = backlog_.back().first_number;
+    select_source(Source::kNone);
+  }
+  if (source_ == Source::kSharedFeed && backlog_.empty()) {
+    backlog_share_.reset();
+  }
+}
+
 void FeedSession::continue_history() {
-  const bool is_backlog_full = backlog_bytes_ >= kMaxBacklogBytes;
+  const bool is_backlog_full = backlog_bytes_ >= get_max_backlog_bytes();
   if (subscriber_->get_generation().value_or(generation_) != generation_) {
     set_error(make_new_generation_error());
   } else if (has_caught_up_) {
@@ -177,17 +209,10 @@ void FeedSession::add_order(const DeliveredOrder& order) {
   if (first_order_time_ == kNoDeadline) {
     first_order_time_ = Clock::now();
   }
-  if (backlog_.empty() || backlog_.back().size() >= kChunkBytes) {
-    backlog_.emplace_back();
-  }
-  std::string& packets = backlog_.back();
-  backlog_bytes_ -= packets.size();
-  append_packet(packets, PacketType::kSequencedData, view_message(SlotHeader(order)),
-                order.payload);
-  backlog_bytes_ += packets.size();
+  backlog_bytes_ += append_slot(backlog_, order);
   next_slot_ = order.slot + 1;
   context_.schedule_update();
-  if (backlog_bytes_ >= kMaxBacklogBytes) {
+  if (backlog_bytes_ >= get_max_backlog_bytes()) {
     subscriber_->pause_delivery();
   }
 }
@@ -202,10 +227,12 @@ void FeedSession::handle_subscriber_error(const Error& error) {
 
 void FeedSession::produce_messages() {
   const bool was_backlog_full = backlog_bytes_ >= StreamReader::kMaxBufferedBytes;
-  for (; !backlog_.empty() && !context_.socket.is_output_full(); backlog_.pop_front()) {
-    context_.socket.queue_packets(backlog_.front());
-    backlog_bytes_ -= backlog_.front().size();
+  auto chunk = backlog_.begin();
+  for (; chunk != backlog_.end() && !context_.socket.is_output_full(); ++chunk) {
+    context_.socket.queue_packets(chunk->packets);
+    backlog_bytes_ -= chunk->packets.size();
   }
+  backlog_.erase(backlog_.begin(), chunk);
   // A full socket reports when it has room again. An empty backlog does not.
   if (was_backlog_full && backlog_.empty()) {
     context_.post_update();

@@ -3,13 +3,14 @@
 // takes turns to run; see HistoryPermits.
 //
 // Invariant: the login is accepted only once its first slot is known to be retained.
-// Limit: kMaxBacklogBytes of packets; the Subscriber then pauses. Thread: that of its Worker.
+// Limit: a share of the BacklogBudget; the Subscriber then pauses. Thread: that of its Worker.
 #pragma once
 
-#include <deque>
 #include <memory>
+#include <vector>
 
 #include "fenceline/subscriber.h"
+#include "gateway/backlog_budget.h"
 #include "gateway/history_permits.h"
 #include "gateway/session.h"
 
@@ -28,7 +29,7 @@ class FeedSession final : public Session {
   enum class Source {
     // `reader_` is set.
     kSharedFeed,
-    // `subscriber_` tests the requested position. That is brief, so it needs no permit.
+    // `subscriber_` tests the requested position, once `permit_request_` is granted.
     kPositionCheck,
     // The backlog must drain, or `permit_request_` be granted.
     kNone,
@@ -42,7 +43,11 @@ class FeedSession final : public Session {
   void read_shared_feed();
   void handle_shared_start(const StreamStart& shared_start);
   void check_position();
+  // Joins the queue of `permits` unless the login is in it.
+  [[nodiscard]] bool acquire_permit(HistoryPermits& permits);
   void request_permit();
+  [[nodiscard]] size_t get_max_backlog_bytes();
+  void trim_backlog();
   void continue_history();
   void add_order(const DeliveredOrder& order);
   void handle_subscriber_error(const Error& error);
@@ -55,8 +60,10 @@ class FeedSession final : public Session {
   uint64_t next_slot_;
   uint64_t generation_ = 0;
   // Packets that the socket has no room for.
-  std::deque<std::string> backlog_;
+  std::vector<Chunk> backlog_;
   size_t backlog_bytes_ = 0;
+  // Set while the login lags, and until it has sent that backlog.
+  std::optional<BacklogBudget::Share> backlog_share_;
   // These two describe `subscriber_`.
   TimePoint first_order_time_ = kNoDeadline;
   bool has_caught_up_ = false;

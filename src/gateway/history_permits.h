@@ -7,7 +7,9 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <mutex>
+#include <utility>
 
 namespace fenceline::gateway {
 
@@ -18,7 +20,9 @@ class HistoryPermits {
   // A position in the queue, whose first kMaxHolderCount requests hold the permits.
   class Request {
    public:
-    explicit Request(HistoryPermits& permits) : permits_(permits) {
+    // Another thread calls `on_grant` when the request stops waiting.
+    Request(HistoryPermits& permits, std::function<void()> on_grant)
+        : permits_(permits), on_grant_(std::move(on_grant)) {
       const std::lock_guard lock(permits_.mutex_);
       permits_.requests_.push_back(this);
     }
@@ -26,7 +30,13 @@ class HistoryPermits {
     Request& operator=(const Request&) = delete;
     ~Request() {
       const std::lock_guard lock(permits_.mutex_);
-      std::erase(permits_.requests_, this);
+      auto& requests = permits_.requests_;
+      const auto position = std::ranges::find(requests, this);
+      if (std::cmp_less(position - requests.begin(), kMaxHolderCount) &&
+          requests.size() > kMaxHolderCount) {
+        requests[kMaxHolderCount]->on_grant_();
+      }
+      requests.erase(position);
     }
 
     // Once true, it stays true.
@@ -43,6 +53,7 @@ class HistoryPermits {
 
    private:
     HistoryPermits& permits_;
+    std::function<void()> on_grant_;
   };
 
  private:

@@ -15,6 +15,21 @@ constexpr std::chrono::seconds kMaxLag(1);
 
 }  // namespace
 
+size_t append_slot(std::vector<Chunk>& chunks, const DeliveredOrder& order) {
+  if (chunks.empty() || chunks.back().packets.size() >= kChunkBytes) {
+    if (!chunks.empty()) {
+      chunks.back().packets.shrink_to_fit();
+    }
+    chunks.push_back({order.slot, order.slot, order.slot});
+  }
+  Chunk& chunk = chunks.back();
+  const size_t previous_size = chunk.packets.size();
+  append_packet(chunk.packets, PacketType::kSequencedData, view_message(SlotHeader(order)),
+                order.payload);
+  ++chunk.end_number;
+  return chunk.packets.size() - previous_size;
+}
+
 SharedFeed::SharedFeed(Cluster cluster, Poller poller)
     : cluster_(std::move(cluster)), thread_(std::move(poller)) {
   thread_.start("feed-log", [this] { finish_round(); });
@@ -123,12 +138,13 @@ void SharedFeed::open_stream(uint64_t from_slot, uint64_t generation) {
   close_stream();
   first_slot_ = from_slot;
   generation_ = generation;
-  Result<Subscriber> subscriber =
-      Subscriber::connect(thread_.get_poller(), cluster_,
-                          {.from_slot = from_slot,
-                           .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
-                           .on_error = [this](const Error& /*error*/) { close_stream(); },
-                           .generation = generation});
+  Result<Subscriber> subscriber = Subscriber::connect(
+      thread_.get_poller(), cluster_,
+      {.from_slot = from_slot,
+       .on_order =
+           [this](const DeliveredOrder& order) { buffered_bytes_ += append_slot(chunks_, order); },
+       .on_error = [this](const Error& /*error*/) { close_stream(); },
+       .generation = generation});
   if (subscriber) {
     subscriber_ = std::make_unique<Subscriber>(std::move(*subscriber));
     request_end(*subscriber_);
@@ -139,18 +155,6 @@ void SharedFeed::close_stream() {
   subscriber_.reset();
   chunks_.clear();
   buffered_bytes_ = 0;
-}
-
-void SharedFeed::add_slot(const DeliveredOrder& order) {
-  if (chunks_.empty() || chunks_.back().packets.size() >= kChunkBytes) {
-    chunks_.push_back({order.slot, order.slot, order.slot});
-  }
-  Chunk& chunk = chunks_.back();
-  const size_t previous_size = chunk.packets.size();
-  append_packet(chunk.packets, PacketType::kSequencedData, view_message(SlotHeader(order)),
-                order.payload);
-  ++chunk.end_number;
-  buffered_bytes_ += chunk.packets.size() - previous_size;
 }
 
 bool SharedFeed::fill_reader(StreamReader& reader) const {

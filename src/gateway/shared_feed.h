@@ -10,11 +10,15 @@
 
 #include "base/time.h"
 #include "fenceline/subscriber.h"
+#include "gateway/backlog_budget.h"
 #include "gateway/history_permits.h"
 #include "gateway/poller_thread.h"
 #include "gateway/stream_reader.h"
 
 namespace fenceline::gateway {
+
+// Appends the packet of `order` to `chunks`, whose numbers are slots, and returns its size.
+size_t append_slot(std::vector<Chunk>& chunks, const DeliveredOrder& order);
 
 class SharedFeed {
  public:
@@ -30,6 +34,9 @@ class SharedFeed {
   void open_reader(const std::shared_ptr<StreamReader>& reader, uint64_t slot);
   void resume_reader(const std::shared_ptr<StreamReader>& reader);
   [[nodiscard]] HistoryPermits& get_history_permits() { return history_permits_; }
+  // For the brief test of a login's position, which must not wait for long replays.
+  [[nodiscard]] HistoryPermits& get_check_permits() { return check_permits_; }
+  [[nodiscard]] BacklogBudget& get_backlog_budget() { return backlog_budget_; }
 
  private:
   struct Opening {
@@ -45,12 +52,13 @@ class SharedFeed {
   void start_readers(uint64_t end_slot, uint64_t generation);
   void open_stream(uint64_t from_slot, uint64_t generation);
   void close_stream();
-  void add_slot(const DeliveredOrder& order);
   // Returns false if it has suspended or failed `reader`.
   [[nodiscard]] bool fill_reader(StreamReader& reader) const;
   void discard_oldest_chunks();
 
   HistoryPermits history_permits_;
+  HistoryPermits check_permits_;
+  BacklogBudget backlog_budget_;
   Cluster cluster_;
   PollerThread thread_;
   // Delivers the slots of `generation_` to `chunks_`, which start at `first_slot_`.

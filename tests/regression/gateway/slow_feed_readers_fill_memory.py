@@ -1,19 +1,21 @@
-"""Feed logins that lag take a few MiB each, and still get every slot once they read again.
+"""Feed logins that lag share a fixed amount of memory, and still get every slot once they read again.
 
-40 logins start at slot 1 of a log of 48 MB, and read nothing. With --control there is only one.
+100 logins, 20 at a time, start at slot 1 of a log of 48 MB, and read nothing. With --control there
+is only one.
 """
 import re
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster_harness import SMALL, Cluster
 from gateway_support import PASSWORD, Gateway, encode_packets, fill_log, write_logins
 from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
-READER_COUNT = 1 if IS_CONTROL else 40
-# The shared buffer and the four subscribers, twice, and 6 MiB for each login.
-MAX_GROWTH_MIB = 2 * (64 + 4 * 30) + 6 * READER_COUNT
+READER_COUNT = 1 if IS_CONTROL else 100
+# The shared buffer, the backlogs and eight subscribers, and 1 MiB for each login.
+MAX_GROWTH_MIB = 64 + 64 + 8 * 30 + READER_COUNT
 # Those four and the shared feed's two, with two sockets for each memory node.
 MAX_LINK_COUNT = (4 + 2) * 2 * 5
 SLOT_COUNT = 12_000
@@ -44,7 +46,8 @@ with Cluster(tuning=SMALL) as cluster:
     fill_log(cluster, removed_slot=0)
     gateway.wait_until_healthy(60)
     start_mib, start_descriptor_count = get_resident_mib(gateway), count_descriptors(gateway)
-    connections = [open_idle_login(gateway) for _ in range(READER_COUNT)]
+    with ThreadPoolExecutor(20) as executor:
+        connections = list(executor.map(open_idle_login, [gateway] * READER_COUNT))
     fill_log(cluster, removed_slot=0)
     time.sleep(1)
     growth_mib = get_resident_mib(gateway) - start_mib
