@@ -24,4 +24,7 @@ of a forgotten process that retries an old password. Six letters and digits now 
 The cost: a guesser with 1,000 connections at the member's own address delays its login by 40 s. That needs a proxy in front of the gateway,
 which [TLS](gateway-tls.md) makes unnecessary. The delay of 1 s for each address stays, since it holds a sequential guesser to one a second.
 
+The first version ran the checks after each round. Requests that arrived in one round then all escaped that delay: 16 instead of 5 on a busy machine
+(`throttleWrongPasswordsOfOneRound`). A check now runs at once unless it must wait.
+
 `GuessLimiterTest` covers the rate and the order, and `limitConcurrentPasswordGuesses` the process.

@@ -71,7 +71,6 @@ void Authenticator::set_accepting(bool is_accepting) {
 }
 
 void Authenticator::update_connections(TimePoint now) {
-  connections_.update_connections(now);
   guess_limiter_.run_checks(now);
   connections_.update_connections(now);
   if (now >= resume_time_) {
@@ -104,6 +103,8 @@ bool Authenticator::NewConnection::process_events(TimePoint now) {
   }
   if (state_ == State::kDelayed && now >= check_time_) {
     request_check();
+    // The LoginThrottle must know the result before the next request is read.
+    owner_.guess_limiter_.run_checks(now);
   }
   if (state_ == State::kPassedOn) {
     return false;

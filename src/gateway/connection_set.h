@@ -52,7 +52,7 @@ class ConnectionSet {
   // Updates the `max_count` connections that were scheduled first.
   void update_connections(TimePoint now, size_t max_count = SIZE_MAX) {
     schedule_ticks(now);
-    // A connection schedules only itself, which has no effect during its update.
+    // Scheduling a connection has no effect during its own update.
     for (; max_count > 0 && !scheduled_ids_.empty(); --max_count, scheduled_ids_.pop_front()) {
       const auto entry = entries_.find(scheduled_ids_.front());
       if (entry->second.connection->process_events(now)) {

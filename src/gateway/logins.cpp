@@ -49,8 +49,8 @@ MessageRule read_message_rule(const TomlValue& table) {
 }
 
 MessageRule read_drop_copy(const TomlValue& feed, const MessageRule& message_rule) {
-  const MessageRule rule{message_rule.engine_ids, read_first_slot(feed),
-                         read_client_ids(feed["drop_copy"])};
+  MessageRule rule{message_rule.engine_ids, read_first_slot(feed),
+                   read_client_ids(feed["drop_copy"])};
   if (!rule.is_drop_copy()) {
     feed["drop_copy"].report_error("must list at least one client");
   }

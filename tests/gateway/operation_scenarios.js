@@ -15,6 +15,12 @@ async function reloadLogins(gateway, transform, expectedLogText) {
   await waitUntil(() => gateway.log.includes(expectedLogText));
 }
 
+async function pauseProcess(child) {
+  child.kill('SIGSTOP');
+  await waitUntil(() => readdirSync(`/proc/${child.pid}/task`).every(
+    (id) => readFileSync(`/proc/${child.pid}/task/${id}/stat`, 'utf8').includes(') T ')));
+}
+
 export default {
   async addAndRemoveMembersWithoutRestart() {
     const gateway = await startGateway();
@@ -90,9 +96,7 @@ export default {
     const { socket, packets } = await connectRaw(gateway.orderPort);
     socket.write(formatLogin({ username: username.toLowerCase(), password: 'SECRET' }));
     await waitUntil(() => packets[0]?.startsWith('A'));
-    gateway.child.kill('SIGSTOP');
-    await waitUntil(() => readdirSync(`/proc/${gateway.child.pid}/task`).every(
-      (id) => readFileSync(`/proc/${gateway.child.pid}/task/${id}/stat`, 'utf8').includes(') T ')));
+    await pauseProcess(gateway.child);
     socket.write(formatPacket('U', 'order'));
     await sleep(300);
     gateway.child.kill('SIGCONT');
@@ -150,6 +154,18 @@ export default {
     await logInAndOut(gateway.orderPort, { username: 'a\nb', password: 'WRONG' });
     await waitUntil(() => gateway.log.includes('"a\\nb" from 127.0.0.1: login rejected'));
     assert.doesNotMatch(gateway.log, /WRONG/);
+  },
+
+  async throttleWrongPasswordsOfOneRound() {
+    const gateway = await startGateway();
+    const connections = await Promise.all(listNumbers(20).map(() => connectRaw(gateway.orderPort)));
+    // Its answer shows that the gateway has accepted the earlier connections.
+    await logInAndOut(gateway.orderPort);
+    await pauseProcess(gateway.child);
+    connections.forEach(({ socket }) => socket.write(formatLogin({ password: 'WRONG' })));
+    gateway.child.kill('SIGCONT');
+    await waitUntil(() => connections.every(({ isClosed }) => isClosed));
+    assert.equal(gateway.log.match(/login rejected/g).length, 5);
   },
 
   async limitConcurrentPasswordGuesses() {

@@ -1,4 +1,4 @@
-"""Feed logins that lag share a fixed amount of memory, and still get every slot once they read again.
+"""Feed logins that lag share a fixed amount of memory, and get every slot once they read again.
 
 100 logins, 20 at a time, start at slot 1 of a log of 48 MB, and read nothing. With --control there
 is only one.
