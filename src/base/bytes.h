@@ -31,13 +31,4 @@ inline void append_bytes(Bytes& output, ByteView bytes) {
   output.insert(output.end(), bytes.begin(), bytes.end());
 }
 
-// Clears `buffer` for reuse. It frees a capacity that is far above the size just used, so that one
-// burst does not enlarge each of many buffers permanently.
-inline void recycle_buffer(Bytes& buffer, size_t max_capacity) {
-  if (buffer.capacity() > std::min(max_capacity, kKiB + 8 * buffer.size())) {
-    buffer = Bytes();
-  }
-  buffer.clear();
-}
-
 }  // namespace fenceline

@@ -25,18 +25,18 @@ bool BatchChannel::publish() {
       return false;
     }
   }
-  slot.batch.swap(pending_batch_);
+  slot.batch.swap_contents(pending_batch_);
   slot.is_full.store(true, std::memory_order_release);
   batch_notifier_.notify();
   write_index_ = (write_index_ + 1) % kSlotCount;
-  recycle_buffer(pending_batch_, kMaxRetainedBytes);
+  pending_batch_.recycle(kMaxRetainedBytes);
   return true;
 }
 
 void BatchChannel::consume_batches() {
   // A batch that is published during this loop notifies again, so one pass over the ring suffices.
   for (size_t count = 0; count < kSlotCount && slots_[read_index_].is_full; ++count) {
-    handle_batch_(slots_[read_index_].batch);
+    handle_batch_(slots_[read_index_].batch.get_bytes());
     slots_[read_index_].is_full = false;
     read_index_ = (read_index_ + 1) % kSlotCount;
   }

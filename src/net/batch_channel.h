@@ -6,8 +6,8 @@
 // construction and destruction.
 #pragma once
 
-#include "base/bytes.h"
 #include "net/event_loop.h"
+#include "net/output_buffer.h"
 
 namespace fenceline::net {
 
@@ -20,7 +20,7 @@ class BatchChannel : Immovable {
   BatchChannel(EventLoop& producer_loop, std::function<void()> handle_space,
                EventLoop& consumer_loop, std::function<void(ByteView)> handle_batch);
 
-  [[nodiscard]] Bytes& get_pending_batch() { return pending_batch_; }
+  [[nodiscard]] OutputBuffer& get_pending_batch() { return pending_batch_; }
   // Hands over the pending batch, if it is not empty. Returns false if the ring is full.
   bool publish();
 
@@ -28,13 +28,13 @@ class BatchChannel : Immovable {
   struct alignas(kCacheLineBytes) Slot {
     // While set, `batch` belongs to the consumer.
     std::atomic<bool> is_full = false;
-    Bytes batch;
+    OutputBuffer batch;
   };
 
   void consume_batches();
 
   std::array<Slot, kSlotCount> slots_;
-  alignas(kCacheLineBytes) Bytes pending_batch_;
+  alignas(kCacheLineBytes) OutputBuffer pending_batch_;
   size_t write_index_ = 0;
   alignas(kCacheLineBytes) size_t read_index_ = 0;
   std::atomic<bool> is_producer_waiting_ = false;

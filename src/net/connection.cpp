@@ -73,9 +73,9 @@ MutableByteView Connection::allocate_unreliable_frame(size_t size) {
 
 void Connection::send_datagram() {
   if (!datagram_output_.empty() && !has_failed_) {
-    datagram_path_->send_datagram(datagram_output_);
+    datagram_path_->send_datagram(datagram_output_.get_bytes());
   }
-  datagram_output_.clear();
+  datagram_output_.recycle(SIZE_MAX);
 }
 
 // Datagrams prove nothing about the stream, so they do not count for its heartbeats.
@@ -91,13 +91,13 @@ void Connection::flush() {
   send_datagram();
   if (!output_.empty() && !has_failed_) {
     if (setup_.node_channel) {
-      setup_.node_channel->channel.send_frames(*this, output_, loop_.get_time());
+      setup_.node_channel->channel.send_frames(*this, output_.get_bytes(), loop_.get_time());
     } else {
-      write_stream(output_);
+      write_stream(output_.get_bytes());
     }
     update_state();
   }
-  recycle_buffer(output_, get_link_limits(setup_.link_class).max_retained_bytes);
+  output_.recycle(get_link_limits(setup_.link_class).max_retained_bytes);
 }
 
 void Connection::write_stream(ByteView bytes) {

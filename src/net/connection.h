@@ -8,6 +8,7 @@
 #include "net/link.h"
 #include "net/loop_thread.h"
 #include "net/node_datagram_socket.h"
+#include "net/output_buffer.h"
 #include "net/tls_stream.h"
 
 namespace fenceline::net {
@@ -77,8 +78,8 @@ class Connection final : public Link, DatagramObserver, ChannelTransport {
   ConnectionSetup setup_;
   // Null if the link has no datagrams.
   std::unique_ptr<DatagramPath> datagram_path_;
-  Bytes datagram_output_;
-  Bytes output_;
+  OutputBuffer datagram_output_;
+  OutputBuffer output_;
   size_t reported_backlog_bytes_ = 0;
   bool is_reading_ = true;
   bool has_failed_ = false;

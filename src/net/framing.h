@@ -7,6 +7,7 @@
 // Thread: any.
 #pragma once
 
+#include "net/output_buffer.h"
 #include "wire/codec.h"
 
 namespace fenceline::net {
@@ -22,10 +23,8 @@ enum class Admission : uint8_t {
 inline constexpr uint32_t kRewindMarker = UINT32_MAX;
 
 // Appends a frame of `size` bytes to `output` and returns its body.
-[[nodiscard]] inline MutableByteView append_frame(Bytes& output, size_t size) {
-  const size_t offset = output.size();
-  output.resize(offset + sizeof(uint32_t) + size);
-  wire::Writer writer(MutableByteView(output).subspan(offset));
+[[nodiscard]] inline MutableByteView append_frame(OutputBuffer& output, size_t size) {
+  wire::Writer writer(output.allocate_bytes(sizeof(uint32_t) + size));
   writer.write(static_cast<uint32_t>(size));
   return writer.get_remaining();
 }

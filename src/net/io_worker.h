@@ -44,10 +44,10 @@ inline constexpr size_t kMaxPendingBatchBytes = 256 * kKiB;
 
 // Appends a record to `batch` and returns its body.
 template <typename Kind>
-MutableByteView append_io_record(Bytes& batch, Kind kind, wire::LinkId link, uint32_t body_size) {
-  const size_t offset = batch.size();
-  batch.resize(offset + wire::get_encoded_size(kind, link, body_size) + body_size);
-  wire::Writer writer(MutableByteView(batch).subspan(offset));
+MutableByteView append_io_record(OutputBuffer& batch, Kind kind, wire::LinkId link,
+                                 uint32_t body_size) {
+  wire::Writer writer(
+      batch.allocate_bytes(wire::get_encoded_size(kind, link, body_size) + body_size));
   writer.write(kind, link, body_size);
   return writer.get_remaining();
 }

@@ -70,7 +70,8 @@ void MovableLink::finish_move() {
   if (!is_reading_) {
     link_->set_reading(false);
   }
-  std::ignore = split_frames(std::exchange(deferred_frames_, {}), SIZE_MAX, [&](ByteView frame) {
+  const OutputBuffer frames = std::exchange(deferred_frames_, {});
+  std::ignore = split_frames(frames.get_bytes(), SIZE_MAX, [&](ByteView frame) {
     wire::Writer(link_->allocate_frame(frame.size())).write_raw(frame);
   });
   link_->flush();

@@ -43,7 +43,7 @@ class MovableLink final : public Link, public std::enable_shared_from_this<Movab
   EventLoop& host_loop_;
   LinkObserver& observer_;
   ConnectionSetup setup_;
-  Bytes deferred_frames_;
+  OutputBuffer deferred_frames_;
   bool is_reading_ = true;
 };
 

@@ -21,7 +21,8 @@ bool StallDetector::UnansweredPeriod::add_sample(TimePoint now, uint64_t request
   return first_time_ && last_time_ - *first_time_ > memory::kActivityWindow;
 }
 
-void StallDetector::record_entry(ClientId client, session::EntryKind kind) {
+void StallDetector::update_order_period(ClientId client, session::EntryKind kind) {
+  sampled_traders_[client.value] = kind == session::EntryKind::kOrders;
   OrderPeriod& period = sequencer::get_or_create(order_periods_, client);
   if (kind == session::EntryKind::kOrders) {
     period.first_time = std::min(period.first_time, sample_time_);
@@ -45,6 +46,7 @@ bool StallDetector::add_sample(TimePoint now, session::ReplicaMask running_repli
                                std::optional<TimePoint> oldest_bundle_time,
                                sequencer::Counters& counters) {
   sample_time_ = now;
+  sampled_traders_.reset();
   // A replica that has returned may supply the missing MACs.
   const session::ReplicaMask returned_replicas =
       running_replicas & ~std::exchange(running_replicas_, running_replicas);

@@ -6,6 +6,7 @@
 // Thread: the core thread.
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "config/cluster_config.h"
@@ -23,7 +24,11 @@ class StallDetector {
   explicit StallDetector(const config::ClusterConfig& config) : config_(config) {}
 
   // The log has applied an entry of `client`, through any ingress.
-  void record_entry(ClientId client, session::EntryKind kind);
+  void record_entry(ClientId client, session::EntryKind kind) {
+    if (kind != session::EntryKind::kOrders || !sampled_traders_[client.value]) {
+      update_order_period(client, kind);
+    }
+  }
   // Returns whether the replica is stalled, and clears counters.rejected_mac_sets.
   // `oldest_bundle_time` is when its oldest undecided bundle was submitted.
   [[nodiscard]] bool add_sample(TimePoint now, session::ReplicaMask running_replicas,
@@ -54,6 +59,7 @@ class StallDetector {
     TimePoint move_time = TimePoint::min();
   };
 
+  void update_order_period(ClientId client, session::EntryKind kind);
   [[nodiscard]] bool has_trading_client(TimePoint now) const;
 
   const config::ClusterConfig& config_;
@@ -62,6 +68,9 @@ class StallDetector {
   TimePoint accepted_move_time_ = TimePoint::min();
   // Indexed by client.
   std::vector<OrderPeriod> order_periods_;
+  // The clients whose period already ends at `sample_time_`. Unlike the periods, it stays in the
+  // cache.
+  std::bitset<config::kMaxClientCount> sampled_traders_;
   session::ReplicaMask running_replicas_ = 0;
   UnansweredPeriod entries_;
   UnansweredPeriod status_queries_;

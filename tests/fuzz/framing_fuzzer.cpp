@@ -9,7 +9,7 @@ constexpr size_t kMaxFrameBytes = 300;
 // Feeds `stream` in chunks of `chunk_size` bytes, and returns the encoding of the frames in it.
 Bytes reencode_frames(ByteView stream, size_t chunk_size) {
   Bytes pending_input;
-  Bytes output;
+  OutputBuffer output;
   for (size_t offset = 0; offset < stream.size(); offset += chunk_size) {
     append_bytes(pending_input,
                  stream.subspan(offset, std::min(chunk_size, stream.size() - offset)));
@@ -23,7 +23,7 @@ Bytes reencode_frames(ByteView stream, size_t chunk_size) {
     }
     pending_input.erase(pending_input.begin(), pending_input.begin() + *consumed_size);
   }
-  return output;
+  return copy_bytes(output.get_bytes());
 }
 
 void check_framing(ByteView stream, size_t chunk_size) {

@@ -49,11 +49,11 @@ struct CheckingTransport final : ChannelTransport {
 };
 
 Bytes make_frames(uint64_t offset, size_t frame_count) {
-  Bytes frames;
+  OutputBuffer frames;
   for (size_t index = 0; index < frame_count; ++index) {
     wire::Writer(append_frame(frames, kBodyBytes)).write(offset + index * kFrameBytes);
   }
-  return frames;
+  return copy_bytes(frames.get_bytes());
 }
 
 void run_steps(ByteView input) {

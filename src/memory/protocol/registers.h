@@ -76,7 +76,11 @@ struct PackedRegisters {
   [[nodiscard]] PackedRegisters get_slice(uint64_t skip_count, uint64_t max_count) const;
 };
 
-inline void append_register(Bytes& packed, ByteView value) { wire::append_encoded(packed, value); }
+inline void append_register(Bytes& packed, ByteView value) {
+  // Appending the view itself would first clear its bytes in `packed`.
+  wire::append_encoded(packed, static_cast<uint32_t>(value.size()));
+  append_bytes(packed, value);
+}
 
 // Consecutive registers of one node's log[epoch], from `first_index`.
 struct LogRun {

@@ -17,7 +17,7 @@ TEST(BatchChannelTest, FullRingKeepsThePendingBatchUntilThereIsSpace) {
   Bytes expected;
   for (size_t index = 0; index < BatchChannel::kSlotCount + 3; ++index) {
     expected.push_back(index);
-    channel.get_pending_batch().push_back(index);
+    channel.get_pending_batch().allocate_bytes(1)[0] = index;
     EXPECT_EQ(channel.publish(), index < BatchChannel::kSlotCount);
   }
   while (loop->run_once(TimePoint())) {
@@ -31,7 +31,7 @@ TEST(BatchChannelTest, BuffersShrinkAfterABurst) {
       *loop, [] {}, *loop, [](ByteView /*batch*/) {});
   for (const size_t size : {100 * kKiB, size_t{100}}) {
     for (size_t count = 0; count < 3 * BatchChannel::kSlotCount; ++count) {
-      channel.get_pending_batch().resize(size);
+      std::ignore = channel.get_pending_batch().allocate_bytes(size);
       ASSERT_TRUE(channel.publish());
       loop->run_once(TimePoint());
     }
@@ -57,7 +57,7 @@ TEST(BatchChannelTest, ValuesCrossThreadsInOrder) {
       *loop, [&] { channel.publish(); }, consumer.get_loop(), check_batch);
   consumer.start("consumer", ThreadPriority::kNormal);
   for (uint32_t value = 0; value < kValueCount; ++value) {
-    wire::append_encoded(channel.get_pending_batch(), value);
+    wire::Writer(channel.get_pending_batch().allocate_bytes(sizeof(value))).write(value);
     channel.publish();
   }
   loop->run();

@@ -103,8 +103,7 @@ TEST_P(LinkTrafficTest, StoppedReadingPushesBackAndLosesNothing) {
 
 TEST_P(LinkTrafficTest, StalledHostThreadPushesBackAndLosesNothing) {
   const std::unique_ptr<TlsStream> stream = dial_stream(*server).value().stream;
-  Bytes plaintext;
-  std::ignore = append_frame(plaintext, 32 * kKiB);
+  const Bytes plaintext = wire::encode(Bytes(32 * kKiB));
   // More than the socket buffers and the event channel hold together.
   constexpr size_t kFrameCount = 2048;
   for (size_t count = 0; count < kFrameCount; ++count) {
@@ -120,8 +119,7 @@ TEST_P(LinkTrafficTest, StalledHostThreadPushesBackAndLosesNothing) {
 
 TEST_P(LinkTrafficTest, FramesContinueAcrossAKeyUpdate) {
   const std::unique_ptr<TlsStream> stream = dial_stream(*server).value().stream;
-  Bytes plaintext;
-  std::ignore = append_frame(plaintext, 64 * kKiB - sizeof(uint32_t));
+  const Bytes plaintext = wire::encode(Bytes(64 * kKiB - sizeof(uint32_t)));
   const auto transfer_frame = [&] {
     server->frames.clear();
     stream->send(plaintext);

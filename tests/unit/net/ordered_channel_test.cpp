@@ -38,11 +38,11 @@ class Side final : public ChannelTransport {
   }
 
   void send_frames(TimePoint now, size_t frame_count = 1, size_t frame_bytes = 100) {
-    Bytes frames;
+    OutputBuffer frames;
     for (size_t index = 0; index < frame_count; ++index) {
       wire::Writer(append_frame(frames, frame_bytes)).write(sent_count++);
     }
-    channel.send_frames(*this, frames, now);
+    channel.send_frames(*this, frames.get_bytes(), now);
   }
   void read_datagrams(TimePoint now) {
     for (const Bytes& datagram : std::exchange(datagram_input, {})) {
