@@ -149,8 +149,8 @@ Authenticator::NewConnection::State Authenticator::NewConnection::read_request(T
 
 void Authenticator::NewConnection::request_check() {
   state_ = State::kAwaitingCheck;
-  const auto run_check = [this] {
-    state_ = check_password(std::chrono::steady_clock::now());
+  const auto run_check = [this](TimePoint now) {
+    state_ = check_password(now);
     owner_.connections_.schedule_update(id_);
     return state_ == State::kPassedOn;
   };

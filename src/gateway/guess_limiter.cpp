@@ -32,7 +32,7 @@ void GuessLimiter::run_checks(TimePoint now) {
       queue.current_turn = request.position_.first;
       request.leave_queue();
       const Attempt& attempt = request.attempt_;
-      if (!attempt.check_password() &&
+      if (!attempt.check_password(now) &&
           std::ranges::count(queue.wrong_passwords, attempt.password) == 0) {
         queue.expiry_time = std::max(queue.expiry_time, now) + kGuessInterval;
         queue.wrong_passwords.push_front(attempt.password);

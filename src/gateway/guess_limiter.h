@@ -26,7 +26,7 @@ class GuessLimiter {
     std::string password;
     std::string peer_address;
     // Returns whether the password is right. It must not destroy a Request.
-    std::function<bool()> check_password;
+    std::function<bool(TimePoint now)> check_password;
   };
 
   // A position in the queue of its username, until the check or the destruction.

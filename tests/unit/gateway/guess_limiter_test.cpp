@@ -13,10 +13,11 @@ class GuessLimiterTest : public testing::Test {
  protected:
   void add_attempt(const std::string& address, const std::string& password,
                    const std::string& username = "USER") {
-    requests_.emplace_back(limiter_, GuessLimiter::Attempt{username, password, address, [=, this] {
-                                                             checked_passwords_.push_back(password);
-                                                             return password == "RIGHT";
-                                                           }});
+    requests_.emplace_back(limiter_,
+                           GuessLimiter::Attempt{username, password, address, [=, this](TimePoint) {
+                                                   checked_passwords_.push_back(password);
+                                                   return password == "RIGHT";
+                                                 }});
   }
   void add_guesses(int guess_count, bool has_one_address) {
     for (int index = 0; index < guess_count; ++index) {
