@@ -1,5 +1,5 @@
-// The decrypted total order, from any slot. A Subscriber reads the memory nodes directly and trusts
-// no single replica.
+// The decrypted total order, from any slot. A Subscriber reads the memory nodes or a mirror, and
+// trusts no single replica.
 //
 // Thread: that of its Poller. A callback may call any method, and may destroy the Subscriber.
 #pragma once
@@ -46,7 +46,7 @@ class Subscriber {
   // The cluster's history generation: 0 until the operator accepts a loss. Save it with the slot at
   // which to resume. It is absent only before the cluster has first confirmed the position.
   [[nodiscard]] std::optional<uint64_t> get_generation() const;
-  // The latest failure to reach a memory node that is still unreachable.
+  // The latest failure to reach a memory node or mirror that is still unreachable.
   [[nodiscard]] std::optional<Error> get_connection_error() const;
 
  private:

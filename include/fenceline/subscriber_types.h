@@ -130,6 +130,13 @@ inline constexpr uint64_t kCurrentGeneration = UINT64_MAX;
 // then be equal in all generations.
 inline constexpr uint64_t kUnknownGeneration = UINT64_MAX - 1;
 
+enum class SubscriberSource {
+  // The lowest latency, for matching engines. Each such Subscriber loads the nodes that commit.
+  kMemoryNodes,
+  // One of the mirrors in cluster.toml at a time. It adds 1 to 2 ms, and does not slow trading.
+  kMirrors,
+};
+
 struct SubscriberOptions {
   // The stream starts after slot `from_slot` - 1, which need not be assigned yet.
   uint64_t from_slot = 1;
@@ -149,6 +156,9 @@ struct SubscriberOptions {
   // The value of Subscriber::get_event_batch for the last session event in the saved state; by
   // default `delivered_batch_count`. If a restore abandons it, on_error gets kHistoryChanged.
   std::optional<uint64_t> last_event_batch = std::nullopt;
+  SubscriberSource source = SubscriberSource::kMemoryNodes;
+  // With kMirrors, the mirror that is tried first; by default a random one.
+  std::optional<uint32_t> preferred_mirror_id = std::nullopt;
 };
 
 }  // namespace fenceline

@@ -13,6 +13,8 @@ namespace fenceline {
 // The bounds on the replicas, and on the memory nodes, of a cluster.
 inline constexpr uint32_t kMinNodeCount = 3;
 inline constexpr uint32_t kMaxNodeCount = 9;
+// Mirror identifiers are below this.
+inline constexpr uint32_t kMaxMirrorCount = 10;
 
 // An integer that does not convert to identifiers with another Tag.
 template <typename Tag, typename Value = uint32_t>
@@ -31,6 +33,7 @@ struct Id {
 
 using ReplicaId = Id<struct ReplicaTag>;
 using MemoryNodeId = Id<struct MemoryNodeTag>;
+using MirrorId = Id<struct MirrorTag>;
 using ClientId = Id<struct ClientTag>;
 
 // Ordered lexicographically. The term fixes the leader and the round's parity fixes the path.
@@ -53,7 +56,8 @@ enum class Role : uint8_t {
   kClient,
   kSubscriber,
   kOperator,
-  kMaxValue = kOperator
+  kMirror,
+  kMaxValue = kMirror
 };
 
 // The holder of a key. Subscribers share one key, and so do operators: their index is 0.
@@ -73,10 +77,13 @@ inline constexpr Principal kOperatorPrincipal{Role::kOperator, 0};
 
 inline Principal to_principal(ReplicaId id) { return {Role::kReplica, id.value}; }
 inline Principal to_principal(MemoryNodeId id) { return {Role::kMemoryNode, id.value}; }
+inline Principal to_principal(MirrorId id) { return {Role::kMirror, id.value}; }
 inline Principal to_principal(ClientId id) { return {Role::kClient, id.value}; }
 
-// "replica-2", "memory-0", "client-17", "subscriber" or "operator".
+// "replica-2", "memory-0", "mirror-1", "client-17", "subscriber" or "operator".
 std::string to_string(Principal principal);
+// "replica", "memory" or "mirror": the command that runs a server of `role`.
+const char* get_command_name(Role role);
 // "<term>.<round>".
 std::string to_string(Epoch epoch);
 

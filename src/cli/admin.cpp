@@ -1,5 +1,6 @@
 // `fenceline admin`: the commands that need the operator's key.
 #include "cli/accept_loss.h"
+#include "cli/add_mirror.h"
 #include "cli/client_registration.h"
 #include "cli/command.h"
 #include "cli/operator_client.h"
@@ -26,6 +27,7 @@ struct AdminOptions {
   RegistrationOptions registration;
   LossOptions loss;
   RetentionOptions retention;
+  MirrorOptions mirror;
   memory::VoteFromDisk disk_vote;
 };
 
@@ -270,6 +272,18 @@ void add_admin_command(CLI::App& app) {
   add_integer_option(move, "--id", options->node_id, 0, kMaxNodeCount - 1, "Replica identifier")
       ->required();
   move.add_option("--host", options->host, "New host")->required();
+
+  add_mirror_options(
+      add_action("add-mirror", "Add a mirror, or change its settings; needs no running node",
+                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                   return add_mirror(client, parsed.mirror);
+                 }),
+      options->mirror);
+  add_mirror_id_option(add_action("remove-mirror", "Remove a mirror from cluster.toml",
+                                  [](const OperatorClient& client, const AdminOptions& parsed) {
+                                    return remove_mirror(client, {parsed.mirror.id});
+                                  }),
+                       options->mirror.id);
 
   add_action("set-durability", "Sign another durability into cluster.toml", set_durability)
       .add_option("durability", options->durability,

@@ -167,7 +167,7 @@ std::vector<Principal> ClusterStatus::list_reachable_nodes(Role role) const {
 Result<StatusReader> StatusReader::open(const std::filesystem::path& directory) {
   const Result<config::ClusterConfig> config = config::load_config(directory);
   FENCELINE_RETURN_IF_ERROR(config);
-  std::vector<Principal> candidates = config->list_nodes();
+  std::vector<Principal> candidates = config->list_servers();
   candidates.insert(candidates.begin(), {kOperatorPrincipal, kSubscriberPrincipal});
   const auto holder = std::find_if(candidates.begin(), candidates.end(), [&](Principal principal) {
     std::error_code error;
@@ -178,11 +178,12 @@ Result<StatusReader> StatusReader::open(const std::filesystem::path& directory) 
 }
 
 ClusterStatus StatusReader::read_status() const {
-  const std::vector<Principal> nodes = config_.list_nodes();
+  const std::vector<Principal> nodes = config_.list_servers();
   std::vector<Result<Metrics>> replies = net::query_status(config_, key_, nodes, kStatusTimeout);
   ClusterStatus status;
   for (size_t index = 0; index < nodes.size(); ++index) {
-    status.nodes.push_back({nodes[index], std::move(replies[index])});
+    (nodes[index].role == Role::kMirror ? status.mirrors : status.nodes)
+        .push_back({nodes[index], std::move(replies[index])});
   }
   const config::Quorums quorums = config_.get_quorums();
   mark_replaced_memory_nodes(status, config_);
@@ -194,8 +195,9 @@ ClusterStatus StatusReader::read_status() const {
   status.is_committing =
       committing.size() >= quorums.witness && committing[quorums.witness - 1] != 0;
   status.needs_disk_vote = !status.is_committing && needs_disk_vote(status, config_);
-  const monitoring::FailureTolerance tolerance =
-      compute_combined_tolerance(collect_links(status), quorums);
+  const monitoring::ClusterLinks links = collect_links(status);
+  status.critical_zones = monitoring::find_critical_zones(links, config_);
+  const monitoring::FailureTolerance tolerance = compute_combined_tolerance(links, quorums);
   status.tolerable_replica_failures = tolerance.replica_count;
   status.tolerable_memory_node_failures = tolerance.memory_node_count;
   return status;

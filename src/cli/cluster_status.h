@@ -25,6 +25,7 @@ struct NodeStatus {
 
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
+  std::vector<NodeStatus> mirrors;
   // Empty if no memory node answered.
   std::optional<Epoch> epoch;
   // The highest history generation of a memory node; empty if none answered.
@@ -44,6 +45,9 @@ struct ClusterStatus {
   // How many more nodes of each kind can fail while trading continues.
   uint32_t tolerable_replica_failures = 0;
   uint32_t tolerable_memory_node_failures = 0;
+  // The zones whose loss would now stop trading or lose orders. Absent unless every node has a
+  // zone.
+  std::optional<std::vector<std::string>> critical_zones;
 
   [[nodiscard]] std::vector<Principal> list_reachable_nodes(Role role) const;
 };

@@ -40,6 +40,19 @@ void add_client_option(CLI::App& parser, uint32_t& client_id) {
       ->required();
 }
 
+void add_source_option(CLI::App& parser, SubscriberSource& source) {
+  parser
+      .add_option_function<std::string>(
+          "--source",
+          [&source](const std::string& name) {
+            source =
+                name == "mirrors" ? SubscriberSource::kMirrors : SubscriberSource::kMemoryNodes;
+          },
+          "Where to read the ordered stream")
+      ->check(CLI::IsMember({"memory-nodes", "mirrors"}))
+      ->default_str("memory-nodes");
+}
+
 void add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
                          const std::string& description) {
   using Seconds = std::chrono::duration<double>;

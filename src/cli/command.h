@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/time.h"
+#include "fenceline/subscriber_types.h"
 
 namespace fenceline::cli {
 
@@ -18,6 +19,7 @@ void add_init_command(CLI::App& app);
 void add_dev_command(CLI::App& app);
 void add_memory_command(CLI::App& app);
 void add_replica_command(CLI::App& app);
+void add_mirror_command(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_submit_command(CLI::App& app);
 void add_tail_command(CLI::App& app);
@@ -55,6 +57,8 @@ Command<Options> add_command(CLI::App& app, const std::string& name, const std::
 void add_cluster_option(CLI::App& parser, std::filesystem::path& directory);
 // --client N, required.
 void add_client_option(CLI::App& parser, uint32_t& client_id);
+// --source memory-nodes|mirrors.
+void add_source_option(CLI::App& parser, SubscriberSource& source);
 // An option in seconds, whose default is the current value of `duration`.
 void add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
                          const std::string& description);

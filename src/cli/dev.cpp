@@ -44,8 +44,8 @@ class NodeProcesses {
     if (pid == 0) {
       ::prctl(PR_SET_PDEATHSIG, SIGKILL);
       pthread_sigmask(SIG_UNBLOCK, &stop_signals_, nullptr);
-      ::execl(program.c_str(), program.c_str(), node.role == Role::kReplica ? "replica" : "memory",
-              "--cluster", directory.c_str(), "--id", id.c_str(), nullptr);
+      ::execl(program.c_str(), program.c_str(), get_command_name(node.role), "--cluster",
+              directory.c_str(), "--id", id.c_str(), nullptr);
       ::_exit(127);
     }
     nodes_by_pid_[pid] = node;
@@ -69,16 +69,22 @@ class NodeProcesses {
 };
 
 Result<> require_loopback(const config::ClusterConfig& config) {
-  for (const Principal node : config.list_nodes()) {
+  for (const Principal node : config.list_servers()) {
     const std::string& host = config.get_node(node).host;
     if (host != "127.0.0.1" && host != "::1" && host != "localhost") {
       return make_error(ErrorCode::kInvalidArgument,
                         "dev listens on loopback only, but {} has the host {}; start the nodes "
-                        "with `fenceline memory` and `fenceline replica`",
+                        "with `fenceline memory`, `fenceline replica` and `fenceline mirror`",
                         to_string(node), host);
     }
   }
   return {};
+}
+
+bool is_cluster_ready(const ClusterStatus& status) {
+  return status.is_committing && std::ranges::all_of(status.mirrors, [](const NodeStatus& mirror) {
+           return mirror.metrics.has_value();
+         });
 }
 
 Result<> run_cluster(const InitOptions& options) {
@@ -91,7 +97,7 @@ Result<> run_cluster(const InitOptions& options) {
   FENCELINE_RETURN_IF_ERROR(require_loopback(reader->get_config()));
 
   NodeProcesses processes;
-  for (const Principal node : reader->get_config().list_nodes()) {
+  for (const Principal node : reader->get_config().list_servers()) {
     const Result<pid_t> pid = processes.start_node(options.directory, node);
     FENCELINE_RETURN_IF_ERROR(pid);
     write_output(fmt::format("{} pid {}\n", to_string(node), *pid));
@@ -104,7 +110,7 @@ Result<> run_cluster(const InitOptions& options) {
                           to_string(*node));
       }
       write_output(fmt::format("{} exited\n", to_string(*node)));
-    } else if (!is_ready && reader->read_status().is_committing) {
+    } else if (!is_ready && is_cluster_ready(reader->read_status())) {
       is_ready = true;
       write_output("The cluster is ready. Press Ctrl-C to stop it.\n");
     }

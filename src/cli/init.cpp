@@ -156,6 +156,11 @@ void add_init_options(CLI::App& parser, InitOptions& options) {
       ->default_str("disk");
   add_integer_option(parser, "--base-port", cluster.base_port, 1, UINT16_MAX,
                      fmt::format("First of {} ports", config::kPortRangeSize));
+  parser
+      .add_option("--zones", cluster.zones,
+                  "Comma-separated zones, over which the nodes of each kind are spread in turn")
+      ->delimiter(',')
+      ->default_str("");
   parser.parse_complete_callback([&cluster, byzantine_option] {
     if (byzantine_option->empty()) {
       cluster.max_byzantine_replicas =

@@ -41,9 +41,10 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   for (const auto register_command :
        {add_init_command, add_dev_command, add_memory_command, add_replica_command,
-        add_gateway_command, add_submit_command, add_tail_command, add_read_command,
-        add_status_command, add_keygen_command, add_admin_command, add_inspect_command,
-        add_verify_command, add_backup_command, add_restore_command, add_export_command}) {
+        add_mirror_command, add_gateway_command, add_submit_command, add_tail_command,
+        add_read_command, add_status_command, add_keygen_command, add_admin_command,
+        add_inspect_command, add_verify_command, add_backup_command, add_restore_command,
+        add_export_command}) {
     register_command(app);
   }
   CLI11_PARSE(app, argc, argv);

@@ -67,8 +67,10 @@ void append_message_member(std::string& line, uint32_t recipient_id, std::string
 void append_json_line(std::string& line, const DeliveredOrder& order,
                       std::string_view extra_members) {
   fmt::format_to(std::back_inserter(line),
-                 FMT_COMPILE(R"({{"slot": {}, "timestamp_ns": {}, "client": {}, "void": {}, )"),
-                 order.slot, order.timestamp_ns, order.client_id, order.is_void);
+                 FMT_COMPILE(R"({{"slot": {}, "timestamp_ns": {}, "client": {}, )"
+                             R"("order_number": {}, "void": {}, )"),
+                 order.slot, order.timestamp_ns, order.client_id, order.order_number,
+                 order.is_void);
   append_payload_member(line, order.payload);
   if (order.message) {
     append_message_member(line, order.message->recipient_id, order.message->payload);

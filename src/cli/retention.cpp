@@ -159,12 +159,16 @@ uint32_t make_confirmation_number(uint32_t last_number) {
 
 }  // namespace
 
-void add_retention_options(CLI::App& parser, RetentionOptions& options) {
+void add_retention_limit_options(CLI::App& parser, memory::RetentionRule& rule) {
   // The transform that is added last runs first.
-  parser.add_option("--max-bytes", options.rule.max_bytes, "History per node, such as 500GB")
+  parser.add_option("--max-bytes", rule.max_bytes, "History per node, such as 500GB")
       ->transform(CLI::AsSizeValue(true))
       ->transform(require_decimal_size);
-  add_duration_option(parser, "--max-age", options.rule.max_age, "Age of the oldest history");
+  add_duration_option(parser, "--max-age", rule.max_age, "Age of the oldest history");
+}
+
+void add_retention_options(CLI::App& parser, RetentionOptions& options) {
+  add_retention_limit_options(parser, options.rule);
   parser.add_flag("--force", options.is_forced,
                   "Accept a very small limit, or one that removes most of the history");
 }

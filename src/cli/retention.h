@@ -11,6 +11,8 @@ struct RetentionOptions {
   bool is_forced = false;
 };
 
+// --max-bytes and --max-age.
+void add_retention_limit_options(CLI::App& parser, memory::RetentionRule& rule);
 void add_retention_options(CLI::App& parser, RetentionOptions& options);
 // Prints what the rule removes. Unless forced, it refuses a rule that looks like a typing mistake.
 [[nodiscard]] Result<> set_retention(OperatorClient& client, const RetentionOptions& options);

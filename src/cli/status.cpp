@@ -4,6 +4,7 @@
 #include <thread>
 
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_status.h"
@@ -55,23 +56,35 @@ std::string get_node_version(const Metrics& metrics) {
              : absl::CHexEscape(sample->label.value.substr(0, kMaxVersionLength));
 }
 
+double get_lag_seconds(const Metrics& metrics) {
+  return metrics.get_value("lag_microseconds") / 1e6;
+}
+
 Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus& node) {
   Json json = {{"id", node.node.index},
                {"address", to_string(config.get_node(node.node).get_address())},
                {"state", node.get_state()}};
+  if (const std::string& zone = config.get_node(node.node).zone; !zone.empty()) {
+    json["zone"] = zone;
+  }
   if (!node.metrics) {
     json["error"] = node.metrics.error().message;
     return json;
   }
-  json["committing"] = node.is_committing();
+  if (node.node.role == Role::kMirror) {
+    json["lag_seconds"] = get_lag_seconds(*node.metrics);
+    json["first_slot"] = node.metrics->get_value("retention_slot") + 1;
+  } else {
+    json["committing"] = node.is_committing();
+  }
   json["version"] = get_node_version(*node.metrics);
-  if (node.node.role == Role::kMemoryNode) {
+  if (node.node.role != Role::kReplica) {
     json["disk_space_low"] =
         monitoring::assess_node_health(node.node.role, *node.metrics).is_disk_space_low;
   }
   for (const char* name : {"term", "round", "last_slot", "lag_batches", "trim_slot", "disk_bytes",
                            "disk_available_bytes", "disk_capacity_bytes", "mirror_remaining_bytes",
-                           "fenced_writes_total"}) {
+                           "fenced_writes_total", "consumers"}) {
     if (node.metrics->contains(name)) {
       json[name] = node.metrics->get_value(name);
     }
@@ -104,6 +117,13 @@ std::string format_json(const config::ClusterConfig& config, const StatusReport&
     json[node.node.role == Role::kReplica ? "replicas" : "memory_nodes"].push_back(
         convert_node_to_json(config, node));
   }
+  json["mirrors"] = Json::array();
+  for (const NodeStatus& mirror : status.mirrors) {
+    json["mirrors"].push_back(convert_node_to_json(config, mirror));
+  }
+  json["survives_zone_loss"] =
+      status.critical_zones ? Json(status.critical_zones->empty()) : Json();
+  json["critical_zones"] = status.critical_zones ? Json(*status.critical_zones) : Json();
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
@@ -133,8 +153,13 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
   std::string text =
       fmt::format("{} MiB on disk, {} MiB free, checkpoint at slot {}", disk_bytes / kMiB,
                   metrics.get_value("disk_available_bytes") / kMiB, metrics.get_value("trim_slot"));
+  if (node.node.role == Role::kMirror) {
+    text =
+        fmt::format("lag {:.3f} s, {} consumers, from slot {}, {}", get_lag_seconds(metrics),
+                    metrics.get_value("consumers"), metrics.get_value("retention_slot") + 1, text);
+  }
   if (const uint64_t remaining_bytes = metrics.get_value("mirror_remaining_bytes")) {
-    text += fmt::format(", {} MiB to mirror ({}% done)", remaining_bytes / kMiB,
+    text += fmt::format(", {} MiB to copy ({}% done)", remaining_bytes / kMiB,
                         100 * disk_bytes / (disk_bytes + remaining_bytes));
   }
   if (monitoring::assess_node_health(node.node.role, metrics).is_disk_space_low) {
@@ -167,13 +192,23 @@ std::string format_table(const config::ClusterConfig& config, const StatusReport
   if (status.log_format != 0) {
     text += fmt::format("Active format {}\n", status.log_format);
   }
-  text += fmt::format("Further failures tolerated: {} of the replicas, {} of the memory nodes\n\n",
+  text += fmt::format("Further failures tolerated: {} of the replicas, {} of the memory nodes\n",
                       status.tolerable_replica_failures, status.tolerable_memory_node_failures);
-  for (const NodeStatus& node : status.nodes) {
+  if (status.critical_zones) {
+    text += status.critical_zones->empty()
+                ? "Trading survives the loss of any one zone\n"
+                : fmt::format("Trading DOES NOT SURVIVE the loss of zone {}\n",
+                              fmt::join(*status.critical_zones, " or "));
+  }
+  text += '\n';
+  std::vector<NodeStatus> servers = status.nodes;
+  std::ranges::copy(status.mirrors, std::back_inserter(servers));
+  for (const NodeStatus& node : servers) {
+    const bool is_stalled =
+        node.metrics && node.node.role != Role::kMirror && !node.is_committing();
     text += fmt::format("{:<10} {:<21} {:<12} {}{}{}\n", to_string(node.node),
                         to_string(config.get_node(node.node).get_address()), node.get_state(),
-                        node.metrics && !node.is_committing() ? "NOT COMMITTING, " : "",
-                        describe_node(node, status.last_slot),
+                        is_stalled ? "NOT COMMITTING, " : "", describe_node(node, status.last_slot),
                         node.metrics ? ", version " + get_node_version(*node.metrics) : "");
   }
   return text;

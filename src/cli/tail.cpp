@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "base/ids.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/timeout_error.h"
@@ -11,10 +12,15 @@ namespace fenceline::cli {
 namespace {
 
 constexpr std::chrono::seconds kPositionInterval(1);
+constexpr uint64_t kLatestSlot = INT64_MAX;
 
 struct TailOptions {
   std::filesystem::path directory;
+  // kLatestSlot for `--from latest`.
   uint64_t from_slot = 1;
+  uint64_t to_slot = UINT64_MAX;
+  SubscriberSource source = SubscriberSource::kMemoryNodes;
+  std::optional<uint32_t> preferred_mirror_id;
   uint64_t generation = kUnknownGeneration;
   bool should_stop_at_end = false;
   bool is_json = false;
@@ -30,9 +36,12 @@ std::string format_generation_member(const Subscriber& subscriber) {
   return generation == 0 ? "" : fmt::format(R"(, "generation": {})", generation);
 }
 
-// Sets only the members that select the start of the stream.
+// Sets only the members that select the source and the start of the stream.
 Result<SubscriberOptions> parse_start(const TailOptions& options) {
-  SubscriberOptions start{.from_slot = options.from_slot, .generation = options.generation};
+  SubscriberOptions start{.from_slot = options.from_slot,
+                          .generation = options.generation,
+                          .source = options.source,
+                          .preferred_mirror_id = options.preferred_mirror_id};
   if (!options.position) {
     return start;
   }
@@ -60,13 +69,45 @@ void print_position(const Subscriber& subscriber, uint64_t last_event_batch, boo
   }
 }
 
+// Moves `start` behind every order that is acknowledged now.
+Result<> seek_to_end(Poller& poller, const Cluster& cluster, Duration timeout,
+                     SubscriberOptions& start) {
+  std::optional<Result<>> result;
+  SubscriberOptions options = start;
+  options.generation = kCurrentGeneration;
+  options.on_order = [](const DeliveredOrder& /*order*/) {};
+  options.on_error = [&](const Error& error) { result = tl::make_unexpected(error); };
+  Result<Subscriber> subscriber = Subscriber::connect(poller, cluster, options);
+  FENCELINE_RETURN_IF_ERROR(subscriber);
+  subscriber->catch_up([&](uint64_t last_slot) {
+    start.from_slot = last_slot + 1;
+    start.generation = subscriber->get_generation().value_or(kUnknownGeneration);
+    start.can_omit_leading_session_events = true;
+    result.emplace();
+  });
+  if (!poller.poll_until([&] { return result.has_value(); }, timeout)) {
+    return make_timeout_error("the end of the log was not confirmed", timeout,
+                              subscriber->get_connection_error());
+  }
+  return *result;
+}
+
 Result<> print_stream(const TailOptions& options) {
-  const Result<SubscriberOptions> start = parse_start(options);
+  Result<SubscriberOptions> start = parse_start(options);
   FENCELINE_RETURN_IF_ERROR(start);
   const Result<Cluster> cluster = Cluster::load(options.directory);
   FENCELINE_RETURN_IF_ERROR(cluster);
   Result<Poller> poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(poller);
+  if (options.from_slot == kLatestSlot) {
+    start->from_slot = UINT64_MAX;
+    FENCELINE_RETURN_IF_ERROR(seek_to_end(*poller, *cluster, options.timeout, *start));
+  }
+  if (options.to_slot < start->from_slot) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--to is {}, but the stream starts at slot {}; give a later slot",
+                      options.to_slot, start->from_slot);
+  }
 
   std::string line;
   Result<Subscriber> subscriber = tl::make_unexpected(Error{});
@@ -82,19 +123,17 @@ Result<> print_stream(const TailOptions& options) {
     print_record(event);
   };
   std::optional<Result<>> result;
-  subscriber = Subscriber::connect(
-      *poller, *cluster,
-      {.from_slot = start->from_slot,
-       .on_order =
-           [&](const DeliveredOrder& order) {
-             print_record(order, format_generation_member(*subscriber));
-           },
-       // With events and no --position, the slot before from_slot must be retained too.
-       .on_session_event = options.should_print_events ? print_event : nullptr,
-       .on_error = [&](const Error& error) { result = tl::make_unexpected(error); },
-       .generation = start->generation,
-       .delivered_batch_count = start->delivered_batch_count,
-       .last_event_batch = start->last_event_batch});
+  start->on_order = [&](const DeliveredOrder& order) {
+    print_record(order, format_generation_member(*subscriber));
+    if (order.slot == options.to_slot) {
+      subscriber->pause_delivery();
+      result.emplace();
+    }
+  };
+  // With events and no --position, the slot before from_slot must be retained too.
+  start->on_session_event = options.should_print_events ? print_event : nullptr;
+  start->on_error = [&](const Error& error) { result = tl::make_unexpected(error); };
+  subscriber = Subscriber::connect(*poller, *cluster, *start);
   FENCELINE_RETURN_IF_ERROR(subscriber);
   bool is_caught_up = false;
   subscriber->catch_up([&](uint64_t /*last_slot*/) {
@@ -132,8 +171,17 @@ Result<> print_stream(const TailOptions& options) {
 void add_tail_command(CLI::App& app) {
   auto [parser, options] = add_command(app, "tail", "Print the ordered stream", print_stream);
   add_cluster_option(parser, options.directory);
-  add_integer_option(parser, "--from", options.from_slot, 1, INT64_MAX, "First slot")
+  // The transform that is added last runs first.
+  add_integer_option(parser, "--from", options.from_slot, 1, INT64_MAX,
+                     "First slot, or `latest` for the next one")
+      ->transform([](const std::string& text) {
+        return text == "latest" ? std::to_string(kLatestSlot) : text;
+      })
       ->capture_default_str();
+  add_integer_option(parser, "--to", options.to_slot, 1, INT64_MAX, "Exit after this slot");
+  add_source_option(parser, options.source);
+  add_integer_option(parser, "--mirror", options.preferred_mirror_id, 0, kMaxMirrorCount - 1,
+                     "With --source mirrors, the one to try first");
   add_integer_option(parser, "--generation", options.generation, 0, INT64_MAX,
                      "History generation in which the slots before --from were read");
   parser.add_flag("--no-follow", options.should_stop_at_end,

@@ -5,6 +5,7 @@
 #include <map>
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include "base/error.h"
 #include "config/tuning_settings.h"
@@ -43,12 +44,12 @@ Result<> validate_tuning(const Tuning& tuning) {
   return {};
 }
 
+bool is_name_character(char character) {
+  return absl::ascii_isalnum(character) || character == '.' || character == '-' || character == '_';
+}
+
 bool is_valid_host(const std::string& host) {
   in6_addr ipv6_address{};
-  const auto is_name_character = [](char character) {
-    return absl::ascii_isalnum(character) || character == '.' || character == '-' ||
-           character == '_';
-  };
   return (absl::ascii_isalnum(host[0]) &&
           std::all_of(host.begin(), host.end(), is_name_character)) ||
          ::inet_pton(AF_INET6, host.c_str(), &ipv6_address) == 1;
@@ -56,13 +57,18 @@ bool is_valid_host(const std::string& host) {
 
 Result<> validate_addresses(const ClusterConfig& config) {
   std::map<std::string, Principal> owners;
-  for (const Principal principal : config.list_nodes()) {
+  for (const Principal principal : config.list_servers()) {
     const NodeConfig& node = config.get_node(principal);
     if (!is_valid_host(node.host)) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "the host of {} is \"{}\"; give a host name or an IP address, without a port",
           to_string(principal), node.host);
+    }
+    if (!std::ranges::all_of(node.zone, is_name_character)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the zone of {} is {:?}; use only letters, digits, '.', '-' and '_'",
+                        to_string(principal), node.zone);
     }
     for (const uint16_t port : {node.port, node.client_port, node.metrics_port}) {
       const auto [owner, is_new] =
@@ -80,7 +86,7 @@ Result<> validate_addresses(const ClusterConfig& config) {
 Result<> validate_distinct_keys(const ClusterConfig& config) {
   std::map<Principal, crypto::PublicKey> keys = {{kOperatorPrincipal, config.operator_key},
                                                  {kSubscriberPrincipal, config.stream_key}};
-  for (const Principal principal : config.list_nodes()) {
+  for (const Principal principal : config.list_servers()) {
     keys[principal] = config.get_node(principal).key;
   }
   for (uint32_t index = 0; index < config.initial_client_keys.size(); ++index) {
@@ -131,6 +137,20 @@ Result<> validate_memberships(const ClusterConfig& config) {
   return {};
 }
 
+Result<> validate_upstreams(const ClusterConfig& config) {
+  for (const auto& [id, mirror] : config.mirrors) {
+    for (const MirrorId upstream : mirror.upstream_ids) {
+      if (upstream >= id || !config.mirrors.contains(upstream)) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "mirror-{} cannot follow mirror-{}; name an existing mirror with a lower id", id.value,
+            upstream.value);
+      }
+    }
+  }
+  return {};
+}
+
 std::vector<crypto::PublicKey> list_keys(const std::vector<NodeConfig>& nodes) {
   std::vector<crypto::PublicKey> keys;
   std::ranges::transform(nodes, std::back_inserter(keys), &NodeConfig::key);
@@ -167,7 +187,31 @@ std::vector<Principal> ClusterConfig::list_nodes() const {
   return nodes;
 }
 
+std::vector<Principal> ClusterConfig::list_mirrors() const {
+  std::vector<Principal> principals;
+  principals.reserve(mirrors.size());
+  for (const auto& [id, mirror] : mirrors) {
+    principals.push_back(to_principal(id));
+  }
+  return principals;
+}
+
+std::vector<Principal> ClusterConfig::list_servers() const {
+  std::vector<Principal> servers = list_nodes();
+  std::ranges::copy(list_mirrors(), std::back_inserter(servers));
+  return servers;
+}
+
 Result<> ClusterConfig::validate_node(Principal node) const {
+  if (node.role == Role::kMirror) {
+    if (!mirrors.contains({node.index})) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is not in cluster.toml; add it with `fenceline admin add-mirror`, or "
+                        "copy the operator's cluster.toml",
+                        to_string(node));
+    }
+    return {};
+  }
   const uint32_t node_count =
       node.role == Role::kReplica ? get_replica_count() : get_memory_node_count();
   if (node.index >= node_count) {
@@ -185,7 +229,7 @@ std::optional<Principal> ClusterConfig::find_principal(const crypto::PublicKey& 
   if (key == stream_key) {
     return kSubscriberPrincipal;
   }
-  for (const Principal principal : list_nodes()) {
+  for (const Principal principal : list_servers()) {
     if (get_node(principal).key == key) {
       return principal;
     }
@@ -226,6 +270,7 @@ Result<> validate_config(const ClusterConfig& config) {
                                            config.initial_client_keys.size()));
   FENCELINE_RETURN_IF_ERROR(validate_memberships(config));
   FENCELINE_RETURN_IF_ERROR(validate_addresses(config));
+  FENCELINE_RETURN_IF_ERROR(validate_upstreams(config));
   FENCELINE_RETURN_IF_ERROR(validate_distinct_keys(config));
   return validate_tuning(config.tuning);
 }

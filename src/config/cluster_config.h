@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -45,6 +46,8 @@ struct NodeConfig {
   // They are not encoded, so a replacement resets them. See replica_moves.h.
   uint64_t move_count = 0;
   crypto::Signature move_signature{};
+  // The nodes of one zone can fail together. It is empty if unknown, and only `status` reads it.
+  std::string zone;
 
   friend bool operator==(const NodeConfig&, const NodeConfig&) = default;
 
@@ -53,6 +56,17 @@ struct NodeConfig {
   [[nodiscard]] wire::CertifiedKey get_certified_key() const {
     return {key, key_version, key_signature};
   }
+};
+
+// A mirror follows the decided log and serves it to subscribers. It is in no quorum.
+struct MirrorConfig {
+  NodeConfig node;
+  // The mirrors that it follows, in order of preference. Each has a lower identifier, so they form
+  // no cycle. If there is none, it follows the memory nodes.
+  std::vector<MirrorId> upstream_ids;
+  // The limits on its history; 0 is no limit. With neither, it keeps what the memory nodes keep.
+  uint64_t retention_max_bytes = 0;
+  Duration retention_max_age{};
 };
 
 // The [tuning] table. No value affects safety. Timeouts are lower bounds that adapt upwards.
@@ -109,6 +123,8 @@ struct ClusterConfig {
   // Indexed by node identifier. Replacing a node rewrites its element.
   std::vector<NodeConfig> replicas;
   std::vector<NodeConfig> memory_nodes;
+  // The files of other hosts can list fewer: a mirror proves its role by its key_signature.
+  std::map<MirrorId, MirrorConfig> mirrors;
   // The client registry at the start of the log, indexed by client identifier. It never changes:
   // additions and revocations are log entries.
   std::vector<crypto::PublicKey> initial_client_keys;
@@ -135,20 +151,25 @@ struct ClusterConfig {
   [[nodiscard]] Membership get_membership(uint64_t number) const;
   // Every replica, then every memory node.
   [[nodiscard]] std::vector<Principal> list_nodes() const;
+  [[nodiscard]] std::vector<Principal> list_mirrors() const;
+  // list_nodes(), then list_mirrors().
+  [[nodiscard]] std::vector<Principal> list_servers() const;
   [[nodiscard]] bool has_node(Principal node) const {
     return (node.role == Role::kReplica && node.index < replicas.size()) ||
            (node.role == Role::kMemoryNode && node.index < memory_nodes.size());
   }
-  // Fails unless `node` is in list_nodes().
+  // Fails unless `node` is in list_servers().
   [[nodiscard]] Result<> validate_node(Principal node) const;
-  // `node` must be in list_nodes().
+  // `node` must be in list_servers().
   [[nodiscard]] const NodeConfig& get_node(Principal node) const {
-    return (node.role == Role::kReplica ? replicas : memory_nodes).at(node.index);
+    return node.role == Role::kMirror
+               ? mirrors.at({node.index}).node
+               : (node.role == Role::kReplica ? replicas : memory_nodes).at(node.index);
   }
   [[nodiscard]] NodeConfig& get_node(Principal node) {
-    return (node.role == Role::kReplica ? replicas : memory_nodes).at(node.index);
+    return const_cast<NodeConfig&>(std::as_const(*this).get_node(node));
   }
-  // Finds the node, subscriber or operator that holds `key`. Clients are in the registry instead.
+  // Finds the server, subscriber or operator that holds `key`. Clients are in the registry.
   [[nodiscard]] std::optional<Principal> find_principal(const crypto::PublicKey& key) const;
 };
 

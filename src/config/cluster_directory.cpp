@@ -20,7 +20,11 @@ std::filesystem::path get_key_path(const std::filesystem::path& directory, Princ
 }
 
 std::filesystem::path get_data_directory(const std::filesystem::path& directory, MemoryNodeId id) {
-  return directory / "data" / to_string(to_principal(id));
+  return get_data_directory(directory, to_principal(id));
+}
+
+std::filesystem::path get_data_directory(const std::filesystem::path& directory, Principal server) {
+  return directory / "data" / to_string(server);
 }
 
 std::filesystem::path get_runtime_directory(const ClusterConfig& config, MemoryNodeId id) {

@@ -4,6 +4,7 @@
 //   keys/<principal>.key   private keys, readable by their owner only
 //   keys/client-<id>.pub   the public key of a client that created its own
 //   data/memory-<id>/      a memory node's segment files
+//   data/mirror-<id>/      a mirror's
 //   generations/           written by clients and subscribers; see latest_generation.h
 //   replaced-keys/         written by clients; see replaced_keys.h
 #pragma once
@@ -20,6 +21,8 @@ namespace fenceline::config {
                                                  Principal principal);
 [[nodiscard]] std::filesystem::path get_data_directory(const std::filesystem::path& directory,
                                                        MemoryNodeId id);
+[[nodiscard]] std::filesystem::path get_data_directory(const std::filesystem::path& directory,
+                                                       Principal server);
 // <runtime_directory>/fenceline-<cluster id>-memory-<id>. From membership 1 on,
 // membership-<number> precedes memory-<id>, so that two sites can share a machine.
 [[nodiscard]] std::filesystem::path get_runtime_directory(const ClusterConfig& config,

@@ -1,5 +1,7 @@
 #include "config/cluster_file.h"
 
+#include <fmt/format.h>
+
 #include "base/error.h"
 #include "config/config_signatures.h"
 #include "config/toml_reader.h"
@@ -10,8 +12,8 @@ namespace fenceline::config {
 namespace {
 
 constexpr uint64_t kFormatVersion = 3;
-// A file without former memberships needs nothing newer.
-constexpr uint64_t kSingleMembershipFormatVersion = 2;
+// A file without former memberships, mirrors and zones needs nothing newer.
+constexpr uint64_t kBasicFormatVersion = 2;
 
 std::vector<crypto::PublicKey> read_keys(const TomlValue& array) {
   std::vector<crypto::PublicKey> keys;
@@ -32,34 +34,73 @@ std::vector<Membership> read_memberships(const TomlValue& array) {
   return memberships;
 }
 
+// Reads the keys that the tables of all servers have. `table` may also have `other_keys`.
+NodeConfig read_node(const TomlValue& table, std::vector<std::string_view> other_keys) {
+  other_keys.insert(other_keys.end(), {"id", "host", "zone", "port", "metrics_port", "key",
+                                       "key_version", "key_signature"});
+  table.expect_keys(other_keys);
+  NodeConfig node;
+  node.host = table["host"].get_string();
+  node.zone = table.contains("zone") ? table["zone"].get_string() : "";
+  node.port = table["port"].get_integer(1, UINT16_MAX);
+  node.metrics_port = table["metrics_port"].get_integer(1, UINT16_MAX);
+  table["key"].get_hex(node.key);
+  node.key_version = table["key_version"].get_integer(0, UINT32_MAX);
+  table["key_signature"].get_hex(node.key_signature);
+  return node;
+}
+
+NodeConfig read_replica(const TomlValue& table) {
+  NodeConfig node = read_node(table, {"client_port", "move_count", "move_signature"});
+  if (table.contains("move_count")) {
+    node.move_count = table["move_count"].get_integer(1, UINT32_MAX);
+    table["move_signature"].get_hex(node.move_signature);
+  }
+  node.client_port = table["client_port"].get_integer(1, UINT16_MAX);
+  return node;
+}
+
 std::vector<NodeConfig> read_nodes(const TomlValue& array, Role role) {
   std::vector<NodeConfig> nodes;
   for (const TomlValue& table : array.get_elements()) {
-    NodeConfig node;
-    if (role == Role::kReplica) {
-      table.expect_keys({"id", "host", "port", "client_port", "metrics_port", "key", "key_version",
-                         "key_signature", "move_count", "move_signature"});
-      if (table.contains("move_count")) {
-        node.move_count = table["move_count"].get_integer(1, UINT32_MAX);
-        table["move_signature"].get_hex(node.move_signature);
-      }
-      node.client_port = table["client_port"].get_integer(1, UINT16_MAX);
-    } else {
-      table.expect_keys(
-          {"id", "host", "port", "metrics_port", "key", "key_version", "key_signature"});
+    const size_t id = nodes.size();
+    nodes.push_back(role == Role::kReplica ? read_replica(table) : read_node(table, {}));
+    if (table["id"].get_integer(0, kMaxNodeCount - 1) != id) {
+      table["id"].report_error(fmt::format("must be {}; list nodes in id order", id));
     }
-    if (table["id"].get_integer(0, kMaxNodeCount - 1) != nodes.size()) {
-      table["id"].report_error(fmt::format("must be {}; list nodes in id order", nodes.size()));
-    }
-    node.host = table["host"].get_string();
-    node.port = table["port"].get_integer(1, UINT16_MAX);
-    node.metrics_port = table["metrics_port"].get_integer(1, UINT16_MAX);
-    table["key"].get_hex(node.key);
-    node.key_version = table["key_version"].get_integer(0, UINT32_MAX);
-    table["key_signature"].get_hex(node.key_signature);
-    nodes.push_back(node);
   }
   return nodes;
+}
+
+MirrorId read_mirror_id(const TomlValue& value) {
+  return {static_cast<uint32_t>(value.get_integer(0, kMaxMirrorCount - 1))};
+}
+
+MirrorConfig read_mirror(const TomlValue& table) {
+  MirrorConfig mirror{
+      read_node(table, {"upstreams", "retention_max_bytes", "retention_max_age_seconds"})};
+  if (table.contains("upstreams")) {
+    std::ranges::transform(table["upstreams"].get_elements(),
+                           std::back_inserter(mirror.upstream_ids), read_mirror_id);
+  }
+  if (table.contains("retention_max_bytes")) {
+    mirror.retention_max_bytes = table["retention_max_bytes"].get_integer(0, INT64_MAX);
+  }
+  if (table.contains("retention_max_age_seconds")) {
+    mirror.retention_max_age =
+        std::chrono::seconds(table["retention_max_age_seconds"].get_integer(0, UINT32_MAX));
+  }
+  return mirror;
+}
+
+std::map<MirrorId, MirrorConfig> read_mirrors(const TomlValue& array) {
+  std::map<MirrorId, MirrorConfig> mirrors;
+  for (const TomlValue& table : array.get_elements()) {
+    if (!mirrors.emplace(read_mirror_id(table["id"]), read_mirror(table)).second) {
+      table["id"].report_error("is that of an earlier mirror; give each mirror its own id");
+    }
+  }
+  return mirrors;
 }
 
 Tuning read_tuning(const TomlValue& table) {
@@ -92,7 +133,8 @@ ClusterConfig read_config(const TomlValue& root) {
   }
   root.expect_keys({"format_version", "cluster_id", "max_byzantine_replicas", "durability",
                     "runtime_directory", "operator_key", "stream_key", "signature", "tuning",
-                    "replicas", "memory_nodes", "former_memberships", "initial_clients"});
+                    "replicas", "memory_nodes", "mirrors", "former_memberships",
+                    "initial_clients"});
   ClusterConfig config;
   root["cluster_id"].get_hex(config.id);
   config.max_byzantine_replicas = root["max_byzantine_replicas"].get_integer(0, kMaxNodeCount / 2);
@@ -106,6 +148,9 @@ ClusterConfig read_config(const TomlValue& root) {
   }
   config.replicas = read_nodes(root["replicas"], Role::kReplica);
   config.memory_nodes = read_nodes(root["memory_nodes"], Role::kMemoryNode);
+  if (root.contains("mirrors")) {
+    config.mirrors = read_mirrors(root["mirrors"]);
+  }
   if (root.contains("former_memberships")) {
     config.former_memberships = read_memberships(root["former_memberships"]);
   }
@@ -122,25 +167,48 @@ std::string format_keys(std::string_view name, const std::vector<crypto::PublicK
   return text + "]\n";
 }
 
+std::string format_node(std::string_view table_name, size_t id, const NodeConfig& node) {
+  std::string text =
+      fmt::format("\n[[{}]]\nid = {}\nhost = {}\n", table_name, id, quote_toml_string(node.host));
+  if (!node.zone.empty()) {
+    text += fmt::format("zone = {}\n", quote_toml_string(node.zone));
+  }
+  text += fmt::format("port = {}\n", node.port);
+  if (node.client_port != 0) {
+    text += fmt::format("client_port = {}\n", node.client_port);
+  }
+  text += fmt::format("metrics_port = {}\nkey = \"{}\"\nkey_version = {}\nkey_signature = \"{}\"\n",
+                      node.metrics_port, crypto::encode_hex(node.key), node.key_version,
+                      crypto::encode_hex(node.key_signature));
+  if (node.move_count > 0) {
+    text += fmt::format("move_count = {}\nmove_signature = \"{}\"\n", node.move_count,
+                        crypto::encode_hex(node.move_signature));
+  }
+  return text;
+}
+
 std::string format_nodes(std::string_view table_name, const std::vector<NodeConfig>& nodes) {
   std::string text;
   for (size_t id = 0; id < nodes.size(); ++id) {
-    const NodeConfig& node = nodes[id];
-    text += fmt::format("\n[[{}]]\nid = {}\nhost = {}\nport = {}\n", table_name, id,
-                        quote_toml_string(node.host), node.port);
-    if (node.client_port != 0) {
-      text += fmt::format("client_port = {}\n", node.client_port);
-    }
-    text +=
-        fmt::format("metrics_port = {}\nkey = \"{}\"\nkey_version = {}\nkey_signature = \"{}\"\n",
-                    node.metrics_port, crypto::encode_hex(node.key), node.key_version,
-                    crypto::encode_hex(node.key_signature));
-    if (node.move_count > 0) {
-      text += fmt::format("move_count = {}\nmove_signature = \"{}\"\n", node.move_count,
-                          crypto::encode_hex(node.move_signature));
-    }
+    text += format_node(table_name, id, nodes[id]);
   }
   return text;
+}
+
+std::string format_mirror(MirrorId id, const MirrorConfig& mirror) {
+  std::vector<uint32_t> upstream_ids;
+  std::ranges::transform(mirror.upstream_ids, std::back_inserter(upstream_ids), &MirrorId::value);
+  return format_node("mirrors", id.value, mirror.node) +
+         fmt::format("upstreams = [{}]\nretention_max_bytes = {}\nretention_max_age_seconds = {}\n",
+                     fmt::join(upstream_ids, ", "), mirror.retention_max_bytes,
+                     mirror.retention_max_age / std::chrono::seconds(1));
+}
+
+uint64_t choose_format_version(const ClusterConfig& config) {
+  const auto has_zone = [&](Principal node) { return !config.get_node(node).zone.empty(); };
+  const bool needs_newest = !config.former_memberships.empty() || !config.mirrors.empty() ||
+                            std::ranges::any_of(config.list_nodes(), has_zone);
+  return needs_newest ? kFormatVersion : kBasicFormatVersion;
 }
 
 }  // namespace
@@ -174,8 +242,7 @@ signature = "{}"
 
 [tuning]
 )",
-      config.former_memberships.empty() ? kSingleMembershipFormatVersion : kFormatVersion,
-      crypto::encode_hex(config.id), config.max_byzantine_replicas,
+      choose_format_version(config), crypto::encode_hex(config.id), config.max_byzantine_replicas,
       get_durability_name(config.durability), quote_toml_string(config.runtime_directory),
       crypto::encode_hex(config.operator_key), crypto::encode_hex(config.stream_key),
       crypto::encode_hex(config.signature));
@@ -186,6 +253,9 @@ signature = "{}"
   }
   text += format_nodes("replicas", config.replicas);
   text += format_nodes("memory_nodes", config.memory_nodes);
+  for (const auto& [id, mirror] : config.mirrors) {
+    text += format_mirror(id, mirror);
+  }
   for (const Membership& former : config.former_memberships) {
     text +=
         fmt::format("\n[[former_memberships]]\nmax_byzantine_replicas = {}\n{}{}",

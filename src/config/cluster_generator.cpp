@@ -15,6 +15,8 @@ constexpr uint16_t kClientPortOffset = 10;
 constexpr uint16_t kMemoryPortOffset = 20;
 constexpr uint16_t kReplicaMetricsPortOffset = 30;
 constexpr uint16_t kMemoryMetricsPortOffset = 40;
+constexpr uint16_t kMirrorPortOffset = 70;
+constexpr uint16_t kMirrorMetricsPortOffset = kMirrorPortOffset + kMaxMirrorCount;
 
 Result<> validate_hosts(std::string_view kind, const std::vector<std::string>& hosts,
                         uint32_t node_count) {
@@ -76,9 +78,25 @@ void generate_nodes(const ClusterOptions& options, const crypto::Secret& seed,
          .key = generate_key({Role::kMemoryNode, index}, seed, cluster),
          .key_version = key_version});
   }
+  if (!options.zones.empty()) {
+    for (const Principal node : config.list_nodes()) {
+      config.get_node(node).zone = options.zones[node.index % options.zones.size()];
+    }
+  }
 }
 
 }  // namespace
+
+MirrorConfig make_default_mirror(const ClusterConfig& config, MirrorId id,
+                                 const std::string& host) {
+  const auto get_port = [&](uint16_t offset) {
+    return static_cast<uint16_t>(config.memory_nodes.front().port - kMemoryPortOffset + offset +
+                                 id.value);
+  };
+  return {{.host = host,
+           .port = get_port(kMirrorPortOffset),
+           .metrics_port = get_port(kMirrorMetricsPortOffset)}};
+}
 
 Result<GeneratedCluster> generate_cluster(const ClusterOptions& options,
                                           const crypto::Secret& seed) {
@@ -92,6 +110,11 @@ Result<GeneratedCluster> generate_cluster(const ClusterOptions& options,
   generate_nodes(options, seed, cluster);
   for (uint32_t index = 0; index < options.client_count; ++index) {
     config.initial_client_keys.push_back(generate_key({Role::kClient, index}, seed, cluster));
+  }
+  for (MirrorId id; id.value < options.mirror_count; ++id.value) {
+    config.mirrors[id] = make_default_mirror(config, id, "127.0.0.1");
+    install_mirror_key(config.id, generate_key(to_principal(id), seed, cluster),
+                       cluster.keys.at(kOperatorPrincipal), config.mirrors[id]);
   }
   FENCELINE_RETURN_IF_ERROR(validate_config(config));
   sign_config(config, cluster.keys.at(kOperatorPrincipal));

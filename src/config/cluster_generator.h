@@ -9,7 +9,7 @@
 
 namespace fenceline::config {
 
-// A cluster's ports lie in [base_port, base_port + kPortRangeSize).
+// The ports of a cluster's nodes lie in [base_port, base_port + kPortRangeSize).
 inline constexpr uint16_t kPortRangeSize = 50;
 
 struct ClusterOptions {
@@ -23,6 +23,10 @@ struct ClusterOptions {
   std::vector<std::string> replica_hosts = {"127.0.0.1"};
   std::vector<std::string> memory_hosts = {"127.0.0.1"};
   Tuning tuning;
+  // Node i of each kind is in zone i modulo their number.
+  std::vector<std::string> zones;
+  // Mirrors on loopback, from identifier 0.
+  uint32_t mirror_count = 0;
 };
 
 struct GeneratedCluster {
@@ -33,6 +37,11 @@ struct GeneratedCluster {
 // The cluster identifier and all keys derive from `seed`, so a simulation can repeat them.
 [[nodiscard]] Result<GeneratedCluster> generate_cluster(const ClusterOptions& options,
                                                         const crypto::Secret& seed);
+
+// Mirror `id` of `config` on `host`, with the default ports and without a key. Those ports are
+// within 100 of the base port.
+[[nodiscard]] MirrorConfig make_default_mirror(const ClusterConfig& config, MirrorId id,
+                                               const std::string& host);
 
 // The cluster of `predecessor` with its next membership, whose nodes `options` describes. The
 // result holds only their keys, which derive from `seed`; ClusterOptions::client_count has no

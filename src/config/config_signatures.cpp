@@ -111,7 +111,31 @@ Result<> verify_config_signatures(const ClusterConfig& config) {
                         to_string(node), node.index);
     }
   }
+  for (const auto& [id, mirror] : config.mirrors) {
+    if (!identify_mirror(config, mirror.node.get_certified_key())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the key_signature of mirror-{} does not match, so its key or key_version "
+                        "was edited; copy the operator's cluster.toml",
+                        id.value);
+    }
+  }
   return {};
+}
+
+void install_mirror_key(const ClusterId& cluster_id, const crypto::PublicKey& key,
+                        const crypto::PrivateKey& operator_key, MirrorConfig& mirror) {
+  if (std::exchange(mirror.node.key, key) != key) {
+    // A handshake presents the signature only from version 1 on.
+    ++mirror.node.key_version;
+  }
+  sign_node_key(cluster_id, kUnlistedMirrorPrincipal, mirror.node, operator_key);
+}
+
+std::optional<Principal> identify_mirror(const ClusterConfig& config,
+                                         const wire::CertifiedKey& key) {
+  return is_authentic_key(config, kUnlistedMirrorPrincipal, key)
+             ? std::optional(kUnlistedMirrorPrincipal)
+             : std::nullopt;
 }
 
 ReplaceNode make_replacement(const ClusterConfig& config, Principal node,

@@ -34,6 +34,26 @@ NodeSet select_checkpoint_sources(const RemoteMemory& memory, uint64_t seek_key,
 
 }  // namespace
 
+std::optional<RestorePoint> decode_restore_point(const memory::CheckpointReply& reply) {
+  const memory::Checkpoint& checkpoint = reply.certified->checkpoint;
+  const auto state = decode_checkpoint_state(reply.state);
+  if (!state || crypto::compute_digest(reply.state) != checkpoint.state_digest) {
+    return std::nullopt;
+  }
+  return RestorePoint{checkpoint, *state};
+}
+
+std::optional<memory::CheckpointRequest> make_start_request(
+    uint64_t seek_key, std::optional<uint64_t> max_batch_count) {
+  if (max_batch_count.value_or(seek_key) == 0) {
+    return std::nullopt;
+  }
+  return memory::CheckpointRequest{.selector = max_batch_count
+                                                   ? memory::CheckpointSelector::kBatchCountAtMost
+                                                   : memory::CheckpointSelector::kSeekKeyAtMost,
+                                   .value = max_batch_count.value_or(seek_key - 1)};
+}
+
 std::optional<RestorePoint> HistoryReader::verify_reply(const memory::CheckpointReply& reply) {
   answered_nodes_.set(checkpoint_channel_.get_node().value);
   if (reply.status != memory::ReadStatus::kOk) {
@@ -52,12 +72,7 @@ std::optional<RestorePoint> HistoryReader::verify_reply(const memory::Checkpoint
       nodes_without_signatures.count() >= memory_.get_config().get_quorums().memory_majority ||
       (generation != nullptr &&
        memory_.get_membership().verify_checkpoint(*reply.certified, *generation));
-  const memory::Checkpoint& checkpoint = reply.certified->checkpoint;
-  const auto state = decode_checkpoint_state(reply.state);
-  if (!is_trusted || !state || crypto::compute_digest(reply.state) != checkpoint.state_digest) {
-    return std::nullopt;
-  }
-  return RestorePoint{checkpoint, *state};
+  return is_trusted ? decode_restore_point(reply) : std::nullopt;
 }
 
 std::optional<RestorePoint> HistoryReader::read_checkpoint(
@@ -67,10 +82,7 @@ std::optional<RestorePoint> HistoryReader::read_checkpoint(
       checkpoint_source_ = point->checkpoint.prefix.length > 0
                                ? std::optional(checkpoint_channel_.get_node())
                                : std::nullopt;
-      checkpoint_channel_.finish_read();
-      has_requested_checkpoint_ = false;
-      answered_nodes_.reset();
-      out_of_retention_nodes_.reset();
+      finish_checkpoint_read();
       return point;
     }
     fail_read(checkpoint_channel_, reply->status);
@@ -84,16 +96,51 @@ std::optional<RestorePoint> HistoryReader::read_checkpoint(
       has_requested_checkpoint_
           ? select_checkpoint_sources(memory_, seek_key, max_batch_count, majority)
           : select_checkpoint_sources(memory_, UINT64_MAX, std::nullopt, 1);
-  if (sources.none() || max_batch_count.value_or(seek_key) == 0) {
+  const auto request = make_start_request(seek_key, max_batch_count);
+  if (sources.none() || !request) {
     return RestorePoint{};
   }
-  const auto selector = max_batch_count ? memory::CheckpointSelector::kBatchCountAtMost
-                                        : memory::CheckpointSelector::kSeekKeyAtMost;
-  checkpoint_channel_.send_request(
-      sources, memory::CheckpointRequest{.selector = selector,
-                                         .value = max_batch_count.value_or(seek_key - 1)});
+  checkpoint_channel_.send_request(sources, *request);
   has_requested_checkpoint_ = true;
   return std::nullopt;
+}
+
+std::optional<memory::CheckpointReply> HistoryReader::read_next_checkpoint(
+    uint64_t min_batch_count) {
+  if (auto reply = checkpoint_channel_.take_reply<memory::CheckpointReply>()) {
+    if (verify_reply(*reply) && reply->certified) {
+      finish_checkpoint_read();
+      return reply;
+    }
+    if (reply->certified && reply->status != memory::ReadStatus::kOk &&
+        answered_nodes_.count() >= memory_.get_config().get_quorums().memory_majority) {
+      skipped_batch_count_ = reply->certified->checkpoint.batch_count;
+      finish_checkpoint_read();
+    } else {
+      checkpoint_channel_.fail_read();
+    }
+  }
+  min_batch_count = std::max(min_batch_count, skipped_batch_count_ + 1);
+  const NodeSet sources = select_checkpointed_nodes(memory_, min_batch_count);
+  if (checkpoint_channel_.poll_idle() && sources.any()) {
+    // A node with gaps offers a later checkpoint than the others.
+    const NodeSet healthy_sources = sources & memory_.select_nodes([](const NodeView& node) {
+      return node.get_table().health.is_healthy;
+    });
+    checkpoint_channel_.send_request(
+        has_requested_checkpoint_ || healthy_sources.none() ? sources : healthy_sources,
+        memory::CheckpointRequest{.selector = memory::CheckpointSelector::kBatchCountAtLeast,
+                                  .value = min_batch_count});
+    has_requested_checkpoint_ = true;
+  }
+  return std::nullopt;
+}
+
+void HistoryReader::finish_checkpoint_read() {
+  checkpoint_channel_.finish_read();
+  has_requested_checkpoint_ = false;
+  answered_nodes_.reset();
+  out_of_retention_nodes_.reset();
 }
 
 std::optional<ByteView> HistoryReader::read_batch(uint64_t batch_count) {

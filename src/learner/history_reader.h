@@ -17,6 +17,13 @@ struct RestorePoint {
   CheckpointState state;
 };
 
+// Returns nullopt unless the state in `reply`, which has a checkpoint, matches its digest.
+[[nodiscard]] std::optional<RestorePoint> decode_restore_point(
+    const memory::CheckpointReply& reply);
+// The request for the result of HistoryReader::read_checkpoint; nullopt for the start of the log.
+[[nodiscard]] std::optional<memory::CheckpointRequest> make_start_request(
+    uint64_t seek_key, std::optional<uint64_t> max_batch_count);
+
 class HistoryReader {
  public:
   explicit HistoryReader(RemoteMemory& memory)
@@ -29,6 +36,10 @@ class HistoryReader {
   // newest that covers at most that many batches.
   [[nodiscard]] std::optional<RestorePoint> read_checkpoint(
       uint64_t seek_key, std::optional<uint64_t> max_batch_count = std::nullopt);
+  // The oldest readable checkpoint that covers at least `min_batch_count` batches, once there is
+  // one. A reader calls either this method or the one above.
+  [[nodiscard]] std::optional<memory::CheckpointReply> read_next_checkpoint(
+      uint64_t min_batch_count);
   // The register of the batch that follows `batch_count` others.
   [[nodiscard]] std::optional<ByteView> read_batch(uint64_t batch_count);
 
@@ -40,6 +51,7 @@ class HistoryReader {
 
  private:
   [[nodiscard]] std::optional<RestorePoint> verify_reply(const memory::CheckpointReply& reply);
+  void finish_checkpoint_read();
   void take_batch_replies();
   void fail_read(ReadChannel& channel, memory::ReadStatus status);
 
@@ -49,6 +61,8 @@ class HistoryReader {
   bool has_requested_checkpoint_ = false;
   // The nodes that have answered that read.
   NodeSet answered_nodes_;
+  // Of the last checkpoint that a majority could not read.
+  uint64_t skipped_batch_count_ = 0;
   ReadChannel batch_channel_;
   // Indexed by the count of preceding batches.
   RegisterQueue batches_;

@@ -7,12 +7,25 @@
 #include "base/check.h"
 
 namespace fenceline::learner {
-namespace {
 
-// Charged against LearnerOptions::max_bytes_per_poll, so that it also bounds a run of tiny batches.
-constexpr size_t kBatchOverheadBytes = 128;
+DecidedBatch decode_decided_batch(uint64_t number, ByteView value, uint64_t& term,
+                                  wire::CausalPath path, const RegisterQueue* buffered_batches) {
+  const BatchRegister batch = decode_batch_register(value);
+  term = std::max(term, batch.term);
+  return {number, term, batch.payload, path, buffered_batches, value};
+}
 
-}  // namespace
+Error make_retention_error(const LearnerOptions& options, std::optional<uint64_t> delivered_count) {
+  const std::optional<uint64_t> batch_count =
+      delivered_count ? delivered_count : options.max_start_batch_count;
+  const std::string missing = batch_count ? fmt::format("batch {}", *batch_count + 1)
+                                          : fmt::format("slot {}", options.start_before_seek_key);
+  return {ErrorCode::kOutOfRetention,
+          fmt::format(
+              "a loss or the retention rule removed the history at {}; start from a later slot, or "
+              "restore a backup",
+              missing)};
+}
 
 Learner::Learner(MemoryClient& memory, LearnerListener& listener, const LearnerOptions& options,
                  Checkpointer* checkpointer)
@@ -154,27 +167,17 @@ bool Learner::is_far_behind() const {
 
 void Learner::deliver_batch(const NextBatch& next) {
   FENCELINE_CHECK(delivered_count_ < memory_.get_decision().position.batch_count);
-  const BatchRegister batch = decode_batch_register(next.value);
-  term_ = std::max(term_, batch.term);
-  ++delivered_count_;
-  listener_.on_batch({delivered_count_, term_, batch.payload, next.path, next.buffered_batches});
+  listener_.on_batch(decode_decided_batch(++delivered_count_, next.value, term_, next.path,
+                                          next.buffered_batches));
   if (checkpointer_ != nullptr) {
     checkpointer_->on_batch(next.value, term_);
   }
 }
 
 void Learner::fail_out_of_retention() {
-  const std::optional<uint64_t> batch_count =
-      state_ == State::kStarting ? options_.max_start_batch_count : delivered_count_;
-  const std::string missing = batch_count ? fmt::format("batch {}", *batch_count + 1)
-                                          : fmt::format("slot {}", options_.start_before_seek_key);
-  state_ = State::kFailed;
+  const bool is_starting = std::exchange(state_, State::kFailed) == State::kStarting;
   listener_.on_learner_error(
-      {ErrorCode::kOutOfRetention,
-       fmt::format(
-           "a loss or the retention rule removed the history at {}; start from a later slot, or "
-           "restore a backup",
-           missing)});
+      make_retention_error(options_, is_starting ? std::nullopt : std::optional(delivered_count_)));
 }
 
 }  // namespace fenceline::learner

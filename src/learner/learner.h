@@ -28,6 +28,17 @@ struct LearnerOptions {
   size_t max_bytes_per_poll = kMiB;
 };
 
+// Charged against LearnerOptions::max_bytes_per_poll, so that it also bounds a run of tiny batches.
+inline constexpr size_t kBatchOverheadBytes = 128;
+
+// Raises `term`, which is that of the previous batch, to that of the register `value`.
+[[nodiscard]] DecidedBatch decode_decided_batch(uint64_t number, ByteView value, uint64_t& term,
+                                                wire::CausalPath path,
+                                                const RegisterQueue* buffered_batches);
+// For the history after `delivered_count` batches, or else for the start that `options` selects.
+[[nodiscard]] Error make_retention_error(const LearnerOptions& options,
+                                         std::optional<uint64_t> delivered_count);
+
 class Learner {
  public:
   // A replica passes its `checkpointer`, which then follows the delivered history.
@@ -38,6 +49,12 @@ class Learner {
   TimePoint poll();
   // A paused learner delivers nothing after the current batch, in bounded memory.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  // Continues after `batch_count` batches without on_restore, for a listener that has no state. It
+  // also ends an error.
+  void resume_at(uint64_t batch_count) {
+    state_ = State::kFollowing;
+    delivered_count_ = batch_count;
+  }
   void set_may_skip_ahead(bool may_skip_ahead) { options_.may_skip_ahead = may_skip_ahead; }
 
   // Starts a fresh read at the next poll and returns its identifier, which ascends from 1.

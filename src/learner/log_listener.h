@@ -26,6 +26,8 @@ struct DecidedBatch {
   // During a replay, the registers of this batch and of the following ones that have arrived,
   // indexed by `number` - 1. Otherwise null.
   const RegisterQueue* buffered_batches = nullptr;
+  // The register that holds `payload`, as the history digest covers it.
+  ByteView value;
 };
 
 class LearnerListener {

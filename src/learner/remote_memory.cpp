@@ -214,7 +214,7 @@ void RemoteMemory::update_watches() {
 
 bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& message,
                                  ByteView frame) {
-  if (is_superseded_ || (connections_[node.value].generation != generation_.number &&
+  if (is_superseded_ || (connections_[node.value].generation != generation_.statement.number &&
                          !std::holds_alternative<memory::GenerationReport>(message))) {
     if (const auto* report = std::get_if<memory::TableReport>(&message);
         report != nullptr && is_generation_fixed_ && !is_superseded_) {
@@ -268,7 +268,7 @@ bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& m
 
 bool RemoteMemory::apply_generation(MemoryNodeId node, const config::SignedGeneration& generation) {
   connections_[node.value].generation = generation.statement.number;
-  if (generation.statement.number <= generation_.number) {
+  if (generation.statement.number <= generation_.statement.number) {
     return true;
   }
   if (!generation.is_authentic(config_)) {
@@ -282,9 +282,9 @@ bool RemoteMemory::apply_generation(MemoryNodeId node, const config::SignedGener
     host_.write_log(
         wire::LogLevel::kWarning,
         fmt::format("history generation {} replaces generation {}; discarding all state",
-                    generation.statement.number, generation_.number));
+                    generation.statement.number, generation_.statement.number));
   } else {
-    generation_ = generation.statement;
+    generation_ = generation;
   }
   return true;
 }

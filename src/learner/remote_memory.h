@@ -132,6 +132,9 @@ class RemoteMemory {
   // The history generation of the views. It is absent until a memory majority is active in one
   // generation, and constant afterwards.
   [[nodiscard]] const config::Generation* find_generation() const {
+    return is_generation_fixed_ ? &generation_.statement : nullptr;
+  }
+  [[nodiscard]] const config::SignedGeneration* find_signed_generation() const {
     return is_generation_fixed_ ? &generation_ : nullptr;
   }
   // Whether a node has shown a generation after that one. The views then stay empty, and the owner
@@ -192,7 +195,7 @@ class RemoteMemory {
   uint64_t last_request_id_ = 0;
   uint64_t version_ = 0;
   // The latest that a node has shown. Nodes of earlier generations are ignored.
-  config::Generation generation_;
+  config::SignedGeneration generation_;
   bool is_generation_fixed_ = false;
   bool is_superseded_ = false;
   std::optional<uint64_t> earlier_majority_generation_;

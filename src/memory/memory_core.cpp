@@ -61,7 +61,12 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
                        std::unique_ptr<NodeState> state, const crypto::PrivateKey* key,
                        storage::StoreIdentity store_identity)
     : state_(std::move(state)),
-      context_{host, config, id, *state_, RecordReader(*state_), store_identity},
+      context_{host,
+               config,
+               id,
+               *state_,
+               RecordReader(state_->get_store(), state_->get_history()),
+               store_identity},
       rejoin_(context_, peers_),
       generations_(context_, peers_),
       permissions_(context_),
@@ -92,6 +97,10 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
 
 std::optional<Principal> MemoryCore::identify_peer(const crypto::PublicKey& key) const {
   return context_.config.find_principal(key);
+}
+
+std::optional<Principal> MemoryCore::identify_certified_peer(const wire::CertifiedKey& key) const {
+  return config::identify_mirror(context_.config, key);
 }
 
 void MemoryCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {

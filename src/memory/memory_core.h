@@ -34,6 +34,8 @@ class MemoryCore final : public wire::Endpoint {
       const crypto::PrivateKey* key = nullptr, storage::StoreIdentity store_identity = {});
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
+  [[nodiscard]] std::optional<Principal> identify_certified_peer(
+      const wire::CertifiedKey& key) const override;
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;
   void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;

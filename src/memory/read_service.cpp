@@ -12,21 +12,6 @@ bool needs_disk_read(const ReadRequest& request, const LogRegion& log) {
   return request.include_bytes && (request.must_read_disk || !log.has_bytes());
 }
 
-// The number of retained checkpoints up to and including the one that `request` selects.
-size_t count_candidates(const HistoryIndex& history, const CheckpointRequest& request) {
-  switch (request.selector) {
-    case CheckpointSelector::kSeekKeyAtMost:
-      return history.find_interval_by_key(request.value);
-    case CheckpointSelector::kBatchCountAtMost:
-      return history.find_interval(request.value);
-    case CheckpointSelector::kBatchCountAtLeast:
-      return request.value == 0 ? 1 : history.find_interval(request.value - 1) + 1;
-    case CheckpointSelector::kNewest:
-      break;
-  }
-  return history.get_intervals().size();
-}
-
 // Whether `request` asks for the last checkpoint before a target at or after `bound`.
 bool is_target_after(const CheckpointRequest& request, const config::SurvivingOrigin& bound) {
   return (request.selector == CheckpointSelector::kSeekKeyAtMost &&
@@ -78,6 +63,20 @@ bool lacks_range_end(const HistoryIndex& history, size_t index, const Checkpoint
 }
 
 }  // namespace
+
+size_t count_candidates(const HistoryIndex& history, const CheckpointRequest& request) {
+  switch (request.selector) {
+    case CheckpointSelector::kSeekKeyAtMost:
+      return history.find_interval_by_key(request.value);
+    case CheckpointSelector::kBatchCountAtMost:
+      return history.find_interval(request.value);
+    case CheckpointSelector::kBatchCountAtLeast:
+      return request.value == 0 ? 1 : history.find_interval(request.value - 1) + 1;
+    case CheckpointSelector::kNewest:
+      break;
+  }
+  return history.get_intervals().size();
+}
 
 template <typename Message>
 void ReadService::enqueue_request(wire::LinkId link, const Message& request) {

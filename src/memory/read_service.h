@@ -16,6 +16,10 @@
 
 namespace fenceline::memory {
 
+// The number of retained checkpoints up to and including the one that `request` selects.
+[[nodiscard]] size_t count_candidates(const HistoryIndex& history,
+                                      const CheckpointRequest& request);
+
 class ReadService {
  public:
   ReadService(NodeContext& context, const Permissions& permissions)

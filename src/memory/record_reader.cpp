@@ -48,11 +48,11 @@ void RecordReader::scan_values(ValueScan scan) {
       if (!scan.error || run.error().code == ErrorCode::kSystem) {
         scan.error = run.error();
       }
-      state_.get_store().find_next_record(
-          span.begin, span.end, [this, scan = std::move(scan)](storage::Position position) mutable {
-            ++read_count_;
-            continue_scan(std::move(scan), position);
-          });
+      store_.find_next_record(span.begin, span.end,
+                              [this, scan = std::move(scan)](storage::Position position) mutable {
+                                ++read_count_;
+                                continue_scan(std::move(scan), position);
+                              });
     } else if (ValueRun values = pack_values(*run, scan.rest, scan.max_count); values.count > 0) {
       values.has_skipped_records = scan.error.has_value();
       scan.callback(values);
@@ -60,7 +60,7 @@ void RecordReader::scan_values(ValueScan scan) {
       continue_scan(std::move(scan), run->next_position);
     }
   };
-  state_.get_store().read(span.begin, span.end, max_bytes, std::move(on_records));
+  store_.read(span.begin, span.end, max_bytes, std::move(on_records));
 }
 
 void RecordReader::continue_scan(ValueScan scan, storage::Position position) {
@@ -76,15 +76,14 @@ void RecordReader::continue_scan(ValueScan scan, storage::Position position) {
 void RecordReader::read_batches(const Extent& extent, uint64_t end_batch, size_t max_bytes,
                                 ValueCallback callback) {
   auto on_values = [this, extent, callback = std::move(callback)](Result<ValueRun> run) {
-    HistoryIndex& history = state_.get_history();
     if (run && run->count < extent.batches.get_count()) {
-      history.add_seek_hint(extent.batches.first + run->count, run->next_position);
+      history_.add_seek_hint(extent.batches.first + run->count, run->next_position);
     }
     if (!run || run->has_skipped_records) {
-      const std::optional<Extent> indexed = history.locate_batch(extent.batches.first);
+      const std::optional<Extent> indexed = history_.locate_batch(extent.batches.first);
       const RecordSpan span = extent.location.span;
       const bool is_indexed = indexed && indexed->location.span.contains(span.end - 1);
-      damage_count_ += is_indexed && history.mark_batch_suspect(extent.batches.first) ? 1 : 0;
+      damage_count_ += is_indexed && history_.mark_batch_suspect(extent.batches.first) ? 1 : 0;
       if (!run) {
         run = classify_error(run.error(), is_indexed);
       }
@@ -141,15 +140,14 @@ void RecordReader::read_parts(const std::shared_ptr<CheckpointRead>& read,
       fail_checkpoint_read(*read, make_missing_error(read->parts).value());
     }
   };
-  state_.get_store().read(begin, read->parts.end, kMaxRunBytes, on_records);
+  store_.read(begin, read->parts.end, kMaxRunBytes, on_records);
 }
 
 void RecordReader::fail_checkpoint_read(const CheckpointRead& read, const Error& error) {
-  HistoryIndex& history = state_.get_history();
   const auto interval =
-      std::ranges::find(history.get_intervals(), read.parts, &Interval::checkpoint_parts);
-  const bool is_indexed = interval != history.get_intervals().end();
-  damage_count_ += is_indexed && history.mark_checkpoint_suspect(interval->batch_count) ? 1 : 0;
+      std::ranges::find(history_.get_intervals(), read.parts, &Interval::checkpoint_parts);
+  const bool is_indexed = interval != history_.get_intervals().end();
+  damage_count_ += is_indexed && history_.mark_checkpoint_suspect(interval->batch_count) ? 1 : 0;
   read.callback(classify_error(error, is_indexed));
 }
 

@@ -1,14 +1,15 @@
 // Reads registers, batches and checkpoints back from the store, asynchronously.
 //
-// Invariant: history whose read fails becomes suspect, so that the mirror verifies or replaces it.
+// Invariant: history whose read fails becomes suspect, so that Backfill verifies or replaces it.
 // It stays in the index, and is never taken for the end of the history.
-// Thread: the memory node's. Callbacks run inside NodeState::poll, and their views are valid only
+// Thread: the memory node's. Callbacks run inside Store::poll, and their views are valid only
 // during the call. The store must not be polled after the reader is destroyed.
 #pragma once
 
 #include <functional>
 
-#include "memory/node_state.h"
+#include "memory/history/history_index.h"
+#include "storage/store.h"
 
 namespace fenceline::memory {
 
@@ -30,7 +31,7 @@ class RecordReader {
   using ValueCallback = std::function<void(const Result<ValueRun>&)>;
   using CheckpointCallback = std::function<void(const Result<StoredCheckpoint>&)>;
 
-  explicit RecordReader(NodeState& state) : state_(state) {}
+  RecordReader(storage::Store& store, HistoryIndex& history) : store_(store), history_(history) {}
 
   // Reads the first values at `location`: at most `max_count`, and about `max_bytes` at most.
   void read_values(const ValueLocation& location, uint64_t max_count, size_t max_bytes,
@@ -71,7 +72,8 @@ class RecordReader {
   void read_parts(const std::shared_ptr<CheckpointRead>& read, storage::Position begin);
   void fail_checkpoint_read(const CheckpointRead& read, const Error& error);
 
-  NodeState& state_;
+  storage::Store& store_;
+  HistoryIndex& history_;
   Bytes packed_;
   uint64_t read_count_ = 0;
   uint64_t damage_count_ = 0;

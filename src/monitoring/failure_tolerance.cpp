@@ -1,6 +1,8 @@
 #include "monitoring/failure_tolerance.h"
 
 #include <algorithm>
+#include <functional>
+#include <map>
 #include <vector>
 
 namespace fenceline::monitoring {
@@ -53,20 +55,48 @@ uint32_t count_tolerable_failures(const std::vector<ConnectedQuorum>& connected,
   return std::max<size_t>(min_fatal_count, 1) - 1;
 }
 
+bool keeps_replicas(const ConnectedQuorum& quorum, NodeSet failed) {
+  return (quorum.replicas & failed).none();
+}
+
+bool keeps_memory_majority(const ClusterLinks& links, const config::Quorums& quorums,
+                           const ConnectedQuorum& quorum, NodeSet failed) {
+  return (quorum.memory_nodes & links.healthy_memory_nodes & ~failed).count() >=
+         quorums.memory_majority;
+}
+
 }  // namespace
 
 FailureTolerance compute_failure_tolerance(const ClusterLinks& links,
                                            const config::Quorums& quorums) {
   const std::vector<ConnectedQuorum> connected = list_connected_quorums(links, quorums);
-  const auto keeps_replicas = [](const ConnectedQuorum& quorum, NodeSet failed) {
-    return (quorum.replicas & failed).none();
-  };
-  const auto keeps_memory_majority = [&](const ConnectedQuorum& quorum, NodeSet failed) {
-    return (quorum.memory_nodes & links.healthy_memory_nodes & ~failed).count() >=
-           quorums.memory_majority;
-  };
-  return {count_tolerable_failures(connected, keeps_replicas),
-          count_tolerable_failures(connected, keeps_memory_majority)};
+  return {
+      count_tolerable_failures(connected, keeps_replicas),
+      count_tolerable_failures(connected, std::bind_front(keeps_memory_majority, links, quorums))};
+}
+
+std::optional<std::vector<std::string>> find_critical_zones(const ClusterLinks& links,
+                                                            const config::ClusterConfig& config) {
+  std::map<std::string, std::map<Role, NodeSet>> zones;
+  for (const Principal node : config.list_nodes()) {
+    zones[config.get_node(node).zone][node.role].set(node.index);
+  }
+  if (zones.contains("")) {
+    return std::nullopt;
+  }
+  const config::Quorums quorums = config.get_quorums();
+  const std::vector<ConnectedQuorum> connected = list_connected_quorums(links, quorums);
+  std::vector<std::string> critical_zones;
+  for (auto& zone : zones) {
+    const auto survives = [&](const ConnectedQuorum& quorum) {
+      return keeps_replicas(quorum, zone.second[Role::kReplica]) &&
+             keeps_memory_majority(links, quorums, quorum, zone.second[Role::kMemoryNode]);
+    };
+    if (std::ranges::none_of(connected, survives)) {
+      critical_zones.push_back(zone.first);
+    }
+  }
+  return critical_zones;
 }
 
 }  // namespace fenceline::monitoring

@@ -29,4 +29,9 @@ struct FailureTolerance {
 [[nodiscard]] FailureTolerance compute_failure_tolerance(const ClusterLinks& links,
                                                          const config::Quorums& quorums);
 
+// The zones, in alphabetical order, without whose nodes no such quorums remain. Returns nullopt
+// unless every node of `config` has a zone.
+[[nodiscard]] std::optional<std::vector<std::string>> find_critical_zones(
+    const ClusterLinks& links, const config::ClusterConfig& config);
+
 }  // namespace fenceline::monitoring

@@ -146,6 +146,13 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"voting", "1 if the node votes in the current epoch."},
     {"waiting", "1 while the node waits for its peers after a restart."},
     {"watches", "Readers that follow the log."},
+    // Mirrors.
+    {"consumer_backlog_bytes", "Output to consumers that the network has not accepted."},
+    {"consumers", "Connected subscribers and downstream mirrors."},
+    {"current", "1 while the mirror's lag is below 0.5 s and its disk works."},
+    {"dropped_consumers_total", "Links to consumers that the mirror closed, by cause."},
+    {"lag_microseconds", "How long the mirror takes to reach the end of the decided log."},
+    {"serving", "1 while the mirror's source confirms its history generation."},
     // Gateways.
     {"gateway_account_logins_total", "Accepted logins of the busiest accounts."},
     {"gateway_account_order_bytes_total", "Bytes of the orders of the busiest accounts."},

@@ -21,6 +21,12 @@ std::string_view classify_node(Role role, const Metrics& metrics) {
       return state;
     }
   }
+  if (role == Role::kMirror) {
+    if (metrics.get_value("current") != 0) {
+      return "current";
+    }
+    return metrics.get_value("serving") != 0 ? "lagging" : "disconnected";
+  }
   return metrics.get_value("voting") != 0 ? "mirroring" : "waiting";
 }
 
@@ -40,12 +46,15 @@ NodeHealth assess_node_health(Role role, const Metrics& metrics) {
       .has_disk_fault = state.starts_with("disk_"),
       .is_disk_space_low = metrics.get_value("disk_available_bytes") <
                            metrics.get_value("disk_capacity_bytes") / 100 * kLowDiskSpacePercent,
-      .is_committing = metrics.get_value("committing") != 0};
+      .is_committing = metrics.get_value(role == Role::kMirror ? "current" : "committing") != 0,
+      .is_mirror = role == Role::kMirror};
 }
 
 std::string to_string(const NodeHealth& health) {
   std::string text =
-      fmt::format("{}committing, state {}", health.is_committing ? "" : "not ", health.state);
+      health.is_mirror
+          ? fmt::format("state {}", health.state)
+          : fmt::format("{}committing, state {}", health.is_committing ? "" : "not ", health.state);
   if (health.is_disk_space_low) {
     text += fmt::format("; less than {}% of the disk is free, so add space or set a retention rule",
                         kLowDiskSpacePercent);
@@ -56,7 +65,7 @@ std::string to_string(const NodeHealth& health) {
 HealthReport make_node_report(Role role, Metrics metrics) {
   const NodeHealth health = assess_node_health(role, metrics);
   metrics.add_gauge("state", 1, {"state", std::string(health.state)});
-  if (role == Role::kMemoryNode) {
+  if (role != Role::kReplica) {
     metrics.add_gauge("disk_space_low", health.is_disk_space_low);
   }
   return {std::move(metrics), health.is_serving(), to_string(health)};

@@ -13,11 +13,14 @@ inline constexpr uint64_t kLowDiskSpacePercent = 25;
 
 struct NodeHealth {
   // "leader", "follower", "catching_up" or "replaced" for a replica. "disk_failed", "disk_hung",
-  // "disk_full", "healthy", "mirroring" or "waiting" for a memory node.
+  // "disk_full", "healthy", "mirroring" or "waiting" for a memory node. One of those disk states,
+  // "current", "lagging" or "disconnected" for a mirror.
   std::string_view state;
   bool has_disk_fault = false;
   bool is_disk_space_low = false;
+  // Of a mirror: it is current.
   bool is_committing = false;
+  bool is_mirror = false;
 
   friend bool operator==(const NodeHealth&, const NodeHealth&) = default;
 

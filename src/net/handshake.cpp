@@ -137,8 +137,12 @@ AuthenticatedStream Handshake::take_stream() {
     return {nullptr, peer_key_, find_certified_key(stream_->get_session())};
   }
   const FormatLevel format = identity_->find_link_format(stream_->get_session()).value_or(0);
+  const bool may_be_certified = !pinned_key_ && link_class_ == LinkClass::kNode;
+  const std::optional<wire::CertifiedKey> certified_key =
+      may_be_certified ? find_certified_key(stream_->get_session()) : std::nullopt;
   return {.stream = std::move(stream_),
           .peer_key = peer_key_,
+          .certified_key = certified_key,
           .datagram_route = datagram_route_,
           .format = format};
 }

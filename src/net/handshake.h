@@ -15,8 +15,9 @@ struct AuthenticatedStream {
   // Null if the peer proved another key than the pinned one.
   std::unique_ptr<TlsStream> stream;
   crypto::PublicKey peer_key{};
-  // Set only if `stream` is null: the peer's unverified claim that its key was replaced.
-  std::optional<wire::CertifiedKey> unexpected_key;
+  // The peer's unverified claim that the operator has signed its key. It is set if `stream` is
+  // null, and on the accepting side of a node link.
+  std::optional<wire::CertifiedKey> certified_key;
   // Set on the dialling side if the peer takes datagrams.
   std::optional<DatagramRoute> datagram_route;
   FormatLevel format = 0;

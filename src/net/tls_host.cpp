@@ -278,8 +278,8 @@ void TlsHost::handle_dial_result(Principal peer, Result<AuthenticatedStream> res
     report_dial_failure(peer, {ErrorCode::kUnauthorized,
                                "the peer's key differs from the key in cluster.toml; if the node "
                                "was replaced, copy the current cluster.toml"});
-    if (result->unexpected_key) {
-      endpoint_->on_unexpected_key(peer, *result->unexpected_key);
+    if (result->certified_key) {
+      endpoint_->on_unexpected_key(peer, *result->certified_key);
     }
     return;
   }
@@ -325,7 +325,11 @@ void TlsHost::handle_accept_result(Listener& listener, Result<AuthenticatedStrea
 
 void TlsHost::finish_admission(IncomingStream incoming, bool can_refuse_key) {
   Listener& listener = *incoming.listener;
-  const std::optional<Principal> peer = endpoint_->identify_peer(incoming.handshake.peer_key);
+  std::optional<Principal> peer = endpoint_->identify_peer(incoming.handshake.peer_key);
+  if (const auto& key = incoming.handshake.certified_key;
+      !peer && key && key->key == incoming.handshake.peer_key) {
+    peer = endpoint_->identify_certified_peer(*key);
+  }
   if (!peer && !can_refuse_key) {
     record_refusal("the peer's key is unknown, and this replica has not read the current registry");
     return;

@@ -181,6 +181,12 @@ class Endpoint {
       const crypto::PublicKey& /*key*/) const {
     return std::nullopt;
   }
+  // The same for a key that identify_peer does not know, and that came with an unverified
+  // signature.
+  [[nodiscard]] virtual std::optional<Principal> identify_certified_peer(
+      const CertifiedKey& /*key*/) const {
+    return std::nullopt;
+  }
   // An endpoint whose registry of clients can lag overrides these two. A barrier has passed once
   // identify_peer reflects every change that was decided before its start. A poll must follow that.
   [[nodiscard]] virtual uint64_t start_registry_barrier() { return 0; }

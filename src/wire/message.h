@@ -21,6 +21,7 @@ inline constexpr MessageType kFirstStatusType = 1;
 inline constexpr MessageType kFirstMemoryType = 16;
 inline constexpr MessageType kFirstConsensusType = 96;
 inline constexpr MessageType kFirstSequencerType = 128;
+inline constexpr MessageType kFirstMirrorType = 224;
 
 // Asks a node for its metrics. The node's host answers; the core does not see the request.
 struct StatusRequest {

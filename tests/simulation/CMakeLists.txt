@@ -2,7 +2,7 @@ file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 
 fenceline_add_module(simulation
   DEPENDS fenceline_checker fenceline_faulty fenceline_client_core fenceline_history
-          fenceline_memory fenceline_storage)
+          fenceline_memory fenceline_mirror fenceline_storage)
 
 # The mangled name of crypto::AeadKey::encrypt, which nonce_monitor.cpp wraps.
 set(encrypt_symbol

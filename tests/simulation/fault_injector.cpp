@@ -10,9 +10,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-void restore_disk_settings(MemoryProcess& node) {
-  node.get_disk().set_latency(100us, 500us);
-  node.get_disk().set_capacity(UINT64_MAX);
+void restore_disk_settings(SimulatedDisk& disk) {
+  disk.set_latency(100us, 500us);
+  disk.set_capacity(UINT64_MAX);
 }
 
 // Cuts random links for good, except those among a witness quorum of `correct_replicas`, a memory
@@ -89,6 +89,11 @@ FaultInjector::FaultInjector(Simulation& simulation)
       enabled_faults_.insert(enabled_faults_.end(), weight, fault);
     }
   }
+  if (!simulation.get_mirrors().empty()) {
+    enabled_faults_.insert(enabled_faults_.end(),
+                           {&FaultInjector::wipe_mirror, &FaultInjector::slow_down_mirror_disk,
+                            &FaultInjector::replay_history});
+  }
   // Low identifiers lead first, so they are the more interesting liars.
   const config::ClusterConfig& config = simulation.get_config();
   const size_t liar_count = random_.draw_chance(70) ? config.max_byzantine_replicas : 0;
@@ -113,7 +118,10 @@ void FaultInjector::run_faults(Duration duration) {
 void FaultInjector::end_faults() {
   has_ended_ = true;
   for (size_t index = 0; index < simulation_.get_memory_nodes().size(); ++index) {
-    restore_disk_settings(simulation_.get_memory_node(index));
+    restore_disk_settings(simulation_.get_memory_node(index).get_disk());
+  }
+  for (size_t index = 0; index < simulation_.get_mirrors().size(); ++index) {
+    restore_disk_settings(simulation_.get_mirror(index).get_disk());
   }
   simulation_.heal();
   attest_intact_disks();
@@ -191,6 +199,10 @@ ClientProcess& FaultInjector::choose_client() {
 
 MemoryProcess& FaultInjector::choose_memory_node() {
   return simulation_.get_memory_node(random_.draw_below(simulation_.get_memory_nodes().size()));
+}
+
+MirrorProcess& FaultInjector::choose_mirror() {
+  return simulation_.get_mirror(random_.draw_below(simulation_.get_mirrors().size()));
 }
 
 ProcessGroup FaultInjector::choose_memory_minority() {
@@ -371,7 +383,7 @@ void FaultInjector::slow_down_disk() {
   MemoryProcess& node = choose_memory_node();
   node.write_trace("disk slow");
   node.get_disk().set_latency(1ms, random_.draw_log_duration(2ms, 100ms));
-  schedule_repair([&node] { restore_disk_settings(node); });
+  schedule_repair([&node] { restore_disk_settings(node.get_disk()); });
 }
 
 void FaultInjector::fill_disk() {
@@ -379,7 +391,7 @@ void FaultInjector::fill_disk() {
     MemoryProcess& node = simulation_.get_memory_node(process->get_index());
     node.write_trace("disk full");
     node.get_disk().set_capacity(node.get_disk().get_used_bytes());
-    schedule_repair([&node] { restore_disk_settings(node); });
+    schedule_repair([&node] { restore_disk_settings(node.get_disk()); });
   }
 }
 
@@ -489,8 +501,19 @@ void FaultInjector::send_burst() {
   }
 }
 
+void FaultInjector::wipe_mirror() { choose_mirror().restart_empty(); }
+
+void FaultInjector::slow_down_mirror_disk() {
+  SimulatedDisk& disk = choose_mirror().get_disk();
+  disk.set_latency(5ms, 200ms);
+  schedule_repair([&disk] { restore_disk_settings(disk); });
+}
+
 void FaultInjector::replay_history() {
-  simulation_.get_subscriber(1).restart_from(
+  const size_t mirror_count = simulation_.get_mirrors().size();
+  // The subscribers of the mirrors follow subscriber 1.
+  const size_t index = mirror_count == 0 ? 1 : 1 + random_.draw_below(mirror_count + 1);
+  simulation_.get_subscriber(index).restart_from(
       random_.draw_between(1, simulation_.get_history().get_known_slot() + 1));
 }
 

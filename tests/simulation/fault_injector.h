@@ -34,6 +34,7 @@ class FaultInjector {
   [[nodiscard]] ProcessGroup choose_group();
   [[nodiscard]] ClientProcess& choose_client();
   [[nodiscard]] MemoryProcess& choose_memory_node();
+  [[nodiscard]] MirrorProcess& choose_mirror();
   [[nodiscard]] ProcessGroup choose_memory_minority();
   [[nodiscard]] ProcessGroup get_victims();
   [[nodiscard]] ProcessGroup get_correct_replicas();
@@ -73,6 +74,8 @@ class FaultInjector {
   void send_client_lie();
   void send_burst();
   void replay_history();
+  void wipe_mirror();
+  void slow_down_mirror_disk();
 
   Simulation& simulation_;
   Random& random_;

@@ -60,6 +60,10 @@ SimulationOptions draw_simulation_options(Random& random, bool is_verbose) {
   draw_tuning(options.cluster.tuning, random);
   options.clients_per_lease = options.seed % 4;
   options.sharing_client_count = options.seed % 3 == 0 ? 3 : 0;
+  if (options.seed % 7 < 2) {
+    options.cluster.mirror_count = options.seed % 7 == 0 ? 1 : 3;
+    options.downstream_mirror_count = options.cluster.mirror_count / 3;
+  }
   if (options.seed % 5 != 0) {
     options.network.datagrams = draw_datagram_options(options.seed);
   }
@@ -74,14 +78,14 @@ std::string describe_options(const SimulationOptions& options) {
   return fmt::format(
       "n={} m={} f={} durability={} checkpoint_interval_bytes={} max_batches_in_flight={} "
       "leader_timeout_ms={} max_delay_us={} delay_spike_period={} dead_link_timeout_ms={} "
-      "clients={} loss_period={} receive_window_bytes={} datagram_loss_percent={}",
+      "clients={} loss_period={} receive_window_bytes={} datagram_loss_percent={} mirrors={}",
       cluster.replica_count, cluster.memory_node_count, cluster.max_byzantine_replicas,
       cluster.durability == config::Durability::kDisk ? "disk" : "memory",
       cluster.tuning.checkpoint_interval_bytes, cluster.tuning.max_batches_in_flight,
       cluster.tuning.leader_timeout / 1ms, options.network.max_delay / 1us,
       options.network.delay_spike_period, options.network.dead_link_timeout / 1ms,
       cluster.client_count, options.network.loss_period, options.network.receive_window_bytes,
-      options.network.datagrams.value_or(DatagramOptions{}).loss_percent);
+      options.network.datagrams.value_or(DatagramOptions{}).loss_percent, cluster.mirror_count);
 }
 
 // The load of a run is far below peak, so a machine must be slow for its queues to form.
@@ -131,6 +135,9 @@ RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshol
   const SimulationOptions options = draw_simulation_options(random, is_verbose);
   Simulation simulation(options);
   simulation.get_scheduler().write_trace("simulation", describe_options(options));
+  for (const auto& [id, mirror] : simulation.get_config().mirrors) {
+    simulation.add_subscriber(/*from_slot=*/1, id);
+  }
   if (random.draw_chance(25)) {
     draw_machine_costs(simulation.get_replicas(), random);
     draw_machine_costs(simulation.get_memory_nodes(), random);

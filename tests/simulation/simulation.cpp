@@ -57,6 +57,16 @@ Simulation::Simulation(const SimulationOptions& options)
   for (ReplicaId id; id.value < options.cluster.replica_count; ++id.value) {
     add_replica(id, get_key(to_principal(id)));
   }
+  const uint32_t upstream_count = options.cluster.mirror_count - options.downstream_mirror_count;
+  for (auto& [id, mirror] : cluster_.config.mirrors) {
+    for (MirrorId upstream; id.value >= upstream_count && upstream.value < upstream_count;
+         ++upstream.value) {
+      mirror.upstream_ids.push_back(upstream);
+    }
+    start_process(mirrors_.emplace_back(
+        environment_,
+        make_identity(to_principal(id), get_key(to_principal(id)), {mirror.node.get_address()})));
+  }
   const uint32_t client_count = options.cluster.client_count - options.scripted_client_count;
   for (ClientId id; id.value < client_count; ++id.value) {
     add_client(id, get_key(to_principal(id)));
@@ -72,6 +82,10 @@ ProcessGroup Simulation::get_replicas(const std::vector<uint32_t>& indexes) {
 
 ProcessGroup Simulation::get_memory_nodes(const std::vector<uint32_t>& indexes) {
   return select_processes(memory_nodes_, indexes);
+}
+
+ProcessGroup Simulation::get_mirrors(const std::vector<uint32_t>& indexes) {
+  return select_processes(mirrors_, indexes);
 }
 
 ProcessGroup Simulation::get_clients(const std::vector<uint32_t>& indexes) {
@@ -127,9 +141,11 @@ std::shared_ptr<client::Lease> Simulation::select_lease(ClientId id) {
   return lease;
 }
 
-SubscriberProcess& Simulation::add_subscriber(uint64_t from_slot) {
+SubscriberProcess& Simulation::add_subscriber(uint64_t from_slot,
+                                              std::optional<MirrorId> preferred_mirror) {
   return start_process(subscribers_.emplace_back(
-      environment_, make_identity(kSubscriberPrincipal, get_key(kSubscriberPrincipal)), from_slot));
+      environment_, make_identity(kSubscriberPrincipal, get_key(kSubscriberPrincipal)), from_slot,
+      preferred_mirror));
 }
 
 ScriptedPeer& Simulation::add_scripted_peer(Principal principal) {

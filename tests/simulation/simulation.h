@@ -18,6 +18,7 @@
 #include "simulation/client_process.h"
 #include "simulation/connection_process.h"
 #include "simulation/memory_process.h"
+#include "simulation/mirror_process.h"
 #include "simulation/nonce_monitor.h"
 #include "simulation/replica_process.h"
 #include "simulation/scripted_peer.h"
@@ -38,6 +39,8 @@ struct SimulationOptions {
   // The last of the cluster's clients get no process, so that a ScriptedPeer can use their keys.
   uint32_t scripted_client_count = 0;
   uint32_t subscriber_count = 1;
+  // The last of the cluster's mirrors follow the other ones.
+  uint32_t downstream_mirror_count = 0;
   NetworkOptions network;
   // This many consecutive client identifiers share a lease. With 0, sessions have none.
   uint32_t clients_per_lease = 0;
@@ -77,11 +80,13 @@ class Simulation {
 
   [[nodiscard]] ReplicaProcess& get_replica(size_t index) { return replicas_.at(index); }
   [[nodiscard]] MemoryProcess& get_memory_node(size_t index) { return memory_nodes_.at(index); }
+  [[nodiscard]] MirrorProcess& get_mirror(size_t index) { return mirrors_.at(index); }
   [[nodiscard]] ClientProcess& get_client(size_t index) { return clients_.at(index); }
   [[nodiscard]] SubscriberProcess& get_subscriber(size_t index) { return subscribers_.at(index); }
   // Each returns the processes with the given indexes, or all of the kind if there are none.
   [[nodiscard]] ProcessGroup get_replicas(const std::vector<uint32_t>& indexes = {});
   [[nodiscard]] ProcessGroup get_memory_nodes(const std::vector<uint32_t>& indexes = {});
+  [[nodiscard]] ProcessGroup get_mirrors(const std::vector<uint32_t>& indexes = {});
   [[nodiscard]] ProcessGroup get_clients(const std::vector<uint32_t>& indexes = {});
   [[nodiscard]] ProcessGroup get_subscribers(const std::vector<uint32_t>& indexes = {});
   // The hosts of the shared links so far.
@@ -92,7 +97,9 @@ class Simulation {
   ReplicaProcess& add_replica(ReplicaId id, const crypto::PrivateKey& key);
   MemoryProcess& add_memory_node(MemoryNodeId id, const crypto::PrivateKey& key);
   ClientProcess& add_client(ClientId id, const crypto::PrivateKey& key);
-  SubscriberProcess& add_subscriber(uint64_t from_slot = 1);
+  // With `preferred_mirror`, it follows the mirrors.
+  SubscriberProcess& add_subscriber(uint64_t from_slot = 1,
+                                    std::optional<MirrorId> preferred_mirror = std::nullopt);
   // It holds get_key(principal).
   ScriptedPeer& add_scripted_peer(Principal principal);
 
@@ -152,6 +159,7 @@ class Simulation {
   std::map<uint32_t, std::shared_ptr<client::Lease>> leases_;
   std::deque<MemoryProcess> memory_nodes_;
   std::deque<ReplicaProcess> replicas_;
+  std::deque<MirrorProcess> mirrors_;
   uint32_t sharing_client_count_;
   std::deque<ConnectionProcess> connections_;
   std::shared_ptr<client::ConnectionPool> connection_pool_ =

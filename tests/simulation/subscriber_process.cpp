@@ -30,6 +30,10 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
   stream_index_ = environment_.history.add_stream(next_slot_);
   write_trace(fmt::format("the checker calls it subscriber {}", stream_index_));
   SubscriberOptions options{.from_slot = next_slot_, .generation = generation_};
+  if (preferred_mirror_) {
+    options.source = SubscriberSource::kMirrors;
+    options.preferred_mirror_id = preferred_mirror_->value;
+  }
   options.on_order = [this](const DeliveredOrder& order) { record_delivery(order); };
   if (has_session_events_) {
     options.on_session_event = [this](const SessionEvent& event) {
@@ -58,7 +62,7 @@ void SubscriberProcess::destroy_endpoint() {
 
 void SubscriberProcess::on_round_end() {
   generation_ = core_->get_generation().value_or(generation_);
-  const learner::Position& decided = core_->get_decided_position();
+  const learner::Position decided = core_->get_decided_position();
   environment_.history.record_decided_length(decided.prefix.epoch, decided.batch_count);
 }
 

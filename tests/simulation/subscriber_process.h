@@ -9,10 +9,12 @@ namespace fenceline::simulation {
 
 class SubscriberProcess final : public Process {
  public:
-  SubscriberProcess(const Environment& environment, ProcessIdentity identity, uint64_t from_slot)
+  SubscriberProcess(const Environment& environment, ProcessIdentity identity, uint64_t from_slot,
+                    std::optional<MirrorId> preferred_mirror)
       : Process(environment.network, std::move(identity)),
         environment_(environment),
-        next_slot_(from_slot) {}
+        next_slot_(from_slot),
+        preferred_mirror_(preferred_mirror) {}
 
   // Starts again without state, in the current history generation.
   void restart_from(uint64_t slot);
@@ -44,6 +46,7 @@ class SubscriberProcess final : public Process {
   Environment environment_;
   config::ClusterConfig config_;
   uint64_t next_slot_;
+  std::optional<MirrorId> preferred_mirror_;
   uint32_t stream_index_ = 0;
   uint64_t generation_ = kCurrentGeneration;
   size_t pending_read_count_ = 0;

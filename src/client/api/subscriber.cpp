@@ -49,6 +49,7 @@ Result<Subscriber> Subscriber::connect(Poller& poller, const Cluster& cluster,
   if (options.from_slot == 0) {
     return make_error(ErrorCode::kInvalidArgument, "from_slot is 0; slots start at 1");
   }
+  FENCELINE_RETURN_IF_ERROR(client::validate_source(cluster.impl_->get_config(), options));
   const auto stream_key = config::load_key(cluster.impl_->directory, kSubscriberPrincipal);
   FENCELINE_RETURN_IF_ERROR(stream_key);
   return Subscriber(std::make_unique<Impl>(poller, cluster, *stream_key, std::move(options)));

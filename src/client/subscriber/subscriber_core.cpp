@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "config/lost_history.h"
+#include "learner/memory_source.h"
+#include "learner/mirror_source.h"
 
 namespace fenceline::client {
 namespace {
@@ -32,7 +35,38 @@ config::SharedPrefix find_shared_prefix(const config::Generation& current, uint6
   return shortest;
 }
 
+// All mirrors, starting with the preferred one.
+std::vector<MirrorId> order_mirrors(wire::Host& host, const config::ClusterConfig& config,
+                                    const SubscriberOptions& options) {
+  std::vector<MirrorId> ids;
+  ids.reserve(config.mirrors.size());
+  for (const auto& [id, mirror] : config.mirrors) {
+    ids.push_back(id);
+  }
+  std::ranges::rotate(ids, options.preferred_mirror_id
+                               ? std::ranges::find(ids, MirrorId{*options.preferred_mirror_id})
+                               : ids.begin() + host.generate_random<uint16_t>() % ids.size());
+  return ids;
+}
+
 }  // namespace
+
+Result<> validate_source(const config::ClusterConfig& config, const SubscriberOptions& options) {
+  if (options.source != SubscriberSource::kMirrors) {
+    return options.preferred_mirror_id ? make_error(ErrorCode::kInvalidArgument,
+                                                    "a preferred mirror is set, but the source is "
+                                                    "the memory nodes; select the mirrors")
+                                       : Result<>();
+  }
+  if (config.mirrors.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cluster.toml lists no mirror; add one with `fenceline admin add-mirror`, or "
+                      "copy the operator's cluster.toml");
+  }
+  return options.preferred_mirror_id
+             ? config.validate_node({Role::kMirror, *options.preferred_mirror_id})
+             : Result<>();
+}
 
 SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
                                const crypto::PrivateKey& stream_key, SubscriberOptions options,
@@ -50,10 +84,12 @@ SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& co
 
 SubscriberCore::Stream::Stream(SubscriberCore& core)
     : decoder(core.config_, core.stream_key_, core.options_, core.create_pool_),
-      memory(core.host_,
-             core.latest_config_ != nullptr ? core.latest_config_->get_config() : core.config_,
-             /*reader_index=*/core.host_.generate_random<uint16_t>()),
-      learner(memory, core, make_learner_options(core.options_)) {}
+      source(core.create_source()) {}
+
+learner::Position SubscriberCore::get_decided_position() const {
+  const learner::MemoryClient* memory = stream_->source->find_memory_client();
+  return memory != nullptr ? memory->get_decision().position : learner::Position{};
+}
 
 void SubscriberCore::resume_delivery() {
   needs_poll_ = true;
@@ -62,47 +98,43 @@ void SubscriberCore::resume_delivery() {
 
 void SubscriberCore::catch_up(CatchUpCallback callback) {
   needs_poll_ = true;
-  catch_ups_.push_back({stream_->learner.start_barrier(), std::move(callback)});
+  catch_ups_.push_back({stream_->source->start_barrier(), std::move(callback)});
 }
 
 uint64_t SubscriberCore::get_first_retained_slot() const {
-  const uint64_t seek_key = stream_->memory.get_remote().get_retained_seek_key();
+  const uint64_t seek_key = stream_->source->get_retained_seek_key();
   // A checkpoint before the first order has the seek key 0 too.
   return seek_key == 0 && !is_out_of_retention_ ? 1 : seek_key + get_checkpoint_distance(options_);
 }
 
 void SubscriberCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
   connection_errors_.clear_error(peer);
-  stream_->memory.on_link_up(link, peer, is_outgoing);
+  stream_->source->on_link_up(link, peer, is_outgoing);
 }
 
-void SubscriberCore::on_link_down(wire::LinkId link) { stream_->memory.on_link_down(link); }
+void SubscriberCore::on_link_down(wire::LinkId link) { stream_->source->on_link_down(link); }
 
 void SubscriberCore::on_connect_failed(Principal peer, const Error& error) {
   connection_errors_.record_error(peer, error);
+  stream_->source->on_connect_failed(peer);
 }
 
 void SubscriberCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
-  stream_->memory.get_remote().on_unexpected_key(peer, key);
-  publish_nodes();
+  stream_->source->on_unexpected_key(peer, key);
 }
 
 void SubscriberCore::on_frame(wire::LinkId link, ByteView frame) {
-  stream_->memory.on_frame(link, frame);
+  stream_->source->on_frame(link, frame);
 }
 
 TimePoint SubscriberCore::poll() {
   needs_poll_ = false;
-  if (stream_->memory.get_remote().get_membership().get_version() !=
-      stream_->published_membership_version) {
-    publish_nodes();
-  }
   follow_generation();
   stream_->decoder.deliver_buffered_events();
   // A consumer that applies back-pressure pauses again during every poll of the learner.
   finish_catch_ups();
   update_learner_pause();
-  const TimePoint learner_time = stream_->learner.poll();
+  const TimePoint deadline = stream_->source->poll();
   finish_catch_ups();
   // No event precedes a change of the history, so a pause does not delay that error.
   if (unreported_error_ &&
@@ -110,22 +142,22 @@ TimePoint SubscriberCore::poll() {
       options_.on_error) {
     options_.on_error(*std::exchange(unreported_error_, std::nullopt));
   }
-  const TimePoint memory_time = stream_->memory.poll();
-  return needs_poll_ ? host_.get_time() : std::min(learner_time, memory_time);
+  return needs_poll_ ? host_.get_time() : deadline;
 }
 
 void SubscriberCore::follow_generation() {
   if (has_failed_) {
     return;
   }
-  if (stream_->needs_restart || stream_->memory.get_remote().is_superseded()) {
+  if (stream_->needs_restart || stream_->source->is_superseded()) {
     restart_stream();
   }
-  if (const std::optional<uint64_t> earlier = stream_->memory.get_remote().find_earlier_majority();
+  if (const std::optional<uint64_t> earlier = stream_->source->find_earlier_majority();
       earlier && !accept_generation(*earlier)) {
     return;
   }
-  const config::Generation* current = stream_->memory.get_remote().find_generation();
+  const config::SignedGeneration* found = stream_->source->find_generation();
+  const config::Generation* current = found != nullptr ? &found->statement : nullptr;
   if (current == nullptr || current->number == generation_ || !accept_generation(current->number)) {
     return;
   }
@@ -152,10 +184,7 @@ void SubscriberCore::follow_generation() {
 }
 
 bool SubscriberCore::accept_generation(uint64_t generation) {
-  const uint64_t position_generation = generation_.value_or(options_.generation);
-  const bool is_named =
-      position_generation != kUnknownGeneration && position_generation != kCurrentGeneration;
-  const uint64_t min_generation = std::max(min_generation_, is_named ? position_generation : 0);
+  const uint64_t min_generation = get_min_generation();
   if (generation < min_generation) {
     on_learner_error(latest_config_ != nullptr
                          ? latest_config_->get_generation().make_refusal(generation, min_generation)
@@ -171,29 +200,39 @@ bool SubscriberCore::accept_generation(uint64_t generation) {
 void SubscriberCore::restart_stream() {
   options_.from_slot = get_next_slot();
   last_event_batch_ = std::max(last_event_batch_, stream_->decoder.get_last_event_batch());
-  stream_->memory.get_remote().close_links();
+  stream_->source->close_links();
   auto stream = std::make_unique<Stream>(*this);
   stream->decoder.continue_after(stream_->decoder);
   stream->decoder.set_paused(stream_->decoder.is_paused());
   stream_ = std::move(stream);
   for (CatchUp& catch_up : catch_ups_) {
-    catch_up.barrier = stream_->learner.start_barrier();
+    catch_up.barrier = stream_->source->start_barrier();
   }
 }
 
-void SubscriberCore::publish_nodes() {
-  const learner::Membership& membership = stream_->memory.get_remote().get_membership();
-  stream_->published_membership_version = membership.get_version();
-  if (latest_config_ != nullptr) {
-    for (const Principal node : config_.list_nodes()) {
-      latest_config_->record_node(node, membership.get_node(node));
-    }
+uint64_t SubscriberCore::get_min_generation() const {
+  const uint64_t position_generation = generation_.value_or(options_.generation);
+  const bool is_named =
+      position_generation != kUnknownGeneration && position_generation != kCurrentGeneration;
+  return std::max(min_generation_, is_named ? position_generation : 0);
+}
+
+std::unique_ptr<learner::LogSource> SubscriberCore::create_source() {
+  learner::LearnerListener& listener = *this;
+  if (options_.source == SubscriberSource::kMirrors) {
+    return std::make_unique<learner::MirrorSource>(
+        host_, config_,
+        learner::MirrorSourceOptions{order_mirrors(host_, config_, options_), get_min_generation()},
+        listener, make_learner_options(options_));
   }
+  return std::make_unique<learner::MemorySource>(
+      host_, latest_config_ != nullptr ? latest_config_->get_config() : config_, latest_config_,
+      listener, make_learner_options(options_));
 }
 
 void SubscriberCore::finish_catch_ups() {
   while (!has_failed_ && !stream_->decoder.is_blocked() && !catch_ups_.empty() &&
-         stream_->learner.has_passed_barrier(catch_ups_.front().barrier)) {
+         stream_->source->has_passed_barrier(catch_ups_.front().barrier)) {
     const CatchUpCallback callback = std::move(catch_ups_.front().callback);
     catch_ups_.pop_front();
     callback(stream_->decoder.get_last_applied_slot());
@@ -224,8 +263,8 @@ void SubscriberCore::on_batch(const learner::DecidedBatch& batch) {
 void SubscriberCore::on_learner_error(const Error& error) {
   // The removed batches may hold no slot. Otherwise the next stream fails without passing them.
   if (error.code == ErrorCode::kOutOfRetention && !options_.on_session_event &&
-      stream_->learner.get_delivered_count() > restart_batch_count_) {
-    restart_batch_count_ = stream_->learner.get_delivered_count();
+      stream_->source->get_delivered_count() > restart_batch_count_) {
+    restart_batch_count_ = stream_->source->get_delivered_count();
     stream_->needs_restart = true;
     needs_poll_ = true;
   } else if (!std::exchange(has_failed_, true)) {
@@ -248,19 +287,19 @@ void SubscriberCore::validate_position(uint64_t batch_count) {
 
 void SubscriberCore::update_learner_pause() {
   const bool is_paused = has_failed_ || stream_->decoder.is_blocked();
-  stream_->learner.set_paused(is_paused);
-  if (!is_paused && stream_->learner.is_following() &&
+  stream_->source->set_paused(is_paused);
+  if (!is_paused && stream_->source->is_following() &&
       stream_->decoder.get_last_applied_slot() + 1 >= options_.from_slot) {
     options_.delivered_batch_count = std::max(options_.delivered_batch_count.value_or(0),
-                                              stream_->learner.get_delivered_count());
+                                              stream_->source->get_delivered_count());
   }
 }
 
 void SubscriberCore::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("last_slot", stream_->decoder.get_last_applied_slot());
-  metrics.add_gauge("lag_batches", stream_->learner.get_lag_batches());
+  metrics.add_gauge("lag_batches", stream_->source->get_lag_batches());
   metrics.add_counter("void_slots_total", stream_->decoder.get_void_slot_count());
-  stream_->memory.collect_metrics(metrics);
+  stream_->source->collect_metrics(metrics);
 }
 
 }  // namespace fenceline::client

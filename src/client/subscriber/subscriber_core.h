@@ -1,7 +1,7 @@
 // The protocol core of fenceline::Subscriber, whose header documents the operations. It connects a
-// learner to a StreamDecoder.
+// learner::LogSource to a StreamDecoder.
 //
-// Invariant: the learner is paused whenever the decoder is blocked.
+// Invariant: the source is paused whenever the decoder is blocked.
 // Thread: the host's. The host must poll the core after each operation.
 #pragma once
 
@@ -10,9 +10,13 @@
 #include "client/connection_errors.h"
 #include "client/subscriber/stream_decoder.h"
 #include "config/latest_config.h"
-#include "learner/learner.h"
+#include "learner/log_source.h"
 
 namespace fenceline::client {
+
+// Fails unless `config` has the mirrors that `options` selects.
+[[nodiscard]] Result<> validate_source(const config::ClusterConfig& config,
+                                       const SubscriberOptions& options);
 
 class SubscriberCore final : public wire::Endpoint, private learner::LearnerListener {
  public:
@@ -25,10 +29,8 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   void resume_delivery();
   void catch_up(CatchUpCallback callback);
 
-  // The highest decision that the memory nodes have shown, delivered or not.
-  [[nodiscard]] const learner::Position& get_decided_position() const {
-    return stream_->memory.get_decision().position;
-  }
+  // The highest decision that the memory nodes have shown, delivered or not. A mirror shows none.
+  [[nodiscard]] learner::Position get_decided_position() const;
   [[nodiscard]] uint64_t get_next_slot() const { return stream_->decoder.get_next_slot(); }
   [[nodiscard]] uint64_t get_applied_batch_count() const { return applied_batch_count_; }
   [[nodiscard]] std::optional<uint64_t> get_delivered_batch_count() const {
@@ -61,9 +63,7 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
     explicit Stream(SubscriberCore& core);
 
     StreamDecoder decoder;
-    learner::MemoryClient memory;
-    learner::Learner learner;
-    size_t published_membership_version = 0;
+    std::unique_ptr<learner::LogSource> source;
     bool needs_restart = false;
   };
 
@@ -72,8 +72,8 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   // Fails the subscriber and returns false if `generation` precedes one that it knows.
   [[nodiscard]] bool accept_generation(uint64_t generation);
   void restart_stream();
-  // Passes the nodes' entries on to later streams, clients and subscribers.
-  void publish_nodes();
+  [[nodiscard]] uint64_t get_min_generation() const;
+  [[nodiscard]] std::unique_ptr<learner::LogSource> create_source();
   void on_restore(uint64_t batch_count, ByteView state) override;
   void on_batch(const learner::DecidedBatch& batch) override;
   void on_learner_error(const Error& error) override;
@@ -89,12 +89,12 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   crypto::PrivateKey stream_key_;
   SubscriberOptions options_;
   WorkerPoolFactory create_pool_;
-  std::unique_ptr<Stream> stream_;
   // The latest generation that was known before the subscriber dialed the nodes.
   uint64_t min_generation_ =
       latest_config_ != nullptr ? latest_config_->get_generation().load_number() : 0;
   // The latest generation that is known to contain every delivered slot.
   std::optional<uint64_t> generation_;
+  std::unique_ptr<Stream> stream_;
   // As StreamDecoder::get_last_event_batch, for the streams before the current one.
   uint64_t last_event_batch_ = 0;
   // One for each call of catch_up that is unanswered.

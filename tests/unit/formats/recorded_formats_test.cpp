@@ -15,6 +15,7 @@
 #include "learner/formats.h"
 #include "marked_types.h"
 #include "memory/records.h"
+#include "mirror/mirror_snapshot.h"
 #include "net/datagram_cipher.h"
 #include "net/resumption.h"
 #include "sample_values.h"
@@ -110,6 +111,7 @@ EncodedTypes list_encoded_types() {
   ADD_TYPE(memory::NodeRecord);
   ADD_TYPE(memory::NodeSnapshot);
   ADD_TYPE(memory::StoredCheckpoint);
+  ADD_TYPE(mirror::MirrorSnapshot);
   ADD_TYPE(storage::Manifest);
 #undef ADD_TYPE
   return types;

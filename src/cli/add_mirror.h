@@ -1,0 +1,27 @@
+// `fenceline admin add-mirror` and `remove-mirror`. They change only the cluster directory: a
+// mirror proves its role to the running nodes by the operator's signature on its key.
+#pragma once
+
+#include "cli/command.h"
+#include "cli/operator_client.h"
+
+namespace fenceline::cli {
+
+struct MirrorOptions {
+  uint32_t id = 0;
+  std::string host;
+  // 0 selects the default.
+  uint16_t port = 0;
+  uint16_t metrics_port = 0;
+  std::string zone;
+  std::vector<uint32_t> upstream_ids;
+  memory::RetentionRule retention;
+};
+
+void add_mirror_id_option(CLI::App& parser, uint32_t& id);
+void add_mirror_options(CLI::App& parser, MirrorOptions& options);
+// A repetition replaces the mirror's settings, and keeps its key if the key file exists.
+[[nodiscard]] Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options);
+[[nodiscard]] Result<> remove_mirror(const OperatorClient& client, MirrorId id);
+
+}  // namespace fenceline::cli

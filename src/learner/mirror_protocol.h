@@ -1,0 +1,69 @@
+// The messages between a mirror and a consumer, which is a subscriber or another mirror. The
+// consumer sends every request. A later request of a type replaces an unanswered one.
+//
+// Invariant: a link carries history of one generation, that of its first serving MirrorStatus.
+// Thread: any; these are values. Decoded views point into their frame.
+#pragma once
+
+#include "memory/protocol/protocol.h"
+
+namespace fenceline::learner {
+
+struct MirrorStatusRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMirrorType;
+  static constexpr FormatLevel kFirstFormat = 7;
+};
+
+struct MirrorStatus {
+  static constexpr wire::MessageType kType = wire::kFirstMirrorType + 1;
+  static constexpr FormatLevel kFirstFormat = 7;
+  config::SignedGeneration generation;
+  // The time since a memory majority was last known to be in `generation`. It is absent if that was
+  // too long ago. The mirror then serves nothing, because its history may have been abandoned.
+  std::optional<Duration> confirmation_age;
+  // A barrier that the mirror started a moment ago has passed.
+  bool is_current = false;
+  uint64_t batch_count = 0;
+  // Of the newest checkpoint.
+  uint64_t checkpoint_batch_count = 0;
+  // The seek key after which the mirror stores every batch.
+  uint64_t retained_seek_key = 0;
+  FENCELINE_FIELDS(generation, confirmation_age, is_current, batch_count, checkpoint_batch_count,
+                   retained_seek_key)
+};
+
+// Streams the batches from `first_batch` on in memory::HistoryReply messages, also those that are
+// decided later. The stream pauses once it has reached `max_bytes`. A request with the same
+// `request_id` only raises that limit.
+struct FollowRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMirrorType + 2;
+  static constexpr FormatLevel kFirstFormat = 7;
+  uint64_t request_id = 0;
+  uint64_t first_batch = 0;
+  uint64_t max_bytes = 0;
+  FENCELINE_FIELDS(request_id, first_batch, max_bytes)
+};
+
+// The mirror starts a barrier at its own source, and replies once that has passed.
+struct BarrierRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMirrorType + 3;
+  static constexpr FormatLevel kFirstFormat = 7;
+  uint64_t request_id = 0;
+  FENCELINE_FIELDS(request_id)
+};
+
+struct BarrierReply {
+  static constexpr wire::MessageType kType = wire::kFirstMirrorType + 4;
+  static constexpr FormatLevel kFirstFormat = 7;
+  uint64_t request_id = 0;
+  // It includes every batch that was decided before the request.
+  uint64_t batch_count = 0;
+  FENCELINE_FIELDS(request_id, batch_count)
+};
+
+using MirrorRequest =
+    std::variant<memory::CheckpointRequest, MirrorStatusRequest, FollowRequest, BarrierRequest>;
+using MirrorMessage =
+    std::variant<memory::HistoryReply, memory::CheckpointReply, MirrorStatus, BarrierReply>;
+
+}  // namespace fenceline::learner

@@ -1,0 +1,1 @@
+fenceline_add_module(mirror DEPENDS fenceline_learner fenceline_memory)

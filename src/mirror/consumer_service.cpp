@@ -1,0 +1,251 @@
+#include "mirror/consumer_service.h"
+
+#include "base/overloaded.h"
+#include "memory/read_service.h"
+
+namespace fenceline::mirror {
+namespace {
+
+using memory::ReadStatus;
+
+constexpr size_t kMaxCheckpointReads = 4;
+constexpr Duration kMeasurementInterval = std::chrono::milliseconds(100);
+
+ReadStatus get_read_status(const Error& error) {
+  return error.code == ErrorCode::kOutOfRetention ? ReadStatus::kOutOfRetention
+                                                  : ReadStatus::kUnavailable;
+}
+
+}  // namespace
+
+void ConsumerService::add_link(wire::LinkId link) {
+  if (consumers_.size() < kMaxConsumerCount) {
+    consumers_[link].drain_time = host_.get_time();
+  } else {
+    ++excess_link_count_;
+    host_.close_link(link);
+  }
+}
+
+void ConsumerService::close_links() {
+  for (const auto& [link, consumer] : std::exchange(consumers_, {})) {
+    host_.close_link(link);
+  }
+}
+
+bool ConsumerService::handle_frame(wire::LinkId link, ByteView frame, learner::LogSource& source) {
+  const auto found = consumers_.find(link);
+  const auto request =
+      wire::decode_message<learner::MirrorRequest>(frame, host_.get_link_format(link));
+  if (found == consumers_.end() || !request) {
+    return false;
+  }
+  Consumer& consumer = found->second;
+  std::visit(
+      Overloaded{
+          [&](const learner::MirrorStatusRequest& /*request*/) { consumer.needs_status = true; },
+          [&](const memory::CheckpointRequest& read) { consumer.checkpoint_request = read; },
+          [&](const learner::BarrierRequest& barrier) {
+            consumer.barrier = {barrier.request_id, source.start_barrier()};
+          },
+          [&](const learner::FollowRequest& follow) {
+            if (consumer.stream && consumer.stream->request.request_id == follow.request_id) {
+              consumer.stream->request.max_bytes = follow.max_bytes;
+            } else {
+              consumer.stream = {follow};
+            }
+          }},
+      *request);
+  return true;
+}
+
+TimePoint ConsumerService::poll(const learner::LogSource& source, const Freshness& freshness) {
+  if (host_.get_time() >= next_measurement_time_) {
+    next_measurement_time_ = host_.get_time() + kMeasurementInterval;
+    measure_backlogs();
+  }
+  TimePoint deadline = next_measurement_time_;
+  for (auto& [link, consumer] : consumers_) {
+    if (consumer.needs_status && has_room(link)) {
+      consumer.needs_status = false;
+      send_status(link, freshness);
+    }
+    if (!freshness.confirmation_age) {
+      continue;
+    }
+    if (consumer.barrier && source.has_passed_barrier(consumer.barrier->source_barrier) &&
+        has_room(link)) {
+      host_.send(link,
+                 learner::BarrierReply{std::exchange(consumer.barrier, std::nullopt)->request_id,
+                                       store_.get_batch_count()});
+    }
+    if (consumer.checkpoint_request && !consumer.is_reading) {
+      send_checkpoint(link, consumer, freshness.is_current);
+    }
+    deadline = std::min(deadline, send_batches(link, consumer));
+  }
+  return deadline;
+}
+
+void ConsumerService::collect_metrics(Metrics& metrics) const {
+  metrics.add_gauge("consumers", consumers_.size());
+  metrics.add_gauge("consumer_backlog_bytes", total_backlog_bytes_);
+  metrics.add_counter("dropped_consumers_total", excess_link_count_, {"cause", "too_many"});
+  metrics.add_counter("dropped_consumers_total", stalled_link_count_, {"cause", "stalled"});
+  metrics.add_counter("served_history_bytes_total", served_bytes_);
+}
+
+void ConsumerService::send_status(wire::LinkId link, const Freshness& freshness) {
+  host_.send(link,
+             learner::MirrorStatus{
+                 .generation = store_.get_generation(),
+                 .confirmation_age = freshness.confirmation_age,
+                 .is_current = freshness.is_current,
+                 .batch_count = store_.get_batch_count(),
+                 .checkpoint_batch_count = store_.get_history().get_intervals().back().batch_count,
+                 .retained_seek_key = store_.get_retained_seek_key()});
+}
+
+TimePoint ConsumerService::send_batches(wire::LinkId link, Consumer& consumer) {
+  const auto has_work = [&] {
+    return consumer.stream && !consumer.is_reading &&
+           consumer.stream->request.first_batch < store_.get_batch_count() &&
+           consumer.stream->sent_bytes < consumer.stream->request.max_bytes;
+  };
+  if (!has_work()) {
+    return kNoDeadline;
+  }
+  const TimePoint now = host_.get_time();
+  if (now < consumer.stream->next_send_time) {
+    return consumer.stream->next_send_time;
+  }
+  // The host polls again when the backlog shrinks.
+  if (!has_room(link)) {
+    return kNoDeadline;
+  }
+  const uint64_t end_bytes = consumer.stream->sent_bytes + kMaxBurstBytes;
+  while (has_work() && consumer.stream->sent_bytes < end_bytes) {
+    const learner::FollowRequest request = consumer.stream->request;
+    consumer.is_reading = true;
+    store_.read_batches(request.first_batch, end_bytes - consumer.stream->sent_bytes,
+                        std::bind_front(&ConsumerService::finish_batch_read, this, link, request));
+  }
+  if (consumer.stream && consumer.stream->request.first_batch == store_.get_batch_count()) {
+    consumer.stream->next_send_time = now + kSendInterval;
+  }
+  return has_work() ? now : kNoDeadline;
+}
+
+void ConsumerService::finish_batch_read(wire::LinkId link, learner::FollowRequest request,
+                                        const Result<memory::ValueRun>& run) {
+  Consumer* consumer = finish_read(link);
+  if (consumer == nullptr || consumer->stream->request.request_id != request.request_id) {
+    return;
+  }
+  if (!run) {
+    consumer->stream.reset();
+    host_.send(link, memory::HistoryReply{request.request_id, get_read_status(run.error()),
+                                          request.first_batch});
+    return;
+  }
+  host_.send(link, memory::HistoryReply{request.request_id, ReadStatus::kOk, request.first_batch,
+                                        run->values, /*is_last=*/false});
+  consumer->stream->request.first_batch += run->count;
+  consumer->stream->sent_bytes += run->values.bytes.size();
+  served_bytes_ += run->values.bytes.size();
+}
+
+void ConsumerService::send_checkpoint(wire::LinkId link, Consumer& consumer, bool is_current) {
+  if (checkpoint_read_count_ >= kMaxCheckpointReads ||
+      total_backlog_bytes_ > max_total_backlog_bytes_ || !has_room(link)) {
+    return;
+  }
+  const std::optional<size_t> index = select_checkpoint(*consumer.checkpoint_request, is_current);
+  if (!index) {
+    return;
+  }
+  const memory::CheckpointRequest request =
+      *std::exchange(consumer.checkpoint_request, std::nullopt);
+  const std::vector<memory::Interval>& intervals = store_.get_history().get_intervals();
+  if (*index >= intervals.size()) {
+    const bool is_damaged = memory::count_candidates(store_.get_history(), request) > 0;
+    host_.send(link, memory::CheckpointReply{
+                         request.request_id,
+                         is_damaged ? ReadStatus::kDamaged : ReadStatus::kOutOfRetention});
+    return;
+  }
+  consumer.is_reading = true;
+  ++checkpoint_read_count_;
+  store_.read_checkpoint(
+      intervals[*index], [this, link, request](const Result<memory::StoredCheckpoint>& stored) {
+        --checkpoint_read_count_;
+        Consumer* reader = finish_read(link);
+        if (reader == nullptr) {
+          return;
+        }
+        if (!stored) {
+          // The checkpoint is now suspect or removed, so the next attempt selects another.
+          reader->checkpoint_request = reader->checkpoint_request.value_or(request);
+          return;
+        }
+        const bool is_empty = stored->certified.checkpoint.batch_count == 0;
+        host_.send(link,
+                   memory::CheckpointReply{
+                       request.request_id, ReadStatus::kOk,
+                       is_empty ? std::nullopt : std::optional(stored->certified), stored->state});
+        total_backlog_bytes_ += stored->state.size();
+      });
+}
+
+std::optional<size_t> ConsumerService::select_checkpoint(const memory::CheckpointRequest& request,
+                                                         bool is_current) const {
+  const memory::HistoryIndex& history = store_.get_history();
+  const std::vector<memory::Interval>& intervals = history.get_intervals();
+  const bool is_ascending = request.selector == memory::CheckpointSelector::kBatchCountAtLeast;
+  const size_t candidate_count = memory::count_candidates(history, request);
+  if (!is_ascending && candidate_count == intervals.size() && !is_current) {
+    return std::nullopt;
+  }
+  // Below index 0 it wraps to SIZE_MAX.
+  size_t index = candidate_count - 1;
+  while (index < intervals.size() &&
+         std::ranges::binary_search(history.get_lost_checkpoints(), intervals[index].batch_count)) {
+    index = is_ascending ? index + 1 : index - 1;
+  }
+  return index == intervals.size() ? std::nullopt : std::optional(index);
+}
+
+ConsumerService::Consumer* ConsumerService::finish_read(wire::LinkId link) {
+  const auto found = consumers_.find(link);
+  if (found == consumers_.end()) {
+    return nullptr;
+  }
+  found->second.is_reading = false;
+  return &found->second;
+}
+
+void ConsumerService::measure_backlogs() {
+  const TimePoint now = host_.get_time();
+  total_backlog_bytes_ = 0;
+  for (auto& [link, consumer] : consumers_) {
+    const size_t backlog_bytes = host_.get_backlog_bytes(link);
+    if (std::exchange(consumer.backlog_bytes, backlog_bytes) != backlog_bytes ||
+        backlog_bytes == 0) {
+      consumer.drain_time = now;
+    }
+    total_backlog_bytes_ += backlog_bytes;
+  }
+  std::erase_if(consumers_, [&](const auto& entry) {
+    const auto& [link, consumer] = entry;
+    if (total_backlog_bytes_ <= max_total_backlog_bytes_ ||
+        now - consumer.drain_time < kStallTimeout) {
+      return false;
+    }
+    total_backlog_bytes_ -= consumer.backlog_bytes;
+    ++stalled_link_count_;
+    host_.close_link(link);
+    return true;
+  });
+}
+
+}  // namespace fenceline::mirror

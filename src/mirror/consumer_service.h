@@ -1,0 +1,101 @@
+// Serves the requests of learner/mirror_protocol.h from a MirrorStore.
+//
+// Invariant: a consumer is a position and at most one request of each type. It gets more output
+// only while its link has nearly none queued, so a slow one costs kMaxBurstBytes and delays no
+// other. Limits: kMaxConsumerCount links. Above kMaxTotalBacklogBytes, checkpoints wait and links
+// that have stopped reading are closed. Thread: the mirror's.
+#pragma once
+
+#include <map>
+
+#include "learner/log_source.h"
+#include "learner/mirror_protocol.h"
+#include "mirror/mirror_store.h"
+
+namespace fenceline::mirror {
+
+// What the mirror knows about its own position, as in learner::MirrorStatus.
+struct Freshness {
+  std::optional<Duration> confirmation_age;
+  bool is_current = false;
+};
+
+class ConsumerService {
+ public:
+  static constexpr size_t kMaxConsumerCount = 1024;
+  static constexpr size_t kIdleBacklogBytes = 32 * kKiB;
+  // What one poll queues for a consumer, plus at most one batch.
+  static constexpr size_t kMaxBurstBytes = 256 * kKiB;
+  static constexpr size_t kMaxTotalBacklogBytes = 64 * kMiB;
+  static constexpr Duration kStallTimeout = std::chrono::seconds(2);
+  // A consumer at the end of the log gets the new batches this often. Each send costs both sides a
+  // system call and the consumer a wakeup, whatever its size.
+  static constexpr Duration kSendInterval = std::chrono::milliseconds(1);
+
+  ConsumerService(wire::Host& host, MirrorStore& store, size_t max_total_backlog_bytes)
+      : host_(host), store_(store), max_total_backlog_bytes_(max_total_backlog_bytes) {}
+
+  void add_link(wire::LinkId link);
+  void remove_link(wire::LinkId link) { consumers_.erase(link); }
+  void close_links();
+  // Barriers start at `source`. Returns false if `frame` is no request of a consumer.
+  [[nodiscard]] bool handle_frame(wire::LinkId link, ByteView frame, learner::LogSource& source);
+
+  TimePoint poll(const learner::LogSource& source, const Freshness& freshness);
+  void collect_metrics(Metrics& metrics) const;
+
+ private:
+  struct Stream {
+    // Its first_batch advances.
+    learner::FollowRequest request;
+    uint64_t sent_bytes = 0;
+    TimePoint next_send_time;
+  };
+
+  struct Barrier {
+    uint64_t request_id = 0;
+    uint64_t source_barrier = 0;
+  };
+
+  struct Consumer {
+    bool needs_status = false;
+    std::optional<memory::CheckpointRequest> checkpoint_request;
+    std::optional<Barrier> barrier;
+    std::optional<Stream> stream;
+    bool is_reading = false;
+    // The link's last known backlog, and when that last fell or was empty.
+    size_t backlog_bytes = 0;
+    TimePoint drain_time;
+  };
+
+  [[nodiscard]] bool has_room(wire::LinkId link) const {
+    return host_.get_backlog_bytes(link) < kIdleBacklogBytes;
+  }
+  void send_status(wire::LinkId link, const Freshness& freshness);
+  // Returns when the consumer can next be sent batches.
+  TimePoint send_batches(wire::LinkId link, Consumer& consumer);
+  void finish_batch_read(wire::LinkId link, learner::FollowRequest request,
+                         const Result<memory::ValueRun>& run);
+  void send_checkpoint(wire::LinkId link, Consumer& consumer, bool is_current);
+  // The index of the interval whose checkpoint answers `request`, or nullopt if a closer one may
+  // still arrive. It is SIZE_MAX if none is retained.
+  [[nodiscard]] std::optional<size_t> select_checkpoint(const memory::CheckpointRequest& request,
+                                                        bool is_current) const;
+  // Returns null if the link has closed during the read.
+  [[nodiscard]] Consumer* finish_read(wire::LinkId link);
+  void measure_backlogs();
+
+  wire::Host& host_;
+  MirrorStore& store_;
+  size_t max_total_backlog_bytes_;
+  std::map<wire::LinkId, Consumer> consumers_;
+  size_t checkpoint_read_count_ = 0;
+  // The last measurement, plus the checkpoints that were sent since.
+  size_t total_backlog_bytes_ = 0;
+  TimePoint next_measurement_time_;
+  uint64_t served_bytes_ = 0;
+  uint64_t excess_link_count_ = 0;
+  uint64_t stalled_link_count_ = 0;
+};
+
+}  // namespace fenceline::mirror

@@ -1,0 +1,246 @@
+#include "mirror/mirror_core.h"
+
+#include <fmt/core.h>
+
+#include "config/config_signatures.h"
+#include "learner/memory_source.h"
+#include "learner/mirror_source.h"
+
+namespace fenceline::mirror {
+namespace {
+
+// 2,000,000 orders/s with a round trip of 80 ms.
+constexpr size_t kUpstreamWindowBytes = 16 * kMiB;
+constexpr Duration kRetentionInterval = std::chrono::milliseconds(200);
+
+}  // namespace
+
+Result<std::unique_ptr<MirrorCore>> MirrorCore::create(wire::Host& host,
+                                                       const config::ClusterConfig& config,
+                                                       MirrorId id, storage::Store& store,
+                                                       const MirrorLimits& limits) {
+  return MirrorStore::recover(store, limits.cache_bytes)
+      .map([&](std::unique_ptr<MirrorStore> recovered) {
+        return std::unique_ptr<MirrorCore>(
+            new MirrorCore(host, config, id, std::move(recovered), limits));
+      });
+}
+
+MirrorCore::MirrorCore(wire::Host& host, const config::ClusterConfig& config, MirrorId id,
+                       std::unique_ptr<MirrorStore> store, const MirrorLimits& limits)
+    : host_(host),
+      config_(config),
+      own_config_(config.mirrors.at(id)),
+      store_(std::move(store)),
+      consumers_(host, *store_, limits.max_total_backlog_bytes) {
+  create_source();
+}
+
+std::optional<Principal> MirrorCore::identify_peer(const crypto::PublicKey& key) const {
+  return config_.get_config().find_principal(key);
+}
+
+std::optional<Principal> MirrorCore::identify_certified_peer(const wire::CertifiedKey& key) const {
+  return config::identify_mirror(config_.get_config(), key);
+}
+
+void MirrorCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
+  if (is_outgoing) {
+    source_->on_link_up(link, peer, is_outgoing);
+  } else if (peer.role != Role::kReplica) {
+    // A replica's key can ask for the status, but a liar must not take the consumers' capacity.
+    consumers_.add_link(link);
+  }
+}
+
+void MirrorCore::on_link_down(wire::LinkId link) {
+  source_->on_link_down(link);
+  consumers_.remove_link(link);
+}
+
+void MirrorCore::on_connect_failed(Principal peer, const Error& /*error*/) {
+  source_->on_connect_failed(peer);
+}
+
+void MirrorCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
+  source_->on_unexpected_key(peer, key);
+}
+
+void MirrorCore::on_frame(wire::LinkId link, ByteView frame) {
+  if (!source_->on_frame(link, frame) && !consumers_.handle_frame(link, frame, *source_)) {
+    ++rejected_frame_count_;
+  }
+}
+
+TimePoint MirrorCore::poll() {
+  const TimePoint now = host_.get_time();
+  follow_generation();
+  const bool was_backlogged = store_->is_backlogged();
+  source_->set_paused(state_ != State::kFollowing || was_backlogged);
+  if (state_ != State::kConnecting) {
+    copy_checkpoints();
+    apply_retention();
+  }
+  poll_lag_probe();
+  const TimePoint source_deadline = source_->poll();
+  update_freshness();
+  const TimePoint consumer_deadline = consumers_.poll(*source_, freshness_);
+  const TimePoint store_deadline = store_->poll(now);
+  return was_backlogged && !store_->is_backlogged()
+             ? now
+             : std::min({source_deadline, consumer_deadline, store_deadline});
+}
+
+void MirrorCore::collect_metrics(Metrics& metrics) const {
+  source_->collect_metrics(metrics);
+  store_->collect_metrics(metrics);
+  consumers_.collect_metrics(metrics);
+  metrics.add_gauge("serving", is_serving());
+  metrics.add_gauge("current", freshness_.is_current);
+  metrics.add_gauge("lag_batches", state_ == State::kConnecting ? 0 : source_->get_lag_batches());
+  metrics.add_gauge("lag_microseconds", get_lag() / std::chrono::microseconds(1));
+  metrics.add_counter("rejected_frames_total", rejected_frame_count_, {"layer", "consumer"});
+}
+
+void MirrorCore::create_source() {
+  learner::LearnerListener& listener = *this;
+  if (own_config_.upstream_ids.empty()) {
+    source_ = std::make_unique<learner::MemorySource>(host_, config_.get_config(), &config_,
+                                                      listener, learner::LearnerOptions{});
+  } else {
+    source_ = std::make_unique<learner::MirrorSource>(
+        host_, config_.get_config(),
+        learner::MirrorSourceOptions{own_config_.upstream_ids,
+                                     store_->get_generation().statement.number,
+                                     kUpstreamWindowBytes},
+        listener, learner::LearnerOptions{});
+  }
+  lag_probe_.barrier = source_->start_barrier();
+}
+
+void MirrorCore::follow_generation() {
+  if (source_->is_superseded()) {
+    state_ = State::kConnecting;
+    next_checkpoint_.reset();
+    consumers_.close_links();
+    source_->close_links();
+    create_source();
+  }
+  const config::SignedGeneration* generation = source_->find_generation();
+  if (state_ != State::kConnecting || generation == nullptr) {
+    return;
+  }
+  const uint64_t number = generation->statement.number;
+  const uint64_t own_number = store_->get_generation().statement.number;
+  const uint64_t batch_count = store_->get_batch_count();
+  if (number < own_number) {
+    if (!std::exchange(has_logged_earlier_source_, true)) {
+      host_.write_log(wire::LogLevel::kError,
+                      config::make_outdated_generation_error(number, own_number).message);
+    }
+    return;
+  }
+  if (number > own_number) {
+    if (!store_->enter_generation(*generation)) {
+      return;
+    }
+    host_.write_log(wire::LogLevel::kWarning,
+                    fmt::format("entered history generation {}, and kept {} of {} batches", number,
+                                store_->get_batch_count(), batch_count));
+  }
+  state_ = State::kFollowing;
+  source_->resume_at(store_->get_batch_count());
+}
+
+void MirrorCore::copy_checkpoints() {
+  while (true) {
+    if (!next_checkpoint_) {
+      next_checkpoint_ = source_->read_next_checkpoint(
+          store_->get_history().get_intervals().back().batch_count + 1);
+    }
+    if (!next_checkpoint_) {
+      return;
+    }
+    const memory::Checkpoint checkpoint = next_checkpoint_->certified->checkpoint;
+    const uint64_t batch_count = store_->get_batch_count();
+    const bool is_after_gap = checkpoint.batch_count > batch_count;
+    if ((is_after_gap && state_ != State::kSkipping) ||
+        !store_->add_checkpoint({*next_checkpoint_->certified, next_checkpoint_->state})) {
+      return;
+    }
+    next_checkpoint_.reset();
+    if (is_after_gap) {
+      host_.write_log(
+          batch_count == 0 ? wire::LogLevel::kInfo : wire::LogLevel::kWarning,
+          fmt::format("the source has removed batches {} to {}; continuing after slot {}",
+                      batch_count + 1, checkpoint.batch_count, checkpoint.seek_key));
+      state_ = State::kFollowing;
+      source_->resume_at(checkpoint.batch_count);
+      source_->set_paused(false);
+    }
+  }
+}
+
+void MirrorCore::apply_retention() {
+  if (host_.get_time() < next_retention_time_) {
+    return;
+  }
+  next_retention_time_ = host_.get_time() + kRetentionInterval;
+  const memory::RetentionRule rule{own_config_.retention_max_bytes, own_config_.retention_max_age};
+  if (rule != memory::RetentionRule{}) {
+    store_->apply_retention(rule, host_.get_wall_time());
+    return;
+  }
+  // The source's history also starts after a loss. The mirror may then have the only copy.
+  const uint64_t seek_key = source_->get_retained_seek_key();
+  if (seek_key > store_->get_generation().statement.surviving_origin.last_slot) {
+    store_->expire_through(seek_key);
+  }
+}
+
+void MirrorCore::poll_lag_probe() {
+  if (lag_probe_.barrier == 0 &&
+      host_.get_time() >= lag_probe_.start_time + learner::kConfirmationInterval) {
+    lag_probe_.barrier = source_->start_barrier();
+    lag_probe_.start_time = host_.get_time();
+  }
+}
+
+Duration MirrorCore::get_lag() const {
+  const Duration open_time =
+      lag_probe_.barrier != 0 ? host_.get_time() - lag_probe_.start_time : Duration::zero();
+  return std::max(open_time, lag_probe_.last_duration.value_or(Duration::zero()));
+}
+
+void MirrorCore::update_freshness() {
+  const TimePoint now = host_.get_time();
+  if (lag_probe_.barrier != 0 && source_->has_passed_barrier(lag_probe_.barrier)) {
+    lag_probe_.barrier = 0;
+    lag_probe_.last_duration = now - lag_probe_.start_time;
+  }
+  freshness_ = {};
+  const std::optional<TimePoint> confirmation_time = source_->poll_confirmation_time();
+  if (state_ != State::kConnecting && confirmation_time &&
+      now - *confirmation_time < kMaxConfirmationAge) {
+    freshness_ = {now - *confirmation_time, lag_probe_.last_duration &&
+                                                get_lag() < kMaxBarrierTime &&
+                                                !store_->has_disk_fault()};
+  }
+}
+
+// The source stays paused until resume_at, so it never starts from a checkpoint.
+void MirrorCore::on_restore(uint64_t /*batch_count*/, ByteView /*state*/) {
+  FENCELINE_CHECK(false);
+}
+
+void MirrorCore::on_batch(const learner::DecidedBatch& batch) {
+  FENCELINE_CHECK(batch.number == store_->get_batch_count() + 1);
+  store_->append_batch(batch.value);
+}
+
+void MirrorCore::on_learner_error(const Error& error) {
+  FENCELINE_CHECK(error.code == ErrorCode::kOutOfRetention);
+  state_ = State::kSkipping;
+}
+
+}  // namespace fenceline::mirror

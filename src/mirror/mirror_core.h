@@ -1,0 +1,96 @@
+// A mirror without I/O: it copies the decided history from a LogSource into a MirrorStore, and
+// serves it to consumers. It only reads from its source, so nothing that it does delays a commit.
+//
+// Invariant: it serves only while a memory majority was in the store's generation a moment ago, so
+// never a history that `accept-loss` has abandoned before that.
+// Thread: the mirror's.
+#pragma once
+
+#include "mirror/consumer_service.h"
+
+namespace fenceline::mirror {
+
+// The simulator lowers these.
+struct MirrorLimits {
+  size_t cache_bytes = MirrorStore::kCacheBytes;
+  size_t max_total_backlog_bytes = ConsumerService::kMaxTotalBacklogBytes;
+};
+
+class MirrorCore final : public wire::Endpoint, private learner::LearnerListener {
+ public:
+  // The mirror stops serving when its generation was last confirmed this long ago.
+  static constexpr Duration kMaxConfirmationAge = std::chrono::seconds(2);
+  // It is not current while a barrier has been open for this long.
+  static constexpr Duration kMaxBarrierTime = std::chrono::milliseconds(500);
+
+  // Recovers the mirror from `store` and dials its source. `host` and `store` must outlive the
+  // core, which polls the store and includes its metrics.
+  [[nodiscard]] static Result<std::unique_ptr<MirrorCore>> create(
+      wire::Host& host, const config::ClusterConfig& config, MirrorId id, storage::Store& store,
+      const MirrorLimits& limits = {});
+
+  [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
+  [[nodiscard]] std::optional<Principal> identify_certified_peer(
+      const wire::CertifiedKey& key) const override;
+  void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
+  void on_link_down(wire::LinkId link) override;
+  void on_connect_failed(Principal peer, const Error& error) override;
+  void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;
+  void on_frame(wire::LinkId link, ByteView frame) override;
+  TimePoint poll() override;
+  [[nodiscard]] wire::LatencyRole get_latency_role() const override {
+    return wire::LatencyRole::kOffCommitPath;
+  }
+  void collect_metrics(Metrics& metrics) const override;
+
+ private:
+  enum class State : uint8_t {
+    // The source has not shown the store's generation.
+    kConnecting,
+    kFollowing,
+    // The source has removed the next batch, so the history continues at its next checkpoint.
+    kSkipping,
+  };
+
+  // The mirror's own barriers, one at a time, which measure its lag.
+  struct LagProbe {
+    // 0 once it has passed.
+    uint64_t barrier = 0;
+    TimePoint start_time;
+    std::optional<Duration> last_duration;
+  };
+
+  MirrorCore(wire::Host& host, const config::ClusterConfig& config, MirrorId id,
+             std::unique_ptr<MirrorStore> store, const MirrorLimits& limits);
+
+  void create_source();
+  void follow_generation();
+  void copy_checkpoints();
+  void apply_retention();
+  void poll_lag_probe();
+  // How long ago the newest batch that the mirror may lack was decided, rounded up.
+  [[nodiscard]] Duration get_lag() const;
+  void update_freshness();
+  [[nodiscard]] bool is_serving() const { return freshness_.confirmation_age.has_value(); }
+
+  void on_restore(uint64_t batch_count, ByteView state) override;
+  void on_batch(const learner::DecidedBatch& batch) override;
+  void on_learner_error(const Error& error) override;
+
+  wire::Host& host_;
+  config::LatestConfig config_;
+  config::MirrorConfig own_config_;
+  std::unique_ptr<MirrorStore> store_;
+  ConsumerService consumers_;
+  std::unique_ptr<learner::LogSource> source_;
+  State state_ = State::kConnecting;
+  // It views the source's buffer, and waits for its batches or for the disk.
+  std::optional<memory::CheckpointReply> next_checkpoint_;
+  LagProbe lag_probe_{.start_time = host_.get_time()};
+  Freshness freshness_;
+  TimePoint next_retention_time_;
+  bool has_logged_earlier_source_ = false;
+  uint64_t rejected_frame_count_ = 0;
+};
+
+}  // namespace fenceline::mirror

@@ -1,0 +1,36 @@
+// A simulated mirror: the production core and store on a simulated disk.
+#pragma once
+
+#include "mirror/mirror_core.h"
+#include "simulation/environment.h"
+#include "simulation/simulated_disk.h"
+
+namespace fenceline::simulation {
+
+class MirrorProcess final : public Process {
+ public:
+  // So small that consumers read the disk, and that one stalled consumer exceeds the total.
+  static constexpr mirror::MirrorLimits kLimits{.cache_bytes = 16 * kKiB,
+                                                .max_total_backlog_bytes = 16 * kKiB};
+
+  MirrorProcess(const Environment& environment, ProcessIdentity identity);
+
+  [[nodiscard]] SimulatedDisk& get_disk() { return disk_; }
+  [[nodiscard]] bool is_current() const { return get_metric("current") == 1; }
+  void restart_empty();
+
+ private:
+  wire::Endpoint* create_endpoint() override;
+  void destroy_endpoint() override;
+  void on_power_cut() override { disk_.cut_power(); }
+  void on_round_end() override { request_round(disk_.get_next_completion_time()); }
+
+  [[nodiscard]] Result<> open_core();
+
+  Environment environment_;
+  SimulatedDisk disk_;
+  std::unique_ptr<storage::Store> store_;
+  std::unique_ptr<mirror::MirrorCore> core_;
+};
+
+}  // namespace fenceline::simulation
