@@ -1,6 +1,7 @@
-# Prometheus rules. They assume the scrape jobs "fenceline-replica", "fenceline-memory" and
-# "fenceline-gateway", without honor_labels, and the target label `cluster`. Each rule evaluates
-# every cluster separately. `up` lists the clusters, because it exists while their nodes are down.
+# Prometheus rules. They assume the scrape jobs "fenceline-replica", "fenceline-memory",
+# "fenceline-mirror" and "fenceline-gateway", without honor_labels, and the target label `cluster`.
+# Each rule evaluates every cluster separately. `up` lists the clusters, because it exists while
+# their nodes are down.
 #
 # A lying replica can export any values and labels. So a rule either reads only the memory nodes, or
 # gives each replica one vote, with `by (instance)` and `bool`, and fires on half of the votes.
@@ -41,17 +42,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} voted against a slow or lying leader: {{ $labels.kind }}."
       - alert: FencelineDiskFailed
-        expr: fenceline_state{job="fenceline-memory", state=~"disk_failed|disk_hung"}
+        expr: fenceline_state{job=~"fenceline-(memory|mirror)", state=~"disk_failed|disk_hung"}
         labels: { severity: critical }
         annotations: { summary: "The disk of {{ $labels.instance }} does not work. Read its log." }
       - alert: FencelineDiskFull
-        expr: fenceline_disk_full{job="fenceline-memory"} == 1
+        expr: fenceline_disk_full{job=~"fenceline-(memory|mirror)"} == 1
         labels: { severity: critical }
         annotations: { summary: "Free space on {{ $labels.instance }}, or set a retention rule." }
       - alert: FencelineDiskFilling
         expr: >
-          fenceline_disk_space_low{job="fenceline-memory"} == 1
-          or predict_linear(fenceline_disk_available_bytes{job="fenceline-memory"}[15m], 4 * 3600) < 0
+          fenceline_disk_space_low{job=~"fenceline-(memory|mirror)"} == 1
+          or predict_linear(
+            fenceline_disk_available_bytes{job=~"fenceline-(memory|mirror)"}[15m], 4 * 3600
+          ) < 0
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "The disk of {{ $labels.instance }} is 75% full or fills in 4 hours." }
@@ -75,6 +78,18 @@ groups:
           ) >= 0.5
         labels: { severity: warning }
         annotations: { summary: "More than 5 unplanned leader changes in 5 minutes." }
+      - alert: FencelineMirrorLagging
+        expr: fenceline_lag_seconds{job="fenceline-mirror"} > 2
+        for: 30s
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} is over 2 s behind the log. Check its source." }
+      - alert: FencelineNoCurrentMirror
+        expr: >
+          count by (cluster) (up{job="fenceline-mirror"})
+          unless on (cluster) fenceline_current{job="fenceline-mirror"} == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "The mirrors of {{ $labels.cluster }} deliver no new orders." }
       - alert: FencelineNoHealthyGateway
         expr: >
           count by (cluster) (up{job="fenceline-gateway"})

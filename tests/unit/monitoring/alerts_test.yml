@@ -140,3 +140,22 @@ tests:
       - expr: *firing_alerts
         eval_time: 5m
         exp_samples: [{ labels: '{alertname="FencelineNotCommitting"}', value: 1 }]
+
+  - name: a lagging mirror warns, and the loss of the last current one is critical
+    interval: 1m
+    input_series:
+      - *committing
+      - { series: 'up{job="fenceline-mirror", cluster="a", instance="x0"}', values: 1x10 }
+      - { series: 'up{job="fenceline-mirror", cluster="a", instance="x1"}', values: 1x10 }
+      - { series: 'fenceline_lag_seconds{job="fenceline-mirror", instance="x0"}', values: 0 0 5x8 }
+      - { series: 'fenceline_current{job="fenceline-mirror", cluster="a"}', values: 1x5 0x4 }
+    promql_expr_test:
+      - { expr: *firing_alerts, eval_time: 1m, exp_samples: [] }
+      - expr: *firing_alerts
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="FencelineMirrorLagging"}', value: 1 }]
+      - expr: *firing_alerts
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="FencelineMirrorLagging"}', value: 1 }
+          - { labels: '{alertname="FencelineNoCurrentMirror"}', value: 1 }
