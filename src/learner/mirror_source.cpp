@@ -5,12 +5,6 @@
 #include "base/overloaded.h"
 
 namespace fenceline::learner {
-namespace {
-
-// A consumer that keeps up has less buffered: one send interval of 2,000,000 orders/s is 200 KB.
-constexpr size_t kMinReplayBytes = 512 * kKiB;
-
-}  // namespace
 
 void MirrorSource::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
   if (is_outgoing) {
@@ -187,7 +181,7 @@ bool MirrorSource::deliver_batches() {
          delivered_bytes < options_.max_bytes_per_poll) {
     const ByteView value = batches_.get_register(delivered_count_);
     delivered_bytes += value.size() + kBatchOverheadBytes;
-    const bool is_replay = batches_.get_size_from(delivered_count_) >= kMinReplayBytes;
+    const bool is_replay = batches_.get_size_from(delivered_count_) >= window_bytes_ / 2;
     listener_.on_batch(decode_decided_batch(++delivered_count_, value, term_, {},
                                             is_replay ? &batches_ : nullptr));
   }

@@ -40,6 +40,7 @@ harness::LocalClusterOptions make_cluster_options(const Workload& workload,
   harness::LocalClusterOptions local{.cluster = options.cluster,
                                      .proxy_scope = choose_proxy_scope(workload)};
   local.cluster.client_count = workload.client_count;
+  local.cluster.mirror_count = options.is_echo ? 0 : workload.mirror_count;
   if (options.is_echo) {
     local.replica_program = harness::ReplicaProgram::kEcho;
   } else if (workload.has_action(FaultAction::kLie)) {
@@ -253,7 +254,7 @@ Result<BenchmarkResult> run_on_local_cluster(const Workload& workload,
       }
     }
   }
-  cluster.kill_nodes(cluster.get_config().list_nodes());
+  cluster.kill_nodes(cluster.get_config().list_servers());
   append_violations(violations,
                     check_no_plaintext(config::get_data_directory(cluster.get_directory(), {0}),
                                        PayloadGenerator(workload).get_marker()));
@@ -280,7 +281,7 @@ Result<BenchmarkResult> run_benchmark(Workload workload, const BenchmarkOptions&
       FENCELINE_RETURN_IF_ERROR(
           write_file(options.log_directory / "gateway.log", *log, FileAccess::kPublic));
     }
-    for (const Principal node : (*cluster)->get_config().list_nodes()) {
+    for (const Principal node : (*cluster)->get_config().list_servers()) {
       FENCELINE_RETURN_IF_ERROR(write_file(options.log_directory / (to_string(node) + ".log"),
                                            (*cluster)->read_log(node), FileAccess::kPublic));
     }

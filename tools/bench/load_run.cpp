@@ -81,6 +81,7 @@ LoadRun::LoadRun(Workload workload, LoadOptions options)
     : workload_(std::move(workload)), options_(std::move(options)) {
   if (options_.baseline_transport) {
     workload_.subscriber_count = 0;
+    workload_.mirror_subscriber_count = 0;
     workload_.read_fraction = 0;
   }
 }
@@ -116,7 +117,10 @@ Result<> LoadRun::connect_clients() {
                          .client_ids = std::move(client_ids),
                          .busy_poll = options_.busy_poll},
         table_count > 1 ? DescriptorTable::kPrivate : DescriptorTable::kShared,
-        [this](ClientBatch batch) { recorder_->add_batch(std::move(batch)); }));
+        [this](ClientBatch batch) {
+          mirror_followers_.record_orders(batch);
+          recorder_->add_batch(std::move(batch));
+        }));
   }
   for (const auto& generator : generators_) {
     const Result<uint64_t> latest_slot = generator->wait_until_connected();
@@ -137,7 +141,12 @@ Result<> LoadRun::connect_subscribers() {
     }
     followers_.push_back(std::move(*follower));
   }
-  return {};
+  // The two replays have the indexes in between.
+  return mirror_followers_.connect_subscribers(
+      {.cluster_directory = options_.cluster_directory,
+       .stream_index = workload_.subscriber_count + 2,
+       .from_slot = first_slot_,
+       .on_batch = [this](StreamBatch batch) { recorder_->add_batch(std::move(batch)); }});
 }
 
 Result<std::unique_ptr<StreamFollower>> LoadRun::start_follower(uint32_t stream_index,
@@ -229,6 +238,9 @@ LoadResult LoadRun::finish_run(Duration drain_timeout, const std::vector<Service
     follower->request_catch_up();
     check_catch_up(follower->finish_stream(drain_timeout, /*is_final=*/true), "a live subscriber");
   }
+  for (const Result<CatchUp>& result : mirror_followers_.finish_streams(drain_timeout)) {
+    check_catch_up(result, "a subscriber of the mirrors");
+  }
   std::optional<CatchUp> concurrent_replay;
   if (replay_follower_) {
     concurrent_replay =
@@ -248,8 +260,12 @@ LoadResult LoadRun::finish_run(Duration drain_timeout, const std::vector<Service
   const checker::AvailabilityVerdict verdict =
       check_availability(history.orders.waits, periods, resume_limit);
   append_violations(history.violations, verdict.violations);
-  return {std::move(history), concurrent_replay, final_replay,
-          static_cast<uint32_t>(generators_.size()), verdict.longest_wait_times};
+  return {std::move(history),
+          concurrent_replay,
+          final_replay,
+          static_cast<uint32_t>(generators_.size()),
+          verdict.longest_wait_times,
+          mirror_followers_.compute_latency()};
 }
 
 }  // namespace fenceline::bench

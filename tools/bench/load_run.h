@@ -6,7 +6,7 @@
 
 #include "bench/generator_thread.h"
 #include "bench/history_recorder.h"
-#include "bench/stream_follower.h"
+#include "bench/mirror_followers.h"
 
 namespace fenceline::bench {
 
@@ -37,6 +37,7 @@ struct LoadResult {
   uint32_t thread_count = 0;
   // As P5 counts them.
   std::map<Operation, Duration> longest_wait_times;
+  Histogram mirror_delivery_latency;
 };
 
 class LoadRun {
@@ -76,6 +77,7 @@ class LoadRun {
 
   uint64_t first_slot_ = 1;
   std::optional<HistoryRecorder> recorder_;
+  MirrorFollowers mirror_followers_{workload_};
   std::vector<std::unique_ptr<GeneratorThread>> generators_;
   std::vector<std::unique_ptr<StreamFollower>> followers_;
   std::unique_ptr<StreamFollower> replay_follower_;

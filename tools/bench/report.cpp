@@ -74,6 +74,9 @@ void add_load_fields(Json& report, const Workload& workload, const LoadResult& l
   report["ack_latency_us"] = describe_latency(orders.latency);
   report["generator_delay_us"] = describe_latency(orders.generator_delay);
   report["delivery_latency_us"] = describe_latency(load.history.delivery_latency);
+  if (workload.mirror_subscriber_count > 0) {
+    report["mirror_delivery_latency_us"] = describe_latency(load.mirror_delivery_latency);
+  }
   report["quiet_client_ack_latency_us"] = describe_latency(orders.quiet_client_latency);
   report["connected_client_ack_latency_us"] = describe_latency(orders.connected_client_latency);
   report["lowest_fair_share"] = divide(compute_lowest_fair_share(orders.clients), 1);
@@ -238,6 +241,7 @@ std::string format_summary(const Json& report) {
                             "ack_latency_us",
                             "generator_delay_us",
                             "delivery_latency_us",
+                            "mirror_delivery_latency_us",
                             "memory_round_trips_per_commit",
                             "message_delays_per_ack",
                             "longest_ack_gap_ms",

@@ -27,7 +27,10 @@ Result<std::unique_ptr<StreamFollower>> StreamFollower::start(const Workload& wo
       self->poller_, *cluster,
       {.from_slot = self->options_.from_slot,
        .on_order = [self](const DeliveredOrder& order) { self->record_delivery(order); },
-       .on_error = [self](const Error& error) { self->end_stream(tl::make_unexpected(error)); }});
+       .on_error = [self](const Error& error) { self->end_stream(tl::make_unexpected(error)); },
+       .source =
+           self->options_.mirror_id ? SubscriberSource::kMirrors : SubscriberSource::kMemoryNodes,
+       .preferred_mirror_id = self->options_.mirror_id});
   FENCELINE_RETURN_IF_ERROR(subscriber);
   subscriber->catch_up([self](uint64_t /*last_slot*/) { self->is_live_ = true; });
   self->subscriber_ = std::move(*subscriber);

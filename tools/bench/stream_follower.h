@@ -17,6 +17,8 @@ struct FollowerOptions {
   uint32_t stream_index = 0;
   uint64_t from_slot = 1;
   Duration busy_poll{};
+  // If set, the subscriber follows the mirrors, starting with this one.
+  std::optional<uint32_t> mirror_id;
   std::function<void(StreamBatch)> on_batch;
 };
 

@@ -38,6 +38,7 @@ constexpr std::array kBehaviorNames = {
 
 constexpr double kMaxValue = 1e9;
 constexpr double kMaxSubscriberCount = 256;
+constexpr double kMaxMirrorSubscriberCount = 2048;
 
 double read_number(const Json& object, const char* field, double minimum, double maximum,
                    std::optional<double> default_value = std::nullopt) {
@@ -169,6 +170,9 @@ Workload parse_document(const Json& object) {
   workload.phases = read_list(object, "phases", parse_phase, /*is_required=*/true);
   workload.subscriber_count =
       read_number(object, "subscribers", 0, kMaxSubscriberCount, workload.subscriber_count);
+  workload.mirror_count = read_number(object, "mirrors", 0, kMaxMirrorCount, 0);
+  workload.mirror_subscriber_count =
+      read_number(object, "mirror_subscribers", 0, kMaxMirrorSubscriberCount, 0);
   workload.read_fraction = read_number(object, "read_fraction", 0, 1, workload.read_fraction);
   for (Fault& fault : read_list(object, "faults", parse_fault, /*is_required=*/false)) {
     do {

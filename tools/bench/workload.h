@@ -71,6 +71,8 @@ struct Workload {
   std::vector<PayloadSize> payload_sizes = {PayloadSize{}};
   std::vector<Phase> phases;
   uint32_t subscriber_count = 1;
+  uint32_t mirror_count = 0;
+  uint32_t mirror_subscriber_count = 0;
   double read_fraction = 0;
   // In ascending order of offset.
   std::vector<Fault> faults;

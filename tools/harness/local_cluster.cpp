@@ -43,6 +43,22 @@ Result<> import_cluster(const std::filesystem::path& source_directory,
   return replace_directory(source_directory / "keys", directory / "keys");
 }
 
+Result<> assign_mirror_ports(const PortRange& ports, config::ClusterConfig& config) {
+  // A gateway takes the first three spare ports.
+  constexpr size_t kMaxCount = (PortRange::kSparePortCount - 3) / 2;
+  if (config.mirrors.size() > kMaxCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a local cluster has ports for {} mirrors, but {} are requested", kMaxCount,
+                      config.mirrors.size());
+  }
+  uint16_t index = PortRange::kSparePortCount;
+  for (auto& [id, mirror] : config.mirrors) {
+    mirror.node.port = ports.get_spare_port(--index);
+    mirror.node.metrics_port = ports.get_spare_port(--index);
+  }
+  return {};
+}
+
 // The shell reads until the end of its input, which comes when this process dies. It then gives the
 // nodes a second to die too.
 Result<Process> start_cleanup_process(const std::filesystem::path& directory,
@@ -68,6 +84,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::create(LocalClusterOptions o
   auto generated =
       config::generate_cluster(options.cluster, crypto::PrivateKey::generate().get_seed());
   FENCELINE_RETURN_IF_ERROR(generated);
+  FENCELINE_RETURN_IF_ERROR(assign_mirror_ports(*ports, generated->config));
   if (!options.imported_directory.empty()) {
     FENCELINE_RETURN_IF_ERROR(
         import_cluster(options.imported_directory, directory->get_path(), *generated));
@@ -103,7 +120,7 @@ LocalCluster::LocalCluster(ReplicaProgram replica_program, TemporaryDirectory di
       observer_(std::move(observer)) {}
 
 LocalCluster::~LocalCluster() {
-  kill_nodes(get_config().list_nodes());
+  kill_nodes(get_config().list_servers());
   for (uint32_t id = 0; id < get_config().get_memory_node_count(); ++id) {
     erase_runtime_directory({id});
   }
@@ -112,9 +129,9 @@ LocalCluster::~LocalCluster() {
 Result<> LocalCluster::start_all_nodes() {
   const std::vector<Principal> nodes = replica_program_ == ReplicaProgram::kEcho
                                            ? observer_.list_nodes(Role::kReplica)
-                                           : get_config().list_nodes();
+                                           : get_config().list_servers();
   // Replicas start once the memory nodes answer, so that the first term does not time out.
-  for (const Role role : {Role::kMemoryNode, Role::kReplica}) {
+  for (const Role role : {Role::kMemoryNode, Role::kReplica, Role::kMirror}) {
     std::vector<Principal> started_nodes;
     for (const Principal node : nodes) {
       if (node.role == role && find_process(node) == nullptr) {
@@ -125,9 +142,11 @@ Result<> LocalCluster::start_all_nodes() {
     FENCELINE_RETURN_IF_ERROR(wait_for_nodes(
         started_nodes, "answer", [](const Metrics& metrics) { return !metrics.samples.empty(); }));
   }
-  return wait_for_nodes(observer_.list_nodes(Role::kReplica), "commit", [](const Metrics& metrics) {
-    return metrics.get_value("committing") == 1;
-  });
+  FENCELINE_RETURN_IF_ERROR(
+      wait_for_nodes(observer_.list_nodes(Role::kReplica), "commit",
+                     [](const Metrics& metrics) { return metrics.get_value("committing") == 1; }));
+  return wait_for_nodes(get_config().list_mirrors(), "catch up",
+                        [](const Metrics& metrics) { return metrics.get_value("current") == 1; });
 }
 
 Result<> LocalCluster::wait_for_nodes(const std::vector<Principal>& nodes,
@@ -158,16 +177,15 @@ ProxyNetwork& LocalCluster::get_network() {
 
 ProcessOptions LocalCluster::get_process_options(Principal node) const {
   std::vector<std::string> arguments;
-  if (node.role == Role::kMemoryNode) {
-    arguments = {get_program_path("fenceline"), "memory"};
-  } else if (replica_program_ == ReplicaProgram::kProduction) {
-    arguments = {get_program_path("fenceline"), "replica"};
+  if (node.role != Role::kReplica || replica_program_ == ReplicaProgram::kProduction) {
+    arguments = {get_program_path("fenceline"), get_command_name(node.role)};
   } else if (replica_program_ == ReplicaProgram::kFaulty) {
     arguments = {get_program_path("fenceline-faulty")};
   } else {
     arguments = {get_program_path("fenceline-echo")};
   }
-  const std::string directory = network_ ? network_->get_node_directory(node) : get_directory();
+  const std::string directory =
+      network_ && node.role != Role::kMirror ? network_->get_node_directory(node) : get_directory();
   arguments.insert(arguments.end(), {"--cluster", directory, "--id", std::to_string(node.index)});
   return {.arguments = std::move(arguments),
           .output_path = get_log_path(node),

@@ -26,7 +26,8 @@ enum class ReplicaProgram {
 };
 
 struct LocalClusterOptions {
-  // The hosts and base_port are ignored.
+  // The hosts and base_port are ignored. Each mirror takes two of the last spare ports, and its
+  // links lead through no proxy of its own.
   config::ClusterOptions cluster;
   ReplicaProgram replica_program = ReplicaProgram::kProduction;
   // LocalCluster::get_network needs a value other than kNone.
@@ -42,7 +43,8 @@ class LocalCluster {
   [[nodiscard]] static Result<std::unique_ptr<LocalCluster>> create(LocalClusterOptions options);
   ~LocalCluster();
 
-  // Starts every node that is not running, and waits until all replicas commit.
+  // Starts every server that is not running, and waits until all replicas commit and all mirrors
+  // are current.
   [[nodiscard]] Result<> start_all_nodes();
 
   // The value of --cluster for clients and commands.

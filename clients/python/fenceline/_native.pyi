@@ -90,6 +90,8 @@ class Subscriber:
         generation: int,
         delivered_batch_count: int | None,
         last_event_batch: int | None,
+        should_use_mirrors: bool,
+        preferred_mirror_id: int | None,
         /,
     ) -> None: ...
     def get_generation(self) -> int | None: ...

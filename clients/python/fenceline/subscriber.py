@@ -6,7 +6,7 @@ from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import AsyncIterator, Iterator
 from os import PathLike
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from fenceline import _native
 from fenceline._cluster_cache import load_cluster
@@ -45,6 +45,8 @@ class _SubscriberBase(ABC):
         delivered_batch_count: int | None = None,
         last_event_batch: int | None = None,
         should_follow: bool = True,
+        source: Literal["memory-nodes", "mirrors"] = "memory-nodes",
+        preferred_mirror_id: int | None = None,
         timeout: float | None = None,
         state_directory: str | PathLike[str] | None = None,
     ) -> None:
@@ -56,8 +58,13 @@ class _SubscriberBase(ABC):
         `generation` is the value of get_generation that was saved with slot `from_slot` - 1.
         Iteration raises HISTORY_CHANGED if a restore has abandoned that slot or a delivered one.
         `delivered_batch_count` and `last_event_batch` come from get_position.
+
+        With the `source` "mirrors", it follows one mirror at a time, starting with
+        `preferred_mirror_id` or a random one, and puts no load on the nodes that commit.
         `state_directory` records the history generation if `cluster_directory` is read-only.
         """
+        if source not in ("memory-nodes", "mirrors"):
+            raise ValueError(f"source is {source!r}; pass 'memory-nodes' or 'mirrors'")
         # It keeps the cluster in the cache.
         self._cluster = load_cluster(cluster_directory, state_directory)
         poller = _native.Poller()
@@ -69,6 +76,8 @@ class _SubscriberBase(ABC):
             generation,
             delivered_batch_count,
             last_event_batch,
+            source == "mirrors",
+            preferred_mirror_id,
         )
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.ref(poller)

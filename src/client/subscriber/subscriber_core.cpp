@@ -43,9 +43,10 @@ std::vector<MirrorId> order_mirrors(wire::Host& host, const config::ClusterConfi
   for (const auto& [id, mirror] : config.mirrors) {
     ids.push_back(id);
   }
-  std::ranges::rotate(ids, options.preferred_mirror_id
-                               ? std::ranges::find(ids, MirrorId{*options.preferred_mirror_id})
-                               : ids.begin() + host.generate_random<uint16_t>() % ids.size());
+  const auto first = options.preferred_mirror_id
+                         ? std::ranges::find(ids, MirrorId{*options.preferred_mirror_id})
+                         : ids.begin() + host.generate_random<uint16_t>() % ids.size();
+  std::rotate(ids.begin(), first, ids.end());
   return ids;
 }
 

@@ -23,6 +23,25 @@ std::string get_error_after_edit(const std::string& original, const std::string&
   return config ? "no error" : config.error().message;
 }
 
+TEST(MirrorConfig, RoundTripsAndNeedsTheOperatorsSignature) {
+  GeneratedCluster cluster =
+      generate_cluster({.zones = {"a", "b"}, .mirror_count = 2}, {1}).value();
+  MirrorConfig& mirror = cluster.config.mirrors.at({1});
+  mirror.upstream_ids = {{0}};
+  mirror.retention_max_bytes = kMiB;
+  mirror.retention_max_age = std::chrono::hours(1);
+  const ClusterConfig parsed = parse_config(format_config(cluster.config), "cluster.toml").value();
+  EXPECT_EQ(parsed.memory_nodes, cluster.config.memory_nodes);
+  EXPECT_THAT(parsed.mirrors.at({1}).node, mirror.node);
+  EXPECT_EQ(format_config(parsed), format_config(cluster.config));
+
+  EXPECT_EQ(identify_mirror(parsed, mirror.node.get_certified_key()), kUnlistedMirrorPrincipal);
+  EXPECT_EQ(identify_mirror(parsed, parsed.replicas[0].get_certified_key()), std::nullopt);
+  mirror.node.key = crypto::PrivateKey::generate().get_public_key();
+  EXPECT_THAT(parse_config(format_config(cluster.config), "cluster.toml").error().message,
+              HasSubstr("key_signature of mirror-1"));
+}
+
 TEST(Quorums, DefaultClusterNeedsFourNodesOnTheFastPath) {
   const Quorums quorums = compute_quorums(5, 2);
   EXPECT_EQ(quorums.witness, 3);

@@ -39,5 +39,20 @@ TEST_F(FailureToleranceTest, WitnessesMustShareAMemoryMajority) {
   EXPECT_THAT(compute_failure_tolerance(links, quorums), FieldsAre(1, 1));
 }
 
+TEST_F(FailureToleranceTest, ZoneIsCriticalIfEitherQuorumNeedsItsNodes) {
+  config::ClusterConfig config;
+  for (const char* zone : {"a", "b", "c", "a", "b"}) {
+    config.replicas.push_back({.zone = zone});
+    config.memory_nodes.push_back({.zone = zone});
+  }
+  EXPECT_THAT(find_critical_zones(links, config), testing::Optional(testing::IsEmpty()));
+  links.committing_replicas = 0b11110;
+  EXPECT_THAT(*find_critical_zones(links, config), testing::ElementsAre("b"));
+  links.healthy_memory_nodes = 0b11101;
+  EXPECT_THAT(*find_critical_zones(links, config), testing::ElementsAre("a", "b"));
+  config.replicas[2].zone.clear();
+  EXPECT_EQ(find_critical_zones(links, config), std::nullopt);
+}
+
 }  // namespace
 }  // namespace fenceline::monitoring
