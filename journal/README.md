@@ -12,6 +12,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [When and where threads poll](busy-polling.md)
 - [Review of changed tests](changed-tests.md)
 - [The schedule of the tests](ci-schedule.md)
+- [The cost of an order in the client, and in the benchmark](client-cost.md)
 - [Client design](client-design.md)
 - [Restart of a client](client-restart.md)
 - [The client's timers under loss and distance](client-timers.md)
@@ -77,6 +78,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [One rolled-back disk in a restart of the site](rolled-back-disks.md)
 - [A saturated leader, and a liar that poses as one](saturated-leader.md)
 - [The second search for lost orders and wrong answers](second-review.md)
+- [The speed of the Python package, and of connecting thousands of clients](python-speed.md)
 - [Session moves and the choice of ingress](session-moves.md)
 - [The session protocol: departures and holes](session-protocol.md)
 - [Shared links](shared-links.md)
@@ -311,6 +313,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [A `CancelledError` in `on_outcome` delayed the later outcomes](bug-python-cancelled-callback-delays-outcomes.md)
 - [Python's `close_session` returned `True` with an unknown order](bug-python-close-hides-unknown-order.md)
 - [`commit_all` and `close_session` returned before their callbacks](bug-python-close-session-drops-outcomes.md)
+- [Python dropped a conflicting numbered order without a report](bug-python-conflict-is-silent.md)
 - [Python's default timeout ignored the wait behind other calls](bug-python-default-timeout-ignores-backlog.md)
 - [A Python consumer got `HISTORY_CHANGED` after a shared session event](bug-python-events-stop-at-unbuffered-slot.md)
 - [A Python consumer of events stopped in shared history](bug-python-events-stop-in-shared-history.md)

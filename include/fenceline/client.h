@@ -41,6 +41,10 @@ class Client {
       uint32_t recipient_id, std::string_view payload,
       std::optional<std::chrono::nanoseconds> timeout = std::nullopt);
 
+  // Starts to load what submit needs into the CPU cache, and has no other effect. With thousands of
+  // clients on one thread, call it a few orders ahead of submit.
+  void prefetch_state() const;
+
   // Every read reflects all acknowledgments that any client received before the call.
   // Reports kNotFound if `slot` is not yet assigned.
   void read_slot(uint64_t slot, SlotCallback callback);

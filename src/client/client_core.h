@@ -49,6 +49,10 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   // `cause` satisfies is_stated_by_client.
   void abort_session(SessionCloseCause cause = SessionCloseCause::kClosedByClient);
   void reconnect();
+  // See IngressRebalancer::track_round_duration.
+  void track_round_duration(const Duration& duration) {
+    selector_.get_rebalancer().track_round_duration(duration);
+  }
 
   [[nodiscard]] bool is_last_order_number_exact() const { return !uncertain_order_number_; }
   [[nodiscard]] Result<> set_last_order_number(uint64_t order_number);

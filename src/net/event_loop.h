@@ -140,6 +140,9 @@ class EventLoop : Immovable {
     return is_in_round_ ? round_time_ : std::chrono::steady_clock::now();
   }
 
+  // The start of the current or the last round.
+  [[nodiscard]] TimePoint get_round_time() const { return round_time_; }
+
   // To nest this loop in another: call prepare_to_sleep, wait until get_descriptor() is readable or
   // the returned time has come, call run_once with a past deadline, and repeat. Until that call,
   // notifiers, new tasks and earlier timers make the descriptor readable too.

@@ -46,6 +46,10 @@ class ClientTransport final : public Transport {
     return clients_[client_index].submit(payload).has_value();
   }
 
+  void prefetch_client(uint32_t client_index) const override {
+    clients_[client_index].prefetch_state();
+  }
+
   void read_slot(uint32_t client_index, uint64_t slot, const SlotCallback& callback) override {
     clients_[client_index].read_slot(slot, callback);
   }

@@ -92,7 +92,9 @@ OrderGenerator::OwnArrival OrderGenerator::take_arrival() {
   const OwnArrival arrival = arrivals_[index];
   if (arrivals_.get_size() > kPrefetchDistance) {
     prefetch_object(clients_[arrivals_[index + kPrefetchDistance].client_index]);
-    clients_[arrivals_[index + kPrefetchDistance / 2].client_index].orders.prefetch_front();
+    const uint32_t client_index = arrivals_[index + kPrefetchDistance / 2].client_index;
+    clients_[client_index].orders.prefetch_front();
+    transport_->prefetch_client(client_index);
   }
   arrivals_.pop_front();
   draw_arrivals();

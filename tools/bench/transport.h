@@ -36,6 +36,8 @@ class Transport {
   }
   // Returns false if the client accepts no order now.
   [[nodiscard]] virtual bool submit_order(uint32_t client_index, std::string_view payload) = 0;
+  // A hint that submit_order for this client follows soon.
+  virtual void prefetch_client(uint32_t /*client_index*/) const {}
   virtual void reconnect_client(uint32_t client_index) = 0;
 
   // The defaults suit a baseline, which assigns no slots.

@@ -57,6 +57,7 @@ class Client::Impl final : public client::Attachment {
               {std::move(lease), [this] { request_poll(); }}, &cluster_.impl_->replaced_keys,
               &cluster_.impl_->latest_config,
               shared_links_ ? &shared_links_->get_host().get_shared_attestation() : nullptr) {
+    core_.track_round_duration(poller.impl_->get_round_duration());
     if (shared_links_) {
       shared_links_->start_core(core_);
     } else {
@@ -71,11 +72,19 @@ class Client::Impl final : public client::Attachment {
     return core_;
   }
 
+  // It reads no member.
+  [[gnu::always_inline]] void prefetch_state() const {
+    prefetch_bytes(this, sizeof(Attachment) - sizeof(net::TlsHost));
+    prefetch_bytes(&on_outcome_, 2 * sizeof(on_outcome_));
+    // The optional's flag follows its value.
+    __builtin_prefetch(reinterpret_cast<const char*>(&shared_links_ + 1) - 1);
+    core_.prefetch_submission_state();
+  }
+
   [[nodiscard]] Result<uint64_t> submit_content(const client::OrderContent& order,
                                                 std::optional<Duration> timeout) {
-    // These cache misses then overlap.
-    prefetch_bytes(&on_outcome_, 2 * sizeof(on_outcome_));
-    core_.prefetch_submission_state();
+    // The cache misses then overlap.
+    prefetch_state();
     FENCELINE_RETURN_IF_ERROR(validate_process());
     core_.prefetch_order_buffers();
     return begin_operation().submit_content(order, timeout);
@@ -163,6 +172,8 @@ Result<uint64_t> Client::submit_message(uint32_t recipient_id, std::string_view 
                                         std::optional<std::chrono::nanoseconds> timeout) {
   return impl_->submit_content({payload, ClientId{recipient_id}}, timeout);
 }
+
+void Client::prefetch_state() const { impl_->prefetch_state(); }
 
 void Client::read_slot(uint64_t slot, SlotCallback callback) {
   impl_->start_read(&client::ClientCore::read_slot, std::move(callback), slot);

@@ -51,7 +51,9 @@ Result<> Poller::Impl::run_round(TimePoint deadline) {
                       "an earlier poll has not returned; a callback must not call poll or throw");
   }
   if (const Result<> validity = validate_process()) {
-    loop_->run_once(deadline);
+    if (loop_->run_once(deadline)) {
+      round_duration_ = loop_->get_time() - loop_->get_round_time();
+    }
   } else {
     run_fork_handlers(validity.error());
   }

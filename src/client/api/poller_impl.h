@@ -24,6 +24,7 @@ class Poller::Impl {
 
   [[nodiscard]] net::EventLoop& get_loop() { return *loop_; }
   [[nodiscard]] net::Dialer& get_dialer() { return *dialer_; }
+  [[nodiscard]] const Duration& get_round_duration() const { return round_duration_; }
   // Shared by all clients of `cluster` with ClientOptions::has_lease.
   [[nodiscard]] std::shared_ptr<client::Lease> get_lease(const config::ClusterId& cluster);
   // Shared by all clients of `cluster` with ClientOptions::should_share_links, which own it.
@@ -53,6 +54,8 @@ class Poller::Impl {
   std::map<int, std::unique_ptr<net::DescriptorWatch>> watches_;
   std::multimap<const void*, ForkHandler> fork_handlers_;
   bool is_polling_ = false;
+  // Of the last round.
+  Duration round_duration_{};
   std::vector<std::shared_ptr<void>> retired_objects_;
 };
 

@@ -71,8 +71,15 @@ void IngressRebalancer::record_completion(Duration latency, TimePoint now) {
   }
 }
 
-void IngressRebalancer::record_median(Duration median, TimePoint now) {
-  median_latency_ = median;
+void IngressRebalancer::record_sample(TimePoint acceptance_time, TimePoint now) {
+  // A request waits for one round before it is sent, and its reply for another.
+  const Duration local_delay = round_duration_ != nullptr ? 2 * *round_duration_ : Duration::zero();
+  const std::optional<Duration> median = sampler_.record_sample(
+      acceptance_time, std::max(now - acceptance_time - local_delay, Duration::zero()), now);
+  if (!median) {
+    return;
+  }
+  median_latency_ = *median;
   is_hint_unverified_ = false;
   if (state_ == State::kSettled && select_faster_replica(now)) {
     rebalance_time_ = now;

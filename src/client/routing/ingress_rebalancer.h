@@ -42,10 +42,13 @@ class IngressRebalancer {
   void record_completion(Duration latency, TimePoint now);
   // A request that is typical of the client has completed.
   void record_latency(TimePoint acceptance_time, TimePoint now) {
-    if (const std::optional<Duration> median = sampler_.record_request(acceptance_time, now)) {
-      record_median(*median, now);
+    if (sampler_.is_sample_due(acceptance_time)) {
+      record_sample(acceptance_time, now);
     }
   }
+  // `duration` is always that of the last round of the client's thread, and outlives this object.
+  // The time that requests wait for that thread then does not count against the ingress.
+  void track_round_duration(const Duration& duration) { round_duration_ = &duration; }
   void record_failure(ReplicaId replica, TimePoint now) { avoidance_.record_failure(replica, now); }
 
   void schedule_rebalancing();
@@ -80,7 +83,7 @@ class IngressRebalancer {
   };
 
   void set_state(State state, std::string_view cause);
-  void record_median(Duration median, TimePoint now);
+  void record_sample(TimePoint acceptance_time, TimePoint now);
   [[nodiscard]] std::optional<ReplicaId> select_faster_replica(TimePoint now) const;
   [[nodiscard]] std::optional<ReplicaId> select_hinted_replica(TimePoint now) const;
   void try_candidate();
@@ -107,6 +110,7 @@ class IngressRebalancer {
   const ReplicaSet& replicas_;
   ReplicaLinks& links_;
   MoveCallback move_client_;
+  const Duration* round_duration_ = nullptr;
   // Of the last window at this ingress, or 0.
   Duration median_latency_{};
   // Valid unless the state is kSettled.

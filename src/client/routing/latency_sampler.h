@@ -14,16 +14,17 @@ namespace fenceline::client {
 
 class LatencySampler {
  public:
-  // Takes requests in the order of their acceptance. Returns the median if this one ends a window.
-  std::optional<Duration> record_request(TimePoint acceptance_time, TimePoint now) {
-    if (acceptance_time < next_sample_time_) {
-      return std::nullopt;
-    }
+  [[nodiscard]] bool is_sample_due(TimePoint acceptance_time) const {
+    return acceptance_time >= next_sample_time_;
+  }
+  // Requires is_sample_due. Returns the median if this request ends a window.
+  std::optional<Duration> record_sample(TimePoint acceptance_time, Duration latency,
+                                        TimePoint now) {
     next_sample_time_ = acceptance_time + timeouts::kLatencyWindow / kIntervalCount;
     if (sample_count_ == 0) {
       window_end_ = acceptance_time + timeouts::kLatencyWindow;
     }
-    samples_.at(sample_count_++) = now - acceptance_time;
+    samples_.at(sample_count_++) = latency;
     if (now < window_end_ || sample_count_ < kMinSampleCount) {
       return std::nullopt;
     }

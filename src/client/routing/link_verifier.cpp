@@ -21,12 +21,12 @@ bool LinkVerifier::apply_shared_attestation(ReplicaId replica, Link& link, Durat
   if (shared_attestation_ == nullptr) {
     return false;
   }
-  const auto& [request_time, key_versions, connection_times] = *shared_attestation_;
-  if (request_time < std::max(start_time_, connection_times[replica.value]) ||
-      now >= request_time + config::kMinKeyAttestationInterval) {
+  const SharedKeyAttestation& shared = *shared_attestation_;
+  if (shared.request_time < std::max(start_time_, shared.connection_times[replica.value]) ||
+      now >= shared.request_time + config::kMinKeyAttestationInterval) {
     return false;
   }
-  apply_attestation(replica, link, request_time, key_versions);
+  apply_attestation(replica, link, shared.request_time, shared.key_versions);
   return true;
 }
 
@@ -45,7 +45,8 @@ void LinkVerifier::apply_attestation(ReplicaId replica, Link& link, Duration req
 }
 
 LinkVerifier::HoldResult LinkVerifier::hold_frame(ReplicaId sender, ByteView frame) {
-  const Duration now = context_.host.get_uptime();
+  const Duration now = shared_attestation_ != nullptr ? shared_attestation_->delivery_time
+                                                      : context_.host.get_uptime();
   if (now < renewal_times_[sender.value]) {
     return HoldResult::kLinkVerified;
   }

@@ -21,6 +21,9 @@ struct SharedKeyAttestation {
   std::vector<uint64_t> key_versions;
   // By replica: when the pool's latest connection to it came up.
   std::array<Duration, kMaxNodeCount> connection_times{};
+  // No earlier than the arrival of the frames that the pool is delivering. It saves each frame a
+  // reading of the clock.
+  Duration delivery_time{};
 };
 
 class LinkVerifier {
@@ -33,8 +36,8 @@ class LinkVerifier {
   LinkVerifier(ClientContext& context, ReplicaSet& replicas,
                SharedKeyAttestation* shared_attestation)
       : context_(context),
-        replicas_(replicas),
         shared_attestation_(shared_attestation),
+        replicas_(replicas),
         start_time_(context.host.get_uptime()) {}
 
   void on_link_up(wire::LinkId link, ReplicaId replica);
@@ -67,10 +70,10 @@ class LinkVerifier {
                          const std::vector<uint64_t>& key_versions);
 
   ClientContext& context_;
+  SharedKeyAttestation* shared_attestation_;
   // By replica. Before that uptime, its link is verified and has no request under way.
   std::array<Duration, kMaxNodeCount> renewal_times_{};
   ReplicaSet& replicas_;
-  SharedKeyAttestation* shared_attestation_;
   Duration start_time_;
   // Each replica's latest link.
   std::map<ReplicaId, Link> links_;

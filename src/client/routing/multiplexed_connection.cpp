@@ -114,6 +114,10 @@ void MultiplexedConnection::handle_message(const session::ChannelFrame& message)
 }
 
 void MultiplexedConnection::deliver_frames() {
+  if (buffered_frames_.empty()) {
+    return;
+  }
+  attestation_.delivery_time = host_.host->get_uptime();
   for (const BufferedFrame& frame : buffered_frames_) {
     if (const auto channel = channels_.find(frame.channel.value); channel != channels_.end()) {
       channel->second.core->prefetch_buffers();

@@ -120,6 +120,14 @@ TEST_F(IngressChoiceTest, FastClientSendsNoProbe) {
   EXPECT_THAT(trade_for(3s, 5ms), IsEmpty());
 }
 
+TEST_F(IngressChoiceTest, DelayOfASaturatedThreadCausesNoProbe) {
+  Duration round_duration = 15ms;
+  cluster.start_ready_client().track_round_duration(round_duration);
+  EXPECT_THAT(trade_for(5s, 30ms), IsEmpty());
+  round_duration = 1ms;
+  EXPECT_THAT(trade_for(5s, 30ms), testing::Not(IsEmpty()));
+}
+
 TEST_F(IngressChoiceTest, ProbesBecomeRareWhileAQuorumIsEquallySlow) {
   cluster.start_ready_client();
   EXPECT_THAT(trade_for(3s, 100ms), ElementsAre(1, 2));

@@ -13,7 +13,12 @@ class LinkVerifierTest : public ClientTest {
   // Whether a new link to replica 0 needs no attestation of its own.
   bool is_new_link_verified() {
     verifier.on_link_up({ScriptedCluster::kReplicaCount}, {0});
-    return verifier.hold_frame({0}, {}) == LinkVerifier::HoldResult::kLinkVerified;
+    return deliver_frame() == LinkVerifier::HoldResult::kLinkVerified;
+  }
+
+  LinkVerifier::HoldResult deliver_frame() {
+    shared.delivery_time = cluster.get_uptime();
+    return verifier.hold_frame({0}, {});
   }
 
   ClientContext context{
@@ -44,7 +49,7 @@ TEST_F(LinkVerifierTest, SharedAttestationExpiresFromItsRequest) {
   cluster.wall_time += config::kMinKeyAttestationInterval - 1s;
   EXPECT_TRUE(is_new_link_verified());
   cluster.wall_time = WallTime(shared.request_time + config::kKeyAttestationLifetime);
-  EXPECT_EQ(verifier.hold_frame({0}, {}), LinkVerifier::HoldResult::kHeld);
+  EXPECT_EQ(deliver_frame(), LinkVerifier::HoldResult::kHeld);
 }
 
 }  // namespace

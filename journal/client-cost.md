@@ -1,0 +1,63 @@
+# The cost of an order in the client, and in the benchmark
+
+## Problem
+
+2,000,000 orders/s from 10,000 evenly busy sessions make nearly every order an entry of its own. One thread with 2,000 clients on shared links,
+offered 300,000/s, carried 161,000 and 132,000, with waits of seconds. Its profile had 6.2 µs per order:
+
+| µs | Where |
+|---|---|
+| 1.3 | Ed25519: each new link of each client verified three key attestations, and slow clients open new links |
+| 0.6 | AES-GCM, SHA-256, three SipHash checks and the clocks |
+| 0.7 | the generator |
+| 3.6 | spread over 60 functions, mostly on their first load. `LinkVerifier::hold_frame` alone took 0.34 µs for one `std::map` lookup |
+
+A client has 6 KB of state in 15 allocations, and 2,000 of them exceed the 2 MiB L2 cache. Each poll visited every part, and each miss cost about 130 ns.
+
+## Roofline
+
+On this machine (a virtual Xeon with shared cores), per entry: SipHash 3 × 57 ns, SHA-256 150 ns, AES-GCM 80 ns for the order and 60 ns for the link,
+and one clock reading of 40 ns. That is 0.5 µs. An order touches about 56 cache lines, which take 0.3 µs if their loads overlap, and 7 µs if none does.
+So 0.8 µs is the floor without any bookkeeping.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A table of sessions with a separate fast protocol path | Not built. It would repeat the rules for timers, windows and time proofs |
+| Inline buffers, so that one range covers a client | Not built. With Poisson arrivals every buffer overflows within a second, and then stays on the heap |
+| Keep the logic, skip idle parts, and prefetch over a batch | Chosen |
+
+- **A poll skips** reads, queries and the lease until an event or one of their timers concerns them.
+- **`ClientScheduler`** polls the clients of shared links from one queue. It prefetches a client's members four positions ahead, and its buffers two ahead.
+  A connection buffers 16 received frames for the same purpose. Lookups in maps and vectors became arrays by replica.
+- **Key attestations are shared** by the clients of a pool. A cache of checked signatures alone would miss, because jitter spreads the dials and each gets another
+  signature. The price: a new channel on an old connection accepts a replaced key for as long as an old channel would, at most 10 minutes. A new client never does.
+- **`Client::prefetch_state`** hides the one miss that `submit` cannot hide by itself.
+
+## Saturation
+
+My first version polled every waiting client in each round. At 500,000/s it collapsed to waits of 2.6 s. A round reads 64 KiB and writes 256 KiB per connection,
+however long it lasts, so longer rounds lowered the throughput. A round now polls 256 clients. The others keep their orders and merge more into the next entry.
+
+On own links, rounds grow until enough orders share an entry, but the generator had limited a round to 2,048 orders. The limit is now 65,536.
+A saturated thread also made its clients find every ingress slow and dial others, so their latency samples now omit two of its rounds.
+
+## Measurements
+
+One thread, 2,000 sessions on shared links, in memory. One run each, on a machine whose other work was mostly paused. The first step's parts were not timed singly.
+
+| Version | Offered | Carried | p50, p99 (ms) |
+|---|---|---|---|
+| Before | 300,000 | 161,000 | 2,089, 3,439 |
+| Skipping, prefetching, shared attestations | 300,000 | 300,000 | 0.72, 37 |
+| And the generator's own prefetching | 300,000 | 300,000 | 0.22, 1.3 |
+| The same | 500,000 | 484,000 | 340, 2,030 |
+| And 256 polls per round | 500,000 | 500,000 | 3.7, 7.5 |
+
+## The benchmark
+
+- **The schedule.** Each thread drew the orders of all threads and kept its own: 0.39 µs per own order with six threads. Each client is now a Poisson process
+  of its own, at 0.09 µs. The distribution is the same, but a seed gives other arrivals than before.
+- **The checker** runs in up to four partitions by client, beside a thread for the statistics. Every planted violation is also checked with two partitions.
+- **Memory.** A waiting order takes 8 bytes instead of 32. Beyond 33 million on a thread, orders stay in the schedule, which blocks quiet clients behind busy ones.
