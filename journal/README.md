@@ -83,6 +83,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [The session protocol: departures and holes](session-protocol.md)
 - [Shared links](shared-links.md)
 - [The simulator, the lying replica and the mutants](simulator.md)
+- [Naming what a slow commit waited for](slow-commits.md)
 - [The waits of 5 to 8 s in random runs](slow-recoveries.md)
 - [The socket layer](socket-layer.md)
 - [Directories and namespaces](source-layout.md)

@@ -1,4 +1,4 @@
-// A histogram of durations, with the same buckets for all metrics.
+// A histogram of durations, with the same buckets for all metrics. They are finest around 1 ms.
 // Thread: one at a time.
 #pragma once
 
@@ -11,15 +11,16 @@ namespace fenceline {
 
 class LatencyHistogram {
  public:
+  static constexpr size_t kBucketCount = 29;
+
+  // A negative `latency` counts as zero.
   void record_sample(Duration latency);
   void add_samples(const LatencyHistogram& other);
-  void collect_metrics(const std::string& name, Metrics& metrics) const;
+  // `label` distinguishes the histograms of one `name`. It goes on the kHistogramSum sample.
+  void collect_metrics(const std::string& name, Metrics& metrics, MetricLabel label = {}) const;
 
  private:
-  static constexpr std::array<uint64_t, 12> kBoundsMicroseconds = {
-      50, 100, 200, 500, 1'000, 2'000, 5'000, 10'000, 20'000, 50'000, 200'000, 1'000'000};
-
-  std::array<uint64_t, kBoundsMicroseconds.size() + 1> bucket_counts_{};
+  std::array<uint64_t, kBucketCount> bucket_counts_{};
   uint64_t sum_microseconds_ = 0;
 };
 

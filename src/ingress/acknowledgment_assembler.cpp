@@ -101,6 +101,10 @@ void AcknowledgmentAssembler::send_if_complete(uint64_t index) {
   }
   entry.is_acknowledged = true;
   ++report_.relayed_acknowledgments;
+  if (AcknowledgmentTimer::is_sampled(entry.client, entry.sequence)) {
+    timer_.record_acknowledgment(entry.client, entry.session, entry.move_number, entry.sequence,
+                                 host_.get_time());
+  }
   const MacQuorum quorum(candidates, options_.witness_quorum,
                          [macs = get_macs(index)](size_t replica) { return macs[replica]; });
   const Duration interval = compute_submission_interval(

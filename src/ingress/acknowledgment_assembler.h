@@ -6,7 +6,7 @@
 // Thread: the shard's.
 #pragma once
 
-#include "ingress/shard_binding.h"
+#include "ingress/acknowledgment_timer.h"
 #include "ingress/shard_protocol.h"
 #include "ingress/submission_scheduler.h"
 #include "wire/shard.h"
@@ -38,6 +38,7 @@ class AcknowledgmentAssembler {
   // Acknowledges again what is applied of `entry_count` entries of the client's binding, or its
   // move if `first_sequence` is 0.
   void repeat_acknowledgments(ClientId client, uint64_t first_sequence, size_t entry_count);
+  [[nodiscard]] AcknowledgmentTimer& get_timer() { return timer_; }
 
  private:
   struct RingEntry {
@@ -72,6 +73,7 @@ class AcknowledgmentAssembler {
   ShardBindings& bindings_;
   const SubmissionScheduler& scheduler_;
   ShardReport& report_;
+  AcknowledgmentTimer timer_{report_.acknowledgment_latency};
   // These two grow up to the ring's capacity, so an idle shard touches no memory.
   std::vector<RingEntry> entries_;
   std::vector<crypto::Mac> macs_;

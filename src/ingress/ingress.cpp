@@ -109,6 +109,7 @@ void Ingress::record_report(uint32_t shard_index, const ShardReport& report) {
   counters.refused_sequence_gap += report.refused_sequence_gap;
   counters.refused_queue_full += report.refused_queue_full;
   counters.rejected_mac_sets |= report.rejected_mac_sets;
+  acknowledgment_latency_.add_samples(report.acknowledgment_latency);
 }
 
 Duration Ingress::get_submission_interval() const {
@@ -379,6 +380,7 @@ void Ingress::send_status(wire::LinkId link, ClientLink& client_link) {
 }
 
 void Ingress::collect_metrics(Metrics& metrics) const {
+  acknowledgment_latency_.collect_metrics("acknowledgment_latency_microseconds", metrics);
   metrics.add_gauge("client_links", clients_.get_link_count());
   size_t queued_bytes = entries_.get_queued_bytes();
   for (const ShardReport& report : shard_reports_) {

@@ -105,6 +105,7 @@ class Ingress {
   QueryRelay& queries_;
   // The last one of each shard.
   std::vector<ShardReport> shard_reports_;
+  LatencyHistogram acknowledgment_latency_;
   EntryCollector entries_;
   SessionRouter sessions_{context_};
   MacRouter macs_;

@@ -76,8 +76,10 @@ bool IngressShard::handle_submission(ClientId client, const session::Submission&
   }
   // The core measures how long a client that resends has waited.
   const bool is_resent = submission.first_sequence < binding.next_sequence;
+  const uint64_t first_new_sequence = binding.next_sequence;
   enqueue_new_entries(client, submission.first_sequence, submission.entries, submission.path);
   enqueue_early_runs(client);
+  assembler_.get_timer().record_arrivals(client, binding, first_new_sequence, host_.get_time());
   return !is_resent;
 }
 

@@ -33,6 +33,10 @@ class MacRouter {
   // The next link of `peer` may belong to another process or key, which reports its own progress.
   void reset_progress(ReplicaId peer) { peers_[peer.value].entry_count = 0; }
 
+  // The progress of `replica`; UINT64_MAX for this one.
+  [[nodiscard]] uint64_t get_entry_count(ReplicaId replica) const {
+    return peers_[replica.value].entry_count;
+  }
   // Whether the newest entry still waits for the MACs of a witness quorum.
   [[nodiscard]] bool is_waiting_for_macs() const { return count_incomplete_entries() > 0; }
   // The fast path waits for no follower, so an ingress could outrun the MACs and overwrite a ring.

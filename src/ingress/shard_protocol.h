@@ -4,6 +4,7 @@
 
 #include <bitset>
 
+#include "base/latency_histogram.h"
 #include "crypto/mac.h"
 #include "sequencer/bundle_limits.h"
 #include "session/client_protocol.h"
@@ -92,6 +93,7 @@ struct ShardReport {
   uint64_t refused_sequence_gap = 0;
   uint64_t refused_queue_full = 0;
   std::bitset<1U << kMaxNodeCount> rejected_mac_sets;
+  LatencyHistogram acknowledgment_latency;
   // Of the shard's scheduler.
   size_t queued_bytes = 0;
   Duration round_duration{};

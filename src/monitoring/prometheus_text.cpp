@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <map>
+#include <utility>
 
 #include <absl/strings/str_replace.h>
 
@@ -22,13 +23,9 @@ prometheus::ClientMetric& add_series(prometheus::MetricFamily& family, const Met
   return series;
 }
 
-prometheus::ClientMetric::Histogram& get_histogram(prometheus::MetricFamily& family) {
-  family.type = prometheus::MetricType::Histogram;
-  family.metric.resize(1);
-  return family.metric.front().histogram;
-}
-
-void add_sample(prometheus::MetricFamily& family, const MetricSample& sample) {
+// `histogram` collects the buckets until their sum, which has the label of the series.
+void add_sample(prometheus::MetricFamily& family, const MetricSample& sample,
+                prometheus::ClientMetric::Histogram& histogram) {
   const double divisor = sample.name.find(kMicrosecondsUnit) == std::string::npos ? 1 : 1e6;
   switch (sample.kind) {
     case MetricKind::kCounter:
@@ -40,12 +37,14 @@ void add_sample(prometheus::MetricFamily& family, const MetricSample& sample) {
       add_series(family, sample.label).gauge.value = sample.value / divisor;
       break;
     case MetricKind::kHistogramBucket:
-      get_histogram(family).bucket.push_back(
+      histogram.bucket.push_back(
           {sample.value, std::strtod(sample.label.value.c_str(), nullptr) / divisor});
-      get_histogram(family).sample_count = sample.value;
+      histogram.sample_count = sample.value;
       break;
     case MetricKind::kHistogramSum:
-      get_histogram(family).sample_sum = sample.value / divisor;
+      family.type = prometheus::MetricType::Histogram;
+      histogram.sample_sum = sample.value / divisor;
+      add_series(family, sample.label).histogram = std::exchange(histogram, {});
       break;
   }
 }
@@ -55,6 +54,7 @@ void add_sample(prometheus::MetricFamily& family, const MetricSample& sample) {
 std::string format_prometheus_text(const Metrics& metrics) {
   std::vector<prometheus::MetricFamily> families;
   std::map<std::string_view, size_t> family_indexes;
+  prometheus::ClientMetric::Histogram histogram;
   for (const MetricSample& sample : metrics.samples) {
     const auto [entry, is_new] = family_indexes.try_emplace(sample.name, families.size());
     if (is_new) {
@@ -63,7 +63,7 @@ std::string format_prometheus_text(const Metrics& metrics) {
                "fenceline_" + absl::StrReplaceAll(sample.name, {{kMicrosecondsUnit, "_seconds"}}),
            .help = std::string(find_metric_help(sample.name))});
     }
-    add_sample(families[entry->second], sample);
+    add_sample(families[entry->second], sample, histogram);
   }
   return prometheus::TextSerializer().Serialize(families);
 }

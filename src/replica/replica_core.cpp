@@ -98,6 +98,7 @@ void ReplicaCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing
 }
 
 void ReplicaCore::on_link_down(wire::LinkId link) {
+  commit_tracer_.sample_if_due(context_.host.get_time());
   if (clients_.find_link(link) != nullptr) {
     attestations_.remove_client_link(link);
     ingress_.on_link_down(link);
@@ -120,6 +121,7 @@ void ReplicaCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& ke
 }
 
 void ReplicaCore::on_frame(wire::LinkId link, ByteView frame) {
+  commit_tracer_.sample_if_due(context_.host.get_time());
   if (ingress::ClientLink* client_link = clients_.find_link(link)) {
     if (!should_ignore_client_frame(frame) && !attestations_.handle_client_frame(link, frame)) {
       ingress_.on_frame(link, *client_link, frame);
@@ -212,6 +214,7 @@ void ReplicaCore::send_answer(ReplicaId ingress, const sequencer::PeerAnswer& an
 }
 
 TimePoint ReplicaCore::poll() {
+  commit_tracer_.sample_if_due(context_.host.get_time());
   ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
   if (config_.max_byzantine_replicas == 0 && peers_.get_clock_limiter().needs_memory_sample()) {
     if (const std::optional<sequencer::ClockLimiter::Sample> sample = memory_clocks_.poll()) {
@@ -229,7 +232,9 @@ TimePoint ReplicaCore::poll() {
   // The load's commit time is too low if commits are sparse.
   query_service_.set_latency_margin(std::max(ingress_.get_load().get_latency_margin(),
                                              2 * leader_monitor_.get_recent_round_trip()));
-  return std::max(deadline, context_.host.get_time());
+  const TimePoint next_time = std::max(deadline, context_.host.get_time());
+  commit_tracer_.on_round_end(context_.host.get_time(), next_time);
+  return next_time;
 }
 
 TimePoint ReplicaCore::poll_log() {
@@ -332,6 +337,7 @@ TimePoint ReplicaCore::propose_batches() {
       break;
     }
     log_.propose(proposal->batch, proposal->path);
+    commit_tracer_.on_proposal(context_.host.get_time());
     rate_limiter_.record_proposal(proposal->batch.size());
   }
   return kNoDeadline;
@@ -390,6 +396,7 @@ void ReplicaCore::on_batch(const learner::DecidedBatch& batch) {
   if (!batch.payload.empty()) {
     apply_batch(batch);
   }
+  commit_tracer_.on_batch(context_.host.get_time());
   lease_timer_.record_batch(context_.host.get_time(), state_.get_lease_time());
   if (!peers_.has_witness_quorum() || log_.is_catching_up()) {
     lease_timer_.discard_excess_lead();
@@ -498,6 +505,9 @@ void ReplicaCore::on_bundle_end(const session::Bundle& bundle) {
   }
   const uint64_t entry_count = state_.get_entry_count() - entry_count_before_bundle_;
   statistics_.record_entries(bundle.ingress, entry_count);
+  if (bundle.ingress == context_.self && entry_count > 0) {
+    commit_tracer_.on_own_entries(context_.host.get_time());
+  }
   bundles_.on_bundle_decided(batch_term_, bundle, entry_count > 0);
 }
 
@@ -527,6 +537,7 @@ void ReplicaCore::collect_metrics(Metrics& metrics) const {
   ingress_.collect_metrics(metrics);
   statistics_.collect_metrics(metrics);
   leader_monitor_.collect_metrics(metrics);
+  commit_tracer_.collect_metrics(metrics);
   metrics.add_counter("skipped_entries_total", state_.get_skipped_entry_count());
 }
 

@@ -5,6 +5,7 @@
 
 #include "consensus/replicated_log.h"
 #include "ingress/ingress.h"
+#include "replica/commit_tracer.h"
 #include "replica/ingress_statistics.h"
 #include "replica/key_attestation_relay.h"
 #include "replica/mac_sender.h"
@@ -115,6 +116,7 @@ class ReplicaCore final : public wire::Endpoint,
   ingress::QueryRelay query_relay_;
   ingress::Ingress ingress_;
   IngressStatistics statistics_;
+  CommitTracer commit_tracer_{context_, log_, bundles_, ingress_.get_macs()};
   StallDetector stall_detector_{config_};
   TimePoint stall_sample_time_;
   std::optional<TimePoint> stall_start_time_;

@@ -75,6 +75,10 @@ void LogWriter::request_sync(Position position) {
 }
 
 TimePoint LogWriter::poll(TimePoint now, Position allocated_end) {
+  if (submit_time_ && !is_write_in_flight_) {
+    sync_latency_.record_sample(now - *submit_time_);
+    submit_time_.reset();
+  }
   stage_groups(now);
   if (retry_.update_delay(now)) {
     return retry_.get_retry_time();
@@ -110,6 +114,7 @@ size_t LogWriter::get_max_payload_bytes() const {
 
 void LogWriter::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("storage_syncs_total", sync_count_);
+  sync_latency_.collect_metrics("storage_sync_latency_microseconds", metrics);
   metrics.add_counter("storage_synced_bytes_total", synced_bytes_);
   metrics.add_counter("storage_trailer_bytes_total", trailer_bytes_);
   metrics.add_counter("storage_unstaged_bytes_total", unstaged_bytes_);
@@ -139,6 +144,7 @@ bool LogWriter::is_sync_due(TimePoint now) const {
 
 void LogWriter::submit_write(TimePoint now, DiskRequest request, Position end) {
   is_write_in_flight_ = true;
+  submit_time_ = now;
   retry_.record_submission(now);
   request.is_urgent = is_sync_urgent_;
   disk_.submit(DiskQueue::kCommit, std::move(request),

@@ -10,6 +10,7 @@
 
 #include <deque>
 
+#include "base/latency_histogram.h"
 #include "storage/high_water_mark.h"
 #include "storage/layout.h"
 #include "storage/prewriter.h"
@@ -91,6 +92,9 @@ class LogWriter {
   TimePoint next_background_sync_time_;
   RetryState retry_;
 
+  // Set until the poll after the completion of that write.
+  std::optional<TimePoint> submit_time_;
+  LatencyHistogram sync_latency_;
   uint64_t sync_count_ = 0;
   uint64_t synced_bytes_ = 0;
   uint64_t trailer_bytes_ = 0;

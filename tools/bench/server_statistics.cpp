@@ -11,6 +11,9 @@ void ServerStatistics::add_sample(TimePoint time, const harness::ClusterMetrics&
   for (const auto& [node, current] : metrics) {
     NodeHistory& history = nodes_.try_emplace(node, NodeHistory{current}).first->second;
     for (const MetricSample& sample : current.samples) {
+      if (sample.kind != MetricKind::kCounter && sample.kind != MetricKind::kGauge) {
+        continue;
+      }
       MetricSample& total = history.totals
                                 .try_emplace({sample.name, sample.label.value},
                                              MetricSample{sample.name, sample.kind, sample.label})

@@ -49,6 +49,17 @@ TEST_F(StoreTest, RecordsAppendedDuringASyncShareTheNextOne) {
   EXPECT_EQ(get_metric("storage_syncs_total"), 2);
 }
 
+TEST_F(StoreTest, SyncLatencyRunsFromTheSubmissionToTheCompletion) {
+  ASSERT_TRUE(append_text("order"));
+  store->poll(now);
+  now += std::chrono::milliseconds(300);
+  wait_until_idle();
+  Metrics metrics;
+  store->collect_metrics(metrics);
+  EXPECT_EQ(metrics.get_value("storage_sync_latency_microseconds", "200000"), 0);
+  EXPECT_EQ(metrics.get_value("storage_sync_latency_microseconds", "500000"), 1);
+}
+
 TEST_F(StoreTest, DeferredRecordWaitsForAnotherRecordARequestOrItsDeadline) {
   const auto count_syncs_after_deferral = [&](const std::function<void()>& end_wait) {
     const Position first = append_text("first").value();

@@ -1,0 +1,130 @@
+// Which nodes the replicas blame for a pause of 300 ms.
+#include <gmock/gmock.h>
+
+#include "simulation/promises.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SlowCommitScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(simulation.wait_until_ready());
+    simulation.start_load({.mean_interval = 2ms});
+    simulation.run_for(2s);
+    ASSERT_EQ(simulation.get_leader().get_index(), 0U);
+    initial_metrics = simulation.get_replica(0).get_metrics();
+    ASSERT_EQ(sum_metric(simulation.get_replicas(), "slow_commits_total"), 0U);
+  }
+  void TearDown() override { EXPECT_THAT(check_promises(simulation), IsEmpty()); }
+
+  void pause_nodes(const ProcessGroup& nodes) {
+    std::ranges::for_each(nodes, &Process::pause);
+    simulation.run_for(300ms);
+    std::ranges::for_each(nodes, &Process::resume);
+    simulation.run_for(500ms);
+  }
+  // The label values of the samples of `name` that reach `min_value`.
+  std::vector<std::string> list_labels(size_t replica, std::string_view name, uint64_t min_value) {
+    std::vector<std::string> labels;
+    for (const MetricSample& sample : simulation.get_replica(replica).get_metrics().samples) {
+      if (sample.name == name && sample.kind != MetricKind::kHistogramBucket &&
+          sample.value >= min_value + initial_metrics.get_value(name, sample.label.value)) {
+        labels.push_back(sample.label.value);
+      }
+    }
+    return labels;
+  }
+  std::vector<std::string> list_causes(size_t replica) {
+    return list_labels(replica, "slow_commits_total", 1);
+  }
+  std::vector<std::string> list_awaited_nodes(size_t replica) {
+    return list_labels(replica, "slow_commit_wait_microseconds_total", 10'000);
+  }
+  // The peers whose delays have grown by a total of 1 s.
+  std::vector<std::string> list_delayed_peers() {
+    return list_labels(0, "peer_delay_microseconds", 1'000'000);
+  }
+  uint64_t count_acknowledgments_above_100_ms() {
+    const std::string name = "acknowledgment_latency_microseconds";
+    return sum_metric(simulation.get_replicas(), name, "+Inf") -
+           sum_metric(simulation.get_replicas(), name, "100000");
+  }
+
+  Simulation simulation;
+  // Of replica 0.
+  Metrics initial_metrics;
+};
+
+TEST_F(SlowCommitScenario, EveryReplicaBlamesThreePausedMemoryNodes) {
+  EXPECT_EQ(count_acknowledgments_above_100_ms(), 0U);
+  pause_nodes(simulation.get_memory_nodes({0, 2, 3}));
+  for (size_t replica = 0; replica < 5; ++replica) {
+    EXPECT_THAT(list_causes(replica), ElementsAre("memory_nodes"));
+    EXPECT_THAT(list_awaited_nodes(replica), ElementsAre("memory-0", "memory-2", "memory-3"));
+  }
+  EXPECT_THAT(list_delayed_peers(), ElementsAre("memory-0", "memory-2", "memory-3"));
+  EXPECT_GT(count_acknowledgments_above_100_ms(), 0U);
+}
+
+TEST_F(SlowCommitScenario, MemoryNodeThatPausesAfterTheBlockedWriteIsBlamedToo) {
+  std::ranges::for_each(simulation.get_memory_nodes({2, 3}), &Process::pause);
+  simulation.run_for(10ms);
+  pause_nodes(simulation.get_memory_nodes({0, 2, 3}));
+  for (size_t replica = 0; replica < 5; ++replica) {
+    EXPECT_THAT(list_awaited_nodes(replica), ElementsAre("memory-0", "memory-2", "memory-3"));
+  }
+}
+
+TEST_F(SlowCommitScenario, LeaderBlamesAllMemoryNodesIfNoneReports) {
+  pause_nodes(simulation.get_memory_nodes());
+  EXPECT_THAT(list_causes(0), ElementsAre("memory_nodes"));
+  EXPECT_THAT(list_awaited_nodes(0), testing::SizeIs(5));
+}
+
+TEST_F(SlowCommitScenario, IngressBlamesThreePausedFollowersAndTheyBlameThemselves) {
+  pause_nodes(simulation.get_replicas({1, 2, 4}));
+  EXPECT_THAT(list_causes(0), ElementsAre("macs"));
+  EXPECT_THAT(list_awaited_nodes(0), ElementsAre("replica-1", "replica-2", "replica-4"));
+  EXPECT_THAT(list_delayed_peers(), ElementsAre("replica-1", "replica-2", "replica-4"));
+  EXPECT_THAT(list_causes(1), ElementsAre("self"));
+  EXPECT_GT(count_acknowledgments_above_100_ms(), 0U);
+}
+
+TEST_F(SlowCommitScenario, AllBlameThePausedLeader) {
+  pause_nodes(simulation.get_replicas({0}));
+  EXPECT_THAT(list_causes(0), ElementsAre("self"));
+  for (size_t replica = 1; replica < 5; ++replica) {
+    EXPECT_THAT(list_causes(replica), ElementsAre("leader"));
+    EXPECT_THAT(list_awaited_nodes(replica), ElementsAre("replica-0"));
+  }
+}
+
+TEST_F(SlowCommitScenario, FollowerBlamesMissingEchoesOnTheBackupPath) {
+  std::ranges::for_each(simulation.get_memory_nodes({3, 4}), &Process::crash);
+  simulation.run_for(1s);
+  pause_nodes(simulation.get_replicas({1, 2, 4}));
+  EXPECT_THAT(list_causes(3), testing::Contains("echoes"));
+  EXPECT_THAT(list_awaited_nodes(3),
+              testing::IsSupersetOf({"replica-1", "replica-2", "replica-4"}));
+}
+
+TEST_F(SlowCommitScenario, ToleratedPausesShowOnlyInThePeersDelays) {
+  pause_nodes({&simulation.get_memory_node(1), &simulation.get_replica(3)});
+  EXPECT_THAT(list_causes(0), IsEmpty());
+  EXPECT_THAT(list_delayed_peers(), ElementsAre("replica-3", "memory-1"));
+  EXPECT_EQ(count_acknowledgments_above_100_ms(), 0U);
+}
+
+TEST_F(SlowCommitScenario, IdleClusterHasNoSlowCommit) {
+  simulation.stop_load();
+  simulation.run_for(3s);
+  EXPECT_EQ(sum_metric(simulation.get_replicas(), "slow_commits_total"), 0U);
+}
+
+}  // namespace
+}  // namespace fenceline::simulation
