@@ -154,10 +154,11 @@ TimePoint MemoryCore::poll() {
     maintenance_time_ = now + kMaintenancePeriod;
     run_maintenance();
   }
-  reads_.serve_queues();
+  const TimePoint read_deadline = reads_.serve_queues();
   const TimePoint trim_deadline = trims_.poll();
   backfill_.poll();
-  const TimePoint task_deadline = std::min({maintenance_time_, trim_deadline, scrubber_.poll()});
+  const TimePoint task_deadline =
+      std::min({maintenance_time_, read_deadline, trim_deadline, scrubber_.poll()});
 
   const uint64_t read_count = context_.reader.get_read_count();
   const TimePoint store_deadline = state_->poll(now);
@@ -220,6 +221,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
   }
   if (sender.role == Role::kOperator) {
     holds_.record_request(link, *request);
+    reads_.pace_link(link);
   }
   const ReplicaId replica{sender.index};
   bool is_valid = true;

@@ -149,11 +149,27 @@ void ReadService::handle_request(wire::LinkId link, const HistoryRequest& reques
   enqueue_request(link, request);
 }
 
-void ReadService::serve_queues() {
+void ReadService::remove_link(wire::LinkId link) {
+  queues_.erase(link);
+  pacers_.erase(link);
+}
+
+ReadPacer* ReadService::find_pacer(wire::LinkId link) {
+  const auto pacer = pacers_.find(link);
+  return pacer == pacers_.end() ? nullptr : &pacer->second;
+}
+
+TimePoint ReadService::serve_queues() {
+  TimePoint deadline = kNoDeadline;
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     const wire::LinkId link = entry->first;
     Queue& queue = entry->second;
-    while (!queue.is_reading_disk && !queue.requests.empty() &&
+    const ReadPacer* pacer = find_pacer(link);
+    const TimePoint resume_time =
+        pacer == nullptr ? TimePoint() : pacer->get_resume_time(get_append_position());
+    const bool is_paused = context_.host.get_time() < resume_time;
+    deadline = is_paused ? std::min(deadline, resume_time) : deadline;
+    while (!is_paused && !queue.is_reading_disk && !queue.requests.empty() &&
            context_.host.get_backlog_bytes(link) < kBulkBacklogBytes) {
       const QueuedRequest next = queue.requests.front();
       queue.requests.pop_front();
@@ -162,6 +178,7 @@ void ReadService::serve_queues() {
     const bool is_idle = !queue.is_reading_disk && queue.requests.empty();
     entry = is_idle ? queues_.erase(entry) : std::next(entry);
   }
+  return deadline;
 }
 
 void ReadService::collect_metrics(Metrics& metrics) const {
@@ -269,9 +286,14 @@ void ReadService::serve_request(wire::LinkId link, const HistoryRequest& request
     const auto send_reply = [this, link, request](const ValueRun& run) {
       send_batches(link, request, run);
     };
+    size_t max_read_bytes = kMaxRunBytes;
+    if (ReadPacer* pacer = find_pacer(link)) {
+      pacer->record_start(get_append_position());
+      max_read_bytes = pacer->get_max_read_bytes();
+    }
     context_.reader.read_batches(
         *extent, request.end_batch,
-        std::clamp<size_t>(request.max_bytes, kSmallReadBytes, kMaxRunBytes),
+        std::clamp<size_t>(request.max_bytes, kSmallReadBytes, max_read_bytes),
         make_disk_callback(link, request, send_reply));
   }
 }
@@ -284,6 +306,9 @@ void ReadService::send_batches(wire::LinkId link, HistoryRequest request, const 
   context_.host.send(link, HistoryReply{request.request_id, ReadStatus::kOk, request.first_batch,
                                         run.values, is_last});
   history_bytes_ += size;
+  if (ReadPacer* pacer = find_pacer(link)) {
+    pacer->record_completion(context_.host.get_time(), get_append_position(), size);
+  }
   if (!is_last) {
     request.first_batch = next_batch;
     request.max_bytes -= size;

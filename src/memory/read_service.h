@@ -12,6 +12,7 @@
 #include <map>
 #include <variant>
 
+#include "memory/history/read_pacer.h"
 #include "memory/regions/permissions.h"
 
 namespace fenceline::memory {
@@ -29,9 +30,12 @@ class ReadService {
   void handle_request(wire::LinkId link, const ReadRequest& request);
   void handle_request(wire::LinkId link, const CheckpointRequest& request);
   void handle_request(wire::LinkId link, const HistoryRequest& request);
-  void remove_link(wire::LinkId link) { queues_.erase(link); }
+  // From now on, the link's reads of history yield to commits.
+  void pace_link(wire::LinkId link) { pacers_.try_emplace(link); }
+  void remove_link(wire::LinkId link);
 
-  void serve_queues();
+  // Returns the time at which a paced read is due.
+  TimePoint serve_queues();
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -58,11 +62,17 @@ class ReadService {
   // result to `send_reply`.
   template <typename Message, typename Function>
   auto make_disk_callback(wire::LinkId link, const Message& request, Function send_reply);
+  // Returns null unless `link` is paced.
+  [[nodiscard]] ReadPacer* find_pacer(wire::LinkId link);
+  [[nodiscard]] storage::Position get_append_position() const {
+    return context_.state.get_store().get_append_position();
+  }
 
   NodeContext& context_;
   const Permissions& permissions_;
   // Only links with unanswered requests have an entry.
   std::map<wire::LinkId, Queue> queues_;
+  std::map<wire::LinkId, ReadPacer> pacers_;
   uint64_t history_bytes_ = 0;
   uint64_t evicted_read_count_ = 0;
   uint64_t overflow_count_ = 0;

@@ -5,7 +5,9 @@ namespace {
 
 // 25 MB/s.
 constexpr Duration kDelayPerByte = std::chrono::nanoseconds(40);
-// The pause after a pass is kMinPause plus kPauseFactor times the duration of the pass.
+// What a read that overlapped a commit adds to that, for 5 MB/s.
+constexpr Duration kBusyDelayPerByte = std::chrono::nanoseconds(160);
+// The pause after a pass is kMinPause plus kPauseFactor times its duration without that addition.
 constexpr Duration kMinPause = std::chrono::seconds(2);
 constexpr int kPauseFactor = 10;
 
@@ -23,6 +25,7 @@ void Scrubber::collect_metrics(Metrics& metrics) const {
 }
 
 void Scrubber::read_next() {
+  read_start_position_ = context_.state.get_store().get_append_position();
   const HistoryIndex& history = context_.state.get_history();
   const std::vector<Interval>& intervals = history.get_intervals();
   end_batch_ = end_batch_.value_or(intervals.back().batch_count);
@@ -56,6 +59,11 @@ void Scrubber::read_next() {
 
 void Scrubber::schedule_next(size_t read_bytes) {
   deadline_ = context_.host.get_time() + kDelayPerByte * static_cast<int64_t>(read_bytes);
+  if (context_.state.get_store().get_append_position() > read_start_position_) {
+    const Duration delay = kBusyDelayPerByte * static_cast<int64_t>(read_bytes);
+    deadline_ += delay;
+    added_delay_ += delay;
+  }
 }
 
 void Scrubber::end_pass() {
@@ -64,7 +72,8 @@ void Scrubber::end_pass() {
   next_batch_ = 0;
   next_checkpoint_ = 0;
   end_batch_.reset();
-  deadline_ = now + kMinPause + kPauseFactor * (now - pass_start_time_);
+  deadline_ =
+      now + kMinPause + kPauseFactor * (now - pass_start_time_ - std::exchange(added_delay_, {}));
   pass_start_time_ = deadline_;
 }
 

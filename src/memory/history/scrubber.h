@@ -1,8 +1,9 @@
 // Reads the whole retained history in the background, so that damage is found, and repaired, while
 // peers still have good copies. A pass starts when the node does.
 //
-// Invariant: one small read is in flight at most, and passes take a small share of the
-// time. Thread: the memory node's.
+// Invariant: one small read is in flight at most, and passes take a small share of the time. A read
+// that overlaps a commit slows the pass.
+// Thread: the memory node's.
 #pragma once
 
 #include "memory/node_context.h"
@@ -30,6 +31,10 @@ class Scrubber {
   std::optional<uint64_t> end_batch_;
   TimePoint pass_start_time_;
   TimePoint deadline_;
+  // The store's append position when the latest read started.
+  storage::Position read_start_position_ = 0;
+  // What commits have added to the duration of this pass.
+  Duration added_delay_{};
   uint64_t pass_count_ = 0;
 };
 
