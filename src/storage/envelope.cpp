@@ -1,8 +1,7 @@
 #include "storage/envelope.h"
 
-#include <xxhash.h>
-
 #include "base/error.h"
+#include "storage/checksum.h"
 #include "storage/disk.h"
 #include "wire/codec.h"
 
@@ -13,7 +12,7 @@ using Magic = std::array<uint8_t, 8>;
 constexpr Magic kMagic = {'F', 'E', 'N', 'C', 'E', 'L', 'I', 'N'};
 
 uint64_t compute_checksum(std::string_view name, ByteView bytes) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), XXH3_64bits(name.data(), name.size()));
+  return compute_xxh3(bytes, compute_xxh3(to_byte_view(name)));
 }
 
 }  // namespace

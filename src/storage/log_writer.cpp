@@ -8,16 +8,17 @@
 namespace fenceline::storage {
 namespace {
 
-// A group is closed when it reaches this size.
-constexpr size_t kFullGroupBytes = 512 * kKiB;
+// A group is closed when it reaches this size. A poll starts one write at most, so it bounds the
+// throughput of a node with long rounds. With its last record it usually fits a TransferBuffer.
+constexpr size_t kFullGroupBytes = 1536 * kKiB;
 // With Durability::kMemory, the longest time for which a committed record waits for its sync.
 constexpr Duration kMemorySyncInterval = std::chrono::milliseconds(10);
 // With Durability::kDisk, the same for a deferred record. It is above the default heartbeat
 // interval.
 constexpr Duration kDeferredSyncInterval = std::chrono::milliseconds(25);
 // Further or larger buffers are freed after use.
-constexpr size_t kMaxSpareBufferCount = 8;
-constexpr size_t kMaxSpareBufferBytes = 4 * kFullGroupBytes;
+constexpr size_t kMaxSpareBufferCount = 4;
+constexpr size_t kMaxSpareBufferBytes = 3 * kFullGroupBytes;
 
 }  // namespace
 

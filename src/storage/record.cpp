@@ -1,10 +1,9 @@
 #include "storage/record.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cstring>
 
+#include "storage/checksum.h"
 #include "storage/disk.h"
 #include "wire/codec.h"
 
@@ -18,8 +17,7 @@ constexpr uint32_t kSizeMask = (1U << kSizeBits) - 1;
 constexpr size_t kKindOffset = kRecordHeaderBytes - 1;
 
 uint64_t compute_checksum(ByteView encoded, Position position, uint64_t salt) {
-  const ByteView covered = encoded.subspan(kChecksumBytes);
-  return XXH3_64bits_withSeed(covered.data(), covered.size(), position ^ salt);
+  return compute_xxh3(encoded.subspan(kChecksumBytes), position ^ salt);
 }
 
 }  // namespace

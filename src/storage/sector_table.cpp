@@ -1,9 +1,8 @@
 #include "storage/sector_table.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
+#include "storage/checksum.h"
 #include "wire/codec.h"
 
 namespace fenceline::storage {
@@ -20,7 +19,7 @@ size_t get_checksum_offset(uint64_t sector_offset) {
 }
 
 SectorChecksum compute_sector_checksum(ByteView bytes, size_t offset) {
-  return static_cast<SectorChecksum>(XXH3_64bits(bytes.data() + offset, kSectorBytes));
+  return static_cast<SectorChecksum>(compute_xxh3(bytes.subspan(offset, kSectorBytes)));
 }
 
 }  // namespace

@@ -27,6 +27,8 @@ struct Options {
   uint32_t duration_seconds = 3;
   uint32_t record_bytes = 4096;
   uint32_t records_per_second = 7000;
+  uint64_t retention_bytes = 0;
+  uint32_t warmup_seconds = 0;
   storage::StoreOptions store;
 };
 
@@ -60,13 +62,20 @@ Result<Latencies> run_bare_loop(const Options& options, const std::filesystem::p
 // Measures each record from its scheduled append to its commit.
 Result<Latencies> append_records(const Options& options, storage::Store& store) {
   const Bytes record(options.record_bytes, 1);
-  const size_t record_count = size_t{options.duration_seconds} * options.records_per_second;
+  const size_t record_count =
+      size_t{options.warmup_seconds + options.duration_seconds} * options.records_per_second;
   const Duration interval = Duration(std::chrono::seconds(1)) / options.records_per_second;
   const TimePoint start_time = Clock::now();
   std::deque<storage::Position> uncommitted;
   Latencies latencies;
   latencies.reserve(record_count);
+  storage::Position next_release_position = options.retention_bytes;
   while (latencies.size() < record_count) {
+    if (options.retention_bytes > 0 && store.get_append_position() >= next_release_position) {
+      store.save_metadata({}, store.get_append_position());
+      store.remove_before(next_release_position - options.retention_bytes);
+      next_release_position += store.get_segment_bytes();
+    }
     const TimePoint now = Clock::now();
     while (start_time + (latencies.size() + uncommitted.size()) * interval <= now) {
       const auto position = store.append({record}, storage::AppendPriority::kNormal);
@@ -86,6 +95,8 @@ Result<Latencies> append_records(const Options& options, storage::Store& store) 
       uncommitted.pop_front();
     }
   }
+  latencies.erase(latencies.begin(),
+                  latencies.begin() + size_t{options.warmup_seconds} * options.records_per_second);
   return latencies;
 }
 
@@ -166,6 +177,11 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 1 << 20));
   app.add_option("--rate", options.records_per_second, "Records per second into each store")
       ->check(CLI::Range(1, 1000000));
+  app.add_option("--retention-bytes", options.retention_bytes,
+                 "Log that each store keeps; 0 for all")
+      ->transform(CLI::AsSizeValue(false));
+  app.add_option("--warmup-seconds", options.warmup_seconds, "Unmeasured load on the stores")
+      ->check(CLI::Range(0, 600));
   CLI11_PARSE(app, argument_count, arguments);
   if (options.target == "memory") {
     options.store.durability = fenceline::config::Durability::kMemory;

@@ -67,7 +67,9 @@ void LogRegion::append_register(ByteView value, wire::CausalPath path, storage::
   chunk.entries.push_back({position, total_cost_, chunk.packed.size()});
   append_bytes(chunk.digests, end_.digest);
   wire::append_encoded(chunk.paths, path);
-  memory::append_register(chunk.packed, value);
+  // As memory::append_register, which would first fill the cold memory with zeros.
+  wire::append_encoded(chunk.packed, static_cast<uint32_t>(value.size()));
+  append_bytes(chunk.packed, value);
 }
 
 void LogRegion::trim_to(uint64_t length) {
