@@ -31,11 +31,12 @@ size_t count_healthy_peers(const config::ClusterConfig& config, MemoryNodeId id,
 
 // A failed read may be transient, and may hit every node at once. The node gives up the unreadable
 // part of its log only while a healthy majority makes that a tolerated fault.
-Result<std::unique_ptr<storage::Store>> open_node_store(wire::Host& host, storage::Disk& disk,
+Result<std::unique_ptr<storage::Store>> open_node_store(wire::Host& host, storage::PosixDisk& disk,
                                                         const config::ClusterConfig& config,
                                                         MemoryNodeId id,
                                                         const crypto::PrivateKey& key) {
   storage::StoreOptions options = storage::make_salted_options(config, id);
+  options.should_reserve_space = disk.is_copy_on_write();
   auto store = storage::open_store(disk, options);
   const auto has_disk_error = [&] { return !store && store.error().code == ErrorCode::kSystem; };
   const uint32_t majority = config.get_quorums().memory_majority;

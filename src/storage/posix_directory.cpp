@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -191,6 +192,14 @@ Result<> PosixDirectory::probe_direct_io(const std::string& file_name) const {
     return make_file_error("enable O_DIRECT for", file_name);
   }
   return {};
+}
+
+bool PosixDirectory::is_copy_on_write() const {
+  // Btrfs, ZFS and bcachefs.
+  constexpr std::array<uint32_t, 3> kTypes{0x9123683e, 0x2fc12fc1, 0xca451a4e};
+  struct statfs status {};
+  return ::fstatfs(descriptor_.get(), &status) == 0 &&
+         std::ranges::count(kTypes, static_cast<uint32_t>(status.f_type)) > 0;
 }
 
 Result<Bytes> PosixDirectory::read_file(const DiskRequest& request) const {

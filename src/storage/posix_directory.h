@@ -27,6 +27,8 @@ class PosixDirectory {
   [[nodiscard]] FileDescriptor open_file(const std::string& file_name, int flags) const;
   // Fails if the file system refuses direct I/O for the file.
   [[nodiscard]] Result<> probe_direct_io(const std::string& file_name) const;
+  // Whether the file system needs free space even to overwrite a block.
+  [[nodiscard]] bool is_copy_on_write() const;
 
  private:
   PosixDirectory(std::filesystem::path path, FileDescriptor descriptor)

@@ -33,6 +33,7 @@ class PosixDisk final : public Disk {
 
   // Receives an edge-triggered EPOLLIN whenever run_callbacks has new work. Nobody reads it.
   [[nodiscard]] int get_completion_descriptor() const { return completion_event_.get(); }
+  [[nodiscard]] bool is_copy_on_write() const { return directory_.is_copy_on_write(); }
   // Returns one log message for each slower I/O path that the store has to use. The directory must
   // hold a store. Linux AIO is probed only if `has_urgent_writes`.
   [[nodiscard]] std::vector<std::string> list_fallbacks(bool has_urgent_writes);

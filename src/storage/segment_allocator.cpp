@@ -26,10 +26,12 @@ void SegmentAllocator::remove_before(Position position) {
   first_retained_segment_ = std::max(first_retained_segment_, get_layout().get_segment(position));
 }
 
-TimePoint SegmentAllocator::poll(TimePoint now, Position append_position, bool is_disk_full) {
+TimePoint SegmentAllocator::poll(TimePoint now, Position append_position, bool is_disk_full,
+                                 bool may_allocate) {
   release_segments();
   const uint64_t allocated_bytes = manifest_.get_latest().get_allocated_end() - append_position;
-  const bool needs_segment = !is_allocating_ && allocated_bytes < get_headroom_bytes(get_layout());
+  const bool needs_segment =
+      may_allocate && !is_allocating_ && allocated_bytes < get_headroom_bytes(get_layout());
   const uint64_t needed_count = needs_segment ? 1 : 0;
   while (get_spare_count() >
          (is_disk_full || now >= spare_deadline_ ? needed_count : kMaxSpareCount)) {

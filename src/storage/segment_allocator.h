@@ -25,7 +25,7 @@ class SegmentAllocator {
 
   void remove_before(Position position);
   // While `is_disk_full`, it keeps no spare segment that it does not need at once.
-  TimePoint poll(TimePoint now, Position append_position, bool is_disk_full);
+  TimePoint poll(TimePoint now, Position append_position, bool is_disk_full, bool may_allocate);
 
   [[nodiscard]] uint64_t get_spare_count() const {
     return manifest_.get_durable().first_segment - first_spare_segment_;

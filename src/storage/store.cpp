@@ -14,6 +14,7 @@
 #include "storage/record_search.h"
 #include "storage/recovery.h"
 #include "storage/segment_allocator.h"
+#include "storage/space_reserve.h"
 
 namespace fenceline::storage {
 namespace {
@@ -43,6 +44,8 @@ class SegmentStore final : public Store {
         reader_(disk, manifest_),
         copy_files_(disk, remover_, recovered.manifest, recovered.files),
         probe_(disk),
+        reserve_(disk, recovered.manifest.layout, recovered.files, options.should_reserve_space,
+                 recovered.log_end),
         options_(options),
         has_found_damage_(recovered.has_found_damage),
         has_erased_torn_write_(recovered.has_erased_torn_write),
@@ -105,8 +108,10 @@ class SegmentStore final : public Store {
     const TimePoint writer_deadline =
         writer_.poll(now, manifest_.get_durable().get_allocated_end());
     apply_pending_updates();
+    reserve_.poll(now, is_write_refused(), probe_.get_space(), get_append_position());
     const bool is_disk_full = get_fault() == DiskFault::kFull;
-    const TimePoint allocator_deadline = allocator_.poll(now, get_append_position(), is_disk_full);
+    const TimePoint allocator_deadline = allocator_.poll(now, get_append_position(), is_disk_full,
+                                                         /*may_allocate=*/!reserve_.is_released());
     const TimePoint manifest_deadline = manifest_.poll(now, writer_.get_readable_position());
     reader_.poll(writer_.get_readable_position());
     probe_.poll(now);
@@ -117,7 +122,9 @@ class SegmentStore final : public Store {
 
   std::optional<Position> append(std::initializer_list<ByteView> parts,
                                  AppendPriority priority) override {
-    return writer_.append(parts, priority, manifest_.get_durable().get_allocated_end());
+    return writer_.append(
+        parts, priority,
+        std::min(manifest_.get_durable().get_allocated_end(), reserve_.get_append_limit()));
   }
 
   void request_commit() override { writer_.request_commit(); }
@@ -194,7 +201,7 @@ class SegmentStore final : public Store {
                                         remover_.get_queued_bytes() +
                                         kManifestCopyCount * manifest.get_reserved_bytes() +
                                         kPartialPageSlotCount * kPageBytes +
-                                        copy_files_.get_disk_bytes());
+                                        copy_files_.get_disk_bytes() + reserve_.get_disk_bytes());
     metrics.add_gauge("disk_capacity_bytes", probe_.get_space().capacity_bytes);
     metrics.add_gauge("disk_available_bytes", probe_.get_space().available_bytes);
     metrics.add_gauge("disk_full", get_fault() == DiskFault::kFull);
@@ -231,14 +238,23 @@ class SegmentStore final : public Store {
   // Further calls merge into the last update. The first keeps its position, so it cannot starve.
   static constexpr size_t kMaxPendingUpdateCount = 2;
 
-  std::array<const RetryState*, 7> get_retry_states() const {
+  std::array<const RetryState*, 8> get_retry_states() const {
     return {&writer_.get_retry_state(),
             &manifest_.get_retry_state(),
             &allocator_.get_retry_state(),
             &probe_.get_retry_state(),
             &writer_.get_prewriter().get_retry_state(),
             &copy_files_.get_retry_state(),
-            &reader_.get_retry_state()};
+            &reader_.get_retry_state(),
+            &reserve_.get_retry_state()};
+  }
+
+  bool is_write_refused() const {
+    const auto lacks_space = [](const RetryState& state) {
+      const std::optional<Error>& error = state.get_error();
+      return error && error->code == ErrorCode::kNoSpace;
+    };
+    return lacks_space(writer_.get_retry_state()) || lacks_space(manifest_.get_retry_state());
   }
 
   const Metadata* find_pending_metadata() const {
@@ -308,6 +324,7 @@ class SegmentStore final : public Store {
   LogReader reader_;
   CopyFiles copy_files_;
   DiskProbe probe_;
+  SpaceReserve reserve_;
   StoreOptions options_;
   TimePoint poll_time_;
   std::deque<PendingUpdate> pending_updates_;
@@ -335,7 +352,11 @@ StoreOptions make_store_options(const config::ClusterConfig& config, MemoryNodeI
 }
 
 Result<std::unique_ptr<Store>> open_store(Disk& disk, const StoreOptions& options) {
-  const Result<RecoveredStore> recovered = recover_store(disk, options);
+  Result<RecoveredStore> recovered = recover_store(disk, options);
+  if (!recovered && recovered.error().code == ErrorCode::kNoSpace && options.should_reserve_space) {
+    FENCELINE_RETURN_IF_ERROR(disk.execute({DiskOperation::kRemove, kReserveFileName}));
+    recovered = recover_store(disk, options);
+  }
   FENCELINE_RETURN_IF_ERROR(recovered);
   return std::make_unique<SegmentStore>(disk, options, *recovered);
 }

@@ -69,6 +69,8 @@ struct StoreOptions {
   // Makes a page of the log that cannot be read damage instead of an error. The log then ends
   // before it for good, so set this only if other disks hold its records, or on an OverlayDisk.
   bool should_skip_unreadable_data = false;
+  // Keeps a SpaceReserve, which a copy-on-write file system needs.
+  bool should_reserve_space = false;
 };
 
 [[nodiscard]] StoreOptions make_store_options(const config::ClusterConfig& config, MemoryNodeId id);

@@ -1,25 +1,29 @@
 #include "base/error.h"
+#include "storage/space_reserve.h"
 #include "store_fixture.h"
 
 namespace fenceline::storage {
 namespace {
 
-// Once full, it refuses every write until a file is removed.
+// A write needs free space of its own size, even where it replaces older contents.
 class CopyOnWriteDisk final : public Disk {
  public:
-  explicit CopyOnWriteDisk(Disk& disk) : disk_(disk) {}
+  explicit CopyOnWriteDisk(simulation::SimulatedDisk& disk) : disk_(disk) {}
 
-  void set_full(bool is_full) { is_full_ = is_full; }
+  void set_free_bytes(uint64_t free_bytes) {
+    capacity_bytes_ = disk_.get_used_bytes() + free_bytes;
+    disk_.set_capacity(capacity_bytes_);
+  }
 
   Result<FileSizes> list_files() override { return disk_.list_files(); }
   Result<MutableByteView> map_runtime_file(size_t size) override {
     return disk_.map_runtime_file(size);
   }
-  Result<Bytes> execute(const DiskRequest& request) override { return disk_.execute(request); }
+  Result<Bytes> execute(const DiskRequest& request) override {
+    return is_refused(request) ? make_space_error() : disk_.execute(request);
+  }
   void submit(DiskQueue queue, DiskRequest request, DiskCallback callback) override {
-    is_full_ = is_full_ && request.operation != DiskOperation::kRemove;
-    if (is_full_ && (request.operation == DiskOperation::kWrite ||
-                     request.operation == DiskOperation::kCreate)) {
+    if (is_refused(request)) {
       refused_callbacks_.push_back(std::move(callback));
     } else {
       disk_.submit(queue, std::move(request), std::move(callback));
@@ -27,42 +31,82 @@ class CopyOnWriteDisk final : public Disk {
   }
   void run_callbacks() override {
     for (const DiskCallback& callback : std::exchange(refused_callbacks_, {})) {
-      callback(make_error(ErrorCode::kNoSpace, "no space left for new blocks"));
+      callback(make_space_error());
     }
     disk_.run_callbacks();
   }
-  void cancel_requests() override { disk_.cancel_requests(); }
+  void cancel_requests() override {
+    refused_callbacks_.clear();
+    disk_.cancel_requests();
+  }
 
  private:
-  Disk& disk_;
-  bool is_full_ = false;
+  static Result<Bytes> make_space_error() {
+    return make_error(ErrorCode::kNoSpace, "no space left for new blocks");
+  }
+  [[nodiscard]] bool is_refused(const DiskRequest& request) const {
+    return disk_.get_used_bytes() + request.data.size() > capacity_bytes_;
+  }
+
+  simulation::SimulatedDisk& disk_;
+  uint64_t capacity_bytes_ = UINT64_MAX;
   std::vector<DiskCallback> refused_callbacks_;
 };
 
-TEST(CopyOnWriteTest, FullDiskRemovesAnExpiredSegment) {
-  StoreFixture fixture;
-  fixture.open_and_renew_mark();
-  while (fixture.store->get_append_position() < 2 * StoreFixture::kSegmentBytes) {
-    fixture.append_and_sync("expired");
-  }
-  const Position end = fixture.store->get_append_position();
-  fixture.crash_process();
-  CopyOnWriteDisk disk(fixture.disk);
-  const std::unique_ptr<Store> store = open_store(disk, fixture.options).value();
-  const auto is_segment_removed_soon = [&] {
-    for (int count = 0; count < 1000; ++count) {
-      store->poll(fixture.now += std::chrono::milliseconds(5));
+class CopyOnWriteTest : public testing::Test, public StoreFixture {
+ protected:
+  CopyOnWriteTest() {
+    open_and_renew_mark();
+    while (store->get_append_position() < 2 * kSegmentBytes) {
+      append_and_sync("expired");
     }
-    return !fixture.disk.get_files().contains(get_segment_file_name(0));
-  };
-  disk.set_full(true);
-  std::ignore = store->save_metadata({1}, end);
-  store->remove_before(end);
-  if (!is_segment_removed_soon()) {
-    disk.set_full(false);
-    ASSERT_TRUE(is_segment_removed_soon());
-    GTEST_SKIP() << "known issue: the manifest write that precedes a removal needs free space";
+    options.should_reserve_space = true;
+    restart_store();
+    cow_disk.set_free_bytes(0);
   }
+  ~CopyOnWriteTest() override { store.reset(); }
+
+  void restart_store() {
+    crash_process();
+    store = open_store(cow_disk, options).value();
+    EXPECT_EQ(store->get_condition(), DiskCondition::kCurrent);
+  }
+
+  void expect_only_reserved_appends() {
+    run_for(std::chrono::seconds(5));
+    EXPECT_EQ(store->get_fault(), DiskFault::kFull);
+    EXPECT_FALSE(append_text("order"));
+    const Position position = append_text("rule", AppendPriority::kReserved).value();
+    run_for(std::chrono::seconds(1));
+    EXPECT_GT(store->get_committed_position(), position);
+  }
+
+  void expect_recovery_through_retention() {
+    store->save_metadata({1}, store->get_append_position());
+    store->remove_before(store->get_append_position());
+    run_for(std::chrono::seconds(5));
+    EXPECT_FALSE(disk.get_files().contains(get_segment_file_name(0)));
+    EXPECT_TRUE(disk.get_files().contains(kReserveFileName));
+    EXPECT_TRUE(append_text("order"));
+  }
+
+  CopyOnWriteDisk cow_disk{disk};
+};
+
+TEST_F(CopyOnWriteTest, FullDiskRemovesAnExpiredSegment) { expect_recovery_through_retention(); }
+
+TEST_F(CopyOnWriteTest, ReserveIsLeftToOperatorCommandsAcrossARestart) {
+  ASSERT_TRUE(append_text("order that finds the disk full"));
+  expect_only_reserved_appends();
+  restart_store();
+  expect_only_reserved_appends();
+  expect_recovery_through_retention();
+}
+
+TEST_F(CopyOnWriteTest, StoreOpensOnAFullDisk) {
+  restart_store();
+  expect_only_reserved_appends();
+  expect_recovery_through_retention();
 }
 
 }  // namespace

@@ -44,12 +44,6 @@ class RecycledStore : public StoreFixture {
     }
   }
 
-  void run_for(Duration duration) {
-    for (const TimePoint end = now + duration; now < end; now += std::chrono::milliseconds(1)) {
-      store->poll(now);
-    }
-  }
-
   bool has_stale_bytes() {
     const Position position = store->get_append_position();
     const Bytes& contents = get_segment_file(position).contents;

@@ -51,6 +51,12 @@ class StoreFixture {
     }
   }
 
+  void run_for(Duration duration) {
+    for (const TimePoint end = now + duration; now < end; now += std::chrono::milliseconds(1)) {
+      store->poll(now);
+    }
+  }
+
   void wait_for_version(MetadataVersion version) {
     poll_until([&] { return store->get_durable_metadata_version() >= version; });
   }
