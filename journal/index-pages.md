@@ -22,3 +22,18 @@ intervals three times for each checkpoint.
 
 A first version assumed that the pages on disk were those that recovery had loaded. But recovery can move them when its root grows, so the writer now
 trusts only what it has written itself, and the first update after a start writes all pages.
+
+## Result
+
+The core thread's work on the index and the manifest for one checkpoint, with cold caches, in µs. Three alternating runs of a loop around those calls, on a busy machine:
+
+| Intervals | Before | After |
+|---|---|---|
+| 33 | 13, 12, 13 | 12, 12, 12 |
+| 513 | 115, 106, 110 | 34, 31, 33 |
+| 4,096 | 865, 798, 620 | 100, 98, 93 |
+
+Each of the other manifest updates no longer copies the index either. An update writes at most three pages and a root of 16 KiB to each copy, instead of 600 KiB.
+
+The cost is not constant yet. Three passes still grow with the index: the search for the smallest pair to merge, the erasure from a vector, and the list of
+pages. They were left, because nodes install a checkpoint 3 ms apart and the fast quorum passes one that is 0.1 ms late.
