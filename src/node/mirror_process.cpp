@@ -30,6 +30,7 @@ Result<> run_mirror(const std::filesystem::path& directory, MirrorId id,
     FENCELINE_RETURN_IF_ERROR(disk_watch.set_events(EPOLLIN | EPOLLET));
     storage::StoreOptions options = mirror::MirrorStore::make_store_options(config, id);
     options.salt = runtime.get_host().generate_random<uint64_t>();
+    options.should_reserve_space = (*disk)->is_copy_on_write();
     const auto store = storage::open_store(**disk, options);
     FENCELINE_RETURN_IF_ERROR(store);
     const auto core = mirror::MirrorCore::create(runtime.get_host(), config, id, **store);
