@@ -47,7 +47,13 @@ AnswerBuilder::AnswerBuilder(const session::StateMachine& state, ClientId client
       [&](const session::SlotQuery& slot) { next_ = EntryLocation{.slot = slot.slot}; },
       [&](const session::SeriesQuery& series) { set_next_location(series.start); },
       [&](const session::AttestationQuery& range) {
-        continue_attestation(range, get_last_entry(range.session));
+        if (const std::optional<session::Attestations> kept =
+                range.should_omit_digests ? session::find_last_attestations(client_state, range)
+                                          : std::nullopt) {
+          attestations_.assign(kept->values.rbegin(), kept->values.rend());
+        } else {
+          continue_attestation(range, get_last_entry(range.session));
+        }
       },
       [&](const session::EntryQuery& target) {
         set_next_location(get_last_entry(target.session).position);
@@ -78,7 +84,7 @@ void AnswerBuilder::add_record(const session::EntryRecord& record) {
       },
       [&](const session::AttestationQuery& range) {
         if (entry.session == range.session && entry.sequence - range.first_sequence < range.count) {
-          attestations_.push_back(record.get_attestation());
+          add_attestation(range, record);
         }
         continue_attestation(range, previous);
       },
@@ -115,6 +121,18 @@ Bytes AnswerBuilder::encode_answer() const {
     answer = records_.front();
   }
   return wire::encode(answer);
+}
+
+void AnswerBuilder::add_attestation(const session::AttestationQuery& range,
+                                    const session::EntryRecord& record) {
+  if (!range.should_omit_digests) {
+    attestations_.push_back(record.get_attestation());
+  } else if (record.kind == session::EntryKind::kMove) {
+    attestations_.clear();
+  } else {
+    attestations_.push_back({record.entry.sequence, record.get_last_slot(),
+                             attestations_.empty() ? record.digest : crypto::Digest{}});
+  }
 }
 
 void AnswerBuilder::continue_attestation(const session::AttestationQuery& range,

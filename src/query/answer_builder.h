@@ -30,6 +30,7 @@ class AnswerBuilder {
   [[nodiscard]] Bytes encode_answer() const;
 
  private:
+  void add_attestation(const session::AttestationQuery& range, const session::EntryRecord& record);
   // Visits `entry` next, unless it precedes `range`.
   void continue_attestation(const session::AttestationQuery& range,
                             const session::EntryReference& entry);

@@ -53,7 +53,9 @@ struct HistorySource {
 class HistoryReplay final : public learner::LearnerListener, private session::StateObserver {
  public:
   HistoryReplay(const config::ClusterConfig& config, EntryCache& cache)
-      : tuning_(config.tuning), state_(config), cache_(cache) {}
+      : tuning_(config.tuning), state_(config), cache_(cache) {
+    state_.disable_outcomes();
+  }
 
   // The target counts as reached at the latest after entry `last_number`, which must be decided.
   void set_target(EntryLocation target, uint64_t last_number);

@@ -96,9 +96,18 @@ std::optional<session::EntryRecord> RecentEntries::find_record(
   if (std::optional<session::EntryRecord> record = location.find_record(cache_, payload_client)) {
     return record;
   }
-  const auto retained = retained_records_.find(location.number);
-  return retained == retained_records_.end() ? std::nullopt
-                                             : std::optional(retained->second.record);
+  if (const auto retained = retained_records_.find(location.number);
+      retained != retained_records_.end()) {
+    return retained->second.record;
+  }
+  const session::ClientState* client =
+      payload_client ? state_.find_client(*payload_client) : nullptr;
+  const std::optional<session::EntryRecord> kept =
+      client != nullptr ? session::find_last_orders(*payload_client, *client) : std::nullopt;
+  return kept && (location.number == 0 ? kept->contains_slot(location.slot)
+                                       : kept->entry.position.number == location.number)
+             ? kept
+             : std::nullopt;
 }
 
 }  // namespace fenceline::query

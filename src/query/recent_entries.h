@@ -1,5 +1,6 @@
 // The records that a replica serves without a replay: those of the latest entries, and at any age
-// each client's last entry and last entry of orders, which its resumption reads.
+// each client's last entry and last entry of orders, which its resumption reads. The state has the
+// latter if it is small, so that one also survives a restart.
 //
 // Limit: the older records hold at most twice the cache's payload bytes; further ones are dropped.
 // Thread: the core thread.

@@ -15,8 +15,27 @@ struct SessionLease {
   FENCELINE_FIELDS(key, opening_time, anchor_time)
 };
 
-// An entry of orders reads only this prefix of a ClientState: three cache lines.
-inline constexpr size_t kOrderStateBytes = 192;
+// What a client may still need to know of its last entries; see OutcomeKeeper. A *run* is the
+// entries between two moves.
+struct LastOutcomes {
+  struct RunEnd {
+    uint64_t session = 0;
+    uint64_t sequence = 0;
+    crypto::Digest digest{};
+    FENCELINE_FIELDS(session, sequence, digest)
+  };
+
+  // EntryPosition::last_slot of the last entries of the latest run, oldest first.
+  std::vector<uint64_t> last_slots;
+  // The last entry of orders, in the keeper's encoding, or empty.
+  Bytes last_orders;
+  // The last entry of that run, once a move has followed it.
+  std::optional<RunEnd> run_end;
+  FENCELINE_FIELDS(last_slots, last_orders, run_end)
+};
+
+// An entry of orders reads only this prefix of a ClientState: five cache lines.
+inline constexpr size_t kOrderStateBytes = 320;
 
 struct alignas(64) ClientState {
   // Its session field is the client's latest session number.
@@ -30,6 +49,7 @@ struct alignas(64) ClientState {
   crypto::PublicKey key{};
   // The number of the registry change that set `key`; 0 for an initial key.
   uint64_t key_number = 0;
+  LastOutcomes outcomes;
 
   // An entry of orders needs none of the fields below.
   bool is_session_open = false;
@@ -46,7 +66,7 @@ struct alignas(64) ClientState {
   std::optional<uint64_t> signed_through_term;
   FENCELINE_FIELDS(last_entry, digest, series, binding, ingress, key, key_number, is_session_open,
                    is_registered, previous_session_end, token_root, suspended_series, lease,
-                   is_lease_expired, signed_through_term)
+                   is_lease_expired, signed_through_term, since<7>(outcomes))
 
   [[nodiscard]] bool has_open_session(uint64_t session) const {
     return is_session_open && last_entry.session == session;

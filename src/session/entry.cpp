@@ -5,6 +5,11 @@
 namespace fenceline::session {
 namespace {
 
+// The bits of the order count.
+constexpr int kOrderCountBits = 9;
+constexpr FormatLevel kOutcomeCountFormat = 7;
+
+static_assert(kMaxOrdersPerEntry < 1 << kOrderCountBits);
 static_assert(config::kMaxClientCount <= UINT16_MAX && kMaxEntryPayloadBytes <= UINT16_MAX);
 
 // It is not inlined, so that read_entry needs no stack frame for an entry of orders.
@@ -48,7 +53,9 @@ bool is_well_formed(const Entry& entry, FormatLevel format) {
 }  // namespace
 
 void write_entry(wire::Writer& writer, const Entry& entry) {
-  writer.write(entry.kind, static_cast<uint16_t>(entry.client.value), entry.order_count,
+  const auto counts =
+      static_cast<uint16_t>(entry.order_count | (entry.outcome_count - 1) / 2 << kOrderCountBits);
+  writer.write(entry.kind, static_cast<uint16_t>(entry.client.value), counts,
                static_cast<uint16_t>(entry.payload.size()), entry.previous_tag);
   writer.write_raw(entry.payload);
 }
@@ -66,6 +73,10 @@ void append_entry(Bytes& output, const Entry& entry) {
     return false;
   }
   entry.client = ClientId{client};
+  if (reader.get_format() >= kOutcomeCountFormat) {
+    entry.outcome_count = 2 * ((entry.order_count >> kOrderCountBits) + 1);
+    entry.order_count &= (1 << kOrderCountBits) - 1;
+  }
   return reader.read_raw(payload_size, entry.payload) && is_well_formed(entry, reader.get_format());
 }
 

@@ -18,7 +18,8 @@ namespace fenceline::session {
 
 inline constexpr size_t kMaxOrdersPerEntry = 256;
 inline constexpr size_t kMaxEntryPayloadBytes = 40 * kKiB;
-// The kind, then the client, the order count and the payload size as uint16, then the tag.
+// The kind, then the client, the order count and the payload size as uint16, then the tag. From
+// format 7 on, the top 7 bits of the order count hold Entry::outcome_count / 2 - 1.
 inline constexpr size_t kEntryHeaderBytes = 11;
 
 using Nonce = std::array<uint8_t, 16>;
@@ -72,6 +73,9 @@ struct Entry {
   // session, the move and the sequence number. Ignored for kMove, and outside sessions.
   DigestTag previous_tag = 0;
   ByteView payload;
+  // The client lacks the outcomes of at most this many of its last entries, this one included: up
+  // to 256, and rounded up to an even number. No digest covers it, so it is only a hint.
+  uint16_t outcome_count = 2;
 };
 
 // The series of order numbers that a session uses.

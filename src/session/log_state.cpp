@@ -82,6 +82,13 @@ void LogState::enter_format(FormatLevel format) {
     clock.clocks.clear();
   }
   version = std::max(version, format);
+  update_outcome_budget();
+}
+
+void LogState::update_outcome_budget() {
+  if (should_keep_outcomes && version >= wire::kBaseFormat) {
+    outcome_keeper.update_budget(clients, std::span(retired_keys.prefixes).size_bytes());
+  }
 }
 
 void LogState::open_session(ClientId client, StateObserver& observer) {
@@ -113,6 +120,9 @@ void LogState::append_entry(const Entry& entry, uint64_t session, const crypto::
       .binding = client.binding,
       .client_key = client.key,
       .payload = entry.payload};
+  if (should_keep_outcomes && entry.kind != EntryKind::kMove) {
+    outcome_keeper.record_entry(client, record, entry.outcome_count);
+  }
   client.last_entry = record.entry;
   client.digest = digest;
   if (entry.kind == EntryKind::kOrders) {
@@ -123,6 +133,7 @@ void LogState::append_entry(const Entry& entry, uint64_t session, const crypto::
 
 void LogState::close_session(ClientId client, CloseCause cause, StateObserver& observer) {
   ClientState& state = clients.edit_state(client);
+  outcome_keeper.detach_last_orders(client, state);
   state.ingress.reset();
   if (const std::optional<SessionLease> lease = std::exchange(state.lease, std::nullopt)) {
     leases.remove_session(lease->key, client);
@@ -187,6 +198,7 @@ void LogState::apply_registry_change(const config::SignedRegistryChange& change,
           [&](const config::ActivateFormat& action) { enter_format(action.format); },
           [&](const config::ReplaceNode& /*action*/) { record_replacement(*this, change); }},
       change.statement.action);
+  update_outcome_budget();
   observer.on_registry_change(change);
 }
 

@@ -8,6 +8,7 @@
 #include "session/handover_table.h"
 #include "session/lease_table.h"
 #include "session/log_clock.h"
+#include "session/outcome_keeper.h"
 #include "session/replica_signatures.h"
 #include "session/retired_keys.h"
 #include "session/state_observer.h"
@@ -42,6 +43,13 @@ struct LogState {
                    invalid_signature_term, since<7>(retired_keys), since<7>(signature_count),
                    since<7>(handovers))
 
+  // These two are not encoded. A state that no replica, backup or verification uses needs no
+  // outcomes.
+  bool should_keep_outcomes = true;
+  OutcomeKeeper outcome_keeper;
+
+  // Must follow each decoding.
+  void update_outcome_budget();
   // Raises `version` to `format`, if that is higher.
   void enter_format(FormatLevel format);
 

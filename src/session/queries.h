@@ -34,7 +34,10 @@ struct AttestationQuery {
   uint64_t session = 0;
   uint64_t first_sequence = 0;
   uint32_t count = 0;
-  FENCELINE_FIELDS(session, first_sequence, count)
+  // The answer ends before the first move, and its digests are zero, except the last, which implies
+  // the others. Replicas then usually need no history.
+  bool should_omit_digests = false;
+  FENCELINE_FIELDS(session, first_sequence, count, should_omit_digests)
 };
 
 // Answered by the client's EntryRecord at `sequence` of `session`, without its payload. If the

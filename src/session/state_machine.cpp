@@ -15,7 +15,17 @@ namespace fenceline::session {
 namespace {
 
 // In entries. It covers a load from memory at about 150 ns per entry.
-constexpr size_t kPrefetchDistance = 4;
+constexpr size_t kPrefetchDistance = 6;
+// For what the ClientState points to.
+constexpr size_t kOutcomePrefetchDistance = 3;
+constexpr size_t kTypicalKeptOrderBytes = 140;
+
+void prefetch_outcomes(const ClientState* client) {
+  if (client != nullptr) {
+    prefetch_bytes(client->outcomes.last_slots.data(), 2 * sizeof(uint64_t));
+    prefetch_bytes(client->outcomes.last_orders.data(), kTypicalKeptOrderBytes);
+  }
+}
 
 void select_series(ClientState& client, Numbering numbering) {
   if (numbering == Numbering::kRestart) {
@@ -81,7 +91,9 @@ bool StateMachine::restore_checkpoint(ByteView checkpoint) {
   if (state->signing_terms.size() != membership.replica_keys.size()) {
     return false;
   }
+  state->should_keep_outcomes = state_.should_keep_outcomes;
   state_ = std::move(*state);
+  state_.update_outcome_budget();
   return true;
 }
 
@@ -229,8 +241,16 @@ void StateMachine::prefetch_entries(size_t end_index, StateObserver& observer) {
     const ClientId client = entries[prefetched_entry_count_].client;
     if (const ClientState* state = find_client(client);
         state != nullptr && partition_.contains_client(client)) {
-      prefetch_bytes(state, kOrderStateBytes);
+      if (state_.should_keep_outcomes) {
+        prefetch_bytes(state, kOrderStateBytes);
+      } else {
+        prefetch_members(*state, state->key_number);
+      }
       observer.on_upcoming_entry(client);
+    }
+    if (state_.should_keep_outcomes && prefetched_entry_count_ >= kOutcomePrefetchDistance) {
+      prefetch_outcomes(
+          find_client(entries[prefetched_entry_count_ - kOutcomePrefetchDistance].client));
     }
   }
 }
@@ -307,6 +327,7 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
     return false;
   }
 
+  state_.outcome_keeper.end_run(entry.client, client);
   if (is_opening) {
     state_.open_session(entry.client, observer);
     select_series(client, authorization.numbering);

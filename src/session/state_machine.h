@@ -24,6 +24,9 @@ class StateMachine {
 
   // From now on it skips the entries of all other clients. Its slots are then meaningless.
   void set_partition(ClientPartition partition) { partition_ = partition; }
+  // Before any batch or checkpoint: ClientState::outcomes is not maintained, which is faster. Its
+  // checkpoints are then only for another such state machine.
+  void disable_outcomes() { state_.should_keep_outcomes = false; }
   // `hints` can be null, and must stay valid while batches are applied.
   void set_hints(EntryHints* hints) { hints_ = hints; }
 

@@ -145,13 +145,18 @@ void Session::resolve_entries(uint64_t fence_sequence) {
     return;
   }
   is_resolving_ = true;
-  queries_.start_query<session::Attestations>(
-      session::AttestationQuery{state_.get_number(), first_sequence,
-                                static_cast<uint32_t>(end_sequence - first_sequence)},
-      kNoDeadline, [this](const auto& attestations) { handle_attestations(attestations); });
+  query_attestations({state_.get_number(), first_sequence,
+                      static_cast<uint32_t>(end_sequence - first_sequence),
+                      /*should_omit_digests=*/true});
 }
 
-void Session::handle_attestations(const Result<session::Attestations>& attestations) {
+void Session::query_attestations(const session::AttestationQuery& query) {
+  queries_.start_query<session::Attestations>(
+      query, kNoDeadline, std::bind_front(&Session::handle_attestations, this, query));
+}
+
+void Session::handle_attestations(session::AttestationQuery query,
+                                  const Result<session::Attestations>& attestations) {
   if (state_.get_phase() == SessionPhase::kEnded) {
     return;
   }
@@ -160,11 +165,24 @@ void Session::handle_attestations(const Result<session::Attestations>& attestati
     report_end();
     return;
   }
-  for (const session::Attestation& attestation : attestations->values) {
-    PendingEntry* entry = log_ ? log_->find_entry(attestation.sequence) : nullptr;
-    if (entry != nullptr && entry->digest == attestation.digest) {
+  // An entry with this client's digest implies that all earlier ones were applied unchanged.
+  bool is_unchanged = false;
+  for (auto attestation = attestations->values.rbegin(); attestation != attestations->values.rend();
+       ++attestation) {
+    PendingEntry* entry = log_ ? log_->find_entry(attestation->sequence) : nullptr;
+    if (entry == nullptr) {
+      continue;
+    }
+    if (!is_unchanged && attestation->digest == crypto::Digest{} &&
+        std::exchange(query.should_omit_digests, false)) {
+      // An ingress has altered one of these entries.
+      query_attestations(query);
+      return;
+    }
+    is_unchanged = is_unchanged || entry->digest == attestation->digest;
+    if (is_unchanged) {
       ++context_.counters.attested_entries;
-      entry->confirmation = Confirmation{attestation.last_slot};
+      entry->confirmation = Confirmation{attestation->last_slot};
     }
   }
   is_resolving_ = false;

@@ -106,7 +106,9 @@ class Session final : SessionMonitor::Listener {
   // Determines the outcome of the pending entries, none of which can be applied at or above
   // `fence_sequence`.
   void resolve_entries(uint64_t fence_sequence);
-  void handle_attestations(const Result<session::Attestations>& attestations);
+  void query_attestations(const session::AttestationQuery& query);
+  void handle_attestations(session::AttestationQuery query,
+                           const Result<session::Attestations>& attestations);
   void finish_resolution();
   void finish_move(uint32_t move_number, session::Attestation attestation);
   void report_end();

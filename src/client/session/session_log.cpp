@@ -36,7 +36,9 @@ void SessionLog::append_entry(EntryKind kind, uint16_t order_count, ByteView pay
                              .client = context_.id,
                              .order_count = order_count,
                              .previous_tag = session::get_digest_tag(digest_),
-                             .payload = payload};
+                             .payload = payload,
+                             .outcome_count = static_cast<uint16_t>(std::min<size_t>(
+                                 get_entry_count() + 1, session::kMaxAttestationCount))};
   digest_ = session::extend_session_digest(digest_, entry);
   const auto size = static_cast<uint32_t>(session::get_entry_size(entry));
   entries_.push_back({.kind = kind,

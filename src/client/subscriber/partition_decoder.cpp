@@ -5,6 +5,7 @@ namespace fenceline::client {
 PartitionDecoder::PartitionDecoder(const config::ClusterConfig& config,
                                    session::ClientPartition partition, SessionKeyCache keys)
     : state_(config), keys_(std::move(keys)) {
+  state_.disable_outcomes();
   state_.set_partition(partition);
 }
 

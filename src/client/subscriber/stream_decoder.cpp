@@ -25,7 +25,9 @@ StreamDecoder::StreamDecoder(const config::ClusterConfig& config,
       create_pool_(std::move(create_pool)),
       state_(config),
       keys_(config.id, stream_key),
-      next_slot_(std::max<uint64_t>(options.from_slot, 1)) {}
+      next_slot_(std::max<uint64_t>(options.from_slot, 1)) {
+  state_.disable_outcomes();
+}
 
 Result<> StreamDecoder::restore_checkpoint(ByteView checkpoint) {
   parallel_decoder_.reset();

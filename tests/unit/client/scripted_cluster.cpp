@@ -248,9 +248,11 @@ Answer ScriptedCluster::find_attestations(const session::AttestationQuery& query
       client.last_entry.session > query.session ? client.previous_session_end : client.last_entry;
   const uint64_t end_sequence =
       std::min(query.first_sequence + query.count, last_entry.sequence + 1);
-  return query.first_sequence + result.values.size() < end_sequence
-             ? Answer(session::OutOfRetention{})
-             : result;
+  if (query.first_sequence + result.values.size() < end_sequence) {
+    return session::OutOfRetention{};
+  }
+  return query.should_omit_digests ? session::find_last_attestations(client, query).value_or(result)
+                                   : result;
 }
 
 Answer ScriptedCluster::find_series(const session::SeriesQuery& query) const {

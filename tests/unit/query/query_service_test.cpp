@@ -295,6 +295,34 @@ TEST_F(QueryServiceTest, ResumptionNeedsNoReplayAtAnyAge) {
   EXPECT_EQ(counters.history_replays, 0U);
 }
 
+TEST_F(QueryServiceTest, RestartedReplicaServesAResumptionFromItsState) {
+  apply_entries({alice.make_orders(1, 50), alice.make_orders(2, 50)});
+  apply_other_traffic();
+  queries->on_restore();
+  apply_entries({SessionWriter(kAlice, 2).make_move()});
+  EXPECT_EQ(run_query(session::SeriesQuery{records[3].entry.position, 3, 1}),
+            wire::encode(session::Answer(session::SeriesRecords{{records[3]}})));
+  EXPECT_EQ(counters.history_replays, 0U);
+}
+
+TEST_F(QueryServiceTest, OutcomesBeforeAMoveNeedNoHistoryAndEqualThoseFromIt) {
+  alice.outcome_count = 3;
+  apply_entries({make_run(alice, 3), alice.make_move(), alice.make_move()});
+  session::Attestations attestations{{{1, 1}, {2, 2}, records[4].get_attestation()}};
+  const Bytes expected = wire::encode(session::Answer(attestations));
+  const session::AttestationQuery query{1, 1, 4, /*should_omit_digests=*/true};
+  apply_other_traffic();
+  queries->on_restore();
+  last_removed_slot = 3;
+  EXPECT_EQ(run_query(query), expected);
+  EXPECT_EQ(counters.history_replays, 0U);
+
+  last_removed_slot = 0;
+  apply_entries({alice.make_orders()});
+  EXPECT_EQ(run_query(query), expected);
+  EXPECT_GT(counters.history_replays, 0U);
+}
+
 TEST_F(QueryServiceTest, AttestsThatASessionEndedEvenIfItsEntriesAreRemoved) {
   apply_entries({alice.make_orders(), SessionWriter(kAlice, 2).make_move()});
   last_removed_slot = 1;

@@ -109,9 +109,12 @@ class SessionWriter {
   [[nodiscard]] SessionIdentity get_identity() const { return {client_, nonce_}; }
   [[nodiscard]] const crypto::Digest& get_digest() const { return digest_; }
 
+  // Of the next entries.
+  uint16_t outcome_count = 2;
+
  private:
   Bytes make_entry(EntryKind kind, uint16_t order_count, ByteView payload) {
-    const Entry entry{kind, client_, order_count, get_digest_tag(digest_), payload};
+    const Entry entry{kind, client_, order_count, get_digest_tag(digest_), payload, outcome_count};
     digest_ = extend_session_digest(digest_, entry);
     return encode_entry(entry);
   }
