@@ -16,6 +16,8 @@ namespace fenceline {
   }
   __builtin_prefetch(reinterpret_cast<const void*>(address + byte_count - 1));
   // NOLINTEND(performance-no-int-to-ptr)
+  // GCC deletes a call of a function that only prefetches, unless it is inlined early.
+  asm volatile("");
 }
 
 template <typename T>

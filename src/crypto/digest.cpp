@@ -50,10 +50,13 @@ Digest compute_digest(ByteView prefix, ByteView bytes) {
   SHA256_CTX context;
   SHA256_Init(&context);
   SHA256_Update(&context, message.data(), padded_size);
-  for (SHA_LONG& word : context.h) {
-    word = __builtin_bswap32(word);
+  // A vector load would wait for stores of single words.
+  using Words = uint32_t __attribute__((vector_size(16)));
+  auto halves = std::bit_cast<std::array<Words, 2>>(context.h);
+  for (Words& words : halves) {
+    words = words << 24 | (words & 0xff00) << 8 | (words >> 8 & 0xff00) | words >> 24;
   }
-  return std::bit_cast<Digest>(context.h);
+  return std::bit_cast<Digest>(halves);
 }
 
 Digest extend_digest(const Digest& previous, ByteView bytes) {

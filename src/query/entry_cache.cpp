@@ -160,7 +160,7 @@ void EntryCache::append_compact_record(const EntryRecord& record) {
       .slot_distance = static_cast<uint32_t>(record.get_last_slot() - previous.last_slot),
       .client = static_cast<uint16_t>(record.client.value),
       .order_count = static_cast<uint8_t>(record.order_count)};
-  std::ranges::copy(record.payload, output + sizeof(CompactRecord));
+  std::memcpy(output + sizeof(CompactRecord), record.payload.data(), record.payload.size());
 }
 
 void EntryCache::append_whole_record(const EntryRecord& record) {
