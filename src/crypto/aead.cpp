@@ -66,8 +66,13 @@ Result<> validate_aead_support() {
 
 struct alignas(64) GcmKey::Schedule : gcm_key_data {};
 
-GcmKey::GcmKey(ByteView key)
-    : schedule_(std::make_unique<Schedule>()), is_aes256_(key.size() == 32) {
+void GcmKey::ScheduleDeleter::operator()(Schedule* schedule) const {
+  std::pmr::polymorphic_allocator<>(memory).delete_object(schedule);
+}
+
+GcmKey::GcmKey(ByteView key, std::pmr::memory_resource* memory)
+    : schedule_(std::pmr::polymorphic_allocator<>(memory).new_object<Schedule>(), {memory}),
+      is_aes256_(key.size() == 32) {
   FENCELINE_CHECK(is_aes256_ || key.size() == 16);
   FENCELINE_CHECK(has_required_features(*get_manager()));
   const IMB_MGR& manager = *get_manager();
@@ -121,7 +126,7 @@ bool GcmKey::decrypt(const GcmNonce& nonce, ByteView associated_data, ByteView c
   return true;
 }
 
-AeadKey::AeadKey(const Secret& secret) : key_(secret) {}
+AeadKey::AeadKey(const Secret& secret, std::pmr::memory_resource* memory) : key_(secret, memory) {}
 
 void AeadKey::encrypt(uint64_t nonce, ByteView associated_data, ByteView plaintext,
                       MutableByteView output) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <memory_resource>
 
 #include "base/bytes.h"
 #include "crypto/keys.h"
@@ -19,8 +20,9 @@ using GcmNonce = std::array<uint8_t, 12>;
 
 class GcmKey {
  public:
-  // `key` has 16 or 32 bytes.
-  explicit GcmKey(ByteView key);
+  // `key` has 16 or 32 bytes. `memory` holds the expanded key, and must outlive it.
+  explicit GcmKey(ByteView key,
+                  std::pmr::memory_resource* memory = std::pmr::new_delete_resource());
   GcmKey(GcmKey&&) noexcept;
   GcmKey& operator=(GcmKey&&) noexcept;
   ~GcmKey();
@@ -39,14 +41,20 @@ class GcmKey {
  private:
   struct Schedule;
 
-  std::unique_ptr<Schedule> schedule_;
+  struct ScheduleDeleter {
+    std::pmr::memory_resource* memory;
+    void operator()(Schedule* schedule) const;
+  };
+
+  std::unique_ptr<Schedule, ScheduleDeleter> schedule_;
   bool is_aes256_;
 };
 
 // AES-256-GCM with a little-endian counter as the nonce, for orders and tickets.
 class AeadKey {
  public:
-  explicit AeadKey(const Secret& secret);
+  explicit AeadKey(const Secret& secret,
+                   std::pmr::memory_resource* memory = std::pmr::new_delete_resource());
 
   // These have the contracts of GcmKey.
   void prefetch_schedule() const { key_.prefetch_schedule(); }

@@ -187,7 +187,6 @@ Log generate_log(const Options& options, const config::GeneratedCluster& cluster
 
 void run_benchmark(const Options& options, const config::GeneratedCluster& cluster) {
   const Log log = generate_log(options, cluster);
-  reserve_heap(640 * kMiB);
   const auto is_selected = [&](std::string_view name) { return name.starts_with(options.filter); };
   const auto measure_follower = [&](std::string_view name, bool has_macs, bool has_cache) {
     if (is_selected(name)) {
@@ -198,15 +197,6 @@ void run_benchmark(const Options& options, const config::GeneratedCluster& clust
       }
     }
   };
-  if (is_selected("history digest")) {
-    // A replica computes this on another thread.
-    crypto::Digest digest{};
-    measure_log("history digest", options, log,
-                [&](ByteView batch) { digest = crypto::extend_digest(digest, batch); });
-  }
-  measure_follower("state", /*has_macs=*/false, /*has_cache=*/false);
-  measure_follower("state and MAC", /*has_macs=*/true, /*has_cache=*/false);
-  measure_follower("follower", /*has_macs=*/true, /*has_cache=*/true);
   if (is_selected("subscriber")) {
     const SubscriberOptions subscriber_options{.on_order = check_order};
     client::StreamDecoder decoder(cluster.config, cluster.keys.at(kSubscriberPrincipal),
@@ -218,6 +208,17 @@ void run_benchmark(const Options& options, const config::GeneratedCluster& clust
   if (is_selected("replay")) {
     measure_replay(cluster, log);
   }
+  // Only a replica has a heap in huge pages.
+  reserve_heap(640 * kMiB);
+  if (is_selected("history digest")) {
+    // A replica computes this on another thread.
+    crypto::Digest digest{};
+    measure_log("history digest", options, log,
+                [&](ByteView batch) { digest = crypto::extend_digest(digest, batch); });
+  }
+  measure_follower("state", /*has_macs=*/false, /*has_cache=*/false);
+  measure_follower("state and MAC", /*has_macs=*/true, /*has_cache=*/false);
+  measure_follower("follower", /*has_macs=*/true, /*has_cache=*/true);
 }
 
 }  // namespace

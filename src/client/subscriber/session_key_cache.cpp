@@ -1,8 +1,18 @@
 #include "client/subscriber/session_key_cache.h"
 
+#include "base/huge_page_resource.h"
+#include "base/prefetch.h"
 #include "session/session_crypto.h"
 
 namespace fenceline::client {
+
+SessionKeyCache::SessionKeyCache(const config::ClusterId& cluster_id,
+                                 const crypto::PrivateKey& stream_key)
+    : cluster_id_(cluster_id),
+      stream_key_(stream_key),
+      // A chunk of this many keys fills a huge page.
+      key_memory_(std::make_unique<std::pmr::unsynchronized_pool_resource>(
+          std::pmr::pool_options{.max_blocks_per_chunk = 2040}, get_huge_page_resource())) {}
 
 const crypto::AeadKey* SessionKeyCache::load_key(const session::EntryRecord& record,
                                                  std::vector<StreamSecret>* new_secrets) {
@@ -31,14 +41,21 @@ SessionKeyCache::CachedKey SessionKeyCache::derive_key(const session::EntryRecor
   if (secret->value) {
     const crypto::Secret session_secret = session::derive_session_secret(
         *secret->value, cluster_id_, record.client, cached.session, record.binding.session_nonce);
-    cached.key.emplace(session::derive_order_secret(session_secret, cached.move_number));
+    cached.key.emplace(session::derive_order_secret(session_secret, cached.move_number),
+                       key_memory_.get());
   }
   return cached;
 }
 
-void SessionKeyCache::prefetch_key(ClientId client) const {
-  if (client.value < keys_.size() && keys_[client.value].key) {
-    keys_[client.value].key->prefetch_schedule();
+// The address of an expanded key is known only once its CachedKey has arrived.
+void SessionKeyCache::prefetch_key(ClientId client) {
+  if (client.value < keys_.size()) {
+    prefetch_object(keys_[client.value]);
+  }
+  const ClientId earlier =
+      std::exchange(prefetched_clients_[0], std::exchange(prefetched_clients_[1], client));
+  if (earlier.value < keys_.size() && keys_[earlier.value].key) {
+    keys_[earlier.value].key->prefetch_schedule();
   }
 }
 

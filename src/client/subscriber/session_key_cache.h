@@ -23,14 +23,14 @@ struct StreamSecret {
 
 class SessionKeyCache {
  public:
-  SessionKeyCache(const config::ClusterId& cluster_id, const crypto::PrivateKey& stream_key)
-      : cluster_id_(cluster_id), stream_key_(stream_key) {}
+  SessionKeyCache(const config::ClusterId& cluster_id, const crypto::PrivateKey& stream_key);
 
   // The key of `record`, or nullptr if `record.client_key` is not a valid public key. The result of
   // a key agreement is also appended to `new_secrets`, unless that is null.
   [[nodiscard]] const crypto::AeadKey* load_key(const session::EntryRecord& record,
                                                 std::vector<StreamSecret>* new_secrets = nullptr);
-  void prefetch_key(ClientId client) const;
+  // For each entry in turn, a few entries before its load_key.
+  void prefetch_key(ClientId client);
 
   // `secret` is from a cache with the same stream key.
   void add_secret(const StreamSecret& secret);
@@ -50,6 +50,10 @@ class SessionKeyCache {
 
   config::ClusterId cluster_id_;
   crypto::PrivateKey stream_key_;
+  // Holds the expanded keys.
+  std::unique_ptr<std::pmr::memory_resource> key_memory_;
+  // The arguments of the last calls of prefetch_key, oldest first.
+  std::array<ClientId, 2> prefetched_clients_{};
   // Indexed by client identifier.
   std::vector<CachedKey> keys_;
   std::vector<std::optional<StreamSecret>> secrets_;
