@@ -15,16 +15,16 @@ struct SessionLease {
   FENCELINE_FIELDS(key, opening_time, anchor_time)
 };
 
-// What a client may still need to know of its last entries; see OutcomeKeeper. A *run* is the
-// entries between two moves.
-struct LastOutcomes {
-  struct RunEnd {
-    uint64_t session = 0;
-    uint64_t sequence = 0;
-    crypto::Digest digest{};
-    FENCELINE_FIELDS(session, sequence, digest)
-  };
+// The last entry of a *run*, which is the entries of a session between two moves.
+struct RunEnd {
+  uint64_t session = 0;
+  uint64_t sequence = 0;
+  crypto::Digest digest{};
+  FENCELINE_FIELDS(session, sequence, digest)
+};
 
+// What a client may still need to know of its last entries; see OutcomeKeeper.
+struct LastOutcomes {
   // EntryPosition::last_slot of the last entries of the latest run, oldest first.
   std::vector<uint64_t> last_slots;
   // The last entry of orders, in the keeper's encoding, or empty.

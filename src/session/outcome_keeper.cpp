@@ -5,7 +5,7 @@ namespace {
 
 // As memory::kMaxCheckpointStateBytes, less the fields that do not grow with the clients.
 constexpr size_t kMaxStateBytes = 14 * kMiB - 64 * kKiB;
-constexpr size_t kRunEndBytes = sizeof(LastOutcomes::RunEnd);
+constexpr size_t kRunEndBytes = sizeof(RunEnd);
 
 // An entry of orders that follows another, while its ClientState implies all other fields.
 struct AttachedOrders {
@@ -128,8 +128,8 @@ void OutcomeKeeper::end_run(ClientId id, ClientState& client) {
 std::optional<Attestations> find_last_attestations(const ClientState& client,
                                                    const AttestationQuery& query) {
   const std::vector<uint64_t>& slots = client.outcomes.last_slots;
-  const LastOutcomes::RunEnd end = client.outcomes.run_end.value_or(
-      LastOutcomes::RunEnd{client.last_entry.session, client.last_entry.sequence, client.digest});
+  const RunEnd end = client.outcomes.run_end.value_or(
+      RunEnd{client.last_entry.session, client.last_entry.sequence, client.digest});
   // Only moves follow `end`.
   if (std::tie(query.session, query.first_sequence) > std::tie(end.session, end.sequence)) {
     return Attestations{};

@@ -104,7 +104,7 @@ TEST(ClientScenario, ClientWithoutStandbyConnectionsFindsTheSuccessorOfAHungLead
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST(ClientScenario, ClientThatIsCutOffBeyondRetentionGetsAnError) {
+TEST(ClientScenario, ClientThatIsCutOffBeyondRetentionLearnsItsOutcome) {
   Simulation simulation;
   ClientProcess& client = simulation.get_client(3);
   set_retention_age(simulation, 5s);
@@ -116,9 +116,11 @@ TEST(ClientScenario, ClientThatIsCutOffBeyondRetentionGetsAnError) {
   simulation.run_for(15s);
   simulation.heal();
   simulation.end_outage();
-  ASSERT_TRUE(simulation.wait_until([&] { return client.get_close_error().has_value(); }));
-  EXPECT_EQ(client.get_close_error()->code, ErrorCode::kOutOfRetention);
-  EXPECT_EQ(simulation.get_history().get_orders().front().status, OrderStatus::kUnknown);
+  ASSERT_TRUE(simulation.wait_until([&] {
+    return simulation.get_history().get_orders().front().status == OrderStatus::kCommitted;
+  }));
+  EXPECT_EQ(client.get_metric("attested_entries_total"), 1U);
+  EXPECT_FALSE(client.get_close_error());
   const PromiseOptions options{.first_retained_slot =
                                    simulation.get_memory_node(0).get_metric("trim_slot")};
   EXPECT_THAT(check_promises(simulation, options), IsEmpty());

@@ -170,8 +170,7 @@ void measure_replay(const config::GeneratedCluster& cluster, const Log& log) {
              opening_seconds);
 }
 
-Log generate_log(const Options& options, const config::GeneratedCluster& cluster) {
-  LogGenerator generator(cluster);
+Log generate_log(const Options& options, LogGenerator& generator) {
   const auto generate_batches = [&](size_t batch_count) {
     std::vector<Bytes> batches(batch_count);
     std::ranges::generate(batches,
@@ -186,7 +185,9 @@ Log generate_log(const Options& options, const config::GeneratedCluster& cluster
 }
 
 void run_benchmark(const Options& options, const config::GeneratedCluster& cluster) {
-  const Log log = generate_log(options, cluster);
+  // The measurements would reuse its memory, which is not in huge pages.
+  LogGenerator generator(cluster);
+  const Log log = generate_log(options, generator);
   const auto is_selected = [&](std::string_view name) { return name.starts_with(options.filter); };
   const auto measure_follower = [&](std::string_view name, bool has_macs, bool has_cache) {
     if (is_selected(name)) {
