@@ -87,6 +87,9 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [The waits of 5 to 8 s in random runs](slow-recoveries.md)
 - [The socket layer](socket-layer.md)
 - [Directories and namespaces](source-layout.md)
+- [The cost of applying an entry](apply-path.md)
+- [A client's last outcomes are part of the state](last-outcomes.md)
+- [Replaying on several threads](parallel-replay.md)
 - [Spare followers](spare-followers.md)
 - [Subscriber replay rate](subscriber-replay.md)
 - [Timeouts that do not feed on each other](timeouts.md)

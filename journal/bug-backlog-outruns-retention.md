@@ -17,9 +17,9 @@ Not traced. The backlog fills the retained size within seconds, so a client that
 
 ## Fix
 
-**Open, and not attempted.** To try: delay retention while connected clients have unacknowledged entries, for a bounded time.
+The state keeps [each client's last outcomes](last-outcomes.md), so a move needs no entry that retention can remove. Delaying retention was not tried.
 
 ## Tests
 
-`core/outage_backlog_expires_leases` is expected to fail if only this error ends sessions, which depends on timing. Any other error
-still fails it. Its workload and timing are unchanged, but it is [somewhat less strict](changed-tests.md#seventh-review) about leases.
+`core/outage_backlog_expires_leases`, in which no session may end, and `ClientScenario.ClientThatIsCutOffBeyondRetentionLearnsItsOutcome`. The second
+replaces a test with the same faults that expected the retention error.

@@ -16,8 +16,10 @@ After a restore, a replica asked its peers once for the records that the checkpo
 up to 1.9 MB/s each. In one run the first replica to restart then needed no replay, but the other four needed seven each, and the resumptions
 took 4.1 s. Probably the next peers stopped before a transfer had ended. It also cannot help after a restart of all replicas, so it was dropped.
 
-To try: put the digests of these records into the checkpoint, so that one copy suffices.
+## Fix
+
+Checkpoints hold [each client's last entry of orders](last-outcomes.md) up to 256 bytes. Larger ones remain open.
 
 ## Tests
 
-`core/resumption_slow_after_rolling_restart` is expected to fail.
+`core/resumption_waits_for_replays` now includes the restart. `core/resumption_slow_after_rolling_restart` uses orders of 300 bytes, and is expected to fail.

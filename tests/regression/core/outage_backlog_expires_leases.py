@@ -3,20 +3,15 @@
 3,600 clients in 3 processes submit 15,000 orders a second of 4 KB on average. Three memory nodes
 stop for OUTAGE_SECONDS. All processes keep polling, so no lease may expire. Order waits are not
 judged. --control stops two memory nodes.
-
-The expected failure covers only sessions that end because retention outran their acknowledgments.
 """
 import signal
 import time
 
 from cluster_harness import Cluster, get_script_command, run_checked, wait_until
-from verdict import IS_CONTROL, expect_failure, fail_setup, fail_test, finish
+from verdict import IS_CONTROL, fail_setup, finish
 
 OUTAGE_SECONDS, OBSERVATION_SECONDS = 35, 30
 PROCESS_COUNT, CLIENTS_PER_PROCESS, ORDERS_PER_SECOND = 3, 1200, 5000
-RETENTION_ERROR = "the retention rule removed entries before they were acknowledged"
-
-expect_failure(is_timing_dependent=True)
 
 
 def count_open_sessions(cluster: Cluster) -> int:
@@ -62,17 +57,11 @@ with Cluster(clients=PROCESS_COUNT * CLIENTS_PER_PROCESS) as cluster:
     if any(process.poll() is not None for process in processes):
         fail_setup("a client process exited")
     errors = [line for line in read_trader_lines() if line != "ready"]
-    if other_errors := [error for error in errors if not error.startswith(RETENTION_ERROR)]:
-        fail_test(f"expected no lease to expire; got {len(other_errors)}: {other_errors[:1]}")
-    # A client can miss an expiry, or report the retention error instead, and retention has removed
-    # the log's closes. An expiry closes all leased sessions of a process, so the replicas' count of
-    # open sessions shows it.
+    # A client can miss an expiry, and retention has removed the log's closes. The replicas' count
+    # of open sessions shows it.
     closed_count = PROCESS_COUNT * CLIENTS_PER_PROCESS - count_open_sessions(cluster)
-    if closed_count >= CLIENTS_PER_PROCESS // 2:
-        fail_test(f"expected no lease to expire; the log has closed {closed_count} sessions")
     finish(
         not errors and closed_count == 0,
         f"expected no live session to end; got {closed_count} closes in the log and "
         f"{len(errors)} errors: {errors[:1]}",
-        is_within_ceiling=closed_count <= len(errors) < CLIENTS_PER_PROCESS // 2,
     )

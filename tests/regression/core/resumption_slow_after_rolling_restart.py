@@ -1,6 +1,7 @@
 """CO1: quiet clients must resume within 5 s, also after a rolling restart of the replicas.
 
-This is resumption_waits_for_replays with that restart before the crash. --control omits it.
+This is resumption_waits_for_replays with orders too large for a checkpoint. --control omits the
+restart.
 """
 import runpy
 import sys
@@ -10,5 +11,5 @@ from verdict import IS_CONTROL, expect_failure
 
 expect_failure(is_timing_dependent=True)
 
-sys.argv[1:] = [] if IS_CONTROL else ["--restart-replicas"]
+sys.argv[1:] = ["--order-bytes=300", *(["--no-restart"] if IS_CONTROL else [])]
 runpy.run_path(str(Path(__file__).with_name("resumption_waits_for_replays.py")))

@@ -1,10 +1,9 @@
-"""After a crash of a client process, its quiet clients wait for one history replay each before
-on_ready.
+"""After a crash of a client process, its quiet clients must not wait for replays of the history.
 
 QUIET_CLIENT_COUNT clients of one process each commit one order, at evenly spread times and in
-random order, while other clients trade. The process is killed and restarted with should_resume. No
-node fails, and the load has ended. No session may wait 5 s (CO1). --control lets every quiet client
-commit another order just before the crash.
+random order, while other clients trade. Once the load has ended, the replicas restart one by one,
+and the process is killed and restarted with should_resume. No session may wait 5 s (CO1). --control
+lets every quiet client commit another order just before that.
 """
 import argparse
 import asyncio
@@ -22,7 +21,8 @@ QUIET_CLIENTS = range(BUSY_CLIENT_COUNT, BUSY_CLIENT_COUNT + QUIET_CLIENT_COUNT)
 
 parser = argparse.ArgumentParser()
 parser.add_argument("--control", action="store_true")
-parser.add_argument("--restart-replicas", action="store_true")
+parser.add_argument("--no-restart", action="store_true")
+parser.add_argument("--order-bytes", type=int, default=5)
 parser.add_argument("--worker")
 arguments = parser.parse_args()
 
@@ -38,7 +38,7 @@ async def run_first_process(cluster_directory: str | Path) -> None:
 
     async def commit_later(client: AsyncClient) -> None:
         await asyncio.sleep(random.random() * LOAD_SECONDS)
-        await client.commit(b"order")
+        await client.commit(b"x" * arguments.order_bytes)
 
     await asyncio.gather(*map(commit_later, clients))
     await asyncio.to_thread(sys.stdin.readline)
@@ -85,7 +85,7 @@ with Cluster(clients=BUSY_CLIENT_COUNT + QUIET_CLIENT_COUNT) as cluster:
     print(file=worker.stdin, flush=True)
     if read_line(worker) != "committed":
         fail_setup("the quiet clients did not commit")
-    if arguments.restart_replicas:
+    if not arguments.no_restart:
         for replica_id in range(5):
             cluster.nodes["replica", replica_id].terminate()
             cluster.nodes["replica", replica_id].wait()
