@@ -159,6 +159,9 @@ struct SubscriberOptions {
   SubscriberSource source = SubscriberSource::kMemoryNodes;
   // With kMirrors, the mirror that is tried first; by default a random one.
   std::optional<uint32_t> preferred_mirror_id = std::nullopt;
+  // Gets every batch at once, which costs each memory node a send per batch. Of the other
+  // subscribers of the memory nodes, all but the oldest two can be a millisecond later.
+  bool is_matching_engine = false;
 };
 
 }  // namespace fenceline

@@ -13,9 +13,6 @@ constexpr int kShrinkMargin = 3;
 // An opening takes five round trips.
 constexpr int kRoundTripsPerTimeout = 5 * kShrinkMargin;
 constexpr int kHeartbeatsPerTimeout = 5;
-constexpr Duration kMinHeartbeatInterval = std::chrono::milliseconds(2);
-// Above the longest supported memory round trip.
-constexpr Duration kMinEchoTimeout = std::chrono::milliseconds(400);
 // A lazy echo waits for its interval, then for the write that makes it durable, then for a sample.
 constexpr int kHeartbeatsPerEcho = 3;
 
@@ -95,8 +92,8 @@ void HoldDown::record_path(bool is_fast, TimePoint now) {
     return_time_ = now;
     return;
   }
-  const bool is_flapping = return_time_ && now < *return_time_ + kResetPeriod;
-  duration_ = is_flapping ? std::clamp(2 * duration_, kMinDuration, kMaxDuration) : kMinDuration;
+  const bool is_flapping = return_time_ && now < *return_time_ + kHoldDownResetPeriod;
+  duration_ = is_flapping ? std::clamp(2 * duration_, kMinHoldDown, kMaxHoldDown) : kMinHoldDown;
 }
 
 }  // namespace fenceline::consensus

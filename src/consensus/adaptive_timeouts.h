@@ -9,20 +9,12 @@
 #pragma once
 
 #include "config/cluster_config.h"
+#include "consensus/timeouts.h"
 
 namespace fenceline::consensus {
 
 class AdaptiveTimeouts {
  public:
-  // Two failed terms in a row at this timeout fit in 5 s. With f > 2, f terms share that time.
-  static constexpr Duration kMaxLeaderTimeout = std::chrono::milliseconds(1600);
-  // The timeouts of two silent leaders in a row, and a client's at two silent ingresses, fit in 3
-  // s.
-  static constexpr Duration kMaxTimeoutSum = std::chrono::milliseconds(1980);
-  static constexpr Duration kShortLeaderTimeout = std::chrono::milliseconds(300);
-  static_assert(kMaxLeaderTimeout + kShortLeaderTimeout < kMaxTimeoutSum);
-  static constexpr Duration kShrinkPeriod = std::chrono::seconds(2);
-
   explicit AdaptiveTimeouts(const config::Tuning& tuning, uint32_t max_byzantine_replicas = 2)
       : min_leader_timeout_(tuning.leader_timeout),
         min_abort_timeout_(tuning.abort_timeout),
@@ -78,11 +70,6 @@ class AdaptiveTimeouts {
 // doubles when the fast path fails again soon after a return.
 class HoldDown {
  public:
-  static constexpr Duration kMinDuration = std::chrono::milliseconds(250);
-  static constexpr Duration kMaxDuration = std::chrono::seconds(4);
-  // An abort this long after a return starts again from kMinDuration.
-  static constexpr Duration kResetPeriod = std::chrono::seconds(4);
-
   // Every replica records the path of each decision, so the duration survives a leader change.
   void record_path(bool is_fast, TimePoint now);
   // Zero before the first abort.

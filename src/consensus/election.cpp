@@ -10,10 +10,6 @@
 namespace fenceline::consensus {
 namespace {
 
-constexpr Duration kReadmissionTimeout = std::chrono::seconds(3);
-// A memory node keeps one request per replica, which a second process with this key can overwrite.
-constexpr Duration kRequestRepeatInterval = std::chrono::milliseconds(500);
-
 // Whether a memory majority answers, but fewer nodes have entered this replica's term. That lasts
 // if the requests of a witness quorum meet only at nodes which the other replicas do not reach.
 bool is_term_pending(const ReplicaContext& context) {

@@ -5,8 +5,6 @@
 namespace fenceline::consensus {
 namespace {
 
-// A term that decided for this long shows that the timeouts are workable, however it ends.
-constexpr Duration kSustainedTermDuration = std::chrono::seconds(1);
 // Each stage is followed by this many times its probe's duration, which leaves the leader the
 // memory round trips of an abort and an opening.
 constexpr int kRoundTripsPerStage = 3;
@@ -24,10 +22,9 @@ void FailureDetector::on_term_change() {
     context_.timeouts.record_failure();
   }
   // A longer silence is an outage, in which too few replicas ran to end the term.
-  const Duration silence =
-      completed_stage_count_ > 0
-          ? std::min(term_start_ - timeout_start_, AdaptiveTimeouts::kMaxLeaderTimeout)
-          : Duration();
+  const Duration silence = completed_stage_count_ > 0
+                               ? std::min(term_start_ - timeout_start_, kMaxLeaderTimeout)
+                               : Duration();
   context_.timeouts.on_term_change(silence);
   budget_.on_term_change(silence);
   restart_timeout();

@@ -95,6 +95,11 @@ uint64_t Leader::get_batches_in_flight() const {
   return writer == nullptr ? 0 : writer->get_in_flight_count();
 }
 
+std::optional<ByteView> Leader::find_written_register(const memory::LogPrefix& prefix) const {
+  const auto* writer = std::get_if<LogWriter>(&state_);
+  return writer == nullptr ? std::nullopt : writer->find_register(prefix);
+}
+
 void Leader::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("is_leader", is_leading_);
   metrics.add_gauge("batches_in_flight", get_batches_in_flight());

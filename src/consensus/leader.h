@@ -30,6 +30,9 @@ class Leader {
   [[nodiscard]] bool can_propose() const;
   void propose(ByteView payload, wire::CausalPath path);
   [[nodiscard]] uint64_t get_batches_in_flight() const;
+  // See LogWriter::find_register.
+  [[nodiscard]] std::optional<ByteView> find_written_register(
+      const memory::LogPrefix& prefix) const;
   void collect_metrics(Metrics& metrics) const;
 
  private:

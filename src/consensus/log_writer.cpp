@@ -8,7 +8,6 @@ namespace fenceline::consensus {
 namespace {
 
 constexpr size_t kMaxBacklogBytes = kMiB;
-constexpr Duration kProbeInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -47,6 +46,20 @@ TimePoint LogWriter::poll() {
   std::ranges::nth_element(trim_lengths, majority, std::greater());
   registers_.trim_below(*majority);
   return deadline;
+}
+
+// Another process with the same key can hold the epoch on other nodes. A node that granted it to
+// this one stores no other's registers above its checkpoint.
+std::optional<ByteView> LogWriter::find_register(const memory::LogPrefix& prefix) const {
+  const auto stores_own_copy = [&](const learner::NodeView& node) {
+    return node.is_writable(prefix.epoch, context_->incarnation) &&
+           node.find_log(prefix) != nullptr && !node.has_trimmed(prefix);
+  };
+  if (prefix.epoch != opening_.epoch || !registers_.contains(prefix.length - 1) ||
+      std::ranges::none_of(context_->remote.get_views(), stores_own_copy)) {
+    return std::nullopt;
+  }
+  return registers_.get_register(prefix.length - 1);
 }
 
 uint64_t LogWriter::get_in_flight_count() const {
@@ -88,7 +101,7 @@ TimePoint LogWriter::poll_stream(MemoryNodeId node, Stream& stream) {
 TimePoint LogWriter::poll_probe(MemoryNodeId node, uint64_t index, TimePoint& probe_time) {
   const TimePoint now = context_->host.get_time();
   if (now >= probe_time) {
-    probe_time = now + kProbeInterval;
+    probe_time = now + kWriteProbeInterval;
     send_registers(node, index, registers_.get_run(index).registers.get_slice(0, 1));
   }
   return probe_time;

@@ -25,6 +25,8 @@ class LogWriter {
 
   [[nodiscard]] const learner::Opening& get_opening() const { return opening_; }
   [[nodiscard]] const learner::RegisterQueue& get_registers() const { return registers_; }
+  // The last register of `prefix`, if a node shows that it is this writer's.
+  [[nodiscard]] std::optional<ByteView> find_register(const memory::LogPrefix& prefix) const;
   // The registers that are not yet decided.
   [[nodiscard]] uint64_t get_in_flight_count() const;
   [[nodiscard]] size_t get_in_flight_bytes() const;

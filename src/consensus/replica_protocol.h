@@ -59,9 +59,15 @@ struct Candidacy {
   FENCELINE_FIELDS(term)
 };
 
+// From an ingress, repeatedly: its acknowledgments wait for the recipient's MACs. See ReportPacer.
+struct UrgencyRequest {
+  static constexpr wire::MessageType kType = wire::kFirstConsensusType + 9;
+  static constexpr FormatLevel kFirstFormat = 7;
+};
+
 // Everything that the consensus layer receives from a replica or the operator.
 using PeerMessage =
     std::variant<CertifyRequest, CertifyReply, Resignation, ReachabilityReport, StarvationReport,
-                 Candidacy, TransferLeadership, config::ReplicaMoves>;
+                 Candidacy, TransferLeadership, config::ReplicaMoves, UrgencyRequest>;
 
 }  // namespace fenceline::consensus

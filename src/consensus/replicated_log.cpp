@@ -16,6 +16,7 @@ ReplicatedLog::ReplicatedLog(wire::Host& host, const config::ClusterConfig& conf
       learner_(context_.memory, listener, {.may_skip_ahead = true}, &checkpointer_),
       echo_writer_(context_),
       round_trip_probe_(context_),
+      report_pacer_(context_),
       witness_(context_),
       election_(context_, learner_),
       leader_(context_, learner_, listener) {}
@@ -78,6 +79,7 @@ TimePoint ReplicatedLog::poll() {
   if (checkpointer_.continue_work()) {
     deadline = context_.host.get_time();
   }
+  report_pacer_.poll();
   round_trip_probe_.poll(echo_writer_.get_last_echo(), learner_.get_delivered_count());
   if (context_.starvation.poll_starvation()) {
     context_.links.send_to_all(StarvationReport{});
@@ -104,6 +106,7 @@ void ReplicatedLog::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("round", get_epoch().round);
   metrics.add_gauge("fast_path", get_epoch().is_fast());
   metrics.add_gauge("catching_up", is_catching_up());
+  metrics.add_gauge("spare_follower", is_spare_follower());
   metrics.add_counter("signed_checkpoints_total", checkpointer_.get_signed_count());
   metrics.add_counter("rejected_frames_total", rejected_frame_count_, {"layer", "consensus"});
   context_.memory.collect_metrics(metrics);
@@ -136,6 +139,7 @@ bool ReplicatedLog::apply_message(wire::LinkId link, Principal peer, const PeerM
           [&](const ReachabilityReport& report) { leader_.on_reachability_report(sender, report); },
           [&](const StarvationReport& /*report*/) { context_.starvation.record_report(); },
           [&](const Candidacy& candidacy) { context_.links.on_candidacy(link, candidacy.term); },
+          [&](const UrgencyRequest& /*request*/) { report_pacer_.on_urgency_request(); },
           [&](const Resignation& /*message*/) { context_.links.on_resignation(link); },
           [&](const config::ReplicaMoves& moves) { is_valid = context_.remote.add_moves(moves); },
           [&](const TransferLeadership& command) {

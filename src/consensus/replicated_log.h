@@ -5,6 +5,7 @@
 #include "consensus/echo_writer.h"
 #include "consensus/election.h"
 #include "consensus/leader.h"
+#include "consensus/report_pacer.h"
 #include "consensus/round_trip_probe.h"
 #include "consensus/witness.h"
 #include "learner/learner.h"
@@ -66,6 +67,8 @@ class ReplicatedLog final : private learner::WriterListener {
            election_.has_decided_within(context_.timeouts.get_leader_timeout());
   }
   [[nodiscard]] RoundTripProbe& get_round_trip_probe() { return round_trip_probe_; }
+  [[nodiscard]] ReportPacer& get_report_pacer() { return report_pacer_; }
+  [[nodiscard]] bool is_spare_follower() const { return report_pacer_.is_spare(); }
   // See Learner.
   uint64_t start_barrier() { return learner_.start_barrier(); }
   [[nodiscard]] bool has_passed_barrier(uint64_t barrier) const {
@@ -78,6 +81,13 @@ class ReplicatedLog final : private learner::WriterListener {
  private:
   void on_write_refusal(MemoryNodeId node, const memory::WriteRefusal& refusal) override;
   void on_state_request(MemoryNodeId node, const memory::StateRequest& request) override;
+  [[nodiscard]] memory::Incarnation get_incarnation() const override {
+    return context_.incarnation;
+  }
+  [[nodiscard]] std::optional<ByteView> find_written_register(
+      const memory::LogPrefix& prefix) const override {
+    return leader_.find_written_register(prefix);
+  }
   // Returns false if `peer` may not send `message`.
   bool apply_message(wire::LinkId link, Principal peer, const PeerMessage& message);
 
@@ -87,6 +97,7 @@ class ReplicatedLog final : private learner::WriterListener {
   learner::Learner learner_;
   EchoWriter echo_writer_;
   RoundTripProbe round_trip_probe_;
+  ReportPacer report_pacer_;
   Witness witness_;
   Election election_;
   Leader leader_;

@@ -45,7 +45,7 @@ std::optional<ByteView> LogReader::find_cached(const memory::LogPrefix& target) 
       return log->payloads.get_register(index);
     }
   }
-  return std::nullopt;
+  return memory_->find_written_register(target);
 }
 
 bool LogReader::has_fetched(const memory::LogPrefix& target) const {

@@ -89,6 +89,12 @@ TimePoint RemoteMemory::get_deadline() const {
   return deadline;
 }
 
+void RemoteMemory::set_report_pace(memory::ReportPace pace) {
+  if (std::exchange(report_pace_, pace) != pace) {
+    update_watches();
+  }
+}
+
 uint64_t RemoteMemory::start_sync(MemoryNodeId node) {
   send(node, memory::SyncRequest{++last_request_id_});
   return last_request_id_;
@@ -199,8 +205,10 @@ void RemoteMemory::update_watch(MemoryNodeId node) {
   const size_t index = count - std::min((candidates >> node.value).count(), count);
   const size_t rank = (index + count - reader_index_ % count) % count;
   const bool is_source = rank + quorum <= std::max<size_t>(count, quorum);
-  const memory::WatchRequest request{is_source ? memory::WatchMode::kBytes
-                                               : memory::WatchMode::kDigests};
+  const bool is_writer = writer_ != nullptr && table.grant_holder == writer_->get_incarnation();
+  const memory::WatchRequest request{
+      .mode = is_source && !is_writer ? memory::WatchMode::kBytes : memory::WatchMode::kDigests,
+      .pace = report_pace_};
   if (is_connected(node) && std::exchange(connections_[node.value].watch, request) != request) {
     send(node, request);
   }

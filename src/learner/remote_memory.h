@@ -20,6 +20,11 @@ class WriterListener {
   virtual ~WriterListener() = default;
   virtual void on_write_refusal(MemoryNodeId node, const memory::WriteRefusal& refusal) = 0;
   virtual void on_state_request(MemoryNodeId node, const memory::StateRequest& request) = 0;
+  // The nodes send this process no bytes of the logs that they have granted to it.
+  [[nodiscard]] virtual memory::Incarnation get_incarnation() const = 0;
+  // The last register of `prefix`, if this process wrote it and still has it.
+  [[nodiscard]] virtual std::optional<ByteView> find_written_register(
+      const memory::LogPrefix& prefix) const = 0;
 };
 
 // One read request. It is cancelled when its requester releases it.
@@ -70,6 +75,13 @@ class RemoteMemory {
     for (const MemoryNodeId node : node_ids_) {
       send_frame(node, frame);
     }
+  }
+
+  void set_report_pace(memory::ReportPace pace);
+  // See WriterListener.
+  [[nodiscard]] std::optional<ByteView> find_written_register(
+      const memory::LogPrefix& prefix) const {
+    return writer_ != nullptr ? writer_->find_written_register(prefix) : std::nullopt;
   }
 
   // Sends a SyncRequest and returns its identifier.
@@ -186,6 +198,7 @@ class RemoteMemory {
   const config::ClusterConfig& config_;
   uint32_t reader_index_;
   WriterListener* writer_;
+  memory::ReportPace report_pace_ = memory::ReportPace::kAutomatic;
   Membership membership_;
   std::vector<MemoryNodeId> node_ids_;
   std::vector<Connection> connections_;

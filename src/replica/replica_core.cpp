@@ -169,7 +169,7 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
 
 bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame) {
   const Overloaded handle{
-      [&](const sequencer::MacRun& run) { return ingress_.get_macs().add_mac_run(sender, run); },
+      [&](const sequencer::MacRun& run) { return handle_mac_run(sender, run); },
       [&](const sequencer::BundleSubmission& submission) {
         if (submission.bundle.ingress != sender && log_.is_leading()) {
           rate_limiter_.on_forwarded_bundle();
@@ -202,6 +202,15 @@ bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, Byte
   const std::optional<sequencer::PeerMessage> message =
       wire::decode_message<sequencer::PeerMessage>(frame, context_.host.get_link_format(link));
   return message && std::visit(handle, *message);
+}
+
+bool ReplicaCore::handle_mac_run(ReplicaId sender, const sequencer::MacRun& run) {
+  if (!ingress_.get_macs().add_mac_run(sender, run)) {
+    return false;
+  }
+  log_.get_report_pacer().record_macs(
+      sender, run.first_entry_number + run.macs.size() / sizeof(crypto::Mac) - 1);
+  return true;
 }
 
 void ReplicaCore::send_answer(ReplicaId ingress, const sequencer::PeerAnswer& answer,
@@ -344,6 +353,9 @@ TimePoint ReplicaCore::propose_batches() {
 }
 
 wire::LatencyRole ReplicaCore::get_latency_role() const {
+  if (log_.is_spare_follower()) {
+    return wire::LatencyRole::kOffCommitPath;
+  }
   return log_.get_leader() == context_.self ? wire::LatencyRole::kOrderDestination
                                             : wire::LatencyRole::kOnCommitPath;
 }

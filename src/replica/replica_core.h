@@ -75,6 +75,7 @@ class ReplicaCore final : public wire::Endpoint,
   bool handle_node_frame(wire::LinkId link, ByteView frame);
   bool handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame);
 
+  [[nodiscard]] bool handle_mac_run(ReplicaId sender, const sequencer::MacRun& run);
   void send_answer(ReplicaId ingress, const sequencer::PeerAnswer& answer, ByteView encoded);
   void apply_batch(const learner::DecidedBatch& batch);
   void count_commit(uint64_t order_count, wire::CausalPath path);

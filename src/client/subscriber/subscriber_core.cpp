@@ -226,9 +226,13 @@ std::unique_ptr<learner::LogSource> SubscriberCore::create_source() {
         learner::MirrorSourceOptions{order_mirrors(host_, config_, options_), get_min_generation()},
         listener, make_learner_options(options_));
   }
-  return std::make_unique<learner::MemorySource>(
+  auto source = std::make_unique<learner::MemorySource>(
       host_, latest_config_ != nullptr ? latest_config_->get_config() : config_, latest_config_,
       listener, make_learner_options(options_));
+  if (options_.is_matching_engine) {
+    source->find_memory_client()->get_remote().set_report_pace(memory::ReportPace::kImmediate);
+  }
+  return source;
 }
 
 void SubscriberCore::finish_catch_ups() {

@@ -111,6 +111,19 @@ enum class WatchMode : uint8_t {
   kMaxValue = kBytes
 };
 
+// When a watch gets its LogReports. Each report costs the node a send, for which the next write
+// waits.
+enum class ReportPace : uint8_t {
+  // Immediate for replicas, the operator and the first few subscribers, and batched for the others.
+  kAutomatic,
+  kImmediate,
+  // At most one round of reports per kReportInterval. A sync or a new table ends the wait.
+  kBatched,
+  kMaxValue = kBatched
+};
+
+inline constexpr Duration kReportInterval = std::chrono::milliseconds(1);
+
 // Starts the link's watch. The node sends a NodeChangesReport and a CheckpointReport (each if it
 // has one), then a TableReport, and each again when it changes. LogReports cover every untrimmed
 // register of every epoch, in order, and register 0 always with its bytes. They are paced by the
@@ -124,7 +137,8 @@ struct WatchRequest {
   // Only from the operator. The node reports what it would once sealed: a GenerationReport, and
   // also the logs from which it abstains.
   bool should_show_withheld_logs = false;
-  FENCELINE_FIELDS(mode, should_show_withheld_logs)
+  ReportPace pace = ReportPace::kAutomatic;
+  FENCELINE_FIELDS(mode, should_show_withheld_logs, since<7>(pace))
   bool operator==(const WatchRequest&) const = default;
 };
 

@@ -7,6 +7,9 @@ namespace {
 
 // Above the bulk limit plus the largest run, so only a watcher that has stopped reading reaches it.
 constexpr size_t kControlBacklogBytes = kBulkBacklogBytes + 2 * kMaxRunBytes + kMaxRegisterBytes;
+// A batched report leaves this early if a write has just been reported, since the node is then
+// unlikely to get the next one during the send.
+constexpr Duration kMinReportInterval = kReportInterval * 4 / 5;
 
 // The operator's commands must read a single survivor, and must not take a restart for a loss.
 bool is_withheld_from(const NodeContext& context, Principal watcher) {
@@ -36,7 +39,8 @@ void WatchService::handle_watch(wire::LinkId link, Principal watcher, const Watc
   }
   watch->mode = request.mode;
   watch->should_show_withheld_logs = request.should_show_withheld_logs;
-  sorted_for_leader_.reset();
+  watch->requested_pace = request.pace;
+  arranged_for_leader_.reset();
   watch->complete_version = 0;
 }
 
@@ -55,6 +59,7 @@ WatchService::Watch* WatchService::find_watch(wire::LinkId link) {
 
 void WatchService::remove_link(wire::LinkId link) {
   std::erase_if(watches_, [&](const Watch& watch) { return watch.link == link; });
+  arranged_for_leader_.reset();
 }
 
 // Cursors pass over the logs that the node abstains from. When voting from disk reveals those
@@ -75,17 +80,37 @@ void WatchService::close_incomplete_watches() {
 TimePoint WatchService::send_reports() {
   close_incomplete_watches();
   const ReplicaId leader = context_.config.get_leader(context_.state.get_control().epoch.term);
-  if (sorted_for_leader_ != leader) {
-    sort_watches(leader);
+  if (arranged_for_leader_ != leader) {
+    arrange_watches(leader);
   }
   const uint64_t version =
       permissions_.get_table_version() + context_.state.get_regions().get_version();
   const TimePoint now = context_.host.get_time();
   TimePoint deadline = kNoDeadline;
+  Watch* oldest_deferred = nullptr;
   for (Watch& watch : watches_) {
-    deadline = std::min(deadline, serve_watch(watch, version, now));
+    if (watch.complete_version == version || !can_defer_reports(watch)) {
+      deadline = std::min(deadline, serve_watch(watch, version, now));
+    } else if (oldest_deferred == nullptr ||
+               watch.last_report_time < oldest_deferred->last_report_time) {
+      oldest_deferred = &watch;
+    }
   }
-  return deadline;
+  if (oldest_deferred == nullptr) {
+    return deadline;
+  }
+  if (now < oldest_deferred->last_report_time + kMinReportInterval) {
+    return std::min(deadline, oldest_deferred->last_report_time + kReportInterval);
+  }
+  // One in each round, so that a write waits for at most one such send.
+  std::ignore = serve_watch(*oldest_deferred, version, now);
+  return now;
+}
+
+// A watch whose last round of reports was cut short continues as soon as its link has room.
+bool WatchService::can_defer_reports(const Watch& watch) const {
+  return watch.is_batched && watch.complete_version != 0 && !watch.sync &&
+         watch.table_version == permissions_.get_table_version();
 }
 
 TimePoint WatchService::serve_watch(Watch& watch, uint64_t version, TimePoint now) {
@@ -108,20 +133,31 @@ TimePoint WatchService::serve_watch(Watch& watch, uint64_t version, TimePoint no
 
 void WatchService::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("watches", watches_.size());
+  metrics.add_gauge("batched_watches", std::ranges::count_if(watches_, &Watch::is_batched));
   metrics.add_counter("overtaken_watches_total", overtaken_count_);
 }
 
-// Each send takes microseconds. An acknowledgment needs the MACs of followers, which have one more
-// hop to go, and then the leader's own. Subscribers follow.
-void WatchService::sort_watches(ReplicaId leader) {
-  const auto get_rank = [&](const Watch& watch) {
-    return std::tuple(watch.watcher.role != Role::kReplica, watch.watcher == to_principal(leader),
-                      watch.watcher.index);
-  };
-  std::stable_sort(watches_.begin(), watches_.end(), [&](const Watch& left, const Watch& right) {
-    return get_rank(left) < get_rank(right);
+// Each send takes microseconds. An acknowledgment needs the MACs of the leader and of its first f
+// successors, so those go first. Subscribers follow, the oldest first.
+void WatchService::arrange_watches(ReplicaId leader) {
+  const uint32_t replica_count = context_.config.get_replica_count();
+  std::ranges::stable_sort(watches_, {}, [&](const Watch& watch) {
+    return watch.watcher.role == Role::kReplica
+               ? (watch.watcher.index + replica_count - leader.value) % replica_count
+               : replica_count + (watch.requested_pace == ReportPace::kImmediate ? 0 : 1);
   });
-  sorted_for_leader_ = leader;
+  size_t subscriber_count = 0;
+  for (Watch& watch : watches_) {
+    const Role role = watch.watcher.role;
+    subscriber_count += role == Role::kSubscriber ? 1 : 0;
+    const bool is_favored =
+        role == Role::kReplica || role == Role::kOperator ||
+        (role == Role::kSubscriber && subscriber_count <= kMaxFavoredSubscribers);
+    watch.is_batched = watch.requested_pace == ReportPace::kAutomatic
+                           ? !is_favored
+                           : watch.requested_pace == ReportPace::kBatched;
+  }
+  arranged_for_leader_ = leader;
 }
 
 bool WatchService::report_control(Watch& watch) {
@@ -239,6 +275,7 @@ void WatchService::send_log_report(Watch& watch, const LogRun& run) {
   watch.index += run.get_count();
   watch.echo_version = context_.state.get_regions().get_version();
   watch.echo_deadline = kNoDeadline;
+  watch.last_report_time = context_.host.get_time();
 }
 
 }  // namespace fenceline::memory

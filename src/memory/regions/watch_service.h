@@ -1,4 +1,5 @@
-// Standing reads: reports what is published and new to each watcher.
+// Standing reads: reports what is published and new to each watcher. Those on the commit path get
+// their reports at once, and the others in batches; see journal/report-pacing.md.
 //
 // Invariant: a watch is a cursor and queues nothing. A slow watcher falls behind, and skips what a
 // trim removes in the meantime.
@@ -15,6 +16,9 @@ class WatchService {
  public:
   // How long the echoes of a fast epoch wait for registers to share a frame with.
   static constexpr Duration kLazyEchoDelay = std::chrono::milliseconds(2);
+  // A subscriber with ReportPace::kAutomatic gets batched reports unless it is among the first this
+  // many, which are usually a matching engine and its standby.
+  static constexpr size_t kMaxFavoredSubscribers = 2;
 
   WatchService(NodeContext& context, const Permissions& permissions)
       : context_(context), permissions_(permissions) {}
@@ -40,6 +44,8 @@ class WatchService {
     Principal watcher;
     WatchMode mode = WatchMode::kTableOnly;
     bool should_show_withheld_logs = false;
+    ReportPace requested_pace = ReportPace::kAutomatic;
+    bool is_batched = false;
     // The registers up to here are reported as digests, whatever the mode.
     LogPrefix digests_end;
     std::optional<PendingSync> sync;
@@ -55,13 +61,15 @@ class WatchService {
     // The sum of the table and region versions when nothing was left to send.
     uint64_t complete_version = 0;
     TimePoint echo_deadline = kNoDeadline;
+    TimePoint last_report_time;
 
     void move_cursor(Epoch next_epoch, uint64_t next_index);
   };
 
   [[nodiscard]] Watch* find_watch(wire::LinkId link);
   void close_incomplete_watches();
-  void sort_watches(ReplicaId leader);
+  void arrange_watches(ReplicaId leader);
+  [[nodiscard]] bool can_defer_reports(const Watch& watch) const;
   // Returns the time of the watch's next report.
   TimePoint serve_watch(Watch& watch, uint64_t version, TimePoint now);
   // These return false if the link's backlog stopped them.
@@ -77,7 +85,7 @@ class WatchService {
   const Permissions& permissions_;
   // One per link, in the order in which their frames leave.
   std::vector<Watch> watches_;
-  std::optional<ReplicaId> sorted_for_leader_;
+  std::optional<ReplicaId> arranged_for_leader_;
   // The abstention under which the current watches have run.
   std::optional<Epoch> watched_abstention_;
   // Reused, so that a report does not allocate.

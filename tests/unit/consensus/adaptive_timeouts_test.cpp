@@ -45,7 +45,7 @@ TEST(AdaptiveTimeouts, SlowRoundTripOrSustainedProgressRestoresTheLongTimeout) {
   timeouts.record_slow_round_trip();
   EXPECT_EQ(timeouts.get_leader_timeout(), 1600ms);
   timeouts.on_term_change(1600ms);
-  record_steady_progress(timeouts, 20ms, AdaptiveTimeouts::kShrinkPeriod);
+  record_steady_progress(timeouts, 20ms, kShrinkPeriod);
   EXPECT_EQ(timeouts.get_leader_timeout(), 800ms);
 }
 

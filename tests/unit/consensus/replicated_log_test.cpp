@@ -98,6 +98,42 @@ TEST_F(Follower, RequestsTheNextTermAfterATimeoutAndWithdrawsOnProgress) {
   EXPECT_EQ(get_requested_term(), 0);
 }
 
+TEST_F(Follower, IsSpareWhileTwoEarlierFollowersAreConnected) {
+  EXPECT_TRUE(log.is_spare_follower());
+  EXPECT_EQ(host.take_sent<memory::WatchRequest>(learner::get_memory_link(0)).back().pace,
+            memory::ReportPace::kBatched);
+  log.on_link_down(get_replica_link(1));
+  log.poll();
+  EXPECT_FALSE(log.is_spare_follower());
+  EXPECT_EQ(host.take_sent<memory::WatchRequest>(learner::get_memory_link(0)).back().pace,
+            memory::ReportPace::kAutomatic);
+}
+
+TEST_F(Follower, IsNotSpareForSomeTimeAfterAnIngressHasNeededIt) {
+  receive_message(get_replica_link(0), UrgencyRequest{});
+  advance_time(kUrgencyDuration - 1ms, false);
+  EXPECT_FALSE(log.is_spare_follower());
+  advance_time(1ms, false);
+  EXPECT_TRUE(log.is_spare_follower());
+}
+
+TEST_F(Follower, IngressUrgesAReplicaOnlyWhileTheMacsOfAnotherAreMissing) {
+  uint64_t entry_number = 0;
+  const auto count_requests = [&](std::initializer_list<uint32_t> senders) {
+    for (Duration elapsed{}; elapsed < 2 * kUrgencyDelay; elapsed += 1ms) {
+      ++entry_number;
+      for (const uint32_t sender : senders) {
+        log.get_report_pacer().record_macs({sender}, entry_number);
+      }
+      advance_time(1ms);
+    }
+    return host.take_sent<UrgencyRequest>(get_replica_link(4)).size();
+  };
+  EXPECT_EQ(count_requests({0, 1, 4}), 0);
+  EXPECT_FALSE(log.is_spare_follower());
+  EXPECT_EQ(count_requests({0, 4}), 1);
+}
+
 TEST_F(Follower, DoesNotSuspectTheLeaderWhileMemoryNodesStall) {
   advance_time(2s, false);
   advance_time(90ms);

@@ -8,6 +8,20 @@ class WatchTest : public MemoryFixture {
   simulation::ScriptedPeer& get_watcher() { return get_replica(4); }
   void start_watch(WatchMode mode) { send_message(get_watcher(), WatchRequest{mode}, {0}); }
 
+  void send_next_batch(ScriptedLog& log) {
+    log.append_batches(1);
+    get_leader(log.get_epoch())
+        .send_frame(get_node(0).get_principal(), log.encode_write(log.get_length() - 1));
+  }
+
+  void write_spaced_batches(ScriptedLog& log, size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      send_next_batch(log);
+      run_for(100us);
+    }
+    run_for();
+  }
+
   std::vector<Bytes> get_reported_registers(Epoch epoch) {
     std::vector<Bytes> registers;
     for (const LogReport& report : get_watcher().get_received<LogReport>()) {
@@ -42,6 +56,53 @@ TEST_F(WatchTest, DigestWatchCarriesOnlyTheCertificateUntilItsModeChanges) {
   write_batches(log, 1);
   EXPECT_THAT(get_reported_registers(kFirstEpoch),
               testing::ElementsAre(log.get_registers()[0], log.get_registers()[6]));
+}
+
+TEST_F(WatchTest, BatchedWatchGetsEveryRegisterInOneReportPerInterval) {
+  ScriptedLog log = start_log(0);
+  get_node(0).get_disk().set_latency(1us, 1us);
+  send_message(get_replica(3), WatchRequest{WatchMode::kBytes}, {0});
+  send_message(get_watcher(), WatchRequest{.mode = WatchMode::kBytes, .pace = ReportPace::kBatched},
+               {0});
+  write_spaced_batches(log, 100);
+  EXPECT_EQ(get_reported_registers(kFirstEpoch), log.get_registers());
+  EXPECT_LE(get_watcher().get_received<LogReport>().size(), 16);
+  EXPECT_GE(get_replica(3).get_received<LogReport>().size(), 32);
+}
+
+TEST_F(WatchTest, SyncReplyFollowsTheReportsThatABatchedWatchWaitsFor) {
+  ScriptedLog log = start_log(0);
+  get_node(0).get_disk().set_latency(1us, 1us);
+  send_message(get_watcher(), WatchRequest{.mode = WatchMode::kBytes, .pace = ReportPace::kBatched},
+               {0});
+  for (uint64_t request_id = 1; request_id <= 20; ++request_id) {
+    get_watcher().clear_received();
+    send_next_batch(log);
+    ASSERT_TRUE(get_simulation().run_until([&] {
+      return get_node(0).get_metric("stored_writes_total") == log.get_registers().size();
+    }));
+    get_watcher().send_to(get_nodes({0}), SyncRequest{request_id});
+    ASSERT_TRUE(get_simulation().run_until(
+        [&] { return !get_watcher().get_received<SyncReply>().empty(); }));
+    EXPECT_THAT(get_reported_registers(kFirstEpoch),
+                testing::ElementsAre(log.get_registers().back()));
+  }
+}
+
+TEST_F(WatchTest, LaterSubscribersAreBatchedUnlessTheyAreMatchingEngines) {
+  start_log(1);
+  const auto add_subscriber = [&](ReportPace pace) {
+    send_message(get_simulation().add_scripted_peer(kSubscriberPrincipal),
+                 WatchRequest{.pace = pace}, {0});
+    return get_node(0).get_metric("batched_watches");
+  };
+  EXPECT_EQ(add_subscriber(ReportPace::kAutomatic), 0);
+  EXPECT_EQ(add_subscriber(ReportPace::kAutomatic), 0);
+  EXPECT_EQ(add_subscriber(ReportPace::kAutomatic), 1);
+  // It replaces the second as a favored subscriber.
+  EXPECT_EQ(add_subscriber(ReportPace::kImmediate), 2);
+  EXPECT_EQ(add_subscriber(ReportPace::kImmediate), 3);
+  EXPECT_EQ(add_subscriber(ReportPace::kImmediate), 3);
 }
 
 TEST_F(WatchTest, EchoInAnEpochWithoutRegistersIsNotReported) {
