@@ -13,6 +13,9 @@ constexpr int kShrinkMargin = 3;
 // An opening takes five round trips.
 constexpr int kRoundTripsPerTimeout = 5 * kShrinkMargin;
 constexpr int kHeartbeatsPerTimeout = 5;
+// In a dense stream the leader timeout is this multiple of the longest gap, and at least one
+// heartbeat interval.
+constexpr int kDenseStreamMargin = 4;
 // A lazy echo waits for its interval, then for the write that makes it durable, then for a sample.
 constexpr int kHeartbeatsPerEcho = 3;
 
@@ -20,7 +23,8 @@ constexpr int kHeartbeatsPerEcho = 3;
 
 void AdaptiveTimeouts::record_failure() {
   max_factor_ = INT64_MAX;
-  if (!std::exchange(is_stream_dense_, false) && 2 * get_leader_timeout() <= max_leader_timeout_) {
+  if (!std::exchange(dense_stream_gap_, std::nullopt) &&
+      2 * get_leader_timeout() <= max_leader_timeout_) {
     factor_ *= 2;
     FENCELINE_CHECK(get_leader_timeout() <= max_leader_timeout_);
   }
@@ -52,16 +56,23 @@ void AdaptiveTimeouts::on_term_change(Duration silence) {
 void AdaptiveTimeouts::record_progress(TimePoint now) {
   if (!period_) {
     period_ = Period{now, now};
+    last_long_gap_time_ = now;
+  }
+  if (2 * (now - period_->last_progress) >= get_heartbeat_interval()) {
+    last_long_gap_time_ = now;
   }
   period_->longest_gap = std::max(period_->longest_gap, now - period_->last_progress);
   period_->last_progress = now;
   const bool has_gap = 2 * period_->longest_gap >= get_heartbeat_interval();
-  is_stream_dense_ = is_stream_dense_ && !has_gap;
+  if (dense_stream_gap_) {
+    dense_stream_gap_ =
+        has_gap ? std::nullopt : std::optional(std::max(*dense_stream_gap_, period_->longest_gap));
+  }
   if (now - period_->start < kShrinkPeriod) {
     return;
   }
   max_factor_ = INT64_MAX;
-  is_stream_dense_ = factor_ == 1 && !has_gap;
+  dense_stream_gap_ = factor_ == 1 && !has_gap ? std::optional(period_->longest_gap) : std::nullopt;
   if (factor_ > 1 && period_->longest_gap * kShrinkMargin <= get_leader_timeout() / 2) {
     factor_ /= 2;
     slow_round_trip_count_ = std::max(slow_round_trip_count_ - 1, 0);
@@ -72,6 +83,26 @@ void AdaptiveTimeouts::record_progress(TimePoint now) {
 
 Duration AdaptiveTimeouts::get_heartbeat_interval() const {
   return std::max(min_leader_timeout_ / kHeartbeatsPerTimeout, kMinHeartbeatInterval);
+}
+
+Duration AdaptiveTimeouts::get_heartbeat_delay(Duration last_gap) const {
+  const Duration interval = get_heartbeat_interval();
+  // The followers need a whole period to find the stream dense.
+  if (!period_ || period_->last_progress - last_long_gap_time_ < kShrinkPeriod / 2) {
+    return interval;
+  }
+  return std::clamp(2 * std::min(last_gap, interval), interval / kDenseStreamMargin, interval);
+}
+
+Duration AdaptiveTimeouts::scale_timeout(Duration timeout) const {
+  if (!dense_stream_gap_) {
+    return timeout * std::min(factor_, max_factor_);
+  }
+  const Duration leader_timeout =
+      std::clamp(kDenseStreamMargin * *dense_stream_gap_,
+                 min_leader_timeout_ / kHeartbeatsPerTimeout, min_leader_timeout_);
+  return std::chrono::round<Duration>(std::chrono::duration<double>(timeout) / min_leader_timeout_ *
+                                      leader_timeout);
 }
 
 Duration AdaptiveTimeouts::get_echo_timeout() const {

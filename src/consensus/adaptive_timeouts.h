@@ -4,7 +4,7 @@
 // Invariant: the factor doubles on a failure and halves only after sustained progress with a wide
 // margin, or once the slow round trips that raised it have ended. Slow progress never raises it, so
 // a leader cannot increase it gradually. While decisions form a dense stream, a shorter silence
-// already shows a failure, and the timeouts are 2/5 of the configured ones. Thread: the core
+// already shows a failure, and the timeouts are 1/5 to 2/5 of the configured ones. Thread: the core
 // thread.
 #pragma once
 
@@ -37,6 +37,9 @@ class AdaptiveTimeouts {
   [[nodiscard]] Duration get_abort_timeout() const { return scale_timeout(min_abort_timeout_); }
   // For heartbeats and lazy echoes. It does not adapt, since the receivers' factors may be lower.
   [[nodiscard]] Duration get_heartbeat_interval() const;
+  // The time to the next heartbeat if the last two writes were `last_gap` apart. It rises in steps
+  // when a dense stream ends, so that the followers' timeouts rise ahead of it.
+  [[nodiscard]] Duration get_heartbeat_delay(Duration last_gap) const;
   // How long the echoes of a working follower may trail the decisions. It does not adapt either.
   [[nodiscard]] Duration get_echo_timeout() const;
   // The initial duration of an OpeningBudget.
@@ -49,9 +52,7 @@ class AdaptiveTimeouts {
     Duration longest_gap{};
   };
 
-  [[nodiscard]] Duration scale_timeout(Duration timeout) const {
-    return is_stream_dense_ ? timeout * 2 / 5 : timeout * std::min(factor_, max_factor_);
-  }
+  [[nodiscard]] Duration scale_timeout(Duration timeout) const;
 
   Duration min_leader_timeout_;
   Duration min_abort_timeout_;
@@ -61,8 +62,11 @@ class AdaptiveTimeouts {
   int64_t max_factor_ = INT64_MAX;
   // The doublings of `factor_` that slow round trips caused.
   int slow_round_trip_count_ = 0;
-  // Whether a whole period, and the time since, had no gap of half a heartbeat interval.
-  bool is_stream_dense_ = false;
+  // The longest gap of the last whole period and the time since, if the stream is dense: that gap
+  // is below half a heartbeat interval.
+  std::optional<Duration> dense_stream_gap_;
+  // The end of the last gap that was too long for a dense stream.
+  TimePoint last_long_gap_time_;
   std::optional<Period> period_;
 };
 

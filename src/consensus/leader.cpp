@@ -87,7 +87,9 @@ void Leader::propose(ByteView payload, wire::CausalPath path) {
   FENCELINE_CHECK(writer != nullptr);
   learner::encode_batch_register({epoch_.term, payload}, register_buffer_);
   writer->append_register(register_buffer_, path);
-  last_write_time_ = context_.host.get_time();
+  const TimePoint now = context_.host.get_time();
+  heartbeat_delay_ =
+      context_.timeouts.get_heartbeat_delay(now - std::exchange(last_write_time_, now));
 }
 
 uint64_t Leader::get_batches_in_flight() const {
@@ -139,6 +141,7 @@ void Leader::start_writing(CertifiedOpening opened) {
   std::erase_if(written_epochs_,
                 [&](Epoch epoch) { return epoch < context_.get_decided().prefix.epoch; });
   written_epochs_.push_back(epoch_);
+  heartbeat_delay_ = context_.timeouts.get_heartbeat_delay(Duration::zero());
   last_write_time_ = context_.host.get_time();
 }
 
@@ -170,14 +173,13 @@ TimePoint Leader::poll_writer(LogWriter& writer) {
     set_leading(true);
   }
   const TimePoint now = context_.host.get_time();
-  const Duration interval = context_.timeouts.get_heartbeat_interval();
   if (writer.get_in_flight_count() > 0) {
-    return std::min(deadline, now + interval);
+    return std::min(deadline, now + heartbeat_delay_);
   }
-  if (now >= last_write_time_ + interval) {
+  if (now >= last_write_time_ + heartbeat_delay_) {
     propose({}, {});
   }
-  return std::min(deadline, last_write_time_ + interval);
+  return std::min(deadline, last_write_time_ + heartbeat_delay_);
 }
 
 // Whether so many nodes granted this epoch, or a later one, to another process that no majority is

@@ -63,6 +63,7 @@ class Leader {
   // The epochs that this process wrote, from the decided one on.
   std::vector<Epoch> written_epochs_;
   TimePoint last_write_time_;
+  Duration heartbeat_delay_{};
   Bytes register_buffer_;
 
   uint64_t opening_count_ = 0;

@@ -70,14 +70,29 @@ TEST(AdaptiveTimeouts, SlowProgressDoesNotRaiseThem) {
 TEST(AdaptiveTimeouts, AreShorterOnlyWhileDecisionsHaveNoGap) {
   AdaptiveTimeouts timeouts({.leader_timeout = 100ms, .abort_timeout = 40ms});
   record_steady_progress(timeouts, 1ms, 3s);
-  EXPECT_EQ(timeouts.get_leader_timeout(), 40ms);
-  EXPECT_EQ(timeouts.get_abort_timeout(), 16ms);
-  timeouts.record_progress(TimePoint(3s + 10ms));
+  EXPECT_EQ(timeouts.get_leader_timeout(), 20ms);
+  EXPECT_EQ(timeouts.get_abort_timeout(), 8ms);
+  timeouts.record_progress(TimePoint(3s + 9ms));
+  EXPECT_EQ(timeouts.get_leader_timeout(), 36ms);
+  timeouts.record_progress(TimePoint(3s + 19ms));
   EXPECT_EQ(timeouts.get_leader_timeout(), 100ms);
-  for (TimePoint now(3s + 10ms); now < TimePoint(5s); now += 1ms) {
+  for (TimePoint now(3s + 19ms); now < TimePoint(5s); now += 1ms) {
     timeouts.record_progress(now);
   }
   EXPECT_EQ(timeouts.get_leader_timeout(), 100ms);
+}
+
+TEST(AdaptiveTimeouts, HeartbeatsAfterADenseStreamTakeAtMostHalfTheTimeout) {
+  AdaptiveTimeouts timeouts({.leader_timeout = 100ms, .abort_timeout = 40ms});
+  record_steady_progress(timeouts, 100us, 3s);
+  TimePoint now(3s);
+  Duration gap = 100us;
+  for (const Duration expected_delay : {5ms, 10ms, 20ms, 20ms}) {
+    gap = timeouts.get_heartbeat_delay(gap);
+    EXPECT_EQ(gap, expected_delay);
+    EXPECT_LE(2 * gap, timeouts.get_leader_timeout());
+    timeouts.record_progress(now += gap);
+  }
 }
 
 TEST(HoldDown, GrowsWhileTheFastPathFlapsAndResetsAfterwards) {
