@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <cstring>
 #include <thread>
@@ -26,6 +27,8 @@ constexpr int kArenaGrowthBytes = kMiB;
 constexpr Duration kScanInterval = std::chrono::milliseconds(10);
 // A page that is in use is followed by at least this fraction of the reservation in resident pages.
 constexpr size_t kMinLeadDivisor = 80;
+
+std::atomic<bool> is_load_expected = false;
 
 // Makes the huge pages of a block resident. malloc and ring buffers both use memory in ascending
 // order, so the pages that follow a used range are needed next. As in a file's readahead, the lead
@@ -105,13 +108,14 @@ class HeapPopulator {
 
   // Adds a page to each lead that is too short, and returns whether there was one.
   bool extend_leads() {
+    const size_t min_lead = states_.size() / (is_load_expected ? 1 : kMinLeadDivisor);
     bool has_extended = false;
     size_t used_count = 0;
     size_t lead_end = 0;
     for (size_t index = 0; index < states_.size(); ++index) {
       used_count = states_[index] == PageState::kUsed ? used_count + 1 : 0;
       if (states_[index] >= PageState::kTouched) {
-        lead_end = std::max(lead_end, index + used_count + states_.size() / kMinLeadDivisor + 1);
+        lead_end = std::max(lead_end, index + used_count + min_lead + 1);
       } else if (states_[index] == PageState::kAbsent && index < std::exchange(lead_end, 0)) {
         populate_page(index);
         has_extended = true;
@@ -127,6 +131,8 @@ class HeapPopulator {
 };
 
 }  // namespace
+
+void populate_reserved_heaps() { is_load_expected = true; }
 
 void reserve_heap(size_t size_bytes, HeapResidency residency) {
   // Another allocator, such as a sanitizer's, refuses these.

@@ -39,8 +39,9 @@ size_t estimate_heap_bytes(const config::Tuning& tuning, Role role) {
          std::min(tuning.checkpoint_interval_bytes, config::Tuning().checkpoint_interval_bytes);
 }
 
+// Most of it holds a shard's ring of unacknowledged entries.
 size_t estimate_io_heap_bytes(const config::Tuning& tuning) {
-  return estimate_heap_bytes(tuning, Role::kReplica) / 80;
+  return estimate_heap_bytes(tuning, Role::kReplica) / 24;
 }
 
 size_t choose_handshake_thread_count() {
@@ -69,7 +70,10 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
                       to_string(self));
   }
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kBaseDescriptorCount));
-  reserve_heap(estimate_heap_bytes(config.tuning, self.role), HeapResidency::kAheadOfUse);
+  // A replica's heap is large, and becomes resident at its first client.
+  reserve_heap(estimate_heap_bytes(config.tuning, self.role), self.role == Role::kReplica
+                                                                  ? HeapResidency::kAheadOfUse
+                                                                  : HeapResidency::kImmediate);
   auto loop = net::EventLoop::create({.busy_poll = config.tuning.busy_poll});
   FENCELINE_RETURN_IF_ERROR(loop);
   auto dialer = net::Dialer::create(**loop);

@@ -33,13 +33,15 @@ TEST(HeapTest, PagesBecomeResidentAheadOfTheirUseAndKeepTheirContent) {
     GTEST_SKIP() << "a sanitizer has replaced malloc";
   }
   const size_t start_bytes = read_resident_bytes();
-  reserve_heap(320 * kMiB, HeapResidency::kAheadOfUse);
-  ASSERT_TRUE(wait_until_resident(start_bytes + 6 * kMiB));
+  reserve_heap(160 * kMiB, HeapResidency::kAheadOfUse);
+  ASSERT_TRUE(wait_until_resident(start_bytes + 2 * kMiB));
 
   const Bytes buffer(16 * kMiB, 0x5A);
   EXPECT_TRUE(wait_until_resident(start_bytes + 2 * buffer.size()));
   std::this_thread::sleep_for(std::chrono::milliseconds(100));
   EXPECT_LT(read_resident_bytes(), start_bytes + 3 * buffer.size());
+  populate_reserved_heaps();
+  EXPECT_TRUE(wait_until_resident(start_bytes + 150 * kMiB));
   EXPECT_EQ(std::ranges::count(buffer, 0x5A), buffer.size());
 }
 
