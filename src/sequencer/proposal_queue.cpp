@@ -7,6 +7,8 @@ namespace {
 
 // Each statement costs every learner a signature check, so a liar must not get one into each batch.
 constexpr int kMaxClocksPerStatusInterval = 5;
+// While orders flow, statements are this far apart, so that no order waits for several checks.
+constexpr Duration kMinClockSpacing = std::chrono::milliseconds(1);
 
 size_t get_max_queue_cost(const config::Tuning& tuning) {
   return kMaxWindowGrowth * (get_window_cost(tuning) + kMaxBundleCost);
@@ -75,6 +77,9 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
     return std::nullopt;
   }
   ++preceding_batch_count_;
+  if (bundle_count > 0) {
+    last_bundle_time_ = context_.host.get_time();
+  }
   undecided_batches_.push_back({bundle_count, context_.host.get_time()});
   if (batch_counts_.signature_count > header.clocks.size()) {
     last_signed_entry_time_ = context_.host.get_time();
@@ -90,10 +95,14 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
 void ProposalQueue::collect_clocks(std::vector<session::ClockStatement>& clocks) {
   const TimePoint now = context_.host.get_time();
   for (ReplicaInput& replica : replicas_) {
+    if (now < std::min(last_bundle_time_, last_clock_time_) + kMinClockSpacing) {
+      break;
+    }
     if (!replica.clock || now >= replica.clock_expiry || now < replica.next_clock_time) {
       continue;
     }
     replica.next_clock_time = now + kStatusInterval / kMaxClocksPerStatusInterval;
+    last_clock_time_ = now;
     if (context_.state.verify_clock(*replica.clock)) {
       clocks.push_back(*replica.clock);
     }

@@ -122,6 +122,8 @@ class ProposalQueue {
   // At least this many batches precede the next proposal.
   uint64_t preceding_batch_count_ = 0;
   std::vector<ReplicaInput> replicas_;
+  TimePoint last_bundle_time_ = TimePoint::min();
+  TimePoint last_clock_time_ = TimePoint::min();
   // Authentic and not yet proposed, until StateMachine::has_clock_quorum.
   std::map<ReplicaId, session::ClockStatement> first_clocks_;
 

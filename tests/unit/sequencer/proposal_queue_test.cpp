@@ -174,6 +174,22 @@ TEST_F(ProposalQueueTest, ProposesOnlyAuthenticClocksAtALimitedRate) {
   EXPECT_FALSE(queue.build_batch(0, SIZE_MAX));
 }
 
+TEST_F(ProposalQueueTest, SpacesClocksWhileBundlesFlow) {
+  const auto count_proposed_clocks = [&](Duration delay) {
+    host.time += delay;
+    add_bundles({1}, 1);
+    EXPECT_THAT(build_batch(), ElementsAre(1));
+    return decoder.get_header().clocks.size();
+  };
+  EXPECT_EQ(count_proposed_clocks({}), 0U);
+  queue.add_clock(make_signer({1}).sign_clock(1, kStartTime));
+  queue.add_clock(make_signer({2}).sign_clock(1, kStartTime));
+  const Duration step = std::chrono::microseconds(600);
+  EXPECT_EQ(count_proposed_clocks(step), 1U);
+  EXPECT_EQ(count_proposed_clocks(step), 0U);
+  EXPECT_EQ(count_proposed_clocks(step), 1U);
+}
+
 TEST_F(ProposalQueueTest, DoesNotProposeTheLastClockOfAStoppedReplica) {
   queue.add_clock(make_signer({1}).sign_clock(1, kStartTime));
   host.time += session::kStatementLifetime;
