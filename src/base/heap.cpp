@@ -132,7 +132,7 @@ class HeapPopulator {
 
 }  // namespace
 
-void populate_reserved_heaps() { is_load_expected = getenv("X_AHEAD") == nullptr; }
+void populate_reserved_heaps() { is_load_expected = true; }
 
 void reserve_heap(size_t size_bytes, HeapResidency residency) {
   // Another allocator, such as a sanitizer's, refuses these.
@@ -148,7 +148,7 @@ void reserve_heap(size_t size_bytes, HeapResidency residency) {
     std::thread([begin, size_bytes, residency] {
       ::pthread_setname_np(::pthread_self(), "heap-populator");
       HeapPopulator populator(begin, size_bytes);
-      if (residency == HeapResidency::kImmediate || getenv("X_EAGER")) {
+      if (residency == HeapResidency::kImmediate) {
         populator.populate_all();
       } else {
         populator.populate_ahead_of_use();

@@ -34,8 +34,7 @@ void ReportPacer::on_urgency_request() {
 void ReportPacer::poll() {
   // An opening and the backup path wait for the followers' replies and echoes.
   const Epoch epoch = context_.remote.get_epoch();
-  static const bool on = !getenv("X_NOSPARE");
-  is_spare_ = on && epoch.is_fast() && context_.get_decided().prefix.epoch == epoch &&
+  is_spare_ = epoch.is_fast() && context_.get_decided().prefix.epoch == epoch &&
               context_.host.get_time() >= urgency_end_time_ && !is_leader_or_first_successor();
   context_.remote.set_report_pace(is_spare_ ? memory::ReportPace::kBatched
                                             : memory::ReportPace::kAutomatic);

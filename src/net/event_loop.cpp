@@ -3,9 +3,6 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
-#include <unistd.h>
-#include <cstdio>
 
 #include <algorithm>
 
@@ -15,39 +12,6 @@
 namespace fenceline::net {
 
 using Clock = std::chrono::steady_clock;
-
-// Experiment: logs each iteration of a polling loop that took over 600 microseconds.
-static void trace_iteration(TimePoint now, bool is_polling, uint64_t round_number) {
-  static const char* const path = getenv("X_TRACE");
-  if (path == nullptr)
-    return;
-  thread_local TimePoint last;
-  thread_local bool was_polling = false;
-  thread_local rusage previous{};
-  thread_local TimePoint sample_time;
-  thread_local uint64_t last_round = 0;
-  const long us = (now - last).count() / 1000;
-  const bool is_slow = was_polling && us > 600;
-  if (is_slow || now - sample_time > std::chrono::microseconds(200)) {
-    rusage usage{};
-    getrusage(RUSAGE_THREAD, &usage);
-    if (is_slow) {
-      char name[16];
-      pthread_getname_np(pthread_self(), name, sizeof(name));
-      FILE* file = fopen(path, "a");
-      fprintf(file, "%.1f %s %d us %ld round %d flt %ld vol %ld inv %ld\n",
-              last.time_since_epoch().count() / 1e6, name, getpid(), us,
-              int(round_number != last_round), usage.ru_minflt - previous.ru_minflt,
-              usage.ru_nvcsw - previous.ru_nvcsw, usage.ru_nivcsw - previous.ru_nivcsw);
-      fclose(file);
-    }
-    previous = usage;
-    sample_time = now;
-  }
-  last = now;
-  last_round = round_number;
-  was_polling = is_polling;
-}
 
 DescriptorWatch::DescriptorWatch(EventLoop& loop, int descriptor,
                                  std::function<void(uint32_t)> callback)
@@ -166,7 +130,6 @@ bool EventLoop::run_once(TimePoint deadline) {
     const TimePoint now = Clock::now();
     // Also asked while there is work, since a loop that shares its core may never run out of it.
     const bool should_poll = poll_policy_.should_poll(now);
-    trace_iteration(now, should_poll, round_number_);
     if (!ready_events_.empty() || get_next_deadline() <= now) {
       run_round(now);
       return true;
@@ -176,9 +139,7 @@ bool EventLoop::run_once(TimePoint deadline) {
     }
     if (should_poll) {
       // The scheduler often queues a woken thread on its waker's core.
-      static const bool should_yield = getenv("X_NOYIELD") == nullptr;
-      if (should_yield)
-        ::sched_yield();
+      ::sched_yield();
     } else {
       sleep_until(std::min(deadline, prepare_to_sleep()));
     }

@@ -12,9 +12,6 @@ IoThread* LinkOffloader::choose_thread(Principal peer) const {
   // leave in parallel and few threads serve two busy peers.
   const size_t offset = peer.index % thread_count_;
   const size_t index = peer.role == Role::kMemoryNode ? offset : thread_count_ - 1 - offset;
-  static const int mode = getenv("X_OFF") ? atoi(getenv("X_OFF")) : 3;
-  if ((mode & (peer.role == Role::kMemoryNode ? 1 : 2)) == 0)
-    return nullptr;
   return is_offloading_ ? threads_[index].get() : nullptr;
 }
 

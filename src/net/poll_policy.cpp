@@ -37,12 +37,11 @@ Duration TrafficMeter::get_short_gap() const {
 }
 
 void TrafficMeter::record_event(TimePoint now) {
-  static const Duration x_start =
-      getenv("X_START") ? Duration(1000 * atoi(getenv("X_START"))) : kMaxStartCredit;
   const Duration gap = now - std::exchange(last_event_time_, now);
   credit_ = std::clamp(credit_ + 2 * std::min(gap, get_short_gap()) - gap, Duration::zero(),
                        options_.busy_poll);
-  is_dense_ = credit_ > (is_dense_ ? Duration::zero() : std::min(options_.busy_poll / 4, x_start));
+  is_dense_ =
+      credit_ > (is_dense_ ? Duration::zero() : std::min(options_.busy_poll / 4, kMaxStartCredit));
 }
 
 PollPolicy::PollPolicy(PollOptions options)

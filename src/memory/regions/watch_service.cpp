@@ -142,12 +142,6 @@ void WatchService::collect_metrics(Metrics& metrics) const {
 void WatchService::arrange_watches(ReplicaId leader) {
   const uint32_t replica_count = context_.config.get_replica_count();
   std::ranges::stable_sort(watches_, {}, [&](const Watch& watch) {
-    static const uint32_t shift = getenv("X_RANK") ? atoi(getenv("X_RANK")) : 0;
-    if (watch.watcher.role == Role::kReplica) {
-      const uint32_t d = (watch.watcher.index + replica_count - leader.value) % replica_count;
-      if (d <= shift)
-        return d == 0 ? shift : d - 1;
-    }
     return watch.watcher.role == Role::kReplica
                ? (watch.watcher.index + replica_count - leader.value) % replica_count
                : replica_count + (watch.requested_pace == ReportPace::kImmediate ? 0 : 1);
