@@ -168,37 +168,36 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
 }
 
 bool ReplicaCore::handle_replica_frame(wire::LinkId link, ReplicaId sender, ByteView frame) {
-  const Overloaded handle{
-      [&](const sequencer::MacRun& run) { return handle_mac_run(sender, run); },
-      [&](const sequencer::BundleSubmission& submission) {
-        if (submission.bundle.ingress != sender && log_.is_leading()) {
-          rate_limiter_.on_forwarded_bundle();
-        }
-        return proposals_.add_bundle(sender, submission);
-      },
-      [&](const sequencer::BundleRelay& relay) {
-        return bundles_.on_relay(link, sender, relay.bundle);
-      },
-      [&](const sequencer::PeerStatus& status) {
-        if (status.clock.replica != sender) {
-          return false;
-        }
-        peers_.on_status(link, sender, status);
-        proposals_.add_clock(status.clock);
-        ingress_.get_macs().record_progress(sender, status.entry_count);
-        return true;
-      },
-      [&](const sequencer::PeerQuery& query) {
-        if (!query::is_valid_query(query.query)) {
-          return false;
-        }
-        query_service_.enqueue_query(sender, query);
-        return true;
-      },
-      [&](const sequencer::PeerAnswer& answer) {
-        query_relay_.on_answer(sender, answer, {});
-        return true;
-      }};
+  const Overloaded handle{[&](const sequencer::MacRun& run) { return handle_mac_run(sender, run); },
+                          [&](const sequencer::BundleSubmission& submission) {
+                            if (submission.bundle.ingress != sender && log_.is_leading()) {
+                              rate_limiter_.on_forwarded_bundle();
+                            }
+                            return proposals_.add_bundle(sender, submission);
+                          },
+                          [&](const sequencer::BundleRelay& relay) {
+                            return bundles_.on_relay(link, sender, relay.bundle);
+                          },
+                          [&](const sequencer::PeerStatus& status) {
+                            if (status.clock.replica != sender) {
+                              return false;
+                            }
+                            peers_.on_status(link, sender, status);
+                            proposals_.add_clock(status.clock);
+                            ingress_.get_macs().record_progress(sender, status.entry_count);
+                            return true;
+                          },
+                          [&](const sequencer::PeerQuery& query) {
+                            if (!query::is_valid_query(query.query)) {
+                              return false;
+                            }
+                            query_service_.enqueue_query(sender, query);
+                            return true;
+                          },
+                          [&](const sequencer::PeerAnswer& answer) {
+                            query_relay_.on_answer(sender, answer, {});
+                            return true;
+                          }};
   const std::optional<sequencer::PeerMessage> message =
       wire::decode_message<sequencer::PeerMessage>(frame, context_.host.get_link_format(link));
   return message && std::visit(handle, *message);
