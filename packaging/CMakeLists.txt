@@ -1,5 +1,6 @@
 # The installed product: the `fenceline` program, the client library with its CMake package, the
-# systemd units and the alert rules. `cpack` turns it into a Debian package.
+# systemd units, the monitoring files and the documents. `cpack` turns it into a Debian
+# package.
 include(CMakePackageConfigHelpers)
 
 # The public structs change their layout between minor releases, so only a patch release is
@@ -24,10 +25,17 @@ install(EXPORT FencelineTargets NAMESPACE Fenceline:: DESTINATION ${package_dire
 install(FILES FencelineConfig.cmake ${CMAKE_CURRENT_BINARY_DIR}/FencelineConfigVersion.cmake
         DESTINATION ${package_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/fenceline)
-install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/fenceline)
-install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/fenceline)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+set(monitoring_files alerts.yml grafana-dashboard.json prometheus.yml)
+install(FILES ${monitoring_files} DESTINATION ${CMAKE_INSTALL_DATADIR}/fenceline)
+
+# The documents keep the layout of the checkout, so that their links work.
+set(document_directory ${CMAKE_INSTALL_DATADIR}/doc/fenceline)
+install(DIRECTORY ../docs ../examples ../journal ../spec ../workloads
+        DESTINATION ${document_directory})
+install(FILES ../CHANGELOG.md ../CONTRIBUTING.md ../LICENSE ../README.md
+        DESTINATION ${document_directory})
+install(FILES ${monitoring_files} DESTINATION ${document_directory}/packaging)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME fenceline)

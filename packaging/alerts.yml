@@ -3,6 +3,8 @@
 # Each rule evaluates every cluster separately. `up` lists the clusters, because it exists while
 # their nodes are down.
 #
+# Every alert has a section in docs/runbooks.md.
+#
 # A lying replica can export any values and labels. So a rule either reads only the memory nodes, or
 # gives each replica one vote, with `by (instance)` and `bool`, and fires on half of the votes.
 groups:
@@ -18,6 +20,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The cluster {{ $labels.cluster }} is not committing. Run `fenceline status`."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenotcommitting
       - alert: FencelineNoFailureTolerance
         expr: >
           avg by (cluster, role) (
@@ -26,13 +29,17 @@ groups:
           ) >= 0.5
         for: 15s
         labels: { severity: critical }
-        annotations: { summary: "One more {{ $labels.role }} failure stops trading." }
+        annotations:
+          summary: "One more {{ $labels.role }} failure stops trading."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenofailuretolerance
       - alert: FencelineLieDetected
         expr: >
           sum by (cluster, instance, kind)
           (increase(fenceline_lies_detected_total{kind!~"censorship|clock_skew"}[5m])) > 0
         labels: { severity: critical }
-        annotations: { summary: "{{ $labels.instance }} detected a lie: {{ $labels.kind }}." }
+        annotations:
+          summary: "{{ $labels.instance }} detected a lie: {{ $labels.kind }}."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineliedetected
       # These two kinds rest on timing, so a fault or an overload can cause them too.
       - alert: FencelineLeaderLate
         expr: >
@@ -41,14 +48,19 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} voted against a slow or lying leader: {{ $labels.kind }}."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineleaderlate
       - alert: FencelineDiskFailed
         expr: fenceline_state{job=~"fenceline-(memory|mirror)", state=~"disk_failed|disk_hung"}
         labels: { severity: critical }
-        annotations: { summary: "The disk of {{ $labels.instance }} does not work. Read its log." }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not work. Read its log."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinediskfailed
       - alert: FencelineDiskFull
         expr: fenceline_disk_full{job=~"fenceline-(memory|mirror)"} == 1
         labels: { severity: critical }
-        annotations: { summary: "Free space on {{ $labels.instance }}, or set a retention rule." }
+        annotations:
+          summary: "Free space on {{ $labels.instance }}, or set a retention rule."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinediskfull
       - alert: FencelineDiskFilling
         expr: >
           fenceline_disk_space_low{job=~"fenceline-(memory|mirror)"} == 1
@@ -57,17 +69,23 @@ groups:
           ) < 0
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "The disk of {{ $labels.instance }} is 75% full or fills in 4 hours." }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is 75% full or fills in 4 hours."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinediskfilling
       - alert: FencelineNodeDown
         expr: min by (cluster, job, instance) (up{job=~"fenceline-.*"}) == 0
         for: 30s
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} is down." }
+        annotations:
+          summary: "{{ $labels.instance }} is down."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenodedown
       - alert: FencelineOnBackupPath
         expr: avg by (cluster) (max by (cluster, instance) (fenceline_fast_path) == bool 0) >= 0.5
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "Commits take two round trips. Check the memory nodes." }
+        annotations:
+          summary: "Commits take two round trips. Check the memory nodes."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineonbackuppath
       - alert: FencelineLeaderUnstable
         # A leader that is stopped with SIGTERM transfers the leadership.
         expr: >
@@ -77,40 +95,53 @@ groups:
             > bool 5
           ) >= 0.5
         labels: { severity: warning }
-        annotations: { summary: "More than 5 unplanned leader changes in 5 minutes." }
+        annotations:
+          summary: "More than 5 unplanned leader changes in 5 minutes."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineleaderunstable
       - alert: FencelineMirrorLagging
         expr: fenceline_lag_seconds{job="fenceline-mirror"} > 2
         for: 30s
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} is over 2 s behind the log. Check its source." }
+        annotations:
+          summary: "{{ $labels.instance }} is over 2 s behind the log. Check its source."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinemirrorlagging
       - alert: FencelineNoCurrentMirror
         expr: >
           count by (cluster) (up{job="fenceline-mirror"})
           unless on (cluster) fenceline_current{job="fenceline-mirror"} == 1
         for: 15s
         labels: { severity: critical }
-        annotations: { summary: "The mirrors of {{ $labels.cluster }} deliver no new orders." }
+        annotations:
+          summary: "The mirrors of {{ $labels.cluster }} deliver no new orders."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenocurrentmirror
       - alert: FencelineNoHealthyGateway
         expr: >
           count by (cluster) (up{job="fenceline-gateway"})
           unless on (cluster) fenceline_gateway_healthy{job="fenceline-gateway"} == 1
         for: 15s
         labels: { severity: critical }
-        annotations: { summary: "The cluster {{ $labels.cluster }} has no healthy gateway." }
+        annotations:
+          summary: "The cluster {{ $labels.cluster }} has no healthy gateway."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenohealthygateway
       - alert: FencelineGatewayUnhealthy
         expr: fenceline_gateway_healthy{job="fenceline-gateway"} == 0
         for: 30s
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} is unhealthy. Its /health names the cause." }
+        annotations:
+          summary: "{{ $labels.instance }} is unhealthy. Its /health names the cause."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinegatewayunhealthy
       # Wrong passwords have another result, so they cannot fire this rule.
       - alert: FencelineGatewayLoginsFailing
         expr: >
           increase(fenceline_gateway_logins_total{job="fenceline-gateway", result="failed"}[2m]) > 0
         for: 3m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} cannot open sessions. Read its log." }
+        annotations:
+          summary: "{{ $labels.instance }} cannot open sessions. Read its log."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinegatewayloginsfailing
       - alert: FencelineClusterLabelMissing
         expr: count by (job) (up{job=~"fenceline-.*", cluster=""})
         labels: { severity: warning }
         annotations:
           summary: "Add the label `cluster` to the targets of {{ $labels.job }}, or two clusters count as one."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineclusterlabelmissing
