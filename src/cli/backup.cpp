@@ -16,8 +16,7 @@ Result<> run_backup(const history::BackupOptions& options) {
   if (!summary->is_complete) {
     warn_of_incomplete_history();
   }
-  write_output(fmt::format("wrote the history from slot {} through batch {} to {}\n",
-                           summary->first_slot, summary->batch_count,
+  write_output(fmt::format("wrote the history from slot {} on to {}\n", summary->first_slot,
                            options.output_directory.string()));
   return flush_output();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "cli/duration_text.h"
 #include "config/cluster_directory.h"
 #include "monitoring/failure_tolerance.h"
 #include "monitoring/node_health.h"
@@ -142,8 +143,7 @@ bool needs_disk_vote(const ClusterStatus& status, const config::ClusterConfig& c
 
 std::string describe_retention(const memory::RetentionRule& rule) {
   const std::string size = fmt::format("{} bytes", rule.max_bytes);
-  const std::string age =
-      fmt::format("{} seconds", std::chrono::duration<double>(rule.max_age).count());
+  const std::string age = format_duration(rule.max_age);
   if (rule.max_age == Duration::zero()) {
     return rule.max_bytes == 0 ? "all history" : size + " of history";
   }

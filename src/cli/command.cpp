@@ -1,7 +1,6 @@
 #include "cli/command.h"
 
-#include <cmath>
-
+#include "cli/duration_text.h"
 #include "cli/output.h"
 #include "cli/write_text.h"
 #include "config/cluster_config.h"
@@ -31,7 +30,10 @@ std::string normalize_decimal(const std::string& text) {
 }
 
 void add_cluster_option(CLI::App& parser, std::filesystem::path& directory) {
-  parser.add_option("--cluster", directory, "Cluster directory")->type_name("DIR")->required();
+  parser.add_option("--cluster", directory, "Cluster directory")
+      ->type_name("DIR")
+      ->envname("FENCELINE_CLUSTER")
+      ->required();
 }
 
 void add_client_option(CLI::App& parser, uint32_t& client_id) {
@@ -55,18 +57,20 @@ void add_source_option(CLI::App& parser, SubscriberSource& source) {
 
 void add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
                          const std::string& description) {
-  using Seconds = std::chrono::duration<double>;
-  const auto store_seconds = [&duration, name](double seconds) {
-    // NaN passes the range check.
-    if (std::isnan(seconds)) {
-      throw CLI::ValidationError(name, "NaN is not a number of seconds");
+  const auto store_duration = [&duration, name](const std::string& text) {
+    const std::optional<Duration> parsed = parse_duration(text);
+    if (!parsed) {
+      throw CLI::ValidationError(
+          name,
+          fmt::format(
+              "'{}' is not a duration from 1ms to 11574d, such as 500ms, 90s, 15m, 12h or 30d",
+              text));
     }
-    duration = std::chrono::duration_cast<Duration>(Seconds(seconds));
+    duration = *parsed;
   };
-  parser.add_option_function<double>(name, store_seconds, description)
-      ->type_name("SECONDS")
-      ->check(CLI::Range(0.001, 1e9).description(""))
-      ->default_str(fmt::format("{}", Seconds(duration).count()));
+  parser.add_option_function<std::string>(name, store_duration, description)
+      ->type_name("DURATION")
+      ->default_str(format_duration(duration));
 }
 
 }  // namespace fenceline::cli

@@ -53,13 +53,13 @@ Command<Options> add_command(CLI::App& app, const std::string& name, const std::
   return {parser, *options};
 }
 
-// --cluster DIR, required.
+// --cluster DIR, required unless FENCELINE_CLUSTER is set.
 void add_cluster_option(CLI::App& parser, std::filesystem::path& directory);
 // --client N, required.
 void add_client_option(CLI::App& parser, uint32_t& client_id);
 // --source memory-nodes|mirrors.
 void add_source_option(CLI::App& parser, SubscriberSource& source);
-// An option in seconds, whose default is the current value of `duration`.
+// An option for parse_duration, whose default is the current value of `duration`.
 void add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
                          const std::string& description);
 

@@ -3,7 +3,7 @@
 #include <system_error>
 
 #include "base/version.h"
-#include "cli/command.h"
+#include "cli/usage_error.h"
 #include "cli/write_text.h"
 
 namespace {
@@ -39,6 +39,7 @@ int main(int argc, char** argv) {
   CLI::App app("A Byzantine-tolerant order sequencer", "fenceline");
   app.set_version_flag("--version", fenceline::get_version());
   app.require_subcommand(1);
+  app.failure_message(describe_usage_error);
   for (const auto register_command :
        {add_init_command, add_dev_command, add_memory_command, add_replica_command,
         add_mirror_command, add_gateway_command, add_submit_command, add_tail_command,

@@ -9,6 +9,7 @@
 #include "config/cluster_directory.h"
 #include "crypto/text_encoding.h"
 #include "history/verify_archive.h"
+#include "history/wall_time_text.h"
 
 namespace fenceline::cli {
 namespace {
@@ -24,6 +25,8 @@ std::string format_json(size_t node, const Result<history::VerifiedHistory>& his
   nlohmann::ordered_json object = {{"memory_node", node}, {"ok", history.has_value()}};
   if (history) {
     object["first_slot"] = history->first_slot;
+    object["last_slot"] = history->last_slot;
+    object["last_timestamp"] = history::format_wall_time(history->last_timestamp);
     object["batch_count"] = history->batch_count;
     object["history_digest"] = crypto::encode_hex(history->history_digest);
   } else {
@@ -36,8 +39,9 @@ std::string format_text(size_t node, const Result<history::VerifiedHistory>& his
   if (!history) {
     return fmt::format("memory-{}: failed: {}\n", node, history.error().message);
   }
-  return fmt::format("memory-{}: ok from slot {} through batch {}, digest {}\n", node,
-                     history->first_slot, history->batch_count,
+  return fmt::format("memory-{}: ok from slot {} through slot {}, up to {}, digest {}\n", node,
+                     history->first_slot, history->last_slot,
+                     history::format_wall_time(history->last_timestamp),
                      crypto::encode_hex(history->history_digest));
 }
 

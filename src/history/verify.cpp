@@ -105,6 +105,10 @@ class NodeVerifier {
           "it together with its peers",
           history_.batch_count);
     }
+    if (replay_) {
+      history_.last_slot = replay_->get_state().get_last_slot();
+      history_.last_timestamp = replay_->get_state().get_timestamp();
+    }
     return history_;
   }
 

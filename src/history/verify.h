@@ -15,6 +15,9 @@ struct VerifiedHistory {
   crypto::Digest history_digest{};
   // The history digest before each lost range, by batch count. No checkpoint certifies these.
   std::map<uint64_t, crypto::Digest> range_digests;
+  // Of the log after `batch_count` batches.
+  uint64_t last_slot = 0;
+  WallTime last_timestamp;
 };
 
 // Indexed by node identifier. Damage, or a digest that differs, is kCorrupt. It waits for a running

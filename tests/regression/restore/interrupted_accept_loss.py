@@ -53,6 +53,6 @@ for attempt in range(8):
             slot_counts == [last_slot] * 5 and "from slot 1 " in backup_output,
             f"expected all {last_slot} slots from each of 5 subscribers and in a backup; got "
             f"{slot_counts} slots, and a backup "
-            f"{backup_output.partition('history ')[2].partition(' through')[0]}",
+            f"{backup_output.partition('history ')[2].partition(' to ')[0]}",
         )
 fail_setup("accept-loss was never killed during its Enter step")
