@@ -255,7 +255,7 @@ TimePoint ClientCore::poll() {
   return poll_all_parts(now);
 }
 
-std::optional<TimePoint> ClientCore::poll_orders(Session& session) {
+[[gnu::always_inline]] inline std::optional<TimePoint> ClientCore::poll_orders(Session& session) {
   const TimePoint selector_time = selector_.poll(session.get_oldest_request_time());
   if (selector_.has_route_change()) {
     return std::nullopt;

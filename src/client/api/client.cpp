@@ -74,8 +74,11 @@ class Client::Impl final : public client::Attachment {
 
   // It reads no member.
   [[gnu::always_inline]] void prefetch_state() const {
-    prefetch_bytes(this, sizeof(Attachment) - sizeof(net::TlsHost));
-    prefetch_bytes(&on_outcome_, 2 * sizeof(on_outcome_));
+    // Either host is the last member of its owner, and get_time reads only this much of it.
+    constexpr size_t kHostHeadBytes = 24;
+    prefetch_bytes(this, sizeof(Attachment) - sizeof(net::TlsHost) + kHostHeadBytes);
+    prefetch_bytes(&on_outcome_, sizeof(on_outcome_) + sizeof(client::ScheduledClient) -
+                                     sizeof(client::SharedLinkHost) + kHostHeadBytes);
     // The optional's flag follows its value.
     __builtin_prefetch(reinterpret_cast<const char*>(&shared_links_ + 1) - 1);
     core_.prefetch_submission_state();

@@ -98,12 +98,7 @@ void MultiplexedConnection::on_frame(wire::LinkId /*link*/, ByteView frame) {
 }
 
 void MultiplexedConnection::handle_message(const session::ChannelFrame& message) {
-  const auto channel = channels_.find(message.channel.value);
-  if (channel == channels_.end() || !channel->second.is_open) {
-    return;
-  }
-  prefetch_bytes(channel->second.owner, ChannelOwner::kPrefetchBytes);
-  channel->second.core->prefetch_state();
+  channels_.prefetch(message.channel.value);
   buffered_frames_.push_back({message.channel, message.frame.size()});
   buffered_bytes_.insert(buffered_bytes_.end(), message.frame.begin(), message.frame.end());
   if (buffered_frames_.size() == kMaxBufferedFrameCount) {
@@ -113,21 +108,38 @@ void MultiplexedConnection::handle_message(const session::ChannelFrame& message)
   }
 }
 
+const MultiplexedConnection::Channel* MultiplexedConnection::find_open_channel(ChannelId id) const {
+  const auto found = channels_.find(id.value);
+  return found != channels_.end() && found->second.is_open ? &found->second : nullptr;
+}
+
 void MultiplexedConnection::deliver_frames() {
   if (buffered_frames_.empty()) {
     return;
   }
   attestation_.delivery_time = host_.host->get_uptime();
-  for (const BufferedFrame& frame : buffered_frames_) {
-    if (const auto channel = channels_.find(frame.channel.value); channel != channels_.end()) {
-      channel->second.core->prefetch_buffers();
+  // Each loop's cache misses are independent of each other, so they overlap.
+  std::array<const Channel*, kMaxBufferedFrameCount> storage{};
+  const std::span channels = std::span(storage).first(buffered_frames_.size());
+  std::ranges::transform(buffered_frames_, channels.begin(), [this](const BufferedFrame& frame) {
+    return find_open_channel(frame.channel);
+  });
+  for (const Channel* channel : channels) {
+    if (channel != nullptr) {
+      prefetch_bytes(channel->owner, ChannelOwner::kPrefetchBytes);
+      channel->core->prefetch_state();
+    }
+  }
+  for (const Channel* channel : channels) {
+    if (channel != nullptr) {
+      channel->core->prefetch_buffers();
     }
   }
   ByteView remaining_bytes = buffered_bytes_;
   for (const auto& [id, size] : buffered_frames_) {
     // A callback can remove any channel.
-    if (const auto channel = channels_.find(id.value); channel != channels_.end()) {
-      channel->second.owner->on_channel_frame(id, remaining_bytes.first(size));
+    if (const Channel* channel = find_open_channel(id)) {
+      channel->owner->on_channel_frame(id, remaining_bytes.first(size));
     }
     remaining_bytes = remaining_bytes.subspan(size);
   }

@@ -108,6 +108,7 @@ class MultiplexedConnection final : public wire::Endpoint {
     size_t size = 0;
   };
 
+  [[nodiscard]] const Channel* find_open_channel(session::ChannelId id) const;
   void handle_message(const session::ChannelFrame& message);
   void handle_message(const session::CarrierChallenge& message);
   void handle_message(const session::ChannelAccept& message);
