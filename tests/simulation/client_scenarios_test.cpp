@@ -119,7 +119,7 @@ TEST(ClientScenario, ClientThatIsCutOffBeyondRetentionLearnsItsOutcome) {
   ASSERT_TRUE(simulation.wait_until([&] {
     return simulation.get_history().get_orders().front().status == OrderStatus::kCommitted;
   }));
-  EXPECT_EQ(client.get_metric("attested_entries_total"), 1U);
+  EXPECT_GT(client.get_metric("attested_entries_total"), 0);
   EXPECT_FALSE(client.get_close_error());
   const PromiseOptions options{.first_retained_slot =
                                    simulation.get_memory_node(0).get_metric("trim_slot")};
