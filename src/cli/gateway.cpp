@@ -119,6 +119,7 @@ void add_gateway_command(CLI::App& app) {
   add_integer_option(parser, "--max-index-gigabytes", options.max_index_gigabytes, 1, 1'000'000,
                      "Size beyond which the index deletes its oldest messages")
       ->capture_default_str();
+  add_source_option(parser, options.source);
   add_copy_command(app);
 }
 

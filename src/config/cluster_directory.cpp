@@ -49,6 +49,15 @@ Result<> save_config(const std::filesystem::path& directory, const ClusterConfig
   return write_file(get_config_path(directory), format_config(config), FileAccess::kPublic);
 }
 
+Result<> require_mirrors(const ClusterConfig& config) {
+  if (config.mirrors.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cluster.toml lists no mirror; add one with `fenceline admin add-mirror`, or "
+                      "copy the operator's cluster.toml");
+  }
+  return {};
+}
+
 Result<crypto::PrivateKey> load_key(const std::filesystem::path& directory, Principal principal) {
   const std::filesystem::path path = get_key_path(directory, principal);
   Result<std::string> text = read_file(path, FileAccess::kOwnerOnly);

@@ -34,6 +34,9 @@ namespace fenceline::config {
 [[nodiscard]] Result<> save_config(const std::filesystem::path& directory,
                                    const ClusterConfig& config);
 
+// Fails if the cluster file lists no mirror.
+[[nodiscard]] Result<> require_mirrors(const ClusterConfig& config);
+
 // Refuses a key file that other users can access.
 [[nodiscard]] Result<crypto::PrivateKey> load_key(const std::filesystem::path& directory,
                                                   Principal principal);

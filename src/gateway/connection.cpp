@@ -40,6 +40,7 @@ Connection::Connection(WorkerContext& worker, AuthenticatedSocket socket,
                      socket.login.drop_copy.value_or(worker.service.message_rule)),
       context_{worker.poller,
                worker.service.cluster,
+               worker.service.source,
                worker.service.indexes != nullptr ? &worker.service.indexes->get_index(socket.login)
                                                  : nullptr,
                *worker.service.feed,

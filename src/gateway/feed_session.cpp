@@ -42,7 +42,8 @@ void FeedSession::connect_subscriber() {
       {.from_slot = next_slot_,
        .on_order = [this](const DeliveredOrder& order) { add_order(order); },
        .on_error = [this](const Error& error) { handle_subscriber_error(error); },
-       .generation = generation_});
+       .generation = generation_,
+       .source = context_.source});
   if (!subscriber) {
     return set_error(subscriber.error());
   }

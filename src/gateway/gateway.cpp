@@ -44,6 +44,9 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kMinDescriptorCount));
   const Result<config::ClusterConfig> config = config::load_config(options.directory);
   FENCELINE_RETURN_IF_ERROR(config);
+  if (options.source == SubscriberSource::kMirrors) {
+    FENCELINE_RETURN_IF_ERROR(config::require_mirrors(*config));
+  }
   const Result<Cluster> cluster = Cluster::load(options.directory, options.index_directory);
   FENCELINE_RETURN_IF_ERROR(cluster);
   const Result<Logins> logins = load_logins(options.directory);
@@ -51,9 +54,9 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   Result<Poller> poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(poller);
 
-  std::unique_ptr<Gateway> gateway(
-      new Gateway(options, {*cluster, config->id, logins->message_rule, std::move(write_log)},
-                  *logins, std::move(*poller)));
+  std::unique_ptr<Gateway> gateway(new Gateway(
+      options, {*cluster, options.source, config->id, logins->message_rule, std::move(write_log)},
+      *logins, std::move(*poller)));
   gateway->authenticator_.set_tls_context(*tls_context);
   FENCELINE_RETURN_IF_ERROR(
       gateway->authenticator_.open_port(PortKind::kOrder, {*listen_host, options.order_port}));
@@ -112,7 +115,7 @@ Result<> Gateway::start_indexes(const GatewayOptions& options) {
           ? directory_ / "data" / fmt::format("gateway-{}", options.order_port)
           : options.index_directory;
   Result<std::unique_ptr<IndexSet>> indexes =
-      IndexSet::create({service_.cluster, service_.cluster_id, index_directory,
+      IndexSet::create({service_.cluster, service_.source, service_.cluster_id, index_directory,
                         options.max_index_gigabytes * uint64_t{1'000'000'000}, service_.write_log},
                        rule);
   FENCELINE_RETURN_IF_ERROR(indexes);
@@ -136,7 +139,7 @@ Result<> Gateway::add_drop_copies(const Logins& logins) {
 Result<> Gateway::start_feed() {
   Result<Poller> poller = Poller::create();
   FENCELINE_RETURN_IF_ERROR(poller);
-  feed_ = std::make_unique<SharedFeed>(service_.cluster, std::move(*poller));
+  feed_ = std::make_unique<SharedFeed>(service_.cluster, service_.source, std::move(*poller));
   service_.feed = feed_.get();
   return {};
 }

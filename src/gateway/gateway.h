@@ -34,6 +34,8 @@ struct GatewayOptions {
   uint32_t thread_count = 0;
   // Empty selects `directory`/data/gateway-<order_port>.
   std::filesystem::path index_directory;
+  // Of the indexes and the feed.
+  SubscriberSource source = SubscriberSource::kMemoryNodes;
   uint32_t max_index_gigabytes = 100;
 };
 

@@ -90,9 +90,9 @@ Result<std::unique_ptr<StreamIndex>> IndexSet::create_index(const MessageRule& r
   const std::string file_name =
       fmt::format("{}-{}-{}.sqlite", rule.is_drop_copy() ? "drop-copy" : "index",
                   kIndexFormatVersion, format_name(rule));
-  return StreamIndex::create(options_.cluster,
-                             {options_.directory / file_name, options_.max_bytes, rule},
-                             std::move(write_log));
+  return StreamIndex::create(
+      options_.cluster, {options_.directory / file_name, options_.max_bytes, rule, options_.source},
+      std::move(write_log));
 }
 
 }  // namespace fenceline::gateway

@@ -19,6 +19,7 @@ namespace fenceline::gateway {
 
 struct IndexSetOptions {
   Cluster cluster;
+  SubscriberSource source;
   config::ClusterId cluster_id;
   std::filesystem::path directory;
   // Of each index.

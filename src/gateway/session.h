@@ -21,6 +21,7 @@ class StreamIndex;
 struct SessionContext {
   Poller& poller;
   const Cluster& cluster;
+  SubscriberSource source;
   // Null in a gateway without the stream key.
   StreamIndex* index;
   SharedFeed& feed;

@@ -30,8 +30,8 @@ size_t append_slot(std::vector<Chunk>& chunks, const DeliveredOrder& order) {
   return chunk.packets.size() - previous_size;
 }
 
-SharedFeed::SharedFeed(Cluster cluster, Poller poller)
-    : cluster_(std::move(cluster)), thread_(std::move(poller)) {
+SharedFeed::SharedFeed(Cluster cluster, SubscriberSource source, Poller poller)
+    : cluster_(std::move(cluster)), source_(source), thread_(std::move(poller)) {
   thread_.start("feed-log", [this] { finish_round(); });
 }
 
@@ -89,7 +89,8 @@ void SharedFeed::connect_end_subscriber() {
       Subscriber::connect(thread_.get_poller(), cluster_,
                           {.from_slot = UINT64_MAX,
                            .on_error = [this](const Error& error) { fail_openings(error); },
-                           .generation = kCurrentGeneration});
+                           .generation = kCurrentGeneration,
+                           .source = source_});
   if (!subscriber) {
     return fail_openings(subscriber.error());
   }
@@ -144,7 +145,8 @@ void SharedFeed::open_stream(uint64_t from_slot, uint64_t generation) {
        .on_order =
            [this](const DeliveredOrder& order) { buffered_bytes_ += append_slot(chunks_, order); },
        .on_error = [this](const Error& /*error*/) { close_stream(); },
-       .generation = generation});
+       .generation = generation,
+       .source = source_});
   if (subscriber) {
     subscriber_ = std::make_unique<Subscriber>(std::move(*subscriber));
     request_end(*subscriber_);

@@ -127,7 +127,8 @@ SubscriberOptions StreamIndex::make_subscriber_options(const IndexUpdate& summar
       .from_slot = state.next_slot,
       .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
       .on_error = [this](const Error& error) { handle_stream_error(error); },
-      .generation = summary.is_restarted ? kCurrentGeneration : state.generation};
+      .generation = summary.is_restarted ? kCurrentGeneration : state.generation,
+      .source = options_.source};
   if (options_.rule.is_drop_copy()) {
     options.on_session_event = [this](const SessionEvent& event) {
       follow_generation();

@@ -22,6 +22,7 @@ struct IndexOptions {
   std::filesystem::path path;
   uint64_t max_bytes = 0;
   MessageRule rule;
+  SubscriberSource source = SubscriberSource::kMemoryNodes;
 };
 
 class StreamIndex {

@@ -43,9 +43,10 @@ Result<> MirrorFollowers::connect_subscribers(const FollowerOptions& options) {
     FollowerOptions own_options = options;
     own_options.stream_index += index;
     own_options.mirror_id = mirrors[index % mirrors.size()].index;
+    own_options.timed_slot_stride = slot_stride_;
     own_options.on_batch = [this, index, on_batch = options.on_batch](StreamBatch batch) {
       for (const DeliveryRecord& delivery : batch.deliveries) {
-        if (delivery.slot % slot_stride_ == 0) {
+        if (delivery.time != TimePoint()) {
           deliveries_[index].push_back({delivery.slot, delivery.time});
         }
       }

@@ -53,7 +53,12 @@ void StreamFollower::follow_stream(const std::stop_token& stop) {
 }
 
 void StreamFollower::record_delivery(const DeliveredOrder& order) {
-  const TimePoint now = std::chrono::steady_clock::now();
+  TimePoint now;
+  if (order.slot >= next_timed_slot_) {
+    now = std::chrono::steady_clock::now();
+    next_timed_slot_ =
+        order.slot - order.slot % options_.timed_slot_stride + options_.timed_slot_stride;
+  }
   const std::string_view expected_payload =
       order.is_void ? "" : payloads_.generate_payload(order.client_id, order.order_number);
   deliveries_.push_back({.client = order.client_id,

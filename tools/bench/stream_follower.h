@@ -19,6 +19,8 @@ struct FollowerOptions {
   Duration busy_poll{};
   // If set, the subscriber follows the mirrors, starting with this one.
   std::optional<uint32_t> mirror_id;
+  // Only the multiples of this get a DeliveryRecord::time.
+  uint64_t timed_slot_stride = 1;
   std::function<void(StreamBatch)> on_batch;
 };
 
@@ -51,9 +53,10 @@ class StreamFollower {
 
   FollowerOptions options_;
   TimePoint start_time_ = std::chrono::steady_clock::now();
-  // The thread owns the next five while it runs.
+  // The thread owns the next six while it runs.
   PayloadGenerator payloads_;
   std::vector<DeliveryRecord> deliveries_;
+  uint64_t next_timed_slot_ = 0;
   Poller poller_;
   std::optional<Subscriber> subscriber_;
   Result<CatchUp> result_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "config/cluster_directory.h"
 #include "config/lost_history.h"
 #include "learner/memory_source.h"
 #include "learner/mirror_source.h"
@@ -59,11 +60,7 @@ Result<> validate_source(const config::ClusterConfig& config, const SubscriberOp
                                                     "the memory nodes; select the mirrors")
                                        : Result<>();
   }
-  if (config.mirrors.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "cluster.toml lists no mirror; add one with `fenceline admin add-mirror`, or "
-                      "copy the operator's cluster.toml");
-  }
+  FENCELINE_RETURN_IF_ERROR(config::require_mirrors(config));
   return options.preferred_mirror_id
              ? config.validate_node({Role::kMirror, *options.preferred_mirror_id})
              : Result<>();
