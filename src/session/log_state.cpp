@@ -81,6 +81,9 @@ void LogState::enter_format(FormatLevel format) {
   if (format > version && version < wire::kBaseFormat) {
     clock.clocks.clear();
   }
+  if (version < wire::kBaseFormat && format >= wire::kBaseFormat) {
+    may_have_trailing_event = last_entry.number > 0;
+  }
   version = std::max(version, format);
   update_outcome_budget();
 }
@@ -128,6 +131,9 @@ void LogState::append_entry(const Entry& entry, uint64_t session, const crypto::
   if (entry.kind == EntryKind::kOrders) {
     client.series = {last_entry, {client.series.bound.max_value + entry.order_count, false}};
   }
+  if (is_opening || entry.order_count > 0) {
+    may_have_trailing_event = is_opening || version < wire::kBaseFormat;
+  }
   observer.on_entry(record);
 }
 
@@ -146,6 +152,7 @@ void LogState::close_session(ClientId client, CloseCause cause, StateObserver& o
   } else if (!handovers.take_deferred_close(client)) {
     return;
   }
+  may_have_trailing_event = true;
   observer.on_session_closed(client, state.last_entry.session, cause);
 }
 
@@ -157,6 +164,7 @@ void LogState::close_expired_sessions(StateObserver& observer) {
   for (const HandoverTable::Handover& handover :
        handovers.take_expired_handovers(clock.lease_time)) {
     if (handover.deferred_cause && handover.client.value < clients.size()) {
+      may_have_trailing_event = true;
       observer.on_session_closed(handover.client, clients[handover.client.value].last_entry.session,
                                  *handover.deferred_cause);
     }

@@ -38,10 +38,12 @@ struct LogState {
   // The signatures in all batches since format 7 started. It spaces the checkpoints.
   uint64_t signature_count = 0;
   HandoverTable handovers;
+  // Whether a session may have opened or closed since the last slot was assigned.
+  bool may_have_trailing_event = true;
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
                    last_change_signature, node_replacements, clients, leases, generation,
                    invalid_signature_term, since<7>(retired_keys), since<7>(signature_count),
-                   since<7>(handovers))
+                   since<7>(handovers), since<7>(may_have_trailing_event))
 
   // These two are not encoded. A state that no replica, backup or verification uses needs no
   // outcomes.

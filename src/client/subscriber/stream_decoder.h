@@ -41,6 +41,10 @@ class StreamDecoder final : private session::StateObserver {
 
   [[nodiscard]] uint64_t get_next_slot() const { return next_slot_; }
   [[nodiscard]] WallTime get_timestamp() const { return state_.get_timestamp(); }
+  // After restore_checkpoint: whether it can cover a session event that the stream includes.
+  [[nodiscard]] bool may_have_skipped_event() const {
+    return state_.get_last_slot() + 1 == next_slot_ && state_.may_have_trailing_event();
+  }
   [[nodiscard]] uint64_t get_last_applied_slot() const { return state_.get_last_slot(); }
   // The number of the batch of the last delivered session event, or 0.
   [[nodiscard]] uint64_t get_last_event_batch() const { return last_event_batch_; }

@@ -17,13 +17,6 @@ uint64_t get_checkpoint_distance(const SubscriberOptions& options) {
   return options.on_session_event && !options.can_omit_leading_session_events ? 2 : 1;
 }
 
-learner::LearnerOptions make_learner_options(const SubscriberOptions& options) {
-  return {.start_before_seek_key =
-              std::max<uint64_t>(options.from_slot, 1) - (get_checkpoint_distance(options) - 1),
-          .max_start_batch_count =
-              options.on_session_event ? options.delivered_batch_count : std::nullopt};
-}
-
 // For kUnknownGeneration, the shortest prefix that `current` shares with any earlier generation.
 config::SharedPrefix find_shared_prefix(const config::Generation& current, uint64_t generation) {
   if (generation != kUnknownGeneration) {
@@ -195,6 +188,11 @@ bool SubscriberCore::accept_generation(uint64_t generation) {
   return true;
 }
 
+void SubscriberCore::request_restart() {
+  stream_->needs_restart = true;
+  needs_poll_ = true;
+}
+
 void SubscriberCore::restart_stream() {
   options_.from_slot = get_next_slot();
   last_event_batch_ = std::max(last_event_batch_, stream_->decoder.get_last_event_batch());
@@ -215,17 +213,28 @@ uint64_t SubscriberCore::get_min_generation() const {
   return std::max(min_generation_, is_named ? position_generation : 0);
 }
 
+learner::LearnerOptions SubscriberCore::make_learner_options() const {
+  const uint64_t from_slot = std::max<uint64_t>(options_.from_slot, 1);
+  if (start_search_) {
+    return {.start_before_seek_key = from_slot,
+            .max_start_batch_count = start_search_->max_batch_count};
+  }
+  return {.start_before_seek_key = from_slot - (get_checkpoint_distance(options_) - 1),
+          .max_start_batch_count =
+              options_.on_session_event ? options_.delivered_batch_count : std::nullopt};
+}
+
 std::unique_ptr<learner::LogSource> SubscriberCore::create_source() {
   learner::LearnerListener& listener = *this;
   if (options_.source == SubscriberSource::kMirrors) {
     return std::make_unique<learner::MirrorSource>(
         host_, config_,
         learner::MirrorSourceOptions{order_mirrors(host_, config_, options_), get_min_generation()},
-        listener, make_learner_options(options_));
+        listener, make_learner_options());
   }
   auto source = std::make_unique<learner::MemorySource>(
       host_, latest_config_ != nullptr ? latest_config_->get_config() : config_, latest_config_,
-      listener, make_learner_options(options_));
+      listener, make_learner_options());
   if (options_.is_matching_engine) {
     source->find_memory_client()->get_remote().set_report_pace(memory::ReportPace::kImmediate);
   }
@@ -233,8 +242,8 @@ std::unique_ptr<learner::LogSource> SubscriberCore::create_source() {
 }
 
 void SubscriberCore::finish_catch_ups() {
-  while (!has_failed_ && !stream_->decoder.is_blocked() && !catch_ups_.empty() &&
-         stream_->source->has_passed_barrier(catch_ups_.front().barrier)) {
+  while (!has_failed_ && !stream_->needs_restart && !stream_->decoder.is_blocked() &&
+         !catch_ups_.empty() && stream_->source->has_passed_barrier(catch_ups_.front().barrier)) {
     const CatchUpCallback callback = std::move(catch_ups_.front().callback);
     catch_ups_.pop_front();
     callback(stream_->decoder.get_last_applied_slot());
@@ -246,6 +255,11 @@ void SubscriberCore::on_restore(uint64_t batch_count, ByteView state) {
   validate_position(batch_count);
   if (!result) {
     on_learner_error(result.error());
+  } else if (start_search_ && batch_count > 0 && stream_->decoder.may_have_skipped_event()) {
+    start_search_->max_batch_count = batch_count - 1;
+    request_restart();
+  } else {
+    start_search_.reset();
   }
   update_learner_pause();
 }
@@ -267,11 +281,15 @@ void SubscriberCore::on_learner_error(const Error& error) {
   if (error.code == ErrorCode::kOutOfRetention && !options_.on_session_event &&
       stream_->source->get_delivered_count() > restart_batch_count_) {
     restart_batch_count_ = stream_->source->get_delivered_count();
-    stream_->needs_restart = true;
-    needs_poll_ = true;
+    request_restart();
+  } else if (error.code == ErrorCode::kOutOfRetention && get_checkpoint_distance(options_) > 1 &&
+             !options_.delivered_batch_count && !start_search_ &&
+             stream_->source->get_delivered_count() == 0) {
+    start_search_ = {error};
+    request_restart();
   } else if (!std::exchange(has_failed_, true)) {
     is_out_of_retention_ = error.code == ErrorCode::kOutOfRetention;
-    unreported_error_ = error;
+    unreported_error_ = start_search_ && is_out_of_retention_ ? start_search_->error : error;
     update_learner_pause();
   }
 }
@@ -288,7 +306,7 @@ void SubscriberCore::validate_position(uint64_t batch_count) {
 }
 
 void SubscriberCore::update_learner_pause() {
-  const bool is_paused = has_failed_ || stream_->decoder.is_blocked();
+  const bool is_paused = has_failed_ || stream_->needs_restart || stream_->decoder.is_blocked();
   stream_->source->set_paused(is_paused);
   if (!is_paused && stream_->source->is_following() &&
       stream_->decoder.get_last_applied_slot() + 1 >= options_.from_slot) {

@@ -58,6 +58,15 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
     CatchUpCallback callback;
   };
 
+  // Retention has removed the batch of slot `from_slot` - 1. A later checkpoint at that slot serves
+  // too, unless a session event lies between them.
+  struct StartSearch {
+    // To report if there is none.
+    Error error;
+    // Excludes the checkpoints that follow an event.
+    std::optional<uint64_t> max_batch_count;
+  };
+
   // Everything that is learned from the history of one generation.
   struct Stream {
     explicit Stream(SubscriberCore& core);
@@ -71,8 +80,10 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   void follow_generation();
   // Fails the subscriber and returns false if `generation` precedes one that it knows.
   [[nodiscard]] bool accept_generation(uint64_t generation);
+  void request_restart();
   void restart_stream();
   [[nodiscard]] uint64_t get_min_generation() const;
+  [[nodiscard]] learner::LearnerOptions make_learner_options() const;
   [[nodiscard]] std::unique_ptr<learner::LogSource> create_source();
   void on_restore(uint64_t batch_count, ByteView state) override;
   void on_batch(const learner::DecidedBatch& batch) override;
@@ -94,6 +105,7 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
       latest_config_ != nullptr ? latest_config_->get_generation().load_number() : 0;
   // The latest generation that is known to contain every delivered slot.
   std::optional<uint64_t> generation_;
+  std::optional<StartSearch> start_search_;
   std::unique_ptr<Stream> stream_;
   // As StreamDecoder::get_last_event_batch, for the streams before the current one.
   uint64_t last_event_batch_ = 0;

@@ -1,20 +1,22 @@
 """RD6: `tail --events` and `iterate_events` must resume after their last slot in a quiet log.
 
-Retention removes slot 1 and the idle batches after it, but no later session event. With --control
-nothing is removed.
+Retention removes slot 1 and the idle batches after it, but no later session event. A session then
+opens and closes before the next checkpoint. With --control nothing is removed.
 """
+import json
+
 from cluster_harness import LIGHT, Cluster
 from fenceline import Client, DeliveredOrder, FencelineError, Subscriber
 from idle_retention import wait_for_checkpoint, wait_for_removal
-from verdict import IS_CONTROL, expect_failure, finish
-
-expect_failure()
+from verdict import IS_CONTROL, finish
 
 
-def read_slots(subscriber: Subscriber) -> list[int] | str:
+def read_events(subscriber: Subscriber) -> list[int | str] | str:
     try:
-        events = subscriber.iterate_events()
-        return [event.slot for event in events if isinstance(event, DeliveredOrder)]
+        return [
+            event.slot if isinstance(event, DeliveredOrder) else f"client {event.client_id}"
+            for event in subscriber.iterate_events()
+        ]
     except FencelineError as error:
         return str(error)
 
@@ -27,12 +29,17 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster
             wait_for_checkpoint(cluster)
         else:
             wait_for_removal(cluster)
+        with Client(cluster.dir, 2) as other_client:
+            other_client.wait_until_ready()
+            other_client.close_session()
+        wait_for_checkpoint(cluster)
         client.commit(b"second")
-    _, output, errors = cluster.run("tail", "--events", "--no-follow", "--from", 2)
-    slots = read_slots(Subscriber(cluster.dir, 2, should_follow=False, timeout=30))
+    _, output, errors = cluster.run("tail", "--events", "--json", "--no-follow", "--from", 2)
+    records = [json.loads(line) for line in output.splitlines()]
+    tail_events = [record.get("slot") or f"client {record['client']}" for record in records]
+    events = read_events(Subscriber(cluster.dir, 2, should_follow=False, timeout=30))
+    expected_events = ["client 2", "client 2", 2]
     finish(
-        "second" in output and slots == [2],
-        f"expected slot 2 twice; tail printed {output + errors!r}, and Python got {slots!r}",
-        is_within_ceiling=all("retention rule" in str(result) for result in (errors, slots))
-        and "second" in cluster.run("tail", "--no-follow", "--from", 2)[1],
+        tail_events == events == expected_events,
+        f"expected {expected_events}; tail printed {tail_events} {errors}; Python got {events!r}",
     )
