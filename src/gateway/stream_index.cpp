@@ -129,6 +129,8 @@ SubscriberOptions StreamIndex::make_subscriber_options(const IndexUpdate& summar
       .on_error = [this](const Error& error) { handle_stream_error(error); },
       .generation = summary.is_restarted ? kCurrentGeneration : state.generation,
       .source = options_.source};
+  // Members wait for the engine messages of this index.
+  options.is_matching_engine = !options_.rule.is_drop_copy() && !options_.rule.engine_ids.empty();
   if (options_.rule.is_drop_copy()) {
     options.on_session_event = [this](const SessionEvent& event) {
       follow_generation();
