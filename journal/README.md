@@ -336,6 +336,8 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [`restore/accept_loss_hides_read_error` failed once on a loaded machine](bug-read-error-test-races-with-its-set-up.md)
 - [A read revisited replicas that had failed it](bug-read-revisits-failed-replicas.md)
 - [Readers kept a trader from opening its session](bug-readers-block-trader-opening.md)
+- [Reads of old slots wait for sweeps of the history (open)](bug-old-slot-reads-wait.md)
+- [An opening waited 5.7 s behind three censoring leaders (open)](bug-three-censoring-leaders-delay-opening.md)
 - [Reads at peak wait for replays after a fault](bug-reads-fall-behind-the-cache.md)
 - [Four old reads delayed the read of a new order](bug-recent-read-waits-for-few-old-reads.md)
 - [The read of the newest slot waited for its client's old reads](bug-recent-read-waits-for-old-reads.md)

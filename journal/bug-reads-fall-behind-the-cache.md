@@ -15,7 +15,8 @@ at a time, for at most half of the time, and a read behind the sweep needs anoth
 
 ## Fix
 
-**Open, and not attempted.** To try: no pause between replays while lookups are over a second old, and no hold of recent reads behind the probe of a new ingress.
+**Open.** The cache now holds [10 s of the log](apply-path.md), which should cover these waits. That is unproven: on 16 free cores, the test's longest read
+took 1.5 s before and 1.6 s after, so it did not show the fault. To try: no pause between replays while lookups are over a second old, and no hold of recent reads behind the probe of a new ingress.
 
 ## Tests
 

@@ -4,6 +4,7 @@ set(default_processor_count 2)
 
 set(tests_with_4_processors
     admin/replacement_reports_false_outage
+    core/old_slot_reads_wait
     core/recent_read_waits_for_few_old_reads
     gateway/full_index_disk_ignores_lower_limit
     gateway/full_index_disk_keeps_reserve
@@ -41,6 +42,7 @@ set(serial_tests overload/reads_fall_behind_the_cache)
 set(load_tests
     ${tests_with_16_processors}
     core/outage_backlog_expires_leases
+    core/old_slot_reads_wait
     core/recent_read_waits_for_few_old_reads
     gateway/gateway_failover_rejects_logins
     network/replay_livelock_on_shared_link
@@ -59,6 +61,7 @@ set(long_tests
     core/long_outage_queues_stale_moves
     core/old_reads_expire_leases
     core/outage_backlog_expires_leases
+    core/old_slot_reads_wait
     core/recent_read_waits_for_few_old_reads
     core/resumption_slow_after_rolling_restart
     core/resumption_waits_for_replays
