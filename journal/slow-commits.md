@@ -42,6 +42,9 @@ client's threads and the sockets.
 On real processes, one follower named only two of three paused memory nodes. The third had stored the blocked write just before its signal arrived.
 The tracer now also names the nodes that lack any write of at least 5 ms ago.
 
+When the leader timeout of a dense stream fell to 20 ms, the followers replaced a paused leader before its heartbeat was 20 ms overdue, and logged nothing.
+A term change now counts the whole silence against the old leader.
+
 ## Limits
 
 - A follower cannot tell a silent leader from five silent memory nodes, and names the leader. The leader's own line names the nodes.

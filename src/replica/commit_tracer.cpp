@@ -39,6 +39,14 @@ void CommitTracer::on_proposal(TimePoint now) {
   }
 }
 
+void CommitTracer::on_term_change(TimePoint now) {
+  const Duration silence = now - (next_batch_time_ - heartbeat_interval_);
+  if (silence >= slow_commit_age_ && !slow_commits_.is_waiting()) {
+    slow_commits_.record_wait({WaitCause::kLeader, to_node_set(sampled_leader_)}, silence, silence,
+                              context_.state.get_last_slot());
+  }
+}
+
 void CommitTracer::on_own_entries(TimePoint now) {
   // The peers sent their MACs for an old bundle to this replica's previous process.
   if (log_.is_catching_up()) {
@@ -66,6 +74,7 @@ void CommitTracer::take_sample(TimePoint now) {
   if (std::exchange(wait_start_time_, start_time) != start_time) {
     wait_slot_ = context_.state.get_last_slot();
   }
+  sampled_leader_ = log_.get_leader();
   const TimePoint previous_time = std::exchange(sample_time_, now);
   if (start_time > now - slow_commit_age_) {
     slow_commits_.end_wait();

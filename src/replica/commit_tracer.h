@@ -29,6 +29,8 @@ class CommitTracer {
   }
   void on_proposal(TimePoint now);
   void on_batch(TimePoint now) { next_batch_time_ = now + heartbeat_interval_; }
+  // In a dense stream, a silent leader is replaced before its heartbeat counts as slow.
+  void on_term_change(TimePoint now);
   // The state's last entry is of an own bundle.
   void on_own_entries(TimePoint now);
   // `deadline` is what the core's poll returns.
@@ -96,6 +98,7 @@ class CommitTracer {
   // The start of the oldest wait, and the last slot in the first sample that saw it.
   TimePoint wait_start_time_;
   uint64_t wait_slot_ = 0;
+  ReplicaId sampled_leader_;
   SlowCommitLog slow_commits_;
 };
 

@@ -455,6 +455,7 @@ void ReplicaCore::on_term_change(uint64_t /*term*/) {
   lease_timer_.discard_excess_lead();
   clock_recovery_.on_term_change(context_.host.get_time());
   leader_monitor_.on_term_change();
+  commit_tracer_.on_term_change(context_.host.get_time());
   proposals_.on_term_change();
 }
 

@@ -17,7 +17,6 @@ class SlowCommitScenario : public testing::Test {
     simulation.start_load({.mean_interval = 2ms});
     simulation.run_for(2s);
     ASSERT_EQ(simulation.get_leader().get_index(), 0U);
-    initial_metrics = simulation.get_replica(0).get_metrics();
     ASSERT_EQ(sum_metric(simulation.get_replicas(), "slow_commits_total"), 0U);
   }
   void TearDown() override { EXPECT_THAT(check_promises(simulation), IsEmpty()); }
@@ -32,8 +31,7 @@ class SlowCommitScenario : public testing::Test {
   std::vector<std::string> list_labels(size_t replica, std::string_view name, uint64_t min_value) {
     std::vector<std::string> labels;
     for (const MetricSample& sample : simulation.get_replica(replica).get_metrics().samples) {
-      if (sample.name == name && sample.kind != MetricKind::kHistogramBucket &&
-          sample.value >= min_value + initial_metrics.get_value(name, sample.label.value)) {
+      if (sample.name == name && sample.value >= min_value) {
         labels.push_back(sample.label.value);
       }
     }
@@ -45,9 +43,18 @@ class SlowCommitScenario : public testing::Test {
   std::vector<std::string> list_awaited_nodes(size_t replica) {
     return list_labels(replica, "slow_commit_wait_microseconds_total", 10'000);
   }
-  // The peers whose delays have grown by a total of 1 s.
+  // The peers for which replica 0 has measured a delay above 200 ms.
   std::vector<std::string> list_delayed_peers() {
-    return list_labels(0, "peer_delay_microseconds", 1'000'000);
+    std::vector<std::string> peers;
+    std::map<std::string, uint64_t> buckets;
+    for (const MetricSample& sample : simulation.get_replica(0).get_metrics().samples) {
+      if (sample.kind == MetricKind::kHistogramBucket) {
+        buckets[sample.label.value] = sample.value;
+      } else if (sample.name == "peer_delay_microseconds" && buckets["+Inf"] > buckets["200000"]) {
+        peers.push_back(sample.label.value);
+      }
+    }
+    return peers;
   }
   uint64_t count_acknowledgments_above_100_ms() {
     const std::string name = "acknowledgment_latency_microseconds";
@@ -56,8 +63,6 @@ class SlowCommitScenario : public testing::Test {
   }
 
   Simulation simulation;
-  // Of replica 0.
-  Metrics initial_metrics;
 };
 
 TEST_F(SlowCommitScenario, EveryReplicaBlamesThreePausedMemoryNodes) {
