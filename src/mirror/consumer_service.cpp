@@ -11,6 +11,13 @@ using memory::ReadStatus;
 constexpr size_t kMaxCheckpointReads = 4;
 constexpr Duration kMeasurementInterval = std::chrono::milliseconds(100);
 
+// How often a consumer at the end of the log gets the new batches. A send takes the mirror about
+// 10 microseconds however small it is, so this keeps half of its thread free.
+Duration choose_send_interval(size_t consumer_count) {
+  return std::max<Duration>(std::chrono::milliseconds(1),
+                            consumer_count * std::chrono::microseconds(20));
+}
+
 ReadStatus get_read_status(const Error& error) {
   return error.code == ErrorCode::kOutOfRetention ? ReadStatus::kOutOfRetention
                                                   : ReadStatus::kUnavailable;
@@ -131,7 +138,7 @@ TimePoint ConsumerService::send_batches(wire::LinkId link, Consumer& consumer) {
                         std::bind_front(&ConsumerService::finish_batch_read, this, link, request));
   }
   if (consumer.stream && consumer.stream->request.first_batch == store_.get_batch_count()) {
-    consumer.stream->next_send_time = now + kSendInterval;
+    consumer.stream->next_send_time = now + choose_send_interval(consumers_.size());
   }
   return has_work() ? now : kNoDeadline;
 }

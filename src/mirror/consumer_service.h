@@ -28,9 +28,6 @@ class ConsumerService {
   static constexpr size_t kMaxBurstBytes = 256 * kKiB;
   static constexpr size_t kMaxTotalBacklogBytes = 64 * kMiB;
   static constexpr Duration kStallTimeout = std::chrono::seconds(2);
-  // A consumer at the end of the log gets the new batches this often. Each send costs both sides a
-  // system call and the consumer a wakeup, whatever its size.
-  static constexpr Duration kSendInterval = std::chrono::milliseconds(1);
 
   ConsumerService(wire::Host& host, MirrorStore& store, size_t max_total_backlog_bytes)
       : host_(host), store_(store), max_total_backlog_bytes_(max_total_backlog_bytes) {}

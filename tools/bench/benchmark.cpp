@@ -208,12 +208,18 @@ Result<BenchmarkResult> run_on_local_cluster(const Workload& workload,
                                              LocalGateway& gateway) {
   FENCELINE_RETURN_IF_ERROR(
       validate_faults(workload, cluster.get_config(), /*is_local=*/true, options.is_gateway));
+  const CorePartition core_partition(options.consumer_core_count);
+  for (const Principal mirror : cluster.get_config().list_mirrors()) {
+    FENCELINE_RETURN_IF_ERROR(
+        core_partition.start_consumers([&] { return cluster.start_node(mirror); }));
+  }
   FENCELINE_RETURN_IF_ERROR(cluster.start_all_nodes());
   if (options.retention_bytes > 0) {
     FENCELINE_RETURN_IF_ERROR(cluster.set_retention(options.retention_bytes));
   }
   LoadOptions load_options = options.load;
   load_options.cluster_directory = cluster.get_directory();
+  load_options.core_partition = &core_partition;
   load_options.has_retention = options.retention_bytes > 0;
   if (options.is_echo) {
     load_options.baseline_transport = create_echo_transport;

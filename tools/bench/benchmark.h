@@ -17,6 +17,8 @@ struct BenchmarkOptions {
   bool is_echo = false;
   // History that each memory node keeps; 0 is no limit.
   uint64_t retention_bytes = 0;
+  // Cores for the mirrors and their subscribers alone. With 0, all processes share all cores.
+  uint32_t consumer_core_count = 0;
   // If not empty, receives a copy of each node's log.
   std::filesystem::path log_directory;
   // Runs each client as a SoupBinTCP member: of `gateway_addresses` in a running cluster, and

@@ -142,11 +142,15 @@ Result<> LoadRun::connect_subscribers() {
     followers_.push_back(std::move(*follower));
   }
   // The two replays have the indexes in between.
-  return mirror_followers_.connect_subscribers(
-      {.cluster_directory = options_.cluster_directory,
-       .stream_index = workload_.subscriber_count + 2,
-       .from_slot = first_slot_,
-       .on_batch = [this](StreamBatch batch) { recorder_->add_batch(std::move(batch)); }});
+  const auto connect = [this] {
+    return mirror_followers_.connect_subscribers(
+        {.cluster_directory = options_.cluster_directory,
+         .stream_index = workload_.subscriber_count + 2,
+         .from_slot = first_slot_,
+         .on_batch = [this](StreamBatch batch) { recorder_->add_batch(std::move(batch)); }});
+  };
+  return options_.core_partition != nullptr ? options_.core_partition->start_consumers(connect)
+                                            : connect();
 }
 
 Result<std::unique_ptr<StreamFollower>> LoadRun::start_follower(uint32_t stream_index,

@@ -4,6 +4,7 @@
 // Thread: the owner's. The load runs on other threads.
 #pragma once
 
+#include "bench/core_partition.h"
 #include "bench/generator_thread.h"
 #include "bench/history_recorder.h"
 #include "bench/mirror_followers.h"
@@ -26,6 +27,8 @@ struct LoadOptions {
   size_t cores_per_thread = 4;
   // Of the generators and of a sole subscriber; see Poller::create.
   Duration busy_poll{};
+  // If set, the subscribers of the mirrors run on its consumers' cores.
+  const CorePartition* core_partition = nullptr;
 };
 
 struct LoadResult {

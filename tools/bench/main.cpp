@@ -33,6 +33,9 @@ void define_options(CLI::App& app, Arguments& arguments) {
   BenchmarkOptions& options = arguments.options;
   app.add_option("--workload", arguments.workload_path, "Workload file")->required();
   app.add_option("--json", arguments.report_path, "Output file for the full report");
+  app.add_option("--consumer-cores", options.consumer_core_count,
+                 "Cores for the mirrors and their subscribers alone")
+      ->check(CLI::Range(size_t{0}, net::get_usable_core_count() - 1));
   app.add_option("--threads", options.load.thread_count, "Generator threads [by rate and cores]");
   app.add_option("--replay-at-ms", arguments.replay_offset_ms,
                  "Start a subscriber that replays the history at this time");

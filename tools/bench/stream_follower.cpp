@@ -7,6 +7,8 @@ namespace fenceline::bench {
 namespace {
 
 constexpr Duration kMaxSleep = std::chrono::milliseconds(2);
+// Hundreds of them would otherwise wake for nothing.
+constexpr Duration kMaxMirrorSleep = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -47,7 +49,7 @@ void StreamFollower::follow_stream(const std::stop_token& stop) {
         end_stream(CatchUp{slot_count_, std::chrono::steady_clock::now() - start_time_});
       });
     }
-    poller_.poll(kMaxSleep);
+    poller_.poll(options_.mirror_id ? kMaxMirrorSleep : kMaxSleep);
   }
   subscriber_.reset();
 }
