@@ -130,6 +130,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is unhealthy. Its /health names the cause."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinegatewayunhealthy
+      - alert: FencelineDropCopyUnavailable
+        expr: fenceline_gateway_drop_copy_ready{job="fenceline-gateway"} == 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot serve the drop copy {{ $labels.feed }}."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinedropcopyunavailable
       # Wrong passwords have another result, so they cannot fire this rule.
       - alert: FencelineGatewayLoginsFailing
         expr: >

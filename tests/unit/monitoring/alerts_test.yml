@@ -110,6 +110,8 @@ tests:
       - { series: 'fenceline_gateway_healthy{cluster="live", job="fenceline-gateway"}', values: 0x5 }
       - { series: 'fenceline_gateway_healthy{cluster="live", job="fenceline-replica"}', values: 1x5 }
       - { series: 'fenceline_gateway_healthy{cluster="test", job="fenceline-gateway"}', values: 1x5 }
+      - { series: 'fenceline_gateway_drop_copy_ready{cluster="live", job="fenceline-gateway"}', values: 0x5 }
+      - { series: 'fenceline_gateway_drop_copy_ready{cluster="test", job="fenceline-gateway"}', values: 1x5 }
       - series: 'fenceline_gateway_logins_total{cluster="live", job="fenceline-gateway", result="failed"}'
         values: 0+1x5
       - series: 'fenceline_gateway_logins_total{cluster="test", job="fenceline-gateway", result="invalid"}'
@@ -120,6 +122,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="FencelineNoHealthyGateway", cluster="live"}', value: 1 }
           - { labels: '{alertname="FencelineGatewayUnhealthy", cluster="live"}', value: 1 }
+          - { labels: '{alertname="FencelineDropCopyUnavailable", cluster="live"}', value: 1 }
           - { labels: '{alertname="FencelineGatewayLoginsFailing", cluster="live"}', value: 1 }
           - { labels: '{alertname="FencelineNodeDown", cluster="test"}', value: 1 }
           - { labels: '{alertname="FencelineNoHealthyGateway", cluster="down"}', value: 1 }
