@@ -6,9 +6,12 @@ namespace fenceline::memory {
 namespace {
 
 constexpr size_t kMaxChunkRegisters = 2048;
+constexpr size_t kMaxPooledChunkBytes = kMaxRunBytes + kMaxRunBytes / 4;
 
-bool is_chunk_full(const LogChunk& chunk) {
-  return chunk.packed.size() >= kMaxRunBytes || chunk.entries.size() >= kMaxChunkRegisters;
+// Only a single register makes a chunk too large for the pool.
+bool is_chunk_full(const LogChunk& chunk, size_t value_bytes) {
+  return chunk.packed.size() >= kMaxRunBytes || chunk.entries.size() >= kMaxChunkRegisters ||
+         chunk.packed.size() + sizeof(uint32_t) + value_bytes > kMaxPooledChunkBytes;
 }
 
 uint64_t get_end_index(const LogChunk& chunk) { return chunk.first_index + chunk.entries.size(); }
@@ -33,7 +36,7 @@ LogChunk ChunkPool::acquire_chunk(uint64_t first_index) {
 
 void ChunkPool::release_chunk(LogChunk chunk) {
   // A pooled chunk keeps the memory of its largest use, so those of rare large batches are freed.
-  if (pooled_bytes_ >= max_bytes_ || chunk.packed.size() > kMaxRunBytes + kMaxRunBytes / 4) {
+  if (pooled_bytes_ >= max_bytes_ || chunk.packed.size() > kMaxPooledChunkBytes) {
     return;
   }
   pooled_bytes_ += std::max(chunk.packed.capacity(), kMaxRunBytes);
@@ -57,7 +60,7 @@ void LogRegion::append_register(ByteView value, wire::CausalPath path, storage::
   if (index == 0) {
     certificate_ = copy_bytes(value);
   }
-  if (chunks_.empty() || is_chunk_full(chunks_.back())) {
+  if (chunks_.empty() || is_chunk_full(chunks_.back(), value.size())) {
     chunks_.push_back(pool_->acquire_chunk(index));
   }
   end_.digest = crypto::extend_digest(end_.digest, value);
