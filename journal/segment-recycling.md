@@ -40,6 +40,21 @@ zeros, so its rules did not change, and neither did records or readers. A damage
 | after the rename | a file that the manifest does not list, which the next allocation replaces |
 | during a commit | written and stale sectors; the table is replaced only when the whole segment is durable |
 
+## Result
+
+`peak` on an idle machine, three alternating runs, steal at most 0.1% unless marked, in µs. The rule kept 128 MiB, and the phases are 6 to 8 s after a warm-up.
+
+| Version | p50 | p99 | p99.9 |
+|---|---|---|---|
+| `ebdfa8e4`, no retention | 1,351 (1.4% steal), 905, 884 | 6,684 (the same run), 1,736, 1,802 | 11,534 (the same run), 2,359, 2,441 |
+| `ebdfa8e4`, with retention | 880, 901, 860 | 24,641, 18,219, 27,394 | 42,991, 38,797, 41,156 |
+| `497c4c66`, no retention | 1,028, 1,011, 1,032 | 2,162, 2,146, 1,916 | 3,784, 3,391, 2,588 |
+| **`497c4c66`, with retention** | 757, 765, 856 | 1,425, 1,302, 1,499 | 2,113, 1,736, 2,015 |
+| the same with batches 200 µs apart | 856, 856, 839 | 1,384, 1,605, 1,499 | 1,892, 2,834, 2,506 |
+
+Retention is now faster than no retention, because a recycled segment needs no prewrites. `497c4c66` also has a change to polling and to the heap's
+prefaulting, which is the likely cause of its slower third row; the two were not measured apart.
+
 ## What the first design missed
 
 - A trailer's padding is zeros. In a new file it is valid whether or not it was written; in a recycled one, an unwritten padding sector
@@ -51,5 +66,5 @@ zeros, so its rules did not change, and neither did records or readers. A damage
 
 ## Removal
 
-What cannot be recycled is truncated by 512 KiB at a time, with a pause of ten times each step. A fixed rate would be too slow where freeing
-is cheap, and too fast on a busy device. Each new file frees as many queued bytes without pauses, so the queue cannot grow with the log.
+What cannot be recycled is truncated by 256 KiB at a time, with a pause of twenty times each step that overlapped a commit. The first setting, 512 KiB
+and ten times, raised p99 from 1.5 to 3.3 ms in the one quiet run. A fixed rate would be too slow where freeing is cheap, and too fast on a busy device. Each new file frees as many queued bytes without pauses, so the queue cannot grow with the log.

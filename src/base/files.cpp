@@ -67,12 +67,21 @@ Result<> write_file(const std::filesystem::path& path, std::string_view contents
   if (!file.is_open() || !parent.is_open()) {
     return report_failure();
   }
+  // Writing a large file back at once would stall a memory node on the same disk for milliseconds.
+  constexpr size_t kMaxWriteBytes = size_t{128} << 10;
   while (!contents.empty()) {
-    const ssize_t size = ::write(file.get(), contents.data(), contents.size());
+    const ssize_t size =
+        ::write(file.get(), contents.data(), std::min(contents.size(), kMaxWriteBytes));
     if (size < 0) {
       return report_failure();
     }
     contents.remove_prefix(size);
+    // It reports an I/O error in place of the later fsync.
+    if (!contents.empty() &&
+        ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0 &&
+        errno != ENOSYS) {
+      return report_failure();
+    }
   }
   if (::fchmod(file.get(), access == FileAccess::kOwnerOnly ? 0600 : 0644) != 0 ||
       ::fsync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0 ||

@@ -221,7 +221,10 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
   }
   if (sender.role == Role::kOperator) {
     holds_.record_request(link, *request);
-    reads_.pace_link(link);
+    // Without a hold, the reader must outrun retention.
+    if (holds_any<HistoryRequest>(*request)) {
+      reads_.set_link_paced(link, holds_.has_spare_space());
+    }
   }
   const ReplicaId replica{sender.index};
   bool is_valid = true;

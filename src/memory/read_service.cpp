@@ -154,6 +154,14 @@ void ReadService::remove_link(wire::LinkId link) {
   pacers_.erase(link);
 }
 
+void ReadService::set_link_paced(wire::LinkId link, bool is_paced) {
+  if (is_paced) {
+    pacers_.try_emplace(link);
+  } else {
+    pacers_.erase(link);
+  }
+}
+
 ReadPacer* ReadService::find_pacer(wire::LinkId link) {
   const auto pacer = pacers_.find(link);
   return pacer == pacers_.end() ? nullptr : &pacer->second;

@@ -30,8 +30,8 @@ class ReadService {
   void handle_request(wire::LinkId link, const ReadRequest& request);
   void handle_request(wire::LinkId link, const CheckpointRequest& request);
   void handle_request(wire::LinkId link, const HistoryRequest& request);
-  // From now on, the link's reads of history yield to commits.
-  void pace_link(wire::LinkId link) { pacers_.try_emplace(link); }
+  // While `is_paced`, the link's reads of history yield to commits.
+  void set_link_paced(wire::LinkId link, bool is_paced);
   void remove_link(wire::LinkId link);
 
   // Returns the time at which a paced read is due.

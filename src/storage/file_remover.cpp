@@ -19,11 +19,12 @@ void FileRemover::expedite_bytes(uint64_t size) {
   expedited_bytes_ = std::min(expedited_bytes_ + size, queued_bytes_);
 }
 
-TimePoint FileRemover::poll(TimePoint now, bool is_disk_full) {
+TimePoint FileRemover::poll(TimePoint now, Position append_position, bool is_disk_full) {
   if (is_step_in_flight_) {
     return kNoDeadline;
   }
-  if (const std::optional<TimePoint> start_time = std::exchange(step_start_time_, std::nullopt)) {
+  if (const std::optional<TimePoint> start_time = std::exchange(step_start_time_, std::nullopt);
+      start_time && append_position > step_start_position_) {
     next_step_time_ = now + std::min(kPauseFactor * (now - *start_time), kMaxPause);
   }
   if (files_.empty()) {
@@ -33,6 +34,7 @@ TimePoint FileRemover::poll(TimePoint now, bool is_disk_full) {
     return next_step_time_;
   }
   step_start_time_ = now;
+  step_start_position_ = append_position;
   submit_step(is_disk_full ? files_.front().size : std::min(files_.front().size, kStepBytes));
   return kNoDeadline;
 }

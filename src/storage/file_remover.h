@@ -10,14 +10,15 @@
 
 #include "base/time.h"
 #include "storage/disk.h"
+#include "storage/record.h"
 
 namespace fenceline::storage {
 
 class FileRemover {
  public:
-  static constexpr uint64_t kStepBytes = 512 * kKiB;
-  // The pause after a step, as a multiple of its duration.
-  static constexpr int kPauseFactor = 10;
+  static constexpr uint64_t kStepBytes = 256 * kKiB;
+  // The pause after a step during which the log grew, as a multiple of its duration.
+  static constexpr int kPauseFactor = 20;
 
   explicit FileRemover(Disk& disk) : disk_(disk) {}
 
@@ -26,7 +27,7 @@ class FileRemover {
   // Frees `size` more of the queued bytes without pauses, so that removal keeps up with allocation.
   void expedite_bytes(uint64_t size);
   // While `is_disk_full`, it removes whole files without pauses.
-  TimePoint poll(TimePoint now, bool is_disk_full);
+  TimePoint poll(TimePoint now, Position append_position, bool is_disk_full);
 
   [[nodiscard]] uint64_t get_queued_bytes() const { return queued_bytes_; }
 
@@ -45,6 +46,7 @@ class FileRemover {
   bool is_step_in_flight_ = false;
   // Of the latest step, until a poll has observed its completion.
   std::optional<TimePoint> step_start_time_;
+  Position step_start_position_ = 0;
   TimePoint next_step_time_;
 };
 

@@ -117,7 +117,7 @@ class SegmentStore final : public Store {
     probe_.poll(now);
     return std::min({writer_deadline, allocator_deadline, manifest_deadline,
                      reader_.poll_probe(now), copy_files_.poll(now),
-                     remover_.poll(now, is_disk_full)});
+                     remover_.poll(now, get_append_position(), is_disk_full)});
   }
 
   std::optional<Position> append(std::initializer_list<ByteView> parts,

@@ -1,6 +1,6 @@
 // Paces the disk reads of a history command, so that they delay commits little. While the log
-// grows, the reads take at most twice its bytes, which still outruns retention, and are small if
-// that makes them wait. Reads between the commits of an idle log are not paced
+// grows, the reads take at most as many bytes, so a retention hold advances with it, and are small
+// if they have to wait. Reads between the commits of an idle log are not paced
 // (journal/disk-writes.md).
 //
 // Thread: the memory node's.
@@ -18,7 +18,7 @@ class ReadPacer {
   // Each function takes the store's append position.
   void record_start(storage::Position position) { start_position_ = position; }
   void record_completion(TimePoint now, storage::Position position, size_t read_bytes) {
-    resume_position_ = position == start_position_ ? position : start_position_ + read_bytes / 2;
+    resume_position_ = position == start_position_ ? position : start_position_ + read_bytes;
     resume_time_ = now + kMaxPause;
     max_read_bytes_ = position < resume_position_ ? kSmallReadBytes : kMaxRunBytes;
   }

@@ -23,14 +23,14 @@ class RetentionHolds {
   void remove_link(wire::LinkId link) { holds_.erase(link); }
   // Passes the lowest held batch to the history index.
   void apply_holds();
+  // Otherwise no hold has an effect.
+  [[nodiscard]] bool has_spare_space() const;
 
  private:
   struct Hold {
     uint64_t first_batch = 0;
     TimePoint request_time;
   };
-
-  [[nodiscard]] bool has_spare_space() const;
 
   NodeContext& context_;
   std::map<wire::LinkId, Hold> holds_;

@@ -231,7 +231,8 @@ class FileRemoverTest : public testing::Test {
 
   Duration measure_removal(bool is_disk_full) {
     while (!disk.get_files().empty()) {
-      const TimePoint deadline = remover.poll(now, is_disk_full);
+      const TimePoint deadline =
+          remover.poll(now, append_position += log_growth_bytes, is_disk_full);
       now = std::min(deadline, disk.get_next_completion_time());
       disk.run_callbacks();
       EXPECT_EQ(remover.get_queued_bytes(), disk.get_used_bytes());
@@ -242,10 +243,17 @@ class FileRemoverTest : public testing::Test {
   TimePoint now;
   simulation::SimulatedDisk disk{1, [this] { return now; }};
   FileRemover remover{disk};
+  Position append_position = 0;
+  uint64_t log_growth_bytes = 1;
 };
 
 TEST_F(FileRemoverTest, PausesAfterEachStep) {
   EXPECT_EQ(measure_removal(false), (10 + 9 * FileRemover::kPauseFactor) * kStepDuration);
+}
+
+TEST_F(FileRemoverTest, DoesNotPauseBesideAnIdleLog) {
+  log_growth_bytes = 0;
+  EXPECT_EQ(measure_removal(false), 10 * kStepDuration);
 }
 
 TEST_F(FileRemoverTest, FreesExpeditedBytesWithoutPauses) {
