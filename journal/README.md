@@ -34,6 +34,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [The drop copy](gateway-drop-copy.md)
 - [Feed logins behind the shared buffer](gateway-feed-history.md)
 - [Serving messages after retention has run](gateway-index-copy.md)
+- [The gateway's latency at peak](gateway-latency.md)
 - [Which login owns an account](gateway-logins.md)
 - [A bound on concurrent password guesses](gateway-password-guesses.md)
 - [TLS at the gateway](gateway-tls.md)

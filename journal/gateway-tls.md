@@ -8,8 +8,19 @@ Passwords and orders crossed the network in plaintext, or through a proxy that h
 | OpenSSL on the socket | Two reads for each record, or read-ahead that epoll cannot see. It also loses the receive timestamp |
 | OpenSSL between two memory buffers | Chosen. A round still makes one read and one send, and the socket's limits and close are the same code for both |
 
-None was timed. The handshake happens inside the first reads, on the main thread, which already kept unauthenticated peers from the workers.
+Only the chosen one was built. The handshake happens inside the first reads, on the main thread, which already kept unauthenticated peers from the workers.
 Renegotiation is off because it would run on a worker.
+
+One Python member with one order in flight, memory durability and an RSA-2048 certificate; three alternating runs of 1.5 s on a quiet shared machine, in µs.
+The figures include Python's own TLS.
+
+| | p50 | p99 |
+|---|---|---|
+| Plaintext | 156, 158, 160 | 452, 482, 448 |
+| TLS | 183, 177, 198 | 639, 592, 645 |
+| TLS, beside four processes that made 230 handshakes a second in all | 188, 192, 196 | 636, 648, 711 |
+
+TLS at peak was not measured, because the benchmark's members speak only plaintext.
 
 ## Early orders
 
