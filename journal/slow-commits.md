@@ -45,6 +45,10 @@ The tracer now also names the nodes that lack any write of at least 5 ms ago.
 When the leader timeout of a dense stream fell to 20 ms, the followers replaced a paused leader before its heartbeat was 20 ms overdue, and logged nothing.
 A term change now counts the whole silence against the old leader.
 
+In one of about 25 runs on real processes, the followers then blamed a paused leader for no time at all. I had no log of that run. One cause reproduces in
+the simulator: a leader that stops between the sends of one write leaves the other nodes behind, and they got the blame. Followers time out only while
+a memory majority answers them, so a term change during that wait now moves it to the leader.
+
 ## Limits
 
 - A follower cannot tell a silent leader from five silent memory nodes, and names the leader. The leader's own line names the nodes.

@@ -40,10 +40,15 @@ void CommitTracer::on_proposal(TimePoint now) {
 }
 
 void CommitTracer::on_term_change(TimePoint now) {
+  const WaitTarget leader{WaitCause::kLeader, to_node_set(sampled_leader_)};
   const Duration silence = now - (next_batch_time_ - heartbeat_interval_);
-  if (silence >= slow_commit_age_ && !slow_commits_.is_waiting()) {
-    slow_commits_.record_wait({WaitCause::kLeader, to_node_set(sampled_leader_)}, silence, silence,
-                              context_.state.get_last_slot());
+  if (!slow_commits_.is_waiting() && silence >= slow_commit_age_) {
+    // In a dense stream, a silent leader is replaced before its heartbeat counts as slow.
+    slow_commits_.record_wait(leader, silence, silence, context_.state.get_last_slot());
+  } else if (write_goal_.position != LogPosition() && sampled_leader_ != context_.self) {
+    // Followers time out only while a memory majority answers, so that majority never got the
+    // write.
+    slow_commits_.reassign_waits(WaitCause::kMemoryNodes, leader);
   }
 }
 

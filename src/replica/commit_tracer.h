@@ -29,7 +29,6 @@ class CommitTracer {
   }
   void on_proposal(TimePoint now);
   void on_batch(TimePoint now) { next_batch_time_ = now + heartbeat_interval_; }
-  // In a dense stream, a silent leader is replaced before its heartbeat counts as slow.
   void on_term_change(TimePoint now);
   // The state's last entry is of an own bundle.
   void on_own_entries(TimePoint now);

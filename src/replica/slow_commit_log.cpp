@@ -49,14 +49,19 @@ void SlowCommitLog::record_wait(const WaitTarget& target, Duration duration, Dur
   commit_.latency = std::max(commit_.latency, age);
   durations_[{target.cause, target.nodes.to_ullong()}] += duration;
   total_duration_ += duration;
-
-  std::vector<Duration>& waits =
-      get_role(target.cause) == Role::kReplica ? replica_waits_ : memory_node_waits_;
-  for (size_t index = 0; index < waits.size(); ++index) {
-    waits[index] += target.nodes[index] ? duration : Duration::zero();
-  }
   if (total_duration_ >= kMaxWaitDuration) {
     end_wait();
+  }
+}
+
+void SlowCommitLog::reassign_waits(WaitCause cause, const WaitTarget& target) {
+  Duration sum{};
+  std::erase_if(durations_, [&](const auto& part) {
+    sum += part.first.first == cause ? part.second : Duration::zero();
+    return part.first.first == cause;
+  });
+  if (sum > Duration::zero()) {
+    durations_[{target.cause, target.nodes.to_ullong()}] += sum;
   }
 }
 
@@ -66,7 +71,13 @@ void SlowCommitLog::end_wait() {
   }
   const auto [cause, nodes] =
       std::ranges::max_element(durations_, {}, [](const auto& part) { return part.second; })->first;
-  durations_.clear();
+  for (const auto& [key, duration] : std::exchange(durations_, {})) {
+    std::vector<Duration>& waits =
+        get_role(key.first) == Role::kReplica ? replica_waits_ : memory_node_waits_;
+    for (size_t index = 0; index < waits.size(); ++index) {
+      waits[index] += learner::NodeSet(key.second)[index] ? duration : Duration::zero();
+    }
+  }
   commit_.target = {cause, nodes};
   ++commit_counts_.at(static_cast<size_t>(cause));
   ++unreported_count_;

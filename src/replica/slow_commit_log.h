@@ -33,6 +33,8 @@ class SlowCommitLog {
   // The oldest commit is `age` old, and has waited for `target` during the last `duration`.
   // `last_slot` was the last applied slot when its wait began.
   void record_wait(const WaitTarget& target, Duration duration, Duration age, uint64_t last_slot);
+  // What the current commit has waited for `cause` counts for `target` instead.
+  void reassign_waits(WaitCause cause, const WaitTarget& target);
   [[nodiscard]] bool is_waiting() const { return !durations_.empty(); }
   // No commit is slow any more.
   void end_wait();

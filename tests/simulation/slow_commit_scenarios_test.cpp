@@ -109,6 +109,21 @@ TEST_F(SlowCommitScenario, AllBlameThePausedLeader) {
   }
 }
 
+TEST_F(SlowCommitScenario, FollowersBlameALeaderThatPausesBetweenTheSendsOfOneWrite) {
+  // Without a dense stream, the followers wait for the whole leader timeout.
+  simulation.stop_load();
+  simulation.run_for(200ms);
+  simulation.get_network().disconnect_groups(simulation.get_replicas({0}),
+                                             simulation.get_memory_nodes({0, 2, 3}));
+  simulation.run_for(21ms);
+  pause_nodes(simulation.get_replicas({0}));
+  simulation.get_network().heal();
+  for (size_t replica = 1; replica < 5; ++replica) {
+    EXPECT_THAT(list_causes(replica), ElementsAre("leader"));
+    EXPECT_THAT(list_awaited_nodes(replica), ElementsAre("replica-0"));
+  }
+}
+
 TEST_F(SlowCommitScenario, FollowerBlamesMissingEchoesOnTheBackupPath) {
   std::ranges::for_each(simulation.get_memory_nodes({3, 4}), &Process::crash);
   simulation.run_for(1s);
