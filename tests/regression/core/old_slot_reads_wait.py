@@ -27,7 +27,9 @@ async def measure_longest_read(cluster: Cluster) -> float:
         await readers[index % READER_COUNT].read_slot(generator.randint(1, last_slot))
         return time.monotonic() - start_time
 
-    return max(await asyncio.gather(*map(measure_read, range(READS_PER_SECOND * READ_SECONDS))))
+    reads = map(measure_read, range(READS_PER_SECOND * READ_SECONDS))
+    waits: list[float] = await asyncio.gather(*reads)
+    return max(waits)
 
 
 with Cluster(clients=500) as cluster:
