@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from cluster_harness import HTTP, NULL, Cluster, run_checked, wait_until
-from gateway_support import Gateway, write_logins
+from gateway_support import Gateway, add_drop_copy, write_logins
 from verdict import fail_setup, fail_test, finish
 
 PACKAGING_DIRECTORY = Path(__file__).parents[3] / "packaging"
@@ -66,6 +66,7 @@ with Cluster() as cluster:
     run_checked(cluster, "admin", "add-mirror", "--id", 0, "--host", "127.0.0.1")
     cluster.start("mirror", 0)
     write_logins(cluster.dir, {1: "answers"})
+    add_drop_copy(cluster.dir, "FIRM", [1])
     gateway = Gateway(cluster)
     start_prometheus(cluster, gateway)
     gateway.wait_until_healthy()
