@@ -114,6 +114,26 @@ groups:
         annotations:
           summary: "The mirrors of {{ $labels.cluster }} deliver no new orders."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenocurrentmirror
+      - alert: FencelineArchiveLagging
+        expr: fenceline_archive_lag_seconds > 10 or fenceline_archive_failing == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive of {{ $labels.instance }} is behind. Its log has the cause."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinearchivelagging
+      - alert: FencelineArchiveFillsDisk
+        expr: fenceline_unarchived_bytes > 0.1 * fenceline_disk_available_bytes
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Unarchived history fills {{ $labels.instance }}. Repair the archive or its mirror."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinearchivefillsdisk
+      - alert: FencelineArchiveGap
+        expr: fenceline_archive_gaps_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} could not archive a part of the history."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinearchivegap
       - alert: FencelineNoHealthyGateway
         expr: >
           count by (cluster) (up{job="fenceline-gateway"})

@@ -1,1 +1,2 @@
-fenceline_add_module(archive DEPENDS fenceline_memory_protocol fenceline_storage absl::strings)
+fenceline_add_module(archive
+  DEPENDS fenceline_memory_protocol fenceline_storage absl::strings CURL::libcurl EXPAT::EXPAT)

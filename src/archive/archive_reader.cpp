@@ -3,6 +3,29 @@
 #include "config/lost_history.h"
 
 namespace fenceline::archive {
+namespace {
+
+// Of the operator's clock against the log's.
+constexpr Duration kMaxClockOffset = std::chrono::seconds(10);
+
+// A rehearsal in a copy of the cluster directory can add a generation to the live archive.
+Result<> check_generation_ended(ObjectStore& store, uint64_t earlier_number,
+                                const ArchiveReader& latest) {
+  const auto last = Catalog(store, {.number = earlier_number}).find_last_checkpoint(kMaxBatchCount);
+  FENCELINE_RETURN_IF_ERROR(last);
+  const uint64_t number = latest.get_generation().generation.statement.number;
+  const WallTime start_time(std::chrono::seconds(number % config::kGenerationsPerMembership));
+  if (*last && (*last)->timestamp - kMaxClockOffset >
+                   std::max(start_time, latest.get_last_checkpoint().timestamp)) {
+    return make_error(ErrorCode::kHistoryChanged,
+                      "in {}, generation {} has continued after the later generation {}, so one of "
+                      "them is from a rehearsal or a replaced site; choose with --generation",
+                      store.get_location(), earlier_number, number);
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<std::vector<uint64_t>> list_generations(ObjectStore& store) {
   const auto entries = store.list_directory(std::string(kGenerationsDirectory));
@@ -33,6 +56,7 @@ Result<GenerationObject> read_generation(ObjectStore& store, const config::Clust
 
 Result<ArchiveReader> ArchiveReader::open(ObjectStore& store, const config::ClusterConfig& config,
                                           std::optional<uint64_t> generation) {
+  std::optional<uint64_t> earlier_generation;
   if (!generation) {
     // A mirror writes a generation's object before its history, so the latest history has one.
     const auto histories = store.list_directory(std::string(kHistoryDirectory));
@@ -48,6 +72,9 @@ Result<ArchiveReader> ArchiveReader::open(ObjectStore& store, const config::Clus
               : "is an unfinished backup, or its objects under generations/ are missing");
     }
     generation = numbers->back();
+    if (numbers->size() > 1) {
+      earlier_generation = numbers->end()[-2];
+    }
     for (const std::string& entry : *histories) {
       generation = std::max(*generation, parse_generation_name(entry).value_or(0));
     }
@@ -60,7 +87,11 @@ Result<ArchiveReader> ArchiveReader::open(ObjectStore& store, const config::Clus
                              "lacks the operator's signature");
   }
   FENCELINE_RETURN_IF_ERROR(config::validate_membership(config, object->generation.statement));
-  return open_history(store, *object);
+  Result<ArchiveReader> reader = open_history(store, *object);
+  if (reader && earlier_generation) {
+    FENCELINE_RETURN_IF_ERROR(check_generation_ended(store, *earlier_generation, *reader));
+  }
+  return reader;
 }
 
 Result<ArchiveReader> ArchiveReader::open_history(ObjectStore& store,
@@ -159,8 +190,7 @@ Result<Position> ArchiveReader::read_position(uint64_t batch) {
 }
 
 Result<size_t> ArchiveReader::seek_batch(uint64_t batch) {
-  if (batch >= segment_.name.first_batch &&
-      batch - segment_.name.first_batch < segment_.batches.size()) {
+  if (is_loaded(batch)) {
     return batch - segment_.name.first_batch;
   }
   segment_ = {};

@@ -52,6 +52,11 @@ class ArchiveReader {
   [[nodiscard]] Result<bool> is_lost_batch(uint64_t batch);
   // Returns the batch after `position`, and advances that. The view is valid until the next call.
   [[nodiscard]] Result<ByteView> read_batch(Position& position);
+  // Whether `batch` is in the segment that was read last.
+  [[nodiscard]] bool is_loaded(uint64_t batch) const {
+    return batch >= segment_.name.first_batch &&
+           batch - segment_.name.first_batch < segment_.batches.size();
+  }
   // The position before `batch`, as the object that holds that batch states it.
   [[nodiscard]] Result<Position> read_position(uint64_t batch);
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "fenceline/result.h"
 
 namespace fenceline::archive {
@@ -29,7 +30,12 @@ class ObjectStore {
       const std::string& directory) = 0;
 };
 
-// `location` is a directory. The function does no I/O.
-[[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_object_store(const std::string& location);
+// Long enough for a server to restart.
+inline constexpr Duration kDefaultRetryTime = std::chrono::seconds(20);
+
+// `location` is a directory or s3://BUCKET/PREFIX. A request that a server fails for a transient
+// cause is repeated for `retry_time`. The function does no I/O.
+[[nodiscard]] Result<std::unique_ptr<ObjectStore>> open_object_store(
+    const std::string& location, Duration retry_time = kDefaultRetryTime);
 
 }  // namespace fenceline::archive

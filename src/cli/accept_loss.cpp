@@ -1,5 +1,7 @@
 #include "cli/accept_loss.h"
 
+#include <set>
+
 #include <fmt/chrono.h>
 
 #include "base/files.h"
@@ -9,6 +11,7 @@
 #include "config/cluster_directory.h"
 #include "crypto/text_encoding.h"
 #include "history/accept_loss.h"
+#include "history/mirrored_history.h"
 
 namespace fenceline::cli {
 namespace {
@@ -55,6 +58,18 @@ Result<std::string> save_dropped_orders(const config::ClusterConfig& config,
                   tail.last_slot, crypto::encode_hex(crypto::compute_digest(to_byte_view(*lines))));
   FENCELINE_RETURN_IF_ERROR(write_file(directory / file_name, *lines, FileAccess::kOwnerOnly));
   return file_name;
+}
+
+history::TailSource make_tail_source(const OperatorClient& client) {
+  return [&client, reported = std::set<std::string>()](const config::SignedGeneration& generation,
+                                                       archive::Position start) mutable {
+    return history::read_mirrored_tail(
+        client.get_config(), client.get_key(), generation, start, [&](const std::string& failure) {
+          if (reported.insert(failure).second) {
+            write_diagnostic("warning: the history is kept without {}\n", failure);
+          }
+        });
+  };
 }
 
 history::UnprovenAction get_unproven_action(const LossOptions& options) {
@@ -141,6 +156,8 @@ void add_loss_options(CLI::App& parser, LossOptions& options) {
                   "Give up the history that the memory nodes fail to read");
   parser.add_flag("--allow-incomplete-operator-log", options.can_use_incomplete_log,
                   "Continue although operator-log may lack revocations and key replacements");
+  parser.add_flag("--ignore-mirrors", options.should_ignore_mirrors,
+                  "Give up the history that only the mirrors and their archives hold");
   CLI::Option* keep_option =
       parser.add_flag("--keep-unproven", options.should_keep_unproven_slots,
                       "Deliver the orders that no surviving disk proves committed");
@@ -173,7 +190,8 @@ Result<> accept_loss(const OperatorClient& client, const std::filesystem::path& 
        .save_dropped_orders = std::bind_front(save_dropped_orders, std::cref(config), directory),
        .open_link =
            [&](MemoryNodeId id) { return history::open_remote_link(config, id, client.get_key()); },
-       .save_record = save_record});
+       .save_record = save_record,
+       .read_mirrored_tail = options.should_ignore_mirrors ? nullptr : make_tail_source(client)});
   FENCELINE_RETURN_IF_ERROR(result);
   const std::optional<history::LossReport>& report = *result;
   if (!report || log->reports.contains(report->generation)) {

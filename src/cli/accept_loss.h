@@ -12,6 +12,7 @@ struct LossOptions {
   bool are_absent_disks_erased = false;
   bool should_skip_unreadable_data = false;
   bool can_use_incomplete_log = false;
+  bool should_ignore_mirrors = false;
   bool should_keep_unproven_slots = false;
   bool should_drop_unproven_slots = false;
 };

@@ -1,5 +1,6 @@
 #include "cli/add_mirror.h"
 
+#include "archive/s3_store.h"
 #include "cli/output.h"
 #include "cli/retention.h"
 #include "config/cluster_directory.h"
@@ -7,6 +8,37 @@
 #include "config/config_signatures.h"
 
 namespace fenceline::cli {
+namespace {
+
+Result<std::string> normalize_archive_location(const std::string& location) {
+  if (location.starts_with(archive::kS3Scheme)) {
+    return archive::parse_s3_location(location).map(
+        [&](const auto& /*parsed*/) { return location; });
+  }
+  std::error_code ignored;
+  return location.empty() || location.find("://") != std::string::npos
+             ? location
+             : std::filesystem::absolute(location, ignored).lexically_normal().string();
+}
+
+// A node that is down learns the hold from its peers, from the mirror or from cluster.toml.
+Result<> place_archive_hold(const OperatorClient& client, MirrorId id) {
+  const size_t node_count = client.get_status().list_reachable_nodes(Role::kMemoryNode).size();
+  return node_count == 0 ? Result<>()
+                         : client.command_memory_nodes({memory::SetArchiveHold{id}}, node_count);
+}
+
+// The hold stays, so that an option that was left out by mistake loses no history.
+void report_removed_archive(const config::ClusterConfig& previous, MirrorId id) {
+  if (previous.mirrors.contains(id) && !previous.mirrors.at(id).archive_location.empty()) {
+    write_output(fmt::format(
+        "mirror-{0} no longer has an archive, but retention still waits for it. After the mirror "
+        "has stopped or restarted, run `fenceline admin release-archive-hold --id {0}`.\n",
+        id.value));
+  }
+}
+
+}  // namespace
 
 void add_mirror_id_option(CLI::App& parser, uint32_t& id) {
   add_integer_option(parser, "--id", id, 0, kMaxMirrorCount - 1, "Mirror identifier, from 0")
@@ -25,6 +57,8 @@ void add_mirror_options(CLI::App& parser, MirrorOptions& options) {
       parser, "--upstream", options.upstream_ids, 0, kMaxMirrorCount - 1,
       "Comma-separated mirrors to follow instead of the memory nodes; the first is preferred")
       ->delimiter(',');
+  parser.add_option("--archive", options.archive_location,
+                    "Archive the history to this directory of its host, or to s3://BUCKET/PREFIX");
   add_retention_limit_options(parser, options.retention);
 }
 
@@ -41,6 +75,9 @@ Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) 
   }
   mirror.retention_max_bytes = options.retention.max_bytes;
   mirror.retention_max_age = std::chrono::ceil<std::chrono::seconds>(options.retention.max_age);
+  const Result<std::string> archive_location = normalize_archive_location(options.archive_location);
+  FENCELINE_RETURN_IF_ERROR(archive_location);
+  mirror.archive_location = *archive_location;
   config.mirrors[id] = mirror;
   FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
 
@@ -54,6 +91,10 @@ Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) 
       "`fenceline mirror --id {0}` there. Its consumers need the new cluster.toml; the nodes do "
       "not.\n",
       id.value, to_string(node.get_address())));
+  if (!archive_location->empty()) {
+    return place_archive_hold(client, id);
+  }
+  report_removed_archive(client.get_config(), id);
   return {};
 }
 
@@ -67,6 +108,17 @@ Result<> remove_mirror(const OperatorClient& client, MirrorId id) {
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), config));
   write_output(fmt::format(
       "Removed mirror-{}. Stop it, and copy the new cluster.toml to its consumers.\n", id.value));
+  report_removed_archive(client.get_config(), id);
+  return {};
+}
+
+Result<> release_archive_hold(const OperatorClient& client, MirrorId id) {
+  FENCELINE_RETURN_IF_ERROR(
+      client.command_memory_majority({memory::SetArchiveHold{id, /*is_released=*/true}}));
+  write_output(fmt::format(
+      "Retention now removes history that the archive of mirror-{} lacks, which leaves a gap in "
+      "it. The hold returns when that archive advances.\n",
+      id.value));
   return {};
 }
 

@@ -1,5 +1,6 @@
-// `fenceline admin add-mirror` and `remove-mirror`. They change only the cluster directory: a
-// mirror proves its role to the running nodes by the operator's signature on its key.
+// `fenceline admin add-mirror`, `remove-mirror` and `release-archive-hold`. The first two need no
+// running node: a mirror proves its role to the running nodes by the operator's signature on its
+// key.
 #pragma once
 
 #include "cli/command.h"
@@ -16,6 +17,7 @@ struct MirrorOptions {
   std::string zone;
   std::vector<uint32_t> upstream_ids;
   memory::RetentionRule retention;
+  std::string archive_location;
 };
 
 void add_mirror_id_option(CLI::App& parser, uint32_t& id);
@@ -23,5 +25,7 @@ void add_mirror_options(CLI::App& parser, MirrorOptions& options);
 // A repetition replaces the mirror's settings, and keeps its key if the key file exists.
 [[nodiscard]] Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options);
 [[nodiscard]] Result<> remove_mirror(const OperatorClient& client, MirrorId id);
+// Lets retention remove the history that the archive of mirror `id` lacks.
+[[nodiscard]] Result<> release_archive_hold(const OperatorClient& client, MirrorId id);
 
 }  // namespace fenceline::cli

@@ -285,6 +285,13 @@ void add_admin_command(CLI::App& app) {
                                   }),
                        options->mirror.id);
 
+  add_mirror_id_option(add_action("release-archive-hold",
+                                  "Let retention remove history that a mirror's archive lacks",
+                                  [](const OperatorClient& client, const AdminOptions& parsed) {
+                                    return release_archive_hold(client, {parsed.mirror.id});
+                                  }),
+                       options->mirror.id);
+
   add_action("set-durability", "Sign another durability into cluster.toml", set_durability)
       .add_option("durability", options->durability,
                   "Whether an acknowledgment waits for the disks")

@@ -56,8 +56,8 @@ std::string get_node_version(const Metrics& metrics) {
              : absl::CHexEscape(sample->label.value.substr(0, kMaxVersionLength));
 }
 
-double get_lag_seconds(const Metrics& metrics) {
-  return metrics.get_value("lag_microseconds") / 1e6;
+double get_lag_seconds(const Metrics& metrics, std::string_view name = "lag_microseconds") {
+  return metrics.get_value(name) / 1e6;
 }
 
 Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus& node) {
@@ -74,6 +74,13 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
   if (node.node.role == Role::kMirror) {
     json["lag_seconds"] = get_lag_seconds(*node.metrics);
     json["first_slot"] = node.metrics->get_value("retention_slot") + 1;
+    if (node.metrics->contains("archive_failing")) {
+      json["archive"] = {
+          {"lag_seconds", get_lag_seconds(*node.metrics, "archive_lag_microseconds")},
+          {"watermark_slot", node.metrics->get_value("archive_watermark_slot")},
+          {"failing", node.metrics->get_value("archive_failing") != 0},
+          {"gaps", node.metrics->get_value("archive_gaps_total")}};
+    }
   } else {
     json["committing"] = node.is_committing();
   }
@@ -84,7 +91,7 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
   }
   for (const char* name : {"term", "round", "last_slot", "lag_batches", "trim_slot", "disk_bytes",
                            "disk_available_bytes", "disk_capacity_bytes", "mirror_remaining_bytes",
-                           "fenced_writes_total", "consumers"}) {
+                           "fenced_writes_total", "consumers", "unarchived_bytes"}) {
     if (node.metrics->contains(name)) {
       json[name] = node.metrics->get_value(name);
     }
@@ -157,6 +164,16 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
     text =
         fmt::format("lag {:.3f} s, {} consumers, from slot {}, {}", get_lag_seconds(metrics),
                     metrics.get_value("consumers"), metrics.get_value("retention_slot") + 1, text);
+  }
+  if (metrics.contains("archive_failing")) {
+    text += fmt::format(", archive lag {:.1f} s{}{}",
+                        get_lag_seconds(metrics, "archive_lag_microseconds"),
+                        metrics.get_value("archive_failing") != 0 ? ", ARCHIVE FAILING" : "",
+                        metrics.get_value("archive_gaps_total") != 0 ? ", ARCHIVE HAS A GAP" : "");
+  }
+  if (metrics.contains("unarchived_bytes")) {
+    text +=
+        fmt::format(", {} MiB held for the archive", metrics.get_value("unarchived_bytes") / kMiB);
   }
   if (const uint64_t remaining_bytes = metrics.get_value("mirror_remaining_bytes")) {
     text += fmt::format(", {} MiB to copy ({}% done)", remaining_bytes / kMiB,

@@ -6,6 +6,8 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/timeout_error.h"
+#include "cli/write_text.h"
+#include "config/cluster_directory.h"
 #include "fenceline/subscriber.h"
 
 namespace fenceline::cli {
@@ -92,7 +94,7 @@ Result<> seek_to_end(Poller& poller, const Cluster& cluster, Duration timeout,
   return *result;
 }
 
-Result<> print_stream(const TailOptions& options) {
+Result<> print_stream(const TailOptions& options, bool& has_printed) {
   Result<SubscriberOptions> start = parse_start(options);
   FENCELINE_RETURN_IF_ERROR(start);
   const Result<Cluster> cluster = Cluster::load(options.directory);
@@ -116,6 +118,7 @@ Result<> print_stream(const TailOptions& options) {
     options.is_json ? append_json_line(line, record, extra_members...)
                     : append_text_line(line, record);
     write_output(line);
+    has_printed = true;
   };
   uint64_t last_event_batch = start->last_event_batch.value_or(0);
   const std::function<void(const SessionEvent&)> print_event = [&](const SessionEvent& event) {
@@ -166,10 +169,33 @@ Result<> print_stream(const TailOptions& options) {
   return *result;
 }
 
+// A mirror with an archive serves the history that the memory nodes have removed.
+Result<> run_tail(const TailOptions& options) {
+  bool has_printed = false;
+  Result<> result = print_stream(options, has_printed);
+  if (result || result.error().code != ErrorCode::kOutOfRetention || has_printed ||
+      options.source == SubscriberSource::kMirrors) {
+    return result;
+  }
+  const Result<config::ClusterConfig> config = config::load_config(options.directory);
+  FENCELINE_RETURN_IF_ERROR(config);
+  for (const auto& [id, mirror] : config->mirrors) {
+    if (!mirror.archive_location.empty()) {
+      write_diagnostic("the memory nodes have removed that history; reading it from mirror-{}\n",
+                       id.value);
+      TailOptions from_mirror = options;
+      from_mirror.source = SubscriberSource::kMirrors;
+      from_mirror.preferred_mirror_id = id.value;
+      return print_stream(from_mirror, has_printed);
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 void add_tail_command(CLI::App& app) {
-  auto [parser, options] = add_command(app, "tail", "Print the ordered stream", print_stream);
+  auto [parser, options] = add_command(app, "tail", "Print the ordered stream", run_tail);
   add_cluster_option(parser, options.directory);
   // The transform that is added last runs first.
   add_integer_option(parser, "--from", options.from_slot, 1, INT64_MAX,

@@ -137,8 +137,21 @@ Result<> validate_memberships(const ClusterConfig& config) {
   return {};
 }
 
-Result<> validate_upstreams(const ClusterConfig& config) {
+Result<> validate_mirrors(const ClusterConfig& config) {
   for (const auto& [id, mirror] : config.mirrors) {
+    if (const std::string& location = mirror.archive_location;
+        !location.empty() && !location.starts_with('/') && !location.starts_with("s3://")) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the archive of mirror-{} is '{}'; name an absolute directory or s3://BUCKET/PREFIX",
+          id.value, location);
+    }
+    if (!mirror.archive_location.empty() && !mirror.upstream_ids.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "mirror-{} has an archive, so it must follow the memory nodes, whose "
+                        "retention it holds; remove its upstreams",
+                        id.value);
+    }
     for (const MirrorId upstream : mirror.upstream_ids) {
       if (upstream >= id || !config.mirrors.contains(upstream)) {
         return make_error(
@@ -270,7 +283,7 @@ Result<> validate_config(const ClusterConfig& config) {
                                            config.initial_client_keys.size()));
   FENCELINE_RETURN_IF_ERROR(validate_memberships(config));
   FENCELINE_RETURN_IF_ERROR(validate_addresses(config));
-  FENCELINE_RETURN_IF_ERROR(validate_upstreams(config));
+  FENCELINE_RETURN_IF_ERROR(validate_mirrors(config));
   FENCELINE_RETURN_IF_ERROR(validate_distinct_keys(config));
   return validate_tuning(config.tuning);
 }

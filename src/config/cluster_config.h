@@ -67,6 +67,8 @@ struct MirrorConfig {
   // The limits on its history; 0 is no limit. With neither, it keeps what the memory nodes keep.
   uint64_t retention_max_bytes = 0;
   Duration retention_max_age{};
+  // An absolute directory or an s3:// address; empty if the mirror writes no archive.
+  std::string archive_location;
 };
 
 // The [tuning] table. No value affects safety. Timeouts are lower bounds that adapt upwards.

@@ -77,8 +77,11 @@ MirrorId read_mirror_id(const TomlValue& value) {
 }
 
 MirrorConfig read_mirror(const TomlValue& table) {
-  MirrorConfig mirror{
-      read_node(table, {"upstreams", "retention_max_bytes", "retention_max_age_seconds"})};
+  MirrorConfig mirror{read_node(
+      table, {"upstreams", "retention_max_bytes", "retention_max_age_seconds", "archive"})};
+  if (table.contains("archive")) {
+    mirror.archive_location = table["archive"].get_string();
+  }
   if (table.contains("upstreams")) {
     std::ranges::transform(table["upstreams"].get_elements(),
                            std::back_inserter(mirror.upstream_ids), read_mirror_id);
@@ -201,7 +204,10 @@ std::string format_mirror(MirrorId id, const MirrorConfig& mirror) {
   return format_node("mirrors", id.value, mirror.node) +
          fmt::format("upstreams = [{}]\nretention_max_bytes = {}\nretention_max_age_seconds = {}\n",
                      fmt::join(upstream_ids, ", "), mirror.retention_max_bytes,
-                     mirror.retention_max_age / std::chrono::seconds(1));
+                     mirror.retention_max_age / std::chrono::seconds(1)) +
+         (mirror.archive_location.empty()
+              ? ""
+              : "archive = " + quote_toml_string(mirror.archive_location) + "\n");
 }
 
 uint64_t choose_format_version(const ClusterConfig& config) {

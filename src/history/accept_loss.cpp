@@ -355,7 +355,8 @@ class GenerationChange {
                        .number = number,
                        .can_skip_unreadable_data = options_.can_skip_unreadable_data,
                        .should_drop_unproven_tail = unproven_action_ == UnprovenAction::kDrop,
-                       .take_snapshot = take_snapshot});
+                       .take_snapshot = take_snapshot,
+                       .read_mirrored_tail = options_.read_mirrored_tail});
     exclude_failed_nodes(history.get_sources());
     for (const Result<ClusterSnapshot>& snapshot : snapshots) {
       if (snapshot) {

@@ -36,6 +36,8 @@ struct AcceptLossOptions {
   std::function<Result<std::unique_ptr<NodeLink>>(MemoryNodeId)> open_link;
   // Adds to the operator's log durably.
   std::function<Result<>(const OperatorRecord&)> save_record;
+  // Optional. The kept history continues with its batches.
+  TailSource read_mirrored_tail;
 };
 
 // Changes nothing if a memory majority votes and has lost nothing. It then returns the report that

@@ -36,7 +36,10 @@ class OrderExporter final : private HistoryVisitor {
     // This request makes the nodes delay their retention.
     std::ignore =
         snapshot.read_checkpoint(CheckpointSelector::kBatchCountAtLeast, start->get_batch_count());
-    FENCELINE_RETURN_IF_ERROR(on_start(*start));
+    if (start->get_next_slot() > 1 && !is_before_period(start->certified.checkpoint.timestamp)) {
+      FENCELINE_RETURN_IF_ERROR(read_first_archive(snapshot.get_generation()));
+    }
+    FENCELINE_RETURN_IF_ERROR(decoder_ ? Result<>() : on_start(*start));
     const config::LostHistory lost_history(snapshot.get_generation().statement);
     while (true) {
       const Result<> visited = snapshot.visit_batches(
@@ -64,6 +67,23 @@ class OrderExporter final : private HistoryVisitor {
   // Whether a checkpoint of `time` covers no order of the period.
   [[nodiscard]] bool is_before_period(WallTime time) const {
     return options_.since_time && time < *options_.since_time;
+  }
+
+  // Reads the first of the mirrors' archives that opens, if any.
+  Result<> read_first_archive(const config::SignedGeneration& generation) {
+    for (const auto& [id, mirror] : config_.mirrors) {
+      const auto store = archive::open_object_store(mirror.archive_location);
+      Result<archive::ArchiveReader> reader = store.and_then([&](const auto& opened) {
+        return archive::read_generation(*opened, config_.id, generation.statement.number)
+            .and_then([&](const auto& object) {
+              return archive::ArchiveReader::open_history(*opened, object);
+            });
+      });
+      if (reader) {
+        return read_archive(*reader);
+      }
+    }
+    return {};
   }
 
   Result<LoadedCheckpoint> find_cluster_start(ClusterSnapshot& snapshot) const {

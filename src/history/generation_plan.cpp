@@ -115,10 +115,10 @@ Result<std::vector<Bytes>> read_decided_tail(const PlanOptions& options, learner
 
 // Advances `builder` to the end of the history that is proven decided, and adds its untrimmed
 // batches to `tail`. Returns the remaining batches of the longest history.
-Result<std::vector<Bytes>> replay_decided_history(SurvivingHistory& history,
-                                                  const PlanOptions& options,
-                                                  CheckpointBuilder& builder,
-                                                  std::vector<Bytes>& tail) {
+Result<std::vector<Bytes>> replay_node_history(SurvivingHistory& history,
+                                               const PlanOptions& options,
+                                               CheckpointBuilder& builder,
+                                               std::vector<Bytes>& tail) {
   const auto apply_trimmed_batch = [&](ByteView value) {
     builder.apply_batch(value);
     return Result<>();
@@ -155,6 +155,33 @@ Result<std::vector<Bytes>> replay_decided_history(SurvivingHistory& history,
                               apply_untrimmed_batch),
       options));
   return undecided_batches;
+}
+
+// The same, with the mirrors' batches, unless `restore` was told to end the history before them.
+Result<std::vector<Bytes>> replay_decided_history(SurvivingHistory& history,
+                                                  const PlanOptions& options,
+                                                  CheckpointBuilder& builder,
+                                                  std::vector<Bytes>& tail) {
+  Result<std::vector<Bytes>> undecided = replay_node_history(history, options, builder, tail);
+  const auto is_requested_end = [&](const Result<NodeSource>& node) {
+    return node && node->reader.get_generation_report().generation.requested_end ==
+                       builder.get_batch_count();
+  };
+  if (!undecided || !options.read_mirrored_tail ||
+      std::ranges::any_of(history.get_sources(), is_requested_end)) {
+    return undecided;
+  }
+  Result<std::vector<Bytes>> mirrored = options.read_mirrored_tail(
+      history.get_generation(), {builder.get_batch_count(), builder.get_history_digest()});
+  FENCELINE_RETURN_IF_ERROR(mirrored);
+  // Undecided batches that contradict decided ones were never committed.
+  const auto [mirrored_end, undecided_end] = std::ranges::mismatch(*mirrored, *undecided);
+  undecided->erase(undecided->begin(),
+                   mirrored_end == mirrored->end() ? undecided_end : undecided->end());
+  for (Bytes& batch : *mirrored) {
+    builder.apply_batch(tail.emplace_back(std::move(batch)));
+  }
+  return undecided;
 }
 
 // Nullopt unless `batches`, which follow those of `builder`, assign a slot.

@@ -5,6 +5,7 @@
 // Thread: any. The function blocks.
 #pragma once
 
+#include "archive/objects.h"
 #include "history/cluster_snapshot.h"
 #include "history/operator_log.h"
 #include "history/surviving_history.h"
@@ -29,6 +30,10 @@ struct GenerationPlan {
   LossReport report;
 };
 
+// Returns the decided batches of a generation after a position, from outside the memory nodes.
+using TailSource =
+    std::function<Result<std::vector<Bytes>>(const config::SignedGeneration&, archive::Position)>;
+
 struct PlanOptions {
   const config::ClusterConfig& config;
   const crypto::PrivateKey& operator_key;
@@ -39,6 +44,8 @@ struct PlanOptions {
   bool should_drop_unproven_tail = false;
   // Opens a snapshot of the given nodes, which outlives the call.
   std::function<Result<ClusterSnapshot>&(learner::NodeSet)> take_snapshot;
+  // Optional.
+  TailSource read_mirrored_tail;
 };
 
 // The first step of plan_generation alone. It reads no batch below the newest checkpoint.

@@ -60,7 +60,7 @@ struct RestorePlan {
   // The last one up to `end`.
   CheckpointName last_checkpoint;
   archive::Position end;
-  config::SignedGeneration generation;
+  memory::GenerationState generation;
   bool is_origin_expired = false;
   // What follows `last_checkpoint`.
   archive::UntrimmedLogsObject logs;
@@ -164,15 +164,17 @@ Result<RestorePlan> plan_restore(ArchiveReader& reader, const config::ClusterCon
   const auto generation = select_generation(reader, config, finder.position.batch_count);
   FENCELINE_RETURN_IF_ERROR(generation);
   const std::optional<archive::BackupManifest>& backup = reader.get_generation().backup;
+  const bool is_whole = !options.to_slot && !options.until_time;
   RestorePlan plan{
       .start = *start,
       .last_checkpoint = last->value_or(**base),
       .end = finder.position,
-      .generation = *generation,
+      .generation = {*generation, generation->statement.number,
+                     is_whole ? std::nullopt : std::optional(finder.position.batch_count)},
       .is_origin_expired = backup && backup->is_origin_expired && options.from_slot == 0,
       .summary = finder.summary};
   plan.summary.first_slot = start->last_slot + 1;
-  auto logs = read_logs(reader, plan, !options.to_slot && !options.until_time);
+  auto logs = read_logs(reader, plan, is_whole);
   FENCELINE_RETURN_IF_ERROR(logs);
   plan.logs = std::move(*logs);
   FENCELINE_RETURN_IF_ERROR(check_node_addresses(config, plan.logs.node_changes));

@@ -79,11 +79,10 @@ Result<> StoreWriter::write_log(const memory::LogPrefix& prefix, uint64_t first_
 }
 
 Result<> StoreWriter::finish_store(const memory::ControlState& control,
-                                   const config::SignedGeneration& generation,
+                                   const memory::GenerationState& generation,
                                    uint64_t mark_identifier) {
-  FENCELINE_RETURN_IF_ERROR(retry_write([&] {
-    return state_->write_generation({generation, generation.statement.number}, control);
-  }));
+  FENCELINE_RETURN_IF_ERROR(
+      retry_write([&] { return state_->write_generation(generation, control); }));
   FENCELINE_RETURN_IF_ERROR(retry_write([&] {
     state_->poll(std::chrono::steady_clock::now());
     return state_->is_history_saved();

@@ -31,7 +31,7 @@ class StoreWriter {
                                    const memory::LogPrefix& decided);
   // Writes `control` and `generation`, syncs everything, and then sets the mark identifier.
   [[nodiscard]] Result<> finish_store(const memory::ControlState& control,
-                                      const config::SignedGeneration& generation,
+                                      const memory::GenerationState& generation,
                                       uint64_t mark_identifier);
 
  private:

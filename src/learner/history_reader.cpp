@@ -114,13 +114,17 @@ std::optional<memory::CheckpointReply> HistoryReader::read_next_checkpoint(
     }
     if (reply->certified && reply->status != memory::ReadStatus::kOk &&
         answered_nodes_.count() >= memory_.get_config().get_quorums().memory_majority) {
-      skipped_batch_count_ = reply->certified->checkpoint.batch_count;
+      min_readable_batch_count_ = reply->certified->checkpoint.batch_count + 1;
+      finish_checkpoint_read();
+    } else if (!reply->certified && reply->status == memory::ReadStatus::kOk &&
+               min_batch_count == 0) {
+      min_readable_batch_count_ = 1;
       finish_checkpoint_read();
     } else {
       checkpoint_channel_.fail_read();
     }
   }
-  min_batch_count = std::max(min_batch_count, skipped_batch_count_ + 1);
+  min_batch_count = std::max(min_batch_count, min_readable_batch_count_);
   const NodeSet sources = select_checkpointed_nodes(memory_, min_batch_count);
   if (checkpoint_channel_.poll_idle() && sources.any()) {
     // A node with gaps offers a later checkpoint than the others.

@@ -61,8 +61,8 @@ class HistoryReader {
   bool has_requested_checkpoint_ = false;
   // The nodes that have answered that read.
   NodeSet answered_nodes_;
-  // Of the last checkpoint that a majority could not read.
-  uint64_t skipped_batch_count_ = 0;
+  // Above that of the last checkpoint that a majority could not read, or that the log never had.
+  uint64_t min_readable_batch_count_ = 0;
   ReadChannel batch_channel_;
   // Indexed by the count of preceding batches.
   RegisterQueue batches_;

@@ -61,8 +61,18 @@ struct BarrierReply {
   FENCELINE_FIELDS(request_id, batch_count)
 };
 
-using MirrorRequest =
-    std::variant<memory::CheckpointRequest, MirrorStatusRequest, FollowRequest, BarrierRequest>;
+// From the operator, for accept-loss. The reply is one memory::HistoryReply, which is empty at the
+// end. A mirror also answers while no source confirms its generation.
+struct TailRequest {
+  static constexpr wire::MessageType kType = wire::kFirstMirrorType + 10;
+  static constexpr FormatLevel kFirstFormat = 7;
+  uint64_t generation = 0;
+  uint64_t first_batch = 0;
+  FENCELINE_FIELDS(generation, first_batch)
+};
+
+using MirrorRequest = std::variant<memory::CheckpointRequest, MirrorStatusRequest, FollowRequest,
+                                   BarrierRequest, TailRequest>;
 using MirrorMessage =
     std::variant<memory::HistoryReply, memory::CheckpointReply, MirrorStatus, BarrierReply>;
 

@@ -64,9 +64,11 @@ struct ControlState {
   std::vector<uint32_t> rejoin_counts;
   // Where the store was when the node last voted.
   storage::StoreIdentity store_identity;
+  // At most one for each mirror.
+  std::vector<ArchiveHold> archive_holds;
   FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
                    lost_epoch, met_nodes, retention, retention_version, node_changes,
-                   since<4>(rejoin_counts), since<7>(store_identity))
+                   since<4>(rejoin_counts), since<7>(store_identity), since<7>(archive_holds))
 
   [[nodiscard]] uint32_t get_rejoin_count(MemoryNodeId node) const {
     return node.value < rejoin_counts.size() ? rejoin_counts[node.value] : 0;

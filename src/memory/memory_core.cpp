@@ -1,5 +1,7 @@
 #include "memory/memory_core.h"
 
+#include "memory/history/archive_holds.h"
+
 #include "base/overloaded.h"
 #include "config/config_signatures.h"
 #include "memory/rejoin/former_store.h"
@@ -25,6 +27,9 @@ bool is_permitted(const Request& request, Role role) {
       requests_withheld_logs<WatchRequest>(request) ||
       requests_withheld_logs<ReadRequest>(request)) {
     return role == Role::kOperator;
+  }
+  if (holds_any<ArchiveHold>(request)) {
+    return role == Role::kMirror;
   }
   if (holds_any<SummaryRequest>(request)) {
     return role != Role::kReplica;
@@ -198,6 +203,9 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("history_gaps", history.get_gaps().size());
   metrics.add_gauge("retention_slot", history.get_retained_seek_key());
   const RetentionRule& rule = state_->get_control().retention;
+  if (const uint64_t batch = find_unarchived_batch(context_); batch != UINT64_MAX) {
+    metrics.add_gauge("unarchived_bytes", history.measure_disk_bytes({batch, UINT64_MAX}));
+  }
   metrics.add_gauge("retention_max_bytes", rule.max_bytes);
   metrics.add_gauge("retention_max_age_microseconds", rule.max_age / std::chrono::microseconds(1));
   metrics.add_counter("damaged_ranges_total", context_.reader.get_damage_count());
@@ -244,6 +252,7 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
           retention_.expire_history();
         }
       },
+      [&](const ArchiveHold& report) { handle_archive_report(context_, link, report); },
       [&](const RetentionQuery& query) {
         context_.host.send(link, retention_.estimate_retention(query.rule));
       },

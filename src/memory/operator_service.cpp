@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "config/change_description.h"
+#include "memory/history/archive_holds.h"
 
 namespace fenceline::memory {
 namespace {
@@ -37,6 +38,10 @@ std::string describe_request(const OperatorRequest& request) {
       },
       [](const ConfirmRetention& command) {
         return fmt::format("confirmation {} of the retention rule", command.number);
+      },
+      [](const SetArchiveHold& command) {
+        return fmt::format("{} the archive hold of mirror-{}",
+                           command.is_released ? "release" : "place", command.mirror.value);
       },
       [](VoteFromDisk /*command*/) { return std::string("vote-from-disk"); },
       [](const SealGeneration& command) {
@@ -97,6 +102,7 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
   const Overloaded execute{
       [&](const RetentionRule& rule) { return set_retention(rule); },
       [&](const ConfirmRetention& command) { return confirm_retention(command); },
+      [&](const SetArchiveHold& command) { return set_archive_hold(command); },
       [&](VoteFromDisk command) { return rejoin_.force_vote(command); },
       [&](const SealGeneration& command) { return generations_.seal_generation(command); },
       [&](const CopyCheckpoint& command) { return generations_.copy_checkpoint(command); },
@@ -122,6 +128,9 @@ void OperatorService::merge_settings(const ControlState& peer, const PeerTable& 
   }
   for (const NodeChange& entry : peer.node_changes) {
     has_changed |= insert_change(control, entry.change);
+  }
+  for (const ArchiveHold& hold : peer.archive_holds) {
+    has_changed |= raise_archive_hold(control, hold);
   }
   if (has_changed) {
     context_.state.write_settings(control);
@@ -164,6 +173,13 @@ Result<> OperatorService::store_retention(const RetentionRule& rule, RetentionVe
   control.retention = rule;
   control.retention_version = version;
   return store_control(control);
+}
+
+Result<> OperatorService::set_archive_hold(const SetArchiveHold& command) {
+  ControlState control = context_.state.get_control();
+  ArchiveHold hold = get_archive_hold(control, command.mirror);
+  hold.is_released |= command.is_released;
+  return raise_archive_hold(control, hold) ? store_control(control) : Result<>();
 }
 
 Result<> OperatorService::replace_node(const config::SignedRegistryChange& change) {

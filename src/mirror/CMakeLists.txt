@@ -1,1 +1,1 @@
-fenceline_add_module(mirror DEPENDS fenceline_learner fenceline_memory)
+fenceline_add_module(mirror DEPENDS fenceline_archive fenceline_learner fenceline_memory)

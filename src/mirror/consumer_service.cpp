@@ -25,9 +25,9 @@ ReadStatus get_read_status(const Error& error) {
 
 }  // namespace
 
-void ConsumerService::add_link(wire::LinkId link) {
+void ConsumerService::add_link(wire::LinkId link, Role role) {
   if (consumers_.size() < kMaxConsumerCount) {
-    consumers_[link].drain_time = host_.get_time();
+    consumers_[link] = {.role = role, .drain_time = host_.get_time()};
   } else {
     ++excess_link_count_;
     host_.close_link(link);
@@ -52,6 +52,7 @@ bool ConsumerService::handle_frame(wire::LinkId link, ByteView frame, learner::L
       Overloaded{
           [&](const learner::MirrorStatusRequest& /*request*/) { consumer.needs_status = true; },
           [&](const memory::CheckpointRequest& read) { consumer.checkpoint_request = read; },
+          [&](const learner::TailRequest& tail) { send_tail(link, consumer, tail); },
           [&](const learner::BarrierRequest& barrier) {
             consumer.barrier = {barrier.request_id, source.start_barrier()};
           },
@@ -91,7 +92,7 @@ TimePoint ConsumerService::poll(const learner::LogSource& source, const Freshnes
     }
     deadline = std::min(deadline, send_batches(link, consumer));
   }
-  return deadline;
+  return archive_ ? std::min(deadline, archive_->poll()) : deadline;
 }
 
 void ConsumerService::collect_metrics(Metrics& metrics) const {
@@ -135,7 +136,8 @@ TimePoint ConsumerService::send_batches(wire::LinkId link, Consumer& consumer) {
     const learner::FollowRequest request = consumer.stream->request;
     consumer.is_reading = true;
     store_.read_batches(request.first_batch, end_bytes - consumer.stream->sent_bytes,
-                        std::bind_front(&ConsumerService::finish_batch_read, this, link, request));
+                        std::bind_front(&ConsumerService::finish_batch_read, this, link, request,
+                                        /*is_from_archive=*/false));
   }
   if (consumer.stream && consumer.stream->request.first_batch == store_.get_batch_count()) {
     consumer.stream->next_send_time = now + choose_send_interval(consumers_.size());
@@ -144,9 +146,17 @@ TimePoint ConsumerService::send_batches(wire::LinkId link, Consumer& consumer) {
 }
 
 void ConsumerService::finish_batch_read(wire::LinkId link, learner::FollowRequest request,
-                                        const Result<memory::ValueRun>& run) {
+                                        bool is_from_archive, const Result<memory::ValueRun>& run) {
   Consumer* consumer = finish_read(link);
   if (consumer == nullptr || consumer->stream->request.request_id != request.request_id) {
+    return;
+  }
+  if (!run && run.error().code == ErrorCode::kOutOfRetention && !is_from_archive &&
+      can_read_archive(*consumer)) {
+    consumer->is_reading = true;
+    archive_->read_batches(request.first_batch,
+                           std::bind_front(&ConsumerService::finish_batch_read, this, link, request,
+                                           /*is_from_archive=*/true));
     return;
   }
   if (!run) {
@@ -174,34 +184,65 @@ void ConsumerService::send_checkpoint(wire::LinkId link, Consumer& consumer, boo
   const memory::CheckpointRequest request =
       *std::exchange(consumer.checkpoint_request, std::nullopt);
   const std::vector<memory::Interval>& intervals = store_.get_history().get_intervals();
-  if (*index >= intervals.size()) {
-    const bool is_damaged = memory::count_candidates(store_.get_history(), request) > 0;
+  const bool is_retained = memory::count_candidates(store_.get_history(), request) > 0;
+  const bool is_from_archive = !is_retained && can_read_archive(consumer);
+  if (*index >= intervals.size() && !is_from_archive) {
     host_.send(link, memory::CheckpointReply{
                          request.request_id,
-                         is_damaged ? ReadStatus::kDamaged : ReadStatus::kOutOfRetention});
+                         is_retained ? ReadStatus::kDamaged : ReadStatus::kOutOfRetention});
     return;
   }
   consumer.is_reading = true;
   ++checkpoint_read_count_;
-  store_.read_checkpoint(
-      intervals[*index], [this, link, request](const Result<memory::StoredCheckpoint>& stored) {
-        --checkpoint_read_count_;
-        Consumer* reader = finish_read(link);
-        if (reader == nullptr) {
-          return;
-        }
-        if (!stored) {
-          // The checkpoint is now suspect or removed, so the next attempt selects another.
-          reader->checkpoint_request = reader->checkpoint_request.value_or(request);
-          return;
-        }
-        const bool is_empty = stored->certified.checkpoint.batch_count == 0;
-        host_.send(link,
-                   memory::CheckpointReply{
-                       request.request_id, ReadStatus::kOk,
-                       is_empty ? std::nullopt : std::optional(stored->certified), stored->state});
-        total_backlog_bytes_ += stored->state.size();
-      });
+  const auto finish = std::bind_front(&ConsumerService::finish_checkpoint_read, this, link, request,
+                                      is_from_archive);
+  is_from_archive ? archive_->read_checkpoint(request, finish)
+                  : store_.read_checkpoint(intervals[*index], finish);
+}
+
+void ConsumerService::finish_checkpoint_read(wire::LinkId link,
+                                             const memory::CheckpointRequest& request,
+                                             bool is_from_archive,
+                                             const Result<memory::StoredCheckpoint>& stored) {
+  --checkpoint_read_count_;
+  Consumer* reader = finish_read(link);
+  if (reader == nullptr) {
+    return;
+  }
+  if (!stored && is_from_archive) {
+    host_.send(link, memory::CheckpointReply{request.request_id, get_read_status(stored.error())});
+    return;
+  }
+  if (!stored) {
+    // The checkpoint is now suspect or removed, so the next attempt selects another.
+    reader->checkpoint_request = reader->checkpoint_request.value_or(request);
+    return;
+  }
+  const bool is_empty = stored->certified.checkpoint.batch_count == 0;
+  host_.send(link,
+             memory::CheckpointReply{request.request_id, ReadStatus::kOk,
+                                     is_empty ? std::nullopt : std::optional(stored->certified),
+                                     is_empty ? ByteView() : stored->state});
+  total_backlog_bytes_ += stored->state.size();
+}
+
+void ConsumerService::send_tail(wire::LinkId link, Consumer& consumer,
+                                const learner::TailRequest& request) {
+  if (consumer.role != Role::kOperator || consumer.is_reading ||
+      request.generation != store_.get_generation().statement.number) {
+    host_.send(link, memory::HistoryReply{.status = ReadStatus::kUnavailable});
+  } else if (request.first_batch >= store_.get_batch_count()) {
+    host_.send(link, memory::HistoryReply{});
+  } else {
+    consumer.is_reading = true;
+    store_.read_batches(
+        request.first_batch, kMaxBurstBytes, [this, link](const Result<memory::ValueRun>& run) {
+          if (finish_read(link) != nullptr) {
+            host_.send(link, run ? memory::HistoryReply{.batches = run->values}
+                                 : memory::HistoryReply{.status = get_read_status(run.error())});
+          }
+        });
+  }
 }
 
 std::optional<size_t> ConsumerService::select_checkpoint(const memory::CheckpointRequest& request,

@@ -10,7 +10,7 @@
 
 #include "learner/log_source.h"
 #include "learner/mirror_protocol.h"
-#include "mirror/mirror_store.h"
+#include "mirror/archive_reads.h"
 
 namespace fenceline::mirror {
 
@@ -32,7 +32,11 @@ class ConsumerService {
   ConsumerService(wire::Host& host, MirrorStore& store, size_t max_total_backlog_bytes)
       : host_(host), store_(store), max_total_backlog_bytes_(max_total_backlog_bytes) {}
 
-  void add_link(wire::LinkId link);
+  // Subscribers then get from `objects` what the store lacks. A new mirror would copy all of it.
+  void add_archive(std::shared_ptr<archive::ObjectStore> objects) {
+    archive_.emplace(host_, store_, std::move(objects));
+  }
+  void add_link(wire::LinkId link, Role role);
   void remove_link(wire::LinkId link) { consumers_.erase(link); }
   void close_links();
   // Barriers start at `source`. Returns false if `frame` is no request of a consumer.
@@ -55,6 +59,7 @@ class ConsumerService {
   };
 
   struct Consumer {
+    Role role = Role::kSubscriber;
     bool needs_status = false;
     std::optional<memory::CheckpointRequest> checkpoint_request;
     std::optional<Barrier> barrier;
@@ -71,9 +76,15 @@ class ConsumerService {
   void send_status(wire::LinkId link, const Freshness& freshness);
   // Returns when the consumer can next be sent batches.
   TimePoint send_batches(wire::LinkId link, Consumer& consumer);
-  void finish_batch_read(wire::LinkId link, learner::FollowRequest request,
+  [[nodiscard]] bool can_read_archive(const Consumer& consumer) const {
+    return archive_ && consumer.role != Role::kMirror;
+  }
+  void finish_batch_read(wire::LinkId link, learner::FollowRequest request, bool is_from_archive,
                          const Result<memory::ValueRun>& run);
   void send_checkpoint(wire::LinkId link, Consumer& consumer, bool is_current);
+  void finish_checkpoint_read(wire::LinkId link, const memory::CheckpointRequest& request,
+                              bool is_from_archive, const Result<memory::StoredCheckpoint>& stored);
+  void send_tail(wire::LinkId link, Consumer& consumer, const learner::TailRequest& request);
   // The index of the interval whose checkpoint answers `request`, or nullopt if a closer one may
   // still arrive. It is SIZE_MAX if none is retained.
   [[nodiscard]] std::optional<size_t> select_checkpoint(const memory::CheckpointRequest& request,
@@ -84,6 +95,7 @@ class ConsumerService {
 
   wire::Host& host_;
   MirrorStore& store_;
+  std::optional<ArchiveReads> archive_;
   size_t max_total_backlog_bytes_;
   std::map<wire::LinkId, Consumer> consumers_;
   size_t checkpoint_read_count_ = 0;

@@ -15,24 +15,30 @@ constexpr Duration kRetentionInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
-Result<std::unique_ptr<MirrorCore>> MirrorCore::create(wire::Host& host,
-                                                       const config::ClusterConfig& config,
-                                                       MirrorId id, storage::Store& store,
-                                                       const MirrorLimits& limits) {
+Result<std::unique_ptr<MirrorCore>> MirrorCore::create(
+    wire::Host& host, const config::ClusterConfig& config, MirrorId id, storage::Store& store,
+    std::shared_ptr<archive::ObjectStore> archive, const MirrorLimits& limits) {
   return MirrorStore::recover(store, limits.cache_bytes)
       .map([&](std::unique_ptr<MirrorStore> recovered) {
         return std::unique_ptr<MirrorCore>(
-            new MirrorCore(host, config, id, std::move(recovered), limits));
+            new MirrorCore(host, config, id, std::move(recovered), std::move(archive), limits));
       });
 }
 
 MirrorCore::MirrorCore(wire::Host& host, const config::ClusterConfig& config, MirrorId id,
-                       std::unique_ptr<MirrorStore> store, const MirrorLimits& limits)
+                       std::unique_ptr<MirrorStore> store,
+                       std::shared_ptr<archive::ObjectStore> archive, const MirrorLimits& limits)
     : host_(host),
       config_(config),
       own_config_(config.mirrors.at(id)),
       store_(std::move(store)),
-      consumers_(host, *store_, limits.max_total_backlog_bytes) {
+      consumers_(host, *store_, limits.max_total_backlog_bytes),
+      hold_reporter_(id) {
+  if (archive) {
+    consumers_.add_archive(archive);
+    archiver_.emplace(host, config.id, *store_, std::move(archive));
+    store_->set_held_batch(0);
+  }
   create_source();
 }
 
@@ -49,7 +55,7 @@ void MirrorCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing)
     source_->on_link_up(link, peer, is_outgoing);
   } else if (peer.role != Role::kReplica) {
     // A replica's key can ask for the status, but a liar must not take the consumers' capacity.
-    consumers_.add_link(link);
+    consumers_.add_link(link, peer.role);
   }
 }
 
@@ -67,6 +73,10 @@ void MirrorCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key
 }
 
 void MirrorCore::on_frame(wire::LinkId link, ByteView frame) {
+  if (learner::MemoryClient* memory = source_->find_memory_client();
+      memory != nullptr && hold_reporter_.handle_frame(memory->get_remote(), link, frame)) {
+    return;
+  }
   if (!source_->on_frame(link, frame) && !consumers_.handle_frame(link, frame, *source_)) {
     ++rejected_frame_count_;
   }
@@ -85,16 +95,20 @@ TimePoint MirrorCore::poll() {
   const TimePoint source_deadline = source_->poll();
   update_freshness();
   const TimePoint consumer_deadline = consumers_.poll(*source_, freshness_);
+  const TimePoint archive_deadline = poll_archive();
   const TimePoint store_deadline = store_->poll(now);
   return was_backlogged && !store_->is_backlogged()
              ? now
-             : std::min({source_deadline, consumer_deadline, store_deadline});
+             : std::min({source_deadline, consumer_deadline, archive_deadline, store_deadline});
 }
 
 void MirrorCore::collect_metrics(Metrics& metrics) const {
   source_->collect_metrics(metrics);
   store_->collect_metrics(metrics);
   consumers_.collect_metrics(metrics);
+  if (archiver_) {
+    archiver_->collect_metrics(metrics);
+  }
   metrics.add_gauge("serving", is_serving());
   metrics.add_gauge("current", freshness_.is_current);
   metrics.add_gauge("lag_batches", state_ == State::kConnecting ? 0 : source_->get_lag_batches());
@@ -155,8 +169,10 @@ void MirrorCore::follow_generation() {
 void MirrorCore::copy_checkpoints() {
   while (true) {
     if (!next_checkpoint_) {
+      // A restore from the archive can need the log's certificate in the checkpoint of no batch.
+      const memory::Interval& last = store_->get_history().get_intervals().back();
       next_checkpoint_ = source_->read_next_checkpoint(
-          store_->get_history().get_intervals().back().batch_count + 1);
+          archiver_ && last.checkpoint_parts.is_empty() ? last.batch_count : last.batch_count + 1);
     }
     if (!next_checkpoint_) {
       return;
@@ -179,6 +195,19 @@ void MirrorCore::copy_checkpoints() {
       source_->set_paused(false);
     }
   }
+}
+
+// It continues without a source, since the mirror can then hold the only copy of its last batches.
+TimePoint MirrorCore::poll_archive() {
+  if (!archiver_) {
+    return kNoDeadline;
+  }
+  learner::RemoteMemory& nodes = source_->find_memory_client()->get_remote();
+  const TimePoint deadline = archiver_->poll(nodes.get_views());
+  const TimePoint report_time = hold_reporter_.poll(
+      nodes, store_->get_generation().statement.number, archiver_->get_watermark());
+  store_->set_held_batch(hold_reporter_.get_held_batch());
+  return std::min(deadline, report_time);
 }
 
 void MirrorCore::apply_retention() {

@@ -6,6 +6,8 @@
 // Thread: the mirror's.
 #pragma once
 
+#include "mirror/archive_hold_reporter.h"
+#include "mirror/archiver.h"
 #include "mirror/consumer_service.h"
 
 namespace fenceline::mirror {
@@ -24,10 +26,11 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   static constexpr Duration kMaxBarrierTime = std::chrono::milliseconds(500);
 
   // Recovers the mirror from `store` and dials its source. `host` and `store` must outlive the
-  // core, which polls the store and includes its metrics.
+  // core, which polls the store and includes its metrics. `archive` is null unless the mirror has
+  // one.
   [[nodiscard]] static Result<std::unique_ptr<MirrorCore>> create(
       wire::Host& host, const config::ClusterConfig& config, MirrorId id, storage::Store& store,
-      const MirrorLimits& limits = {});
+      std::shared_ptr<archive::ObjectStore> archive, const MirrorLimits& limits = {});
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
   [[nodiscard]] std::optional<Principal> identify_certified_peer(
@@ -61,11 +64,13 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   };
 
   MirrorCore(wire::Host& host, const config::ClusterConfig& config, MirrorId id,
-             std::unique_ptr<MirrorStore> store, const MirrorLimits& limits);
+             std::unique_ptr<MirrorStore> store, std::shared_ptr<archive::ObjectStore> archive,
+             const MirrorLimits& limits);
 
   void create_source();
   void follow_generation();
   void copy_checkpoints();
+  TimePoint poll_archive();
   void apply_retention();
   void poll_lag_probe();
   // How long ago the newest batch that the mirror may lack was decided, rounded up.
@@ -82,6 +87,9 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   config::MirrorConfig own_config_;
   std::unique_ptr<MirrorStore> store_;
   ConsumerService consumers_;
+  // Absent without an archive.
+  std::optional<Archiver> archiver_;
+  ArchiveHoldReporter hold_reporter_;
   std::unique_ptr<learner::LogSource> source_;
   State state_ = State::kConnecting;
   // It views the source's buffer, and waits for its batches or for the disk.

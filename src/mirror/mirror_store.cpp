@@ -89,7 +89,7 @@ void MirrorStore::read_batches(uint64_t first_batch, size_t max_bytes,
 
 void MirrorStore::read_checkpoint(const Interval& interval,
                                   memory::RecordReader::CheckpointCallback callback) {
-  if (interval.batch_count == 0) {
+  if (interval.batch_count == 0 && interval.checkpoint_parts.is_empty()) {
     callback(memory::StoredCheckpoint{});
   } else {
     reader_.read_checkpoint(interval.checkpoint_parts,
@@ -106,7 +106,7 @@ void MirrorStore::append_batch(ByteView value) { cache_.append_register(value); 
 
 bool MirrorStore::add_checkpoint(const memory::StoredCheckpoint& stored) {
   const memory::Checkpoint& checkpoint = stored.certified.checkpoint;
-  FENCELINE_CHECK(checkpoint.batch_count > history_.get_intervals().back().batch_count);
+  FENCELINE_CHECK(checkpoint.batch_count >= history_.get_intervals().back().batch_count);
   write_batches();
   if (get_written_count() < std::min(checkpoint.batch_count, get_batch_count())) {
     return false;
@@ -275,7 +275,7 @@ void MirrorStore::apply_batch(const memory::RegisterRecord& record, storage::Pos
 void MirrorStore::apply_checkpoint(const memory::TrimRecord& record, storage::Position position) {
   const memory::BatchRange batches{history_.get_intervals().back().batch_count,
                                    record.checkpoint.batch_count};
-  if (batches.is_empty()) {
+  if (batches.end < batches.first) {
     return;
   }
   const bool is_first = get_written_count() == 0;

@@ -33,7 +33,14 @@ Result<> run_mirror(const std::filesystem::path& directory, MirrorId id,
     options.should_reserve_space = (*disk)->is_copy_on_write();
     const auto store = storage::open_store(**disk, options);
     FENCELINE_RETURN_IF_ERROR(store);
-    const auto core = mirror::MirrorCore::create(runtime.get_host(), config, id, **store);
+    Result<std::unique_ptr<archive::ObjectStore>> archive;
+    if (const std::string& location = config.mirrors.at(id).archive_location; !location.empty()) {
+      // The archiver has its own retries, and a shutdown waits for these.
+      archive = archive::open_object_store(location, /*retry_time=*/std::chrono::seconds(2));
+      FENCELINE_RETURN_IF_ERROR(archive);
+    }
+    const auto core =
+        mirror::MirrorCore::create(runtime.get_host(), config, id, **store, std::move(*archive));
     FENCELINE_RETURN_IF_ERROR(core);
     runtime.run(**core);
     return storage::sync_store(**store);

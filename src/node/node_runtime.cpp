@@ -80,7 +80,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
   FENCELINE_RETURN_IF_ERROR(dialer);
   std::unique_ptr<NodeRuntime> runtime(
       new NodeRuntime(std::move(*loop), std::move(*dialer), config, self, key));
-  if (self.role == Role::kReplica) {
+  if (self.role != Role::kMemoryNode) {
     auto task_loop = net::EventLoop::create({.should_avoid_polled_cores = true});
     FENCELINE_RETURN_IF_ERROR(task_loop);
     runtime->task_thread_.emplace(std::move(*task_loop))

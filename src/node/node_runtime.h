@@ -72,7 +72,7 @@ class NodeRuntime : net::Immovable {
   bool is_restart_requested_ = false;
   net::Notifier signal_notifier_;
   net::Notifier hangup_notifier_;
-  // These serve Host::run_in_background. Only a replica has the thread.
+  // These serve Host::run_in_background. A memory node has no such thread.
   net::Notifier task_notifier_{*loop_, [this] { host_.request_poll(); }};
   std::optional<net::LoopThread> task_thread_;
 };

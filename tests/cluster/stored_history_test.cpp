@@ -44,7 +44,7 @@ class StoredHistoryTest : public DiskTest {
         0, checkpoint.batch_count, [&](ByteView batch) { return writer.write_batch(batch); }));
     require_value(writer.write_checkpoint(loaded));
     require_value(writer.finish_store({.epoch = checkpoint.prefix.epoch, .is_waiting = false},
-                                      snapshot.get_generation(), /*mark_identifier=*/1));
+                                      {snapshot.get_generation()}, /*mark_identifier=*/1));
   }
 };
 

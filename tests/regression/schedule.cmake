@@ -56,6 +56,7 @@ set(load_tests
 
 # These start first.
 set(long_tests
+    archive/s3_server_faults
     admin/age_rule_skips_force_guard
     admin/interrupted_admin_commands
     core/long_outage_queues_stale_moves

@@ -63,9 +63,11 @@ Simulation::Simulation(const SimulationOptions& options)
          ++upstream.value) {
       mirror.upstream_ids.push_back(upstream);
     }
+    mirror.archive_location = id.value < options.archiving_mirror_count ? "/archive" : "";
     start_process(mirrors_.emplace_back(
         environment_,
-        make_identity(to_principal(id), get_key(to_principal(id)), {mirror.node.get_address()})));
+        make_identity(to_principal(id), get_key(to_principal(id)), {mirror.node.get_address()}),
+        archive_));
   }
   const uint32_t client_count = options.cluster.client_count - options.scripted_client_count;
   for (ClientId id; id.value < client_count; ++id.value) {

@@ -17,6 +17,7 @@
 #include "config/config_signatures.h"
 #include "simulation/client_process.h"
 #include "simulation/connection_process.h"
+#include "simulation/memory_object_store.h"
 #include "simulation/memory_process.h"
 #include "simulation/mirror_process.h"
 #include "simulation/nonce_monitor.h"
@@ -41,6 +42,8 @@ struct SimulationOptions {
   uint32_t subscriber_count = 1;
   // The last of the cluster's mirrors follow the other ones.
   uint32_t downstream_mirror_count = 0;
+  // The first ones write the archive.
+  uint32_t archiving_mirror_count = 0;
   NetworkOptions network;
   // This many consecutive client identifiers share a lease. With 0, sessions have none.
   uint32_t clients_per_lease = 0;
@@ -80,6 +83,8 @@ class Simulation {
 
   [[nodiscard]] ReplicaProcess& get_replica(size_t index) { return replicas_.at(index); }
   [[nodiscard]] MemoryProcess& get_memory_node(size_t index) { return memory_nodes_.at(index); }
+  // All mirrors with an archive share it.
+  [[nodiscard]] archive::MemoryObjectStore& get_archive() { return *archive_; }
   [[nodiscard]] MirrorProcess& get_mirror(size_t index) { return mirrors_.at(index); }
   [[nodiscard]] ClientProcess& get_client(size_t index) { return clients_.at(index); }
   [[nodiscard]] SubscriberProcess& get_subscriber(size_t index) { return subscribers_.at(index); }
@@ -159,6 +164,8 @@ class Simulation {
   std::map<uint32_t, std::shared_ptr<client::Lease>> leases_;
   std::deque<MemoryProcess> memory_nodes_;
   std::deque<ReplicaProcess> replicas_;
+  std::shared_ptr<archive::MemoryObjectStore> archive_ =
+      std::make_shared<archive::MemoryObjectStore>();
   std::deque<MirrorProcess> mirrors_;
   uint32_t sharing_client_count_;
   std::deque<ConnectionProcess> connections_;

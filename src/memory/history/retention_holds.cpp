@@ -1,5 +1,7 @@
 #include "memory/history/retention_holds.h"
 
+#include "memory/history/archive_holds.h"
+
 namespace fenceline::memory {
 namespace {
 
@@ -27,7 +29,8 @@ void RetentionHolds::apply_holds() {
     }
   }
   const bool is_held = first_batch != UINT64_MAX && has_spare_space();
-  context_.state.get_history().set_held_batch(is_held ? first_batch : UINT64_MAX);
+  context_.state.get_history().set_held_batch(
+      std::min(is_held ? first_batch : UINT64_MAX, find_unarchived_batch(context_)));
 }
 
 bool RetentionHolds::has_spare_space() const {

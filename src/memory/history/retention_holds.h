@@ -21,7 +21,7 @@ class RetentionHolds {
   // `link` is the operator's.
   void record_request(wire::LinkId link, const Request& request);
   void remove_link(wire::LinkId link) { holds_.erase(link); }
-  // Passes the lowest held batch to the history index.
+  // Passes the lowest held batch, also of the archives, to the history index.
   void apply_holds();
   // Otherwise no hold has an effect.
   [[nodiscard]] bool has_spare_space() const;

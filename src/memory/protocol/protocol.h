@@ -181,7 +181,9 @@ struct GenerationState {
   config::SignedGeneration current;
   // The highest generation for which the node was sealed. It enters no lower one.
   uint64_t min_next_number = 0;
-  FENCELINE_FIELDS(current, min_next_number)
+  // The batch count at which the operator told `restore` to end the history.
+  std::optional<uint64_t> requested_end;
+  FENCELINE_FIELDS(current, min_next_number, since<7>(requested_end))
 
   [[nodiscard]] uint64_t get_number() const { return current.statement.number; }
 };
@@ -432,6 +434,33 @@ struct RetentionEstimate {
   [[nodiscard]] uint64_t get_removed_count() const { return seek_key_after - seek_key_before; }
 };
 
+// What the archive of a mirror holds; see history/archive_holds.h. The mirror sends it, and the
+// node replies with the stored one.
+struct ArchiveHold {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 45;
+  static constexpr FormatLevel kFirstFormat = 7;
+  MirrorId mirror;
+  // Retention keeps the history from this batch of this generation on.
+  uint64_t generation = 0;
+  uint64_t batch_count = 0;
+  // The operator has lifted the hold, until the archive has advanced.
+  bool is_released = false;
+  FENCELINE_FIELDS(mirror, generation, batch_count, is_released)
+
+  friend bool operator==(const ArchiveHold&, const ArchiveHold&) = default;
+  friend std::strong_ordering operator<=>(const ArchiveHold& left, const ArchiveHold& right) {
+    return left.tie_fields() <=> right.tie_fields();
+  }
+};
+
+// Creates the hold of `mirror` if the node has none, or releases it.
+struct SetArchiveHold {
+  static constexpr FormatLevel kFirstFormat = 7;
+  MirrorId mirror;
+  bool is_released = false;
+  FENCELINE_FIELDS(mirror, is_released)
+};
+
 // States that the node's disk was not rolled back. A restarted node whose disk was synced then
 // votes without waiting for its peers, and is no longer unverified.
 struct VoteFromDisk {
@@ -478,7 +507,7 @@ struct OperatorRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 23;
   // A registry change must be a ReplaceNode.
   std::variant<RetentionRule, VoteFromDisk, SealGeneration, CopyCheckpoint, CopyBatches,
-               EnterGeneration, config::SignedRegistryChange, ConfirmRetention>
+               EnterGeneration, config::SignedRegistryChange, ConfirmRetention, SetArchiveHold>
       command;
   FENCELINE_FIELDS(command)
 };
@@ -498,9 +527,9 @@ using NodeMessage =
                  OperatorReply, SyncReply, GenerationReport, PingReply>;
 
 // Everything that they send to one.
-using Request =
-    std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest, SummaryRequest,
-                 ReadRequest, CheckpointRequest, HistoryRequest, TrimRequest, StateReply,
-                 OperatorRequest, RetentionQuery, SyncRequest, PingRequest, StallReport>;
+using Request = std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest,
+                             SummaryRequest, ReadRequest, CheckpointRequest, HistoryRequest,
+                             TrimRequest, StateReply, OperatorRequest, RetentionQuery, SyncRequest,
+                             PingRequest, StallReport, ArchiveHold>;
 
 }  // namespace fenceline::memory

@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from cluster_harness import Cluster, JsonObject, run_checked
+from cluster_harness import Cluster, JsonObject, run_checked, wait_until
 from verdict import fail_test
 
 
@@ -50,3 +50,23 @@ def create_public_directory(cluster: Cluster) -> Path:
     directory.mkdir()
     shutil.copy(cluster.dir / "cluster.toml", directory)
     return directory
+
+
+def start_archiving_mirror(cluster: Cluster, mirror_id: int, location: object) -> None:
+    options = ("--id", mirror_id, "--host", "127.0.0.1", "--archive", location)
+    run_checked(cluster, "admin", "add-mirror", *options)
+    cluster.start("mirror", mirror_id)
+
+
+def read_archive_status(cluster: Cluster, mirror_id: int = 0) -> JsonObject:
+    """Returns an empty object while the mirror does not answer."""
+    return dict(cluster.status()["mirrors"][mirror_id].get("archive", {}))
+
+
+def wait_for_archived_slot(cluster: Cluster, location: object, slot: int, timeout: float) -> None:
+    def read_report() -> JsonObject:
+        return dict(json.loads(cluster.run("verify", "--archive", location, "--json")[1] or "{}"))
+
+    if not wait_until(lambda: read_report().get("last_slot") == slot, timeout):
+        fail_test(f"expected slot {slot}; got {read_report()}\n{cluster.log('mirror', 0)}")
+    run_checked(cluster, "verify", "--archive", location)

@@ -5,7 +5,7 @@ from cluster_harness import Cluster, run_checked
 from restore_helpers import erase_node, start_memory_nodes
 
 
-def restore_cluster(cluster: Cluster, backup_directory: Path) -> None:
+def restore_cluster(cluster: Cluster, backup_directory: Path | str) -> None:
     """Replaces the data of all memory nodes, and starts a new history generation."""
     for node_id in range(5):
         erase_node(cluster, node_id)

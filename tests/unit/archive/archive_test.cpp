@@ -220,6 +220,18 @@ TEST_F(ArchiveTest, LaterGenerationReadsOnlyTheSharedPrefixOfAnEarlierOne) {
   EXPECT_THAT(get_message(read_history()), HasSubstr(name + " is missing"));
 }
 
+TEST_F(ArchiveTest, GenerationThatOutlastsALaterOneMustBeChosen) {
+  const History history(kInterval);
+  ASSERT_TRUE(write_history(history));
+  ASSERT_TRUE(write_history(history, 30, make_generation(kInterval)));
+  ASSERT_TRUE(read_history());
+  CheckpointObject checkpoint = History(kInterval + 1).make_checkpoint(kInterval + 1);
+  checkpoint.certified.checkpoint.timestamp += std::chrono::seconds(config::kMinGenerationNumber);
+  ASSERT_TRUE(create_writer().start_at(checkpoint));
+  EXPECT_THAT(get_message(read_history()), HasSubstr("choose with --generation"));
+  EXPECT_TRUE(read_history(config::kMinGenerationNumber));
+}
+
 TEST_F(ArchiveTest, ArchiveOfAnotherClusterIsRefused) {
   ASSERT_TRUE(write_history(History(10)));
   cluster = config::generate_cluster({}, {2}).value();

@@ -162,3 +162,23 @@ tests:
         exp_samples:
           - { labels: '{alertname="FencelineMirrorLagging"}', value: 1 }
           - { labels: '{alertname="FencelineNoCurrentMirror"}', value: 1 }
+
+  - name: an outage of the archive warns, and is critical while most of the disk is still free
+    interval: 1m
+    input_series:
+      - *committing
+      - { series: 'fenceline_archive_lag_seconds{instance="x0"}', values: 1 1 60+60x8 }
+      - { series: 'fenceline_archive_gaps_total{instance="x0"}', values: 0x8 1 1 }
+      - { series: 'fenceline_unarchived_bytes{instance="m0"}', values: 0+20x10 }
+      - { series: 'fenceline_disk_available_bytes{instance="m0"}', values: 1000-20x10 }
+    promql_expr_test:
+      - { expr: *firing_alerts, eval_time: 1m, exp_samples: [] }
+      - expr: *firing_alerts
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="FencelineArchiveLagging"}', value: 1 }]
+      - expr: *firing_alerts
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="FencelineArchiveLagging"}', value: 1 }
+          - { labels: '{alertname="FencelineArchiveFillsDisk"}', value: 1 }
+          - { labels: '{alertname="FencelineArchiveGap"}', value: 1 }
