@@ -96,7 +96,10 @@ TimePoint ConsumerService::poll(const learner::LogSource& source, const Freshnes
 }
 
 void ConsumerService::collect_metrics(Metrics& metrics) const {
-  metrics.add_gauge("consumers", consumers_.size());
+  // A link without a stream can be that of `fenceline status`.
+  metrics.add_gauge("consumers", std::ranges::count_if(consumers_, [](const auto& entry) {
+                      return entry.second.stream.has_value();
+                    }));
   metrics.add_gauge("consumer_backlog_bytes", total_backlog_bytes_);
   metrics.add_counter("dropped_consumers_total", excess_link_count_, {"cause", "too_many"});
   metrics.add_counter("dropped_consumers_total", stalled_link_count_, {"cause", "stalled"});

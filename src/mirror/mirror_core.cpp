@@ -185,6 +185,7 @@ void MirrorCore::copy_checkpoints() {
       return;
     }
     next_checkpoint_.reset();
+    next_retention_time_ = {};
     if (is_after_gap) {
       host_.write_log(
           batch_count == 0 ? wire::LogLevel::kInfo : wire::LogLevel::kWarning,

@@ -168,7 +168,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"archive_watermark_slot",
      "Last slot of the last archived checkpoint. Retention waits for it."},
     {"consumer_backlog_bytes", "Output to consumers that the network has not accepted."},
-    {"consumers", "Connected subscribers and downstream mirrors."},
+    {"consumers", "Subscribers and downstream mirrors that follow this mirror."},
     {"current", "1 while the mirror's lag is below 0.5 s and its disk works."},
     {"dropped_consumers_total", "Links to consumers that the mirror closed, by cause."},
     {"lag_microseconds", "How long the mirror takes to reach the end of the decided log."},

@@ -64,8 +64,14 @@ class MirrorScenario : public testing::Test {
                  memory::OperatorRequest{memory::RetentionRule{.max_bytes = max_bytes}});
   }
 
+  // The nodes' histories start at different slots. A subscriber needs a majority's.
   uint64_t get_first_cluster_slot() {
-    return simulation_.get_memory_node(0).get_metric("retention_slot") + 1;
+    std::vector<uint64_t> slots;
+    for (const Process* node : simulation_.get_memory_nodes()) {
+      slots.push_back(node->get_metric("retention_slot") + 1);
+    }
+    std::ranges::sort(slots);
+    return slots.at(2);
   }
 
   Simulation simulation_{make_mirror_options()};
@@ -258,6 +264,19 @@ TEST_F(MirrorScenario, UnreadableHistoryComesFromAnotherMirror) {
   EXPECT_TRUE(catch_up(add_consumer(0)));
   EXPECT_TRUE(catch_up(add_consumer(0, get_known_slot() / 2)));
   EXPECT_GT(get_mirror(0).get_metric("damaged_ranges_total"), 0);
+  EXPECT_THAT(check_promises(simulation_), IsEmpty());
+}
+
+TEST_F(MirrorScenario, DamagedDiskGivesNoWrongSlot) {
+  for (int round = 0; round < 8; ++round) {
+    trade_for(100ms, {.max_payload_bytes = kKiB});
+    get_mirror(0).cut_power();
+    SimulatedDisk& disk = get_mirror(0).get_disk();
+    ASSERT_TRUE(round % 4 == 3 ? disk.truncate_random_file() : disk.flip_random_bit());
+    get_mirror(0).start();
+    ASSERT_TRUE(simulation_.wait_until([&] { return get_mirror(0).is_current(); })) << round;
+    EXPECT_TRUE(catch_up(add_consumer(0))) << round;
+  }
   EXPECT_THAT(check_promises(simulation_), IsEmpty());
 }
 
