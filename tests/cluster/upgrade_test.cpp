@@ -11,10 +11,11 @@
 namespace fenceline {
 namespace {
 
-// `tail` adds this member after a restore.
-std::vector<Json> remove_generation(std::vector<Json> stream) {
+// `tail` adds `generation` after a restore, and earlier releases printed no `order_number`.
+std::vector<Json> remove_added_members(std::vector<Json> stream) {
   for (Json& order : stream) {
     order.erase("generation");
+    order.erase("order_number");
   }
   return stream;
 }
@@ -90,14 +91,14 @@ class UpgradeTest : public CommandTest, public testing::WithParamInterface<Fixtu
         run_successfully({"tail", "--from", "1", "--no-follow", "--json", "--events"}));
     ASSERT_GE(events.size(), expected.size());
     events.resize(expected.size());
-    EXPECT_EQ(remove_generation(events), remove_generation(expected));
+    EXPECT_EQ(remove_added_members(events), remove_added_members(expected));
   }
 
   void expect_whole_history_and_trading() {
-    const std::vector<Json> expected =
-        remove_generation(parse_json_lines(harness::read_file_or_empty(get_stage_path("stream"))));
+    const std::vector<Json> expected = remove_added_members(
+        parse_json_lines(harness::read_file_or_empty(get_stage_path("stream"))));
     ASSERT_GT(expected.size(), 450);
-    ASSERT_EQ(remove_generation(read_stream()), expected);
+    ASSERT_EQ(remove_added_members(read_stream()), expected);
     expect_recorded_events();
 
     // An initial client, a replaced key, an unclosed session and an added client.
@@ -120,7 +121,7 @@ class UpgradeTest : public CommandTest, public testing::WithParamInterface<Fixtu
                   {"tail", "--from", "301", "--generation", generation, "--no-follow", "--json"})),
               std::vector<Json>(stream.begin() + 300, stream.end()));
     stream.resize(expected.size());
-    EXPECT_EQ(remove_generation(stream), expected);
+    EXPECT_EQ(remove_added_members(stream), expected);
     for (const Principal node : list_nodes(Role::kMemoryNode)) {
       wait_for_metric(node, "healthy", 1);
     }

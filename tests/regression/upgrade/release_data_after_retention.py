@@ -4,6 +4,7 @@ Retention has removed the slots behind the index's messages and the snapshot's t
 can have been rebuilt.
 """
 import json
+import re
 
 from cluster_harness import BIN, PIPE, run_checked, wait_until
 from gateway_support import Gateway, read_log_records
@@ -26,7 +27,9 @@ with ReleaseCluster() as cluster:
     expect_equal("the first slot", status["first_slot"], orders[0]["slot"])
     expect_equal("the retention rule", status["retention"]["max_bytes"], 10**9)
     arguments = ("--from", orders[0]["slot"], *generation, "--no-follow", "--json")
-    expect_equal("the stream", run_checked(cluster, "tail", *arguments), stream)
+    # Release 0.3.0 printed no order numbers.
+    rows = re.sub(r'"order_number": \d+, ', "", run_checked(cluster, "tail", *arguments))
+    expect_equal("the stream", rows, stream)
 
     session_name, messages = json.loads((stage / "messages.json").read_text())
     index_directory = cluster.dir / "data/gateway-12050"
