@@ -63,7 +63,8 @@ queries = [
 
 with Cluster() as cluster:
     cluster.start_all()
-    run_checked(cluster, "admin", "add-mirror", "--id", 0, "--host", "127.0.0.1")
+    archive = ("--archive", cluster.root / "archive")
+    run_checked(cluster, "admin", "add-mirror", "--id", 0, "--host", "127.0.0.1", *archive)
     cluster.start("mirror", 0)
     write_logins(cluster.dir, {1: "answers"})
     add_drop_copy(cluster.dir, "FIRM", [1])
