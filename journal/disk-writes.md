@@ -258,3 +258,39 @@ with it the exit of its process.
 
 With a retention rule on a file system mounted with `discard`, p99 reaches 15 to 30 ms about every 2 s, which is how often the nodes delete a
 segment. [Recycling](segment-recycling.md) has since replaced the deletions.
+
+## What bounds the main number
+
+With recycled segments, `peak` syncs about 3,500 times a second on each node, so a cycle takes 285 µs. A commit waits for half a cycle and then a whole
+one, which is 430 of the 510 µs that disk durability adds to the median (760 against 250 µs in memory). A block trace shows the device working in rounds of
+70 to 100 µs, whatever they hold: a cycle is the write, the flush, and on average one round of waiting for other nodes' requests.
+
+| Idea | Outcome |
+|---|---|
+| Batches 200 µs apart | p50 +90 µs in two of three runs, p99 unchanged |
+| No prewrites in new segments | p50 1,245 and 1,269 against 1,036 and 1,048 µs in the two runs with the least steal |
+| 64 KiB prewrites | Not established: p99 3,588 and 1,736 against 2,555 and 3,670 µs, in the order of their steal |
+| Flush through another, clean file, to skip the inode write that this ext4 adds every 4 ms | Not built. It would save a round in one commit of 14, but no file system promises that such a flush covers the write |
+
+## Background reads and writes
+
+The scrubber read 25 MB/s on every node, `verify` and `backup` as fast as they could, and `backup` synced each object of several MiB at once. All share the
+device's one queue with the commits. Each now yields when the log grew during its last request, which needs no setting and leaves an idle cluster at full speed.
+
+The first version let history commands read twice the log's bytes. `tools/disk_bench/maintenance.py commands` then gave a p99 of 1.5 ms alone, 3.1 beside
+`verify`, 4.6 beside `backup` and 3.3 while retention was tightened, in the one run with steal near 0.1%. (In the other two, at 1.2 and 2.9%, every phase was 4.9 to 7.6 ms.)
+So reads were halved to the log's own rate, which is the least at which a retention hold needs no more space, and files are written back 128 KiB at a time.
+
+## 250 MB/s
+
+With 16 clients and 240-byte orders, single runs on a busy machine:
+
+| Bound | Evidence |
+|---|---|
+| Not the device | Five loops overwrite 1.9, 2.1, 2.4 and 2.8 GB/s together with writes of 128, 256, 512 and 2,048 KiB. New blocks take 1.5 GB/s, so zeroing could not have carried this load |
+| The leader's window of 256 KiB for its own bundles | 165 MB/s. With 1 or 2 MiB it was 200 MB/s, and the subscriber's thread was 96% busy |
+| The memory node's core thread, at about 300 MB/s | 60 to 72% busy at 200 MB/s: SHA-256 29% of that, sending each batch to two learners about 32%, storage's copies 15%, XXH3 5% |
+
+The first guess was that storage's copies were the largest cost. They were not; the payloads that a node sends are, and the backup path raises those by half.
+Three small changes were made and not measured alone: XXH3 selects AVX2 or AVX-512, a group may reach 1.5 MiB, and chunks stay small enough for their pool
+(reallocating them was 3.8% of the thread).
