@@ -33,7 +33,10 @@ The core thread's work on the index and the manifest for one checkpoint, with co
 | 513 | 115, 106, 110 | 34, 31, 33 |
 | 4,096 | 865, 798, 620 | 100, 98, 93 |
 
-Each of the other manifest updates no longer copies the index either. An update writes at most three pages and a root of 16 KiB to each copy, instead of 600 KiB.
+Each of the other manifest updates no longer copies the index either. An update writes about 16 KiB to each copy, instead of 600 KiB.
+
+In a cluster with `checkpoint_interval_bytes = 256`, a node wrote 20 to 23 KB of manifest for each checkpoint up to 4,096, and 31 to 34 KB over the next 5,500, both copies
+together. Its RSS went from 49.8 to 50.2 MB over the last 4,000.
 
 The cost is not constant yet. Three passes still grow with the index: the search for the smallest pair to merge, the erasure from a vector, and the list of
 pages. They were left, because nodes install a checkpoint 3 ms apart and the fast quorum passes one that is 0.1 ms late.

@@ -36,7 +36,7 @@ zeros, so its rules did not change, and neither did records or readers. A damage
 | A power cut | Leaves |
 |---|---|
 | before or during the table's write | a table that is invalid or names another segment; that file is removed instead of recycled |
-| after the manifest has dropped the segment | a file below the first segment, which recovery removes |
+| after the manifest has dropped the segment | a file below the first segment, which the next process removes |
 | after the rename | a file that the manifest does not list, which the next allocation replaces |
 | during a commit | written and stale sectors; the table is replaced only when the whole segment is durable |
 

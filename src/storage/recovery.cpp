@@ -166,16 +166,6 @@ Result<> erase_tail(Disk& disk, RecoveredStore& store, Position written_end,
   return save_manifest(disk, store, manifest_copy_index);
 }
 
-Result<> remove_released_segments(Disk& disk, const RecoveredStore& store) {
-  for (const auto& [file_name, size] : store.files) {
-    const std::optional<uint64_t> segment = parse_segment_file_name(file_name);
-    if (segment && *segment < store.manifest.first_segment) {
-      FENCELINE_RETURN_IF_ERROR(disk.execute({DiskOperation::kRemove, file_name}));
-    }
-  }
-  return {};
-}
-
 Result<> add_segment(Disk& disk, Manifest& manifest) {
   FENCELINE_RETURN_IF_ERROR(
       disk.execute(manifest.layout.make_create_request(manifest.end_segment)));
@@ -294,7 +284,6 @@ Result<RecoveredStore> recover_store(Disk& disk, const StoreOptions& options) {
 
   RecoveredStore store{loaded->manifest, *mark, *files};
   FENCELINE_RETURN_IF_ERROR(recover_log(disk, options, store, loaded->copy_index));
-  FENCELINE_RETURN_IF_ERROR(remove_released_segments(disk, store));
   if (files->contains(kFirstStartFileName)) {
     FENCELINE_RETURN_IF_ERROR(disk.execute({DiskOperation::kRemove, kFirstStartFileName}));
   }

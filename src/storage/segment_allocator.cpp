@@ -15,12 +15,19 @@ uint64_t get_headroom_bytes(const LogLayout& layout) {
 }  // namespace
 
 SegmentAllocator::SegmentAllocator(Disk& disk, ManifestWriter& manifest, FileRemover& remover,
+                                   const FileSizes& files,
                                    std::function<void(uint64_t)> on_recycled)
     : disk_(disk),
       manifest_(manifest),
       remover_(remover),
       on_recycled_(std::move(on_recycled)),
-      first_spare_segment_(manifest.get_durable().first_segment) {}
+      first_spare_segment_(manifest.get_durable().first_segment) {
+  for (const auto& [file_name, size] : files) {
+    if (parse_segment_file_name(file_name).value_or(UINT64_MAX) < first_spare_segment_) {
+      remover.enqueue_file(file_name, size);
+    }
+  }
+}
 
 void SegmentAllocator::remove_before(Position position) {
   first_retained_segment_ = std::max(first_retained_segment_, get_layout().get_segment(position));

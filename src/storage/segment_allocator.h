@@ -19,9 +19,10 @@ class SegmentAllocator {
   // A log that has needed no segment for this long keeps no spare, so expired records do not stay.
   static constexpr Duration kSpareTimeout = std::chrono::seconds(10);
 
+  // Removes the released segments among `files`.
   // `on_recycled` receives the new number of each recycled segment, before the manifest lists it.
   SegmentAllocator(Disk& disk, ManifestWriter& manifest, FileRemover& remover,
-                   std::function<void(uint64_t)> on_recycled);
+                   const FileSizes& files, std::function<void(uint64_t)> on_recycled);
 
   void remove_before(Position position);
   // While `is_disk_full`, it keeps no spare segment that it does not need at once.

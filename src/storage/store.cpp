@@ -38,7 +38,7 @@ class SegmentStore final : public Store {
         manifest_(disk, recovered.manifest,
                   [this](MetadataVersion version) { complete_manifest_update(version); }),
         remover_(disk),
-        allocator_(disk, manifest_, remover_,
+        allocator_(disk, manifest_, remover_, recovered.files,
                    [this](uint64_t segment) { writer_.get_prewriter().skip_segment(segment); }),
         writer_(disk, mark_, recovered.manifest.layout, options, recovered.log_end),
         reader_(disk, manifest_),

@@ -119,6 +119,9 @@ TEST_F(StoreTest, RemovalStopsAtTheReplayPosition) {
   EXPECT_EQ(read_texts(0, 1, kKiB).error().code, ErrorCode::kOutOfRetention);
   EXPECT_EQ(get_metric("disk_bytes"), disk.get_used_bytes());
   ASSERT_EQ(open_disk(), DiskCondition::kCurrent);
+  // The start does not wait for removals.
+  EXPECT_TRUE(disk.get_files().contains(get_segment_file_name(1)));
+  wait_until_idle();
   EXPECT_FALSE(disk.get_files().contains(get_segment_file_name(1)));
   EXPECT_EQ(replay_texts(), expected);
 }
