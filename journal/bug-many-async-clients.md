@@ -23,5 +23,7 @@ memory and threads compare with the first.
 
 ## What remains
 
+[A later entry](python-speed.md) examines and fixes this.
+
 Another run with 5,000 clients under that load had not connected when its 60 s timeout passed. In the run of the table, the process got half a core,
 and the count of ready clients stayed at 126 for 6 s. Requests that time out behind the thread's own backlog may be the cause; that was not examined.

@@ -55,6 +55,24 @@ One thread, 2,000 sessions on shared links, in memory. One run each, on a machin
 | The same | 500,000 | 484,000 | 340, 2,030 |
 | And 256 polls per round | 500,000 | 500,000 | 3.7, 7.5 |
 
+In the last row the thread is saturated at 2.0 µs per order, of which the generator takes 0.35. About a quarter of the orders share an entry, so an entry costs the
+library about 2 µs. **The aim of 1.5 µs is missed.** What remains above the roofline: 0.3 µs of prefetches that wait for fill buffers, 0.16 µs of clocks, and 1 µs
+spread over 40 functions. Three later changes have no measurement of their own: `Client::prefetch_state`, one reading of the uptime per batch of frames, and
+overlapped channel lookups. Each removed a load or a call that a profile had shown at 40 to 150 ns. Prefetching into L2 only was tried, but the machine was too loaded to tell.
+
+## Failover
+
+`zone_loss_2m` at half its rate, with six threads, in one run: the longest wait was 133 ms, and the p99 of later 100 ms intervals was 1 to 16 ms. A client spends about
+15 µs on its move and signs nothing. At the full rate the leader was already saturated before the fault, so that run shows nothing about the failover.
+
+After a move, a client needs the attestations of its old entries before it sends a new one. That query cannot travel with the move, since only the move's sequence number fences the entries.
+
+## Own links
+
+An entry costs about 9 µs, 58% of it in the kernel's UDP path. One thread with 250 clients carried 150,000/s with a p99 of 4.5 ms on a loaded machine. One socket for all clients of
+a thread, with segmentation offload, could cut the kernel's part, and was not built. While the cluster itself is overloaded, clients on own links still dial other replicas to compare them,
+which kept each dialing thread 23% busy.
+
 ## The benchmark
 
 - **The schedule.** Each thread drew the orders of all threads and kept its own: 0.39 µs per own order with six threads. Each client is now a Poisson process

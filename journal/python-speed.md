@@ -24,6 +24,9 @@ One run each on a loaded 32-core machine, with 200,000 orders of 40 bytes, an `o
 | `Subscriber` | 489,000 | 1,254,000 |
 | `AsyncSubscriber` | 411,000 | 916,000 |
 
+With 1,000,000 orders and no callback, as in the published table, `commit_all` now takes 684 ms (median of three, worst 701) instead of the 3,869 ms that an
+idle machine had shown. `fenceline submit` took 689 ms in the same run, so the cluster is now the limit.
+
 I had guessed that system calls bound `submit`, since it polls once per order. The profile showed 8% in the kernel and 67% in the
 interpreter. So `submit` now tries the native client first, and creates its waiting state only under back-pressure. CPU time per order:
 

@@ -1,5 +1,7 @@
 # Shared links
 
+[A later entry](client-cost.md) reduces the cost per order.
+
 ## The problem
 
 Each client had its own TLS links, so a gateway paid two handshakes per member, and a system call per order in each
