@@ -26,6 +26,18 @@ The store's envelope pads to a page, and its checksum does not cover the padding
 
 A first draft had its own worker thread behind an interface. `Host::run_in_background` appeared meanwhile, and replaced both.
 
+## Speed
+
+2,000,000 orders/s are 110 MB/s. The writer hashes each byte once at about 1.5 GB/s, copies it a few times and syncs 16 MiB at a time, so one thread should carry
+several times that. It was therefore left serial, which also means that a kill leaves no hole. Two runs of `scripts/benchmark-archive`, on a shared machine with one disk:
+
+| Offered | Achieved | Lag, median / max | As a backlog |
+|---|---|---|---|
+| 1,000,000/s for 5 s | 979,000/s | 0.29 / 0.80 s | not measured |
+| 2,000,000/s for 4 s | 1,824,000/s | 0.27 / 0.81 s | 8,000,000 orders in 1.58 s |
+
+The maximum equals the 0.8 s that a quiet log waits for its segment. What the archive's writes cost the commits on a shared disk was not measured, nor was the rate to S3.
+
 ## The hold
 
 A hold that lasts as long as a link, as that of `backup` does, ends exactly when the mirror is down. A hold from `cluster.toml` alone misses nodes that started before
