@@ -118,8 +118,16 @@ void LogWriter::send_registers(MemoryNodeId node, uint64_t first_index,
                                memory::PackedRegisters registers) {
   FENCELINE_CHECK(
       context_->remote.get_view(node).is_writable(opening_.epoch, context_->incarnation));
-  context_->remote.send(node, memory::WriteRequest{opening_.epoch, context_->incarnation,
-                                                   first_index, path_, registers});
+  // The message ends with the length and the bytes of its registers.
+  const wire::LinkId link = context_->remote.get_link(node);
+  const memory::WriteRequest request{opening_.epoch, context_->incarnation, first_index, path_};
+  head_.clear();
+  wire::append_encoded(head_, memory::WriteRequest::kType,
+                       wire::InFormat{context_->host.get_link_format(link), request});
+  wire::Writer(MutableByteView(head_).last(sizeof(uint32_t)))
+      .write(static_cast<uint32_t>(registers.bytes.size()));
+  context_->host.send_shared_frame(link, head_,
+                                   {registers_.share_run(first_index), registers.bytes});
 }
 
 }  // namespace fenceline::consensus

@@ -50,6 +50,7 @@ class LogWriter {
   learner::RegisterQueue registers_;
   // Of the newest register, the write included.
   wire::CausalPath path_;
+  Bytes head_;
   std::array<Stream, kMaxNodeCount> streams_{};
 };
 

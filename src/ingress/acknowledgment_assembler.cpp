@@ -31,19 +31,23 @@ void AcknowledgmentAssembler::add_entry(const AppliedRun& run, const AppliedEntr
     macs_.resize(entries_.size() * options_.replica_count);
   }
   const uint64_t index = end_index_++;
-  const uint64_t previous_index = std::exchange(bindings_[entry.client.value].last_index, index);
+  ShardBinding& binding = bindings_[entry.client.value];
+  const uint64_t previous_index = std::exchange(binding.last_index, index);
   entries_[get_offset(index)] = {.session = entry.session,
                                  .sequence = entry.sequence,
                                  .last_slot = entry.last_slot,
                                  .timestamp = run.timestamp,
                                  .previous_index = entry.is_move ? 0 : previous_index,
                                  .move_number = entry.move_number,
-                                 .digest_tag = entry.digest_tag,
+                                 .digest_tag = session::get_digest_tag(entry.digest),
                                  .client = entry.client,
                                  .replicas = session::to_mask(options_.self),
                                  .path = run.path,
                                  .is_move = entry.is_move};
-  get_macs(index)[options_.self.value] = entry.own_mac;
+  get_macs(index)[options_.self.value] =
+      binding.mac_key ? binding.mac_key->compute_mac(session::make_mac_input(
+                            {entry.sequence, entry.last_slot, entry.digest}, run.timestamp))
+                      : crypto::Mac{};
   if (options_.witness_quorum == 1) {
     send_if_complete(index);
   }

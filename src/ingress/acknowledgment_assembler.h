@@ -1,5 +1,5 @@
-// Collects the replicas' MACs for the applied entries of one shard, and sends each entry's client
-// one Acknowledgment as soon as a witness quorum is present.
+// Computes this replica's MACs for the applied entries of one shard, collects the others', and
+// sends each entry's client one Acknowledgment as soon as a witness quorum is present.
 //
 // Limit: a ring of the newest entries. A client whose entry has left the ring moves its session,
 // and then asks for attestations.

@@ -40,7 +40,7 @@ void send_end_hints(wire::Host& host, ClientTable& clients, ClientId client, uin
 
 Ingress::Ingress(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers,
                  ClientTable& clients, sequencer::BundleSender& bundles, QueryRelay& queries,
-                 const ShardOptions& shard_options)
+                 sequencer::MacKeys& mac_keys, const ShardOptions& shard_options)
     : context_(context),
       clients_(clients),
       bundles_(bundles),
@@ -49,6 +49,7 @@ Ingress::Ingress(const sequencer::ReplicaContext& context, const sequencer::Peer
         return std::make_unique<IngressShard>(host, shard_options);
       })),
       entries_(context.host, shard_reports_.size(), shard_options.max_bundle_entries),
+      sessions_(context, mac_keys),
       macs_(context, shard_reports_.size(), shard_options.ring_capacity),
       load_(context, peers),
       builder_{.max_entry_count = context.config.tuning.max_batch_entries} {

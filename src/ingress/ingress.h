@@ -24,7 +24,7 @@ class Ingress {
   // Starts the shards of `context.host`, which must have at least one.
   Ingress(const sequencer::ReplicaContext& context, const sequencer::PeerTable& peers,
           ClientTable& clients, sequencer::BundleSender& bundles, QueryRelay& queries,
-          const ShardOptions& shard_options);
+          sequencer::MacKeys& mac_keys, const ShardOptions& shard_options);
 
   void on_link_up(wire::LinkId link, ClientId client);
   void on_link_down(wire::LinkId link);
@@ -37,14 +37,12 @@ class Ingress {
     renewals_.record_clock(statement);
   }
   // An entry of this ingress was applied. get_macs().send_entries() must follow its bundle.
-  void on_own_entry(const session::EntryRecord& record, const crypto::Mac& own_mac,
-                    wire::CausalPath path) {
+  void on_own_entry(const session::EntryRecord& record, wire::CausalPath path) {
     if (record.kind == session::EntryKind::kMove) {
       bind_moved_session(record);
     }
     if (const std::optional<uint32_t> shard_index = sessions_.find_shard(record.client)) {
-      macs_.add_entry(*shard_index, {record.timestamp, path, load_.get_packet_interval()}, record,
-                      own_mac);
+      macs_.add_entry(*shard_index, {record.timestamp, path, load_.get_packet_interval()}, record);
     }
   }
   void on_move_to_other_ingress(ClientId client) { sessions_.end_binding(client); }
@@ -107,7 +105,7 @@ class Ingress {
   std::vector<ShardReport> shard_reports_;
   LatencyHistogram acknowledgment_latency_;
   EntryCollector entries_;
-  SessionRouter sessions_{context_};
+  SessionRouter sessions_;
   MacRouter macs_;
   RenewalService renewals_{context_, entries_.get_scheduler()};
   LoadController load_;

@@ -133,6 +133,7 @@ void IngressShard::handle_message(const BindSession& message, ByteView /*tail*/)
     handle_message(UnbindSession{message.client, /*should_discard_entries=*/true}, {});
     binding = {.session = position.session, .move_number = position.move_number};
   }
+  binding.mac_key = message.mac_key;
   binding.link = message.route.link;
   binding.channel = message.route.channel.value_or(0);
   binding.is_channel = message.route.channel.has_value();

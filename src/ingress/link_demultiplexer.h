@@ -29,6 +29,10 @@ class LinkDemultiplexer : public wire::LinkAdapter {
   [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] MutableByteView allocate_unreliable_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] MutableByteView allocate_urgent_frame(wire::LinkId link, size_t size) override;
+  // `link` must not be a channel.
+  void send_shared_frame(wire::LinkId link, ByteView head, const wire::SharedBytes& tail) override {
+    get_host().send_shared_frame(link, head, tail);
+  }
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
   [[nodiscard]] FormatLevel get_link_format(wire::LinkId link) const override;
   [[nodiscard]] wire::ShardRoute get_shard_route(wire::LinkId link) const override;

@@ -12,7 +12,7 @@ MacRouter::MacRouter(const sequencer::ReplicaContext& context, size_t shard_coun
 }
 
 void MacRouter::add_entry(uint32_t shard_index, const AppliedRun& run,
-                          const session::EntryRecord& record, const crypto::Mac& own_mac) {
+                          const session::EntryRecord& record) {
   const uint64_t number = record.entry.position.number;
   if (open_entries_.empty() || shard_index != open_segment_.shard_index ||
       number != open_segment_.get_end_number()) {
@@ -22,8 +22,8 @@ void MacRouter::add_entry(uint32_t shard_index, const AppliedRun& run,
   }
   ++open_segment_.entry_count;
   open_entries_.push_back({record.entry.session, record.entry.sequence, record.get_last_slot(),
-                           record.binding.move_number, session::get_digest_tag(record.digest),
-                           record.client, record.kind == session::EntryKind::kMove, own_mac});
+                           record.binding.move_number, record.client,
+                           record.kind == session::EntryKind::kMove, record.digest});
 }
 
 void MacRouter::send_entries() {

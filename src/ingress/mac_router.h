@@ -20,8 +20,7 @@ class MacRouter {
   MacRouter(const sequencer::ReplicaContext& context, size_t shard_count, size_t ring_capacity);
 
   // `run` is the same for all entries until send_entries.
-  void add_entry(uint32_t shard_index, const AppliedRun& run, const session::EntryRecord& record,
-                 const crypto::Mac& own_mac);
+  void add_entry(uint32_t shard_index, const AppliedRun& run, const session::EntryRecord& record);
   // Sends the entries that were added since the last call.
   void send_entries();
   // Returns false if `run` is malformed.

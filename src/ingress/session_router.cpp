@@ -6,6 +6,7 @@ namespace fenceline::ingress {
 
 void SessionRouter::bind_session(wire::LinkId link, BindSession binding) {
   binding.route = context_.host.get_shard_route(link);
+  binding.mac_key = mac_keys_.get_cached_key(binding.client);
   if (find_shard(binding.client) != binding.route.shard_index) {
     end_binding(binding.client);
   }

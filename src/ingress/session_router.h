@@ -6,7 +6,7 @@
 #pragma once
 
 #include "ingress/shard_protocol.h"
-#include "sequencer/replica_context.h"
+#include "sequencer/mac_keys.h"
 
 namespace fenceline::ingress {
 
@@ -16,9 +16,10 @@ namespace fenceline::ingress {
 
 class SessionRouter {
  public:
-  explicit SessionRouter(const sequencer::ReplicaContext& context) : context_(context) {}
+  SessionRouter(const sequencer::ReplicaContext& context, sequencer::MacKeys& mac_keys)
+      : context_(context), mac_keys_(mac_keys) {}
 
-  // The route of `binding` is that of `link`.
+  // Sets the route and the key of `binding`, and sends it.
   void bind_session(wire::LinkId link, BindSession binding);
   // The log skips the binding's further entries.
   void end_binding(ClientId client);
@@ -43,6 +44,7 @@ class SessionRouter {
   };
 
   const sequencer::ReplicaContext& context_;
+  sequencer::MacKeys& mac_keys_;
   // Both are indexed by client. The second is read for each entry, so it stays compact.
   std::vector<Binding> bindings_;
   std::vector<std::optional<uint8_t>> shards_;

@@ -1,12 +1,13 @@
-// What a shard knows of a session that the core has bound to it. One cache line serves a submission
-// and its acknowledgment. Thread: the shard's.
+// What a shard knows of a session that the core has bound to it.
+// Thread: the shard's.
 #pragma once
 
+#include "crypto/mac.h"
 #include "session/client_protocol.h"
 
 namespace fenceline::ingress {
 
-struct alignas(64) ShardBinding {
+struct ShardBinding {
   wire::LinkId link;
   // It counts only if `is_channel`.
   uint64_t channel = 0;
@@ -20,6 +21,7 @@ struct alignas(64) ShardBinding {
   session::ReplicaMask excluded_replicas = 0;
   bool is_channel = false;
   bool is_accepting = false;
+  std::optional<crypto::MacKey> mac_key;
 };
 
 // Indexed by client.

@@ -33,6 +33,8 @@ struct BindSession {
   // Without it, the link only gets acknowledgments.
   bool should_accept_entries = false;
   bool should_repeat_move_acknowledgment = false;
+  // This replica's, for `client`. Empty if the registered public key is invalid.
+  std::optional<crypto::MacKey> mac_key;
 };
 
 // The binding of `client` takes no more entries. Applied entries are still acknowledged.
@@ -53,10 +55,9 @@ struct AppliedEntry {
   uint64_t sequence = 0;
   uint64_t last_slot = 0;
   uint32_t move_number = 0;
-  session::DigestTag digest_tag = 0;
   ClientId client;
   bool is_move = false;
-  crypto::Mac own_mac{};
+  crypto::Digest digest{};
 };
 
 // The tail is an array of AppliedEntry. Both sides number a shard's applied entries from 1.

@@ -18,14 +18,14 @@ void RegisterQueue::restart_at(uint64_t first_index) {
 
 void RegisterQueue::append_register(ByteView value) {
   const size_t size = wire::get_encoded_size(value);
-  if (chunks_.empty() || chunks_.back().packed.size() + size > kChunkBytes) {
-    chunks_.push_back({end_index_, appended_bytes_, {}, {}});
-    chunks_.back().packed.reserve(std::max(size, kChunkBytes));
+  if (chunks_.empty() || chunks_.back().packed->size() + size > kChunkBytes) {
+    chunks_.push_back({end_index_, appended_bytes_, std::make_shared<Bytes>(), {}});
+    chunks_.back().packed->reserve(std::max(size, kChunkBytes));
     chunks_.back().offsets.reserve(kExpectedRegistersPerChunk);
   }
   Chunk& chunk = chunks_.back();
-  chunk.offsets.push_back(static_cast<uint32_t>(chunk.packed.size()));
-  memory::append_register(chunk.packed, value);
+  chunk.offsets.push_back(static_cast<uint32_t>(chunk.packed->size()));
+  memory::append_register(*chunk.packed, value);
   appended_bytes_ += size;
   ++end_index_;
 }
@@ -58,7 +58,7 @@ ByteView RegisterQueue::get_register(uint64_t index) const {
 RegisterQueue::Run RegisterQueue::get_run(uint64_t index) const {
   const Chunk& chunk = find_chunk(index);
   const uint64_t skip_count = index - chunk.first_index;
-  return {{ByteView(chunk.packed).subspan(chunk.offsets[skip_count])},
+  return {{ByteView(*chunk.packed).subspan(chunk.offsets[skip_count])},
           chunk.offsets.size() - skip_count};
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "memory/protocol/registers.h"
@@ -38,13 +39,18 @@ class RegisterQueue {
   [[nodiscard]] ByteView get_register(uint64_t index) const;
   // The registers from `index` to the end of its chunk.
   [[nodiscard]] Run get_run(uint64_t index) const;
+  // Holding the result keeps the view of get_run(index) valid.
+  [[nodiscard]] std::shared_ptr<const void> share_run(uint64_t index) const {
+    return find_chunk(index).packed;
+  }
 
  private:
   struct Chunk {
     uint64_t first_index = 0;
     // The value of `appended_bytes_` before the chunk.
     uint64_t start_bytes = 0;
-    Bytes packed;
+    // It never reallocates, so other threads can read its earlier registers.
+    std::shared_ptr<Bytes> packed;
     std::vector<uint32_t> offsets;
   };
 

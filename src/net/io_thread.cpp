@@ -27,6 +27,19 @@ class IoThread::ProxyLink final : public Link {
     return append_command(IoCommand::kSendUnreliableFrame, size);
   }
 
+  bool try_send_shared_frame(ByteView head, const wire::SharedBytes& tail) override {
+    // Below this size, a copy costs less than the lock and the reference count.
+    constexpr size_t kMinSharedBytes = 4 * kKiB;
+    if (tail.bytes.size() < kMinSharedBytes) {
+      return false;
+    }
+    unflushed_bytes_ += head.size() + tail.bytes.size();
+    owner_.pending_shared_bytes_ += tail.bytes.size();
+    owner_.worker_.enqueue_shared_bytes(tail);
+    wire::Writer(append_command(IoCommand::kSendSharedFrame, head.size())).write_raw(head);
+    return true;
+  }
+
   void flush() override { unflushed_bytes_ = 0; }
 
   [[nodiscard]] size_t get_backlog_bytes() const override {
@@ -85,8 +98,10 @@ void IoThread::start_shard(const wire::ShardFactory& create_shard,
 }
 
 void IoThread::publish_commands() {
-  commands_.publish();
-  const size_t pending_bytes = commands_.get_pending_batch().size();
+  if (commands_.publish()) {
+    pending_shared_bytes_ = 0;
+  }
+  const size_t pending_bytes = commands_.get_pending_batch().size() + pending_shared_bytes_;
   if (pending_bytes > kMaxPendingBatchBytes) {
     unpublished_bytes_ = pending_bytes;
   } else if (std::exchange(unpublished_bytes_, 0) > 0) {

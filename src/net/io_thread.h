@@ -50,6 +50,8 @@ class IoThread : Immovable {
   BatchChannel events_;
   IoWorker worker_;
   alignas(kCacheLineBytes) absl::flat_hash_map<wire::LinkId, ProxyLink*> links_;
+  // What the pending commands refer to.
+  size_t pending_shared_bytes_ = 0;
   size_t unpublished_bytes_ = 0;
   std::deque<std::function<void()>> barrier_callbacks_;
   std::function<void(ByteView)> handle_shard_frame_;

@@ -24,20 +24,26 @@ IoWorker::IoWorker(EventLoop& loop, BatchChannel& events,
       shard_timer_(loop, [this] { schedule_flush(); }) {}
 
 void IoWorker::enqueue_shard(std::unique_ptr<wire::Shard> shard) {
-  const std::lock_guard lock(setup_mutex_);
+  const std::lock_guard lock(argument_mutex_);
   enqueued_shard_ = std::move(shard);
 }
 
 void IoWorker::enqueue_setup(ConnectionSetup setup) {
-  const std::lock_guard lock(setup_mutex_);
+  const std::lock_guard lock(argument_mutex_);
   setups_.push_back(std::move(setup));
 }
 
-ConnectionSetup IoWorker::dequeue_setup() {
-  const std::lock_guard lock(setup_mutex_);
-  ConnectionSetup setup = std::move(setups_.front());
-  setups_.pop_front();
-  return setup;
+void IoWorker::enqueue_shared_bytes(const wire::SharedBytes& bytes) {
+  const std::lock_guard lock(argument_mutex_);
+  shared_bytes_.push_back(bytes);
+}
+
+template <typename T>
+T IoWorker::dequeue_argument(std::deque<T>& queue) {
+  const std::lock_guard lock(argument_mutex_);
+  T argument = std::move(queue.front());
+  queue.pop_front();
+  return argument;
 }
 
 void IoWorker::handle_commands(ByteView batch) {
@@ -50,7 +56,7 @@ void IoWorker::handle_command(IoCommand command, wire::LinkId id, ByteView body)
   switch (command) {
     case IoCommand::kOpen: {
       LinkObserver& observer = *this;
-      ConnectionSetup setup = dequeue_setup();
+      ConnectionSetup setup = dequeue_argument(setups_);
       DatagramPort* port = setup.link_class == LinkClass::kClient ? datagram_port_.get() : nullptr;
       links_[id].format = setup.format;
       links_[id].connection = std::make_unique<Connection>(loop_, observer, std::move(setup), port);
@@ -62,6 +68,13 @@ void IoWorker::handle_command(IoCommand command, wire::LinkId id, ByteView body)
     case IoCommand::kSendUnreliableFrame:
       wire::Writer(prepare_to_send(id)->allocate_unreliable_frame(body.size())).write_raw(body);
       break;
+    case IoCommand::kSendSharedFrame: {
+      const wire::SharedBytes tail = dequeue_argument(shared_bytes_);
+      wire::Writer writer(prepare_to_send(id)->allocate_frame(body.size() + tail.bytes.size()));
+      writer.write_raw(body);
+      writer.write_raw(tail.bytes);
+      break;
+    }
     case IoCommand::kStopReading:
     case IoCommand::kResumeReading:
       links_.at(id).is_reading = command == IoCommand::kResumeReading;
@@ -72,7 +85,7 @@ void IoWorker::handle_command(IoCommand command, wire::LinkId id, ByteView body)
       links_.erase(id);
       break;
     case IoCommand::kStartShard: {
-      const std::lock_guard lock(setup_mutex_);
+      const std::lock_guard lock(argument_mutex_);
       shard_ = std::move(enqueued_shard_);
       break;
     }

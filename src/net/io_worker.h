@@ -19,6 +19,7 @@ enum class IoCommand : uint8_t {
   kOpen,       // Takes the oldest enqueued ConnectionSetup.
   kSendFrame,  // The body is the frame.
   kSendUnreliableFrame,
+  kSendSharedFrame,  // The body is the head, and the oldest enqueued SharedBytes are the tail.
   kStopReading,
   kResumeReading,
   kClose,
@@ -71,6 +72,8 @@ class IoWorker final : public wire::ShardHost, LinkObserver, Immovable {
 
   // Thread-safe. Precedes each kOpen command.
   void enqueue_setup(ConnectionSetup setup);
+  // Thread-safe. Precedes each kSendSharedFrame command.
+  void enqueue_shared_bytes(const wire::SharedBytes& bytes);
   // Thread-safe. Precedes the kStartShard command.
   void enqueue_shard(std::unique_ptr<wire::Shard> shard);
   // These two are thread-safe, and count the frames of the shard.
@@ -111,7 +114,8 @@ class IoWorker final : public wire::ShardHost, LinkObserver, Immovable {
   [[nodiscard]] Connection* prepare_to_send(wire::LinkId id);
   [[nodiscard]] MutableByteView allocate_shard_output(wire::LinkId id, size_t size,
                                                       bool is_reliable);
-  [[nodiscard]] ConnectionSetup dequeue_setup();
+  template <typename T>
+  [[nodiscard]] T dequeue_argument(std::deque<T>& queue);
   [[nodiscard]] wire::Writer append_event(IoEvent event, wire::LinkId link, size_t body_size);
   void publish_events();
   void flush_links();
@@ -130,9 +134,10 @@ class IoWorker final : public wire::ShardHost, LinkObserver, Immovable {
   Bytes discarded_frame_;
   std::atomic<uint64_t> sent_bytes_ = 0;
   std::atomic<uint64_t> send_count_ = 0;
-  // Guards the two members below.
-  std::mutex setup_mutex_;
+  // Guards the three members below.
+  std::mutex argument_mutex_;
   std::deque<ConnectionSetup> setups_;
+  std::deque<wire::SharedBytes> shared_bytes_;
   std::unique_ptr<wire::Shard> enqueued_shard_;
 };
 

@@ -72,6 +72,11 @@ class Link : Immovable {
 
   [[nodiscard]] virtual MutableByteView allocate_frame(size_t size) = 0;
   [[nodiscard]] virtual MutableByteView allocate_unreliable_frame(size_t size) = 0;
+  // Returns false, and does nothing, if the caller should copy the frame instead.
+  [[nodiscard]] virtual bool try_send_shared_frame(ByteView /*head*/,
+                                                   const wire::SharedBytes& /*tail*/) {
+    return false;
+  }
   // Sends the frames that were allocated since the last call.
   virtual void flush() = 0;
   [[nodiscard]] virtual size_t get_backlog_bytes() const = 0;

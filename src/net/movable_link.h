@@ -16,6 +16,9 @@ class MovableLink final : public Link, public std::enable_shared_from_this<Movab
 
   [[nodiscard]] MutableByteView allocate_frame(size_t size) override;
   [[nodiscard]] MutableByteView allocate_unreliable_frame(size_t size) override;
+  [[nodiscard]] bool try_send_shared_frame(ByteView head, const wire::SharedBytes& tail) override {
+    return link_ && link_->try_send_shared_frame(head, tail);
+  }
   void flush() override;
   [[nodiscard]] size_t get_backlog_bytes() const override;
   [[nodiscard]] wire::SendProgress get_send_progress() const override;

@@ -19,7 +19,7 @@ class OutputBuffer {
     if (size > capacity_ - size_) {
       capacity_ = std::max({size_ + size, 2 * capacity_, recent_size_});
       auto data = std::make_unique_for_overwrite<uint8_t[]>(capacity_);  // NOLINT(*-c-arrays)
-      std::ranges::copy(get_bytes(), data.get());
+      std::copy_n(data_.get(), size_, data.get());
       data_ = std::move(data);
     }
     return {data_.get() + std::exchange(size_, size_ + size), size};

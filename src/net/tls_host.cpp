@@ -156,11 +156,24 @@ MutableByteView TlsHost::queue_frame(wire::LinkId link, size_t size,
     discarded_frame_.resize(size);
     return discarded_frame_;
   }
-  if (!std::exchange(record->is_unflushed, true)) {
+  record_output(link, *record, size);
+  return std::invoke(allocate, record->link, size);
+}
+
+void TlsHost::send_shared_frame(wire::LinkId link, ByteView head, const wire::SharedBytes& tail) {
+  if (LinkRecord* record = find_open_link(link);
+      record != nullptr && record->link->try_send_shared_frame(head, tail)) {
+    record_output(link, *record, head.size() + tail.bytes.size());
+  } else {
+    Host::send_shared_frame(link, head, tail);
+  }
+}
+
+void TlsHost::record_output(wire::LinkId link, LinkRecord& record, size_t size) {
+  if (!std::exchange(record.is_unflushed, true)) {
     unflushed_links_.push_back(link);
   }
   sent_bytes_ += size;
-  return std::invoke(allocate, record->link, size);
 }
 
 size_t TlsHost::get_backlog_bytes(wire::LinkId link) const {

@@ -74,6 +74,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void close_link(wire::LinkId link) override;
   [[nodiscard]] MutableByteView allocate_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] MutableByteView allocate_unreliable_frame(wire::LinkId link, size_t size) override;
+  void send_shared_frame(wire::LinkId link, ByteView head, const wire::SharedBytes& tail) override;
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
   [[nodiscard]] wire::SendProgress get_send_progress(wire::LinkId link) const override;
   void set_reading(wire::LinkId link, bool is_enabled) override;
@@ -117,6 +118,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   [[nodiscard]] LinkRecord* find_open_link(wire::LinkId link);
   [[nodiscard]] MutableByteView queue_frame(wire::LinkId link, size_t size,
                                             MutableByteView (Link::*allocate)(size_t));
+  void record_output(wire::LinkId link, LinkRecord& record, size_t size);
   void handle_dial_result(Principal peer, Result<AuthenticatedStream> result);
   void report_dial_failure(Principal peer, const Error& cause);
   void handle_accept_result(Listener& listener, Result<AuthenticatedStream> result);

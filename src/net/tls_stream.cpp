@@ -203,7 +203,7 @@ size_t TlsStream::read_socket() {
     record_socket_error();
   } else {
     received_byte_count_.fetch_add(size, std::memory_order_relaxed);
-    std::ranges::copy(partial_record_, buffer.begin());
+    std::copy(partial_record_.begin(), partial_record_.end(), buffer.begin());
     incoming_records_ = ByteView(buffer).first(partial_record_.size() + size);
     partial_record_.clear();
   }

@@ -69,7 +69,7 @@ ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, 
       registry_requests_(context_),
       clients_(context_),
       query_relay_(context_, peers_, query_service_),
-      ingress_(context_, peers_, clients_, bundles_, query_relay_,
+      ingress_(context_, peers_, clients_, bundles_, query_relay_, mac_keys_,
                ingress::make_shard_options(config_, id)),
       statistics_(state_, config_.get_replica_count()) {
   if (config_.max_byzantine_replicas == 0) {
@@ -495,12 +495,12 @@ void ReplicaCore::on_entry(const session::EntryRecord& record) {
       ingress_.on_move_to_other_ingress(record.client);
     }
   }
-  const crypto::Mac mac = mac_keys_.compute_mac(
-      record.client, session::make_mac_input(record.get_attestation(), record.timestamp));
   if (is_own) {
-    ingress_.on_own_entry(record, mac, batch_path_);
+    ingress_.on_own_entry(record, batch_path_);
   } else {
-    append_bytes(bundle_macs_, mac);
+    append_bytes(bundle_macs_, mac_keys_.compute_mac(
+                                   record.client, session::make_mac_input(record.get_attestation(),
+                                                                          record.timestamp)));
   }
 }
 

@@ -28,6 +28,10 @@ inline constexpr size_t kMaxBundleCost =
          std::max<size_t>(tuning.max_batches_in_flight / config::Tuning().max_batches_in_flight, 1);
 }
 
+// What followers allow a bundle beyond its round trips. It covers the leader's scheduling, batching
+// and queue. A lying leader can add this much and stay.
+inline constexpr Duration kMinTurnaround = std::chrono::milliseconds(3);
+
 // A window limits the throughput of slow commits, so it can grow by up to this factor.
 inline constexpr size_t kMaxWindowGrowth = 8;
 

@@ -57,9 +57,8 @@ bool BundleSender::has_room(bool is_bundle_full) const {
   // The followers' bundles must fit the leader's pipeline even if each takes a batch.
   const config::Tuning& tuning = context_.config.tuning;
   const size_t sender_count = is_own_term() ? 1 : peers_.size() - 1;
-  // The leader's round trip includes its own queue, so a window sized by it would feed itself.
   return own_cost_ < get_window_demand() &&
-         (!is_own_term() || own_cost_ < local_queue_.compute_window_cost()) &&
+         (!is_own_term() || own_cost_ < local_queue_.compute_own_window_cost()) &&
          own_bundles_.size() * sender_count < tuning.max_batches_in_flight;
 }
 

@@ -10,8 +10,6 @@ namespace {
 
 using consensus::Suspicion;
 
-// Covers the leader's scheduling and batching. A lying leader can add this much and stay.
-constexpr Duration kTurnaroundFloor = std::chrono::milliseconds(3);
 // The write and, on the backup path, the echo each wait for the group commit in progress.
 constexpr int kRoundTripsPerCommit = 4;
 // The level of a DelayMeter at which a replica votes. It outlasts two TCP retransmission timeouts,
@@ -212,7 +210,7 @@ uint32_t LeaderMonitor::count_doublings() const {
 }
 
 Duration LeaderMonitor::get_turnaround_floor() const {
-  return scale_duration(kTurnaroundFloor) * (1 << count_doublings());
+  return scale_duration(kMinTurnaround) * (1 << count_doublings());
 }
 
 // With f = 0 one vote deposes, and it could come from the replica whose clock is wrong. Without a

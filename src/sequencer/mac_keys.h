@@ -34,17 +34,7 @@ class MacKeys {
     return mac_key ? mac_key->compute_mac(message) : crypto::Mac{};
   }
 
-  void prefetch_key(ClientId client) const { prefetch_element(keys_, client); }
-
-  [[nodiscard]] uint64_t get_key_agreement_count() const { return key_agreement_count_; }
-
- private:
-  struct CachedKey {
-    std::optional<uint64_t> key_number;
-    // Empty if the registered public key is invalid.
-    std::optional<crypto::MacKey> mac_key;
-  };
-
+  // Empty if the registered public key is invalid.
   const std::optional<crypto::MacKey>& get_cached_key(ClientId client) {
     const session::ClientState& state = state_.get_clients()[client.value];
     CachedKey& cached = get_or_create(keys_, client);
@@ -53,6 +43,16 @@ class MacKeys {
     }
     return cached.mac_key;
   }
+
+  void prefetch_key(ClientId client) const { prefetch_element(keys_, client); }
+
+  [[nodiscard]] uint64_t get_key_agreement_count() const { return key_agreement_count_; }
+
+ private:
+  struct CachedKey {
+    std::optional<uint64_t> key_number;
+    std::optional<crypto::MacKey> mac_key;
+  };
 
   std::optional<crypto::MacKey> derive_key(const crypto::PublicKey& client_key) {
     ++key_agreement_count_;

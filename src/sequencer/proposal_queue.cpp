@@ -1,5 +1,7 @@
 #include "sequencer/proposal_queue.h"
 
+#include <cmath>
+
 #include "sequencer/peer_table.h"
 
 namespace fenceline::sequencer {
@@ -139,11 +141,19 @@ size_t ProposalQueue::compute_window_cost() const {
                     kMaxWindowGrowth * min_cost);
 }
 
+size_t ProposalQueue::compute_own_window_cost() const {
+  return std::clamp(static_cast<size_t>(recent_cost_), compute_window_cost(),
+                    kMaxWindowGrowth * get_window_cost(context_.config.tuning));
+}
+
 ProposalQueue::BundleQueue* ProposalQueue::select_queue(size_t window_cost) {
+  const BundleQueue* own_queue = &queues_[context_.self.value * (replicas_.size() + 1)];
   BundleQueue* selected = nullptr;
   uint64_t min_finish_tag = UINT64_MAX;
   for (BundleQueue& queue : queues_) {
-    if (queue.bundles.empty() || queue.undecided_cost >= (queue.is_forwarded ? 1 : window_cost)) {
+    // The BundleSender limits the leader's own bundles.
+    if (queue.bundles.empty() ||
+        (&queue != own_queue && queue.undecided_cost >= (queue.is_forwarded ? 1 : window_cost))) {
       continue;
     }
     // A queue that has waited for its window has no claim to that time.
@@ -217,7 +227,11 @@ std::optional<Duration> ProposalQueue::on_batch_decided() {
     return std::nullopt;
   }
   const UndecidedBatch batch = undecided_batches_.front();
+  const TimePoint now = context_.host.get_time();
+  recent_cost_ *=
+      std::exp((std::exchange(last_decision_time_, now) - now) / (1.0 * kMinTurnaround));
   for (size_t count = batch.bundle_count; count > 0; --count) {
+    recent_cost_ += static_cast<double>(undecided_bundles_.front().cost);
     undecided_bundles_.front().queue->undecided_cost -= undecided_bundles_.front().cost;
     undecided_bundles_.pop_front();
   }

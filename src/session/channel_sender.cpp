@@ -33,7 +33,7 @@ TimePoint ChannelSender::send_queued_frames() {
     last_served_channel_ = channel;
     FENCELINE_CHECK(!queue.frames.empty());
     const Bytes& frame = queue.frames.front();
-    std::ranges::copy(frame, allocate_urgent_frame(channel, frame.size()).begin());
+    std::copy(frame.begin(), frame.end(), allocate_urgent_frame(channel, frame.size()).begin());
     queue.byte_count -= frame.size();
     queue.frames.pop_front();
     if (queue.frames.empty()) {

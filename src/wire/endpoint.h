@@ -53,6 +53,12 @@ struct SendProgress {
 
 enum class LogLevel { kInfo, kWarning, kError };
 
+// Bytes that stay unchanged while `owner` is held, on any thread.
+struct SharedBytes {
+  std::shared_ptr<const void> owner;
+  ByteView bytes;
+};
+
 // See wire/shard.h.
 class Shard;
 class ShardHost;
@@ -107,6 +113,13 @@ class Host {
   // Like allocate_frame, for a rare frame that may overtake those that wait for a shared link.
   [[nodiscard]] virtual MutableByteView allocate_urgent_frame(LinkId link, size_t size) {
     return allocate_frame(link, size);
+  }
+  // Queues a frame of `head` and then `tail`. A host may leave the copy of `tail` to another
+  // thread.
+  virtual void send_shared_frame(LinkId link, ByteView head, const SharedBytes& tail) {
+    Writer writer(allocate_frame(link, head.size() + tail.bytes.size()));
+    writer.write_raw(head);
+    writer.write_raw(tail.bytes);
   }
   // Bytes queued on `link` that the network has not accepted. A core stops producing bulk output
   // while this is high; the host polls the core again when a backlog shrinks, and closes a link

@@ -35,6 +35,7 @@ struct WriteRequest {
   Incarnation incarnation;
   uint64_t first_index = 0;
   wire::CausalPath path;
+  // It must stay the last field: the leader appends the bytes without a copy.
   PackedRegisters registers;
   FENCELINE_FIELDS(epoch, incarnation, first_index, path, registers)
 };

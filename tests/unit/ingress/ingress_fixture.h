@@ -31,7 +31,7 @@ class IngressTest : public sequencer::SequencerTest, wire::Endpoint {
   void on_entry(const session::EntryRecord& record) override {
     service.on_entry(record);
     if (bundle_ingress == kIngress) {
-      ingress.on_own_entry(record, {}, {});
+      ingress.on_own_entry(record, {});
     } else {
       ingress.on_move_to_other_ingress(record.client);
     }
@@ -115,9 +115,13 @@ class IngressTest : public sequencer::SequencerTest, wire::Endpoint {
   QueryRelay relay{context, peers, service};
   wire::InlineShards shards{host, 2};
   sequencer::ReplicaContext sharded_context{shards, config, kIngress, context.key, state, counters};
-  Ingress ingress{
-      sharded_context, peers, clients,
-      bundles,         relay, {kIngress, 5, 3, config.tuning.max_batch_entries, kRingCapacity}};
+  Ingress ingress{sharded_context,
+                  peers,
+                  clients,
+                  bundles,
+                  relay,
+                  mac_keys,
+                  {kIngress, 5, 3, config.tuning.max_batch_entries, kRingCapacity}};
   ReplicaId bundle_ingress;
   // The frames of clients that no shard has consumed.
   size_t core_frame_count = 0;

@@ -66,8 +66,11 @@ TEST_F(IngressTest, RepeatsAnAcknowledgmentWithoutTheExcludedReplicas) {
   const auto acknowledgments = host.get_messages<session::Acknowledgment>(sequencer::kAliceLink);
   ASSERT_THAT(acknowledgments, ElementsAre(Field(&session::Acknowledgment::replicas, 0b00111),
                                            Field(&session::Acknowledgment::replicas, 0b10101)));
+  const session::ClientState& client = state.get_clients()[kAlice.value];
+  const crypto::Mac own_mac = mac_keys.compute_mac(
+      kAlice, session::make_mac_input({0, 0, client.digest}, acknowledgments[1].timestamp));
   EXPECT_EQ(copy_bytes(acknowledgments[1].macs),
-            join_bytes({Bytes(16), Bytes(16, 2), Bytes(16, 4)}));
+            join_bytes({copy_bytes(own_mac), Bytes(16, 2), Bytes(16, 4)}));
 }
 
 TEST_F(IngressTest, RepeatsOnlyTheAcknowledgmentsThatItsRingStillHolds) {
