@@ -53,6 +53,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Large orders](large-orders.md)
 - [The remaining latency gaps](latency-gaps.md)
 - [The leader's threads](leader-threads.md)
+- [Ingress shards](ingress-shards.md)
 - [Leases](leases.md)
 - [The library inside another program](library-host.md)
 - [Links that stay open and carry nothing](link-heartbeats.md)

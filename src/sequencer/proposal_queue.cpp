@@ -12,6 +12,9 @@ constexpr int kMaxClocksPerStatusInterval = 5;
 // While orders flow, statements are this far apart, so that no order waits for several checks.
 constexpr Duration kMinClockSpacing = std::chrono::milliseconds(1);
 
+// A slow disk decides all windows at once, which a shorter average would take for a high rate.
+constexpr Duration kRatePeriod = std::chrono::milliseconds(50);
+
 size_t get_max_queue_cost(const config::Tuning& tuning) {
   return kMaxWindowGrowth * (get_window_cost(tuning) + kMaxBundleCost);
 }
@@ -142,7 +145,8 @@ size_t ProposalQueue::compute_window_cost() const {
 }
 
 size_t ProposalQueue::compute_own_window_cost() const {
-  return std::clamp(static_cast<size_t>(recent_cost_), compute_window_cost(),
+  return std::clamp(static_cast<size_t>(recent_cost_ * (1.0 * kMinTurnaround / kRatePeriod)),
+                    compute_window_cost(),
                     kMaxWindowGrowth * get_window_cost(context_.config.tuning));
 }
 
@@ -228,8 +232,7 @@ std::optional<Duration> ProposalQueue::on_batch_decided() {
   }
   const UndecidedBatch batch = undecided_batches_.front();
   const TimePoint now = context_.host.get_time();
-  recent_cost_ *=
-      std::exp((std::exchange(last_decision_time_, now) - now) / (1.0 * kMinTurnaround));
+  recent_cost_ *= std::exp((std::exchange(last_decision_time_, now) - now) / (1.0 * kRatePeriod));
   for (size_t count = batch.bundle_count; count > 0; --count) {
     recent_cost_ += static_cast<double>(undecided_bundles_.front().cost);
     undecided_bundles_.front().queue->undecided_cost -= undecided_bundles_.front().cost;

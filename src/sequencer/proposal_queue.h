@@ -37,8 +37,8 @@ class ProposalQueue {
   void set_own_window_demand(size_t cost) { own_window_demand_ = cost; }
   // What each sender may have undecided of its own bundles.
   [[nodiscard]] size_t compute_window_cost() const;
-  // The leader's own window also holds what the log has decided in the last kMinTurnaround, so it
-  // grows with the rate and still delays no follower's bundle by more than that.
+  // The leader's own window also holds what the log decides in kMinTurnaround at its current rate,
+  // so its queue delays no follower's bundle by more than that.
   [[nodiscard]] size_t compute_own_window_cost() const;
   // The time from which the next batch may follow.
   [[nodiscard]] TimePoint get_ready_time() const {
@@ -120,7 +120,7 @@ class ProposalQueue {
   // The highest start tag of a proposed bundle. It counts cost.
   uint64_t virtual_time_ = kMaxBundleCost;
   size_t own_window_demand_ = 0;
-  // The cost of the bundles that were decided in about kMinTurnaround up to `last_decision_time_`.
+  // The cost of the decided bundles up to `last_decision_time_`, with exponential decay.
   double recent_cost_ = 0;
   TimePoint last_decision_time_;
   uint64_t term_ = 0;
