@@ -25,7 +25,7 @@ Each row is one run. The failing rows limit the bandwidth to 6.6 MB/s, which may
 
 ## A reverted fix of causes 1 and 2
 
-**All three causes are open.** With syncs answered, a client got 1.6 fair shares in `LivenessTarget.ClientWithLargeOrdersGetsAFairShare`, probably
+Cause 1 was [fixed later](ingress-shards.md#where-the-leaders-core-thread-then-spent-its-time). **Causes 2 and 3 are open.** With syncs answered, a client got 1.6 fair shares in `LivenessTarget.ClientWithLargeOrdersGetsAFairShare`, probably
 because a larger window empties the ingress's fair queue. The fix did not end the waits either, so it was undone. It is `a1f275c`.
 
 A window covers at most 250 ms, or half of a longer `ingress_timeout`. A node keeps a link's oldest sync request beside the newest.

@@ -68,6 +68,9 @@ backlog, two writes of 256 KiB exceeded what a channel retains, so it grew in ev
 
 **Wrong guess:** that the window of 256 KiB limited the rate in memory, since batches took 2.3 ms and carried 110 MB/s. The profile showed the core
 thread without any idle time. On disk the window is the limit, at 125 to 165 MB/s. So the leader's own window now also holds what the log decides in
-3 ms, which is the delay that followers allow anyway. A window sized by the leader's round trip would have fed itself. My first version measured that
-rate over 3 ms too. A saturated disk decides all windows in one group commit, so the window grew to its limit, and a quiet client's median wait in
-`SaturatedDisksDoNotEnlargeTheBundleWindows` was 852 ms against a limit of 500. The rate is now averaged over 50 ms.
+3 ms, which is the delay that followers allow anyway. A window sized by the leader's round trip would have fed itself.
+
+`SaturatedDisksDoNotEnlargeTheBundleWindows` then failed: a quiet client's median wait was 860 ms against a limit of 500. **Wrong guess:** that the new
+rule caused it, because a saturated disk decides all windows at once. Averaging the rate over 50 ms instead of 3 changed nothing, and a build without the rule
+failed equally, while one shard instead of two gave 286 ms. The test had passed by chance: the followers' windows [feed themselves](bug-e17-slow-disks.md) whenever a
+measurement of the round trip completes. A window now covers at most 250 ms, and a bundle that took longer counts in proportion. The leader's average stays at 50 ms.

@@ -251,10 +251,17 @@ void BundleSender::on_own_bundle_decided(uint64_t term, const session::Bundle& b
   has_decided_own_bundle_ = true;
   const TimePoint now = context_.host.get_time();
   const StoredBundle& oldest = own_bundles_.front();
+  // On saturated disks, `max_turnaround_` includes the queue that the windows cause, and one group
+  // commit decides a whole window. Both would enlarge it until a commit outlasts the clients'
+  // timeout.
+  const Duration max_period =
+      std::max(context_.config.tuning.ingress_timeout, config::Tuning().ingress_timeout) / 2;
+  const Duration period = std::min(max_turnaround_, max_period);
   const TimePoint previous_time =
-      std::max(timings_[context_.self.value].decision_time, now - max_turnaround_);
-  recent_cost_ *= 1 - (now - previous_time) / (1.0 * max_turnaround_ + Duration(1));
-  recent_cost_ += static_cast<double>(oldest.cost);
+      std::max(timings_[context_.self.value].decision_time, now - period);
+  recent_cost_ *= 1 - (now - previous_time) / (1.0 * period + Duration(1));
+  recent_cost_ += static_cast<double>(oldest.cost) *
+                  (max_period / (1.0 * std::max(now - oldest.submit_time, max_period)));
   own_cost_ -= oldest.cost;
   context_.counters.commit_latency.record_sample(now - oldest.submit_time);
   own_bundles_.pop_front();
