@@ -7,6 +7,12 @@
 #include "base/check.h"
 
 namespace fenceline::learner {
+namespace {
+
+// See LearnerOptions::history_reserve_bytes.
+constexpr size_t kReserveBytesPerPoll = 16 * kKiB;
+
+}  // namespace
 
 DecidedBatch decode_decided_batch(uint64_t number, ByteView value, uint64_t& term,
                                   wire::CausalPath path, const RegisterQueue* buffered_batches) {
@@ -108,6 +114,10 @@ bool Learner::deliver_batches() {
     }
     if (!next) {
       break;
+    }
+    if (delivered_bytes >= kReserveBytesPerPoll && next->buffered_batches != nullptr &&
+        next->buffered_batches->get_size_from(delivered_count_) < options_.history_reserve_bytes) {
+      return false;
     }
     delivered_bytes += next->value.size() + kBatchOverheadBytes;
     deliver_batch(*next);

@@ -26,6 +26,9 @@ struct LearnerOptions {
   bool may_skip_ahead = false;
   // One poll stops delivering after this many bytes, and asks to be polled again at once.
   size_t max_bytes_per_poll = kMiB;
+  // While less history than this is buffered, a poll delivers less than a round of the host
+  // receives. DecidedBatch::buffered_batches then fills up, unless the node is the slower side.
+  size_t history_reserve_bytes = 0;
 };
 
 // Charged against LearnerOptions::max_bytes_per_poll, so that it also bounds a run of tiny batches.

@@ -232,9 +232,12 @@ std::unique_ptr<learner::LogSource> SubscriberCore::create_source() {
         learner::MirrorSourceOptions{order_mirrors(host_, config_, options_), get_min_generation()},
         listener, make_learner_options());
   }
+  learner::LearnerOptions learner_options = make_learner_options();
+  // The workers of a replay must be ahead, or each segment would wait for their wake-up.
+  learner_options.history_reserve_bytes = create_pool_ ? kMiB : 0;
   auto source = std::make_unique<learner::MemorySource>(
       host_, latest_config_ != nullptr ? latest_config_->get_config() : config_, latest_config_,
-      listener, make_learner_options());
+      listener, learner_options);
   if (options_.is_matching_engine) {
     source->find_memory_client()->get_remote().set_report_pace(memory::ReportPace::kImmediate);
   }

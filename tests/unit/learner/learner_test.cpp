@@ -148,6 +148,26 @@ TEST_F(LearnerTest, ReadsTheHistoryAfterATrimOvertakesIt) {
   EXPECT_EQ(poll_history(), "abc");
 }
 
+TEST_F(LearnerTest, DeliversItsReserveOfHistoryInSmallSteps) {
+  RecordingListener reserving_listener;
+  Learner reserving_learner(client, reserving_listener, {.history_reserve_bytes = kMiB});
+  reserving_learner.poll();
+  const std::string batches(300, 'x');
+  const ScriptedLog log = fast_log.add_batches(batches);
+  send_from(kAllNodes, memory::CheckpointReport{log.make_checkpoint()});
+  reserving_learner.poll();
+  for (const uint32_t node : kAllNodes) {
+    for (const auto& request : host.take_sent<memory::HistoryRequest>(get_memory_link(node))) {
+      send_from({node}, memory::HistoryReply{request.request_id, {}, 0, log.get_registers(1)});
+    }
+  }
+  EXPECT_EQ(reserving_learner.poll(), host.get_time());
+  EXPECT_EQ(reserving_listener.history.size(), 120U);
+  reserving_learner.poll();
+  reserving_learner.poll();
+  EXPECT_EQ(reserving_listener.history, batches);
+}
+
 TEST_F(LearnerTest, ReportsAnErrorWhenAMajorityHasRemovedTheHistory) {
   learner.poll();
   send_from(kAllNodes, memory::CheckpointReport{fast_log.add_batches("ab").make_checkpoint()});
