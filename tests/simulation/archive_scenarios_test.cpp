@@ -197,6 +197,35 @@ TEST_F(ArchiveScenario, EmptiedStoreStopsTheWatermark) {
   expect_whole_history(4s, get_known_slot());
 }
 
+TEST_F(ArchiveScenario, VerificationFindsForgedCheckpoints) {
+  trade_for(2s);
+  get_mirror().crash();
+  archive::MemoryObjectStore& store = simulation_.get_archive();
+  const std::string name = store.list_names("checkpoints").back();
+  Bytes buffer;
+  const auto genuine = archive::read_object<archive::CheckpointObject>(store, name, buffer).value();
+  const auto find_problem = [&](const archive::CheckpointObject& object) {
+    store.objects.erase(name);
+    EXPECT_TRUE(archive::write_object(store, name, object));
+    const std::vector<Error> problems = verify_archive().problems;
+    return problems.empty() ? "" : problems.front().message;
+  };
+  EXPECT_EQ(find_problem(genuine), "");
+
+  archive::CheckpointObject forged = genuine;
+  forged.certified.signatures.resize(simulation_.get_config().get_quorums().witness - 1);
+  EXPECT_THAT(find_problem(forged), HasSubstr(name + " lacks the signatures"));
+
+  forged = genuine;
+  const crypto::PublicKey& key = simulation_.get_config().initial_client_keys[1];
+  const auto match = std::search(forged.state.begin(), forged.state.end(), key.begin(), key.end());
+  ASSERT_NE(match, forged.state.end());
+  *match ^= 1U;
+  EXPECT_THAT(find_problem(forged), HasSubstr(name + " is damaged"));
+  forged.certified.checkpoint.state_digest = crypto::compute_digest(forged.state);
+  EXPECT_THAT(find_problem(forged), HasSubstr("differs from the result of replaying"));
+}
+
 TEST_F(ArchiveScenario, EachGenerationKeepsItsOwnHistory) {
   trade_for(500ms);
   simulation_.run_for(300ms);
