@@ -50,6 +50,20 @@ orders now takes 82 bytes and its payload, and a hit computes the digest again. 
 entry numbers. The cache grows to 10 s of the log within 448 MiB. Sharing the batch's buffer was not built: the payload is under half of a record, and the
 learner's buffers would stay allocated for as long.
 
+With the fixes below and [the last outcomes](last-outcomes.md), in another series of three runs each, all at once, on a busier machine:
+
+| ns per entry | Before | After |
+|---|---|---|
+| Follower | 598, 573, 578, and the history digest | 483, 476, 470 |
+| Subscriber | 698, 678, 709 | 439, 425, 423 |
+| A move, on a follower and on a subscriber | 1,600 and 1,400 | 3,600 and 1,400 |
+
+**The goal of 250 ns is missed.** Half of a follower's profile is SHA-256 and SipHash, so on an idle machine I estimate twice their 155 ns. The best sample on this one was 286 ns.
+The rest is spread out: prefetches that wait for a free buffer (8%), copies (9%), the cache (8%) and the last outcomes (4%).
+
+The checkpoint interval does not scale with the rate. A checkpoint of 10,000 clients is 4.2 MB, an eighth of an interval, and its encoding takes 2.5 to 5.7 ms in all. Doubling the interval would halve
+that, and double every replay and catch-up. That trade was not measured.
+
 ## What failed
 
 - The second change gained nothing that these runs can show.

@@ -23,4 +23,20 @@ has them at a time, because a gateway runs a subscriber for each lagging reader.
 
 ## Results
 
-`fenceline-apply-bench --filter replay`, without a network, beside 20 busy threads: 5,900,000 entries/s, after 0.69 s for the openings.
+**The target is not shown.** No run had an idle machine and a history of the full rate.
+
+| Measurement | Million entries/s |
+|---|---|
+| `fenceline-apply-bench --filter replay`, without a network, beside 20 busy threads; two runs, after 0.69 and 0.77 s for the openings | 5.9, 5.0 |
+| A history of 5,000,000 orders written at 100,000/s, on a saturated machine, without the openings. One thread | 1.5, 1.5 |
+| The same with workers, as first built | 0.6, 0.6, 0.6, 0.8 |
+| **With a reserve of history** | 1.8, 1.7, 2.0, 2.2 |
+
+The openings of 10,000 sessions took 2.6 to 2.9 s on one thread there, and take 0.9 s with workers. The subscriber's own thread then needs about 280 ns per entry on that machine, of which a third are
+misses on the clients' state. Huge pages for the whole heap saved about a tenth.
+
+**What failed.** I assumed that the learner's read-ahead of 2 MiB would keep the workers ahead, and the benchmark feeds them that way. But a round of the event loop reads about
+50 KiB, and the learner delivered all that it had before the next one. So the subscriber waited for the wake-up of four threads at nearly every segment, and on a busy machine
+it was slower than one thread. A poll now delivers only 16 KiB while less than 1 MiB is buffered. A mirror's subscribers lack that reserve.
+
+A memory node reads the history in serial steps of 256 KiB with direct I/O, which may be the next limit.
