@@ -13,7 +13,7 @@
 namespace fenceline {
 namespace {
 
-constexpr key_t kCoreTableKey = 0x464c4301;  // "FLC" and the version of the layout.
+constexpr key_t kCoreTableKey = 0x464c4302;  // "FLC" and the version of the layout.
 constexpr Duration kRenewalInterval = CoreClaim::kLeaseDuration / 4;
 
 size_t get_machine_core_count() {
@@ -59,6 +59,10 @@ bool CoreClaim::occupy_core(TimePoint now) {
   if (now < expiry_time_ - kLeaseDuration + kRenewalInterval) {
     return true;
   }
+  // Renewals check this too, since two threads can pass it at the same time.
+  if (count_other_claims_of_group(now) >= limit_.max_claim_count) {
+    return false;
+  }
   const cpu_set_t allowed_cores = get_affinity();
   const auto try_core = [&](int core) {
     return CPU_ISSET(core, &allowed_cores) && claim_core(core, now);
@@ -77,19 +81,31 @@ bool CoreClaim::occupy_core(TimePoint now) {
 
 void CoreClaim::release_core() {
   if (TimePoint expected = std::exchange(expiry_time_, {}); expected != TimePoint{}) {
-    table_[*core_].compare_exchange_strong(expected, TimePoint{});
+    table_[*core_].expiry_time.compare_exchange_strong(expected, TimePoint{});
   }
 }
 
 bool CoreClaim::claim_core(int core, TimePoint now) {
-  TimePoint entry = table_[core];
+  TimePoint entry = table_[core].expiry_time;
   const bool is_available = entry <= now || (core == core_ && entry == expiry_time_);
-  if (!is_available || !table_[core].compare_exchange_strong(entry, now + kLeaseDuration)) {
+  if (!is_available ||
+      !table_[core].expiry_time.compare_exchange_strong(entry, now + kLeaseDuration)) {
     return false;
   }
+  table_[core].group_id = limit_.group_id;
   core_ = core;
   expiry_time_ = now + kLeaseDuration;
   return true;
+}
+
+size_t CoreClaim::count_other_claims_of_group(TimePoint now) const {
+  size_t claim_count = 0;
+  for (const int core : get_ranked_cores()) {
+    const TimePoint expiry_time = table_[core].expiry_time;
+    const bool is_own = core == core_ && expiry_time == expiry_time_;
+    claim_count += expiry_time > now && !is_own && table_[core].group_id == limit_.group_id ? 1 : 0;
+  }
+  return claim_count;
 }
 
 void CoreAvoidance::update_affinity(TimePoint now) {
@@ -98,7 +114,7 @@ void CoreAvoidance::update_affinity(TimePoint now) {
   }
   next_update_time_ = now + kUpdateInterval;
   if (std::any_of(table_.begin(), table_.begin() + get_machine_core_count(),
-                  [now](TimePoint expiry_time) { return expiry_time > now; })) {
+                  [now](const CoreTableEntry& entry) { return entry.expiry_time.load() > now; })) {
     apply_claims(now, count_runnable_threads());
   } else {
     restore_affinity();
@@ -109,7 +125,7 @@ void CoreAvoidance::apply_claims(TimePoint now, size_t runnable_thread_count) {
   const cpu_set_t allowed_cores = original_mask_ ? *original_mask_ : get_affinity();
   cpu_set_t free_cores = allowed_cores;
   for (size_t core = 0; core < get_machine_core_count(); ++core) {
-    if (table_[core].load() > now) {
+    if (table_[core].expiry_time.load() > now) {
       CPU_CLR(core, &free_cores);
     }
   }

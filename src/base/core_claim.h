@@ -19,8 +19,20 @@
 
 namespace fenceline {
 
-// The time at which each core's claim lapses.
-using CoreTable = std::array<std::atomic<TimePoint>, CPU_SETSIZE>;
+struct CoreTableEntry {
+  // The time at which the core's claim lapses.
+  std::atomic<TimePoint> expiry_time;
+  // ClaimLimit::group_id of the claimant.
+  std::atomic<uint64_t> group_id;
+};
+
+using CoreTable = std::array<CoreTableEntry, CPU_SETSIZE>;
+
+// The threads of all processes with the same `group_id` hold at most `max_claim_count` claims.
+struct ClaimLimit {
+  uint64_t group_id = 0;
+  size_t max_claim_count = SIZE_MAX;
+};
 
 // The table that the processes of this user share.
 [[nodiscard]] CoreTable& get_machine_core_table();
@@ -29,17 +41,20 @@ class CoreClaim {
  public:
   static constexpr Duration kLeaseDuration = std::chrono::milliseconds(20);
 
-  explicit CoreClaim(CoreTable& table = get_machine_core_table()) : table_(table) {}
+  explicit CoreClaim(CoreTable& table = get_machine_core_table(), ClaimLimit limit = {})
+      : table_(table), limit_(limit) {}
 
   // Takes or renews a claim, and moves the calling thread to its core without pinning it. Returns
-  // false if others have claimed every core in the thread's affinity mask.
+  // false if others have claimed every core in the thread's affinity mask, or the limit.
   [[nodiscard]] bool occupy_core(TimePoint now);
   void release_core();
 
  private:
   [[nodiscard]] bool claim_core(int core, TimePoint now);
+  [[nodiscard]] size_t count_other_claims_of_group(TimePoint now) const;
 
   CoreTable& table_;
+  ClaimLimit limit_;
   // Outlasts the claim, so that the thread returns to its warm cache.
   std::optional<int> core_;
   // This object's last entry in the table. It identifies the claim.

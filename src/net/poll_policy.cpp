@@ -22,6 +22,13 @@ constexpr int kHighEagernessDivisor = 5;
 // Above the time for which one heartbeat keeps a node busy.
 constexpr Duration kMaxStartCredit = std::chrono::microseconds(2500);
 
+// A group that exceeds its quota is stopped for up to 100 ms, so half of it is left to the threads
+// that do not poll.
+ClaimLimit read_claim_limit() {
+  const CpuQuota quota = read_cpu_quota("/");
+  return {quota.group_id, quota.core_count / 2};
+}
+
 }  // namespace
 
 Duration TrafficMeter::get_short_gap() const {
@@ -47,6 +54,7 @@ void TrafficMeter::record_event(TimePoint now) {
 PollPolicy::PollPolicy(PollOptions options)
     : core_count_(get_usable_core_count()),
       traffic_(core_count_ >= kMinCoreCount ? options : PollOptions{}),
+      core_claim_(get_machine_core_table(), read_claim_limit()),
       should_avoid_polled_cores_(options.should_avoid_polled_cores) {}
 
 bool PollPolicy::should_poll(TimePoint now) {

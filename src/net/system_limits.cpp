@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <atomic>
@@ -33,6 +34,14 @@ size_t read_group_quota_cores(const std::filesystem::path& directory, bool is_ve
     std::ifstream(directory / "cpu.max") >> quota >> period;
   }
   return quota > 0 && period > 0 ? static_cast<size_t>(quota / period) : SIZE_MAX;
+}
+
+void apply_group_quota(const std::filesystem::path& directory, bool is_version_1, CpuQuota& quota) {
+  const size_t core_count = read_group_quota_cores(directory, is_version_1);
+  if (struct stat status{};
+      core_count < quota.core_count && ::stat(directory.c_str(), &status) == 0) {
+    quota = {core_count, status.st_ino};
+  }
 }
 
 }  // namespace
@@ -76,8 +85,8 @@ tl::unexpected<Error> make_descriptor_error(std::string_view operation) {
   return error;
 }
 
-size_t read_cpu_quota_cores(const std::filesystem::path& root) {
-  size_t core_count = SIZE_MAX;
+CpuQuota read_cpu_quota(const std::filesystem::path& root) {
+  CpuQuota quota;
   std::ifstream memberships(root / "proc/self/cgroup");
   // Each line is "<hierarchy>:<controllers>:<group>". Version 2 lists no controllers.
   for (std::string hierarchy, controllers, group; std::getline(memberships, hierarchy, ':') &&
@@ -89,13 +98,13 @@ size_t read_cpu_quota_cores(const std::filesystem::path& root) {
     }
     // A container can have its own group at the mount point, whatever `group` is.
     std::filesystem::path directory = root / "sys/fs/cgroup" / (is_version_1 ? "cpu" : "");
-    core_count = std::min(core_count, read_group_quota_cores(directory, is_version_1));
+    apply_group_quota(directory, is_version_1, quota);
     for (const std::filesystem::path& name : std::filesystem::path(group).relative_path()) {
       directory /= name;
-      core_count = std::min(core_count, read_group_quota_cores(directory, is_version_1));
+      apply_group_quota(directory, is_version_1, quota);
     }
   }
-  return core_count;
+  return quota;
 }
 
 size_t get_usable_core_count() {
@@ -103,7 +112,7 @@ size_t get_usable_core_count() {
   const size_t core_count = ::sched_getaffinity(0, sizeof(affinity), &affinity) == 0
                                 ? CPU_COUNT(&affinity)
                                 : std::thread::hardware_concurrency();
-  return std::max<size_t>(std::min(core_count, read_cpu_quota_cores("/")), 1);
+  return std::max<size_t>(std::min(core_count, read_cpu_quota("/").core_count), 1);
 }
 
 }  // namespace fenceline::net

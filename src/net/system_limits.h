@@ -23,9 +23,16 @@ namespace fenceline::net {
 // Like make_system_error, and names the remedy if errno says that no descriptor is left.
 [[nodiscard]] tl::unexpected<Error> make_descriptor_error(std::string_view operation);
 
-// The lowest CPU quota, in whole cores, of this process's control group (version 1 or 2) and its
-// ancestors; SIZE_MAX if there is none. `root` is the directory that holds proc and sys.
-[[nodiscard]] size_t read_cpu_quota_cores(const std::filesystem::path& root);
+struct CpuQuota {
+  // In whole cores; SIZE_MAX if there is no quota.
+  size_t core_count = SIZE_MAX;
+  // The same for all processes that share the quota: the inode of its control group.
+  uint64_t group_id = 0;
+};
+
+// The lowest CPU quota of this process's control group (version 1 or 2) and its ancestors. `root`
+// is the directory that holds proc and sys.
+[[nodiscard]] CpuQuota read_cpu_quota(const std::filesystem::path& root);
 
 // The cores in the affinity mask, or the control group's CPU quota if that is lower.
 [[nodiscard]] size_t get_usable_core_count();

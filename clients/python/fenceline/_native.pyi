@@ -92,6 +92,7 @@ class Subscriber:
         last_event_batch: int | None,
         should_use_mirrors: bool,
         preferred_mirror_id: int | None,
+        is_matching_engine: bool,
         /,
     ) -> None: ...
     def get_generation(self) -> int | None: ...

@@ -47,6 +47,7 @@ class _SubscriberBase(ABC):
         should_follow: bool = True,
         source: Literal["memory-nodes", "mirrors"] = "memory-nodes",
         preferred_mirror_id: int | None = None,
+        is_matching_engine: bool = False,
         timeout: float | None = None,
         state_directory: str | PathLike[str] | None = None,
     ) -> None:
@@ -61,6 +62,7 @@ class _SubscriberBase(ABC):
 
         With the `source` "mirrors", it follows one mirror at a time, starting with
         `preferred_mirror_id` or a random one, and puts no load on the nodes that commit.
+        With `is_matching_engine`, the memory nodes send every batch at once.
         `state_directory` records the history generation if `cluster_directory` is read-only.
         """
         if source not in ("memory-nodes", "mirrors"):
@@ -78,6 +80,7 @@ class _SubscriberBase(ABC):
             last_event_batch,
             source == "mirrors",
             preferred_mirror_id,
+            is_matching_engine,
         )
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.ref(poller)

@@ -359,7 +359,7 @@ struct BoundSubscriber {
   BoundSubscriber(Poller& poller, Cluster cluster, uint64_t from_slot, bool should_follow,
                   uint64_t generation, std::optional<uint64_t> delivered_batch_count,
                   std::optional<uint64_t> last_event_batch, bool should_use_mirrors,
-                  std::optional<uint32_t> preferred_mirror_id)
+                  std::optional<uint32_t> preferred_mirror_id, bool is_matching_engine)
       : poller(poller),
         cluster(std::move(cluster)),
         options{
@@ -372,7 +372,8 @@ struct BoundSubscriber {
             .last_event_batch = last_event_batch,
             .source =
                 should_use_mirrors ? SubscriberSource::kMirrors : SubscriberSource::kMemoryNodes,
-            .preferred_mirror_id = preferred_mirror_id},
+            .preferred_mirror_id = preferred_mirror_id,
+            .is_matching_engine = is_matching_engine},
         should_follow(should_follow),
         positions{{.next_slot = from_slot}} {
     get_value_or_raise(connect_subscriber());
@@ -656,7 +657,7 @@ void define_module(py::module_& module) {
 
   py::class_<BoundSubscriber>(module, "Subscriber")
       .def(py::init<Poller&, Cluster, uint64_t, bool, uint64_t, std::optional<uint64_t>,
-                    std::optional<uint64_t>, bool, std::optional<uint32_t>>())
+                    std::optional<uint64_t>, bool, std::optional<uint32_t>, bool>())
       .def("get_generation", &BoundSubscriber::get_generation)
       .def("get_position", &BoundSubscriber::get_position)
       .def("start_iteration", &BoundSubscriber::start_iteration)

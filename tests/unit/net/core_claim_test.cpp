@@ -35,6 +35,19 @@ TEST_F(CoreClaimTest, ClaimsAreExclusiveUntilTheyLapseAndKeepTheAffinityMask) {
   EXPECT_EQ(count_allowed_cores(), core_count);
 }
 
+TEST_F(CoreClaimTest, GroupHoldsNoMoreClaimsThanItsLimit) {
+  CoreClaim first_claim(table, {.group_id = 7, .max_claim_count = 1});
+  CoreClaim second_claim(table, {.group_id = 7, .max_claim_count = 1});
+  ASSERT_TRUE(first_claim.occupy_core(now));
+  now += CoreClaim::kLeaseDuration / 2;
+  EXPECT_FALSE(second_claim.occupy_core(now));
+  EXPECT_TRUE(first_claim.occupy_core(now));
+  EXPECT_EQ(CoreClaim(table, {.group_id = 8, .max_claim_count = 1}).occupy_core(now),
+            core_count > 1);
+  first_claim.release_core();
+  EXPECT_TRUE(second_claim.occupy_core(now));
+}
+
 TEST_F(CoreClaimTest, SleepingThreadAvoidsAClaimedCoreUntilItIsReleased) {
   ASSERT_TRUE(claims[0].occupy_core(now));
   avoidance.apply_claims(now, /*runnable_thread_count=*/1);
