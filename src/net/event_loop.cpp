@@ -225,6 +225,9 @@ void EventLoop::run_round(TimePoint now) {
   run_notifiers();
   run_timers();
   run_tasks();
+  if (std::exchange(has_traffic_, false)) {
+    poll_policy_.record_event(now, Clock::now());
+  }
   is_in_round_ = false;
 }
 

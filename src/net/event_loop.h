@@ -132,7 +132,7 @@ class EventLoop : Immovable {
 
   // Reports a frame of the current round to the PollPolicy. Timers and disk completions also occur
   // in an idle cluster, so only frames make the loop poll.
-  void record_traffic() { poll_policy_.record_event(round_time_); }
+  void record_traffic() { has_traffic_ = true; }
   void set_poll_eagerness(PollEagerness eagerness) { poll_policy_.set_eagerness(eagerness); }
 
   // The start of the current round, or the present time outside a round.
@@ -182,6 +182,7 @@ class EventLoop : Immovable {
   TimePoint round_time_;
   uint64_t round_number_ = 0;
   bool is_in_round_ = false;
+  bool has_traffic_ = false;
   std::vector<epoll_event> event_buffer_ = std::vector<epoll_event>(kDefaultEventsPerRound);
   // A source that is destroyed during a round leaves a null pointer in the next three lists.
   std::span<epoll_event> ready_events_;

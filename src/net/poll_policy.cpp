@@ -20,7 +20,7 @@ constexpr Duration kSuspensionTime = milliseconds(200);
 constexpr int kLowEagernessDivisor = 50;
 constexpr int kHighEagernessDivisor = 5;
 // Above the time for which one heartbeat keeps a node busy.
-constexpr Duration kMaxStartCredit = std::chrono::microseconds(2500);
+constexpr Duration kMaxStartCredit = std::chrono::microseconds(1500);
 
 // A group that exceeds its quota is stopped for up to 100 ms, so half of it is left to the threads
 // that do not poll.
@@ -43,10 +43,13 @@ Duration TrafficMeter::get_short_gap() const {
   return Duration::zero();
 }
 
-void TrafficMeter::record_event(TimePoint now) {
-  const Duration gap = now - std::exchange(last_event_time_, now);
-  credit_ = std::clamp(credit_ + 2 * std::min(gap, get_short_gap()) - gap, Duration::zero(),
-                       options_.busy_poll);
+void TrafficMeter::record_event(TimePoint start_time, TimePoint end_time) {
+  const Duration gap = start_time - std::exchange(last_event_time_, end_time);
+  credit_ = std::max(credit_ + 2 * std::min(gap, get_short_gap()) - gap, Duration::zero());
+  // A thread with a backlog has few and long rounds, and needs its own core most.
+  const bool can_poll = get_short_gap() > Duration::zero();
+  credit_ =
+      can_poll ? std::min(credit_ + (end_time - start_time), options_.busy_poll) : Duration::zero();
   is_dense_ =
       credit_ > (is_dense_ ? Duration::zero() : std::min(options_.busy_poll / 4, kMaxStartCredit));
 }

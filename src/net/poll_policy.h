@@ -31,14 +31,16 @@ struct PollOptions {
   bool should_avoid_polled_cores = false;
 };
 
-// Traffic is dense while more than half of the time lies shortly after an event. Simultaneous
-// events count once, since one wake-up serves them all.
+// Traffic is dense while more than half of the time lies in an event or shortly after one.
+// Simultaneous events count once, since one wake-up serves them all.
 class TrafficMeter {
  public:
   explicit TrafficMeter(PollOptions options) : options_(options) {}
 
   void set_eagerness(PollEagerness eagerness) { options_.eagerness = eagerness; }
-  void record_event(TimePoint now);
+  // Handling the event lasted from `start_time` to `end_time`.
+  void record_event(TimePoint start_time, TimePoint end_time);
+  void record_event(TimePoint now) { record_event(now, now); }
   // Whether the next event is likely to come soon enough to poll for it.
   [[nodiscard]] bool is_dense(TimePoint now) const {
     return is_dense_ && now - last_event_time_ < credit_;
@@ -49,7 +51,8 @@ class TrafficMeter {
 
   PollOptions options_;
   TimePoint last_event_time_;
-  // The time within get_short_gap() of an event, minus all other time; from 0 to busy_poll.
+  // The time in events and within get_short_gap() after them, minus all other time; from 0 to
+  // busy_poll.
   Duration credit_{0};
   // Set at a threshold of credit_ and cleared at 0, so that a thread rarely changes its core.
   bool is_dense_ = false;
@@ -60,7 +63,9 @@ class PollPolicy {
   explicit PollPolicy(PollOptions options);
 
   void set_eagerness(PollEagerness eagerness) { traffic_.set_eagerness(eagerness); }
-  void record_event(TimePoint now) { traffic_.record_event(now); }
+  void record_event(TimePoint start_time, TimePoint end_time) {
+    traffic_.record_event(start_time, end_time);
+  }
   [[nodiscard]] bool should_poll(TimePoint now);
 
  private:

@@ -47,6 +47,14 @@ TEST_F(TrafficMeterTest, LowEagernessPollsOnlyForThousandsOfEventsPerSecond) {
   EXPECT_FALSE(meter.is_dense(now));
 }
 
+TEST_F(TrafficMeterTest, LongRoundsWithoutAPauseAreDense) {
+  meter.set_eagerness(PollEagerness::kLow);
+  for (int round = 0; round < 3; ++round, now += milliseconds(1)) {
+    meter.record_event(now, now + milliseconds(1));
+  }
+  EXPECT_TRUE(meter.is_dense(now));
+}
+
 TEST_F(TrafficMeterTest, OneLongGapDoesNotEndDenseTraffic) {
   meter.set_eagerness(PollEagerness::kLow);
   record_events(200, microseconds(100), 1);
