@@ -30,6 +30,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Recycling segments without zeroing them](segment-recycling.md)
 - [A store of release 0.2.0 does not state its durability](durability-of-old-stores.md)
 - [The gap at a failover](failover-gap.md)
+- [The fast path on a jittery network](fast-path-under-jitter.md)
 - [Fills](fills.md)
 - [One format number, and fields that name their first format](format-numbers.md)
 - [The drop copy](gateway-drop-copy.md)
@@ -73,6 +74,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Placement, threads and bursts on one machine](placement.md)
 - [Reads and restarts behind a backlog](reads-behind-a-backlog.md)
 - [Reconnecting thousands of clients](reconnection.md)
+- [Who gets a report at once, and where the node links run](report-pacing.md)
 - [The record layer](record-layer.md)
 - [Where Fenceline departs from its family](related-work.md)
 - [Assertions in consensus, the learner and the session](release-assertions.md)

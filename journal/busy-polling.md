@@ -66,3 +66,42 @@ threads waited behind polling threads. Three runs each, 0.6 to 3.2% steal:
 All disk interrupts arrive on the highest core, which was the first to be claimed. It is now the last. After that
 change p50 was 2.5 and 2.6 ms with no steal, but 6.8 ms with 2.3%. So these runs do not separate the change from
 the steal, and 1.4 ms above the store's own commit time remained. [disk-writes.md](disk-writes.md) explains it.
+
+## Polling in proportion to the load
+
+**Problem.** "64 frames with no gap of 10 ms" held at 1,000 orders/s, so 13 cores polled for work that needs one.
+
+| Rule | Decision |
+|---|---|
+| A threshold on frames per second | Refused on paper. A follower gets five frames for one order, and one wake-up serves them all |
+| Poll for 200 µs after every frame | Refused on paper: 11 threads at 20 to 40% each exceed three cores |
+| **Poll while most of the time lies in a round with frames, or within 200 µs after one; 2 ms for the leader's core thread and for clients** | Chosen |
+
+`quiet` in memory, runs of 2 s; p50 / p99 in µs:
+
+| | Intel Xeon, shared, steal under 0.4% | Cores | Idle AMD EPYC | Cores |
+|---|---|---|---|---|
+| All poll (`ebdfa8e4`; `308cd93`) | 153 / 590, 146 / 717 | 12.6 | 169 / 424, 176 / 518, 203 / 506 | 12.4 |
+| None polls | 422 / 709 | 1.2 | | |
+| The rule, with [spare followers](report-pacing.md) | 317 / 541, 311 / 549 | 2.0 | 522 / 909, 506 / 877, 545 / 983 | 2.3 |
+
+The target of three cores is met. That of 0.3 ms more p99 is missed on the AMD machine, at 0.36 to 0.49. An order there wakes four threads in a
+row, and the leader and each node pay for the wake-ups of their peers in serial sends. Not tried: an I/O thread that polls from an order until
+its acknowledgment, which would save one of the four for about 0.4 cores.
+
+**What failed.** The first version counted only the starts of rounds. A thread with a backlog has rounds of a millisecond, so it never
+qualified and never claimed a core, just when the scheduler had stacked it on another thread's.
+
+### CPU quotas
+
+Real groups of cgroup version 1, 20 clients, 2.5 s; the generator ran outside. This machine gives version 2 no CPU controller, so only its files are tested.
+
+| Quota | Orders/s | Throttled periods | p50 / p99 (ms) |
+|---|---|---|---|
+| 1 core for each node | 10,000 | 3 of about 250 | 0.15 / 0.37 |
+| 4 cores for each node | 50,000 | 0 | 0.10 / 0.21 |
+| 6 cores for all ten nodes, as in one container | 10,000 | 25 of 25, twice | 3.3 / 53, 4.5 / 54 |
+| The same; the group polls on half of its quota | 10,000 | 25 of 25, twice | 0.12 / 9.2, 0.15 / 6.6 |
+
+Each process had taken the shared quota for its own. A claim now names the control group of its quota, and a group's claims are limited. Half was
+still too much, because a thread that sleeps between batches uses a third of a core.

@@ -32,3 +32,19 @@ The gap was the timeout of 100 ms plus 16.
 | **2/5 of the timeouts after 2 s without a gap of 10 ms** | 63 ms. An idle cluster and a network with jitter never qualify |
 
 In ten minutes at peak through the gateway, with disk durability and gaps of up to 46 ms, no leader was deposed. The fast path aborted once.
+
+## Towards 6 and 30 ms
+
+**A pause.** The timeout of a dense stream is now four times the longest gap of the last 2 to 4 s, between 20 and 40 ms. That is the margin
+which the fixed 40 ms had at its threshold of 10 ms, so a noisy machine keeps a long timeout. An idle leader's heartbeat also takes 20 ms, so
+the first two after a dense stream come after 5 and 10 ms. **What failed:** doing that after any two close writes added heartbeats at every light load.
+
+**A crash.** Log lines at each step, `peak` in memory on a shared machine, in ms after the kill:
+
+| Links closed | Term entered | Opening written | Decided | First move applied | 1,750 moves applied | First order applied |
+|---|---|---|---|---|---|---|
+| 0.6 | 0.8 | 6.8 | 8.0 | 11.4 | 18.5 | 20.1 |
+
+In two other runs the opening followed the term after 1.3 and 1.7 ms; the 6 ms here ended when the killed process had finished its exit.
+So consensus needs about 2.5 ms, and 12 are the clients': each generator thread takes all of its 250 clients through one exchange before any starts
+the next. **6 ms is not reached.** It needs a move that carries the attestations of the client's open entries, which changes the client protocol.

@@ -39,3 +39,19 @@ at peak, no node's RSS changed by 1 MiB after the second minute; that run had no
 Huge pages that are faulted on first use made a burst three times slower, since each fault takes milliseconds on this virtual machine.
 
 The I/O threads, the gateway's threads and the benchmark's generators reserve their own arenas in the same way.
+
+## An idle replica
+
+A replica without clients held 392 MiB, of which 368 were reserved heaps.
+
+| What becomes resident | RSS of a replica at `quiet` |
+|---|---|
+| Twice what malloc has handed out, found by allocating a probe | 356 MiB. **Wrong guess:** that allocated means used; the caches reserve their rings at the start |
+| The pages after those with content, as in a file's readahead | 82 MiB, and 128 to 169 with 2,000 idle sessions |
+| **The same until the first client connects, and then everything** | 46 to 55 MiB without clients, and about 870 with them |
+
+The last was chosen when loads on an idle machine began with a spike of 10 ms. **Wrong guess again:** with heaps that were resident from the start, the
+first 100 ms had a p99 of 9.8 to 13 ms, against 11 to 16. So most of [that spike](report-pacing.md#the-first-100-ms) has another cause, and readahead
+alone deserves a new measurement on that machine. The rise from 440 to 870 MiB is the larger cache of entries and the shards' rings.
+
+The pages are now touched with an atomic operation, since `MADV_POPULATE_WRITE` blocks the process's `mmap` and `mprotect` during each fault.

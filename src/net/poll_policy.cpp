@@ -22,11 +22,11 @@ constexpr int kHighEagernessDivisor = 5;
 // Above the time for which one heartbeat keeps a node busy.
 constexpr Duration kMaxStartCredit = std::chrono::microseconds(1500);
 
-// A group that exceeds its quota is stopped for up to 100 ms, so half of it is left to the threads
-// that do not poll.
+// A group that exceeds its quota is stopped for up to 100 ms, so two thirds of it are left to the
+// threads that do not poll.
 ClaimLimit read_claim_limit() {
   const CpuQuota quota = read_cpu_quota("/");
-  return {quota.group_id, quota.core_count / 2};
+  return {quota.group_id, quota.core_count / 3};
 }
 
 }  // namespace
