@@ -57,3 +57,18 @@ A wrong guess: the index's thread slept in epoll, so each batch cost the memory 
 The new histograms separate the wait for the gateway from the rest. On a shared machine, 92% of the reads came within 100 µs, so the threads were not
 saturated. The tail followed the time that threads waited for a core: nodes, gateway and generators kept 29 of 32 hardware threads busy, and the
 index's thread, busy for half of the time, woke on the others' cores. The gateway's sleeping threads now avoid the polled cores.
+
+After that, and with the library's cheaper shared links, one run of 6 s on a shared machine with 0.03% steal had 0.26 / 1.03 ms in memory, and another run with the
+library had 0.18 / 0.75. They did not alternate, so they establish no gain. Two further gateway runs, beside other programs, had a p99 of 11 and 17 ms.
+
+## Few members
+
+Single runs of 3 s in memory on the shared machine, with under 0.1% steal; p50 / p99 in ms.
+
+| Load | Library | Gateway |
+|---|---|---|
+| One client at 300,000/s | 0.15 / 0.32 | 0.18 / 0.38 |
+| 16 clients at 2,000,000/s | 0.96 / 146 | 2.7 / 262 |
+
+With one member, a read and a send carry many orders, and the gateway adds 0.06 ms. A longer run at 2,000,000/s fell behind, to 1,790,000/s and a p99 of 1.2 s.
+The gateway read 99.5% of its input within 50 µs in that run, so its order threads were not the limit. The cause was not isolated.
