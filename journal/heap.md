@@ -47,11 +47,12 @@ A replica without clients held 392 MiB, of which 368 were reserved heaps.
 | What becomes resident | RSS of a replica at `quiet` |
 |---|---|
 | Twice what malloc has handed out, found by allocating a probe | 356 MiB. **Wrong guess:** that allocated means used; the caches reserve their rings at the start |
-| The pages after those with content, as in a file's readahead | 82 MiB, and 128 to 169 with 2,000 idle sessions |
-| **The same until the first client connects, and then everything** | 46 to 55 MiB without clients, and about 870 with them |
+| **The pages after those with content, as in a file's readahead** | 82 MiB; 46 to 55 without clients, and 128 to 169 with 2,000 idle sessions |
+| The same until the first client connects, and then everything (`8c33e853`) | about 870 MiB |
 
-The last was chosen when loads on an idle machine began with a spike of 10 ms. **Wrong guess again:** with heaps that were resident from the start, the
-first 100 ms had a p99 of 9.8 to 13 ms, against 11 to 16. So most of [that spike](report-pacing.md#the-first-100-ms) has another cause, and readahead
-alone deserves a new measurement on that machine. The rise from 440 to 870 MiB is the larger cache of entries and the shards' rings.
+The last was built when loads on an idle machine began with a spike of 10 ms. **Wrong guess again:** with heaps that were resident from the start, the
+first 100 ms had a p99 of 9.8 to 13 ms, against 11 to 16 with the last row. So most of [that spike](report-pacing.md#the-first-100-ms) has another cause, and
+the last row was removed. What readahead costs in the first seconds of a load has not been measured against either. The rise from 440 to 870 MiB at peak is
+the larger cache of entries and the shards' rings.
 
 The pages are now touched with an atomic operation, since `MADV_POPULATE_WRITE` blocks the process's `mmap` and `mprotect` during each fault.

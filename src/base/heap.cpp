@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstdlib>
 #include <cstring>
 #include <thread>
@@ -27,8 +26,6 @@ constexpr int kArenaGrowthBytes = kMiB;
 constexpr Duration kScanInterval = std::chrono::milliseconds(10);
 // A page that is in use is followed by at least this fraction of the reservation in resident pages.
 constexpr size_t kMinLeadDivisor = 80;
-
-std::atomic<bool> is_load_expected = false;
 
 // Makes the huge pages of a block resident. malloc and ring buffers both use memory in ascending
 // order, so the pages that follow a used range are needed next. As in a file's readahead, the lead
@@ -108,7 +105,7 @@ class HeapPopulator {
 
   // Adds a page to each lead that is too short, and returns whether there was one.
   bool extend_leads() {
-    const size_t min_lead = states_.size() / (is_load_expected ? 1 : kMinLeadDivisor);
+    const size_t min_lead = states_.size() / kMinLeadDivisor;
     bool has_extended = false;
     size_t used_count = 0;
     size_t lead_end = 0;
@@ -131,8 +128,6 @@ class HeapPopulator {
 };
 
 }  // namespace
-
-void populate_reserved_heaps() { is_load_expected = true; }
 
 void reserve_heap(size_t size_bytes, HeapResidency residency) {
   // Another allocator, such as a sanitizer's, refuses these.

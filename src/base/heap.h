@@ -19,8 +19,4 @@ enum class HeapResidency {
 // It does nothing under a sanitizer.
 void reserve_heap(size_t size_bytes, HeapResidency residency = HeapResidency::kImmediate);
 
-// Makes all of the process's reservations resident in the background, the pages nearest to those in
-// use first. A load that starts abruptly would outrun HeapResidency::kAheadOfUse.
-void populate_reserved_heaps();
-
 }  // namespace fenceline

@@ -3,7 +3,6 @@
 #include <ctime>
 
 #include "base/error.h"
-#include "base/heap.h"
 #include "net/process_metrics.h"
 
 namespace fenceline::net {
@@ -354,9 +353,6 @@ void TlsHost::finish_admission(IncomingStream incoming, bool can_refuse_key) {
     record_refusal(peer ? "a client dialled the node port"
                         : "the peer's key is unknown or revoked");
     return;
-  }
-  if (peer->role == Role::kClient) {
-    populate_reserved_heaps();
   }
   const wire::LinkId id{++last_link_id_};
   add_link(listener.accept_stream(id, std::move(incoming.handshake.stream)),

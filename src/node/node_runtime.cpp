@@ -70,7 +70,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const config::ClusterCo
                       to_string(self));
   }
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kBaseDescriptorCount));
-  // A replica's heap is large, and becomes resident at its first client.
+  // A replica's heap is large, and most of it holds caches that only a load fills.
   reserve_heap(estimate_heap_bytes(config.tuning, self.role), self.role == Role::kReplica
                                                                   ? HeapResidency::kAheadOfUse
                                                                   : HeapResidency::kImmediate);

@@ -40,8 +40,6 @@ TEST(HeapTest, PagesBecomeResidentAheadOfTheirUseAndKeepTheirContent) {
   EXPECT_TRUE(wait_until_resident(start_bytes + 2 * buffer.size()));
   std::this_thread::sleep_for(std::chrono::milliseconds(100));
   EXPECT_LT(read_resident_bytes(), start_bytes + 3 * buffer.size());
-  populate_reserved_heaps();
-  EXPECT_TRUE(wait_until_resident(start_bytes + 150 * kMiB));
   EXPECT_EQ(std::ranges::count(buffer, 0x5A), buffer.size());
 }
 
