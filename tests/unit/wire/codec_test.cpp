@@ -96,7 +96,7 @@ TEST(Codec, EncodesLittleEndianWithLengthPrefixes) {
 
 TEST(Codec, RejectsValuesOutOfRange) {
   EXPECT_FALSE(decode<bool>(Bytes{2}).has_value());
-  EXPECT_FALSE(decode<Role>(Bytes{5}).has_value());
+  EXPECT_FALSE(decode<Role>(Bytes{static_cast<uint8_t>(Role::kMaxValue) + 1}).has_value());
   EXPECT_FALSE((decode<std::variant<uint8_t, bool>>(Bytes{2, 0}).has_value()));
   EXPECT_FALSE(decode<std::vector<uint64_t>>(Bytes{0xff, 0xff, 0xff, 0xff}).has_value());
 }
