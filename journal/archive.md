@@ -42,7 +42,13 @@ The maximum equals the 0.8 s that a quiet log waits for its segment. What the ar
 
 A hold that lasts as long as a link, as that of `backup` does, ends exactly when the mirror is down. A hold from `cluster.toml` alone misses nodes that started before
 `add-mirror`. So each node stores `(generation, batch count, is released)` for each archive, and takes the maximum of what the mirror, the operator and its peers say.
-That order needs no versions: a release wins until the archive advances, and then the hold is back.
+A release wins until the archive advances, and then the hold is back.
+
+I guessed that this order needs no version, and an independent tester (a model) lost orders with it. After a release, `add-mirror --archive` could not place the hold again,
+because nothing outranked the release until the new archive had advanced. Each archive now has a number in `cluster.toml`, which is compared first. A counter on the nodes was
+rejected, because `add-mirror` also works while they are down. `archive/readded_archive_is_held` failed before the change.
+
+After a release, the mirror's retention could also remove the checkpoint at which the archive was about to continue, which made a second gap. The mirror now holds its history during that step.
 
 Two paths of a full disk removed history without asking the holds. Both now stop at the archive's.
 

@@ -21,11 +21,18 @@ Result<std::string> normalize_archive_location(const std::string& location) {
              : std::filesystem::absolute(location, ignored).lexically_normal().string();
 }
 
+// The time keeps the number rising, although `remove-mirror` discards the previous one.
+uint64_t choose_archive_number(const config::MirrorConfig& previous, const std::string& location) {
+  const uint64_t now =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  return location == previous.archive_location ? previous.archive_number
+                                               : std::max(now, previous.archive_number + 1);
+}
+
 // A node that is down learns the hold from its peers, from the mirror or from cluster.toml.
-Result<> place_archive_hold(const OperatorClient& client, MirrorId id) {
+Result<> place_archive_hold(const OperatorClient& client, const memory::SetArchiveHold& command) {
   const size_t node_count = client.get_status().list_reachable_nodes(Role::kMemoryNode).size();
-  return node_count == 0 ? Result<>()
-                         : client.command_memory_nodes({memory::SetArchiveHold{id}}, node_count);
+  return node_count == 0 ? Result<>() : client.command_memory_nodes({command}, node_count);
 }
 
 // The hold stays, so that an option that was left out by mistake loses no history.
@@ -78,6 +85,7 @@ Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) 
   const Result<std::string> archive_location = normalize_archive_location(options.archive_location);
   FENCELINE_RETURN_IF_ERROR(archive_location);
   mirror.archive_location = *archive_location;
+  mirror.archive_number = choose_archive_number(config.mirrors[id], *archive_location);
   config.mirrors[id] = mirror;
   FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
 
@@ -92,7 +100,7 @@ Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) 
       "not.\n",
       id.value, to_string(node.get_address())));
   if (!archive_location->empty()) {
-    return place_archive_hold(client, id);
+    return place_archive_hold(client, {id, mirror.archive_number});
   }
   report_removed_archive(client.get_config(), id);
   return {};
@@ -113,8 +121,10 @@ Result<> remove_mirror(const OperatorClient& client, MirrorId id) {
 }
 
 Result<> release_archive_hold(const OperatorClient& client, MirrorId id) {
-  FENCELINE_RETURN_IF_ERROR(
-      client.command_memory_majority({memory::SetArchiveHold{id, /*is_released=*/true}}));
+  const auto& mirrors = client.get_config().mirrors;
+  const uint64_t archive_number = mirrors.contains(id) ? mirrors.at(id).archive_number : 0;
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority(
+      {memory::SetArchiveHold{id, archive_number, /*is_released=*/true}}));
   write_output(fmt::format(
       "Retention now removes history that the archive of mirror-{} lacks, which leaves a gap in "
       "it. The hold returns when that archive advances.\n",

@@ -69,6 +69,8 @@ struct MirrorConfig {
   Duration retention_max_age{};
   // An absolute directory or an s3:// address; empty if the mirror writes no archive.
   std::string archive_location;
+  // Rises whenever `add-mirror` sets a location, so that no earlier watermark or release applies.
+  uint64_t archive_number = 0;
 };
 
 // The [tuning] table. No value affects safety. Timeouts are lower bounds that adapt upwards.

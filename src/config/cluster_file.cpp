@@ -77,8 +77,11 @@ MirrorId read_mirror_id(const TomlValue& value) {
 }
 
 MirrorConfig read_mirror(const TomlValue& table) {
-  MirrorConfig mirror{read_node(
-      table, {"upstreams", "retention_max_bytes", "retention_max_age_seconds", "archive"})};
+  MirrorConfig mirror{read_node(table, {"upstreams", "retention_max_bytes",
+                                        "retention_max_age_seconds", "archive", "archive_number"})};
+  if (table.contains("archive_number")) {
+    mirror.archive_number = table["archive_number"].get_integer(0, INT64_MAX);
+  }
   if (table.contains("archive")) {
     mirror.archive_location = table["archive"].get_string();
   }
@@ -207,7 +210,8 @@ std::string format_mirror(MirrorId id, const MirrorConfig& mirror) {
                      mirror.retention_max_age / std::chrono::seconds(1)) +
          (mirror.archive_location.empty()
               ? ""
-              : "archive = " + quote_toml_string(mirror.archive_location) + "\n");
+              : fmt::format("archive = {}\narchive_number = {}\n",
+                            quote_toml_string(mirror.archive_location), mirror.archive_number));
 }
 
 uint64_t choose_format_version(const ClusterConfig& config) {

@@ -37,7 +37,7 @@ class OrderExporter final : private HistoryVisitor {
     std::ignore =
         snapshot.read_checkpoint(CheckpointSelector::kBatchCountAtLeast, start->get_batch_count());
     if (start->get_next_slot() > 1 && !is_before_period(start->certified.checkpoint.timestamp)) {
-      FENCELINE_RETURN_IF_ERROR(read_first_archive(snapshot.get_generation()));
+      FENCELINE_RETURN_IF_ERROR(read_earliest_archive(start->get_batch_count()));
     }
     FENCELINE_RETURN_IF_ERROR(decoder_ ? Result<>() : on_start(*start));
     const config::LostHistory lost_history(snapshot.get_generation().statement);
@@ -69,21 +69,19 @@ class OrderExporter final : private HistoryVisitor {
     return options_.since_time && time < *options_.since_time;
   }
 
-  // Reads the first of the mirrors' archives that opens, if any.
-  Result<> read_first_archive(const config::SignedGeneration& generation) {
+  // Reads the mirrors' archive that starts earliest, if it starts before `first_batch`.
+  Result<> read_earliest_archive(uint64_t first_batch) {
+    std::optional<OpenArchive> earliest;
     for (const auto& [id, mirror] : config_.mirrors) {
-      const auto store = archive::open_object_store(mirror.archive_location);
-      Result<archive::ArchiveReader> reader = store.and_then([&](const auto& opened) {
-        return archive::read_generation(*opened, config_.id, generation.statement.number)
-            .and_then([&](const auto& object) {
-              return archive::ArchiveReader::open_history(*opened, object);
-            });
-      });
-      if (reader) {
-        return read_archive(*reader);
+      Result<OpenArchive> input = open_archive({mirror.archive_location, generation_}, config_);
+      const auto first = input.and_then(
+          [](OpenArchive& opened) { return opened.reader.find_first_checkpoint(0); });
+      if (first && *first && (*first)->batch_count < first_batch) {
+        first_batch = (*first)->batch_count;
+        earliest.emplace(std::move(*input));
       }
     }
-    return {};
+    return earliest ? read_archive(earliest->reader) : Result<>();
   }
 
   Result<LoadedCheckpoint> find_cluster_start(ClusterSnapshot& snapshot) const {

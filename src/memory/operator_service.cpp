@@ -177,7 +177,13 @@ Result<> OperatorService::store_retention(const RetentionRule& rule, RetentionVe
 
 Result<> OperatorService::set_archive_hold(const SetArchiveHold& command) {
   ControlState control = context_.state.get_control();
-  ArchiveHold hold = get_archive_hold(control, command.mirror);
+  ArchiveHold hold = get_archive_hold(control, command.mirror, command.archive_number);
+  if (!command.is_released && hold.archive_number > command.archive_number) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "mirror-{} has had the later archive_number {}; correct this machine's "
+                      "clock, run `remove-mirror`, and add it again",
+                      command.mirror.value, hold.archive_number);
+  }
   hold.is_released |= command.is_released;
   return raise_archive_hold(control, hold) ? store_control(control) : Result<>();
 }

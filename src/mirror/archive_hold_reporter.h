@@ -13,7 +13,8 @@ class ArchiveHoldReporter {
   // Each new value costs the nodes a record.
   static constexpr Duration kReportInterval = std::chrono::seconds(1);
 
-  explicit ArchiveHoldReporter(MirrorId id) : hold_{id}, nodes_hold_{id} {}
+  ArchiveHoldReporter(MirrorId id, uint64_t archive_number)
+      : hold_{id, archive_number}, nodes_hold_{id} {}
 
   // Returns false unless `frame` is a reply of one of `nodes`.
   bool handle_frame(const learner::RemoteMemory& nodes, wire::LinkId link, ByteView frame);

@@ -33,6 +33,8 @@ class Archiver {
   TimePoint poll(std::span<const learner::NodeView> nodes);
   // The batch count of the last archived checkpoint of the store's generation.
   [[nodiscard]] uint64_t get_watermark() const;
+  // Whether the archive has opened, and the checkpoint at which it continues is not yet stored.
+  [[nodiscard]] bool is_starting() const { return attempt_ && attempt_->start_batch; }
   void collect_metrics(Metrics& metrics) const;
 
  private:

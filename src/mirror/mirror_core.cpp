@@ -33,7 +33,7 @@ MirrorCore::MirrorCore(wire::Host& host, const config::ClusterConfig& config, Mi
       own_config_(config.mirrors.at(id)),
       store_(std::move(store)),
       consumers_(host, *store_, limits.max_total_backlog_bytes),
-      hold_reporter_(id) {
+      hold_reporter_(id, own_config_.archive_number) {
   if (archive) {
     consumers_.add_archive(archive);
     archiver_.emplace(host, config.id, *store_, std::move(archive));
@@ -207,7 +207,8 @@ TimePoint MirrorCore::poll_archive() {
   const TimePoint deadline = archiver_->poll(nodes.get_views());
   const TimePoint report_time = hold_reporter_.poll(
       nodes, store_->get_generation().statement.number, archiver_->get_watermark());
-  store_->set_held_batch(hold_reporter_.get_held_batch());
+  // A released hold returns only once the start is archived, and that must not expire meanwhile.
+  store_->set_held_batch(archiver_->is_starting() ? 0 : hold_reporter_.get_held_batch());
   return std::min(deadline, report_time);
 }
 

@@ -167,7 +167,7 @@ TEST_F(ArchiveScenario, ReleasedHoldLeavesAGapThatIsReported) {
   enable_retention();
   trade_for(2s);
   const uint64_t held_slot = get_mirror().get_metric("archive_watermark_slot");
-  send_command({memory::SetArchiveHold{{0}, /*is_released=*/true}});
+  send_command({memory::SetArchiveHold{.mirror = {0}, .is_released = true}});
   trade_for(2s);
   ASSERT_GT(get_mirror().get_metric("retention_slot"), held_slot);
 

@@ -2,9 +2,11 @@
 
 namespace fenceline::memory {
 
-ArchiveHold get_archive_hold(const ControlState& control, MirrorId mirror) {
+ArchiveHold get_archive_hold(const ControlState& control, MirrorId mirror,
+                             uint64_t archive_number) {
   const auto hold = std::ranges::find(control.archive_holds, mirror, &ArchiveHold::mirror);
-  return hold == control.archive_holds.end() ? ArchiveHold{mirror} : *hold;
+  const ArchiveHold initial{mirror, archive_number};
+  return hold == control.archive_holds.end() ? initial : std::max(*hold, initial);
 }
 
 bool raise_archive_hold(ControlState& control, const ArchiveHold& hold) {
@@ -23,11 +25,12 @@ bool raise_archive_hold(ControlState& control, const ArchiveHold& hold) {
 void handle_archive_report(NodeContext& context, wire::LinkId link, const ArchiveHold& report) {
   ControlState control = context.state.get_control();
   // A waiting node removes nothing, and later learns the hold from its peers.
-  if (!control.is_waiting &&
-      raise_archive_hold(control, {report.mirror, report.generation, report.batch_count})) {
+  if (!control.is_waiting && raise_archive_hold(control, {report.mirror, report.archive_number,
+                                                          report.generation, report.batch_count})) {
     context.state.write_settings(control);
   }
-  context.host.send(link, get_archive_hold(context.state.get_control(), report.mirror));
+  context.host.send(
+      link, get_archive_hold(context.state.get_control(), report.mirror, report.archive_number));
 }
 
 uint64_t find_unarchived_batch(const NodeContext& context) {
@@ -43,7 +46,7 @@ uint64_t find_unarchived_batch(const NodeContext& context) {
   std::ranges::for_each(control.archive_holds, apply_hold);
   for (const auto& [id, mirror] : context.config.mirrors) {
     if (!mirror.archive_location.empty()) {
-      apply_hold(get_archive_hold(control, id));
+      apply_hold(get_archive_hold(control, id, mirror.archive_number));
     }
   }
   return batch;

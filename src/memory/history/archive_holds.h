@@ -10,8 +10,9 @@
 
 namespace fenceline::memory {
 
-// The hold of `mirror` in `control`, or else one of the whole history.
-[[nodiscard]] ArchiveHold get_archive_hold(const ControlState& control, MirrorId mirror);
+// The hold of `mirror` in `control`, or one of the whole history if `archive_number` is later.
+[[nodiscard]] ArchiveHold get_archive_hold(const ControlState& control, MirrorId mirror,
+                                           uint64_t archive_number);
 // Returns whether that changed `control`. A hold of an invalid mirror identifier is ignored.
 bool raise_archive_hold(ControlState& control, const ArchiveHold& hold);
 

@@ -441,12 +441,14 @@ struct ArchiveHold {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 45;
   static constexpr FormatLevel kFirstFormat = 7;
   MirrorId mirror;
+  // As in config::MirrorConfig.
+  uint64_t archive_number = 0;
   // Retention keeps the history from this batch of this generation on.
   uint64_t generation = 0;
   uint64_t batch_count = 0;
   // The operator has lifted the hold, until the archive has advanced.
   bool is_released = false;
-  FENCELINE_FIELDS(mirror, generation, batch_count, is_released)
+  FENCELINE_FIELDS(mirror, archive_number, generation, batch_count, is_released)
 
   friend bool operator==(const ArchiveHold&, const ArchiveHold&) = default;
   friend std::strong_ordering operator<=>(const ArchiveHold& left, const ArchiveHold& right) {
@@ -454,12 +456,13 @@ struct ArchiveHold {
   }
 };
 
-// Creates the hold of `mirror` if the node has none, or releases it.
+// Creates the hold of an archive if the node has none, or releases the latest of `mirror`.
 struct SetArchiveHold {
   static constexpr FormatLevel kFirstFormat = 7;
   MirrorId mirror;
+  uint64_t archive_number = 0;
   bool is_released = false;
-  FENCELINE_FIELDS(mirror, is_released)
+  FENCELINE_FIELDS(mirror, archive_number, is_released)
 };
 
 // States that the node's disk was not rolled back. A restarted node whose disk was synced then
