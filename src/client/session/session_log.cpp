@@ -8,9 +8,9 @@ namespace fenceline::client {
 using session::EntryKind;
 
 void SessionLog::append_orders(const OrderRun& run) {
-  // All sessions of a thread share it, so it stays in the cache.
-  thread_local Bytes buffer;
-  buffer.resize(std::max(buffer.size(), run.get_payload_size()));
+  // The stack stays in the cache. exit() would destroy a thread_local before a handler that trades.
+  std::array<uint8_t, session::kMaxEntryPayloadBytes> buffer;
+  FENCELINE_CHECK(run.get_payload_size() <= buffer.size());
   const MutableByteView payload(buffer.data(), run.get_payload_size());
   encrypt_orders(key_, get_end_sequence(), digest_, run, payload);
   append_entry(EntryKind::kOrders, run.order_count, payload);
