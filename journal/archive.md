@@ -21,6 +21,7 @@ The options were compared on paper.
 Every failure of the writer drops its state and starts again at the last archived checkpoint, so a kill and an error take one path.
 The watermark is a checkpoint, and is written only after a fresh listing shows every batch since the previous one. Without that listing, a lost mount would
 have advanced the watermark over objects in the wrong place; the mutant `watermark_without_listing` removes it.
+That guard was in RAM, and the tester passed it with a restart before the mount. An empty location is now started only after a majority of the nodes has shown no watermark.
 
 The store's envelope pads to a page, and its checksum does not cover the padding. A flipped byte in most of a small object would have passed `verify`, so objects are not padded.
 

@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kMirrorTimeout = std::chrono::seconds(5);
 constexpr std::string_view kRemedy =
-    "Restore the memory nodes from the archive, or give that history up with --ignore-mirrors";
+    "Restore the memory nodes from the archive or a later backup, or give that history up with "
+    "--ignore-mirrors";
 
 struct Tail {
   [[nodiscard]] bool is_too_large() const { return byte_count > kMaxMirroredTailBytes; }
@@ -54,6 +55,10 @@ Result<> read_mirror(const config::ClusterConfig& config, const crypto::PrivateK
     FENCELINE_RETURN_IF_ERROR(frame);
     const auto message = wire::decode_message<std::variant<memory::HistoryReply>>(*frame);
     const auto* reply = message ? &std::get<memory::HistoryReply>(*message) : nullptr;
+    if (reply != nullptr && reply->status == memory::ReadStatus::kUnknown) {
+      return make_error(ErrorCode::kHistoryChanged, "mirror-{} is in a later generation than {}",
+                        id.value, generation);
+    }
     if (reply == nullptr || reply->status != memory::ReadStatus::kOk) {
       return make_error(ErrorCode::kUnavailable, "it does not hold batch {} of generation {}",
                         tail.end.batch_count, generation);
@@ -89,9 +94,11 @@ Result<std::vector<Bytes>> read_mirrored_tail(
     }
   }
   for (const auto& [id, mirror] : config.mirrors) {
-    if (const Result<> read =
-            read_mirror(config, operator_key, id, generation.statement.number, tail);
-        !read) {
+    const Result<> read = read_mirror(config, operator_key, id, generation.statement.number, tail);
+    if (!read && read.error().code == ErrorCode::kHistoryChanged) {
+      return make_error(read.error().code, "{}. {}", read.error().message, kRemedy);
+    }
+    if (!read) {
       report_failure(fmt::format("mirror-{}: {}", id.value, read.error().message));
     }
   }

@@ -1,17 +1,36 @@
 #include "mirror/archive_hold_reporter.h"
 
 namespace fenceline::mirror {
+namespace {
+
+learner::NodeSet find_sender(const learner::RemoteMemory& nodes, wire::LinkId link) {
+  learner::NodeSet senders;
+  for (const MemoryNodeId node : nodes.get_node_ids()) {
+    senders[node.value] = nodes.get_link(node) == link;
+  }
+  return senders;
+}
+
+}  // namespace
 
 bool ArchiveHoldReporter::handle_frame(const learner::RemoteMemory& nodes, wire::LinkId link,
                                        ByteView frame) {
   const auto message = wire::decode_message<std::variant<memory::ArchiveHold>>(frame);
-  if (!message || std::ranges::none_of(nodes.get_node_ids(), [&](MemoryNodeId node) {
-        return nodes.get_link(node) == link;
-      })) {
+  const learner::NodeSet senders = message ? find_sender(nodes, link) : learner::NodeSet();
+  if (senders.none()) {
     return false;
   }
+  replied_nodes_ |= senders;
   nodes_hold_ = std::max(nodes_hold_, std::get<memory::ArchiveHold>(*message));
   return true;
+}
+
+std::optional<uint64_t> ArchiveHoldReporter::find_promised_count(
+    const learner::RemoteMemory& nodes) const {
+  if (replied_nodes_.count() < nodes.get_config().get_quorums().memory_majority) {
+    return std::nullopt;
+  }
+  return nodes_hold_.is_released ? 0 : nodes_hold_.batch_count;
 }
 
 TimePoint ArchiveHoldReporter::poll(learner::RemoteMemory& nodes, uint64_t generation,

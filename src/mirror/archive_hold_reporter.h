@@ -24,11 +24,15 @@ class ArchiveHoldReporter {
   [[nodiscard]] uint64_t get_held_batch() const {
     return nodes_hold_.is_released && nodes_hold_ > hold_ ? UINT64_MAX : hold_.batch_count;
   }
+  // How many batches the nodes rely on the archive for. Nullopt until a majority has replied.
+  [[nodiscard]] std::optional<uint64_t> find_promised_count(
+      const learner::RemoteMemory& nodes) const;
 
  private:
   memory::ArchiveHold hold_;
   // The highest that a node has stored.
   memory::ArchiveHold nodes_hold_;
+  learner::NodeSet replied_nodes_;
   TimePoint next_report_time_;
 };
 

@@ -18,7 +18,9 @@ const Interval* find_next_checkpoint(const memory::HistoryIndex& history, uint64
 
 }  // namespace
 
-TimePoint Archiver::poll(std::span<const learner::NodeView> nodes) {
+TimePoint Archiver::poll(std::span<const learner::NodeView> nodes,
+                         std::optional<uint64_t> promised_count) {
+  promised_count_ = promised_count;
   for (const learner::NodeView& node : nodes) {
     if (node.get_changes().size() > node_changes_.size()) {
       node_changes_ = node.get_changes();
@@ -148,12 +150,20 @@ Result<> Archiver::choose_start() {
   const uint64_t batch_count =
       attempt_->job->last_checkpoint.value_or(archive::CheckpointName{}).batch_count;
   const memory::HistoryIndex& history = store_.get_history();
-  // Writing on would split the history, if the location is a mount point that has lost its mount.
-  if (batch_count < std::min(watermark_.batch_count, history.get_origin().batch_count)) {
+  const bool is_empty = !attempt_->job->last_checkpoint;
+  if (is_empty && !promised_count_) {
+    attempt_.reset();
+    retry_time_ = host_.get_time() + kRetryDelay;
+    return {};
+  }
+  // Writing on would split the history, if the location is a mount point without its mount.
+  if ((is_empty && *promised_count_ > 0) ||
+      batch_count < std::min(watermark_.batch_count, history.get_origin().batch_count)) {
     return make_error(ErrorCode::kCorrupt,
-                      "the archive no longer holds the checkpoint at slot {}; put its objects "
-                      "back, or restart the mirror to continue without them",
-                      watermark_.last_slot);
+                      "{} lacks history that was archived; mount it or put its objects back. To "
+                      "continue without them, run `fenceline admin release-archive-hold` and "
+                      "restart the mirror",
+                      objects_->get_location());
   }
   attempt_->start_batch = batch_count;
   return {};

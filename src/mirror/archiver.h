@@ -29,8 +29,9 @@ class Archiver {
            std::shared_ptr<archive::ObjectStore> objects)
       : host_(host), cluster_id_(cluster_id), store_(store), objects_(std::move(objects)) {}
 
-  // `nodes` supply the replacements that go into the checkpoints' objects.
-  TimePoint poll(std::span<const learner::NodeView> nodes);
+  // `nodes` supply the replacements that go into the checkpoints' objects. An empty archive is
+  // started only if `promised_count`, as in ArchiveHoldReporter, is 0.
+  TimePoint poll(std::span<const learner::NodeView> nodes, std::optional<uint64_t> promised_count);
   // The batch count of the last archived checkpoint of the store's generation.
   [[nodiscard]] uint64_t get_watermark() const;
   // Whether the archive has opened, and the checkpoint at which it continues is not yet stored.
@@ -93,6 +94,7 @@ class Archiver {
   // Callbacks of the store hold a weak pointer.
   std::shared_ptr<Attempt> attempt_;
   std::vector<memory::NodeChange> node_changes_;
+  std::optional<uint64_t> promised_count_;
   TimePoint retry_time_;
   // Its generation is the one in which it was passed.
   archive::CheckpointName watermark_;

@@ -231,8 +231,10 @@ void ConsumerService::finish_checkpoint_read(wire::LinkId link,
 
 void ConsumerService::send_tail(wire::LinkId link, Consumer& consumer,
                                 const learner::TailRequest& request) {
-  if (consumer.role != Role::kOperator || consumer.is_reading ||
-      request.generation != store_.get_generation().statement.number) {
+  if (request.generation < store_.get_generation().statement.number) {
+    host_.send(link, memory::HistoryReply{.status = ReadStatus::kUnknown});
+  } else if (consumer.role != Role::kOperator || consumer.is_reading ||
+             request.generation != store_.get_generation().statement.number) {
     host_.send(link, memory::HistoryReply{.status = ReadStatus::kUnavailable});
   } else if (request.first_batch >= store_.get_batch_count()) {
     host_.send(link, memory::HistoryReply{});

@@ -204,7 +204,8 @@ TimePoint MirrorCore::poll_archive() {
     return kNoDeadline;
   }
   learner::RemoteMemory& nodes = source_->find_memory_client()->get_remote();
-  const TimePoint deadline = archiver_->poll(nodes.get_views());
+  const TimePoint deadline =
+      archiver_->poll(nodes.get_views(), hold_reporter_.find_promised_count(nodes));
   const TimePoint report_time = hold_reporter_.poll(
       nodes, store_->get_generation().statement.number, archiver_->get_watermark());
   // A released hold returns only once the start is archived, and that must not expire meanwhile.

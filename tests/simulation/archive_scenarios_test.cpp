@@ -197,6 +197,29 @@ TEST_F(ArchiveScenario, EmptiedStoreStopsTheWatermark) {
   expect_whole_history(4s, get_known_slot());
 }
 
+TEST_F(ArchiveScenario, RestartBeforeTheVolumeIsMountedStartsNoSecondArchive) {
+  enable_retention();
+  trade_for(3s);
+  simulation_.run_for(kMaxArchiveLag);
+  auto objects = std::exchange(simulation_.get_archive().objects, {});
+  simulation_.get_network().isolate_group({&get_mirror()});
+  get_mirror().restart();
+  trade_for(1s);
+  simulation_.heal();
+  trade_for(3s);
+  EXPECT_EQ(get_mirror().get_metric("archive_failing"), 1);
+  simulation_.get_archive().objects = std::move(objects);
+  expect_whole_history(4s, get_known_slot());
+
+  // The operator gives up an archive that is lost for good.
+  simulation_.get_archive().objects.clear();
+  get_mirror().restart();
+  send_command({memory::SetArchiveHold{.mirror = {0}, .is_released = true}});
+  trade_for(3s);
+  simulation_.run_for(kMaxArchiveLag);
+  EXPECT_EQ(verify_archive().last_slot, get_known_slot());
+}
+
 TEST_F(ArchiveScenario, VerificationFindsForgedCheckpoints) {
   trade_for(2s);
   get_mirror().crash();

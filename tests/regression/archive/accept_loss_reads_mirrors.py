@@ -6,7 +6,13 @@ from archive_helpers import (
     wait_for_archived_slot,
 )
 from cluster_harness import Cluster, run_checked
-from restore_helpers import commit_orders, erase_node, parse_loss_report, start_memory_nodes
+from restore_helpers import (
+    commit_orders,
+    erase_node,
+    parse_loss_report,
+    require_refusal,
+    start_memory_nodes,
+)
 from verdict import fail_test, finish
 
 
@@ -49,6 +55,8 @@ with Cluster() as cluster:
 
     _, slot = take_backup_and_trade(cluster, "second")
     archive.rename(cluster.root / "moved")
+    restore_nodes(cluster, "--input", cluster.root / "first")
+    require_refusal(cluster.run("admin", "accept-loss"), "mirror-0 is in a later generation")
     restore_nodes(cluster, "--input", cluster.root / "second")
     require_kept_slot(cluster, "only the mirror", slot)
     (cluster.root / "moved").rename(archive)
