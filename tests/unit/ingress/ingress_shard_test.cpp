@@ -74,7 +74,7 @@ TEST_F(ShardedIngressTest, OneRunOfMacsReachesTheEntriesOfBothShards) {
 TEST_F(ShardedIngressTest, BacklogWaitsInTheShardAndEndsWhenItsSessionMovesAway) {
   submit_backlog(alice, sequencer::kAliceLink);
   apply_entries({alice.make_move(kOtherIngress)}, kOtherIngress);
-  EXPECT_NEAR(count_bundled_entries(kAlice), kShardWindowCost / kKiB, 2);
+  EXPECT_NEAR(count_bundled_entries(kAlice), static_cast<double>(kShardWindowCost) / kKiB, 2);
   EXPECT_EQ(count_bundled_entries(kAlice), 0U);
 }
 
@@ -88,7 +88,8 @@ TEST_F(ShardedIngressTest, BackloggedShardsShareABundle) {
   ASSERT_TRUE(session::decode_entries(
       host.get_messages<sequencer::BundleSubmission>(get_peer_link(1)).at(0).bundle.entries,
       entries));
-  EXPECT_NEAR(std::ranges::count(entries, kAlice, &session::Entry::client), entries.size() / 2, 4);
+  EXPECT_NEAR(std::ranges::count(entries, kAlice, &session::Entry::client),
+              static_cast<double>(entries.size()) / 2, 4);
 }
 
 TEST_F(ShardedIngressTest, ResendRestoresABindingAfterACheckpoint) {
