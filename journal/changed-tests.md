@@ -158,3 +158,29 @@ results were printed in the order in which the runs ended. Seed 1 had at most 2 
 | `LogTimeScenario.NoBackdatingOfARevocationsClose` | Its operator counted replies, so the liar's three replies to queued queries made a quorum. It counts replicas now, as `OperatorClient` does |
 | `HistoryGapScenario.GapOnNodesThatWereOnlyAbsent*` | It resets the links of a node that it wipes. A trace showed held replies from that node to two peers, which hid the end of those links, so only two peers could witness its rejoin |
 | `core/outage_backlog_expires_leases` | It runs while nothing compiles. Its control, which CI had never run, failed beside the sanitizers' builds with 2 retention errors |
+
+## Changes with mirrors, the archive and ingress shards
+
+An independent reviewer, a model that wrote none of these changes, read the 105 test files that were changed or deleted from ebdfa8e4 to 8e44855d. It built and ran nothing,
+and only skimmed `format-7.txt`. Seven tests are weaker. The other 98 files are as strict, or test a new rule as strictly. No repair was applied when this was written.
+
+| Weaker test | What a broken product can now pass | Prescribed repair |
+|---|---|---|
+| `ClientScenario.ClientThatIsCutOffBeyondRetention*` | Nothing shows any longer that retention removed the entry. Only a scripted cluster still requires `kUnknown` with `kOutOfRetention`, so real replicas could leave that client waiting | Before healing, require that `trim_slot` has passed the order's slot. Keep the former assertions in a variant whose ingress alters the entry, so that the client needs every digest |
+| `restore/interrupted_backup_and_restore` | It compared all bytes, and now only the orders, one line of `verify` and the names of other files than segments. A repeated `restore` can write a wrong node state or generation, or leave extra segments | Also compare the number of segments, and the state and generation of the started node |
+| `HistoryTest.RetentionBySizeFreesSegments*` | The new wait of 10 s precedes all assertions, so retention itself can be 10 s late | Move the wait and the check of disk use to the end |
+| `SubmissionSchedulerTest.DropsTheEntriesOfASessionThatHasMovedAway` | It allowed no bundled entry after a move. Its successor `ShardedIngressTest.BacklogWaitsInTheShard*` expects 48 KiB of them, and does not check their effect | Apply those entries, and require that the last slot and the session's state are unchanged |
+| `library/events_by_slot_fail_after_quiet_period` | The original trigger, a log with no event after slot 1, no longer runs, and the payload is not checked | Run the scenario with and without the second session, and require the payload |
+| `TrafficMeterTest.BurstIsDenseAtOnceAndThenExpires`, deleted | The first event after a long pause can resume polling | After dense traffic and one event 100 ms later, require that `is_dense` is false |
+| `EntryCacheTest.CacheReturnsIntactRecordsAfterAnyEviction` | Six more records can stay, because eviction is by chunk | None: the minimum and the byte limit are unchanged |
+
+**Unproven heartbeats before a lost range.** [The argument](archive.md#unproven-heartbeats-before-a-lost-range) holds, and `verify_interval` already keeps them if no batch is missing.
+It assumes a checkpoint of a later term; within one term, an equivocating leader gives the second execution. The same slots are reported only for heartbeats: unproven
+orders there enlarge the range, which `generations.md` should say.
+
+**Shared key attestations.** Reuse by a new channel is sound. The expiry counts from the request, so the threat model's 10 minutes hold, if its "link" means the connection. Two gaps remain:
+
+| Gap | Prescribed repair |
+|---|---|
+| A `Poller` has one attestation for each cluster identifier, but each client verifies against its own `cluster.toml`. If one client's file lists three leaked, replaced memory node keys, a forged attestation also reaches clients whose files have the new ones. With three leaked replica keys in their files, they accept false acknowledgments, which they formerly rejected | Share an attestation only among the clients of one `Cluster`, and test two directories on one `Poller` |
+| `LinkVerifierTest` sets `connection_times` and `delivery_time` itself, and no other test checks them. Without the second assignment in `MultiplexedConnection`, an attestation never expires | Test a renewal and a reconnection over a real shared connection, with a mutant for each assignment |
