@@ -10,9 +10,10 @@ from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster() as cluster:
     cluster.start_all()
-    commit_orders(cluster, 20000)
+    # Fewer orders than a checkpoint interval holds.
+    commit_orders(cluster, 12000)
     if IS_CONTROL:
-        commit_orders(cluster, 20000)
+        commit_orders(cluster, 28000)
     time.sleep(1)
     trim_slot = cluster.metrics("memory", 2)["trim_slot"]
     if (trim_slot > 0) != IS_CONTROL:
