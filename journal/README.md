@@ -249,6 +249,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [A new cluster does not start while a memory node is cut off](bug-first-start-waits-for-all-nodes.md)
 - [A former store made `backup` omit acknowledged orders without a warning](bug-former-store-shortens-backup.md)
 - [Retention freed nothing on a full copy-on-write disk](bug-full-copy-on-write-disk.md)
+- [A damaged node reported healthy before it had looked](bug-healthy-before-damage-is-found.md)
 - [On full disks, `set-retention` removed more than it printed](bug-full-disk-removes-unreported-slots.md)
 - [Full disks blocked `accept-loss`](bug-full-disks-block-accept-loss.md)
 - [Full disks hid the end of a session](bug-full-disks-hide-session-end.md)

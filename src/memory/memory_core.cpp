@@ -323,7 +323,7 @@ void MemoryCore::maintain_history() {
 bool MemoryCore::is_healthy() const {
   const ControlState& control = state_->get_published_control();
   return !control.is_waiting && !control.restart_epoch && state_->get_history().is_complete() &&
-         !context_.is_store_unconfirmed &&
+         !context_.is_store_unconfirmed && !scrubber_.is_checking_tail() &&
          state_->get_store().get_fault() == storage::DiskFault::kNone;
 }
 

@@ -13,6 +13,23 @@ constexpr int kPauseFactor = 10;
 
 }  // namespace
 
+Scrubber::Scrubber(NodeContext& context)
+    : context_(context),
+      is_checking_tail_(context.state.get_store().has_found_damage()),
+      pass_start_time_(context.host.get_time()),
+      deadline_(pass_start_time_) {
+  if (!is_checking_tail_) {
+    return;
+  }
+  const std::vector<Interval>& intervals = context.state.get_history().get_intervals();
+  const uint64_t min_tail_bytes = 2 * context.state.get_store().get_segment_bytes();
+  size_t index = intervals.size() - 1;
+  for (uint64_t tail_bytes = 0; index > 0 && tail_bytes < min_tail_bytes; --index) {
+    tail_bytes += intervals[index].disk_bytes;
+  }
+  next_batch_ = intervals[index].batch_count;
+}
+
 TimePoint Scrubber::poll() {
   while (context_.host.get_time() >= deadline_) {
     read_next();
@@ -68,10 +85,13 @@ void Scrubber::schedule_next(size_t read_bytes) {
 
 void Scrubber::end_pass() {
   const TimePoint now = context_.host.get_time();
-  ++pass_count_;
   next_batch_ = 0;
   next_checkpoint_ = 0;
   end_batch_.reset();
+  if (std::exchange(is_checking_tail_, false)) {
+    return;
+  }
+  ++pass_count_;
   deadline_ =
       now + kMinPause + kPauseFactor * (now - pass_start_time_ - std::exchange(added_delay_, {}));
   pass_start_time_ = deadline_;

@@ -12,10 +12,12 @@ namespace fenceline::memory {
 
 class Scrubber {
  public:
-  explicit Scrubber(NodeContext& context)
-      : context_(context), pass_start_time_(context.host.get_time()), deadline_(pass_start_time_) {}
+  explicit Scrubber(NodeContext& context);
 
   TimePoint poll();
+  // The recovery found damage at the end of the log, and the history in the same segments, which it
+  // does not read, is still unchecked. That part is read ahead of the first pass.
+  [[nodiscard]] bool is_checking_tail() const { return is_checking_tail_; }
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -24,6 +26,7 @@ class Scrubber {
   void end_pass();
 
   NodeContext& context_;
+  bool is_checking_tail_;
   uint64_t next_batch_ = 0;
   // Checkpoints with a lower batch_count were read in this pass.
   uint64_t next_checkpoint_ = 0;
