@@ -294,3 +294,24 @@ With 16 clients and 240-byte orders, single runs on a busy machine:
 The first guess was that storage's copies were the largest cost. They were not; the payloads that a node sends are, and the backup path raises those by half.
 Three small changes were made and not measured alone: XXH3 selects AVX2 or AVX-512, a group may reach 1.5 MiB, and chunks stay small enough for their pool
 (reallocating them was 3.8% of the thread).
+
+## Results at `f3822b23`
+
+Three rounds on an idle machine, alternating with `308cd93`; p99 in µs of the whole run, and in brackets of its second phase. Retention kept 256 MiB over 12 + 22 s.
+
+| Run | Round 1 (steal 0.24 to 0.66%) | Round 2 (0.08 to 0.13%) | Round 3 (0.03 to 0.09%) |
+|---|---|---|---|
+| `308cd93`, no retention, 9 s | 6,684 (6,455) | 2,310 (2,211) | 2,039 (1,900) |
+| no retention, 7 s | 2,277 (2,097) | 2,047 (2,064) | 1,785 (1,654) |
+| with retention | 3,260 (3,211) | 1,916 (1,695) | 1,744 (1,712) |
+
+By medians, retention gives 0.83 of `308cd93`'s p99 and 0.94 of its own without retention, and p99.9 is 1.8 times p99. The first margin is within the noise: the
+quietest round has 0.86, and 0.90 in its second phase. The median 100 ms window moves between 1.1 and 1.9 ms within one run for no cause that was found, and a
+separate run of 4 s had a p99 of 1.13 ms. The full 90 s with 1 GiB, and 70 minutes, were not run. Nor was latency measured on an aged index on an idle machine.
+
+With the slower pacing, one run had a p99 of 1,130 µs alone, 1,704 beside `verify`, 1,278 beside `backup` and 1,360 while retention was tightened. `verify` also
+had a p99.9 of 9 ms, which is unexplained.
+
+**250 MB/s is missed.** One run of 16 clients offering 2,000,000 orders/s of 110 bytes, at 0.4% steal, committed 1,760,000 to 1,940,000 a second, so a backlog of seconds
+grew. Before the leader's own window could grow, the same load got 940,000 to 1,000,000. A node that returned empty copied 660 MiB in 21 intervals during the run, and
+99% of the commits took the fast path. Which thread is the limit there was not profiled.
