@@ -29,6 +29,8 @@ for stale_id in (0, 4):
         code, output, errors = cluster.run(
             "backup", "--output", cluster.root / "backup", timeout=40
         )
+        # A late checkpoint can expire another interval while a command runs.
+        first_slot = cluster.status()["first_slot"]
         print(f"memory-{stale_id} is stale; retained slots {first_slot} to {last_slot}")
         print(f"  backup: exit {code}: {output.strip()} {errors}")
         if code != 0:
@@ -40,6 +42,7 @@ for stale_id in (0, 4):
             )
 
         code, output, errors = cluster.run("inspect", "--json", timeout=40)
+        first_slot = cluster.status()["first_slot"]
         slots = {json.loads(line)["slot"] for line in output.splitlines()}
         missing_count = len(set(range(first_slot, last_slot + 1)) - slots)
         print(
