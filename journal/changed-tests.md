@@ -161,8 +161,8 @@ results were printed in the order in which the runs ended. Seed 1 had at most 2 
 
 ## Changes with mirrors, the archive and ingress shards
 
-An independent reviewer, a model that wrote none of these changes, read the 105 test files that were changed or deleted from ebdfa8e4 to 8e44855d. It built and ran nothing,
-and only skimmed `format-7.txt`. Seven tests are weaker. The other 98 files are as strict, or test a new rule as strictly. No repair was applied when this was written.
+An independent reviewer, a model that wrote none of these changes, read the 107 test files that were changed or deleted from ebdfa8e4 to 03a34d99. It built and ran nothing,
+and only skimmed `format-7.txt`. Eight tests are weaker. The other 99 files are as strict, or test a new rule as strictly. No repair was applied when this was written.
 
 | Weaker test | What a broken product can now pass | Prescribed repair |
 |---|---|---|
@@ -171,6 +171,7 @@ and only skimmed `format-7.txt`. Seven tests are weaker. The other 98 files are 
 | `HistoryTest.RetentionBySizeFreesSegments*` | The new wait of 10 s precedes all assertions, so retention itself can be 10 s late | Move the wait and the check of disk use to the end |
 | `SubmissionSchedulerTest.DropsTheEntriesOfASessionThatHasMovedAway` | It allowed no bundled entry after a move. Its successor `ShardedIngressTest.BacklogWaitsInTheShard*` expects 48 KiB of them, and does not check their effect | Apply those entries, and require that the last slot and the session's state are unchanged |
 | `library/events_by_slot_fail_after_quiet_period` | The original trigger, a log with no event after slot 1, no longer runs, and the payload is not checked | Run the scenario with and without the second session, and require the payload |
+| `restore/backup_with_stale_node` | It reads `first_slot` again after each command, without a bound. If retention removes too much meanwhile, even an empty result passes | Require that `first_slot` has advanced by at most one checkpoint interval |
 | `TrafficMeterTest.BurstIsDenseAtOnceAndThenExpires`, deleted | The first event after a long pause can resume polling | After dense traffic and one event 100 ms later, require that `is_dense` is false |
 | `EntryCacheTest.CacheReturnsIntactRecordsAfterAnyEviction` | Six more records can stay, because eviction is by chunk | None: the minimum and the byte limit are unchanged |
 
