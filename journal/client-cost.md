@@ -33,6 +33,7 @@ So 0.8 µs is the floor without any bookkeeping.
   A connection buffers 16 received frames for the same purpose. Lookups in maps and vectors became arrays by replica.
 - **Key attestations are shared** by the clients of a pool. A cache of checked signatures alone would miss, because jitter spreads the dials and each gets another
   signature. The price: a new channel on an old connection accepts a replaced key for as long as an old channel would, at most 10 minutes. A new client never does.
+- **Entries are encrypted on the stack.** I first used a `thread_local` buffer, which `exit` destroys before a handler that still trades. An existing test caught that.
 - **`Client::prefetch_state`** hides the one miss that `submit` cannot hide by itself.
 
 ## Saturation
@@ -72,6 +73,27 @@ After a move, a client needs the attestations of its old entries before it sends
 An entry costs about 9 µs, 58% of it in the kernel's UDP path. One thread with 250 clients carried 150,000/s with a p99 of 4.5 ms on a loaded machine. One socket for all clients of
 a thread, with segmentation offload, could cut the kernel's part, and was not built. While the cluster itself is overloaded, clients on own links still dial other replicas to compare them,
 which kept each dialing thread 23% busy.
+
+## At full scale
+
+One run each at `052319ad`, in memory, on an otherwise idle 32-core AMD machine. Its hypervisor took 7 to 25% of the CPU time, so the figures show only how the
+system degrades. No target was met, and the choice between six and eight generator threads remains open.
+
+| Load | Carried | p50, p99 (ms) | Steal |
+|---|---|---|---|
+| One thread, 2,000 shared sessions, 300,000/s | 297,000 | 7.8, 55 | 10% |
+| The same, 500,000/s | 498,000 | 14, 96 | 7% |
+| `sessions_2m`, six threads * | 1,355,000 | 675, 4,664 | 24% |
+| `sessions_2m`, eight threads * | 1,372,000 | 906, 4,865 | 20% |
+| The same at 6,000,000/s * | 1,679,000 | 2,449, 5,704 | 23% |
+| `zone_loss_2m` * | 1,484,000 | 1,644, 6,912 | 21% |
+| 10,000 own links, 2,000,000/s * | 1,093,000 | 1,116, 3,943 | 17% |
+| 2,000 own links, 1,200,000/s, `ingress_max_rate` 500,000 | 1,021,000 | 117, 2,533 | 25% |
+| The same with 750,000 | 1,092,000 | 48, 1,468 | 16% |
+| The same with 1,000,000 | 1,032,000 | 88, 1,980 | 21% |
+| 16 clients, 5,000,000/s | 1,569,000 | 2,986, 6,843 | 18% |
+
+Each run with a star reported one violation. All five had waits of over 5 s, so it is probably P5, but my script did not print the promise.
 
 ## The benchmark
 
