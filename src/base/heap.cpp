@@ -130,26 +130,32 @@ class HeapPopulator {
 }  // namespace
 
 void reserve_heap(size_t size_bytes, HeapResidency residency) {
-  // Another allocator, such as a sanitizer's, refuses these.
   if (::mallopt(M_MMAP_MAX, 0) != 1 || ::mallopt(M_TRIM_THRESHOLD, -1) != 1) {
     return;
   }
   void* block = nullptr;
-  if (::posix_memalign(&block, kHugePageBytes, size_bytes) == 0) {
-    ::madvise(block, size_bytes, MADV_HUGEPAGE);
-    // malloc shrinks a block in place. The rest is never freed, or malloc could unmap the block.
-    auto* begin = static_cast<uint8_t*>(std::realloc(block, 1));
-    const SignalBlocker signal_blocker;
-    std::thread([begin, size_bytes, residency] {
-      ::pthread_setname_np(::pthread_self(), "heap-populator");
-      HeapPopulator populator(begin, size_bytes);
-      if (residency == HeapResidency::kImmediate) {
-        populator.populate_all();
-      } else {
-        populator.populate_ahead_of_use();
-      }
-    }).detach();
+  if (::posix_memalign(&block, kHugePageBytes, size_bytes) != 0) {
+    return;
   }
+  // Another allocator, such as a sanitizer's, may move or unmap the block, and glibc does not count
+  // it.
+  if (::mallinfo2().uordblks < size_bytes) {
+    std::free(block);
+    return;
+  }
+  ::madvise(block, size_bytes, MADV_HUGEPAGE);
+  // malloc shrinks a block in place. The rest is never freed, or malloc could unmap the block.
+  auto* begin = static_cast<uint8_t*>(std::realloc(block, 1));
+  const SignalBlocker signal_blocker;
+  std::thread([begin, size_bytes, residency] {
+    ::pthread_setname_np(::pthread_self(), "heap-populator");
+    HeapPopulator populator(begin, size_bytes);
+    if (residency == HeapResidency::kImmediate) {
+      populator.populate_all();
+    } else {
+      populator.populate_ahead_of_use();
+    }
+  }).detach();
   ::mallopt(M_TOP_PAD, kArenaGrowthBytes);
 }
 

@@ -4,9 +4,10 @@
 A mutant is a TOML file that lists source edits and names a test of simulation_test. The runner
 compiles the files that the edits affect, links them with the rest of the release build, and runs
 the test. A mutant is caught only if the test passes without the edits and reports a violated
-promise with them; a failed assertion or a crash does not count. A mutant may name the `program` of
-a unit test instead, and then a failed assertion counts. One that edits an inline function of a
-widely included header may list the `sources` that call it, and then only those are compiled.
+promise with them; a failed assertion or a crash does not count. A mutant that breaks no numbered
+promise names the `program` of its test, and then a failed assertion counts. One that edits an
+inline function of a widely included header may list the `sources` that call it, and then only those
+are compiled.
 """
 
 import argparse
@@ -48,6 +49,7 @@ class Mutant:
     test: str
     edits: list[Edit]
     sources: list[str]
+    counts_assertions: bool
 
 
 def load_mutant(name: str) -> Mutant:
@@ -57,7 +59,8 @@ def load_mutant(name: str) -> Mutant:
     table = tomllib.loads(path.read_text())
     edits = [Edit(**edit) for edit in table["edits"]]
     program = table.get("program", SIMULATION_PROGRAM)
-    return Mutant(name, program, table["test"], edits, table.get("sources", []))
+    sources = table.get("sources", [])
+    return Mutant(name, program, table["test"], edits, sources, "program" in table)
 
 
 def check_edits(mutants: list[Mutant]) -> None:
@@ -166,7 +169,7 @@ def run_mutant(
 ) -> bool:
     """Prints the result for one mutant and returns whether its test caught it."""
     test_filter = f"--gtest_filter={mutant.test}"
-    pattern = VIOLATION_PATTERN if mutant.program == SIMULATION_PROGRAM else ASSERTION_PATTERN
+    pattern = ASSERTION_PATTERN if mutant.counts_assertions else VIOLATION_PATTERN
     with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY, prefix="mutant-") as directory:
         try:
             original_path = BUILD_DIRECTORY / "bin" / mutant.program

@@ -29,7 +29,7 @@ bool wait_until_resident(size_t size_bytes) {
 }
 
 TEST(HeapTest, PagesBecomeResidentAheadOfTheirUseAndKeepTheirContent) {
-  if (::mallopt(M_MMAP_MAX, 0) != 1) {
+  if (::mallopt(M_MMAP_MAX, 0) != 1 || ::mallinfo2().uordblks == 0) {
     GTEST_SKIP() << "a sanitizer has replaced malloc";
   }
   const size_t start_bytes = read_resident_bytes();
