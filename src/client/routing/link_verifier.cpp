@@ -23,7 +23,9 @@ bool LinkVerifier::apply_shared_attestation(ReplicaId replica, Link& link, Durat
   }
   const SharedKeyAttestation& shared = *shared_attestation_;
   if (shared.request_time < std::max(start_time_, shared.connection_times[replica.value]) ||
-      now >= shared.request_time + config::kMinKeyAttestationInterval) {
+      now >= shared.request_time + config::kMinKeyAttestationInterval ||
+      !std::ranges::equal(shared.memory_nodes, context_.config.memory_nodes, {},
+                          &config::NodeConfig::key, &config::NodeConfig::key)) {
     return false;
   }
   apply_attestation(replica, link, shared.request_time, shared.key_versions);
@@ -87,6 +89,7 @@ std::optional<std::vector<Bytes>> LinkVerifier::verify_link(
     if (shared_attestation_ != nullptr && link.request_time > shared_attestation_->request_time) {
       shared_attestation_->request_time = link.request_time;
       shared_attestation_->key_versions = *versions;
+      shared_attestation_->memory_nodes = context_.config.memory_nodes;
     }
   }
   link.held_bytes = 0;

@@ -19,6 +19,8 @@ namespace fenceline::client {
 struct SharedKeyAttestation {
   Duration request_time = Duration::min();
   std::vector<uint64_t> key_versions;
+  // From the cluster file of the client that verified it. An older file can trust leaked keys.
+  std::vector<config::NodeConfig> memory_nodes;
   // By replica: when the pool's latest connection to it came up.
   std::array<Duration, kMaxNodeCount> connection_times{};
   // No earlier than the arrival of the frames that the pool is delivering. It saves each frame a

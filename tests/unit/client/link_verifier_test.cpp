@@ -24,7 +24,8 @@ class LinkVerifierTest : public ClientTest {
   ClientContext context{
       cluster, cluster.get_config(), ClientId{0}, {}, cluster.get_key(to_principal(ClientId{0}))};
   ReplicaSet replicas{context};
-  SharedKeyAttestation shared{.request_time = cluster.get_uptime()};
+  SharedKeyAttestation shared{.request_time = cluster.get_uptime(),
+                              .memory_nodes = cluster.get_config().memory_nodes};
   LinkVerifier verifier{context, replicas, &shared};
 };
 
@@ -42,6 +43,11 @@ TEST_F(LinkVerifierTest, SharedAttestationMustFollowTheStartOfTheClient) {
 
 TEST_F(LinkVerifierTest, SharedAttestationMustFollowTheConnection) {
   shared.connection_times[0] = shared.request_time + 1ns;
+  EXPECT_FALSE(is_new_link_verified());
+}
+
+TEST_F(LinkVerifierTest, SharedAttestationMustBeVerifiedUnderTheSameKeys) {
+  shared.memory_nodes[0].key = {};
   EXPECT_FALSE(is_new_link_verified());
 }
 
