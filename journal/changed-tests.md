@@ -175,6 +175,9 @@ and only skimmed `format-7.txt`. Eight tests are weaker. The other 99 files are 
 | `TrafficMeterTest.BurstIsDenseAtOnceAndThenExpires`, deleted | The first event after a long pause can resume polling | After dense traffic and one event 100 ms later, require that `is_dense` is false |
 | `EntryCacheTest.CacheReturnsIntactRecordsAfterAnyEviction` | Six more records can stay, because eviction is by chunk | None: the minimum and the byte limit are unchanged |
 
+The repairs of `RetentionBySizeFreesSegments*`, `DropsTheEntries*`, `backup_with_stale_node` and `BurstIsDense*` are applied, as are the sentence in
+`generations.md` and the first repair of the attestations below, which compares the files' keys. No reviewer has read them. The others are open.
+
 **Unproven heartbeats before a lost range.** [The argument](archive.md#unproven-heartbeats-before-a-lost-range) holds, and `verify_interval` already keeps them if no batch is missing.
 It assumes a checkpoint of a later term; within one term, an equivocating leader gives the second execution. The same slots are reported only for heartbeats: unproven
 orders there enlarge the range, which `generations.md` should say.

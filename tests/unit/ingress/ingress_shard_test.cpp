@@ -78,6 +78,15 @@ TEST_F(ShardedIngressTest, BacklogWaitsInTheShardAndEndsWhenItsSessionMovesAway)
   EXPECT_EQ(count_bundled_entries(kAlice), 0U);
 }
 
+TEST_F(ShardedIngressTest, EntriesThatAreBundledAfterAMoveHaveNoEffect) {
+  submit_backlog(alice, sequencer::kAliceLink);
+  apply_entries({alice.make_move(kOtherIngress)}, kOtherIngress);
+  const uint64_t entry_count = state.get_entry_count();
+  apply_entries({take_bundled_entries()});
+  EXPECT_GT(state.get_skipped_entry_count(), 0U);
+  EXPECT_EQ(state.get_entry_count(), entry_count);
+}
+
 TEST_F(ShardedIngressTest, BackloggedShardsShareABundle) {
   open_session_of_bob();
   submit_backlog(alice, sequencer::kAliceLink);

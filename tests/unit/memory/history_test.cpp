@@ -404,14 +404,14 @@ TEST_F(HistoryTest, RetentionBySizeFreesSegmentsAndReadersGetAnError) {
   write_intervals(log, 16);
   const uint64_t full_size = get_node(3).get_disk().get_used_bytes();
   set_retention({.max_bytes = kMiB});
-  run_for(storage::SegmentAllocator::kSpareTimeout);
-  EXPECT_LT(get_node(3).get_disk().get_used_bytes(), full_size);
   EXPECT_EQ(seek_checkpoint(3, 1399).status, ReadStatus::kOutOfRetention);
   EXPECT_EQ(seek_checkpoint(3, 1399).retained_seek_key, 1400);
   EXPECT_EQ(seek_checkpoint(3, 1400).status, ReadStatus::kOk);
   EXPECT_EQ(query_node<HistoryReply>(3, HistoryRequest{1, 139, 160, 1}).status,
             ReadStatus::kOutOfRetention);
   EXPECT_EQ(read_history(3, 140).size(), 20);
+  run_for(storage::SegmentAllocator::kSpareTimeout);
+  EXPECT_LT(get_node(3).get_disk().get_used_bytes(), full_size);
 }
 
 TEST_F(HistoryTest, RuleThatIsRelaxedAtOnceLeavesNoNodeWaitingForRemovedHistory) {

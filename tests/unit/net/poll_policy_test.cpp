@@ -35,6 +35,8 @@ TEST_F(TrafficMeterTest, SteadyOrdersAreDenseUntilBusyPollExpires) {
   record_events(100, milliseconds(2), 1);
   EXPECT_TRUE(meter.is_dense(now + milliseconds(9)));
   EXPECT_FALSE(meter.is_dense(now + milliseconds(10)));
+  record_events(1, milliseconds(100), 1);
+  EXPECT_FALSE(meter.is_dense(now));
 }
 
 TEST_F(TrafficMeterTest, LowEagernessPollsOnlyForThousandsOfEventsPerSecond) {
