@@ -72,3 +72,29 @@ Single runs of 3 s in memory on the shared machine, with under 0.1% steal; p50 /
 
 With one member, a read and a send carry many orders, and the gateway adds 0.06 ms. A longer run at 2,000,000/s fell behind, to 1,790,000/s and a p99 of 1.2 s.
 The gateway read 99.5% of its input within 50 µs in that run, so its order threads were not the limit. The cause was not isolated.
+
+## The release against 0.3.0
+
+`03a34d99` alternated three times with `308cd93` on an idle machine. The hypervisor disturbed the second and third rounds, so one run of each row is
+quiet, and no difference is established. Each cell has p50 / p99 in ms, and the steal in percent. No run had a violation.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Memory, 4 s: 0.3.0 | 0.84 / 3.2 (0.05) | 1.28 / 7.5 (2.4) | 32 / 154 (24) |
+| The release | 0.43 / 1.35 (0.04) | 0.61 / 2.9 (2.5) | 1.11 / 14 (8.8) |
+| That with orders submitted after the poll, and all answers in one round | 0.55 / 1.8 (0.06) | 0.59 / 1.7 (1.3) | 0.65 / 2.5 (1.0) |
+| The release, with an index that does not avoid the polled cores | 0.47 / 2.0 (0.17) | 0.55 / 2.1 (2.1) | 0.66 / 5.3 (3.2) |
+| The release, with 5 order and 4 generator threads | 0.77 / 2.5 (0.13) | 1.35 / 4.3 (3.3) | 1.19 / 5.3 (2.4) |
+| The library | 0.23 / 0.49 (0.02) | 0.23 / 0.61 (0.5) | 0.28 / 10 (3.5) |
+| Disk, 5.5 s: 0.3.0 | 1.84 / 3.9 (0.07) | 2.54 / 9.2 (1.4) | 15 / 213 (15) |
+| The release | 1.26 / 2.9 (0.14) | 2.01 / 6.6 (3.0) | 3.13 / 30 (6.1) |
+| The library | 0.90 / 1.7 (0.05) | 1.07 / 4.9 (1.1) | 1.07 / 4.6 (1.2) |
+| 16 members at 2,000,000/s, memory, 2.5 s | 0.86 / 3.5 (1.2) | 625 / 1,913 (20) | 0.96 / 9.4 (1.0) |
+| The same with the library | 0.88 / 11 (2.9) | 493 / 2,072 (27) | 0.83 / 3.2 (0.9) |
+
+In the quiet round, sending orders first and avoiding the polled cores each took about 0.5 ms from p99. In the others, both variants beat the release, with less steal.
+At 2,000,000/s the gateway now keeps up whenever the library does.
+
+The target is missed by 0.5 ms in memory and 0.7 ms on disk. Another wrong guess was that fewer threads would help by freeing cores: with five order and four generator threads, p50
+nearly doubles in every round. So both sides are near their limit of TCP work, and the machine has no cores for more threads. Members on another machine would show
+how much of the rest is the gateway's.
