@@ -1,6 +1,8 @@
 """A pending read fails as soon as its client learns that its lease has expired, and names that.
 
-The client is not polled for 17 s, and then reads. With --control it has no lease.
+The client is not polled for 17 s, and then submits an order and reads its history. That read waits
+for the order, which only the end of the session resolves. Without the order, the replicas could
+answer the read before the client has confirmed the expiry. With --control the client has no lease.
 """
 import time
 
@@ -14,6 +16,7 @@ with Cluster() as cluster:
     for _ in range(200):
         client.commit(b"BUY 1 100")
     time.sleep(17)
+    client.submit(b"BUY 1 100")
     try:
         client.read_order_history(1)
     except FencelineError as error:
