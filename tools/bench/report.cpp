@@ -24,6 +24,7 @@ double compute_rate(uint64_t count, Duration duration) {
 
 Json describe_latency(const Histogram& latency) {
   return {{"p50", to_microseconds(latency.get_quantile(0.5))},
+          {"p90", to_microseconds(latency.get_quantile(0.9))},
           {"p99", to_microseconds(latency.get_quantile(0.99))},
           {"p999", to_microseconds(latency.get_quantile(0.999))},
           {"max", to_microseconds(latency.get_maximum())}};
@@ -149,6 +150,21 @@ Json describe_counters(const ServerStatistics& servers) {
   return counters;
 }
 
+Json describe_histograms(const ServerStatistics& servers) {
+  Json histograms = Json::object();
+  for (const auto& [node, metrics] : servers.get_totals()) {
+    for (const auto& [name, buckets] : servers.get_histograms(node)) {
+      if (!buckets.empty() && buckets.rbegin()->second > 0) {
+        histograms[name][to_string(node)] = {{"count", buckets.rbegin()->second},
+                                             {"p50", std::round(estimate_quantile(buckets, 0.5))},
+                                             {"p90", std::round(estimate_quantile(buckets, 0.9))},
+                                             {"p99", std::round(estimate_quantile(buckets, 0.99))}};
+      }
+    }
+  }
+  return histograms;
+}
+
 Json describe_phases(const Workload& workload, const OrderStatistics& orders) {
   Json phases = Json::array();
   for (size_t index = 0; index < workload.phases.size(); ++index) {
@@ -226,6 +242,7 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
   report["phases"] = describe_phases(workload, orders);
   report["faults"] = describe_faults(result.faults, orders.start_time);
   report["counters"] = describe_counters(result.servers);
+  report["histograms"] = describe_histograms(result.servers);
   report["timeline"] = describe_timeline(orders);
   report["resources"] = describe_resources(result.servers, orders.start_time);
   return report;

@@ -1,10 +1,50 @@
 #include "bench/server_statistics.h"
 
+#include <cmath>
 #include <fstream>
 
 #include "base/error.h"
 
 namespace fenceline::bench {
+namespace {
+
+// A counter falls when someone else restarts the node.
+uint64_t compute_increase(uint64_t previous, uint64_t current) {
+  return current >= previous ? current - previous : current;
+}
+
+Histograms parse_histograms(const Metrics& metrics) {
+  Histograms histograms;
+  BucketCounts buckets;
+  for (const MetricSample& sample : metrics.samples) {
+    if (sample.kind == MetricKind::kHistogramBucket) {
+      buckets[std::stod(sample.label.value)] = sample.value;
+    } else if (sample.kind == MetricKind::kHistogramSum) {
+      const std::string suffix = sample.label.value.empty() ? "" : ":" + sample.label.value;
+      histograms[sample.name + suffix] = std::exchange(buckets, {});
+    }
+  }
+  return histograms;
+}
+
+}  // namespace
+
+double estimate_quantile(const BucketCounts& buckets, double fraction) {
+  const double rank = buckets.empty() ? 0 : fraction * buckets.rbegin()->second;
+  double lower_bound = 0;
+  double lower_count = 0;
+  for (const auto& [bound, count] : buckets) {
+    if (std::isinf(bound)) {
+      break;
+    }
+    if (count >= rank && count > 0) {
+      return std::lerp(lower_bound, bound, (rank - lower_count) / (count - lower_count));
+    }
+    lower_bound = bound;
+    lower_count = count;
+  }
+  return lower_bound;
+}
 
 void ServerStatistics::add_sample(TimePoint time, const harness::ClusterMetrics& metrics) {
   ResourceSample& resources = resources_.emplace_back(ResourceSample{.time = time});
@@ -21,9 +61,14 @@ void ServerStatistics::add_sample(TimePoint time, const harness::ClusterMetrics&
       if (sample.kind == MetricKind::kGauge) {
         total.value = std::max(total.value, sample.value);
       } else {
-        // A counter falls when someone else restarts the node.
-        const uint64_t previous = history.last_metrics.get_value(sample.name, sample.label.value);
-        total.value += sample.value >= previous ? sample.value - previous : sample.value;
+        total.value += compute_increase(
+            history.last_metrics.get_value(sample.name, sample.label.value), sample.value);
+      }
+    }
+    Histograms previous = parse_histograms(history.last_metrics);
+    for (const auto& [name, buckets] : parse_histograms(current)) {
+      for (const auto& [bound, count] : buckets) {
+        history.histograms[name][bound] += compute_increase(previous[name][bound], count);
       }
     }
     history.last_metrics = current;

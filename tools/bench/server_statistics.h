@@ -18,6 +18,15 @@ struct ResourceSample {
   uint64_t batch_count = 0;
 };
 
+// The cumulative count of each bucket of a histogram, by its upper bound in microseconds. The last
+// bound is infinity.
+using BucketCounts = std::map<double, uint64_t>;
+// By the metric's name, with a colon and the label's value if it has one.
+using Histograms = std::map<std::string, BucketCounts>;
+
+// Interpolates within a bucket. A quantile in the last bucket is that bucket's lower bound.
+[[nodiscard]] double estimate_quantile(const BucketCounts& buckets, double fraction);
+
 class ServerStatistics {
  public:
   void add_sample(TimePoint time, const harness::ClusterMetrics& metrics);
@@ -26,6 +35,10 @@ class ServerStatistics {
 
   // The increase of each counter of each node, and the maximum of each gauge.
   [[nodiscard]] harness::ClusterMetrics get_totals() const;
+  // The increase of each histogram of `node`, which has a sample.
+  [[nodiscard]] const Histograms& get_histograms(Principal node) const {
+    return nodes_.at(node).histograms;
+  }
   [[nodiscard]] const std::vector<ResourceSample>& get_resources() const { return resources_; }
 
  private:
@@ -33,6 +46,7 @@ class ServerStatistics {
     Metrics last_metrics;
     // By name and label value.
     std::map<std::pair<std::string, std::string>, MetricSample> totals;
+    Histograms histograms;
   };
 
   std::map<Principal, NodeHistory> nodes_;

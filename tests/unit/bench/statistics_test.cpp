@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "base/latency_histogram.h"
 #include "bench/order_statistics.h"
 #include "bench/sampling.h"
 #include "bench/server_statistics.h"
@@ -90,6 +91,26 @@ TEST(ServerStatisticsTest, StealTimeIsAnErrorWithoutAFreeDescriptor) {
   ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
   ASSERT_FALSE(steal_percent);
   EXPECT_EQ(steal_percent.error().message, expected_error.message);
+}
+
+TEST(ServerStatisticsTest, HistogramsCoverOnlyTheSamplesOfTheRun) {
+  const Principal node = to_principal(ReplicaId{0});
+  ServerStatistics statistics;
+  LatencyHistogram histogram;
+  const auto add_sample = [&](int count, int microseconds) {
+    for (int index = 0; index < count; ++index) {
+      histogram.record_sample(std::chrono::microseconds(microseconds));
+    }
+    Metrics metrics;
+    histogram.collect_metrics("delay", metrics, {"peer", "memory-1"});
+    statistics.add_sample({}, {{node, metrics}});
+  };
+  add_sample(1000, 4000);
+  add_sample(80, 120);
+  add_sample(20, 9'000'000);
+  const BucketCounts& buckets = statistics.get_histograms(node).at("delay:memory-1");
+  EXPECT_DOUBLE_EQ(estimate_quantile(buckets, 0.4), 125);
+  EXPECT_DOUBLE_EQ(estimate_quantile(buckets, 0.99), 5'000'000);
 }
 
 TEST(ServerStatisticsTest, CountersStartAtFirstSampleAndSurviveRestart) {
