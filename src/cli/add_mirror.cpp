@@ -6,6 +6,7 @@
 #include "config/cluster_directory.h"
 #include "config/cluster_generator.h"
 #include "config/config_signatures.h"
+#include "config/standby.h"
 
 namespace fenceline::cli {
 namespace {
@@ -59,6 +60,7 @@ void add_mirror_options(CLI::App& parser, MirrorOptions& options) {
                      "By default the base port + 70 + id");
   add_integer_option(parser, "--metrics-port", options.metrics_port, 1, UINT16_MAX,
                      "By default the base port + 80 + id");
+  parser.add_option("--site", options.site, "Name of the standby site, for a mirror of that site");
   parser.add_option("--zone", options.zone, "Zone of the host");
   add_integer_option(
       parser, "--upstream", options.upstream_ids, 0, kMaxMirrorCount - 1,
@@ -72,7 +74,16 @@ void add_mirror_options(CLI::App& parser, MirrorOptions& options) {
 Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) {
   config::ClusterConfig config = client.get_config();
   const MirrorId id{options.id};
-  config::MirrorConfig mirror = config::make_default_mirror(config, id, options.host);
+  const bool is_in_standby =
+      options.site.empty() ? config.is_standby_mirror(id) : options.site != config.site;
+  if (is_in_standby && !options.site.empty() &&
+      (!config.standby || config.standby->site != options.site)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "site {:?} is neither the active site nor the standby in cluster.toml",
+                      options.site);
+  }
+  config::MirrorConfig mirror = config::make_default_mirror(
+      is_in_standby ? config::get_standby_config(config) : config, id, options.host);
   config::NodeConfig& node = mirror.node;
   node.port = options.port != 0 ? options.port : node.port;
   node.metrics_port = options.metrics_port != 0 ? options.metrics_port : node.metrics_port;
@@ -89,7 +100,8 @@ Result<> add_mirror(const OperatorClient& client, const MirrorOptions& options) 
   config.mirrors[id] = mirror;
   FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
 
-  const auto key = config::load_or_generate_key(client.get_directory(), to_principal(id));
+  const auto key = config::load_or_generate_key(
+      config::find_server_directory(client.get_directory(), mirror.site), to_principal(id));
   FENCELINE_RETURN_IF_ERROR(key);
   config::install_mirror_key(config.id, key->get_public_key(), client.get_key(),
                              config.mirrors[id]);

@@ -15,6 +15,8 @@ struct MirrorOptions {
   uint16_t port = 0;
   uint16_t metrics_port = 0;
   std::string zone;
+  // By default the standby for one of its mirrors, and otherwise the active site.
+  std::string site;
   std::vector<uint32_t> upstream_ids;
   memory::RetentionRule retention;
   std::string archive_location;

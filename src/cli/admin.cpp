@@ -1,6 +1,7 @@
 // `fenceline admin`: the commands that need the operator's key.
 #include "cli/accept_loss.h"
 #include "cli/add_mirror.h"
+#include "cli/add_standby.h"
 #include "cli/client_registration.h"
 #include "cli/command.h"
 #include "cli/operator_client.h"
@@ -28,6 +29,7 @@ struct AdminOptions {
   LossOptions loss;
   RetentionOptions retention;
   MirrorOptions mirror;
+  StandbyOptions standby;
   memory::VoteFromDisk disk_vote;
 };
 
@@ -43,7 +45,8 @@ Result<> transfer_leadership(const OperatorClient& client, const AdminOptions& o
 
 std::filesystem::path get_bundle_directory(const std::filesystem::path& directory,
                                            const config::ClusterConfig& config, Principal node) {
-  return directory / "bundles" / config.get_node(node).host;
+  return config::find_server_directory(directory, config.site) / "bundles" /
+         config.get_node(node).host;
 }
 
 // Saves `config` in `directory` and in the bundle of the host of `node`, whose path it returns.
@@ -61,7 +64,8 @@ Result<> move_replica(const OperatorClient& client, const AdminOptions& options)
   const Principal node{Role::kReplica, options.node_id};
   config::ClusterConfig config = client.get_config();
   FENCELINE_RETURN_IF_ERROR(config.validate_node(node));
-  const Result<crypto::PrivateKey> key = config::load_key(options.directory, node);
+  const Result<crypto::PrivateKey> key =
+      config::load_key(config::find_server_directory(options.directory, config.site), node);
   FENCELINE_RETURN_IF_ERROR(key);
   config.get_node(node).host = options.host;
   FENCELINE_RETURN_IF_ERROR(config::validate_config(config));
@@ -165,7 +169,8 @@ template <Role NodeRole>
 Result<> replace_node(const OperatorClient& client, const AdminOptions& options) {
   const Principal node{NodeRole, options.node_id};
   FENCELINE_RETURN_IF_ERROR(client.get_config().validate_node(node));
-  const PendingKey pending_key(options.directory, node);
+  const PendingKey pending_key(
+      config::find_server_directory(options.directory, client.get_config().site), node);
   FENCELINE_RETURN_IF_ERROR(pending_key.discard_if_saved_in(
       get_bundle_directory(options.directory, client.get_config(), node)));
   const Result<crypto::PrivateKey> key = pending_key.load_or_generate();
@@ -291,6 +296,17 @@ void add_admin_command(CLI::App& app) {
                                     return release_archive_hold(client, {parsed.mirror.id});
                                   }),
                        options->mirror.id);
+
+  add_standby_options(add_action("add-standby", "Create a standby site; needs no running node",
+                                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                                   return add_standby(client, parsed.standby);
+                                 }),
+                      options->standby);
+  add_site_option(add_action("remove-standby", "Remove the standby site from cluster.toml",
+                             [](const OperatorClient& client, const AdminOptions& parsed) {
+                               return remove_standby(client, parsed.standby.site);
+                             }),
+                  options->standby.site);
 
   add_action("set-durability", "Sign another durability into cluster.toml", set_durability)
       .add_option("durability", options->durability,

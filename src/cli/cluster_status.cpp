@@ -167,7 +167,9 @@ std::vector<Principal> ClusterStatus::list_reachable_nodes(Role role) const {
 Result<StatusReader> StatusReader::open(const std::filesystem::path& directory) {
   const Result<config::ClusterConfig> config = config::load_config(directory);
   FENCELINE_RETURN_IF_ERROR(config);
-  std::vector<Principal> candidates = config->list_servers();
+  // Unlike a node's key, that of a standby's mirror is valid at both sites.
+  std::vector<Principal> candidates = config->list_mirrors();
+  std::ranges::copy(config->list_nodes(), std::back_inserter(candidates));
   candidates.insert(candidates.begin(), {kOperatorPrincipal, kSubscriberPrincipal});
   const auto holder = std::find_if(candidates.begin(), candidates.end(), [&](Principal principal) {
     std::error_code error;

@@ -10,6 +10,7 @@
 #include "cli/init.h"
 #include "cli/output.h"
 #include "config/cluster_directory.h"
+#include "config/standby.h"
 
 namespace fenceline::cli {
 namespace {
@@ -81,10 +82,25 @@ Result<> require_loopback(const config::ClusterConfig& config) {
   return {};
 }
 
-bool is_cluster_ready(const ClusterStatus& status) {
-  return status.is_committing && std::ranges::all_of(status.mirrors, [](const NodeStatus& mirror) {
-           return mirror.metrics.has_value();
-         });
+// The servers of the site whose keys `directory` holds.
+Result<config::ClusterConfig> select_local_site(const std::filesystem::path& directory,
+                                                const config::ClusterConfig& config) {
+  const Principal node{Role::kMemoryNode, 0};
+  const Result<crypto::PrivateKey> key = config::load_key(directory, node);
+  FENCELINE_RETURN_IF_ERROR(key);
+  Result<config::ClusterConfig> local =
+      config::select_server_config(config, node, key->get_public_key());
+  FENCELINE_RETURN_IF_ERROR(local);
+  std::erase_if(local->mirrors,
+                [&](const auto& entry) { return entry.second.site != local->site; });
+  return local;
+}
+
+// A standby commits nothing until its promotion.
+bool is_site_ready(const ClusterStatus& status, bool is_standby) {
+  const auto is_running = [](const NodeStatus& server) { return server.metrics.has_value(); };
+  return (is_standby ? std::ranges::all_of(status.nodes, is_running) : status.is_committing) &&
+         std::ranges::all_of(status.mirrors, is_running);
 }
 
 Result<> run_cluster(const InitOptions& options) {
@@ -92,12 +108,17 @@ Result<> run_cluster(const InitOptions& options) {
       !std::filesystem::exists(config::get_config_path(options.directory), error)) {
     FENCELINE_RETURN_IF_ERROR(initialize_cluster(options));
   }
-  const Result<StatusReader> reader = StatusReader::open(options.directory);
-  FENCELINE_RETURN_IF_ERROR(reader);
-  FENCELINE_RETURN_IF_ERROR(require_loopback(reader->get_config()));
+  const Result<StatusReader> cluster = StatusReader::open(options.directory);
+  FENCELINE_RETURN_IF_ERROR(cluster);
+  const Result<config::ClusterConfig> site =
+      select_local_site(options.directory, cluster->get_config());
+  FENCELINE_RETURN_IF_ERROR(site);
+  FENCELINE_RETURN_IF_ERROR(require_loopback(*site));
+  const StatusReader reader(*site, cluster->get_key());
+  const bool is_standby = site->site != cluster->get_config().site;
 
   NodeProcesses processes;
-  for (const Principal node : reader->get_config().list_servers()) {
+  for (const Principal node : site->list_servers()) {
     const Result<pid_t> pid = processes.start_node(options.directory, node);
     FENCELINE_RETURN_IF_ERROR(pid);
     write_output(fmt::format("{} pid {}\n", to_string(node), *pid));
@@ -110,7 +131,7 @@ Result<> run_cluster(const InitOptions& options) {
                           to_string(*node));
       }
       write_output(fmt::format("{} exited\n", to_string(*node)));
-    } else if (!is_ready && is_cluster_ready(reader->read_status())) {
+    } else if (!is_ready && is_site_ready(reader.read_status(), is_standby)) {
       is_ready = true;
       write_output("The cluster is ready. Press Ctrl-C to stop it.\n");
     }

@@ -7,6 +7,7 @@
 #include "cli/directory_lock.h"
 #include "cli/output.h"
 #include "config/cluster_directory.h"
+#include "config/standby.h"
 #include "gateway/logins.h"
 #include "history/operator_log.h"
 #include "node/memory_process.h"
@@ -20,51 +21,30 @@ using KeyTable = std::map<Principal, crypto::PrivateKey>;
 constexpr std::array kEntryNames = {"gateway.toml", "keys",         "data",
                                     "bundles",      "operator-log", "cluster.toml"};
 
-// Writes `keys`, formats the memory nodes among their holders, and writes cluster.toml last.
+// Writes `keys`, formats the memory nodes among their holders, and writes `config` last.
+// `site_config` describes those holders.
 Result<> write_cluster_directory(const std::filesystem::path& directory,
-                                 const config::ClusterConfig& config, const KeyTable& keys) {
+                                 const config::ClusterConfig& config,
+                                 const config::ClusterConfig& site_config, const KeyTable& keys) {
   FENCELINE_RETURN_IF_ERROR(config::save_keys(directory, keys));
   for (const auto& [principal, key] : keys) {
     if (principal.role == Role::kMemoryNode) {
       FENCELINE_RETURN_IF_ERROR(
-          node::format_memory_node(directory, config, MemoryNodeId{principal.index}));
+          node::format_memory_node(directory, site_config, MemoryNodeId{principal.index}));
     }
   }
   return config::save_config(directory, config);
 }
 
-// Writes bundles/<host>/ for each host, with the keys and data of that host's nodes only.
-Result<> write_host_bundles(const std::filesystem::path& directory,
-                            const config::GeneratedCluster& cluster) {
-  std::map<std::string, KeyTable> keys_by_host;
-  for (const Principal node : cluster.config.list_nodes()) {
-    keys_by_host[cluster.config.get_node(node).host].emplace(node, cluster.keys.at(node));
-  }
-  if (keys_by_host.size() == 1) {
-    return {};
-  }
-  for (const auto& [host, keys] : keys_by_host) {
-    FENCELINE_RETURN_IF_ERROR(
-        write_cluster_directory(directory / "bundles" / host, cluster.config, keys));
-  }
-  return {};
-}
-
 Result<> stage_cluster(const std::filesystem::path& staging_directory,
                        const config::GeneratedCluster& cluster) {
-  std::error_code error;
-  std::filesystem::remove_all(staging_directory, error);
-  if (error) {
-    return make_error(ErrorCode::kSystem, "cannot remove {}: {}", staging_directory.string(),
-                      error.message());
-  }
+  FENCELINE_RETURN_IF_ERROR(remove_staging_directory(staging_directory));
   FENCELINE_RETURN_IF_ERROR(
       gateway::write_initial_logins(staging_directory, cluster.config.initial_client_keys.size()));
-  FENCELINE_RETURN_IF_ERROR(write_host_bundles(staging_directory, cluster));
   FENCELINE_RETURN_IF_ERROR(history::save_log_baseline(staging_directory, cluster.config,
                                                        cluster.keys.at(kOperatorPrincipal),
                                                        /*registry_number=*/0));
-  return write_cluster_directory(staging_directory, cluster.config, cluster.keys);
+  return write_site_files(staging_directory, cluster);
 }
 
 // Writes `cluster` to a subdirectory and moves its entries up. If an interrupted run has moved some
@@ -109,6 +89,36 @@ Result<> install_cluster(const std::filesystem::path& directory,
 
 }  // namespace
 
+Result<> remove_staging_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::remove_all(directory, error);
+  if (error) {
+    return make_error(ErrorCode::kSystem, "cannot remove {}: {}", directory.string(),
+                      error.message());
+  }
+  return {};
+}
+
+Result<> write_site_files(const std::filesystem::path& directory,
+                          const config::GeneratedCluster& cluster) {
+  const config::ClusterConfig& config = cluster.config;
+  const config::ClusterConfig site_config =
+      config.standby ? config::get_standby_config(config) : config;
+  std::map<std::string, KeyTable> keys_by_host;
+  for (const Principal server : site_config.list_servers()) {
+    if (const auto key = cluster.keys.find(server); key != cluster.keys.end()) {
+      keys_by_host[site_config.get_node(server).host].insert(*key);
+    }
+  }
+  if (keys_by_host.size() > 1) {
+    for (const auto& [host, keys] : keys_by_host) {
+      FENCELINE_RETURN_IF_ERROR(
+          write_cluster_directory(directory / "bundles" / host, config, site_config, keys));
+    }
+  }
+  return write_cluster_directory(directory, config, site_config, cluster.keys);
+}
+
 Result<> initialize_cluster(const InitOptions& options) {
   const Result<config::GeneratedCluster> cluster =
       config::generate_cluster(options.cluster, crypto::PrivateKey::generate().get_seed());
@@ -131,9 +141,7 @@ Result<> initialize_cluster(const InitOptions& options) {
   return {};
 }
 
-void add_init_options(CLI::App& parser, InitOptions& options) {
-  config::ClusterOptions& cluster = options.cluster;
-  parser.add_option("DIR", options.directory, "Cluster directory")->required();
+void add_size_options(CLI::App& parser, config::ClusterOptions& cluster) {
   parser.option_defaults()->always_capture_default();
   add_integer_option(parser, "--replicas", cluster.replica_count, kMinNodeCount, kMaxNodeCount,
                      "Replicas");
@@ -142,6 +150,34 @@ void add_init_options(CLI::App& parser, InitOptions& options) {
   const CLI::Option* byzantine_option = add_integer_option(
       parser, "--max-byzantine-replicas", cluster.max_byzantine_replicas, 0, kMaxNodeCount / 2,
       "Replicas that may lie; 1 by default with fewer than 5 replicas");
+  parser
+      .add_option("--zones", cluster.zones,
+                  "Comma-separated zones, over which the nodes of each kind are spread in turn")
+      ->delimiter(',')
+      ->default_str("");
+  parser.parse_complete_callback([&cluster, byzantine_option] {
+    if (byzantine_option->empty()) {
+      cluster.max_byzantine_replicas =
+          std::min(cluster.max_byzantine_replicas, (cluster.replica_count - 1) / 2);
+    }
+  });
+}
+
+void add_host_options(CLI::App& parser, config::ClusterOptions& cluster) {
+  parser
+      .add_option("--replica-hosts", cluster.replica_hosts,
+                  "One host for all replicas, or a comma-separated host for each")
+      ->delimiter(',');
+  parser
+      .add_option("--memory-hosts", cluster.memory_hosts,
+                  "One host for all memory nodes, or a comma-separated host for each")
+      ->delimiter(',');
+}
+
+void add_init_options(CLI::App& parser, InitOptions& options) {
+  config::ClusterOptions& cluster = options.cluster;
+  parser.add_option("DIR", options.directory, "Cluster directory")->required();
+  add_size_options(parser, cluster);
   add_integer_option(parser, "--clients", cluster.client_count, 0, config::kMaxClientCount,
                      "Client keys to create");
   parser
@@ -156,31 +192,13 @@ void add_init_options(CLI::App& parser, InitOptions& options) {
       ->default_str("disk");
   add_integer_option(parser, "--base-port", cluster.base_port, 1, UINT16_MAX,
                      fmt::format("First of {} ports", config::kPortRangeSize));
-  parser
-      .add_option("--zones", cluster.zones,
-                  "Comma-separated zones, over which the nodes of each kind are spread in turn")
-      ->delimiter(',')
-      ->default_str("");
-  parser.parse_complete_callback([&cluster, byzantine_option] {
-    if (byzantine_option->empty()) {
-      cluster.max_byzantine_replicas =
-          std::min(cluster.max_byzantine_replicas, (cluster.replica_count - 1) / 2);
-    }
-  });
 }
 
 void add_init_command(CLI::App& app) {
   auto [parser, options] = add_command(
       app, "init", "Create a cluster's configuration, keys and data", initialize_cluster);
   add_init_options(parser, options);
-  parser
-      .add_option("--replica-hosts", options.cluster.replica_hosts,
-                  "One host for all replicas, or a comma-separated host for each")
-      ->delimiter(',');
-  parser
-      .add_option("--memory-hosts", options.cluster.memory_hosts,
-                  "One host for all memory nodes, or a comma-separated host for each")
-      ->delimiter(',');
+  add_host_options(parser, options.cluster);
 }
 
 }  // namespace fenceline::cli

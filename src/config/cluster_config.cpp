@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "config/standby.h"
 #include "config/tuning_settings.h"
 
 namespace fenceline::config {
@@ -164,6 +165,49 @@ Result<> validate_mirrors(const ClusterConfig& config) {
   return {};
 }
 
+std::optional<wire::Address> find_shared_address(const NodeConfig& left, const NodeConfig& right) {
+  for (const uint16_t port : {left.port, left.client_port, left.metrics_port}) {
+    if (left.host == right.host && port != 0 &&
+        (port == right.port || port == right.client_port || port == right.metrics_port)) {
+      return wire::Address{left.host, port};
+    }
+  }
+  return std::nullopt;
+}
+
+Result<> validate_standby(const ClusterConfig& config) {
+  if (!config.standby) {
+    return {};
+  }
+  FENCELINE_RETURN_IF_ERROR(validate_site_name(config.standby->site));
+  if (config.standby->site == config.site) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "site {} is the active site; give the standby another name", config.site);
+  }
+  if (config.list_standby_mirrors().empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "standby site {} would have no mirror; add another one first, or run "
+                      "`fenceline admin remove-standby`",
+                      config.standby->site);
+  }
+  const ClusterConfig successor = get_standby_config(config);
+  FENCELINE_RETURN_IF_ERROR(validate_config(successor).map_error([](const Error& error) {
+    return Error{error.code, "in the standby site, " + error.message};
+  }));
+  for (const Principal node : config.list_nodes()) {
+    for (const Principal standby_node : successor.list_nodes()) {
+      if (const auto address =
+              find_shared_address(config.get_node(node), successor.get_node(standby_node))) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "{} and the standby's {} both listen on {}; give the standby other hosts "
+                          "or another --base-port",
+                          to_string(node), to_string(standby_node), to_string(*address));
+      }
+    }
+  }
+  return {};
+}
+
 std::vector<crypto::PublicKey> list_keys(const std::vector<NodeConfig>& nodes) {
   std::vector<crypto::PublicKey> keys;
   std::ranges::transform(nodes, std::back_inserter(keys), &NodeConfig::key);
@@ -207,6 +251,16 @@ std::vector<Principal> ClusterConfig::list_mirrors() const {
     principals.push_back(to_principal(id));
   }
   return principals;
+}
+
+std::vector<MirrorId> ClusterConfig::list_standby_mirrors() const {
+  std::vector<MirrorId> ids;
+  for (const auto& [id, mirror] : mirrors) {
+    if (is_standby_mirror(id)) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 std::vector<Principal> ClusterConfig::list_servers() const {
@@ -257,6 +311,7 @@ ClusterConfig select_membership(ClusterConfig config, uint64_t number) {
     config.replicas = make_former_nodes(former.replica_keys, number);
     config.memory_nodes = make_former_nodes(former.memory_node_keys, number);
     config.former_memberships.resize(number);
+    config.standby.reset();
   }
   return config;
 }
@@ -285,7 +340,9 @@ Result<> validate_config(const ClusterConfig& config) {
   FENCELINE_RETURN_IF_ERROR(validate_addresses(config));
   FENCELINE_RETURN_IF_ERROR(validate_mirrors(config));
   FENCELINE_RETURN_IF_ERROR(validate_distinct_keys(config));
-  return validate_tuning(config.tuning);
+  FENCELINE_RETURN_IF_ERROR(config.site.empty() ? Result<>() : validate_site_name(config.site));
+  FENCELINE_RETURN_IF_ERROR(validate_tuning(config.tuning));
+  return validate_standby(config);
 }
 
 }  // namespace fenceline::config

@@ -71,6 +71,20 @@ struct MirrorConfig {
   std::string archive_location;
   // Rises whenever `add-mirror` sets a location, so that no earlier watermark or release applies.
   uint64_t archive_number = 0;
+  // As ClusterConfig::site or Standby::site. It can also name a site that was replaced.
+  std::string site;
+};
+
+// The next membership, whose nodes wait at another site for `admin promote`. See standby.h.
+struct Standby {
+  std::string site;
+  uint32_t max_byzantine_replicas = 0;
+  std::vector<NodeConfig> replicas;
+  std::vector<NodeConfig> memory_nodes;
+  // The current membership, with the keys that it had when `signature` was made.
+  Membership predecessor;
+  // The ClusterConfig::signature of the next membership.
+  crypto::Signature signature{};
 };
 
 // The [tuning] table. No value affects safety. Timeouts are lower bounds that adapt upwards.
@@ -137,6 +151,9 @@ struct ClusterConfig {
   // The operator's, on the durability and the values that are fixed for the life of the membership.
   crypto::Signature signature{};
   Tuning tuning;
+  // The name of the site that runs `replicas` and `memory_nodes`; empty for the first site.
+  std::string site;
+  std::optional<Standby> standby;
 
   [[nodiscard]] uint32_t get_replica_count() const { return replicas.size(); }
   [[nodiscard]] uint32_t get_memory_node_count() const { return memory_nodes.size(); }
@@ -156,6 +173,11 @@ struct ClusterConfig {
   // Every replica, then every memory node.
   [[nodiscard]] std::vector<Principal> list_nodes() const;
   [[nodiscard]] std::vector<Principal> list_mirrors() const;
+  // Whether `id` is a mirror of the standby site. Consumers use it only after the promotion.
+  [[nodiscard]] bool is_standby_mirror(MirrorId id) const {
+    return standby && mirrors.contains(id) && mirrors.at(id).site == standby->site;
+  }
+  [[nodiscard]] std::vector<MirrorId> list_standby_mirrors() const;
   // list_nodes(), then list_mirrors().
   [[nodiscard]] std::vector<Principal> list_servers() const;
   [[nodiscard]] bool has_node(Principal node) const {

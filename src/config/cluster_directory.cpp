@@ -27,6 +27,19 @@ std::filesystem::path get_data_directory(const std::filesystem::path& directory,
   return directory / "data" / to_string(server);
 }
 
+std::filesystem::path get_site_directory(const std::filesystem::path& directory,
+                                         const std::string& site) {
+  return directory / "sites" / site;
+}
+
+std::filesystem::path find_server_directory(const std::filesystem::path& directory,
+                                            const std::string& site) {
+  std::error_code is_absent;
+  const std::filesystem::path site_directory = get_site_directory(directory, site);
+  return !site.empty() && std::filesystem::exists(site_directory, is_absent) ? site_directory
+                                                                             : directory;
+}
+
 std::filesystem::path get_runtime_directory(const ClusterConfig& config, MemoryNodeId id) {
   const uint32_t membership = config.get_membership_number();
   return std::filesystem::path(config.runtime_directory) /
@@ -46,14 +59,24 @@ Result<ClusterConfig> load_config(const std::filesystem::path& directory) {
 }
 
 Result<> save_config(const std::filesystem::path& directory, const ClusterConfig& config) {
-  return write_file(get_config_path(directory), format_config(config), FileAccess::kPublic);
+  const std::string text = format_config(config);
+  std::error_code is_absent;
+  for (const auto& site :
+       std::filesystem::directory_iterator(get_site_directory(directory, ""), is_absent)) {
+    if (std::filesystem::exists(get_config_path(site), is_absent)) {
+      FENCELINE_RETURN_IF_ERROR(write_file(get_config_path(site), text, FileAccess::kPublic));
+    }
+  }
+  return write_file(get_config_path(directory), text, FileAccess::kPublic);
 }
 
 Result<> require_mirrors(const ClusterConfig& config) {
-  if (config.mirrors.empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "cluster.toml lists no mirror; add one with `fenceline admin add-mirror`, or "
-                      "copy the operator's cluster.toml");
+  if (config.mirrors.size() == config.list_standby_mirrors().size()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "cluster.toml lists no mirror{}; add one with `fenceline admin add-mirror`, or "
+        "copy the operator's cluster.toml",
+        config.standby ? " of the active site" : "");
   }
   return {};
 }

@@ -5,6 +5,7 @@
 //   keys/client-<id>.pub   the public key of a client that created its own
 //   data/memory-<id>/      a memory node's segment files
 //   data/mirror-<id>/      a mirror's
+//   sites/<name>/          a cluster directory with the servers' keys and data of a later site
 //   generations/           written by clients and subscribers; see latest_generation.h
 //   replaced-keys/         written by clients; see replaced_keys.h
 #pragma once
@@ -23,6 +24,12 @@ namespace fenceline::config {
                                                        MemoryNodeId id);
 [[nodiscard]] std::filesystem::path get_data_directory(const std::filesystem::path& directory,
                                                        Principal server);
+[[nodiscard]] std::filesystem::path get_site_directory(const std::filesystem::path& directory,
+                                                       const std::string& site);
+// The directory that holds the keys and data of the servers of `site`: get_site_directory if that
+// exists, and otherwise `directory`.
+[[nodiscard]] std::filesystem::path find_server_directory(const std::filesystem::path& directory,
+                                                          const std::string& site);
 // <runtime_directory>/fenceline-<cluster id>-memory-<id>. From membership 1 on,
 // membership-<number> precedes memory-<id>, so that two sites can share a machine.
 [[nodiscard]] std::filesystem::path get_runtime_directory(const ClusterConfig& config,
@@ -30,11 +37,11 @@ namespace fenceline::config {
 
 // Reads and validates cluster.toml.
 [[nodiscard]] Result<ClusterConfig> load_config(const std::filesystem::path& directory);
-// Creates or atomically replaces cluster.toml.
+// Creates or atomically replaces cluster.toml, after its copy in each site's directory.
 [[nodiscard]] Result<> save_config(const std::filesystem::path& directory,
                                    const ClusterConfig& config);
 
-// Fails if the cluster file lists no mirror.
+// Fails if the cluster file lists no mirror outside the standby site.
 [[nodiscard]] Result<> require_mirrors(const ClusterConfig& config);
 
 // Refuses a key file that other users can access.

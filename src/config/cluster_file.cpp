@@ -23,15 +23,10 @@ std::vector<crypto::PublicKey> read_keys(const TomlValue& array) {
   return keys;
 }
 
-std::vector<Membership> read_memberships(const TomlValue& array) {
-  std::vector<Membership> memberships;
-  for (const TomlValue& table : array.get_elements()) {
-    table.expect_keys({"max_byzantine_replicas", "replica_keys", "memory_node_keys"});
-    memberships.push_back(
-        {static_cast<uint32_t>(table["max_byzantine_replicas"].get_integer(0, kMaxNodeCount / 2)),
-         read_keys(table["replica_keys"]), read_keys(table["memory_node_keys"])});
-  }
-  return memberships;
+Membership read_membership(const TomlValue& table) {
+  table.expect_keys({"max_byzantine_replicas", "replica_keys", "memory_node_keys"});
+  return {static_cast<uint32_t>(table["max_byzantine_replicas"].get_integer(0, kMaxNodeCount / 2)),
+          read_keys(table["replica_keys"]), read_keys(table["memory_node_keys"])};
 }
 
 // Reads the keys that the tables of all servers have. `table` may also have `other_keys`.
@@ -77,8 +72,10 @@ MirrorId read_mirror_id(const TomlValue& value) {
 }
 
 MirrorConfig read_mirror(const TomlValue& table) {
-  MirrorConfig mirror{read_node(table, {"upstreams", "retention_max_bytes",
-                                        "retention_max_age_seconds", "archive", "archive_number"})};
+  MirrorConfig mirror{
+      read_node(table, {"upstreams", "retention_max_bytes", "retention_max_age_seconds", "archive",
+                        "archive_number", "site"})};
+  mirror.site = table.contains("site") ? table["site"].get_string() : "";
   if (table.contains("archive_number")) {
     mirror.archive_number = table["archive_number"].get_integer(0, INT64_MAX);
   }
@@ -107,6 +104,18 @@ std::map<MirrorId, MirrorConfig> read_mirrors(const TomlValue& array) {
     }
   }
   return mirrors;
+}
+
+Standby read_standby(const TomlValue& table) {
+  table.expect_keys(
+      {"site", "max_byzantine_replicas", "signature", "replicas", "memory_nodes", "predecessor"});
+  Standby standby{
+      table["site"].get_string(),
+      static_cast<uint32_t>(table["max_byzantine_replicas"].get_integer(0, kMaxNodeCount / 2)),
+      read_nodes(table["replicas"], Role::kReplica),
+      read_nodes(table["memory_nodes"], Role::kMemoryNode), read_membership(table["predecessor"])};
+  table["signature"].get_hex(standby.signature);
+  return standby;
 }
 
 Tuning read_tuning(const TomlValue& table) {
@@ -139,7 +148,7 @@ ClusterConfig read_config(const TomlValue& root) {
   }
   root.expect_keys({"format_version", "cluster_id", "max_byzantine_replicas", "durability",
                     "runtime_directory", "operator_key", "stream_key", "signature", "tuning",
-                    "replicas", "memory_nodes", "mirrors", "former_memberships",
+                    "replicas", "memory_nodes", "mirrors", "former_memberships", "site", "standby",
                     "initial_clients"});
   ClusterConfig config;
   root["cluster_id"].get_hex(config.id);
@@ -158,7 +167,12 @@ ClusterConfig read_config(const TomlValue& root) {
     config.mirrors = read_mirrors(root["mirrors"]);
   }
   if (root.contains("former_memberships")) {
-    config.former_memberships = read_memberships(root["former_memberships"]);
+    std::ranges::transform(root["former_memberships"].get_elements(),
+                           std::back_inserter(config.former_memberships), read_membership);
+  }
+  config.site = root.contains("site") ? root["site"].get_string() : "";
+  if (root.contains("standby")) {
+    config.standby = read_standby(root["standby"]);
   }
   root["initial_clients"].expect_keys({"keys"});
   config.initial_client_keys = read_keys(root["initial_clients"]["keys"]);
@@ -201,10 +215,30 @@ std::string format_nodes(std::string_view table_name, const std::vector<NodeConf
   return text;
 }
 
+std::string format_site(const std::string& site) {
+  return site.empty() ? "" : fmt::format("site = {}\n", quote_toml_string(site));
+}
+
+std::string format_membership(std::string_view header, const Membership& membership) {
+  return fmt::format("\n{}\nmax_byzantine_replicas = {}\n{}{}", header,
+                     membership.max_byzantine_replicas,
+                     format_keys("replica_keys", membership.replica_keys),
+                     format_keys("memory_node_keys", membership.memory_node_keys));
+}
+
+std::string format_standby(const Standby& standby) {
+  return fmt::format("\n[standby]\n{}max_byzantine_replicas = {}\nsignature = \"{}\"\n",
+                     format_site(standby.site), standby.max_byzantine_replicas,
+                     crypto::encode_hex(standby.signature)) +
+         format_nodes("standby.replicas", standby.replicas) +
+         format_nodes("standby.memory_nodes", standby.memory_nodes) +
+         format_membership("[standby.predecessor]", standby.predecessor);
+}
+
 std::string format_mirror(MirrorId id, const MirrorConfig& mirror) {
   std::vector<uint32_t> upstream_ids;
   std::ranges::transform(mirror.upstream_ids, std::back_inserter(upstream_ids), &MirrorId::value);
-  return format_node("mirrors", id.value, mirror.node) +
+  return format_node("mirrors", id.value, mirror.node) + format_site(mirror.site) +
          fmt::format("upstreams = [{}]\nretention_max_bytes = {}\nretention_max_age_seconds = {}\n",
                      fmt::join(upstream_ids, ", "), mirror.retention_max_bytes,
                      mirror.retention_max_age / std::chrono::seconds(1)) +
@@ -249,13 +283,13 @@ runtime_directory = {}
 operator_key = "{}"
 stream_key = "{}"
 signature = "{}"
-
+{}
 [tuning]
 )",
       choose_format_version(config), crypto::encode_hex(config.id), config.max_byzantine_replicas,
       get_durability_name(config.durability), quote_toml_string(config.runtime_directory),
       crypto::encode_hex(config.operator_key), crypto::encode_hex(config.stream_key),
-      crypto::encode_hex(config.signature));
+      crypto::encode_hex(config.signature), format_site(config.site));
   for (const TuningSetting& setting : kTuningSettings) {
     const uint64_t value = setting.get_value(config.tuning);
     text += fmt::format("{}{} = {}\n", value == setting.get_value(Tuning()) ? "# " : "",
@@ -267,10 +301,10 @@ signature = "{}"
     text += format_mirror(id, mirror);
   }
   for (const Membership& former : config.former_memberships) {
-    text +=
-        fmt::format("\n[[former_memberships]]\nmax_byzantine_replicas = {}\n{}{}",
-                    former.max_byzantine_replicas, format_keys("replica_keys", former.replica_keys),
-                    format_keys("memory_node_keys", former.memory_node_keys));
+    text += format_membership("[[former_memberships]]", former);
+  }
+  if (config.standby) {
+    text += format_standby(*config.standby);
   }
   text +=
       "\n# The registry at the start of the log. Add clients with `fenceline admin add-client`.\n"

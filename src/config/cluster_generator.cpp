@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "config/config_signatures.h"
+#include "config/standby.h"
 #include "wire/codec.h"
 
 namespace fenceline::config {
@@ -93,9 +94,10 @@ MirrorConfig make_default_mirror(const ClusterConfig& config, MirrorId id,
     return static_cast<uint16_t>(config.memory_nodes.front().port - kMemoryPortOffset + offset +
                                  id.value);
   };
-  return {{.host = host,
-           .port = get_port(kMirrorPortOffset),
-           .metrics_port = get_port(kMirrorMetricsPortOffset)}};
+  return {.node = {.host = host,
+                   .port = get_port(kMirrorPortOffset),
+                   .metrics_port = get_port(kMirrorMetricsPortOffset)},
+          .site = config.site};
 }
 
 Result<GeneratedCluster> generate_cluster(const ClusterOptions& options,
@@ -127,12 +129,58 @@ Result<GeneratedCluster> generate_successor(const ClusterConfig& predecessor,
                                             const crypto::PrivateKey& operator_key) {
   FENCELINE_RETURN_IF_ERROR(validate_options(options));
   GeneratedCluster cluster{predecessor};
+  cluster.config.standby.reset();
   cluster.config.former_memberships.push_back(
       predecessor.get_membership(predecessor.get_membership_number()));
   generate_nodes(options, seed, cluster);
   FENCELINE_RETURN_IF_ERROR(validate_config(cluster.config));
   sign_config(cluster.config, operator_key);
   FENCELINE_RETURN_IF_ERROR(verify_config_signatures(cluster.config));
+  return cluster;
+}
+
+Result<GeneratedCluster> generate_standby(const ClusterConfig& active, const std::string& site,
+                                          ClusterOptions options, const crypto::Secret& seed,
+                                          const crypto::PrivateKey& operator_key) {
+  FENCELINE_RETURN_IF_ERROR(validate_site_name(site));
+  options.durability = active.durability;
+  options.tuning = active.tuning;
+  ClusterConfig config = active;
+  std::erase_if(config.mirrors, [&](const auto& entry) {
+    return entry.second.site == site && site != active.site;
+  });
+  Result<GeneratedCluster> cluster = generate_successor(config, options, seed, operator_key);
+  FENCELINE_RETURN_IF_ERROR(cluster);
+  ClusterConfig successor = cluster->config;
+  successor.site = site;
+  config.standby = {site,
+                    successor.max_byzantine_replicas,
+                    successor.replicas,
+                    successor.memory_nodes,
+                    successor.former_memberships.back(),
+                    successor.signature};
+  if (config.mirrors.size() + options.mirror_count > kMaxMirrorCount ||
+      options.base_port > UINT16_MAX - kMirrorMetricsPortOffset - kMaxMirrorCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} more mirrors do not fit: cluster.toml lists {} of at most {}, and they "
+                      "need the ports up to {} + {}; lower --mirrors or --base-port, or run "
+                      "`fenceline admin remove-mirror`",
+                      options.mirror_count, config.mirrors.size(), kMaxMirrorCount,
+                      options.base_port, kMirrorMetricsPortOffset + kMaxMirrorCount);
+  }
+  MirrorId id;
+  for (uint32_t index = 0; index < options.mirror_count; ++index) {
+    while (config.mirrors.contains(id)) {
+      ++id.value;
+    }
+    const NodeConfig& neighbor = successor.memory_nodes[index % successor.memory_nodes.size()];
+    MirrorConfig& mirror = config.mirrors[id] = make_default_mirror(successor, id, neighbor.host);
+    mirror.node.zone = neighbor.zone;
+    install_mirror_key(config.id, generate_key(to_principal(id), seed, *cluster), operator_key,
+                       mirror);
+  }
+  FENCELINE_RETURN_IF_ERROR(validate_config(config));
+  cluster->config = std::move(config);
   return cluster;
 }
 

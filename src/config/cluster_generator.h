@@ -52,4 +52,13 @@ struct GeneratedCluster {
                                                           const crypto::Secret& seed,
                                                           const crypto::PrivateKey& operator_key);
 
+// `active` with a standby at `site`, whose nodes and mirror count `options` describes. The mirrors
+// take the lowest free identifiers and the hosts of the first memory nodes, and replace those of an
+// earlier site of that name. The result holds only the standby's keys.
+[[nodiscard]] Result<GeneratedCluster> generate_standby(const ClusterConfig& active,
+                                                        const std::string& site,
+                                                        ClusterOptions options,
+                                                        const crypto::Secret& seed,
+                                                        const crypto::PrivateKey& operator_key);
+
 }  // namespace fenceline::config

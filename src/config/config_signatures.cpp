@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "config/replica_moves.h"
+#include "config/standby.h"
 
 namespace fenceline::config {
 namespace {
@@ -80,6 +81,11 @@ void sign_config(ClusterConfig& config, const crypto::PrivateKey& operator_key) 
   for (const Principal node : config.list_nodes()) {
     sign_node_key(config.id, node, config.get_node(node), operator_key);
   }
+  if (config.standby) {
+    ClusterConfig successor = get_standby_config(config);
+    sign_config(successor, operator_key);
+    config.standby->signature = successor.signature;
+  }
 }
 
 Result<> verify_config_signatures(const ClusterConfig& config) {
@@ -119,7 +125,12 @@ Result<> verify_config_signatures(const ClusterConfig& config) {
                         id.value);
     }
   }
-  return {};
+  if (!config.standby) {
+    return {};
+  }
+  return verify_config_signatures(get_standby_config(config)).map_error([](const Error& error) {
+    return Error{error.code, "in the standby site, " + error.message};
+  });
 }
 
 void install_mirror_key(const ClusterId& cluster_id, const crypto::PublicKey& key,

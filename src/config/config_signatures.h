@@ -12,7 +12,7 @@ namespace fenceline::config {
 // A mirror that was added after this process loaded its cluster file.
 inline constexpr Principal kUnlistedMirrorPrincipal{Role::kMirror, kMaxMirrorCount};
 
-// Sets ClusterConfig::signature and the NodeConfig::key_signature of each node.
+// Sets ClusterConfig::signature, Standby::signature and the NodeConfig::key_signature of each node.
 void sign_config(ClusterConfig& config, const crypto::PrivateKey& operator_key);
 [[nodiscard]] Result<> verify_config_signatures(const ClusterConfig& config);
 

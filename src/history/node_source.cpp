@@ -110,11 +110,13 @@ Result<std::vector<Result<NodeSource>>> open_node_sources(const config::ClusterC
     key = config::load_key(directory, kSubscriberPrincipal);
     FENCELINE_RETURN_IF_ERROR(key);
   }
+  const std::filesystem::path server_directory =
+      config::find_server_directory(directory, config.site);
   std::vector<std::future<Result<NodeSource>>> pending(config.get_memory_node_count());
   for (uint32_t id = 0; id < pending.size(); ++id) {
     pending[id] = std::async(std::launch::async, [&, id] {
-      return options.is_offline ? open_offline_source(config, {id}, directory)
-                                : open_source(config, {id}, directory, *key);
+      return options.is_offline ? open_offline_source(config, {id}, server_directory)
+                                : open_source(config, {id}, server_directory, *key);
     });
   }
   std::vector<Result<NodeSource>> sources;

@@ -29,13 +29,15 @@ config::SharedPrefix find_shared_prefix(const config::Generation& current, uint6
   return shortest;
 }
 
-// All mirrors, starting with the preferred one.
+// The preferred mirror, and then all others outside the standby site.
 std::vector<MirrorId> order_mirrors(wire::Host& host, const config::ClusterConfig& config,
                                     const SubscriberOptions& options) {
   std::vector<MirrorId> ids;
   ids.reserve(config.mirrors.size());
   for (const auto& [id, mirror] : config.mirrors) {
-    ids.push_back(id);
+    if (!config.is_standby_mirror(id) || options.preferred_mirror_id == id.value) {
+      ids.push_back(id);
+    }
   }
   const auto first = options.preferred_mirror_id
                          ? std::ranges::find(ids, MirrorId{*options.preferred_mirror_id})
@@ -53,10 +55,9 @@ Result<> validate_source(const config::ClusterConfig& config, const SubscriberOp
                                                     "the memory nodes; select the mirrors")
                                        : Result<>();
   }
-  FENCELINE_RETURN_IF_ERROR(config::require_mirrors(config));
-  return options.preferred_mirror_id
+  return options.preferred_mirror_id && !config.mirrors.empty()
              ? config.validate_node({Role::kMirror, *options.preferred_mirror_id})
-             : Result<>();
+             : config::require_mirrors(config);
 }
 
 SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& config,

@@ -6,6 +6,7 @@
 #include "config/config_signatures.h"
 #include "config/generation.h"
 #include "config/replica_moves.h"
+#include "config/standby.h"
 
 namespace fenceline::config {
 namespace {
@@ -35,6 +36,49 @@ TEST_F(SuccessorTest, FileKeepsTheIdentityAndTheFormerMembership) {
   const ClusterConfig former = select_membership(parsed, 0);
   EXPECT_EQ(wire::encode(former.get_membership(0)), wire::encode(first.get_membership(0)));
   EXPECT_EQ(former.get_leader(4), first.get_leader(4));
+}
+
+TEST_F(SuccessorTest, FileWithAStandbyYieldsTheNextMembership) {
+  const GeneratedCluster standby =
+      generate_standby(first, "west", {.base_port = 7500, .mirror_count = 3}, {2}, operator_key)
+          .value();
+  const ClusterConfig parsed = parse_config(format_config(standby.config), "cluster.toml").value();
+  EXPECT_EQ(parsed.replicas, first.replicas);
+  EXPECT_EQ(parsed.list_standby_mirrors().size(), 3);
+  const ClusterConfig promoted =
+      parse_config(format_config(get_standby_config(parsed)), "cluster.toml").value();
+  EXPECT_EQ(promoted.site, "west");
+  EXPECT_EQ(promoted.get_membership_number(), 1);
+  EXPECT_TRUE(promoted.list_standby_mirrors().empty());
+
+  const crypto::PublicKey old_key = first.get_node(kReplica).key;
+  const crypto::PublicKey new_key = standby.keys.at(kReplica).get_public_key();
+  EXPECT_EQ(select_server_config(parsed, kReplica, old_key)->get_replica_count(), 3);
+  EXPECT_EQ(select_server_config(parsed, kReplica, new_key)->get_replica_count(), 5);
+  EXPECT_THAT(select_server_config(promoted, kReplica, old_key).error().message,
+              HasSubstr("has been replaced"));
+
+  const auto sign_generation = [&](const ClusterConfig& config, const crypto::PrivateKey& key) {
+    return sign_statement(
+        make_generation(config, choose_generation_number(config, 0, kNow).value(), 0), config.id,
+        key);
+  };
+  EXPECT_TRUE(is_promotion(parsed, sign_generation(promoted, operator_key)));
+  EXPECT_FALSE(is_promotion(parsed, sign_generation(parsed, operator_key)));
+  EXPECT_FALSE(is_promotion(parsed, sign_generation(promoted, standby.keys.at(kReplica))));
+}
+
+TEST_F(SuccessorTest, StandbyNeedsItsOwnPortsAValidNameAndItsSignature) {
+  EXPECT_THAT(
+      generate_standby(first, "west", {.mirror_count = 1}, {2}, operator_key).error().message,
+      HasSubstr("another --base-port"));
+  const ClusterOptions options{.base_port = 7500, .mirror_count = 1};
+  EXPECT_THAT(generate_standby(first, "../west", options, {2}, operator_key).error().message,
+              HasSubstr("the site name is"));
+  ClusterConfig edited = generate_standby(first, "west", options, {2}, operator_key)->config;
+  edited.standby.value().max_byzantine_replicas = 0;
+  EXPECT_THAT(parse_config(format_config(edited), "cluster.toml").error().message,
+              HasSubstr("in the standby site, signature does not match"));
 }
 
 TEST_F(SuccessorTest, SignatureCoversTheFormerMemberships) {
