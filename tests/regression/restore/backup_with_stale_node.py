@@ -22,16 +22,15 @@ for stale_id in (0, 4):
         run_checked(cluster, "admin", "set-retention", "--max-bytes", "8MB", "--force")
         last_slot = commit_orders(cluster, 25000)
         time.sleep(1)
+        # Each new epoch adds a checkpoint, which could expire another interval during the commands.
+        run_checked(cluster, "admin", "set-retention", "--max-bytes", "1GB")
         first_slot = cluster.status()["first_slot"]
         if first_slot <= 10000:
             fail_setup(f"retention removed only the slots below {first_slot}")
-        # A late checkpoint can expire one more interval, of 1 MiB and a batch, during the commands.
-        max_first_slot = first_slot + 1400
 
         code, output, errors = cluster.run(
             "backup", "--output", cluster.root / "backup", timeout=40
         )
-        first_slot = min(cluster.status()["first_slot"], max_first_slot)
         print(f"memory-{stale_id} is stale; retained slots {first_slot} to {last_slot}")
         print(f"  backup: exit {code}: {output.strip()} {errors}")
         if code != 0:
@@ -43,7 +42,6 @@ for stale_id in (0, 4):
             )
 
         code, output, errors = cluster.run("inspect", "--json", timeout=40)
-        first_slot = min(cluster.status()["first_slot"], max_first_slot)
         slots = {json.loads(line)["slot"] for line in output.splitlines()}
         missing_count = len(set(range(first_slot, last_slot + 1)) - slots)
         print(
