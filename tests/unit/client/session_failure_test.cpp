@@ -144,6 +144,25 @@ TEST_F(SessionFailureTest, SupersededClientCommitsThePrefixAndRefusesTheRest) {
   EXPECT_THAT(client.submit("c").error().message, testing::HasSubstr("another process"));
 }
 
+TEST_F(SessionFailureTest, ReadSucceedsBeforeTheEndIsConfirmedAndFailsWithItsCause) {
+  ClientCore& client = cluster.start_ready_client();
+  cluster.send_acknowledgment(decide_orders({"a"})[0]);
+  open_rival_session(2);
+  cluster.deliver_message({0}, session::SessionEndHint{1});
+  const auto status_request = cluster.take_messages<session::QueryRequest>(0).at(0);
+  std::vector<Result<std::vector<OrderRange>>> histories;
+  client.read_order_history(1, append_to(histories));
+  cluster.serve_requests();
+  ASSERT_THAT(histories, SizeIs(1));
+  EXPECT_THAT(histories[0].value(), SizeIs(1));
+
+  client.read_order_history(1, append_to(histories));
+  ASSERT_THAT(cluster.take_messages<session::QueryRequest>(0), SizeIs(1));
+  cluster.send_answer(status_request, cluster.compute_answer(status_request.query));
+  ASSERT_THAT(histories, SizeIs(2));
+  EXPECT_THAT(histories[1].error().message, testing::HasSubstr("another process"));
+}
+
 TEST_F(SessionFailureTest, SupersededClientNeedsNoAcknowledgedEntryToRefuseAnOrder) {
   cluster.start_ready_client();
   cluster.remove_history();
