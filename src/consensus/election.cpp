@@ -38,6 +38,7 @@ std::optional<uint64_t> Election::poll_term() {
   pinged_nodes_ = context_.remote.select_nodes(&learner::NodeView::is_active);
   suspicions_.reset();
   transfer_term_.reset();
+  has_leader_resigned_ = false;
   first_decided_count_.reset();
   exclusion_time_.reset();
   disconnect_time_.reset();
@@ -89,6 +90,10 @@ void Election::update_request() {
   }
 }
 
+void Election::record_resignation() {
+  has_leader_resigned_ |= term_ && context_.links.has_resigned(context_.config.get_leader(*term_));
+}
+
 void Election::on_replica_disconnected(ReplicaId replica) {
   if (replica == get_leader()) {
     disconnect_time_ = context_.host.get_time();
@@ -120,8 +125,10 @@ void Election::collect_metrics(Metrics& metrics) const {
 
 void Election::count_leader_change(uint64_t term) {
   // The resignation and the new term can arrive between two calls of update_suspicions.
-  if (context_.links.has_resigned(context_.config.get_leader(*term_))) {
+  record_resignation();
+  if (has_leader_resigned_) {
     set_suspicion(Suspicion::kTransfer, true);
+    set_suspicion(Suspicion::kDisconnected, false);
   }
   const size_t cause = std::countr_zero(suspicions_.to_ulong());
   ++(suspicions_.any() ? leader_change_counts_[cause] : joined_term_count_);

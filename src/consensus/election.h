@@ -29,6 +29,8 @@ class Election {
   void update_request();
   void restart_timeout() { detector_.restart_timeout(); }
   void record_opening_work() { detector_.record_opening_work(); }
+  // Notes for the metric whether the leader has resigned.
+  void record_resignation();
   void on_replica_disconnected(ReplicaId replica);
   // Returns false unless `term` is one of the n that follow the current one.
   [[nodiscard]] bool request_transfer(uint64_t term);
@@ -69,6 +71,7 @@ class Election {
   std::bitset<kSuspicionNames.size()> suspicions_;
   // When the link to the current leader closed.
   std::optional<TimePoint> disconnect_time_;
+  bool has_leader_resigned_ = false;
   // Since when some restarted memory node has needed a higher round.
   std::optional<TimePoint> exclusion_time_;
   // The batch count at the first decision seen in this term. Its leader wrote all later batches.

@@ -32,6 +32,8 @@ void ReplicatedLog::on_link_up(wire::LinkId link, Principal peer, bool is_outgoi
 
 void ReplicatedLog::on_link_down(wire::LinkId link) {
   context_.memory.on_link_down(link);
+  // The end of the link erases its resignation.
+  election_.record_resignation();
   if (const std::optional<ReplicaId> replica = context_.links.on_link_down(link)) {
     election_.on_replica_disconnected(*replica);
   }

@@ -165,16 +165,31 @@ TEST_F(HealthTest, OperatorCommandsAreLogged) {
   EXPECT_TRUE(wait_for_log(follower, "transfer-leadership to " + to_string(follower)));
 }
 
+// The leader and f followers suffice to end the term. Any other follower can learn of the new term
+// before the resignation.
 TEST_F(HealthTest, RollingRestartCountsAsTransfers) {
   start_cluster({.cluster = {.tuning = make_stable_tuning()}});
-  const Principal observer = find_follower(4);
-  const uint64_t initial_count = query_metric(observer, "leader_changes_total");
-  for (uint64_t count = 1; count <= 3; ++count) {
-    require_value(get_cluster().stop_node(find_leader()));
-    wait_for_metric(observer, "leader_changes_total", initial_count + count);
+  for (int restart_index = 0; restart_index < 3; ++restart_index) {
+    const Principal leader = find_leader();
+    std::vector<Principal> followers = list_nodes(Role::kReplica);
+    std::erase(followers, leader);
+    const auto count_changes = [&](std::string_view cause) {
+      uint64_t count = 0;
+      for (const Principal follower : followers) {
+        count += query_metric(follower, "leader_changes_total", cause);
+      }
+      return count;
+    };
+    const uint64_t initial_count = count_changes({});
+    const uint64_t initial_transfer_count = count_changes("transfer");
+    const uint64_t initial_joined_count = count_changes("joined");
+    require_value(get_cluster().stop_node(leader));
+    ASSERT_TRUE(wait_until([&] { return count_changes({}) >= initial_count + followers.size(); }));
+    const uint64_t transfer_count = count_changes("transfer") - initial_transfer_count;
+    EXPECT_GE(transfer_count, get_cluster().get_config().max_byzantine_replicas);
+    EXPECT_EQ(transfer_count + count_changes("joined") - initial_joined_count, followers.size());
     require_value(get_cluster().start_all_nodes());
   }
-  EXPECT_EQ(query_metric(observer, "leader_changes_total", "transfer"), 3);
 }
 
 TEST_F(HealthTest, EndlessRequestLineIsCutOff) {

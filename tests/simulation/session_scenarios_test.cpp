@@ -158,6 +158,31 @@ TEST_F(SessionScenario, FollowerThatReadsTheResignationWithTheNewTermCountsATran
   EXPECT_EQ(follower.get_metric("leader_changes_total", "transfer"), 1U);
 }
 
+TEST_F(SessionScenario, FollowerThatSeesTheResignedLeaderExitBeforeTheNewTermCountsATransfer) {
+  ReplicaProcess& leader = simulation.get_leader();
+  ReplicaProcess& follower = simulation.get_replica((leader.get_index() + 4) % 5);
+  simulation.get_network().hold_frames(simulation.get_memory_nodes(), {&follower});
+  leader.get_core().begin_shutdown();
+  leader.request_round();
+  ASSERT_TRUE(simulation.run_until([&] { return leader.get_core().is_shutdown_complete(); }));
+  leader.crash();
+  simulation.run_for(2ms);
+  ASSERT_EQ(follower.get_metric("leader_changes_total"), 0U);
+  simulation.get_network().release_frames(simulation.get_memory_nodes(), {&follower});
+  simulation.run_for(10ms);
+  EXPECT_EQ(follower.get_metric("leader_changes_total", "transfer"), 1U);
+}
+
+TEST_F(SessionScenario, FollowerThatLearnsOfTheNewTermBeforeTheResignationJoins) {
+  ReplicaProcess& leader = simulation.get_leader();
+  ReplicaProcess& follower = simulation.get_replica((leader.get_index() + 4) % 5);
+  simulation.get_network().hold_frames({&leader}, {&follower});
+  leader.get_core().begin_shutdown();
+  leader.request_round();
+  ASSERT_TRUE(simulation.run_until([&] { return follower.get_metric("leader_changes_total"); }));
+  EXPECT_EQ(follower.get_metric("leader_changes_total", "joined"), 1U);
+}
+
 TEST(OverloadScenario, BacklogCausesTimeoutsButNoLeaderChange) {
   SimulationOptions options;
   options.cluster.client_count = 21;
