@@ -20,6 +20,7 @@ enum class ErrorCode {
   kSystem,              // A system call failed.
   kHistoryChanged,      // The operator has replaced the history that the caller depends on.
   kOutdatedGeneration,  // The nodes serve a history generation that a later one has replaced.
+  kSuspended,           // The operator has suspended the client; its key stays valid.
 };
 
 struct Error {

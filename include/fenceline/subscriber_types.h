@@ -57,6 +57,8 @@ enum class SessionCloseCause : uint8_t {
   // After a gateway's planned stop, the client opened its next session in time. That opening is the
   // next event.
   kHandedOver,
+  // The operator suspended the client, or halted trading.
+  kSuspended,
 
   // A gateway states the remaining causes through Client::abort_session.
   // It stopped as planned, and no session followed in time. The event comes about 12 s later.
@@ -95,6 +97,8 @@ enum class SessionCloseCause : uint8_t {
       return "abandoned";
     case SessionCloseCause::kHandedOver:
       return "handed_over";
+    case SessionCloseCause::kSuspended:
+      return "suspended";
     case SessionCloseCause::kGatewayShutdown:
       return "gateway_shutdown";
     case SessionCloseCause::kDisconnected:

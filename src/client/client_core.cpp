@@ -183,6 +183,11 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
               session_->on_end_hint(sender, body);
             }
           },
+          [&](const session::LimitHint& body) {
+            if (session_) {
+              session_->on_limit_hint(sender, body);
+            }
+          },
           [&](const session::IngressStatus& body) {
             selector_.on_status(sender, body);
             queries_.on_generation_hint(sender, body.generation);
@@ -296,7 +301,10 @@ TimePoint ClientCore::poll_all_parts(TimePoint now) {
     return reads_.poll(std::nullopt);
   }
   if (now >= orders_.get_expiry_time()) {
-    orders_.expire_orders(now, selector_.describe_timeout());
+    const config::RateLimit* limit =
+        session_ && session_->is_taking_entries() ? orders_.find_delaying_limit(now) : nullptr;
+    orders_.expire_orders(now, limit != nullptr ? make_limit_timeout_error(context_.id, *limit)
+                                                : selector_.describe_timeout());
   }
   TimePoint read_time = kNoDeadline;
   if (!reads_.is_idle()) {
@@ -372,8 +380,8 @@ void ClientCore::on_session_opened() {
 
 void ClientCore::on_session_ended(const Error& cause) {
   // After the other causes, the replicas refuse the key or lack the history.
-  const bool is_readable =
-      cause.code == ErrorCode::kUnavailable || cause.code == ErrorCode::kTimeout;
+  const bool is_readable = cause.code == ErrorCode::kUnavailable ||
+                           cause.code == ErrorCode::kTimeout || cause.code == ErrorCode::kSuspended;
   if (!options_.can_read_after_close || !is_close_requested_ || !is_ready() || !is_readable) {
     enter_closed_state(cause);
     return;
@@ -469,6 +477,7 @@ void ClientCore::collect_metrics(Metrics& metrics) const {
   const ClientCounters& counters = context_.counters;
   metrics.add_gauge("pending_orders", orders_.get_pending_count());
   metrics.add_gauge("replica_links", links_.count_links());
+  metrics.add_counter("rate_limited_orders_total", orders_.get_delayed_count());
   metrics.add_counter("opened_sessions_total", counters.opened_sessions);
   metrics.add_counter("session_number_conflicts_total", counters.session_number_conflicts);
   metrics.add_counter("bounded_resumptions_total", counters.bounded_resumptions);

@@ -30,6 +30,14 @@ std::string describe_change(const RegistryChange& change) {
         return fmt::format("start history generation {}", action.number);
       },
       [](const ActivateFormat& action) { return fmt::format("activate format {}", action.format); },
+      [](const SetLimit& action) {
+        return fmt::format("set-limit client-{}: {}", action.client.value,
+                           describe_limit(action.rate));
+      },
+      [](const SetSuspension& action) {
+        return fmt::format("{} {}", action.is_suspended ? "suspend" : "resume",
+                           describe_clients(action.clients));
+      },
       [](const ReplaceNode& action) {
         return fmt::format("replace {} with key {} at {:?}", to_string(action.node),
                            crypto::encode_hex(action.replacement.key),

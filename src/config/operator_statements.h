@@ -6,6 +6,7 @@
 #include <string_view>
 #include <variant>
 
+#include "config/client_controls.h"
 #include "config/cluster_config.h"
 #include "wire/codec.h"
 
@@ -97,13 +98,30 @@ struct ActivateFormat {
   FENCELINE_FIELDS(format)
 };
 
+// Replaces the rate limit of `client`.
+struct SetLimit {
+  static constexpr FormatLevel kFirstFormat = 7;
+  ClientId client;
+  RateLimit rate;
+  FENCELINE_FIELDS(client, rate)
+};
+
+// Suspends or resumes `clients`, and leaves all others as they are. A suspension closes the
+// client's session, and no session opens until it is resumed.
+struct SetSuspension {
+  static constexpr FormatLevel kFirstFormat = 7;
+  ClientSet clients;
+  bool is_suspended = false;
+  FENCELINE_FIELDS(clients, is_suspended)
+};
+
 // A log entry. It applies only if `number` is one more than that of the last applied change,
 // apart from those of make_start_change in generation.h.
 struct RegistryChange {
   static constexpr std::string_view kDomain = "fenceline registry change v1";
   uint64_t number = 0;
   std::variant<AddClient, RevokeClient, ReplaceNode, StartGeneration, RetireClientKey,
-               ActivateFormat>
+               ActivateFormat, SetLimit, SetSuspension>
       action;
   FENCELINE_FIELDS(number, action)
 

@@ -12,6 +12,8 @@ std::string_view describe_for_member(const Error& error) {
       return "this gateway reaches a site that the operator has replaced; use another gateway";
     case ErrorCode::kUnauthorized:
       return "the key of this login is revoked, replaced or unregistered; contact the operator";
+    case ErrorCode::kSuspended:
+      return "the operator has suspended this account, or halted trading; log in again later";
     case ErrorCode::kUnavailable:
       return "the session was closed, or replaced by a newer login";
     case ErrorCode::kTimeout:

@@ -1,5 +1,7 @@
 #include "history/registry_recovery.h"
 
+#include <set>
+
 #include "base/overloaded.h"
 #include "history/state_replay.h"
 
@@ -11,12 +13,19 @@ std::optional<Principal> get_subject(const config::RegistryChange& change) {
       [](const config::ReplaceNode& action) { return action.node; },
       [](const config::StartGeneration& /*action*/) { return std::nullopt; },
       [](const config::ActivateFormat& /*action*/) { return std::nullopt; },
+      [](const config::SetLimit& /*action*/) { return std::nullopt; },
+      [](const config::SetSuspension& /*action*/) { return std::nullopt; },
       [](const config::RetireClientKey& action) {
         return action.replacement ? std::optional(to_principal(action.replacement->client))
                                   : std::nullopt;
       },
       [](const auto& action) { return to_principal(action.client); }};
   return std::visit<std::optional<Principal>>(get_principal, change.action);
+}
+
+bool is_control(const config::RegistryChange& change) {
+  return std::holds_alternative<config::SetLimit>(change.action) ||
+         std::holds_alternative<config::SetSuspension>(change.action);
 }
 
 // Also true if a later change has replaced the key of the same client or node.
@@ -43,6 +52,13 @@ bool is_in_effect(const config::RegistryChange& change, const session::StateMach
       },
       [&](const config::ActivateFormat& action) {
         return machine.get_format_version() >= action.format;
+      },
+      [&](const config::SetLimit& action) {
+        const session::ClientLimit limit = machine.get_controls().get_limit(action.client);
+        return limit.rate == action.rate || limit.number > change.number;
+      },
+      [&](const config::SetSuspension& action) {
+        return machine.get_controls().select_affected_clients(action).is_empty();
       },
       [](const config::StartGeneration& /*action*/) { return true; }};
   return std::visit(is_applied, change.action);
@@ -116,22 +132,50 @@ std::vector<config::RegistryChange> list_missing_changes(const OperatorLog& log,
   return changes;
 }
 
+std::vector<config::RegistryChange> list_last_controls(const OperatorLog& log) {
+  std::vector<config::RegistryChange> changes;
+  std::set<ClientId> limited_clients;
+  config::ClientSet remaining_clients{.is_complement = true};
+  for (auto entry = log.changes.rbegin(); entry != log.changes.rend(); ++entry) {
+    const config::RegistryChange& change = entry->second.statement;
+    if (const auto* limit = std::get_if<config::SetLimit>(&change.action);
+        limit != nullptr && limited_clients.insert(limit->client).second) {
+      changes.push_back(change);
+    } else if (const auto* suspension = std::get_if<config::SetSuspension>(&change.action)) {
+      const config::ClientSet clients = suspension->clients.intersect_with(remaining_clients);
+      remaining_clients = remaining_clients.intersect_with(clients.get_complement());
+      if (!clients.is_empty()) {
+        changes.push_back(
+            {change.number, config::SetSuspension{clients, suspension->is_suspended}});
+      }
+    }
+  }
+  std::ranges::reverse(changes);
+  return changes;
+}
+
 std::vector<config::RegistryChange> list_displaced_changes(const OperatorLog& log,
                                                            const session::StateMachine& machine,
                                                            const KeptHistory& history,
                                                            LossReport& report) {
   std::map<std::optional<Principal>, uint64_t> last_numbers;
   for (const auto& [number, change] : log.changes) {
-    last_numbers[get_subject(change.statement)] = number;
-  }
-  std::vector<config::RegistryChange> changes;
-  for (const auto& [number, change] : log.changes) {
-    if (last_numbers[get_subject(change.statement)] == number &&
-        !is_in_effect(change.statement, machine) && !was_in_effect(change.statement, history)) {
-      changes.push_back(
-          {machine.get_registry_number() + changes.size() + 1, change.statement.action});
+    if (!is_control(change.statement)) {
+      last_numbers[get_subject(change.statement)] = number;
     }
   }
+  std::vector<config::RegistryChange> changes;
+  const auto repeat_if_displaced = [&](const config::RegistryChange& change) {
+    if (!is_in_effect(change, machine) && !was_in_effect(change, history)) {
+      changes.push_back({machine.get_registry_number() + changes.size() + 1, change.action});
+    }
+  };
+  for (const auto& [number, change] : log.changes) {
+    if (last_numbers[get_subject(change.statement)] == number) {
+      repeat_if_displaced(change.statement);
+    }
+  }
+  std::ranges::for_each(list_last_controls(log), repeat_if_displaced);
   report.repeated_change_count += changes.size();
   return changes;
 }

@@ -16,6 +16,10 @@ namespace fenceline::history {
                                                                        uint64_t applied_number,
                                                                        LossReport& report);
 
+// The logged limits and suspensions in ascending number, each without the clients that a later one
+// of its kind names.
+[[nodiscard]] std::vector<config::RegistryChange> list_last_controls(const OperatorLog& log);
+
 // The batches that a new generation keeps: those of `trimmed` up to `first_tail_batch`, then
 // `tail`.
 struct KeptHistory {

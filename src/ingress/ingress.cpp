@@ -49,7 +49,7 @@ Ingress::Ingress(const sequencer::ReplicaContext& context, const sequencer::Peer
         return std::make_unique<IngressShard>(host, shard_options);
       })),
       entries_(context.host, shard_reports_.size(), shard_options.max_bundle_entries),
-      sessions_(context, mac_keys),
+      sessions_(context, mac_keys, rates_),
       macs_(context, shard_reports_.size(), shard_options.ring_capacity),
       load_(context, peers),
       builder_{.max_entry_count = context.config.tuning.max_batch_entries} {
@@ -64,6 +64,7 @@ void Ingress::on_link_up(wire::LinkId link, ClientId client) {
   if (!moves_.moves.empty()) {
     context_.host.send(link, moves_);
   }
+  sessions_.send_limit_hint(client, link);
   send_status(link, *clients_.find_link(link));
 }
 
@@ -109,6 +110,7 @@ void Ingress::record_report(uint32_t shard_index, const ShardReport& report) {
   counters.resent_submissions += report.resent_submissions;
   counters.refused_sequence_gap += report.refused_sequence_gap;
   counters.refused_queue_full += report.refused_queue_full;
+  counters.throttled_entries += report.throttled_entries;
   counters.rejected_mac_sets |= report.rejected_mac_sets;
   acknowledgment_latency_.add_samples(report.acknowledgment_latency);
 }
@@ -155,7 +157,8 @@ void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
   client_link.excluded_replicas = submission.excluded_replicas;
   load_.record_submissions(
       compute_submission_weight(submission.entries.size(), /*is_shared_link=*/false));
-  if (!is_own_session && move.session <= state.last_entry.session) {
+  if (!is_own_session && (move.session <= state.last_entry.session ||
+                          context_.state.get_controls().is_suspended(client))) {
     context_.host.send(link, session::SessionEndHint{move.session});
   } else if (is_own_session && move.number == state.binding.move_number) {
     ++context_.counters.resent_submissions;
@@ -282,6 +285,7 @@ void Ingress::on_session_closed(ClientId client, uint64_t session, session::Clos
 
 void Ingress::on_restore() {
   sessions_.on_restore();
+  rates_.on_restore();
   synchronize_registry();
   const std::vector<session::ClientState>& states = context_.state.get_clients();
   for (ClientId client; client.value < states.size(); ++client.value) {
@@ -299,6 +303,16 @@ void Ingress::synchronize_registry() {
   if (!changes.empty() && changes.back().statement.number != published_replacement_number_) {
     published_replacement_number_ = changes.back().statement.number;
     clients_.broadcast_message(session::NodeReplacements{changes});
+  }
+}
+
+void Ingress::on_registry_change(const config::RegistryChange& change) {
+  synchronize_registry();
+  if (const auto* action = std::get_if<config::SetLimit>(&change.action)) {
+    sessions_.update_limit(action->client);
+    for (const wire::LinkId link : clients_.get_links(action->client)) {
+      sessions_.send_limit_hint(action->client, link);
+    }
   }
 }
 
@@ -382,6 +396,7 @@ void Ingress::send_status(wire::LinkId link, ClientLink& client_link) {
 
 void Ingress::collect_metrics(Metrics& metrics) const {
   acknowledgment_latency_.collect_metrics("acknowledgment_latency_microseconds", metrics);
+  rates_.collect_metrics(metrics);
   metrics.add_gauge("client_links", clients_.get_link_count());
   size_t queued_bytes = entries_.get_queued_bytes();
   for (const ShardReport& report : shard_reports_) {

@@ -51,6 +51,7 @@ class Ingress {
   void on_restore();
   // Call after the state's registry may have changed.
   void synchronize_registry();
+  void on_registry_change(const config::RegistryChange& change);
 
   // Submits the queued entries as far as the window allows, after `change` if that is new.
   void submit_bundles(const config::SignedRegistryChange* change);
@@ -62,6 +63,7 @@ class Ingress {
   void update_hints(uint64_t term, bool is_storage_full);
 
   [[nodiscard]] LoadController& get_load() { return load_; }
+  [[nodiscard]] RateMeter& get_rates() { return rates_; }
   [[nodiscard]] MacRouter& get_macs() { return macs_; }
   void collect_metrics(Metrics& metrics) const;
 
@@ -105,6 +107,7 @@ class Ingress {
   std::vector<ShardReport> shard_reports_;
   LatencyHistogram acknowledgment_latency_;
   EntryCollector entries_;
+  RateMeter rates_{context_.state};
   SessionRouter sessions_;
   MacRouter macs_;
   RenewalService renewals_{context_, entries_.get_scheduler()};

@@ -95,6 +95,10 @@ void IngressShard::enqueue_new_entries(ClientId client, uint64_t first_sequence,
                                        wire::CausalPath path) {
   uint64_t& next_sequence = bindings_[client.value].next_sequence;
   report_.resent_submissions += first_sequence < next_sequence ? 1 : 0;
+  if (bindings_[client.value].is_throttled &&
+      throttle_new_entries(client, first_sequence, run, path)) {
+    return;
+  }
   uint64_t sequence = first_sequence;
   for (const session::Entry& entry : decoded_entries_) {
     const size_t size = session::get_entry_size(entry);
@@ -118,6 +122,26 @@ void IngressShard::enqueue_new_entries(ClientId client, uint64_t first_sequence,
   } else {
     ++report_.refused_queue_full;
   }
+}
+
+bool IngressShard::throttle_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
+                                        wire::CausalPath path) {
+  uint64_t& next_sequence = bindings_[client.value].next_sequence;
+  std::span<const session::Entry> entries = decoded_entries_;
+  for (; !entries.empty() && first_sequence < next_sequence; ++first_sequence) {
+    run = run.subspan(session::get_entry_size(entries.front()));
+    entries = entries.subspan(1);
+  }
+  if (entries.empty() || throttle_.try_admit(client, entries, host_.get_time())) {
+    return false;
+  }
+  if (throttle_.hold_entries(client, run, path)) {
+    next_sequence += entries.size();
+    report_.throttled_entries += entries.size();
+  } else {
+    ++report_.refused_queue_full;
+  }
+  return true;
 }
 
 void IngressShard::on_core_frame(ByteView frame) {
@@ -151,8 +175,19 @@ void IngressShard::handle_message(const UnbindSession& message, ByteView /*tail*
   binding.is_accepting = false;
   early_runs_.discard_runs(message.client);
   if (message.should_discard_entries) {
+    throttle_.remove_client(message.client);
+    binding.is_throttled = false;
     scheduler_.discard_entries(message.client);
     binding.next_sequence = binding.applied_sequence + 1;
+  }
+}
+
+void IngressShard::handle_message(const LimitSession& message, ByteView /*tail*/) {
+  bool& is_throttled = bindings_[message.client.value].is_throttled;
+  // Held entries keep their order after the limit is lifted.
+  is_throttled = is_throttled || !message.limit.is_unlimited();
+  if (is_throttled) {
+    throttle_.set_limit(message.client, message.limit, host_.get_time() - message.idle_duration);
   }
 }
 
@@ -175,13 +210,15 @@ void IngressShard::handle_message(const AppliedRun& run, ByteView entries) {
 }
 
 TimePoint IngressShard::poll() {
+  const TimePoint release_time =
+      throttle_.is_empty() ? kNoDeadline : throttle_.release_entries(host_.get_time());
   do {
     if (!scheduler_.is_empty()) {
       scheduler_.fill_bundle(run_, host_.get_time());
     }
     send_run();
   } while (!scheduler_.is_empty() && run_.max_cost > 0);
-  return send_report();
+  return std::min(release_time, send_report());
 }
 
 void IngressShard::send_run() {
@@ -201,7 +238,7 @@ TimePoint IngressShard::send_report() {
   if (host_.get_time() < last_report_time_ + kMinReportInterval) {
     return last_report_time_ + kMaxReportInterval;
   }
-  report_.queued_bytes = scheduler_.get_queued_bytes();
+  report_.queued_bytes = scheduler_.get_queued_bytes() + throttle_.get_held_bytes();
   report_.round_duration = scheduler_.get_round_duration();
   send_to_core(host_, std::exchange(report_, {}));
   has_unreported_event_ = false;

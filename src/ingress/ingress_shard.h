@@ -8,6 +8,7 @@
 #pragma once
 
 #include "ingress/acknowledgment_assembler.h"
+#include "ingress/entry_throttle.h"
 #include "ingress/reorder_buffer.h"
 
 namespace fenceline::ingress {
@@ -23,6 +24,7 @@ class IngressShard final : public wire::Shard {
  private:
   void handle_message(const BindSession& message, ByteView tail);
   void handle_message(const UnbindSession& message, ByteView tail);
+  void handle_message(const LimitSession& message, ByteView tail);
   void handle_message(const WindowUpdate& message, ByteView tail);
   void handle_message(const AppliedRun& run, ByteView entries);
   void handle_message(const MacSlice& slice, ByteView macs) { assembler_.add_macs(slice, macs); }
@@ -32,6 +34,9 @@ class IngressShard final : public wire::Shard {
   [[nodiscard]] bool handle_submission(ClientId client, const session::Submission& submission);
   void enqueue_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
                            wire::CausalPath path);
+  // Returns false if the new entries are within the limit, and can take the ordinary path.
+  [[nodiscard]] bool throttle_new_entries(ClientId client, uint64_t first_sequence, ByteView run,
+                                          wire::CausalPath path);
   void enqueue_early_runs(ClientId client);
   void send_run();
   TimePoint send_report();
@@ -39,6 +44,7 @@ class IngressShard final : public wire::Shard {
   wire::ShardHost& host_;
   ShardBindings bindings_;
   SubmissionScheduler scheduler_;
+  EntryThrottle throttle_{scheduler_};
   ReorderBuffer early_runs_;
   ShardReport report_;
   AcknowledgmentAssembler assembler_;

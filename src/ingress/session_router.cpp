@@ -14,6 +14,23 @@ void SessionRouter::bind_session(wire::LinkId link, BindSession binding) {
                                                          binding.position.move_number};
   sequencer::get_or_create(shards_, binding.client) = binding.route.shard_index;
   send_to_shard(context_.host, binding.route.shard_index, binding);
+  update_limit(binding.client);
+  send_limit_hint(binding.client, link);
+}
+
+void SessionRouter::update_limit(ClientId client) {
+  const session::ClientLimit limit = context_.state.get_controls().get_limit(client);
+  if (const std::optional<uint32_t> shard_index = find_shard(client);
+      shard_index && limit.number != 0) {
+    send_to_shard(context_.host, *shard_index,
+                  LimitSession{client, limit.rate, rates_.get_idle_duration(client)});
+  }
+}
+
+void SessionRouter::send_limit_hint(ClientId client, wire::LinkId link) const {
+  if (const uint64_t number = context_.state.get_controls().get_limit(client).number; number != 0) {
+    context_.host.send(link, session::LimitHint{number});
+  }
 }
 
 void SessionRouter::end_binding(ClientId client) {

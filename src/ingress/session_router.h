@@ -5,6 +5,7 @@
 // Thread: the core thread.
 #pragma once
 
+#include "ingress/rate_meter.h"
 #include "ingress/shard_protocol.h"
 #include "sequencer/mac_keys.h"
 
@@ -16,11 +17,16 @@ namespace fenceline::ingress {
 
 class SessionRouter {
  public:
-  SessionRouter(const sequencer::ReplicaContext& context, sequencer::MacKeys& mac_keys)
-      : context_(context), mac_keys_(mac_keys) {}
+  SessionRouter(const sequencer::ReplicaContext& context, sequencer::MacKeys& mac_keys,
+                const RateMeter& rates)
+      : context_(context), mac_keys_(mac_keys), rates_(rates) {}
 
   // Sets the route and the key of `binding`, and sends it.
   void bind_session(wire::LinkId link, BindSession binding);
+  // Tells the shard of the client, if it has one, of its present limit.
+  void update_limit(ClientId client);
+  // Sends a LimitHint, unless the client never had a limit.
+  void send_limit_hint(ClientId client, wire::LinkId link) const;
   // The log skips the binding's further entries.
   void end_binding(ClientId client);
   void on_session_closed(ClientId client, uint64_t session);
@@ -45,6 +51,7 @@ class SessionRouter {
 
   const sequencer::ReplicaContext& context_;
   sequencer::MacKeys& mac_keys_;
+  const RateMeter& rates_;
   // Both are indexed by client. The second is read for each entry, so it stays compact.
   std::vector<Binding> bindings_;
   std::vector<std::optional<uint8_t>> shards_;

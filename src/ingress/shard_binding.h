@@ -21,6 +21,8 @@ struct ShardBinding {
   session::ReplicaMask excluded_replicas = 0;
   bool is_channel = false;
   bool is_accepting = false;
+  // Whether its entries pass through the EntryThrottle.
+  bool is_throttled = false;
   std::optional<crypto::MacKey> mac_key;
 };
 

@@ -44,6 +44,14 @@ struct UnbindSession {
   bool should_discard_entries = false;
 };
 
+// Follows the BindSession of a client that has had a limit, and each change of that limit.
+struct LimitSession {
+  ClientId client;
+  config::RateLimit limit;
+  // Since the client's last order in the log.
+  Duration idle_duration{};
+};
+
 // A shard sends further entries while the cost that no update has returned is below its window.
 struct WindowUpdate {
   size_t returned_cost = 0;
@@ -74,7 +82,8 @@ struct MacSlice {
   wire::CausalPath path;
 };
 
-using CoreMessage = std::variant<BindSession, UnbindSession, WindowUpdate, AppliedRun, MacSlice>;
+using CoreMessage =
+    std::variant<BindSession, UnbindSession, LimitSession, WindowUpdate, AppliedRun, MacSlice>;
 
 // ---- Shard to core ----
 
@@ -93,6 +102,7 @@ struct ShardReport {
   uint64_t resent_submissions = 0;
   uint64_t refused_sequence_gap = 0;
   uint64_t refused_queue_full = 0;
+  uint64_t throttled_entries = 0;
   std::bitset<1U << kMaxNodeCount> rejected_mac_sets;
   LatencyHistogram acknowledgment_latency;
   // Of the shard's scheduler.

@@ -125,7 +125,10 @@ void QueryService::answer_status(ReplicaId ingress, const sequencer::PeerQuery& 
       .wall_time = stated_time_,
       .min_session_age =
           context_.host.get_time() -
-          std::max(sequencer::get_or_create(opening_times_, query.client), restore_time_)};
+          std::max(sequencer::get_or_create(opening_times_, query.client), restore_time_),
+      .is_suspended = context_.state.get_controls().is_suspended(query.client),
+      .is_closed_by_suspension = client->is_closed_by_suspension,
+      .limit = context_.state.get_controls().get_limit(query.client)};
   send_answer(ingress, query, wire::encode(session::Answer(status)), status);
 }
 

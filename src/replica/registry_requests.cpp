@@ -45,6 +45,23 @@ void RegistryRequests::on_query(wire::LinkId link, ClientId client, bool is_curr
   context_.host.send(link, session::NodeReplacements{context_.state.get_node_replacements()});
 }
 
+void RegistryRequests::on_list_query(wire::LinkId link, const ingress::RateMeter& rates,
+                                     bool is_current) const {
+  using enum session::ClientList::KeyState;
+  const session::StateMachine& state = context_.state;
+  session::ClientList reply{.is_current = is_current,
+                            .registry = {.registry_number = state.get_registry_number(),
+                                         .controls = state.get_controls()}};
+  for (ClientId id; id.value < state.get_clients().size(); ++id.value) {
+    const session::ClientState& client = state.get_clients()[id.value];
+    const auto unregistered_state = client.key == crypto::PublicKey{} ? kNone : kRevoked;
+    reply.registry.keys.push_back(client.is_registered ? kRegistered : unregistered_state);
+    const ingress::RateMeter::Rate rate = rates.get_rate(id);
+    reply.activities.push_back({client.is_session_open, rate.order_count, rate.byte_count});
+  }
+  context_.host.send(link, reply);
+}
+
 std::string RegistryRequests::validate_change(const config::SignedRegistryChange& change) const {
   if (!change.is_authentic(context_.config)) {
     return "the registry change has an invalid signature; sign it with this cluster's operator key";
@@ -55,8 +72,9 @@ std::string RegistryRequests::validate_change(const config::SignedRegistryChange
                        addition->client.value, config::kMaxClientCount);
   }
   if (wire::get_encoded_size(change) > session::kMaxEntryPayloadBytes) {
-    return fmt::format("the registry change exceeds {} bytes; use a shorter host name",
-                       session::kMaxEntryPayloadBytes);
+    return fmt::format(
+        "the registry change exceeds {} bytes; use a shorter host name, or fewer clients",
+        session::kMaxEntryPayloadBytes);
   }
   if (requests_.size() == kMaxPendingRegistryChanges) {
     return fmt::format("{} registry changes are pending; retry after they are applied",

@@ -4,6 +4,7 @@
 // Thread: the core thread.
 #pragma once
 
+#include "ingress/rate_meter.h"
 #include "sequencer/replica_context.h"
 #include "session/client_protocol.h"
 
@@ -17,6 +18,7 @@ class RegistryRequests {
 
   void on_request(wire::LinkId link, const config::SignedRegistryChange& change);
   void on_query(wire::LinkId link, ClientId client, bool is_current) const;
+  void on_list_query(wire::LinkId link, const ingress::RateMeter& rates, bool is_current) const;
   void on_link_down(wire::LinkId link);
   // Replies to each request whose number the state has reached.
   void reply_to_finished();

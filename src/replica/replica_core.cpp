@@ -158,9 +158,11 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
   if (peer.role != Role::kOperator || !message) {
     return false;
   }
+  const bool is_current = !log_.is_catching_up() && !can_leader_backdate();
   if (const auto* query = std::get_if<session::RegistrationQuery>(&*message)) {
-    registry_requests_.on_query(link, query->client,
-                                !log_.is_catching_up() && !can_leader_backdate());
+    registry_requests_.on_query(link, query->client, is_current);
+  } else if (std::holds_alternative<session::ClientListQuery>(*message)) {
+    registry_requests_.on_list_query(link, ingress_.get_rates(), is_current);
   } else {
     registry_requests_.on_request(link, std::get<session::RegistryChangeRequest>(*message).change);
   }
@@ -478,6 +480,7 @@ void ReplicaCore::on_bundle_begin(const session::Bundle& bundle) {
 
 void ReplicaCore::on_upcoming_entry(ClientId client) {
   mac_keys_.prefetch_key(client);
+  ingress_.get_rates().prefetch_client(client);
   query_service_.on_upcoming_entry(client);
 }
 
@@ -487,6 +490,7 @@ void ReplicaCore::on_entry(const session::EntryRecord& record) {
   if (record.binding.move_number == 0) {
     return;
   }
+  ingress_.get_rates().record_entry(record);
   stall_detector_.record_entry(record.client, record.kind);
   const bool is_own = bundle_ingress_ == context_.self;
   if (record.kind == session::EntryKind::kMove) {
@@ -534,7 +538,7 @@ void ReplicaCore::on_close_deferred(ClientId client, uint64_t session, session::
 void ReplicaCore::on_registry_change(const config::SignedRegistryChange& change) {
   context_.host.write_log(wire::LogLevel::kInfo,
                           "operator command applied: " + config::describe_change(change.statement));
-  ingress_.synchronize_registry();
+  ingress_.on_registry_change(change.statement);
   registry_requests_.reply_to_finished();
 }
 

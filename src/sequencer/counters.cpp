@@ -13,6 +13,7 @@ void Counters::collect_metrics(Metrics& metrics) const {
 
   metrics.add_counter("relayed_acknowledgments_total", relayed_acknowledgments);
   metrics.add_counter("resent_submissions_total", resent_submissions);
+  metrics.add_counter("throttled_entries_total", throttled_entries);
   metrics.add_counter("relayed_bundles_total", relayed_bundles);
   metrics.add_counter("forwarded_bundles_total", forwarded_bundles);
   metrics.add_counter("answered_queries_total", answered_queries);

@@ -38,6 +38,7 @@ struct Counters {
   uint64_t refused_sequence_gap = 0;
   uint64_t refused_revoked_key = 0;
   uint64_t refused_queue_full = 0;
+  uint64_t throttled_entries = 0;
 
   uint64_t detected_invalid_signatures = 0;
   uint64_t detected_forged_bundles = 0;

@@ -192,10 +192,19 @@ struct LogTimeConfirmation {
   FENCELINE_FIELDS(check_number)
 };
 
+// A hint that the client has a rate limit, or has had one. Sent when a link comes up, after each
+// move to the sender and after each change. The client reads the limit with a StatusQuery.
+struct LimitHint {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 30;
+  // As in ClientLimit.
+  uint64_t number = 0;
+  FENCELINE_FIELDS(number)
+};
+
 using ReplicaMessage =
     std::variant<Acknowledgment, DelayReply, DepositionHint, QueryReply, IngressStatus,
                  SessionEndHint, NodeReplacements, config::ReplicaMoves,
-                 config::KeyAttestationReply, LeaseTimeReply, LogTimeConfirmation>;
+                 config::KeyAttestationReply, LeaseTimeReply, LogTimeConfirmation, LimitHint>;
 
 // ---- Operator and replica, on the node port ----
 
@@ -227,7 +236,39 @@ struct ClientRegistration {
   [[nodiscard]] bool has_key() const { return key != crypto::PublicKey{}; }
 };
 
-using OperatorMessage = std::variant<RegistryChangeRequest, RegistrationQuery>;
+// The reply is a ClientList.
+struct ClientListQuery {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 44;
+};
+
+// Its vectors are indexed by client.
+struct ClientList {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 45;
+
+  enum class KeyState : uint8_t { kNone, kRegistered, kRevoked, kMaxValue = kRevoked };
+  // Correct replicas with equal `registry_number` have equal ones.
+  struct Registry {
+    uint64_t registry_number = 0;
+    std::vector<KeyState> keys;
+    ControlTable controls;
+    FENCELINE_FIELDS(registry_number, keys, controls)
+  };
+  struct Activity {
+    bool is_session_open = false;
+    // In the last whole second of the log's time.
+    uint32_t orders_per_second = 0;
+    uint32_t bytes_per_second = 0;
+    FENCELINE_FIELDS(is_session_open, orders_per_second, bytes_per_second)
+  };
+
+  // As in ClientRegistration.
+  bool is_current = false;
+  Registry registry;
+  std::vector<Activity> activities;
+  FENCELINE_FIELDS(is_current, registry, activities)
+};
+
+using OperatorMessage = std::variant<RegistryChangeRequest, RegistrationQuery, ClientListQuery>;
 
 struct OperatorReply {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 34;

@@ -62,11 +62,14 @@ struct alignas(64) ClientState {
   std::optional<SessionLease> lease;
   // Whether the latest session ended with its lease.
   bool is_lease_expired = false;
+  // Whether the latest session ended with a suspension, which may since have been lifted.
+  bool is_closed_by_suspension = false;
   // Version 1 only: every entry of the session needs a signature up to this term.
   std::optional<uint64_t> signed_through_term;
   FENCELINE_FIELDS(last_entry, digest, series, binding, ingress, key, key_number, is_session_open,
                    is_registered, previous_session_end, token_root, suspended_series, lease,
-                   is_lease_expired, signed_through_term, since<7>(outcomes))
+                   is_lease_expired, signed_through_term, since<7>(outcomes),
+                   since<7>(is_closed_by_suspension))
 
   [[nodiscard]] bool has_open_session(uint64_t session) const {
     return is_session_open && last_entry.session == session;

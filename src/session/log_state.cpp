@@ -59,6 +59,15 @@ void start_generation(LogState& state, uint64_t number, StateObserver& observer)
   }
 }
 
+void set_suspension(LogState& state, const config::SetSuspension& action, StateObserver& observer) {
+  state.controls.set_suspension(action);
+  for (ClientId client; client.value < state.clients.size(); ++client.value) {
+    if (state.controls.is_suspended(client)) {
+      state.close_session(client, CloseCause::kSuspended, observer);
+    }
+  }
+}
+
 void record_replacement(LogState& state, const config::SignedRegistryChange& change) {
   const auto& action = std::get<config::ReplaceNode>(change.statement.action);
   const config::NodeConfig* current = state.find_replaced_node(action.node);
@@ -90,7 +99,8 @@ void LogState::enter_format(FormatLevel format) {
 
 void LogState::update_outcome_budget() {
   if (should_keep_outcomes && version >= wire::kBaseFormat) {
-    outcome_keeper.update_budget(clients, std::span(retired_keys.prefixes).size_bytes());
+    outcome_keeper.update_budget(
+        clients, std::span(retired_keys.prefixes).size_bytes() + wire::get_encoded_size(controls));
   }
 }
 
@@ -102,6 +112,7 @@ void LogState::open_session(ClientId client, StateObserver& observer) {
   close_session(client, CloseCause::kHandedOver, observer);
   state.is_session_open = true;
   state.is_lease_expired = false;
+  state.is_closed_by_suspension = false;
   state.previous_session_end = state.last_entry;
 }
 
@@ -146,6 +157,7 @@ void LogState::close_session(ClientId client, CloseCause cause, StateObserver& o
   }
   if (std::exchange(state.is_session_open, false)) {
     state.is_lease_expired = cause == CloseCause::kLeaseExpired;
+    state.is_closed_by_suspension = cause == CloseCause::kSuspended;
     if (handovers.record_session_end(client, state, cause, clock.lease_time)) {
       return observer.on_close_deferred(client, state.last_entry.session, cause);
     }
@@ -204,6 +216,8 @@ void LogState::apply_registry_change(const config::SignedRegistryChange& change,
             start_generation(*this, action.number, observer);
           },
           [&](const config::ActivateFormat& action) { enter_format(action.format); },
+          [&](const config::SetLimit& action) { controls.set_limit(action, registry_number); },
+          [&](const config::SetSuspension& action) { set_suspension(*this, action, observer); },
           [&](const config::ReplaceNode& /*action*/) { record_replacement(*this, change); }},
       change.statement.action);
   update_outcome_budget();

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "session/client_table.h"
+#include "session/control_table.h"
 #include "session/handover_table.h"
 #include "session/lease_table.h"
 #include "session/log_clock.h"
@@ -40,10 +41,11 @@ struct LogState {
   HandoverTable handovers;
   // Whether a session may have opened or closed since the last slot was assigned.
   bool may_have_trailing_event = true;
+  ControlTable controls;
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
                    last_change_signature, node_replacements, clients, leases, generation,
                    invalid_signature_term, since<7>(retired_keys), since<7>(signature_count),
-                   since<7>(handovers), since<7>(may_have_trailing_event))
+                   since<7>(handovers), since<7>(may_have_trailing_event), since<7>(controls))
 
   // These two are not encoded. A state that no replica, backup or verification uses needs no
   // outcomes.

@@ -6,6 +6,7 @@
 
 #include <variant>
 
+#include "session/control_table.h"
 #include "session/entry_record.h"
 
 namespace fenceline::session {
@@ -95,8 +96,13 @@ struct ClientStatus {
   WallTime wall_time;
   // The monotonic time since the replica learned of the opening.
   Duration min_session_age{};
+  bool is_suspended = false;
+  // Whether the latest session ended with a suspension.
+  bool is_closed_by_suspension = false;
+  ClientLimit limit;
   FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
-                   is_lease_expired, generation, latency_margin_us, wall_time, min_session_age)
+                   is_lease_expired, generation, latency_margin_us, wall_time, min_session_age,
+                   is_suspended, is_closed_by_suspension, limit)
 };
 
 struct Attestations {

@@ -81,6 +81,7 @@ Bytes StateMachine::encode_checkpoint() const { return encode_state(state_); }
 bool StateMachine::restore_checkpoint(ByteView checkpoint) {
   std::optional<LogState> state = decode_checkpoint(config_, checkpoint);
   if (!state || !std::ranges::is_sorted(state->retired_keys.prefixes) ||
+      !state->controls.suspended_clients.is_valid() ||
       !has_valid_replicas(state->clock, state->signing_terms.size()) ||
       state->clock.time < WallTime{} || state->clock.lease_time < Duration::zero() ||
       state->clients.size() > config::kMaxClientCount ||
@@ -312,7 +313,8 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
   }
   const SessionAuthorization authorization =
       move->authorization.value_or(SessionAuthorization{client.binding.session_nonce});
-  const bool is_opening = client.can_open_session(move->session);
+  const bool is_opening =
+      client.can_open_session(move->session) && !state_.controls.is_suspended(entry.client);
   const bool is_later_move = client.has_open_session(move->session) &&
                              authorization.nonce == client.binding.session_nonce &&
                              move->number > client.binding.move_number;

@@ -50,6 +50,7 @@ class StateMachine {
     return state_.clients.get_states();
   }
   [[nodiscard]] const RetiredKeys& get_retired_keys() const { return state_.retired_keys; }
+  [[nodiscard]] const ControlTable& get_controls() const { return state_.controls; }
   [[nodiscard]] bool may_have_trailing_event() const { return state_.may_have_trailing_event; }
   [[nodiscard]] uint64_t get_last_slot() const { return state_.last_entry.last_slot; }
   [[nodiscard]] uint64_t get_entry_count() const { return state_.last_entry.number; }

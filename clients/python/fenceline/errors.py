@@ -18,6 +18,7 @@ class ErrorCode(IntEnum):
     SYSTEM = 9
     HISTORY_CHANGED = 10
     OUTDATED_GENERATION = 11
+    SUSPENDED = 12
 
 
 class FencelineError(Exception):

@@ -88,6 +88,7 @@ class SessionCloseCause(Enum):
     NEW_GENERATION = "new_generation"
     ABANDONED = "abandoned"
     HANDED_OVER = "handed_over"
+    SUSPENDED = "suspended"
     GATEWAY_SHUTDOWN = "gateway_shutdown"
     DISCONNECTED = "disconnected"
     HEARTBEAT_TIMEOUT = "heartbeat_timeout"

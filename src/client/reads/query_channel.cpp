@@ -13,7 +13,9 @@ bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
   return left.latest_session == right.latest_session && left.session_nonce == right.session_nonce &&
          left.is_session_open == right.is_session_open &&
          left.is_key_revoked == right.is_key_revoked &&
-         left.is_lease_expired == right.is_lease_expired && left.generation == right.generation;
+         left.is_lease_expired == right.is_lease_expired && left.generation == right.generation &&
+         left.is_suspended == right.is_suspended &&
+         left.is_closed_by_suspension == right.is_closed_by_suspension && left.limit == right.limit;
 }
 
 // A quorum has stated `generation`. Returns the error that closes the client, unless that is the

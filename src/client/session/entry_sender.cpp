@@ -4,6 +4,8 @@ namespace fenceline::client {
 namespace {
 
 constexpr size_t kCongestedWindowBytes = 16 * kKiB;
+// Orders that wait for the rate limit leave at most this often, so that they share entries.
+constexpr Duration kMinPacingInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -27,6 +29,9 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
       monitor_.has_unchecked_hint() || orders_.has_repeated_orders()) {
     return {};
   }
+  if (now < pacing_time_ && !should_close) {
+    return {.next_attempt_time = pacing_time_};
+  }
   const TimePoint max_acceptance_time =
       context_.config.max_byzantine_replicas > 0 && now > time_proof_.get_min_expiry_time()
           ? time_proof_.get_expiry_time(monitor_.get_clock_bound(), context_.host)
@@ -46,7 +51,7 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
     retransmission_timer_.start_timer(context_, now, latency_);
   }
   uint64_t sequence = log.get_end_sequence();
-  append_orders(log, max_acceptance_time);
+  const TimePoint next_attempt_time = append_orders(log, max_acceptance_time, now);
   if (should_close) {
     const std::optional<uint64_t> order_number = orders_.get_last_committed_number();
     log.append_close(close_cause_.value_or(SessionCloseCause::kClosedByClient),
@@ -57,20 +62,26 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
     send_entries(log.get_move_number(), std::exchange(sequence, run.end_sequence), run.bytes);
     last_submission_time_ = now;
   }
-  return {};
+  return {.next_attempt_time = next_attempt_time};
 }
 
-void EntrySender::append_orders(SessionLog& log, TimePoint max_acceptance_time) {
+TimePoint EntrySender::append_orders(SessionLog& log, TimePoint max_acceptance_time,
+                                     TimePoint now) {
   // A run can need two entries. With a window of gaps from each client, learners would check
   // signatures for seconds.
   while (orders_.has_unsealed_orders(max_acceptance_time) &&
          log.get_entry_count() + 2 <= kMaxPendingEntries && log.get_byte_count() < window_bytes_ &&
          !(orders_.needs_gap() && log.has_statement())) {
+    if (const TimePoint allowance_time = orders_.get_allowance_time(); allowance_time > now) {
+      pacing_time_ = now + kMinPacingInterval;
+      return std::max(allowance_time, pacing_time_);
+    }
     if (const std::optional<uint64_t> bound = orders_.take_gap_bound()) {
       log.append_gap(*bound);
     }
-    log.append_orders(orders_.take_run(max_acceptance_time));
+    log.append_orders(orders_.take_run(max_acceptance_time, now));
   }
+  return kNoDeadline;
 }
 
 void EntrySender::send_move(uint32_t move_number, ByteView encoded_move) {

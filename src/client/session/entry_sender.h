@@ -55,7 +55,8 @@ class EntrySender {
   }
 
  private:
-  void append_orders(SessionLog& log, TimePoint max_acceptance_time);
+  // Returns when the rate limit lets the remaining orders leave, or kNoDeadline.
+  TimePoint append_orders(SessionLog& log, TimePoint max_acceptance_time, TimePoint now);
   void send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries);
   void record_latency(TimePoint send_time);
   [[nodiscard]] const Ingress& get_ingress() const;
@@ -75,6 +76,8 @@ class EntrySender {
   Duration latency_{};
   Duration submission_interval_{};
   TimePoint last_submission_time_;
+  // No order leaves before this time, once the rate limit has delayed one.
+  TimePoint pacing_time_;
   // Set once the close is requested.
   std::optional<SessionCloseCause> close_cause_;
   TimePoint close_time_ = kNoDeadline;

@@ -12,6 +12,7 @@ constexpr size_t kMaxRunBytes = 32 * kKiB;
 static_assert(sizeof(uint16_t) + sizeof(ClientId) + kMaxOrderBytes <= kMaxRunBytes);
 static_assert(sizeof(uint64_t) + kMaxRunBytes + crypto::kAeadTagBytes <=
               session::kMaxEntryPayloadBytes);
+static_assert(sizeof(uint64_t) + crypto::kAeadTagBytes == session::kEntryOverheadBytes);
 
 }  // namespace
 
@@ -45,6 +46,9 @@ Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now,
         ErrorCode::kBackPressure,
         "max_pending_orders or max_pending_bytes is reached; poll, then submit again");
   }
+  if (pacing_) {
+    FENCELINE_RETURN_IF_ERROR(validate_backlog(timeout));
+  }
   const uint64_t order_number = next_number_++;
   const TimePoint deadline = compute_deadline(now, timeout);
   orders_.emplace_back(order_number, now, deadline, encoded_orders_.get_end_index(),
@@ -58,16 +62,64 @@ Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now,
   return order_number;
 }
 
-OrderRun OrderQueue::take_run(TimePoint max_acceptance_time) {
+Result<> OrderQueue::validate_backlog(Duration timeout) const {
+  if (!has_unsealed_orders()) {
+    return {};
+  }
+  // Refused orders count until they leave the buffers.
+  const uint64_t order_count = orders_.get_end_index() - first_unsealed_;
+  const uint64_t encoded_bytes = encoded_orders_.get_end_index() - orders_[first_unsealed_].offset;
+  const session::OrderVolume backlog{order_count, encoded_bytes - order_count * sizeof(uint16_t)};
+  if (pacing_->allowance.compute_duration(backlog) <= timeout / 2 + session::kClientBurst) {
+    return {};
+  }
+  return make_error(ErrorCode::kBackPressure,
+                    "{} orders wait for the operator's limit of {}, so another would spend half of "
+                    "its timeout waiting; poll, then submit again",
+                    order_count, config::describe_limit(pacing_->allowance.get_limit()));
+}
+
+void OrderQueue::set_limit(const config::RateLimit& limit, TimePoint now) {
+  if (std::exchange(pacing_, nullptr)) {
+    release_time_ = now;
+  }
+  if (!limit.is_unlimited()) {
+    // The ingress grants a client that has just traded nothing for the time before.
+    const TimePoint start_time = sealed_bound_ > 0 ? now : now - session::kMaxAllowanceAge;
+    pacing_ = std::make_unique<Pacing>(
+        Pacing{session::RateAllowance(limit, session::kClientBurst, start_time), start_time});
+  }
+}
+
+void OrderQueue::discard_allowance() {
+  if (pacing_) {
+    pacing_->allowance.discard_before(pacing_->last_commit_time);
+  }
+}
+
+bool OrderQueue::charge_order(Order& order, TimePoint now) {
+  const TimePoint ready_time = pacing_->allowance.get_ready_time(get_cost(order));
+  if (ready_time > now) {
+    return false;
+  }
+  pacing_->allowance.charge_volume(get_cost(order), now);
+  if (ready_time > order.acceptance_time) {
+    order.acceptance_time = ready_time;
+    ++delayed_count_;
+  }
+  return true;
+}
+
+OrderRun OrderQueue::take_run(TimePoint max_acceptance_time, TimePoint now) {
   OrderRun run{.first_order_number = orders_[first_unsealed_].number};
   const uint64_t run_offset = orders_[first_unsealed_].offset;
   size_t run_bytes = 0;
   for (; has_unsealed_orders(max_acceptance_time) && run.order_count < session::kMaxOrdersPerEntry;
        ++first_unsealed_, ++run.order_count) {
-    const Order& order = orders_[first_unsealed_];
+    Order& order = orders_[first_unsealed_];
     if (order.state == State::kRefused ||
         order.number != run.first_order_number + run.order_count ||
-        run_bytes + order.size > kMaxRunBytes) {
+        run_bytes + order.size > kMaxRunBytes || (pacing_ && !charge_order(order, now))) {
       break;
     }
     run_bytes += order.size;
@@ -119,7 +171,11 @@ Result<> OrderQueue::skip_repeated_orders(DeliveredOrders& delivered, TimePoint 
   return {};
 }
 
-void OrderQueue::commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path) {
+void OrderQueue::commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path,
+                            TimePoint now) {
+  if (pacing_) {
+    pacing_->last_commit_time = now;
+  }
   FENCELINE_CHECK(orders_.get_begin_index() + order_count <= first_unsealed_);
   for (size_t index = 0; index < order_count; ++index) {
     const uint64_t order_number = get_oldest_number();

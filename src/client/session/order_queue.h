@@ -7,8 +7,9 @@
 // in the numbers. An order is then *repeated*, and counts as sealed, if an earlier process may have
 // used its number.
 // Limit: ClientOptions::max_pending_orders and max_pending_bytes; add_order fails beyond them.
-// After expire_orders, refused orders take no more memory than pending ones.
-// Thread: the core's. on_outcome may call add_order.
+// Under a rate limit, orders stay unsealed until the allowance covers them, and add_order also
+// fails for an order that would wait for half of its timeout. After expire_orders, refused orders
+// take no more memory than pending ones. Thread: the core's. on_outcome may call add_order.
 #pragma once
 
 #include "base/fifo_buffer.h"
@@ -16,6 +17,7 @@
 #include "client/session/delivered_orders.h"
 #include "client/session/order_encoding.h"
 #include "fenceline/client_types.h"
+#include "session/rate_allowance.h"
 #include "wire/message.h"
 
 namespace fenceline::client {
@@ -48,13 +50,29 @@ class OrderQueue {
   // Whether the next run would exceed the log's OrderNumberBound.
   [[nodiscard]] bool needs_gap() const { return get_number(first_unsealed_) - 1 > sealed_bound_; }
   // Seals the oldest unsealed orders up to `max_acceptance_time`, which must exist: as many as fit
-  // in one entry. The run is valid until the next call.
-  [[nodiscard]] OrderRun take_run(TimePoint max_acceptance_time);
+  // in one entry and the allowance at `now`, which is not before get_allowance_time(). The run is
+  // valid until the next call.
+  [[nodiscard]] OrderRun take_run(TimePoint max_acceptance_time, TimePoint now);
   // The number for a gap entry, if needs_gap(). It also allows for the refused orders after that
   // run, because each gap entry costs a signature.
   [[nodiscard]] std::optional<uint64_t> take_gap_bound();
   // The caller has proof that no sealed order is or will be delivered from its current entry.
   void unseal_orders();
+
+  void set_limit(const config::RateLimit& limit, TimePoint now);
+  // From when the rate limit lets the oldest unsealed order, which must exist, be sealed.
+  [[nodiscard]] TimePoint get_allowance_time() const {
+    return pacing_ ? pacing_->allowance.get_ready_time(get_cost(orders_[first_unsealed_]))
+                   : TimePoint::min();
+  }
+  // After a move, the ingress grants only what has accrued since the last committed order.
+  void discard_allowance();
+  // Null unless unsealed orders wait for this limit at `now`.
+  [[nodiscard]] const config::RateLimit* find_delaying_limit(TimePoint now) const {
+    return has_unsealed_orders() && get_allowance_time() > now ? &pacing_->allowance.get_limit()
+                                                               : nullptr;
+  }
+  [[nodiscard]] uint64_t get_delayed_count() const { return delayed_count_; }
 
   [[nodiscard]] bool has_repeated_orders() const {
     return !orders_.is_empty() && get_oldest_number() <= max_repeated_number_;
@@ -64,7 +82,7 @@ class OrderQueue {
   [[nodiscard]] Result<> skip_repeated_orders(DeliveredOrders& delivered, TimePoint now);
 
   // Reports the oldest sealed run, of `order_count` orders, as committed.
-  void commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path);
+  void commit_run(size_t order_count, uint64_t first_slot, wire::CausalPath path, TimePoint now);
   // Reports each order whose deadline has passed, as unknown if it is sealed and else as refused.
   void expire_orders(TimePoint now, const Error& error);
   void refuse_unsealed_orders(const Error& error);
@@ -79,9 +97,12 @@ class OrderQueue {
   [[nodiscard]] uint64_t get_next_number() const { return next_number_; }
   // Since when the order at `index` from the oldest has waited for an ingress, or kNoDeadline.
   [[nodiscard]] TimePoint get_request_time(size_t index) const {
-    return index < orders_.get_size() && !has_repeated_orders()
-               ? std::max(orders_[orders_.get_begin_index() + index].acceptance_time, release_time_)
-               : kNoDeadline;
+    if (index >= orders_.get_size() || has_repeated_orders()) {
+      return kNoDeadline;
+    }
+    index += orders_.get_begin_index();
+    return std::max({orders_[index].acceptance_time, release_time_,
+                     index == first_unsealed_ ? get_allowance_time() : TimePoint::min()});
   }
   [[nodiscard]] size_t get_pending_count() const { return pending_count_; }
 
@@ -95,6 +116,7 @@ class OrderQueue {
 
   struct Order {
     uint64_t number = 0;
+    // If the rate limit has delayed the sealing, the end of that delay.
     TimePoint acceptance_time;
     TimePoint deadline;
     // Its encoding in encoded_orders_.
@@ -103,6 +125,17 @@ class OrderQueue {
     State state = State::kPending;
   };
 
+  struct Pacing {
+    session::RateAllowance allowance;
+    TimePoint last_commit_time;
+  };
+
+  [[nodiscard]] static session::OrderVolume get_cost(const Order& order) {
+    return {1, order.size - sizeof(uint16_t)};
+  }
+  // These two require `pacing_`. The first returns false if the allowance does not cover `order`.
+  [[nodiscard]] bool charge_order(Order& order, TimePoint now);
+  [[nodiscard]] Result<> validate_backlog(Duration timeout) const;
   // The number of the order at `index`, or of the next order if `index` is the end of orders_.
   [[nodiscard]] uint64_t get_number(uint64_t index) const {
     return orders_.contains_index(index) ? orders_[index].number : next_number_;
@@ -124,7 +157,7 @@ class OrderQueue {
   uint64_t next_number_;
   // UINT64_MAX until the last delivered number is known, and 0 without a first order number.
   uint64_t max_repeated_number_;
-  // When the last wait for the numbers of earlier processes ended.
+  // When the last wait for the numbers of earlier processes, or for an earlier limit, ended.
   TimePoint release_time_;
   uint64_t last_committed_number_ = 0;
   // The runs and gaps that were taken raise the log's OrderNumberBound to at least this.
@@ -133,6 +166,10 @@ class OrderQueue {
   size_t pending_bytes_ = 0;
   TimePoint expiry_time_ = kNoDeadline;
   TimePoint seal_deadline_ = kNoDeadline;
+  // Null without a rate limit.
+  std::unique_ptr<Pacing> pacing_;
+  // The orders that were sealed late because of the rate limit.
+  uint64_t delayed_count_ = 0;
 };
 
 }  // namespace fenceline::client

@@ -87,6 +87,14 @@ void Session::end_session(const Error& cause) {
   resolve_entries(/*fence_sequence=*/UINT64_MAX);
 }
 
+void Session::set_limit(const config::RateLimit& limit) {
+  orders_.set_limit(limit, context_.host.get_time());
+  // The ingress could hold the pending entries for longer than the timeout. A move recalls them.
+  if (!limit.is_unlimited() && has_pending_entries() && !move_) {
+    move_session("the rate limit has changed");
+  }
+}
+
 void Session::enter_ending_phase(const Error& cause) {
   state_.set_phase(SessionPhase::kEnding, cause.message);
   end_cause_ = cause;
@@ -193,6 +201,7 @@ void Session::handle_attestations(session::AttestationQuery query,
 void Session::finish_resolution() {
   log_.reset();
   orders_.unseal_orders();
+  orders_.discard_allowance();
   if (state_.get_phase() == SessionPhase::kEnding) {
     report_end();
   } else if (move_ && move_->attestation) {
@@ -303,7 +312,7 @@ void Session::commit_confirmed_entries() {
     }
     const uint64_t first_slot = last_slot - order_count + 1;
     context_.log.last_confirmed_slots = {first_slot, last_slot};
-    orders_.commit_run(order_count, first_slot, path);
+    orders_.commit_run(order_count, first_slot, path, now);
     if (kind == EntryKind::kCloseWithCause) {
       leave_lease();
       enter_ending_phase(make_session_closed_error());

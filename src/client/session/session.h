@@ -33,6 +33,9 @@ class Session final : SessionMonitor::Listener {
   void on_end_hint(ReplicaId sender, const session::SessionEndHint& hint) {
     monitor_.on_end_hint(sender, hint);
   }
+  void on_limit_hint(ReplicaId sender, const session::LimitHint& hint) {
+    monitor_.on_limit_hint(sender, hint);
+  }
   // Issues a move to the current ingress.
   void move_session(std::string_view cause);
   void request_retransmission() { sender_.request_retransmission(); }
@@ -93,6 +96,7 @@ class Session final : SessionMonitor::Listener {
 
   void open_session(uint64_t number, const session::Nonce& nonce) override;
   void end_session(const Error& cause) override;
+  void set_limit(const config::RateLimit& limit) override;
   void enter_ending_phase(const Error& cause);
   // A quorum has confirmed that the session is not open.
   void leave_lease();

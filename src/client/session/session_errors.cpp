@@ -23,6 +23,20 @@ Error make_revoked_error(ClientId client) {
       fmt::format("the key of client {} is revoked; ask the operator for a new one", client.value)};
 }
 
+Error make_suspended_error(ClientId client) {
+  return {ErrorCode::kSuspended,
+          fmt::format("the operator has suspended client {}; its key stays valid, so connect again "
+                      "after `fenceline admin resume-client`",
+                      client.value)};
+}
+
+Error make_limit_timeout_error(ClientId client, const config::RateLimit& limit) {
+  return {ErrorCode::kTimeout,
+          fmt::format("timed out while orders waited for the operator's limit of {} on client {}; "
+                      "submit more slowly, or use a longer timeout",
+                      config::describe_limit(limit), client.value)};
+}
+
 Error make_lease_expired_error(ClientId client) {
   return {ErrorCode::kTimeout,
           fmt::format("the lease of client {} expired: its Poller was not polled or could not "

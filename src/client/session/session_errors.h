@@ -3,12 +3,15 @@
 #pragma once
 
 #include "base/ids.h"
+#include "config/client_controls.h"
 #include "fenceline/result.h"
 
 namespace fenceline::client {
 
 [[nodiscard]] Error make_session_closed_error();
 [[nodiscard]] Error make_revoked_error(ClientId client);
+[[nodiscard]] Error make_suspended_error(ClientId client);
+[[nodiscard]] Error make_limit_timeout_error(ClientId client, const config::RateLimit& limit);
 [[nodiscard]] Error make_lease_expired_error(ClientId client);
 [[nodiscard]] Error make_superseded_error(ClientId client);
 [[nodiscard]] Error make_lost_opening_error(ClientId client, uint64_t session_number);

@@ -35,10 +35,22 @@ void SessionMonitor::on_end_hint(ReplicaId sender, const session::SessionEndHint
   }
 }
 
+void SessionMonitor::on_limit_hint(ReplicaId sender, const session::LimitHint& hint) {
+  // A liar that is not the ingress causes one query.
+  if (hint.number <= limit_number_ || state_.has_ended() ||
+      ((limit_hint_senders_ & session::to_mask(sender)) != 0 && !selector_.is_ingress(sender))) {
+    return;
+  }
+  limit_hint_senders_ |= session::to_mask(sender);
+  hinted_limit_number_ = std::max(hinted_limit_number_, hint.number);
+  query_status();
+}
+
 void SessionMonitor::query_status() {
   if (std::exchange(is_querying_, true)) {
     return;
   }
+  hinted_limit_number_ = 0;
   const auto on_status = [this, hint_count = unchecked_hint_count_,
                           query_time = context_.host.get_time()](const auto& status) {
     is_querying_ = false;
@@ -50,7 +62,12 @@ void SessionMonitor::query_status() {
     start_time_.record_status(query_time, min_time, max_time);
     clock_bound_.record_status(context_.host, query_time, max_time);
     handle_status(*status);
-    if (has_unchecked_hint() && !state_.has_ended()) {
+    if (status->limit.number > limit_number_ && !state_.has_ended()) {
+      limit_number_ = status->limit.number;
+      limit_hint_senders_ = 0;
+      listener_.set_limit(status->limit.rate);
+    }
+    if ((has_unchecked_hint() || hinted_limit_number_ > limit_number_) && !state_.has_ended()) {
       query_status();
     }
   };
@@ -67,6 +84,8 @@ void SessionMonitor::handle_status(const session::ClientStatus& status) {
                               status.session_nonce == state_.get_nonce();
   if (status.is_key_revoked) {
     listener_.end_session(make_revoked_error(context_.id));
+  } else if (status.is_suspended || (is_own_session && status.is_closed_by_suspension)) {
+    listener_.end_session(make_suspended_error(context_.id));
   } else if (status.latest_session < number || (is_own_session && status.is_session_open)) {
     return;
   } else if (state_.is_open()) {

@@ -24,6 +24,8 @@ class SessionMonitor {
     virtual void open_session(uint64_t number, const session::Nonce& nonce) = 0;
     // A quorum has stated that the session is not open, and the client opens no other.
     virtual void end_session(const Error& cause) = 0;
+    // A quorum has stated that the client's limit has changed to `limit`.
+    virtual void set_limit(const config::RateLimit& limit) = 0;
   };
 
   // Starts the first query.
@@ -32,6 +34,7 @@ class SessionMonitor {
                  const SessionState& state, Listener& listener);
 
   void on_end_hint(ReplicaId sender, const session::SessionEndHint& hint);
+  void on_limit_hint(ReplicaId sender, const session::LimitHint& hint);
 
   // Whether a replica has reported the end of the session, and no status has refuted that yet.
   [[nodiscard]] bool has_unchecked_hint() const { return unchecked_hint_count_ > 0; }
@@ -64,6 +67,12 @@ class SessionMonitor {
   bool is_querying_ = false;
   // The replicas that have reported the end of the current session number.
   session::ReplicaMask end_hint_senders_ = 0;
+  // The ClientLimit::number that a quorum has stated.
+  uint64_t limit_number_ = 0;
+  // The highest of the hints since the last query began.
+  uint64_t hinted_limit_number_ = 0;
+  // The replicas that have hinted at a limit after `limit_number_`.
+  session::ReplicaMask limit_hint_senders_ = 0;
   ClockBound clock_bound_;
   StartTime start_time_;
 };

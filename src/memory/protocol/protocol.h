@@ -399,11 +399,13 @@ struct StateReply {
 
 // ---- Operator commands. Each gets one OperatorReply, after its effect is durable. ----
 
-// History is removed, oldest first, while it exceeds either limit. 0 is no limit.
+// History is removed, oldest first, while it exceeds either maximum. 0 is no limit.
 struct RetentionRule {
   uint64_t max_bytes = 0;
   Duration max_age{};
-  FENCELINE_FIELDS(max_bytes, max_age)
+  // Younger history stays, even beyond `max_bytes`.
+  Duration min_age{};
+  FENCELINE_FIELDS(max_bytes, max_age, since<7>(min_age))
 
   friend bool operator==(const RetentionRule&, const RetentionRule&) = default;
 };

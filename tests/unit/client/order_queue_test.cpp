@@ -52,11 +52,11 @@ TEST(OrderQueue, RefusalsChangeNeitherTheLimitNorTheOtherOrders) {
     }
     queue.expire_orders(now, {});
     if (const uint64_t action = random() % 100; action < 10 && queue.has_unsealed_orders()) {
-      const OrderRun& run = runs.emplace_back(queue.take_run(kNoDeadline));
+      const OrderRun& run = runs.emplace_back(queue.take_run(kNoDeadline, {}));
       ASSERT_EQ(copy_bytes(run.encoded_orders), encode_run(run));
       sealed_end_number = run.first_order_number + run.order_count;
     } else if (action < 20 && !runs.empty()) {
-      queue.commit_run(runs.front().order_count, runs.front().first_order_number, {});
+      queue.commit_run(runs.front().order_count, runs.front().first_order_number, {}, {});
       runs.pop_front();
     } else if (action == 20) {
       queue.unseal_orders();
