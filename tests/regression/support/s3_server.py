@@ -16,6 +16,12 @@ SERVER_PORT, PROXY_PORT = 25333, 25334
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-key"
 SKIP_EXIT_CODE = 77
 ERROR_RESPONSE = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+# SeaweedFS connects its parts through fixed socket names in /tmp, so concurrent servers would join
+# each other. This prefix makes the working directory the program's /tmp, which may hide its file.
+PRIVATE_TMP_COMMAND = [
+    *("unshare", "--mount", "sh", "-c"),
+    'exec 3<"$0" && mount --bind . /tmp && exec /proc/self/fd/3 "$@"',
+]
 
 Fault = Literal["none", "error", "hang", "lost_response"]
 
@@ -97,18 +103,17 @@ class S3Server:
     def start(self) -> None:
         options = {
             "ip": "127.0.0.1",
-            "dir": self.directory,
+            "dir": "/tmp",
             "master.telemetry": "false",
             "master.volumeSizeLimitMB": 100,
             "volume.max": 50,
             "volume.minFreeSpace": "100MiB",
-            "filer.localSocket": self.directory / "filer.sock",
             "s3": "true",
-            "s3.config": self.directory / "s3.json",
-            "s3.localSocket": self.directory / "s3.sock",
+            "s3.config": "/tmp/s3.json",
             "s3.port": SERVER_PORT,
         }
-        command = [self.program, "server", *(f"-{key}={value}" for key, value in options.items())]
+        arguments = [f"-{key}={value}" for key, value in options.items()]
+        command = [*PRIVATE_TMP_COMMAND, self.program, "server", *arguments]
         with open(self.cluster.root / "s3.log", "a") as log:
             self.process = self.cluster.popen(command, stdout=log, stderr=log, cwd=self.directory)
 
