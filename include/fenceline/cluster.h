@@ -19,6 +19,9 @@ class Cluster {
   [[nodiscard]] static Result<Cluster> load(const std::filesystem::path& directory,
                                             const std::filesystem::path& state_directory);
 
+  // The `cluster_id` of cluster.toml.
+  [[nodiscard]] std::string get_id() const;
+
  private:
   friend class Client;
   friend class Subscriber;

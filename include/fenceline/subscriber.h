@@ -32,6 +32,16 @@ class Subscriber {
   // order that was acknowledged before this call. It waits while the cluster is unavailable.
   void catch_up(CatchUpCallback callback);
 
+  // The position after the last callback, or during a callback after its event. It advances in a
+  // quiet log too. Save it with the application's state, and pass it as
+  // SubscriberOptions::position.
+  [[nodiscard]] StreamPosition get_position() const;
+  // A lower bound of the `timestamp_ns` of all later events. It advances in a quiet log too.
+  [[nodiscard]] int64_t get_log_time() const;
+  // States that the application has acted on get_log_time. A restore that abandons the batch of
+  // that time then gives kHistoryChanged, as for a session event, here and at later positions.
+  void pin_log_time();
+
   // The slot of the next on_order call.
   [[nodiscard]] uint64_t get_next_slot() const;
   // Rises while the Subscriber advances, also through history without orders.

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "fenceline/result.h"
+#include "fenceline/stream_position.h"
 
 namespace fenceline {
 
@@ -128,12 +129,6 @@ struct SessionEvent {
 
 using CatchUpCallback = std::function<void(uint64_t last_slot)>;
 
-// For SubscriberOptions::generation, if the application holds no state from earlier slots.
-inline constexpr uint64_t kCurrentGeneration = UINT64_MAX;
-// For SubscriberOptions::generation, if the application has saved none. Slot `from_slot` - 1 must
-// then be equal in all generations.
-inline constexpr uint64_t kUnknownGeneration = UINT64_MAX - 1;
-
 enum class SubscriberSource {
   // The lowest latency, for matching engines. Each such Subscriber loads the nodes that commit.
   kMemoryNodes,
@@ -166,6 +161,9 @@ struct SubscriberOptions {
   // Gets every batch at once, which costs each memory node a send per batch. Of the other
   // subscribers of the memory nodes, all but the oldest two can be a millisecond later.
   bool is_matching_engine = false;
+  // Continues at a value of Subscriber::get_position. It replaces `from_slot`, `generation`,
+  // `delivered_batch_count` and `last_event_batch`, which must keep their defaults.
+  std::optional<StreamPosition> position = std::nullopt;
 };
 
 }  // namespace fenceline

@@ -1,7 +1,4 @@
 // `fenceline tail`: prints the decrypted total order.
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include "base/ids.h"
 #include "cli/command.h"
 #include "cli/output.h"
@@ -44,28 +41,18 @@ Result<SubscriberOptions> parse_start(const TailOptions& options) {
                           .generation = options.generation,
                           .source = options.source,
                           .preferred_mirror_id = options.preferred_mirror_id};
-  if (!options.position) {
-    return start;
-  }
-  const std::vector<std::string> fields = absl::StrSplit(*options.position, ':');
-  if (fields.size() != 4 || !absl::SimpleAtoi(fields[0], &start.from_slot) ||
-      !absl::SimpleAtoi(fields[1], &start.generation) ||
-      !absl::SimpleAtoi(fields[2], &start.delivered_batch_count.emplace()) ||
-      !absl::SimpleAtoi(fields[3], &start.last_event_batch.emplace())) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--position is '{}'; pass a value that --print-positions has printed",
-                      *options.position);
+  if (options.position) {
+    const Result<StreamPosition> position = parse_position(*options.position);
+    FENCELINE_RETURN_IF_ERROR(position);
+    start.position = *position;
   }
   return start;
 }
 
 // Prints the value of --position that resumes after all earlier lines, once that is known.
-void print_position(const Subscriber& subscriber, uint64_t last_event_batch, bool is_json) {
-  const std::optional<uint64_t> generation = subscriber.get_generation();
-  const std::optional<uint64_t> batch_count = subscriber.get_delivered_batch_count();
-  if (generation && batch_count) {
-    const std::string position = fmt::format("{}:{}:{}:{}", subscriber.get_next_slot(), *generation,
-                                             *batch_count, last_event_batch);
+void print_position(const Subscriber& subscriber, bool is_json) {
+  if (subscriber.get_generation() && subscriber.get_delivered_batch_count()) {
+    const std::string position = format_position(subscriber.get_position());
     write_output(is_json ? fmt::format("{{\"position\": \"{}\"}}\n", position)
                          : fmt::format("position\t{}\n", position));
   }
@@ -105,10 +92,11 @@ Result<> print_stream(const TailOptions& options, bool& has_printed) {
     start->from_slot = UINT64_MAX;
     FENCELINE_RETURN_IF_ERROR(seek_to_end(*poller, *cluster, options.timeout, *start));
   }
-  if (options.to_slot < start->from_slot) {
+  const uint64_t first_slot = start->position ? start->position->next_slot : start->from_slot;
+  if (options.to_slot < first_slot) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--to is {}, but the stream starts at slot {}; give a later slot",
-                      options.to_slot, start->from_slot);
+                      options.to_slot, first_slot);
   }
 
   std::string line;
@@ -120,9 +108,7 @@ Result<> print_stream(const TailOptions& options, bool& has_printed) {
     write_output(line);
     has_printed = true;
   };
-  uint64_t last_event_batch = start->last_event_batch.value_or(0);
   const std::function<void(const SessionEvent&)> print_event = [&](const SessionEvent& event) {
-    last_event_batch = subscriber->get_event_batch();
     print_record(event);
   };
   std::optional<Result<>> result;
@@ -158,7 +144,7 @@ Result<> print_stream(const TailOptions& options, bool& has_printed) {
     if (const TimePoint now = std::chrono::steady_clock::now();
         options.should_print_positions && (result || now >= next_position_time)) {
       next_position_time = now + kPositionInterval;
-      print_position(*subscriber, last_event_batch, options.is_json);
+      print_position(*subscriber, options.is_json);
     }
     FENCELINE_RETURN_IF_ERROR(flush_output());
     if (!has_progressed && !is_caught_up) {
@@ -215,14 +201,11 @@ void add_tail_command(CLI::App& app) {
   parser.add_flag("--json", options.is_json, "Print one JSON object per slot");
   parser.add_flag("--events", options.should_print_events,
                   "Also print the openings and closes of sessions");
-  parser
-      .add_flag("--print-positions", options.should_print_positions,
-                "Print a value for --position every second, and at the end")
-      ->needs("--events");
+  parser.add_flag("--print-positions", options.should_print_positions,
+                  "Print a value for --position every second, and at the end");
   parser
       .add_option("--position", options.position,
                   "Resume at a printed position, even if retention has removed the slot before it")
-      ->needs("--events")
       ->excludes("--from", "--generation");
   add_duration_option(parser, "--timeout", options.timeout,
                       "Longest outage to wait for before the end of the log is reached");

@@ -6,8 +6,12 @@ from typing import Any
 from fenceline.records import DeliveredOrder, OrderOutcome, SessionEvent
 
 _Error = tuple[int, str]
+_Position = tuple[int, int, int | None, int | None, int]
 
 MAX_ORDER_BYTES: int
+
+def format_position(position: _Position, /) -> str: ...
+def parse_position(text: str, /) -> _Position: ...
 
 class Cluster:
     def __init__(
@@ -85,18 +89,15 @@ class Subscriber:
         self,
         poller: Poller,
         cluster: Cluster,
-        from_slot: int,
+        position: _Position,
         should_follow: bool,
-        generation: int,
-        delivered_batch_count: int | None,
-        last_event_batch: int | None,
         should_use_mirrors: bool,
         preferred_mirror_id: int | None,
         is_matching_engine: bool,
         /,
     ) -> None: ...
     def get_generation(self) -> int | None: ...
-    def get_position(self) -> tuple[int, int, int | None, int | None]: ...
+    def get_position(self) -> _Position: ...
     def start_iteration(self, yields_session_events: bool, /) -> None: ...
     def skip_removed_batches(self) -> bool: ...
     def resume_delivery(self) -> None: ...

@@ -109,9 +109,16 @@ class SessionEvent(NamedTuple):
 
 
 class StreamPosition(NamedTuple):
-    """Where a subscriber resumes. The fields are arguments of its constructor."""
+    """Where a subscriber resumes. Store its `str`, and pass either as the keyword `position`."""
 
     from_slot: int
     generation: int
     delivered_batch_count: int | None
     last_event_batch: int | None
+    batch_event_count: int = 0
+
+    def __str__(self) -> str:
+        # The native module imports this one.
+        from fenceline._native import format_position
+
+        return format_position(self)

@@ -41,9 +41,11 @@ class _SubscriberBase(ABC):
         cluster_directory: str | PathLike[str],
         from_slot: int = 1,
         *,
+        position: StreamPosition | str | None = None,
         generation: int = _UNKNOWN_GENERATION,
         delivered_batch_count: int | None = None,
         last_event_batch: int | None = None,
+        batch_event_count: int = 0,
         should_follow: bool = True,
         source: Literal["memory-nodes", "mirrors"] = "memory-nodes",
         preferred_mirror_id: int | None = None,
@@ -58,7 +60,8 @@ class _SubscriberBase(ABC):
 
         `generation` is the value of get_generation that was saved with slot `from_slot` - 1.
         Iteration raises HISTORY_CHANGED if a restore has abandoned that slot or a delivered one.
-        `delivered_batch_count` and `last_event_batch` come from get_position.
+        `position` is a value of get_position or its text. It replaces `from_slot`, `generation`
+        and the three arguments after it, which are its fields.
 
         With the `source` "mirrors", it follows one mirror at a time, starting with
         `preferred_mirror_id` or a random one, and puts no load on the nodes that commit.
@@ -67,17 +70,19 @@ class _SubscriberBase(ABC):
         """
         if source not in ("memory-nodes", "mirrors"):
             raise ValueError(f"source is {source!r}; pass 'memory-nodes' or 'mirrors'")
+        start = (from_slot, generation, delivered_batch_count, last_event_batch, batch_event_count)
+        if position is not None:
+            if start != (1, _UNKNOWN_GENERATION, None, None, 0):
+                raise ValueError("position replaces from_slot and generation; pass it or them")
+            start = _native.parse_position(str(position))
         # It keeps the cluster in the cache.
         self._cluster = load_cluster(cluster_directory, state_directory)
         poller = _native.Poller()
         self._native_subscriber: _native.Subscriber | None = _native.Subscriber(
             poller,
             self._cluster.native,
-            from_slot,
+            start,
             should_follow,
-            generation,
-            delivered_batch_count,
-            last_event_batch,
             source == "mirrors",
             preferred_mirror_id,
             is_matching_engine,

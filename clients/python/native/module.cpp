@@ -2,86 +2,17 @@
 // code runs inside Poller::poll, so no signal handler can raise an exception through the library.
 //
 // Thread: nothing here blocks or releases the GIL. The Python layer waits on the descriptor.
-#include <pybind11/pybind11.h>
-#include <pybind11/stl.h>
-#include <pybind11/stl/filesystem.h>
-
 #include <deque>
 #include <map>
 
 #include "base/check.h"
 #include "base/error.h"
+#include "conversions.h"
 #include "fenceline/client.h"
 #include "fenceline/subscriber.h"
 
 namespace fenceline::python {
 namespace {
-
-namespace py = pybind11;
-
-py::object create_exception(const Error& error) {
-  return py::module_::import("fenceline.errors")
-      .attr("FencelineError")(static_cast<int>(error.code), error.message);
-}
-
-template <typename T>
-T get_value_or_raise(Result<T> result) {
-  if (!result) {
-    const py::object exception = create_exception(result.error());
-    PyErr_SetObject(py::type::of(exception).ptr(), exception.ptr());
-    throw py::error_already_set();
-  }
-  if constexpr (!std::is_void_v<T>) {
-    return *std::move(result);
-  }
-}
-
-// Saturates, so that an infinite timeout is valid.
-std::chrono::nanoseconds to_duration(double seconds) {
-  constexpr double kMaxSeconds = 1e9;
-  return std::chrono::duration_cast<std::chrono::nanoseconds>(
-      std::chrono::duration<double>(seconds > 0 ? std::min(seconds, kMaxSeconds) : 0));
-}
-
-py::object create_deque() { return py::module_::import("collections").attr("deque")(); }
-
-// The classes and constants of fenceline.records.
-struct RecordTypes {
-  py::module_ records = py::module_::import("fenceline.records");
-  py::object order_outcome = records.attr("OrderOutcome");
-  py::object addressed_message = records.attr("AddressedMessage");
-  py::object delivered_order = records.attr("DeliveredOrder");
-  py::object session_event = records.attr("SessionEvent");
-  // Indexed by OrderStatus.
-  py::tuple statuses = records.attr("OrderStatus");
-  py::object causes_by_name = records.attr("SessionCloseCause").attr("_value2member_map_");
-  py::str empty_text{""};
-};
-
-// The first call imports Python code, so it must precede any poll.
-const RecordTypes& get_record_types() {
-  // Never destroyed, since the interpreter ends first.
-  static const RecordTypes* const types = new RecordTypes();
-  return *types;
-}
-
-// Creates an instance of the NamedTuple `type`, whose own constructor is Python code.
-template <typename... Fields>
-py::object create_record(const py::object& type, Fields&&... fields) {
-  auto* record_type = reinterpret_cast<PyTypeObject*>(type.ptr());
-  auto record =
-      py::reinterpret_steal<py::object>(record_type->tp_alloc(record_type, sizeof...(fields)));
-  if (!record) {
-    throw py::error_already_set();
-  }
-  // A record is in no cycle, and millions of tracked ones would slow the garbage collector.
-  PyObject_GC_UnTrack(record.ptr());
-  py::ssize_t index = 0;
-  (PyTuple_SET_ITEM(record.ptr(), index++,
-                    py::object(std::forward<Fields>(fields)).release().ptr()),
-   ...);
-  return record;
-}
 
 py::object to_python(const OrderOutcome& outcome) {
   const RecordTypes& types = get_record_types();
@@ -340,211 +271,129 @@ std::unique_ptr<BoundClient> create_client(
       should_queue_outcomes);
 }
 
+// The fields of fenceline.records.StreamPosition.
+using PositionFields =
+    std::tuple<uint64_t, uint64_t, std::optional<uint64_t>, std::optional<uint64_t>, uint64_t>;
+
+StreamPosition to_position(const PositionFields& fields) {
+  const auto& [next_slot, generation, batch_count, last_event_batch, batch_event_count] = fields;
+  return {next_slot, generation, batch_count, last_event_batch.value_or(batch_count.value_or(0)),
+          batch_event_count};
+}
+
+PositionFields to_fields(const StreamPosition& position) {
+  return {position.next_slot, position.generation, position.delivered_batch_count,
+          position.last_event_batch, position.batch_event_count};
+}
+
 struct BoundSubscriber {
   // Delivery pauses when `events` has this size, until resume_delivery.
   static constexpr size_t kMaxEventCount = 4096;
 
-  // A point between two events.
-  struct Position {
-    uint64_t next_slot = 0;
-    // Of the session events since slot `next_slot` - 1; 0 if there is none.
-    py::ssize_t event_hash = 0;
-
-    bool operator==(const Position&) const = default;
-  };
-
-  // SubscriberOptions::delivered_batch_count and last_event_batch.
-  using BatchPosition = std::pair<std::optional<uint64_t>, uint64_t>;
-
-  BoundSubscriber(Poller& poller, Cluster cluster, uint64_t from_slot, bool should_follow,
-                  uint64_t generation, std::optional<uint64_t> delivered_batch_count,
-                  std::optional<uint64_t> last_event_batch, bool should_use_mirrors,
+  BoundSubscriber(Poller& poller, Cluster cluster, const PositionFields& position,
+                  bool should_follow, bool should_use_mirrors,
                   std::optional<uint32_t> preferred_mirror_id, bool is_matching_engine)
       : poller(poller),
         cluster(std::move(cluster)),
         options{
-            .from_slot = from_slot,
-            .on_order = [this](const DeliveredOrder& order) { append_order(order); },
-            .on_session_event = [this](const SessionEvent& event) { append_session_event(event); },
+            .on_order =
+                [this](const DeliveredOrder& order) { append_event(create_order_record(order)); },
+            .on_session_event =
+                [this](const SessionEvent& event) { append_event(create_event_record(event)); },
             .on_error = [this](const Error& cause) { record_error(cause); },
-            .generation = generation,
-            .delivered_batch_count = delivered_batch_count,
-            .last_event_batch = last_event_batch,
             .source =
                 should_use_mirrors ? SubscriberSource::kMirrors : SubscriberSource::kMemoryNodes,
             .preferred_mirror_id = preferred_mirror_id,
             .is_matching_engine = is_matching_engine},
-        should_follow(should_follow),
-        positions{{.next_slot = from_slot}} {
-    get_value_or_raise(connect_subscriber());
+        should_follow(should_follow) {
+    get_value_or_raise(connect_subscriber(to_position(position)));
   }
 
-  Result<> connect_subscriber() {
+  // Discards `events`.
+  Result<> connect_subscriber(const StreamPosition& position) {
+    options.position = position;
     Result<Subscriber> result = Subscriber::connect(poller, cluster, options);
-    if (!result) {
-      return tl::make_unexpected(result.error());
-    }
+    FENCELINE_RETURN_IF_ERROR(result);
     subscriber = std::move(*result);
+    events.attr("clear")();
+    last_position = position;
     error = py::none();
-    last_event_batch = options.last_event_batch.value_or(options.delivered_batch_count.value_or(0));
-    if (!should_follow || resume_position) {
+    is_finished = false;
+    is_paused = false;
+    if (!should_follow) {
       subscriber->catch_up([this](uint64_t /*last_slot*/) {
-        if (resume_position) {
-          report_abandoned_events();
-        } else if (!should_follow) {
-          is_finished = true;
-          subscriber->pause_delivery();
-        }
+        is_finished = true;
+        subscriber->pause_delivery();
       });
     }
     return {};
   }
 
-  // The next stream starts directly after slot `next_slot` - 1.
-  void set_start_slot(uint64_t next_slot) {
-    options.from_slot = next_slot;
-    options.delivered_batch_count.reset();
-    options.last_event_batch.reset();
+  // The stream starts at the next slot, and needs no session event before it.
+  void connect_at_next_slot() {
+    const StreamPosition position = get_position();
+    options.can_omit_leading_session_events = true;
+    get_value_or_raise(connect_subscriber({position.next_slot, position.generation}));
   }
 
   void start_iteration(bool yields_session_events) {
     has_event_consumer |= yields_session_events;
     if (!yields_session_events && !has_started && !is_finished &&
         !options.can_omit_leading_session_events) {
-      options.can_omit_leading_session_events = true;
-      set_start_slot(options.from_slot);
-      get_value_or_raise(connect_subscriber());
+      connect_at_next_slot();
     }
   }
 
+  // A restore can have abandoned only events that the consumer has not taken.
   void record_error(const Error& cause) {
-    Position position = positions[positions.size() - 1 - py::len(events)];
+    StreamPosition position = get_position();
     if (!has_event_consumer) {
-      position.event_hash = 0;
+      position.last_event_batch = 0;
+      position.batch_event_count = 0;
     }
-    if (cause.code != ErrorCode::kHistoryChanged || position == positions.back()) {
+    if (cause.code != ErrorCode::kHistoryChanged || position == subscriber.value().get_position()) {
       error = to_python(cause);
-    } else if (const Result<> result = rewind_stream(position); !result) {
+      return;
+    }
+    options.can_omit_leading_session_events &=
+        position.next_slot == options.position.value().next_slot;
+    if (const Result<> result = connect_subscriber(position); !result) {
       error = to_python(result.error());
     }
-  }
-
-  // Discards `events`, which can belong to an abandoned history. A stream starts only after a slot,
-  // so it repeats the session events before `position` if a restore has kept them.
-  Result<> rewind_stream(Position position) {
-    events.attr("clear")();
-    positions = {{.next_slot = position.next_slot}};
-    if (position != positions.back()) {
-      resume_position = position;
-    }
-    if (position.next_slot != options.from_slot) {
-      options.can_omit_leading_session_events = false;
-      set_start_slot(position.next_slot);
-    }
-    // A batch count is valid only in the generation in which it was saved.
-    if (!options.delivered_batch_count) {
-      options.generation = get_generation().value_or(options.generation);
-    }
-    is_finished = false;
-    is_paused = false;
-    return connect_subscriber();
   }
 
   // Continues at the next slot after kOutOfRetention, for an iterator of orders that has taken all
   // `events`. Returns false if the previous attempt made no progress, so that slot is removed too.
   bool skip_removed_batches() {
     const std::optional<uint64_t> batch_count = subscriber.value().get_delivered_batch_count();
-    if (resume_position ||
-        (options.can_omit_leading_session_events && batch_count <= skip_batch_count)) {
+    if (options.can_omit_leading_session_events && batch_count <= skip_batch_count) {
       return false;
     }
     skip_batch_count = batch_count;
-    options.can_omit_leading_session_events = true;
-    set_start_slot(positions.back().next_slot);
-    get_value_or_raise(rewind_stream({.next_slot = options.from_slot}));
+    connect_at_next_slot();
     return true;
   }
 
-  void report_abandoned_events() {
-    error = to_python(Error{ErrorCode::kHistoryChanged,
-                            "a restore has abandoned session events before slot " +
-                                std::to_string(options.from_slot) +
-                                "; discard them, and resume there with the saved generation"});
-    subscriber->pause_delivery();
-  }
-
   [[nodiscard]] std::optional<uint64_t> get_generation() const {
-    const std::optional<uint64_t> generation = subscriber.value().get_generation();
-    return has_started ? generation.value_or(options.generation) : generation;
+    return has_started ? subscriber.value().get_position().generation
+                       : subscriber.value().get_generation();
   }
 
-  // The fields of a StreamPosition that precedes `events`.
-  [[nodiscard]] py::tuple get_position() const {
+  // The position before `events`.
+  [[nodiscard]] StreamPosition get_position() const {
     const size_t event_count = py::len(events);
-    BatchPosition batches = event_count > 0 ? batch_positions[batch_positions.size() - event_count]
-                                            : get_batch_position();
-    // The stream has not yet repeated the consumer's session events, and may have other ones.
-    if (resume_position) {
-      batches.first.reset();
-    }
-    return py::make_tuple(positions[positions.size() - 1 - event_count].next_slot,
-                          get_generation().value_or(options.generation), batches.first,
-                          batches.first ? std::optional(batches.second) : std::nullopt);
+    return event_count > 0 ? positions[positions.size() - event_count]
+                           : subscriber.value().get_position();
   }
 
-  [[nodiscard]] BatchPosition get_batch_position() const {
-    return {subscriber.value().get_delivered_batch_count(), last_event_batch};
-  }
-
-  void append_order(const DeliveredOrder& order) {
-    const RecordTypes& types = get_record_types();
-    py::object message = py::none();
-    if (order.message) {
-      message =
-          create_record(types.addressed_message, py::int_(order.message->recipient_id),
-                        py::int_(order.message->order_number), py::bytes(order.message->payload));
-    }
-    append_event(
-        true, {.next_slot = order.slot + 1},
-        create_record(types.delivered_order, py::int_(order.slot), py::int_(order.timestamp_ns),
-                      py::int_(order.client_id), py::bool_(order.is_void),
-                      py::int_(order.order_number), py::bytes(order.payload), message));
-  }
-
-  void append_session_event(const SessionEvent& event) {
-    const RecordTypes& types = get_record_types();
-    const py::object cause = event.cause ? py::cast(to_string(*event.cause)) : py::none();
-    const bool is_open = event.kind == SessionEventKind::kOpened;
-    const py::ssize_t event_hash =
-        py::hash(py::make_tuple(positions.back().event_hash, is_open, event.client_id,
-                                event.session_number, event.next_slot, event.timestamp_ns, cause));
-    append_event(false, {event.next_slot, event_hash},
-                 create_record(types.session_event, py::bool_(is_open), py::int_(event.client_id),
-                               py::int_(event.session_number), py::int_(event.next_slot),
-                               py::int_(event.timestamp_ns),
-                               types.causes_by_name.attr("get")(cause, cause)));
-    last_event_batch = subscriber.value().get_event_batch();
-  }
-
-  // `position` follows `record`.
-  void append_event(bool is_order, Position position, const py::object& record) {
-    if (resume_position) {
-      if (is_order) {
-        return report_abandoned_events();
-      }
-      positions.back() = position;
-      if (position == resume_position) {
-        resume_position.reset();
-      }
-      return;
-    }
-    positions.push_back(position);
-    if (positions.size() > kMaxEventCount + 1) {
+  void append_event(const py::object& record) {
+    // Batches without events can have passed since the previous event.
+    const StreamPosition position = subscriber.value().get_position();
+    last_position.generation = position.generation;
+    last_position.delivered_batch_count = position.delivered_batch_count;
+    positions.push_back(std::exchange(last_position, position));
+    if (positions.size() > kMaxEventCount) {
       positions.pop_front();
-    }
-    batch_positions.push_back(get_batch_position());
-    if (batch_positions.size() > kMaxEventCount) {
-      batch_positions.pop_front();
     }
     has_started = true;
     append_to_events(record);
@@ -572,14 +421,10 @@ struct BoundSubscriber {
   py::object events = create_deque();
   py::object append_to_events = events.attr("append");
   py::object error = py::none();
-  // The last ones precede each of `events`, and follow them all.
-  std::deque<Position> positions;
   // The last ones precede each of `events`.
-  std::deque<BatchPosition> batch_positions;
-  // Of the last session event that `subscriber` has delivered or that precedes its start.
-  uint64_t last_event_batch = 0;
-  // The consumer's position after rewind_stream, until the stream has reached it again.
-  std::optional<Position> resume_position;
+  std::deque<StreamPosition> positions;
+  // It follows the last of `events`.
+  StreamPosition last_position;
   // Where the stream had failed at the last skip_removed_batches.
   std::optional<uint64_t> skip_batch_count;
   // Otherwise no session event is part of the consumer's position.
@@ -594,6 +439,11 @@ struct BoundSubscriber {
 void define_module(py::module_& module) {
   get_record_types();
   module.attr("MAX_ORDER_BYTES") = kMaxOrderBytes;
+  module.def("format_position",
+             [](const PositionFields& fields) { return format_position(to_position(fields)); });
+  module.def("parse_position", [](const std::string& text) {
+    return to_fields(get_value_or_raise(parse_position(text)));
+  });
 
   py::class_<Cluster>(module, "Cluster")
       .def(py::init([](const std::filesystem::path& directory,
@@ -656,10 +506,11 @@ void define_module(py::module_& module) {
       .def_readonly("close_error", &BoundClient::close_error);
 
   py::class_<BoundSubscriber>(module, "Subscriber")
-      .def(py::init<Poller&, Cluster, uint64_t, bool, uint64_t, std::optional<uint64_t>,
-                    std::optional<uint64_t>, bool, std::optional<uint32_t>, bool>())
+      .def(py::init<Poller&, Cluster, const PositionFields&, bool, bool, std::optional<uint32_t>,
+                    bool>())
       .def("get_generation", &BoundSubscriber::get_generation)
-      .def("get_position", &BoundSubscriber::get_position)
+      .def("get_position",
+           [](const BoundSubscriber& bound) { return to_fields(bound.get_position()); })
       .def("start_iteration", &BoundSubscriber::start_iteration)
       .def("skip_removed_batches", &BoundSubscriber::skip_removed_batches)
       .def("resume_delivery", &BoundSubscriber::resume_delivery)

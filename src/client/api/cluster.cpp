@@ -1,6 +1,7 @@
 #include "base/error.h"
 #include "client/api/cluster_impl.h"
 #include "config/cluster_directory.h"
+#include "crypto/text_encoding.h"
 
 namespace fenceline {
 
@@ -20,5 +21,7 @@ Result<Cluster> Cluster::load(const std::filesystem::path& directory,
 }
 
 Cluster::Cluster(std::shared_ptr<const Impl> impl) : impl_(std::move(impl)) {}
+
+std::string Cluster::get_id() const { return crypto::encode_hex(impl_->get_config().id); }
 
 }  // namespace fenceline

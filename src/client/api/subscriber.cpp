@@ -46,8 +46,14 @@ class Subscriber::Impl final : public client::Attachment {
 Result<Subscriber> Subscriber::connect(Poller& poller, const Cluster& cluster,
                                        SubscriberOptions options) {
   FENCELINE_RETURN_IF_ERROR(poller.validate_process());
-  if (options.from_slot == 0) {
+  if (options.from_slot == 0 || (options.position && options.position->next_slot == 0)) {
     return make_error(ErrorCode::kInvalidArgument, "from_slot is 0; slots start at 1");
+  }
+  if (options.position && (options.from_slot != 1 || options.generation != kUnknownGeneration ||
+                           options.delivered_batch_count || options.last_event_batch)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "position replaces from_slot, generation, delivered_batch_count and "
+                      "last_event_batch; set either it or them");
   }
   FENCELINE_RETURN_IF_ERROR(client::validate_source(cluster.impl_->get_config(), options));
   const auto stream_key = config::load_key(cluster.impl_->directory, kSubscriberPrincipal);
@@ -72,6 +78,12 @@ void Subscriber::resume_delivery() { impl_->begin_operation().resume_delivery();
 void Subscriber::catch_up(CatchUpCallback callback) {
   impl_->begin_operation().catch_up(impl_->guard_callback(std::move(callback)));
 }
+
+StreamPosition Subscriber::get_position() const { return impl_->get_core().get_position(); }
+
+int64_t Subscriber::get_log_time() const { return impl_->get_core().get_log_time(); }
+
+void Subscriber::pin_log_time() { impl_->begin_operation().pin_log_time(); }
 
 uint64_t Subscriber::get_next_slot() const { return impl_->get_core().get_next_slot(); }
 

@@ -43,9 +43,9 @@ Result<> StreamDecoder::restore_checkpoint(ByteView checkpoint) {
   return {};
 }
 
-void StreamDecoder::continue_after(const StreamDecoder& previous) {
-  last_event_batch_ = previous.last_event_batch_;
-  batch_event_count_ = previous.batch_event_count_;
+void StreamDecoder::continue_after(uint64_t last_event_batch, uint64_t batch_event_count) {
+  last_event_batch_ = last_event_batch;
+  batch_event_count_ = batch_event_count;
   repeated_event_count_ = batch_event_count_;
 }
 

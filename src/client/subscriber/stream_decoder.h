@@ -25,7 +25,10 @@ class StreamDecoder final : private session::StateObserver {
   // Fails if `checkpoint` is malformed or lies beyond the next slot.
   [[nodiscard]] Result<> restore_checkpoint(ByteView checkpoint);
   // Drops the session events that `previous` has delivered after its last slot.
-  void continue_after(const StreamDecoder& previous);
+  void continue_after(const StreamDecoder& previous) {
+    continue_after(previous.last_event_batch_, previous.batch_event_count_);
+  }
+  void continue_after(uint64_t last_event_batch, uint64_t batch_event_count);
   // Only get_last_event_batch, continue_after and a parallel replay need `batch.number`.
   void apply_batch(const learner::DecidedBatch& batch);
   void apply_batch(uint64_t term, ByteView batch, uint64_t number = 0) {
@@ -48,6 +51,8 @@ class StreamDecoder final : private session::StateObserver {
   [[nodiscard]] uint64_t get_last_applied_slot() const { return state_.get_last_slot(); }
   // The number of the batch of the last delivered session event, or 0.
   [[nodiscard]] uint64_t get_last_event_batch() const { return last_event_batch_; }
+  // The delivered session events of that batch that follow the last slot.
+  [[nodiscard]] uint64_t get_batch_event_count() const { return batch_event_count_; }
   [[nodiscard]] uint64_t get_void_slot_count() const { return void_slot_count_; }
 
  private:

@@ -29,6 +29,16 @@ config::SharedPrefix find_shared_prefix(const config::Generation& current, uint6
   return shortest;
 }
 
+SubscriberOptions expand_position(SubscriberOptions options) {
+  if (const std::optional<StreamPosition>& position = options.position) {
+    options.from_slot = position->next_slot;
+    options.generation = position->generation;
+    options.delivered_batch_count = position->delivered_batch_count;
+    options.last_event_batch = position->last_event_batch;
+  }
+  return options;
+}
+
 // The preferred mirror, and then all others outside the standby site.
 std::vector<MirrorId> order_mirrors(wire::Host& host, const config::ClusterConfig& config,
                                     const SubscriberOptions& options) {
@@ -67,12 +77,17 @@ SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& co
       config_(config),
       latest_config_(latest_config),
       stream_key_(stream_key),
-      options_(std::move(options)),
+      options_(expand_position(std::move(options))),
       create_pool_(std::move(create_pool)),
       stream_(std::make_unique<Stream>(*this)),
       last_event_batch_(options_.on_session_event ? options_.last_event_batch.value_or(
                                                         options_.delivered_batch_count.value_or(0))
-                                                  : 0) {}
+                                                  : 0) {
+  if (options_.position && options_.on_session_event) {
+    stream_->decoder.continue_after(options_.position->last_event_batch,
+                                    options_.position->batch_event_count);
+  }
+}
 
 SubscriberCore::Stream::Stream(SubscriberCore& core)
     : decoder(core.config_, core.stream_key_, core.options_, core.create_pool_),
@@ -81,6 +96,20 @@ SubscriberCore::Stream::Stream(SubscriberCore& core)
 learner::Position SubscriberCore::get_decided_position() const {
   const learner::MemoryClient* memory = stream_->source->find_memory_client();
   return memory != nullptr ? memory->get_decision().position : learner::Position{};
+}
+
+StreamPosition SubscriberCore::get_position() const {
+  const StreamDecoder& decoder = stream_->decoder;
+  const bool is_pinned = last_event_batch_ > decoder.get_last_event_batch();
+  return {.next_slot = get_next_slot(),
+          .generation = generation_.value_or(options_.generation),
+          .delivered_batch_count = options_.delivered_batch_count,
+          .last_event_batch = is_pinned ? last_event_batch_ : decoder.get_last_event_batch(),
+          .batch_event_count = is_pinned ? 0 : decoder.get_batch_event_count()};
+}
+
+void SubscriberCore::pin_log_time() {
+  last_event_batch_ = std::max(last_event_batch_, options_.delivered_batch_count.value_or(0));
 }
 
 void SubscriberCore::resume_delivery() {
@@ -200,6 +229,7 @@ void SubscriberCore::restart_stream() {
   stream_->source->close_links();
   auto stream = std::make_unique<Stream>(*this);
   stream->decoder.continue_after(stream_->decoder);
+  log_time_ = {};
   stream->decoder.set_paused(stream_->decoder.is_paused());
   stream_ = std::move(stream);
   for (CatchUp& catch_up : catch_ups_) {
@@ -316,6 +346,7 @@ void SubscriberCore::update_learner_pause() {
       stream_->decoder.get_last_applied_slot() + 1 >= options_.from_slot) {
     options_.delivered_batch_count = std::max(options_.delivered_batch_count.value_or(0),
                                               stream_->source->get_delivered_count());
+    log_time_ = stream_->decoder.get_timestamp();
   }
 }
 

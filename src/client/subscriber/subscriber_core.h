@@ -28,6 +28,10 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   void pause_delivery() { stream_->decoder.set_paused(true); }
   void resume_delivery();
   void catch_up(CatchUpCallback callback);
+  void pin_log_time();
+
+  [[nodiscard]] StreamPosition get_position() const;
+  [[nodiscard]] int64_t get_log_time() const { return log_time_.time_since_epoch().count(); }
 
   // The highest decision that the memory nodes have shown, delivered or not. A mirror shows none.
   [[nodiscard]] learner::Position get_decided_position() const;
@@ -107,8 +111,11 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   std::optional<uint64_t> generation_;
   std::optional<StartSearch> start_search_;
   std::unique_ptr<Stream> stream_;
-  // As StreamDecoder::get_last_event_batch, for the streams before the current one.
+  // As StreamDecoder::get_last_event_batch, for the streams before the current one and for
+  // pin_log_time.
   uint64_t last_event_batch_ = 0;
+  // Of a batch within SubscriberOptions::delivered_batch_count.
+  WallTime log_time_;
   // One for each call of catch_up that is unanswered.
   std::deque<CatchUp> catch_ups_;
   ConnectionErrors connection_errors_;
