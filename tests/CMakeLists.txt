@@ -36,6 +36,7 @@ foreach(module base wire crypto config net storage memory broadcast learner cons
   add_subdirectory(unit/${module})
 endforeach()
 add_subdirectory(simulation)
+add_subdirectory(next_release)
 add_subdirectory(cluster)
 add_subdirectory(black_box)
 add_subdirectory(regression)

@@ -4,6 +4,7 @@
 #include "cli/add_standby.h"
 #include "cli/client_registration.h"
 #include "cli/command.h"
+#include "cli/finalize_upgrade.h"
 #include "cli/operator_client.h"
 #include "cli/output.h"
 #include "cli/pending_key.h"
@@ -31,6 +32,7 @@ struct AdminOptions {
   MirrorOptions mirror;
   StandbyOptions standby;
   memory::VoteFromDisk disk_vote;
+  std::vector<std::string> ignored_names;
 };
 
 using AdminAction = std::function<Result<>(OperatorClient&, const AdminOptions&)>;
@@ -317,6 +319,14 @@ void add_admin_command(CLI::App& app) {
   add_retention_options(
       add_action("set-retention", "Limit the history; an omitted limit is lifted", limit_history),
       options->retention);
+
+  add_action("finalize-upgrade",
+             "Activate this release's format; no process can go back afterwards",
+             [](const OperatorClient& client, const AdminOptions& parsed) {
+               return finalize_upgrade(client, parsed.ignored_names);
+             })
+      .add_option("--ignore", options->ignored_names, "Processes that may be too old or down")
+      ->type_name("NAME");
 
   add_action("vote-from-disk",
              "State that no restarted memory node's disk was rolled back, so that a majority votes",

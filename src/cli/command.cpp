@@ -1,5 +1,6 @@
 #include "cli/command.h"
 
+#include "base/version.h"
 #include "cli/duration_text.h"
 #include "cli/output.h"
 #include "cli/write_text.h"
@@ -8,7 +9,8 @@
 namespace fenceline::cli {
 
 void set_action(CLI::App& command, std::function<Result<>()> action) {
-  command.callback([action = std::move(action)] {
+  command.callback([name = command.get_name(), action = std::move(action)] {
+    set_program_name(name);
     const Result<> result = action().and_then(flush_output);
     if (!result) {
       std::ignore = flush_output();

@@ -3,13 +3,13 @@
 
 #include <thread>
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/process_releases.h"
 #include "config/latest_generation.h"
 #include "monitoring/node_health.h"
 
@@ -33,6 +33,8 @@ struct StatusReport {
   ClusterStatus status;
   // A later generation than that of the nodes, if the cluster directory has recorded one.
   std::optional<uint64_t> replacing_generation;
+  // Empty without the operator's key.
+  std::optional<std::vector<ProcessRelease>> readers;
 };
 
 StatusReport read_report(const StatusReader& reader, const std::filesystem::path& directory) {
@@ -42,19 +44,13 @@ StatusReport read_report(const StatusReader& reader, const std::filesystem::path
   if (report.status.generation.value_or(latest) < latest) {
     report.replacing_generation = latest;
   }
+  if (reader.get_key().get_public_key() == reader.get_config().operator_key) {
+    report.readers = query_readers(reader.get_config(), reader.get_key(), report.status).releases;
+  }
   return report;
 }
 
 std::string_view get_path_name(Epoch epoch) { return epoch.is_fast() ? "fast" : "backup"; }
-
-std::string get_node_version(const Metrics& metrics) {
-  constexpr size_t kMaxVersionLength = 32;
-  const auto sample = std::ranges::find(metrics.samples, "build_info", &MetricSample::name);
-  // A lying replica chooses this text.
-  return sample == metrics.samples.end()
-             ? "unknown"
-             : absl::CHexEscape(sample->label.value.substr(0, kMaxVersionLength));
-}
 
 double get_lag_seconds(const Metrics& metrics, std::string_view name = "lag_microseconds") {
   return metrics.get_value(name) / 1e6;
@@ -84,14 +80,15 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
   } else {
     json["committing"] = node.is_committing();
   }
-  json["version"] = get_node_version(*node.metrics);
+  json["version"] = get_node_release(node).version;
   if (node.node.role != Role::kReplica) {
     json["disk_space_low"] =
         monitoring::assess_node_health(node.node.role, *node.metrics).is_disk_space_low;
   }
-  for (const char* name : {"term", "round", "last_slot", "lag_batches", "trim_slot", "disk_bytes",
-                           "disk_available_bytes", "disk_capacity_bytes", "mirror_remaining_bytes",
-                           "fenced_writes_total", "consumers", "unarchived_bytes"}) {
+  for (const char* name :
+       {"term", "round", "last_slot", "lag_batches", "trim_slot", "disk_bytes",
+        "disk_available_bytes", "disk_capacity_bytes", "mirror_remaining_bytes",
+        "fenced_writes_total", "consumers", "unarchived_bytes", "newest_format", "store_format"}) {
     if (node.metrics->contains(name)) {
       json[name] = node.metrics->get_value(name);
     }
@@ -100,7 +97,7 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
 }
 
 std::string format_json(const config::ClusterConfig& config, const StatusReport& report) {
-  const auto& [status, replacing_generation] = report;
+  const auto& [status, replacing_generation, readers] = report;
   const std::optional<Epoch>& epoch = status.epoch;
   Json json = {
       {"leader", epoch ? Json(config.get_leader(epoch->term).value) : Json()},
@@ -127,6 +124,12 @@ std::string format_json(const config::ClusterConfig& config, const StatusReport&
   json["mirrors"] = Json::array();
   for (const NodeStatus& mirror : status.mirrors) {
     json["mirrors"].push_back(convert_node_to_json(config, mirror));
+  }
+  json["readers"] = readers ? Json::array() : Json();
+  for (const ProcessRelease& reader : readers.value_or(std::vector<ProcessRelease>())) {
+    json["readers"].push_back({{"name", reader.name},
+                               {"version", reader.version},
+                               {"newest_format", reader.newest_format}});
   }
   json["survives_zone_loss"] =
       status.critical_zones ? Json(status.critical_zones->empty()) : Json();
@@ -186,7 +189,7 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
 }
 
 std::string format_table(const config::ClusterConfig& config, const StatusReport& report) {
-  const auto& [status, replacing_generation] = report;
+  const auto& [status, replacing_generation, readers] = report;
   std::string text =
       fmt::format("{}, last slot {}\n", status.is_committing ? "Committing" : "NOT COMMITTING",
                   status.last_slot);
@@ -226,7 +229,10 @@ std::string format_table(const config::ClusterConfig& config, const StatusReport
     text += fmt::format("{:<10} {:<21} {:<12} {}{}{}\n", to_string(node.node),
                         to_string(config.get_node(node.node).get_address()), node.get_state(),
                         is_stalled ? "NOT COMMITTING, " : "", describe_node(node, status.last_slot),
-                        node.metrics ? ", version " + get_node_version(*node.metrics) : "");
+                        node.metrics ? ", version " + get_node_release(node).version : "");
+  }
+  for (const ProcessRelease& reader : readers.value_or(std::vector<ProcessRelease>())) {
+    text += fmt::format("{:<32} {:<12} version {}\n", reader.name, "reading", reader.version);
   }
   return text;
 }

@@ -1,5 +1,6 @@
 // A blocking connection to one memory node, which either runs or is recovered from its disk inside
 // this process. Both kinds speak memory/protocol/protocol.h, so each tool works on both.
+// Frames are in wire::get_oldest_format.
 //
 // Thread: one at a time.
 #pragma once

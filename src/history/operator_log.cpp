@@ -101,8 +101,11 @@ Result<> save_operator_record(const std::filesystem::path& cluster_directory,
     return wire::encode(wire::InFormat{format, record});
   };
   FormatLevel format = kFirstFormat;
-  while (wire::encode(wire::decode<OperatorRecord>(encode_record(format), format)) !=
-         wire::encode(std::optional(record))) {
+  const auto encode_all_fields = [](const std::optional<OperatorRecord>& value) {
+    return wire::encode(wire::InFormat{wire::kCurrentFormat, value});
+  };
+  while (encode_all_fields(wire::decode<OperatorRecord>(encode_record(format), format)) !=
+         encode_all_fields(record)) {
     ++format;
   }
   std::filesystem::path path = cluster_directory / kDirectoryName / std::visit(get_stem, record);

@@ -15,7 +15,8 @@ class RemoteLink final : public NodeLink, wire::Endpoint {
              const config::ClusterConfig& config, MemoryNodeId id, const crypto::PrivateKey& key)
       : loop_(std::move(loop)),
         dialer_(std::move(dialer)),
-        host_(*loop_, *dialer_, key, {.cluster_id = config.id}) {
+        host_(*loop_, *dialer_, key,
+              {.cluster_id = config.id, .link_formats = {.newest = wire::get_oldest_format()}}) {
     const config::NodeConfig& node = config.get_node(to_principal(id));
     host_.connect(to_principal(id), node.get_address(), node.key);
     host_.start(*this);

@@ -8,6 +8,7 @@ namespace fenceline::history {
 Result<> StateReplay::restore_checkpoint(const LoadedCheckpoint& loaded) {
   const Result<learner::CheckpointState> decoded = decode_state(loaded);
   FENCELINE_RETURN_IF_ERROR(decoded);
+  FENCELINE_RETURN_IF_ERROR(learner::read_active_format(decoded->listener_state));
   term_ = decoded->term;
   batch_count_ = loaded.certified.checkpoint.batch_count;
   history_digest_ = loaded.certified.checkpoint.history_digest;

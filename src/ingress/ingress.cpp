@@ -325,9 +325,11 @@ void Ingress::submit_bundles(const config::SignedRegistryChange* change) {
     builder_.clear_entries();
     if (has_new_change()) {
       submitted_registry_number_ = change->statement.number;
+      const Bytes payload =
+          wire::encode(wire::InFormat{context_.state.get_batch_format(), *change});
       Bytes entry;
-      session::append_entry(
-          entry, {.kind = session::EntryKind::kRegistryChange, .payload = wire::encode(*change)});
+      session::append_entry(entry,
+                            {.kind = session::EntryKind::kRegistryChange, .payload = payload});
       const bool has_room = builder_.append_entry(entry, /*is_signed=*/true);
       FENCELINE_CHECK(has_room);
     }

@@ -24,7 +24,8 @@ void ReplySender::send_reply(wire::LinkId link, session::QueryClass query_class,
     context_.host.send_unreliably(link, reply);
   } else if (queue.byte_count < kMaxQueuedReplyBytes) {
     const RequestKey key = *queued_requests_.emplace(link, reply.request_id, excluded_replicas);
-    queue.byte_count += queue.frames.emplace_back(key, wire::encode_message(reply)).second.size();
+    Bytes frame = wire::encode_message(reply, context_.host.get_link_format(link));
+    queue.byte_count += queue.frames.emplace_back(key, std::move(frame)).second.size();
     poll();
   } else {
     ++context_.counters.refused_queue_full;

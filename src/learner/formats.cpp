@@ -1,5 +1,6 @@
 #include "learner/formats.h"
 
+#include "base/error.h"
 #include "wire/codec.h"
 
 namespace fenceline::learner {
@@ -19,6 +20,18 @@ BatchRegister decode_batch_register(ByteView bytes) {
 std::optional<CheckpointState> decode_checkpoint_state(ByteView bytes) {
   const auto state = wire::decode<CheckpointState>(bytes);
   return state && state->version == CheckpointState::kVersion ? state : std::nullopt;
+}
+
+Result<FormatLevel> read_active_format(ByteView listener_state) {
+  const FormatLevel format = listener_state.empty() ? 0 : listener_state.front();
+  if (format > wire::kCurrentFormat) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the log has format {} at a checkpoint, but this release reads up to format {}; "
+        "upgrade this program",
+        format, wire::kCurrentFormat);
+  }
+  return format;
 }
 
 }  // namespace fenceline::learner

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/fields.h"
+#include "fenceline/result.h"
 
 namespace fenceline::learner {
 
@@ -36,5 +37,9 @@ struct CheckpointState {
 };
 
 [[nodiscard]] std::optional<CheckpointState> decode_checkpoint_state(ByteView bytes);
+
+// The log's active format at a checkpoint, which is the first byte of its `listener_state`; 0 for
+// the empty state. Fails if this release lacks that format.
+[[nodiscard]] Result<FormatLevel> read_active_format(ByteView listener_state);
 
 }  // namespace fenceline::learner

@@ -126,6 +126,7 @@ bool MirrorSource::apply_reply(const memory::CheckpointReply& reply, ByteView fr
   }
   requests_.checkpoint_id = 0;
   checkpoint_frame_ = copy_bytes(frame);
+  checkpoint_frame_format_ = host_.get_link_format(selector_.get_link());
   has_new_checkpoint_ = true;
   return true;
 }
@@ -147,7 +148,7 @@ std::optional<memory::CheckpointReply> MirrorSource::read_checkpoint(
     memory::CheckpointRequest request) {
   if (std::exchange(has_new_checkpoint_, false)) {
     return std::get<memory::CheckpointReply>(
-        *wire::decode_message<MirrorMessage>(checkpoint_frame_));
+        *wire::decode_message<MirrorMessage>(checkpoint_frame_, checkpoint_frame_format_));
   }
   if (requests_.link.value != 0 && requests_.checkpoint_id == 0) {
     request.request_id = requests_.checkpoint_id = ++last_request_id_;

@@ -114,6 +114,7 @@ class MirrorSource final : public LogSource {
   RegisterQueue batches_;
   // The last memory::CheckpointReply, and whether read_checkpoint has yet to return it.
   Bytes checkpoint_frame_;
+  FormatLevel checkpoint_frame_format_ = 0;
   bool has_new_checkpoint_ = false;
 
   std::optional<BarrierRound> barrier_round_;

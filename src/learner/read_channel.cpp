@@ -113,6 +113,7 @@ bool ReadChannel::take_frame() {
     return false;
   }
   frame_ = std::move(read->replies.front());
+  frame_format_ = read->reply_format;
   read->replies.pop_front();
   if (!std::exchange(read->is_answered, true)) {
     last_latency_ = memory_->get_time() - read->start_time;

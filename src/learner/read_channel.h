@@ -38,7 +38,7 @@ class ReadChannel {
     if (!take_frame()) {
       return std::nullopt;
     }
-    auto message = wire::decode_message<std::variant<Reply>>(frame_);
+    auto message = wire::decode_message<std::variant<Reply>>(frame_, frame_format_);
     return message ? std::optional(std::get<Reply>(std::move(*message))) : std::nullopt;
   }
 
@@ -61,6 +61,7 @@ class ReadChannel {
   NodeSet candidates_;
   SourceProbe probe_;
   Bytes frame_;
+  FormatLevel frame_format_ = 0;
   // Whether `read_` was refused and is kept only for its deadline.
   bool is_backing_off_ = false;
   // Since the last successful read.

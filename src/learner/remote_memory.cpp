@@ -186,8 +186,9 @@ void RemoteMemory::dial_nodes() {
   }
 }
 
-void RemoteMemory::send_frame(MemoryNodeId node, ByteView frame) {
-  if (get_view(node).is_active() && !frame.empty()) {
+void RemoteMemory::send_frame(MemoryNodeId node, const FramesByFormat& frames) {
+  if (get_view(node).is_active() && !frames.front().empty()) {
+    const Bytes& frame = frames[wire::kCurrentFormat - host_.get_link_format(get_link(node))];
     wire::Writer(host_.allocate_frame(get_link(node), frame.size())).write_raw(frame);
   }
 }
@@ -311,8 +312,8 @@ bool RemoteMemory::apply_table(MemoryNodeId node, const memory::PermissionTable&
 
   update_watches();
   if (!was_active) {
-    for (const auto& [type, frame] : standing_requests_) {
-      send_frame(node, frame);
+    for (const auto& [type, frames] : standing_requests_) {
+      send_frame(node, frames);
     }
   } else if (table.epoch != previous_epoch) {
     // The node dropped the echo if it arrived before its epoch did.
@@ -350,6 +351,7 @@ void RemoteMemory::store_reply(MemoryNodeId node, uint64_t request_id, ByteView 
     const auto read = reference.lock();
     if (read && read->request_id == request_id && read->node == node) {
       read->replies.push_back(copy_bytes(frame));
+      read->reply_format = host_.get_link_format(get_link(node));
     }
   }
 }

@@ -41,6 +41,7 @@ struct PendingRead {
   uint64_t start_byte_count = 0;
   // The requester has taken a reply.
   bool is_answered = false;
+  FormatLevel reply_format = 0;
 };
 
 class RemoteMemory {
@@ -69,11 +70,14 @@ class RemoteMemory {
   // of its type replaces it.
   template <typename Request>
   void set_standing_request(const Request& request) {
-    Bytes& frame = standing_requests_[Request::kType];
-    frame.clear();
-    wire::append_encoded(frame, Request::kType, request);
+    FramesByFormat& frames = standing_requests_[Request::kType];
+    for (FormatLevel format = wire::get_oldest_format(); format <= wire::kCurrentFormat; ++format) {
+      Bytes& frame = frames[wire::kCurrentFormat - format];
+      frame.clear();
+      wire::append_encoded(frame, Request::kType, wire::InFormat{format, request});
+    }
     for (const MemoryNodeId node : node_ids_) {
-      send_frame(node, frame);
+      send_frame(node, frames);
     }
   }
 
@@ -168,6 +172,9 @@ class RemoteMemory {
   void collect_metrics(Metrics& metrics) const;
 
  private:
+  // One message in this release's format, and in the previous one.
+  using FramesByFormat = std::array<Bytes, 2>;
+
   struct Connection {
     wire::LinkId link;
     // The last request on `link`.
@@ -184,7 +191,7 @@ class RemoteMemory {
 
   [[nodiscard]] std::optional<MemoryNodeId> find_node(wire::LinkId link) const;
   void dial_nodes();
-  void send_frame(MemoryNodeId node, ByteView frame);
+  void send_frame(MemoryNodeId node, const FramesByFormat& frames);
   void update_watch(MemoryNodeId node);
   void update_watches();
   bool apply_message(MemoryNodeId node, const memory::NodeMessage& message, ByteView frame);
@@ -203,7 +210,7 @@ class RemoteMemory {
   std::vector<MemoryNodeId> node_ids_;
   std::vector<Connection> connections_;
   std::vector<NodeView> views_;
-  std::map<wire::MessageType, Bytes> standing_requests_;
+  std::map<wire::MessageType, FramesByFormat> standing_requests_;
   std::vector<std::weak_ptr<PendingRead>> reads_;
   uint64_t last_request_id_ = 0;
   uint64_t version_ = 0;

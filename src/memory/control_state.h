@@ -66,9 +66,12 @@ struct ControlState {
   storage::StoreIdentity store_identity;
   // At most one for each mirror.
   std::vector<ArchiveHold> archive_holds;
+  // The highest of any config::ActivateFormat command to this node or a peer; 0 for none.
+  FormatLevel active_format = 0;
   FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
                    lost_epoch, met_nodes, retention, retention_version, node_changes,
-                   since<4>(rejoin_counts), since<7>(store_identity), since<7>(archive_holds))
+                   since<4>(rejoin_counts), since<7>(store_identity), since<7>(archive_holds),
+                   since<7>(active_format))
 
   [[nodiscard]] uint32_t get_rejoin_count(MemoryNodeId node) const {
     return node.value < rejoin_counts.size() ? rejoin_counts[node.value] : 0;

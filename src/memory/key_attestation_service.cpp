@@ -9,7 +9,8 @@ constexpr Duration kMinSignatureInterval = std::chrono::milliseconds(1);
 }  // namespace
 
 bool KeyAttestationService::handle_frame(wire::LinkId link, ByteView frame) {
-  const auto request = wire::decode_message<std::variant<config::RootSignatureRequest>>(frame);
+  const auto request = wire::decode_message<std::variant<config::RootSignatureRequest>>(
+      frame, context_.host.get_link_format(link));
   if (!request ||
       std::get<0>(*request).roots.size() > config::RootSignatureRequest::kMaxRootCount) {
     return false;

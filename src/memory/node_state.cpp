@@ -22,8 +22,6 @@ tl::unexpected<Error> make_format_error(std::string_view subject) {
       subject, wire::kCurrentFormat);
 }
 
-Bytes encode_record(const NodeRecord& record) { return wire::encode(wire::kCurrentFormat, record); }
-
 std::optional<NodeSnapshot> load_snapshot(const storage::Store& store) {
   std::optional<NodeSnapshot> snapshot = decode_snapshot(store.get_metadata());
   const std::optional<std::vector<Interval>> older_intervals =
@@ -217,8 +215,8 @@ void NodeState::add_mirrored_checkpoint(const StoredCheckpoint& stored,
   std::vector<Bytes> payloads;
   for (size_t offset = 0; offset < encoded.size(); offset += kMaxRunBytes) {
     const size_t size = std::min(kMaxRunBytes, encoded.size() - offset);
-    payloads.push_back(
-        encode_record(CheckpointPartRecord{ByteView(encoded).subspan(offset, size)}));
+    payloads.push_back(encode_stored<NodeRecord>(
+        store_.get_format(), CheckpointPartRecord{ByteView(encoded).subspan(offset, size)}));
   }
   store_.write_copy_file(payloads, [this, checkpoint = stored.certified.checkpoint,
                                     callback = std::move(callback)](const storage::CopyFile& file) {
@@ -234,7 +232,8 @@ void NodeState::write_mirrored_batches(uint64_t first_batch, PackedRegisters bat
                                        std::function<void(PinnedCopyFile)> callback) {
   std::vector<Bytes> payloads;
   for (const ByteView batch : batches) {
-    payloads.push_back(encode_record(MirrorRecord{first_batch + payloads.size(), batch}));
+    payloads.push_back(encode_stored<NodeRecord>(
+        store_.get_format(), MirrorRecord{first_batch + payloads.size(), batch}));
   }
   store_.write_copy_file(payloads,
                          [this, callback = std::move(callback)](const storage::CopyFile& file) {
@@ -275,6 +274,7 @@ void NodeState::override_control(const ControlState& control) {
 void NodeState::renew_mark(uint64_t identifier) { mark_version_ = store_.renew_mark(identifier); }
 
 TimePoint NodeState::poll(TimePoint now) {
+  store_.raise_format(control_.active_format);
   if (!pending_snapshot_ && saved_history_version_ != history_.get_version()) {
     save_snapshot();
   }
@@ -310,7 +310,7 @@ std::optional<storage::Position> NodeState::write_record(const NodeRecord& recor
                                                          AppendPriority priority,
                                                          wire::CausalPath path) {
   record_buffer_.clear();
-  wire::append_encoded(record_buffer_, wire::kCurrentFormat, record);
+  append_stored(record_buffer_, store_.get_format(), record);
   if (record_buffer_.size() > store_.get_max_payload_bytes()) {
     return std::nullopt;
   }
@@ -416,7 +416,7 @@ void NodeState::save_snapshot() {
                               .control = control_,
                               .checkpoint = checkpoint_,
                               .epochs = regions_.make_snapshot(),
-                              .intervals = index_pages_.update_pages(history_),
+                              .intervals = index_pages_.update_pages(history_, store_.get_format()),
                               .resolver = resolver_.make_snapshot(),
                               .generation = generation_,
                               .annotations = history_.get_annotations(),
@@ -441,7 +441,7 @@ void NodeState::save_snapshot() {
   for (const auto& file : pinned_files_) {
     spans.push_back(file.lock()->span);
   }
-  pending_snapshot_ = {store_.save_paged_metadata(wire::encode(wire::kCurrentFormat, snapshot),
+  pending_snapshot_ = {store_.save_paged_metadata(encode_stored(store_.get_format(), snapshot),
                                                   index_pages_.list_pages(), replay_position),
                        std::move(spans)};
   saved_history_version_ = history_.get_version();

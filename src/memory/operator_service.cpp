@@ -43,6 +43,9 @@ std::string describe_request(const OperatorRequest& request) {
         return fmt::format("{} the archive hold of mirror-{}",
                            command.is_released ? "release" : "place", command.mirror.value);
       },
+      [](config::ActivateFormat command) {
+        return fmt::format("finalize-upgrade to format {}", command.format);
+      },
       [](VoteFromDisk /*command*/) { return std::string("vote-from-disk"); },
       [](const SealGeneration& command) {
         return fmt::format("accept-loss: seal for generation {}", command.next_number);
@@ -103,6 +106,7 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
       [&](const RetentionRule& rule) { return set_retention(rule); },
       [&](const ConfirmRetention& command) { return confirm_retention(command); },
       [&](const SetArchiveHold& command) { return set_archive_hold(command); },
+      [&](config::ActivateFormat command) { return activate_format(command.format); },
       [&](VoteFromDisk command) { return rejoin_.force_vote(command); },
       [&](const SealGeneration& command) { return generations_.seal_generation(command); },
       [&](const CopyCheckpoint& command) { return generations_.copy_checkpoint(command); },
@@ -131,6 +135,10 @@ void OperatorService::merge_settings(const ControlState& peer, const PeerTable& 
   }
   for (const ArchiveHold& hold : peer.archive_holds) {
     has_changed |= raise_archive_hold(control, hold);
+  }
+  if (peer.active_format > control.active_format) {
+    control.active_format = peer.active_format;
+    has_changed = true;
   }
   if (has_changed) {
     context_.state.write_settings(control);
@@ -186,6 +194,12 @@ Result<> OperatorService::set_archive_hold(const SetArchiveHold& command) {
   }
   hold.is_released |= command.is_released;
   return raise_archive_hold(control, hold) ? store_control(control) : Result<>();
+}
+
+Result<> OperatorService::activate_format(FormatLevel format) {
+  ControlState control = context_.state.get_control();
+  control.active_format = std::max(control.active_format, format);
+  return store_control(control);
 }
 
 Result<> OperatorService::replace_node(const config::SignedRegistryChange& change) {

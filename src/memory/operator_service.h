@@ -33,6 +33,7 @@ class OperatorService {
   [[nodiscard]] Result<> confirm_retention(const ConfirmRetention& command);
   [[nodiscard]] Result<> store_retention(const RetentionRule& rule, RetentionVersion version);
   [[nodiscard]] Result<> set_archive_hold(const SetArchiveHold& command);
+  [[nodiscard]] Result<> activate_format(FormatLevel format);
   [[nodiscard]] Result<> replace_node(const config::SignedRegistryChange& change);
   [[nodiscard]] Result<> store_control(const ControlState& control);
 

@@ -194,6 +194,19 @@ struct NodeSnapshot {
                    since<2>(generation), since<3>(annotations), since<3>(peer_trim_points))
 };
 
+// Appends a record or a snapshot as it is stored.
+template <typename T>
+void append_stored(Bytes& output, FormatLevel format, const T& value) {
+  wire::append_encoded(output, format, wire::InFormat{format, value});
+}
+
+template <typename T>
+[[nodiscard]] Bytes encode_stored(FormatLevel format, const T& value) {
+  Bytes output;
+  append_stored(output, format, value);
+  return output;
+}
+
 // Each returns nullopt if `bytes` is malformed, or has a later format than this release's.
 [[nodiscard]] std::optional<NodeRecord> decode_record(ByteView bytes);
 [[nodiscard]] std::optional<NodeSnapshot> decode_snapshot(ByteView bytes);

@@ -15,7 +15,8 @@ learner::NodeSet find_sender(const learner::RemoteMemory& nodes, wire::LinkId li
 
 bool ArchiveHoldReporter::handle_frame(const learner::RemoteMemory& nodes, wire::LinkId link,
                                        ByteView frame) {
-  const auto message = wire::decode_message<std::variant<memory::ArchiveHold>>(frame);
+  const auto message = wire::decode_message<std::variant<memory::ArchiveHold>>(
+      frame, nodes.get_host().get_link_format(link));
   const learner::NodeSet senders = message ? find_sender(nodes, link) : learner::NodeSet();
   if (senders.none()) {
     return false;

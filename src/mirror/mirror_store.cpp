@@ -1,6 +1,7 @@
 #include "mirror/mirror_store.h"
 
 #include "base/error.h"
+#include "learner/formats.h"
 
 namespace fenceline::mirror {
 namespace {
@@ -112,6 +113,7 @@ bool MirrorStore::add_checkpoint(const memory::StoredCheckpoint& stored) {
     return false;
   }
   if (!partial_checkpoint_ || partial_checkpoint_->checkpoint != checkpoint) {
+    follow_active_format(stored);
     partial_checkpoint_ = {checkpoint, wire::encode(stored)};
   }
   PartialCheckpoint& partial = *partial_checkpoint_;
@@ -134,6 +136,19 @@ bool MirrorStore::add_checkpoint(const memory::StoredCheckpoint& stored) {
     cache_.restart_at(checkpoint.batch_count);
   }
   return true;
+}
+
+void MirrorStore::follow_active_format(const memory::StoredCheckpoint& stored) {
+  const Result<FormatLevel> format =
+      learner::read_active_format(learner::decode_checkpoint_state(stored.state)
+                                      .value_or(learner::CheckpointState{})
+                                      .listener_state);
+  if (!format) {
+    exit_with_error(fmt::format("the mirror stops after slot {}: {}",
+                                stored.certified.checkpoint.seek_key, format.error().message)
+                        .c_str());
+  }
+  store_.raise_format(*format);
 }
 
 bool MirrorStore::enter_generation(const config::SignedGeneration& generation) {
@@ -229,7 +244,7 @@ uint64_t MirrorStore::get_written_count() const {
 std::optional<storage::Position> MirrorStore::write_record(const memory::NodeRecord& record,
                                                            storage::AppendPriority priority) {
   record_buffer_.clear();
-  wire::append_encoded(record_buffer_, wire::kCurrentFormat, record);
+  memory::append_stored(record_buffer_, store_.get_format(), record);
   const std::optional<storage::Position> position =
       record_buffer_.size() <= store_.get_max_payload_bytes()
           ? store_.append({record_buffer_}, priority)
@@ -346,7 +361,7 @@ void MirrorStore::save_snapshot() {
   // Until retention has removed history, abandoned records stay for the operator.
   const bool has_expired_history = history_.get_origin().batch_count > 0;
   pending_snapshot_ = {
-      store_.save_metadata(wire::encode(wire::kCurrentFormat, snapshot), snapshot.position),
+      store_.save_metadata(memory::encode_stored(store_.get_format(), snapshot), snapshot.position),
       has_expired_history ? std::ranges::min(spans, {}, &memory::RecordSpan::begin).begin : 0};
   saved_history_version_ = history_.get_version();
 }

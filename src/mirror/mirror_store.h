@@ -90,6 +90,8 @@ class MirrorStore {
 
   [[nodiscard]] Result<> load_state();
   [[nodiscard]] uint64_t get_written_count() const;
+  // Raises the store's format to the log's at `stored`. Ends the process if this release lacks it.
+  void follow_active_format(const memory::StoredCheckpoint& stored);
   // Appends and applies `record`.
   std::optional<storage::Position> write_record(
       const memory::NodeRecord& record,

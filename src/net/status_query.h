@@ -21,6 +21,8 @@ struct NodeQuery {
   Duration timeout = std::chrono::seconds(1);
   // If set, it gets each reply. Once it returns true, the other nodes have only 1 s more.
   std::function<bool(ByteView)> completes_quorum;
+  // Of `request` and the replies. The links speak no other.
+  FormatLevel format = wire::get_oldest_format();
 };
 
 // Returns, in the order of query.nodes, each node's reply frame or the reason that it gave none.

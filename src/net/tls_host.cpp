@@ -1,8 +1,11 @@
 #include "net/tls_host.h"
 
 #include <ctime>
+#include <set>
 
 #include "base/error.h"
+#include "base/overloaded.h"
+#include "base/version.h"
 #include "net/process_metrics.h"
 
 namespace fenceline::net {
@@ -69,6 +72,7 @@ Metrics TlsHost::collect_metrics() const {
     return entry.second.peer.role != Role::kClient &&
            entry.second.link->is_node_sending_datagrams();
   });
+  metrics.add_gauge("newest_format", options_.link_formats.newest);
   metrics.add_gauge("open_links", links_.size());
   metrics.add_gauge("node_links_offloaded", offloader_ && offloader_->is_offloading());
   metrics.add_gauge("node_links_on_datagrams", datagram_link_count);
@@ -255,13 +259,42 @@ void TlsHost::on_frame(wire::LinkId link, ByteView frame) {
       record->peer.role == Role::kClient) {
     offloader_->record_client_frame(frame.size());
   }
-  if (listeners_.empty() || frame.size() != 1 || frame[0] != wire::StatusRequest::kType) {
+  if (listeners_.empty() || frame.empty() || frame[0] > ReaderListRequest::kType ||
+      !handle_host_frame(link, record->peer.role, frame)) {
     endpoint_->on_frame(link, frame);
     request_poll();
-  } else if (std::count(status_requesters_.begin(), status_requesters_.end(), link) == 0) {
-    status_requesters_.push_back(link);
-    status_timer_.set_deadline(next_status_time_);
   }
+}
+
+bool TlsHost::handle_host_frame(wire::LinkId link, Role sender, ByteView frame) {
+  using HostMessage = std::variant<wire::StatusRequest, ReaderAnnouncement, ReaderListRequest>;
+  const Overloaded handle{[&](wire::StatusRequest /*request*/) {
+                            if (std::ranges::count(status_requesters_, link) == 0) {
+                              status_requesters_.push_back(link);
+                              status_timer_.set_deadline(next_status_time_);
+                            }
+                            return true;
+                          },
+                          [&](const ReaderAnnouncement& reader) {
+                            return sender == Role::kSubscriber &&
+                                   readers_.emplace(link, reader).second;
+                          },
+                          [&](ReaderListRequest /*request*/) {
+                            if (sender == Role::kOperator) {
+                              std::set<ReaderAnnouncement> distinct;
+                              for (const auto& [reader_link, reader] : readers_) {
+                                distinct.insert(reader);
+                              }
+                              send(link, ReaderListReply{{distinct.begin(), distinct.end()}});
+                              request_poll();
+                            }
+                            return sender == Role::kOperator;
+                          }};
+  const std::optional<HostMessage> message =
+      frame.size() <= ReaderAnnouncement::kMaxFrameBytes
+          ? wire::decode_message<HostMessage>(frame, get_link_format(link))
+          : std::nullopt;
+  return message && std::visit(handle, *message);
 }
 
 void TlsHost::on_backlog_changed(wire::LinkId /*link*/, size_t /*backlog_bytes*/) {
@@ -392,6 +425,9 @@ void TlsHost::add_link(ConnectionSetup setup, IoThread* io_thread, Principal pee
     offloader->add_link(peer, link);
   }
   links_.emplace(id, LinkRecord{std::move(link), peer, io_thread, format});
+  if (options_.is_log_reader) {
+    send(id, ReaderAnnouncement{get_process_name(), get_version(), options_.link_formats.newest});
+  }
   endpoint_->on_link_up(id, peer, is_outgoing);
   request_poll();
 }
@@ -420,6 +456,7 @@ void TlsHost::remove_closing_links() {
                 fmt::format("the link to {} closed (cause: {})", to_string(record.peer),
                             to_string(*record.close_cause)));
     }
+    readers_.erase(id);
     endpoint_->on_link_down(id);
   }
   closing_links_.clear();

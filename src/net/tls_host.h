@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "config/cluster_config.h"
+#include "net/connected_readers.h"
 #include "net/dialer.h"
 #include "net/event_loop.h"
 #include "net/link_offloader.h"
@@ -33,6 +34,8 @@ struct HostOptions {
   // Implements Host::request_restart.
   std::function<void()> request_restart = [] {};
   wire::LinkFormats link_formats;
+  // Whether each link starts with a ReaderAnnouncement.
+  bool is_log_reader = false;
   // Implements Host::run_in_background.
   std::function<void(const std::function<void()>&)> run_in_background =
       [](const std::function<void()>& task) { task(); };
@@ -113,6 +116,8 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   void on_backlog_changed(wire::LinkId link, size_t backlog_bytes) override;
   void on_link_failed(wire::LinkId link, CloseCause cause) override;
 
+  // Returns false if `frame` is for the endpoint.
+  [[nodiscard]] bool handle_host_frame(wire::LinkId link, Role sender, ByteView frame);
   void handle_shard_frame(uint32_t shard_index, ByteView frame);
   // Returns null if `link` is closing or down.
   [[nodiscard]] LinkRecord* find_open_link(wire::LinkId link);
@@ -147,6 +152,7 @@ class TlsHost final : public wire::Host, LinkObserver, Immovable {
   std::vector<wire::LinkId> unflushed_links_;
   std::vector<wire::LinkId> closing_links_;
   std::vector<wire::LinkId> status_requesters_;
+  std::map<wire::LinkId, ReaderAnnouncement> readers_;
   Task poll_task_;
   Timer poll_timer_;
   Timer status_timer_;

@@ -12,17 +12,17 @@ constexpr Duration kRequestInterval = config::kMinKeyAttestationInterval / 2;
 
 // Every frame of the replica passes here, so another type must cost only a comparison.
 template <typename Message>
-std::optional<Message> decode_frame(ByteView frame) {
+std::optional<Message> decode_frame(const wire::Host& host, wire::LinkId link, ByteView frame) {
   if (frame.empty() || frame[0] != Message::kType) {
     return std::nullopt;
   }
-  return wire::decode<Message>(frame.subspan(1));
+  return wire::decode<Message>(frame.subspan(1), host.get_link_format(link));
 }
 
 }  // namespace
 
 bool KeyAttestationRelay::handle_client_frame(wire::LinkId link, ByteView frame) {
-  const auto request = decode_frame<config::KeyAttestationRequest>(frame);
+  const auto request = decode_frame<config::KeyAttestationRequest>(memory_.get_host(), link, frame);
   if (!request) {
     return false;
   }
@@ -39,7 +39,7 @@ bool KeyAttestationRelay::handle_client_frame(wire::LinkId link, ByteView frame)
 }
 
 bool KeyAttestationRelay::handle_node_frame(wire::LinkId link, ByteView frame) {
-  const auto attestation = decode_frame<KeyAttestation>(frame);
+  const auto attestation = decode_frame<KeyAttestation>(memory_.get_host(), link, frame);
   if (!attestation || !memory_.get_config().has_node(to_principal(attestation->signer)) ||
       memory_.get_link(attestation->signer) != link) {
     return false;

@@ -158,7 +158,7 @@ void BundleSender::relay_oldest_bundle() {
 
 bool BundleSender::on_relay(wire::LinkId link, ReplicaId sender, const session::Bundle& bundle) {
   if (bundle.ingress != sender || !bundle.signature || bundle.entries.size() > kMaxBundleBytes ||
-      !session::count_bundle(bundle, peers_.size())) {
+      !session::count_bundle(bundle, peers_.size(), context_.state.get_batch_format())) {
     return false;
   }
   Peer& peer = peers_[sender.value];

@@ -32,7 +32,7 @@ bool ProposalQueue::add_bundle(ReplicaId sender, const BundleSubmission& submiss
     return false;
   }
   const std::optional<session::BundleCounts> counts =
-      session::count_bundle(bundle, replicas_.size());
+      session::count_bundle(bundle, replicas_.size(), context_.state.get_batch_format());
   if (!counts) {
     return false;
   }
@@ -67,10 +67,11 @@ void ProposalQueue::add_clock(const session::ClockStatement& statement) {
 
 std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
                                                    size_t budget_bytes) {
-  session::BatchHeader header{.timestamp = context_.host.get_wall_time()};
+  session::BatchHeader header{.version = context_.state.get_batch_format(),
+                              .timestamp = context_.host.get_wall_time()};
   collect_clocks(header.clocks);
   batch_.clear();
-  wire::append_encoded(batch_, header);
+  wire::append_encoded(batch_, wire::InFormat{header.version, header});
   batch_counts_ = {.signature_count = header.clocks.size()};
 
   const size_t previous_bundle_count = undecided_bundles_.size();

@@ -28,10 +28,10 @@ std::optional<BundleCounts> scan_bundle(const Bundle& bundle, uint32_t replica_c
 
 }  // namespace
 
-std::optional<BundleCounts> count_bundle(const Bundle& bundle, uint32_t replica_count) {
+std::optional<BundleCounts> count_bundle(const Bundle& bundle, uint32_t replica_count,
+                                         FormatLevel format) {
   Entry entry;
-  return scan_bundle(bundle, replica_count, wire::kCurrentFormat,
-                     [&entry]() -> Entry& { return entry; });
+  return scan_bundle(bundle, replica_count, format, [&entry]() -> Entry& { return entry; });
 }
 
 bool BatchDecoder::decode_batch(ByteView batch, uint32_t replica_count) {

@@ -68,10 +68,10 @@ struct BundleCounts {
   size_t signature_count = 0;
 };
 
-// Returns nullopt if `bundle` is malformed: it names no replica, holds a malformed entry, or
-// exceeds kMaxSignedEntriesPerBundle. It verifies no signature.
-[[nodiscard]] std::optional<BundleCounts> count_bundle(const Bundle& bundle,
-                                                       uint32_t replica_count);
+// Returns nullopt if `bundle` is malformed: it names no replica, holds an entry that is malformed
+// in `format`, or exceeds kMaxSignedEntriesPerBundle. It verifies no signature.
+[[nodiscard]] std::optional<BundleCounts> count_bundle(const Bundle& bundle, uint32_t replica_count,
+                                                       FormatLevel format = wire::kBaseFormat);
 
 // Decodes batches into buffers that it reuses. Its results point into the batch.
 class BatchDecoder {

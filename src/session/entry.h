@@ -180,7 +180,7 @@ void append_entry(Bytes& output, const Entry& entry);
 [[nodiscard]] bool read_entry(wire::Reader& reader, Entry& entry);
 
 // Whether applying `entry`, which read_entry accepted, can cost a signature check.
-[[nodiscard]] bool has_signature(const Entry& entry, FormatLevel format = wire::kCurrentFormat);
+[[nodiscard]] bool has_signature(const Entry& entry, FormatLevel format = wire::kBaseFormat);
 
 // Replaces `entries` with the concatenated entries in `run`, which they point into. Returns false,
 // and leaves `entries` empty, if read_entry rejects any of them.

@@ -123,7 +123,7 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   // The operator's statement starts a format above the base format. Batches that are in flight
   // then keep their encoding.
   if (header.version < std::min(get_format_version(), wire::kBaseFormat) ||
-      header.version > std::max(get_format_version(), wire::kBaseFormat)) {
+      header.version > get_batch_format()) {
     return false;
   }
   if (header.version > get_format_version()) {
@@ -372,7 +372,7 @@ bool StateMachine::apply_order_number(const Entry& entry, StateObserver& observe
 
 bool StateMachine::apply_close(const Entry& entry, StateObserver& observer) {
   ClientState& client = state_.clients.edit_state(entry.client);
-  const auto statement = wire::decode<CloseStatement>(entry.payload);
+  const auto statement = wire::decode<CloseStatement>(entry.payload, decoder_.get_header().version);
   if (!statement || !verify_close(client.key, client.digest, *statement)) {
     return false;
   }

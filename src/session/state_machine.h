@@ -63,6 +63,10 @@ class StateMachine {
   // quorum, signed for that version. Liars cannot have written one under an earlier release, which
   // skipped it.
   [[nodiscard]] FormatLevel get_format_version() const;
+  // The format in which a correct replica now writes batches and entries.
+  [[nodiscard]] FormatLevel get_batch_format() const {
+    return std::max(state_.version, wire::kBaseFormat);
+  }
   // Fails once a config::ActivateFormat has started a format that this release lacks. No later
   // entry has an effect then, so the caller must stop.
   [[nodiscard]] Result<> validate_format() const;

@@ -15,7 +15,7 @@ namespace fenceline::storage {
 
 // `name` seeds the checksum, so a file that was copied over another does not decode.
 [[nodiscard]] Bytes encode_envelope(std::string_view name, ByteView contents,
-                                    uint32_t version = wire::kCurrentFormat);
+                                    uint32_t version = wire::kBaseFormat);
 // The same without the zeros, so that the checksum covers every byte.
 [[nodiscard]] Bytes encode_unpadded_envelope(std::string_view name, ByteView contents,
                                              uint32_t version);

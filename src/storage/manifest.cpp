@@ -56,7 +56,10 @@ void Manifest::replace_pages(std::vector<MetadataPage> new_pages) {
 }
 
 Bytes encode_manifest_root(Manifest& manifest) {
-  const auto encode_root = [&] { return encode_envelope(kEnvelopeName, wire::encode(manifest)); };
+  const auto encode_root = [&] {
+    return encode_envelope(kEnvelopeName, wire::encode(wire::InFormat{manifest.format, manifest}),
+                           manifest.format);
+  };
   Bytes root = encode_root();
   const size_t first_slot = root.size() / kPageBytes;
   const auto lacks_slot = [&](const PageEntry& entry) { return entry.slot < first_slot; };
@@ -97,6 +100,7 @@ Result<Manifest> decode_manifest(ByteView input) {
   if (!manifest || !is_consistent(*manifest)) {
     return make_error(ErrorCode::kCorrupt, "the manifest is malformed");
   }
+  manifest->format = std::max<FormatLevel>(manifest->format, envelope->version);
   for (PageEntry& entry : manifest->pages) {
     const size_t offset = entry.slot * kPageBytes;
     const bool is_present = entry.size <= kPageBytes && offset + entry.size <= input.size();

@@ -64,6 +64,8 @@ struct Manifest {
   // The latest values that `mark_identifier` had before.
   std::vector<uint64_t> former_mark_identifiers;
   std::vector<PageEntry> pages;
+  // See Store::get_format. The envelope holds it.
+  FormatLevel format = wire::get_oldest_format();
   FENCELINE_FIELDS(sequence, cluster_id, node, layout, condition, mark_identifier, first_segment,
                    end_segment, durable_position, replay_position, gaps, metadata,
                    since<2>(has_partial_page_file), since<3>(may_lack_commits),

@@ -160,6 +160,15 @@ class SegmentStore final : public Store {
     copy_files_.remove_files(std::move(retained_spans));
   }
 
+  FormatLevel get_format() const override { return manifest_.get_latest().format; }
+
+  void raise_format(FormatLevel format) override {
+    if (const FormatLevel supported = std::min(format, wire::kCurrentFormat);
+        supported > get_format()) {
+      manifest_.edit_latest().format = supported;
+    }
+  }
+
   MetadataVersion save_paged_metadata(Bytes metadata, std::vector<MetadataPage> pages,
                                       Position replay_position) override {
     FENCELINE_CHECK(replay_position <= get_append_position());
@@ -214,6 +223,7 @@ class SegmentStore final : public Store {
     metrics.add_counter("storage_failed_writes_total", failure_count);
     metrics.add_counter("storage_torn_writes_total", has_erased_torn_write_ ? 1 : 0);
     metrics.add_counter("storage_restored_bytes_total", restored_bytes_);
+    metrics.add_gauge("store_format", manifest.format);
     metrics.add_counter("storage_manifest_bytes_total", manifest_.get_written_bytes());
     allocator_.collect_metrics(metrics);
     writer_.collect_metrics(metrics);

@@ -181,6 +181,12 @@ class Store {
 
   // Metadata.
 
+  // The format in which the manifest is written, and in which the store's user writes. It is the
+  // previous release's until raise_format, so that release can still open the store.
+  [[nodiscard]] virtual FormatLevel get_format() const = 0;
+  // Does nothing unless `format` is higher. It is capped at wire::kCurrentFormat.
+  virtual void raise_format(FormatLevel format) = 0;
+
   // Atomically replaces the metadata and the position at which replay starts, which never
   // decreases. Takes two syncs, and two for each run of new pages; calls in the meantime are
   // coalesced. Up to segment_bytes / 64 fit even on a full disk.

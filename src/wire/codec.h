@@ -9,7 +9,8 @@
 //   struct                          its fields in order, without those of a later format
 //
 // A struct that declares `kFirstFormat`, such as a new message or alternative, does not decode in
-// an earlier format. The format is kCurrentFormat unless the caller names another.
+// an earlier format. The format is kBaseFormat unless the caller names another, so a new field
+// changes no signature, digest or nested value until its code passes a format.
 //
 // Each value has exactly one encoding in a format, so encodings can be signed and compared.
 // Decoding is total: it checks every bound and allocates in proportion to the input. A decoded
@@ -82,7 +83,7 @@ inline constexpr bool kIsByteString =
 
 // Passes the encoding of `value` to sink(data, size), piece by piece.
 template <typename T, typename Sink>
-inline void emit_value(const T& value, Sink& sink, FormatLevel format = kCurrentFormat) {
+inline void emit_value(const T& value, Sink& sink, FormatLevel format = kBaseFormat) {
   if constexpr (kIsScalar<T>) {
     sink(&value, sizeof(T));
   } else if constexpr (kIsByteString<T>) {
@@ -154,7 +155,7 @@ class Writer {
 // Decodes untrusted bytes. After a read fails, its outputs and the position are unspecified.
 class Reader {
  public:
-  explicit Reader(ByteView input, FormatLevel format = kCurrentFormat)
+  explicit Reader(ByteView input, FormatLevel format = kBaseFormat)
       : remaining_(input), format_(format) {}
 
   template <typename... Values>
@@ -274,7 +275,7 @@ template <typename... Values>
 
 // Returns nullopt unless `input` is exactly one encoded T.
 template <typename T>
-[[nodiscard]] std::optional<T> decode(ByteView input, FormatLevel format = kCurrentFormat) {
+[[nodiscard]] std::optional<T> decode(ByteView input, FormatLevel format = kBaseFormat) {
   Reader reader(input, format);
   T value{};
   if (!reader.read(value) || !reader.is_at_end()) {

@@ -134,7 +134,7 @@ class Host {
   [[nodiscard]] virtual uint64_t get_received_byte_count(LinkId /*link*/) const { return 0; }
   // The highest format that both sides of `link` speak. The send methods encode in it.
   [[nodiscard]] virtual FormatLevel get_link_format(LinkId /*link*/) const {
-    return kCurrentFormat;
+    return get_oldest_format();
   }
 
   // Creates the shards that precede the endpoint on all client links, and returns their number. It

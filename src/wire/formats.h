@@ -7,15 +7,22 @@
 
 namespace fenceline::wire {
 
-inline constexpr FormatLevel kCurrentFormat = 7;
+// The newest format of this release. It is defined in formats.cpp, so that a build of another
+// release recompiles only the files that differ (journal/rolling-upgrades.md).
+extern const FormatLevel kCurrentFormat;
 
 // The format of release 0.4.0. It is the first that links negotiate, and the last that the log
 // enters without the operator's statement.
 inline constexpr FormatLevel kBaseFormat = 7;
 
-// The formats that a process speaks on its links: its release's and the previous one.
+// The format of the previous release, or kBaseFormat. Every peer of this release speaks it.
+[[nodiscard]] inline FormatLevel get_oldest_format() {
+  return kCurrentFormat > kBaseFormat ? kCurrentFormat - 1 : kBaseFormat;
+}
+
+// The formats that a process speaks on its links.
 struct LinkFormats {
-  FormatLevel oldest = kCurrentFormat > kBaseFormat ? kCurrentFormat - 1 : kBaseFormat;
+  FormatLevel oldest = get_oldest_format();
   FormatLevel newest = kCurrentFormat;
 };
 

@@ -59,16 +59,18 @@ struct CausalPath {
   static uint8_t increment(uint8_t count) { return count == UINT8_MAX ? count : count + 1; }
 };
 
+// The default format of this and the next function is that of the commands' links.
 template <typename Message>
-[[nodiscard]] Bytes encode_message(const Message& message) {
-  return encode(Message::kType, message);
+[[nodiscard]] Bytes encode_message(const Message& message,
+                                   FormatLevel format = get_oldest_format()) {
+  return encode(Message::kType, InFormat{format, message});
 }
 
 // Decodes `frame` as the alternative of the std::variant `Messages` whose kType it starts with.
 // Returns nullopt for another type or a malformed body.
 template <typename Messages>
 [[nodiscard]] std::optional<Messages> decode_message(ByteView frame,
-                                                     FormatLevel format = kCurrentFormat) {
+                                                     FormatLevel format = get_oldest_format()) {
   Reader reader(frame, format);
   MessageType type = 0;
   std::optional<Messages> message(std::in_place);

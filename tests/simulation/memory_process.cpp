@@ -1,6 +1,7 @@
 #include "simulation/memory_process.h"
 
 #include "base/error.h"
+#include "simulation/release.h"
 
 namespace fenceline::simulation {
 
@@ -51,14 +52,15 @@ void MemoryProcess::on_frame_received(Principal peer, ByteView frame) {
 Result<> MemoryProcess::open_core() {
   config_ = environment_.config;
   const MemoryNodeId id{get_index()};
-  auto store = storage::open_store(disk_, storage::make_store_options(config_, id));
+  auto store = get_release().open_store(disk_, storage::make_store_options(config_, id));
   FENCELINE_RETURN_IF_ERROR(store);
   store_ = std::move(*store);
   write_trace(fmt::format("disk condition: {}", to_string(store_->get_condition())));
   if (store_->get_condition() != storage::DiskCondition::kCurrent) {
     fence_monitor_.forget_fence();
   }
-  auto core = memory::MemoryCore::create(*this, config_, id, *store_, &get_key(), store_identity_);
+  auto core =
+      get_release().create_memory_core(*this, config_, id, *store_, &get_key(), store_identity_);
   FENCELINE_RETURN_IF_ERROR(core);
   core_ = std::move(*core);
   return {};

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "simulation/process.h"
+#include "simulation/release.h"
 #include "wire/admission_queue.h"
 #include "wire/key_refusal.h"
 
@@ -204,6 +205,8 @@ std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
   const auto incoming = std::make_shared<Socket>(Socket{
       .owner = listener, .remote_process = &dialer, .remote_socket = outgoing, .peer = *identity});
   outgoing->remote_socket = incoming;
+  outgoing->format = incoming->format =
+      std::min(dialer.get_release().newest_format, listener->get_release().newest_format);
   dialer.add_socket(outgoing);
   listener->add_socket(incoming);
   return std::nullopt;

@@ -66,6 +66,7 @@ struct Socket {
   // The owner's identifier of the link.
   wire::LinkId link;
   bool is_outgoing = false;
+  FormatLevel format = 0;
 
   // Those within the receive window, and their size.
   std::deque<Packet> packets;

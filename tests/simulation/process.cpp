@@ -7,6 +7,8 @@
 
 #include "base/check.h"
 
+#include "simulation/release.h"
+
 namespace fenceline::simulation {
 namespace {
 
@@ -166,6 +168,15 @@ MutableByteView Process::allocate_unreliable_frame(wire::LinkId link, size_t siz
 size_t Process::get_backlog_bytes(wire::LinkId link) const {
   const Socket* socket = find_socket(link);
   return socket == nullptr ? 0 : socket->unsent_bytes + network_.get_backlog_bytes(*socket);
+}
+
+const Release& Process::get_release() const {
+  return release_ != nullptr ? *release_ : get_linked_release();
+}
+
+FormatLevel Process::get_link_format(wire::LinkId link) const {
+  const Socket* socket = release_ != nullptr ? find_socket(link) : nullptr;
+  return socket != nullptr ? socket->format : wire::kCurrentFormat;
 }
 
 void Process::set_reading(wire::LinkId link, bool is_enabled) {

@@ -17,6 +17,8 @@
 
 namespace fenceline::simulation {
 
+struct Release;
+
 struct ProcessIdentity {
   // Unique in a simulation, unlike `principal`.
   std::string name;
@@ -54,6 +56,10 @@ class Process : public wire::Host {
     certified_key_ = certified_key;
   }
 
+  // For the next start of a replica, a memory node or a subscriber.
+  void set_release(const Release& release) { release_ = &release; }
+  [[nodiscard]] const Release& get_release() const;
+
   // True also while paused.
   [[nodiscard]] bool is_running() const { return endpoint_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
@@ -85,6 +91,7 @@ class Process : public wire::Host {
   [[nodiscard]] MutableByteView allocate_unreliable_frame(wire::LinkId link, size_t size) override;
   [[nodiscard]] size_t get_backlog_bytes(wire::LinkId link) const override;
   void set_reading(wire::LinkId link, bool is_enabled) override;
+  [[nodiscard]] FormatLevel get_link_format(wire::LinkId link) const override;
 
   // The interface of Network.
   using SocketMap = std::map<wire::LinkId, std::shared_ptr<Socket>>;
@@ -132,6 +139,8 @@ class Process : public wire::Host {
 
   Network& network_;
   ProcessIdentity identity_;
+  // Null for get_linked_release.
+  const Release* release_ = nullptr;
   // Set once the key is replaced.
   std::optional<wire::CertifiedKey> certified_key_;
   wire::Endpoint* endpoint_ = nullptr;

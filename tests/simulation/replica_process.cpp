@@ -2,6 +2,7 @@
 
 #include "consensus/replica_protocol.h"
 #include "memory/protocol/protocol.h"
+#include "simulation/release.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -40,8 +41,8 @@ void ReplicaProcess::set_lie(faulty::LieFactory create_lie) {
 wire::Endpoint* ReplicaProcess::create_endpoint() {
   config_ = environment_.config;
   is_restart_requested_ = false;
-  endpoint_ = std::make_unique<ingress::Demultiplexed<faulty::FaultyReplica>>(
-      *this, config_, ReplicaId{get_index()}, get_key(), environment_.liar_keys);
+  endpoint_ = get_release().create_replica(*this, config_, ReplicaId{get_index()}, get_key(),
+                                           environment_.liar_keys);
   endpoint_->get_replica().set_lie(create_lie_);
   has_lied_ = create_lie_ != nullptr;
   return endpoint_.get();

@@ -145,9 +145,13 @@ std::shared_ptr<client::Lease> Simulation::select_lease(ClientId id) {
 
 SubscriberProcess& Simulation::add_subscriber(uint64_t from_slot,
                                               std::optional<MirrorId> preferred_mirror) {
-  return start_process(subscribers_.emplace_back(
+  SubscriberProcess& subscriber = subscribers_.emplace_back(
       environment_, make_identity(kSubscriberPrincipal, get_key(kSubscriberPrincipal)), from_slot,
-      preferred_mirror));
+      preferred_mirror);
+  if (subscriber_release_ != nullptr) {
+    subscriber.set_release(*subscriber_release_);
+  }
+  return start_process(subscriber);
 }
 
 ScriptedPeer& Simulation::add_scripted_peer(Principal principal) {

@@ -105,6 +105,8 @@ class Simulation {
   // With `preferred_mirror`, it follows the mirrors.
   SubscriberProcess& add_subscriber(uint64_t from_slot = 1,
                                     std::optional<MirrorId> preferred_mirror = std::nullopt);
+  // For the subscribers that start afterwards, such as those of check_promises.
+  void set_subscriber_release(const Release& release) { subscriber_release_ = &release; }
   // It holds get_key(principal).
   ScriptedPeer& add_scripted_peer(Principal principal);
 
@@ -174,6 +176,7 @@ class Simulation {
           std::bind_front(&Simulation::start_connection, this));
   std::deque<ClientProcess> clients_;
   std::deque<SubscriberProcess> subscribers_;
+  const Release* subscriber_release_ = nullptr;
   std::deque<ScriptedPeer> scripted_peers_;
   // Scheduled load steps of another generation are obsolete.
   uint64_t load_generation_ = 0;

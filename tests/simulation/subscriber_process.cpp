@@ -1,5 +1,7 @@
 #include "simulation/subscriber_process.h"
 
+#include "simulation/release.h"
+
 namespace fenceline::simulation {
 
 void SubscriberProcess::restart_from(uint64_t slot) {
@@ -47,7 +49,7 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
     write_trace("error: " + error.message);
     error_ = error;
   };
-  core_ = std::make_unique<client::SubscriberCore>(*this, config_, get_key(), std::move(options));
+  core_ = get_release().create_subscriber(*this, config_, get_key(), std::move(options));
   return core_.get();
 }
 

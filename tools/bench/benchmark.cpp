@@ -51,7 +51,7 @@ harness::LocalClusterOptions make_cluster_options(const Workload& workload,
 
 bool is_restart(FaultAction action) {
   return action == FaultAction::kRestart || action == FaultAction::kRestartEmpty ||
-         action == FaultAction::kRestartOld;
+         action == FaultAction::kRestartOld || action == FaultAction::kUpgrade;
 }
 
 // Drives a connected LoadRun through the workload's phases and faults.

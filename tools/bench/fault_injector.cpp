@@ -130,6 +130,8 @@ Result<> FaultInjector::apply_to_node(const Fault& fault, Principal node) {
     case FaultAction::kRestartEmpty:
     case FaultAction::kRestartOld:
       return restart_node(node, fault.action);
+    case FaultAction::kUpgrade:
+      return upgrade_node(node);
     case FaultAction::kPause:
       cluster_->pause_node(node);
       faults.is_paused = true;
@@ -162,6 +164,13 @@ Result<> FaultInjector::restart_node(Principal node, FaultAction action) {
                                   : cluster_->erase_disk({node.index}));
   }
   return cluster_->start_node(node);
+}
+
+Result<> FaultInjector::upgrade_node(Principal node) {
+  FENCELINE_RETURN_IF_ERROR(cluster_->stop_node(node));
+  harness::ProcessOptions options = cluster_->get_process_options(node);
+  options.arguments.front() = harness::get_program_path("fenceline-next");
+  return cluster_->start_node(node, options);
 }
 
 void FaultInjector::move_to_partition(const std::vector<Principal>& nodes,

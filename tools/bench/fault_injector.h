@@ -45,6 +45,7 @@ class FaultInjector {
   [[nodiscard]] Result<> apply_fault(const Fault& fault, const std::vector<Principal>& nodes);
   [[nodiscard]] Result<> apply_to_node(const Fault& fault, Principal node);
   [[nodiscard]] Result<> restart_node(Principal node, FaultAction action);
+  [[nodiscard]] Result<> upgrade_node(Principal node);
   void move_to_partition(const std::vector<Principal>& nodes, uint32_t partition_number);
   // Call it after a change of state_ that began at `change_time`.
   void update_periods(TimePoint change_time);

@@ -26,8 +26,8 @@ using Json = nlohmann::json;
 // Each list of names is in the order of its enumeration.
 constexpr std::array kArrivalNames = {"poisson", "uniform", "burst"};
 constexpr std::array kActionNames = {
-    "kill",   "restart",   "restart_empty", "restart_old",       "pause",
-    "resume", "partition", "heal",          "reconnect_clients", "lie"};
+    "kill",      "restart", "restart_empty",     "restart_old", "pause",  "resume",
+    "partition", "heal",    "reconnect_clients", "lie",         "upgrade"};
 constexpr std::array kDynamicTargetNames = {"leader", "follower", "previous", "gateway"};
 constexpr std::array kDistributionNames = {"uniform", "zipf"};
 constexpr std::array kBehaviorNames = {

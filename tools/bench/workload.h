@@ -38,6 +38,7 @@ enum class FaultAction {
   kHeal,
   kReconnectClients,
   kLie,
+  kUpgrade,
 };
 
 // A target that is resolved when its fault fires.

@@ -32,14 +32,15 @@ enum class Behavior : uint8_t {
   kFutureTime,
   kStopTime,
   kFeignOverload,
+  kLaterFormat,
 };
 
 // Indexed by Behavior.
-inline constexpr std::array<std::string_view, 22> kBehaviorNames = {
+inline constexpr std::array<std::string_view, 23> kBehaviorNames = {
     "honest",      "equivocate",   "forge",     "censor",         "slow",        "silent",
     "false_ack",   "depose",       "garbage",   "marginal",       "favor",       "isolate",
     "impersonate", "slow_ingress", "void",      "withhold_moves", "false_hints", "rewrite_history",
-    "malform",     "future_time",  "stop_time", "feign_overload"};
+    "malform",     "future_time",  "stop_time", "feign_overload", "later_format"};
 
 inline std::string_view to_string(Behavior behavior) {
   return kBehaviorNames[static_cast<size_t>(behavior)];

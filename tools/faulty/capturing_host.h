@@ -36,6 +36,9 @@ class CapturingHost final : public wire::Host {
     return MutableByteView(bytes_).last(size);
   }
 
+  [[nodiscard]] FormatLevel get_link_format(wire::LinkId link) const override {
+    return host_.get_link_format(link);
+  }
   [[nodiscard]] TimePoint get_time() const override { return host_.get_time(); }
   [[nodiscard]] WallTime get_wall_time() const override { return host_.get_wall_time(); }
   [[nodiscard]] Duration get_receive_delay() const override { return host_.get_receive_delay(); }

@@ -45,6 +45,8 @@ LieFactory get_lie_factory(Behavior behavior) {
     case Behavior::kFutureTime:
     case Behavior::kStopTime:
       return std::bind_front(make_false_batches, behavior);
+    case Behavior::kLaterFormat:
+      return make_later_format;
     case Behavior::kFeignOverload:
       return [](LieContext& context) {
         return make_feigned_overload(context, std::chrono::milliseconds(45), /*padding_factor=*/4);

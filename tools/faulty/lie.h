@@ -120,6 +120,7 @@ template <typename Message>
 [[nodiscard]] std::unique_ptr<Lie> make_move_withholding(LieContext& context);
 [[nodiscard]] std::unique_ptr<Lie> make_false_hints(LieContext& context);
 [[nodiscard]] std::unique_ptr<Lie> make_history_rewriting(LieContext& context);
+[[nodiscard]] std::unique_ptr<Lie> make_later_format(LieContext& context);
 [[nodiscard]] std::unique_ptr<Lie> make_false_batches(Behavior behavior, LieContext& context);
 
 }  // namespace fenceline::faulty

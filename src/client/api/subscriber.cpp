@@ -13,7 +13,8 @@ class Subscriber::Impl final : public client::Attachment {
  public:
   Impl(const Poller& poller, const Cluster& cluster, const crypto::PrivateKey& stream_key,
        SubscriberOptions options)
-      : Attachment(poller.impl_, stream_key, {.cluster_id = cluster.impl_->get_config().id}),
+      : Attachment(poller.impl_, stream_key,
+                   {.cluster_id = cluster.impl_->get_config().id, .is_log_reader = true}),
         cluster_(cluster),
         core_(get_host(), cluster_.impl_->get_config(), stream_key,
               guard_callbacks(std::move(options)), &cluster_.impl_->latest_config,

@@ -130,7 +130,7 @@ class MultiplexedConnection final : public wire::Endpoint {
   ConnectionHost host_;
   SharedKeyAttestation& attestation_;
   wire::LinkId link_;
-  FormatLevel link_format_ = wire::kCurrentFormat;
+  FormatLevel link_format_ = wire::get_oldest_format();
   // Null until the link is up.
   std::unique_ptr<session::ChannelSender> sender_;
   std::optional<session::Challenge> challenge_;

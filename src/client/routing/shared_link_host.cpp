@@ -75,7 +75,7 @@ MutableByteView SharedLinkHost::allocate_urgent_frame(wire::LinkId link, size_t 
 
 FormatLevel SharedLinkHost::get_link_format(wire::LinkId link) const {
   const MultiplexedConnection* connection = find_connection(link);
-  return connection == nullptr ? wire::kCurrentFormat : connection->get_link_format();
+  return connection == nullptr ? wire::get_oldest_format() : connection->get_link_format();
 }
 
 size_t SharedLinkHost::get_backlog_bytes(wire::LinkId link) const {

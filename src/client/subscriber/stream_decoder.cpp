@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "base/prefetch.h"
+#include "learner/formats.h"
 #include "learner/register_queue.h"
 
 namespace fenceline::client {
@@ -31,9 +32,11 @@ StreamDecoder::StreamDecoder(const config::ClusterConfig& config,
 
 Result<> StreamDecoder::restore_checkpoint(ByteView checkpoint) {
   parallel_decoder_.reset();
+  FENCELINE_RETURN_IF_ERROR(learner::read_active_format(checkpoint));
   if (!state_.restore_checkpoint(checkpoint)) {
-    return make_error(ErrorCode::kCorrupt,
-                      "the checkpoint has an unknown format; use the cluster's library version");
+    return make_error(
+        ErrorCode::kCorrupt,
+        "the checkpoint is malformed, or cluster.toml is outdated; copy the current one");
   }
   if (state_.get_last_slot() >= next_slot_) {
     return make_error(ErrorCode::kOutOfRetention,

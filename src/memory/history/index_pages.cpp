@@ -17,15 +17,6 @@ std::span<const Interval> find_intervals(const HistoryIndex& history, BatchRange
   return {find_first(batch_counts.first), find_first(batch_counts.end)};
 }
 
-// Stops counting above `limit`.
-size_t measure_encoded_bytes(std::span<const Interval> intervals, size_t limit) {
-  size_t size = 0;
-  for (; !intervals.empty() && size <= limit; intervals = intervals.subspan(1)) {
-    size += wire::get_encoded_size(intervals.front());
-  }
-  return size;
-}
-
 // The log is released only from its start, so one span stands for all that are in it.
 void merge_log_spans(std::vector<RecordSpan>& spans) {
   RecordSpan log_span{UINT64_MAX, 0};
@@ -43,7 +34,10 @@ void merge_log_spans(std::vector<RecordSpan>& spans) {
 
 }  // namespace
 
-std::vector<Interval> IndexPages::update_pages(HistoryIndex& history) {
+std::vector<Interval> IndexPages::update_pages(HistoryIndex& history, FormatLevel format) {
+  if (std::exchange(format_, format) != format) {
+    blocks_.clear();
+  }
   const std::vector<BatchRange> changed_ranges = history.take_changed_ranges();
   std::vector<Block> former_blocks = std::exchange(blocks_, {});
   blocks_.reserve(former_blocks.size() + 1);
@@ -78,13 +72,22 @@ std::vector<RecordSpan> IndexPages::list_spans() const {
   return spans;
 }
 
+size_t IndexPages::measure_encoded_bytes(std::span<const Interval> intervals, size_t limit) const {
+  size_t size = 0;
+  for (; !intervals.empty() && size <= limit; intervals = intervals.subspan(1)) {
+    size += wire::get_encoded_size(wire::InFormat{format_, intervals.front()});
+  }
+  return size;
+}
+
 std::span<const Interval> IndexPages::append_block(std::span<const Interval> intervals) {
   Bytes encoded;
   size_t count = 0;
   do {
-    wire::append_encoded(encoded, intervals[count++]);
+    wire::append_encoded(encoded, wire::InFormat{format_, intervals[count++]});
   } while (count < intervals.size() &&
-           encoded.size() + wire::get_encoded_size(intervals[count]) <= kPageBytes);
+           encoded.size() + wire::get_encoded_size(wire::InFormat{format_, intervals[count]}) <=
+               kPageBytes);
   Block block{.batch_counts = {get_end_batch_count(), intervals[count - 1].batch_count + 1},
               .encoded_bytes = encoded.size(),
               .spans = list_record_spans(intervals.first(count))};

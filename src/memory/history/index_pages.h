@@ -16,7 +16,7 @@ class IndexPages {
  public:
   // Applies the changes of `history` since the last call. Returns the newest intervals, at most two
   // pages of them, which the snapshot itself must hold.
-  [[nodiscard]] std::vector<Interval> update_pages(HistoryIndex& history);
+  [[nodiscard]] std::vector<Interval> update_pages(HistoryIndex& history, FormatLevel format);
 
   [[nodiscard]] std::vector<storage::MetadataPage> list_pages() const;
   // Covers the records of the intervals in the pages, and no other copy file.
@@ -35,11 +35,15 @@ class IndexPages {
   [[nodiscard]] uint64_t get_end_batch_count() const {
     return blocks_.empty() ? 0 : blocks_.back().batch_counts.end;
   }
+  // Stops counting above `limit`.
+  [[nodiscard]] size_t measure_encoded_bytes(std::span<const Interval> intervals,
+                                             size_t limit) const;
   // Appends a block of the first `intervals`, and returns the others.
   std::span<const Interval> append_block(std::span<const Interval> intervals);
   void append_unchanged_block(const HistoryIndex& history, Block block);
 
   std::vector<Block> blocks_;
+  FormatLevel format_ = 0;
 };
 
 // The intervals in `pages`, which were written in `format`, or nullopt if they are malformed.

@@ -511,9 +511,10 @@ struct EnterGeneration {
 
 struct OperatorRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 23;
-  // A registry change must be a ReplaceNode.
+  // A registry change must be a ReplaceNode. An ActivateFormat follows its entry in the log.
   std::variant<RetentionRule, VoteFromDisk, SealGeneration, CopyCheckpoint, CopyBatches,
-               EnterGeneration, config::SignedRegistryChange, ConfirmRetention, SetArchiveHold>
+               EnterGeneration, config::SignedRegistryChange, ConfirmRetention, SetArchiveHold,
+               config::ActivateFormat>
       command;
   FENCELINE_FIELDS(command)
 };

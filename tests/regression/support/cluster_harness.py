@@ -125,8 +125,14 @@ class Cluster:
         )
         return self.processes[-1]
 
-    def spawn(self, *arguments: object, dir: Path | None = None, **options: Any) -> Process:
-        return self.popen([BIN / "fenceline", *arguments, "--cluster", dir or self.dir], **options)
+    def spawn(
+        self,
+        *arguments: object,
+        dir: Path | None = None,
+        program: Path = BIN / "fenceline",
+        **options: Any,
+    ) -> Process:
+        return self.popen([program, *arguments, "--cluster", dir or self.dir], **options)
 
     def run(
         self, *arguments: object, input: str = "", timeout: float = 30, **options: Any
@@ -178,7 +184,7 @@ class Cluster:
 
     def get(self, kind: str, index: int, path: str) -> tuple[int | None, str]:
         """Returns the HTTP status and the text of `path` on the node's metrics port."""
-        port = self.base + (30 if kind == "replica" else 40) + index
+        port = self.base + {"replica": 30, "memory": 40, "mirror": 80}[kind] + index
         url = f"http://{self.get_node_address(kind, index)}:{port}/{path}"
         try:
             return 200, HTTP.open(url, timeout=3).read().decode()

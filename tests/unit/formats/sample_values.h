@@ -22,7 +22,7 @@ class SampleGenerator {
       T value{};
       generator.choice_index_ = 0;
       generator.fill_value(value, 1);
-      samples.push_back(wire::encode(value));
+      samples.push_back(wire::encode(wire::InFormat{wire::kCurrentFormat, value}));
     } while (generator.advance_choices());
     return samples;
   }

@@ -36,7 +36,7 @@ class IndexPagesTest : public testing::Test {
 
   // Returns the number of pages that the previous update lacked.
   size_t update_pages() {
-    newest_intervals = index_pages.update_pages(history);
+    newest_intervals = index_pages.update_pages(history, wire::kCurrentFormat);
     std::set<uint64_t> new_checksums;
     for (const storage::MetadataPage& page : index_pages.list_pages()) {
       new_checksums.insert(page.get_checksum());

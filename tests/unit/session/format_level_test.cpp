@@ -6,7 +6,7 @@
 namespace fenceline::session::log_fixture {
 namespace {
 
-constexpr FormatLevel kLaterFormat = wire::kCurrentFormat + 1;
+const FormatLevel kLaterFormat = wire::kCurrentFormat + 1;
 
 class FormatLevelTest : public testing::Test, public LogFixture {
  public:

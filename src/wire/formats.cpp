@@ -1,0 +1,7 @@
+#include "wire/formats.h"
+
+namespace fenceline::wire {
+
+const FormatLevel kCurrentFormat = 7;
+
+}  // namespace fenceline::wire
