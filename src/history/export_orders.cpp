@@ -36,8 +36,9 @@ class OrderExporter final : private HistoryVisitor {
     // This request makes the nodes delay their retention.
     std::ignore =
         snapshot.read_checkpoint(CheckpointSelector::kBatchCountAtLeast, start->get_batch_count());
-    if (start->get_next_slot() > 1 && !is_before_period(start->certified.checkpoint.timestamp)) {
-      FENCELINE_RETURN_IF_ERROR(read_earliest_archive(start->get_batch_count()));
+    if (const memory::Checkpoint& checkpoint = start->certified.checkpoint;
+        !covers_period_start(checkpoint.seek_key, checkpoint.timestamp)) {
+      FENCELINE_RETURN_IF_ERROR(read_earliest_archive(checkpoint));
     }
     FENCELINE_RETURN_IF_ERROR(decoder_ ? Result<>() : on_start(*start));
     const config::LostHistory lost_history(snapshot.get_generation().statement);
@@ -69,18 +70,41 @@ class OrderExporter final : private HistoryVisitor {
     return options_.since_time && time < *options_.since_time;
   }
 
-  // Reads the mirrors' archive that starts earliest, if it starts before `first_batch`.
-  Result<> read_earliest_archive(uint64_t first_batch) {
+  // Whether the history from a checkpoint with these values holds the start of the period.
+  [[nodiscard]] bool covers_period_start(uint64_t last_slot, WallTime time) const {
+    return last_slot == 0 || is_before_period(time);
+  }
+
+  // Reads the mirrors' archive that starts earliest, if it starts before `start`. Fails if an
+  // unreadable archive may hold orders of the period that the other sources lack.
+  Result<> read_earliest_archive(const memory::Checkpoint& start) {
+    uint64_t first_batch = start.batch_count;
+    bool is_covered = false;
     std::optional<OpenArchive> earliest;
+    Result<> failure;
     for (const auto& [id, mirror] : config_.mirrors) {
+      if (mirror.archive_location.empty()) {
+        continue;
+      }
       Result<OpenArchive> input = open_archive({mirror.archive_location, generation_}, config_);
       const auto first = input.and_then(
           [](OpenArchive& opened) { return opened.reader.find_first_checkpoint(0); });
-      if (first && *first && (*first)->batch_count < first_batch) {
+      if (!first) {
+        failure = make_error(
+            first.error().code,
+            "the memory nodes have removed the slots up to {}, and the archive {} of mirror-{} is "
+            "unreadable: {}. Make it readable from this host, name a copy with --archive, or pass "
+            "a "
+            "--since after {}",
+            start.seek_key, mirror.archive_location, id.value, first.error().message,
+            format_wall_time(start.timestamp));
+      } else if (*first && (*first)->batch_count < first_batch) {
         first_batch = (*first)->batch_count;
+        is_covered = covers_period_start((*first)->last_slot, (*first)->timestamp);
         earliest.emplace(std::move(*input));
       }
     }
+    FENCELINE_RETURN_IF_ERROR(is_covered ? Result<>() : failure);
     return earliest ? read_archive(earliest->reader) : Result<>();
   }
 
@@ -113,8 +137,8 @@ class OrderExporter final : private HistoryVisitor {
     if (decoder_) {
       summary_.lost_ranges.push_back({{batch_count_, decoder_->get_last_applied_slot()},
                                       {checkpoint.batch_count, checkpoint.seek_key}});
-    } else if (options_.since_time && checkpoint.seek_key > 0 &&
-               !is_before_period(checkpoint.timestamp)) {
+    } else if (options_.since_time &&
+               !covers_period_start(checkpoint.seek_key, checkpoint.timestamp)) {
       return make_error(ErrorCode::kOutOfRetention,
                         "the stored history starts after slot {} and {}; pass a later --since, or "
                         "an --archive that reaches further back",

@@ -34,7 +34,8 @@ struct ExportSummary {
 // It receives the generation of the history, and can end the export with an error.
 using OrderWriter = std::function<Result<>(const DeliveredOrder&, uint64_t generation)>;
 
-// Fails with kOutOfRetention if the period starts before the stored history.
+// Fails with kOutOfRetention if the period starts before the stored history, and with an
+// archive's error if that archive may hold the start.
 [[nodiscard]] Result<ExportSummary> export_orders(const ExportOptions& options,
                                                   const OrderWriter& write_order);
 

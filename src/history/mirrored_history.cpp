@@ -60,8 +60,11 @@ Result<> read_mirror(const config::ClusterConfig& config, const crypto::PrivateK
                         id.value, generation);
     }
     if (reply == nullptr || reply->status != memory::ReadStatus::kOk) {
-      return make_error(ErrorCode::kUnavailable, "it does not hold batch {} of generation {}",
-                        tail.end.batch_count, generation);
+      const bool is_removed =
+          reply != nullptr && reply->status == memory::ReadStatus::kOutOfRetention;
+      return make_error(is_removed ? ErrorCode::kOutOfRetention : ErrorCode::kUnavailable,
+                        "it does not hold batch {} of generation {}", tail.end.batch_count,
+                        generation);
     }
     if (reply->batches.is_empty()) {
       break;
@@ -81,6 +84,7 @@ Result<std::vector<Bytes>> read_mirrored_tail(
     const config::SignedGeneration& generation, archive::Position start,
     const std::function<void(const std::string&)>& report_failure) {
   Tail tail{start};
+  std::map<MirrorId, std::string> archive_errors;
   // A mirror's retention stays behind its archive, so the archives come first.
   for (const auto& [id, mirror] : config.mirrors) {
     const Result<> read = mirror.archive_location.empty()
@@ -90,6 +94,7 @@ Result<std::vector<Bytes>> read_mirrored_tail(
       return make_error(read.error().code, "{}. {}", read.error().message, kRemedy);
     }
     if (!read) {
+      archive_errors.emplace(id, read.error().message);
       report_failure(fmt::format("the archive of mirror-{}: {}", id.value, read.error().message));
     }
   }
@@ -97,6 +102,13 @@ Result<std::vector<Bytes>> read_mirrored_tail(
     const Result<> read = read_mirror(config, operator_key, id, generation.statement.number, tail);
     if (!read && read.error().code == ErrorCode::kHistoryChanged) {
       return make_error(read.error().code, "{}. {}", read.error().message, kRemedy);
+    }
+    if (!read && read.error().code == ErrorCode::kOutOfRetention && archive_errors.contains(id)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "mirror-{} has history that the memory nodes lack, and its start is only "
+                        "in the archive, which is unreadable: {}. Make that readable from this "
+                        "host, or give the history up with --ignore-mirrors",
+                        id.value, archive_errors.at(id));
     }
     if (!read) {
       report_failure(fmt::format("mirror-{}: {}", id.value, read.error().message));
