@@ -27,6 +27,18 @@ std::string take_openssl_error() {
   return reason == nullptr ? "unknown error" : reason;
 }
 
+// Intermediate certificates are not checked, because a client can build its path without one.
+Result<> check_validity_period(const X509* certificate, const TlsFiles& files) {
+  const bool is_expired = X509_cmp_current_time(X509_get0_notAfter(certificate)) <= 0;
+  if (is_expired || X509_cmp_current_time(X509_get0_notBefore(certificate)) >= 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot load --tls-cert {}: its certificate {} by this host's clock",
+                      files.certificate_path.string(),
+                      is_expired ? "has expired" : "is not valid yet");
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<TlsContext> load_tls_context(const TlsFiles& files) {
@@ -52,6 +64,7 @@ Result<TlsContext> load_tls_context(const TlsFiles& files) {
                       "cannot load --tls-cert {}: {}; it must hold PEM certificates",
                       files.certificate_path.string(), take_openssl_error());
   }
+  FENCELINE_RETURN_IF_ERROR(check_validity_period(SSL_CTX_get0_certificate(context.get()), files));
   if (SSL_CTX_use_PrivateKey_file(context.get(), files.key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_check_private_key(context.get()) != 1) {
     return make_error(ErrorCode::kInvalidArgument,
