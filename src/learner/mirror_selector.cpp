@@ -146,6 +146,13 @@ bool MirrorSelector::is_out_of_retention() const {
          (host_.get_time() >= retention_deadline_ && std::ranges::none_of(mirrors_, is_usable));
 }
 
+std::optional<MirrorId> MirrorSelector::find_possible_archive() const {
+  const auto found = std::ranges::find_if(mirrors_, [&](const Mirror& mirror) {
+    return !mirror.is_out_of_retention && !config_.mirrors.at(mirror.id).archive_location.empty();
+  });
+  return found != mirrors_.end() ? std::optional(found->id) : std::nullopt;
+}
+
 MirrorSelector::Mirror* MirrorSelector::find_mirror(wire::LinkId link) {
   const auto found = std::ranges::find(mirrors_, link,
                                        [](const Mirror& mirror) { return mirror.connection.link; });

@@ -49,6 +49,8 @@ class MirrorSelector {
   void clear_refusals();
   // Whether the mirrors have removed the history at the consumer's position.
   [[nodiscard]] bool is_out_of_retention() const;
+  // A mirror with an archive that has not refused that position, and so may hold it.
+  [[nodiscard]] std::optional<MirrorId> find_possible_archive() const;
 
   [[nodiscard]] const config::SignedGeneration* find_generation() const {
     return generation_ ? &*generation_ : nullptr;

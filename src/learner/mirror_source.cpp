@@ -56,8 +56,15 @@ TimePoint MirrorSource::poll() {
   }
   if (!is_paused_ && !batches_.contains(delivered_count_) && selector_.is_out_of_retention()) {
     const bool is_starting = std::exchange(state_, State::kFailed) == State::kStarting;
-    listener_.on_learner_error(make_retention_error(
-        options_, is_starting ? std::nullopt : std::optional(delivered_count_)));
+    const std::optional<MirrorId> archiver = selector_.find_possible_archive();
+    listener_.on_learner_error(
+        archiver ? Error{ErrorCode::kUnavailable,
+                         fmt::format("only the archive of mirror-{} can hold the history at this "
+                                     "position, and that mirror does not serve it; try again when "
+                                     "it is back, or remove it from the cluster",
+                                     archiver->value)}
+                 : make_retention_error(
+                       options_, is_starting ? std::nullopt : std::optional(delivered_count_)));
   }
   return is_done ? deadline : host_.get_time();
 }

@@ -271,7 +271,8 @@ void MirrorCore::on_batch(const learner::DecidedBatch& batch) {
 }
 
 void MirrorCore::on_learner_error(const Error& error) {
-  FENCELINE_CHECK(error.code == ErrorCode::kOutOfRetention);
+  FENCELINE_CHECK(error.code == ErrorCode::kOutOfRetention ||
+                  error.code == ErrorCode::kUnavailable);
   state_ = State::kSkipping;
 }
 
