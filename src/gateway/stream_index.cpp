@@ -138,7 +138,8 @@ SubscriberOptions StreamIndex::make_subscriber_options(const IndexUpdate& summar
     };
     options.can_omit_leading_session_events =
         state.first_slot > 1 && state.next_slot == state.first_slot;
-    if (state.delivered_batch_count > 0) {
+    // Up to a later first slot, no batch holds a message, so retention may remove them all.
+    if (state.delivered_batch_count > 0 && !options.can_omit_leading_session_events) {
       options.delivered_batch_count = state.delivered_batch_count;
     }
     options.last_event_batch = state.last_event_batch;
