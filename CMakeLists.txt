@@ -28,7 +28,7 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 foreach(module base crypto wire config net monitoring memory/protocol broadcast learner session
-               client gateway storage archive memory mirror consensus sequencer query ingress replica node history
+               client engine gateway storage archive memory mirror consensus sequencer query ingress replica node history
                cli migration)
   add_subdirectory(src/${module})
 endforeach()

@@ -7,14 +7,15 @@ include(CMakePackageConfigHelpers)
 # compatible with another.
 set(abi_version ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
-add_library(fenceline_shared SHARED $<TARGET_OBJECTS:fenceline_client>)
+add_library(fenceline_shared SHARED $<TARGET_OBJECTS:fenceline_client>
+            $<TARGET_OBJECTS:fenceline_engine>)
 add_library(Fenceline::fenceline ALIAS fenceline_shared)
 set_target_properties(fenceline_shared PROPERTIES OUTPUT_NAME fenceline EXPORT_NAME fenceline
                       VERSION ${PROJECT_VERSION} SOVERSION ${abi_version})
 target_compile_features(fenceline_shared PUBLIC cxx_std_20)
 target_include_directories(fenceline_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-target_link_libraries(fenceline_shared PUBLIC tl::expected PRIVATE fenceline_client)
+target_link_libraries(fenceline_shared PUBLIC tl::expected PRIVATE fenceline_engine)
 target_link_options(fenceline_shared PRIVATE LINKER:--exclude-libs,ALL)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Fenceline)

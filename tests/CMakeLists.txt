@@ -32,7 +32,7 @@ function(fenceline_add_test name)
 endfunction()
 
 foreach(module base wire crypto config net storage memory broadcast learner consensus session
-               sequencer query ingress replica client gateway monitoring archive bench formats)
+               sequencer query ingress replica client engine gateway monitoring archive bench formats)
   add_subdirectory(unit/${module})
 endforeach()
 add_subdirectory(simulation)

@@ -31,6 +31,9 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
                                         std::optional<Duration> timeout = std::nullopt) {
     return submit_content({payload}, timeout);
   }
+  [[nodiscard]] Result<uint64_t> submit_message(uint32_t recipient_id, std::string_view payload) {
+    return submit_content({payload, ClientId{recipient_id}}, std::nullopt);
+  }
   [[nodiscard]] Result<uint64_t> submit_content(const OrderContent& order,
                                                 std::optional<Duration> timeout);
   void read_slot(uint64_t slot, SlotCallback callback) {

@@ -11,6 +11,7 @@ endfunction()
 
 fenceline_add_migration(session log_checkpoints.cpp log_format_1_batch.cpp
                         log_format_1_checkpoint.cpp log_format_2.cpp)
+fenceline_add_migration(engine_core engine_snapshot.cpp)
 fenceline_add_migration(memory node_records.cpp)
 fenceline_add_migration(history store_backup.cpp)
 fenceline_add_migration(node upgrade_gate.cpp)

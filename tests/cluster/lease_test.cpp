@@ -112,34 +112,36 @@ TEST_F(LeaseClusterTest, EnginesSendEachReportOnceThroughAKillAndAPause) {
       return condition();
     });
   };
-  const auto trade_until_session_publishes = [&](uint64_t session) {
-    const bool is_open = trade_until([&] { return engine_session == session; });
+  // Only one copy runs during each call. A slow publisher can lose its session at any other time.
+  const auto trade_until_published = [&] {
     const size_t report_count = expected_reports.size();
-    return is_open && trade_until([&] { return reports.size() > report_count + 20; });
+    return trade_until([&] { return reports.size() > report_count + 20; });
   };
 
   harness::Process first_engine = start_engine("first");
-  ASSERT_TRUE(trade_until_session_publishes(1));
-  harness::Process second_engine = start_engine("second");
+  ASSERT_TRUE(trade_until_published());
   first_engine.kill();
-  ASSERT_TRUE(trade_until_session_publishes(2));
-  first_engine = start_engine("first");
+  harness::Process second_engine = start_engine("second");
+  ASSERT_TRUE(trade_until_published());
+  EXPECT_EQ(engine_session, 2);
   second_engine.pause();
+  first_engine = start_engine("first");
   get_cluster().kill_nodes({find_leader()});
-  ASSERT_TRUE(trade_until_session_publishes(3));
+  ASSERT_TRUE(trade_until_published());
+  EXPECT_EQ(engine_session, 3);
   second_engine.resume();
   ASSERT_TRUE(trade_until(
       [&] { return testing::Value(read_engine_log("second"), HasSubstr("stopped publishing")); }));
   first_engine.send_signal(SIGTERM);
-  ASSERT_TRUE(trade_until_session_publishes(4));
+  EXPECT_EQ(first_engine.wait_for_exit(kDefaultTimeout), 0);
+  ASSERT_TRUE(trade_until_published());
 
   expected_reports.push_back(
       fmt::format("0: CANCELLED {}", require_value(buyer.submit("BUY 1 1"))));
   buyer.close_session();
   poll_until([&] { return reports.back() == expected_reports.back(); });
   EXPECT_EQ(reports, expected_reports);
-  EXPECT_EQ(engine_session, 4);
-  EXPECT_EQ(first_engine.wait_for_exit(kDefaultTimeout), 0);
+  EXPECT_GE(engine_session, 4);
 }
 
 }  // namespace

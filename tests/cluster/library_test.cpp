@@ -41,7 +41,8 @@ class LibraryTest : public ClusterTest {
     return require_value(harness::Process::start(
         {.arguments = {harness::get_program_path("matching-engine"), "--cluster", directory,
                        "--snapshot", directory / (name + ".snapshot"), "--snapshot-interval", "700",
-                       "--last-slot", std::to_string(last_slot)},
+                       "--snapshot-period-ms", "86400000", "--last-slot",
+                       std::to_string(last_slot)},
          .output_path = directory / (name + ".output")}));
   }
 

@@ -1,10 +1,11 @@
-"""Clients and subscribers of a Fenceline cluster, blocking and asyncio.
+"""Clients and subscribers of a Fenceline cluster, blocking and asyncio, and matching engines.
 
 Timeouts are in seconds. One thread at a time uses each object.
 """
 
 from fenceline.async_client import AsyncClient
 from fenceline.client import Client
+from fenceline.engine import Engine, EngineApplication, EngineOutput, EngineStatus, EngineSummary
 from fenceline.errors import ErrorCode, FencelineError
 from fenceline.records import (
     AddressedMessage,
@@ -16,6 +17,7 @@ from fenceline.records import (
     SessionEvent,
     SlotContent,
     StreamPosition,
+    TimerEvent,
 )
 from fenceline.subscriber import CURRENT_GENERATION, AsyncSubscriber, Subscriber
 
@@ -26,6 +28,11 @@ __all__ = [
     "CURRENT_GENERATION",
     "Client",
     "DeliveredOrder",
+    "Engine",
+    "EngineApplication",
+    "EngineOutput",
+    "EngineStatus",
+    "EngineSummary",
     "ErrorCode",
     "FencelineError",
     "OrderOutcome",
@@ -36,4 +43,5 @@ __all__ = [
     "SlotContent",
     "StreamPosition",
     "Subscriber",
+    "TimerEvent",
 ]

@@ -108,6 +108,13 @@ class SessionEvent(NamedTuple):
     cause: SessionCloseCause | None = None
 
 
+class TimerEvent(NamedTuple):
+    """An engine's timer. `timestamp_ns` is its deadline."""
+
+    timer_id: int
+    timestamp_ns: int
+
+
 class StreamPosition(NamedTuple):
     """Where a subscriber resumes. Store its `str`, and pass either as the keyword `position`."""
 

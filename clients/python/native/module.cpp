@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/error.h"
 #include "conversions.h"
+#include "engine.h"
 #include "fenceline/client.h"
 #include "fenceline/subscriber.h"
 
@@ -519,6 +520,8 @@ void define_module(py::module_& module) {
       .def_readonly("events", &BoundSubscriber::events)
       .def_readonly("error", &BoundSubscriber::error)
       .def_readonly("is_finished", &BoundSubscriber::is_finished);
+
+  define_engine(module);
 }
 
 }  // namespace

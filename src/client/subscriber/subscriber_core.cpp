@@ -157,9 +157,11 @@ TimePoint SubscriberCore::poll() {
   update_learner_pause();
   const TimePoint deadline = stream_->source->poll();
   finish_catch_ups();
-  // No event precedes a change of the history, so a pause does not delay that error.
+  // No event precedes a change of the history or an unconfirmed position, so a pause does not delay
+  // those errors.
   if (unreported_error_ &&
-      (!stream_->decoder.is_blocked() || unreported_error_->code == ErrorCode::kHistoryChanged) &&
+      (!stream_->decoder.is_blocked() || !generation_ ||
+       unreported_error_->code == ErrorCode::kHistoryChanged) &&
       options_.on_error) {
     options_.on_error(*std::exchange(unreported_error_, std::nullopt));
   }

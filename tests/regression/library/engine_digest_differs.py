@@ -1,10 +1,9 @@
-"""LM6: copies of the example engine that report the same last slot must print the same book digest.
+"""LM6: copies of the example engine that report the same point must print the same digest.
 
-One copy stops at --last-slot 2; the other is stopped by SIGTERM, also at slot 2.
-With --control, the member's session stays open, so no session event follows slot 2.
+One copy stops at --last-slot 2. The other logs its digest there, and applies the close after that
+slot until SIGTERM. With --control, the member's session stays open, so no event follows slot 2.
 """
 import json
-import time
 
 from cluster_harness import BIN, PIPE, Cluster
 from fenceline import Client
@@ -18,20 +17,26 @@ with Cluster() as cluster:
             fail_setup("close_session timed out")
     command = [BIN / "matching-engine", "--cluster", cluster.dir]
     bounded_engine = cluster.popen([*command, "--last-slot", 2], stdout=PIPE)
-    following_engine = cluster.popen(command, stdout=PIPE)
-    time.sleep(3)
+    following_engine = cluster.popen(
+        [*command, "--snapshot", cluster.root / "book", "--snapshot-interval", 2,
+         "--snapshot-period-ms", 86_400_000],
+        stdout=PIPE,
+        stderr=PIPE,
+    )
+    assert following_engine.stderr is not None
+    logged_digest = next(
+        line.split()[-1] for line in following_engine.stderr if line.startswith("slot 2 has")
+    )
     following_engine.terminate()
-    summaries = [
+    bounded, following = (
         json.loads(engine.communicate(timeout=20)[0].splitlines()[-1])
         for engine in (bounded_engine, following_engine)
-    ]
-    if any(summary["last_slot"] != 2 for summary in summaries):
-        fail_setup(f"an engine did not reach slot 2: {summaries}")
+    )
+    if (bounded["last_slot"], following["last_slot"]) != (2, 2):
+        fail_setup(f"an engine did not reach slot 2: {bounded} and {following}")
+    is_same_point = bounded["trailing_event_count"] == following["trailing_event_count"]
     finish(
-        summaries[0]["digest"] == summaries[1]["digest"],
-        "expected one digest for last_slot 2; got "
-        + " and ".join(
-            f"{summary['digest'][:12]} with {summary['resting_count']} resting orders"
-            for summary in summaries
-        ),
+        bounded["digest"] == logged_digest
+        and (bounded["digest"] == following["digest"]) == is_same_point,
+        f"expected one digest per point; got {bounded}, {following} and {logged_digest} at slot 2",
     )

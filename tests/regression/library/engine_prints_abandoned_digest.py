@@ -1,4 +1,4 @@
-"""LM6, RD10: copies of the engine print one digest per slot, or fail for an abandoned snapshot.
+"""LM6, RD10: copies of the engine print one digest per slot, also from an abandoned snapshot.
 
 A snapshot is at slot 2. A restore abandons that slot, and another order gets it. The engine
 restarts with --last-slot 2. With --control the backup includes slot 2.
@@ -31,6 +31,6 @@ with Cluster() as cluster:
     run_checked(cluster, "submit", "--client", 3, input="SELL 7 200\n")
     expected, actual = run_engine(cluster), run_engine(cluster, "--snapshot", snapshot_path)
     finish(
-        expected[0] == 0 and (actual == expected if IS_CONTROL else actual[0] == 1),
-        f"expected exit code 1, or with --control the code and digest {expected}; got {actual}",
+        expected[0] == 0 and actual == expected,
+        f"expected the exit code and digest {expected}; got {actual}",
     )

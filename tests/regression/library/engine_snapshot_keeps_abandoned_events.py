@@ -6,10 +6,11 @@ cancellations, and the first copy restarts. With --opening the lost event is ins
 the publisher's session, and the restarted standby is the only copy.
 With --control the backup includes the session event.
 """
+import json
 import sys
 import time
 
-from cluster_harness import Cluster, run_checked, wait_until
+from cluster_harness import BIN, PIPE, Cluster, run_checked, wait_until
 from fenceline import Client
 from gateway_support import read_log_records, start_engine
 from site_restore import restore_cluster
@@ -19,14 +20,17 @@ ENGINE_ID = 9
 LOSES_OPENING = "--opening" in sys.argv
 
 
-def save_snapshot(cluster: Cluster) -> str:
-    """Runs a standby for 1 s, and returns the text of its snapshot."""
-    path = cluster.root / "book"
-    engine = start_engine(cluster, ENGINE_ID, "--snapshot", path)
+def save_snapshot(cluster: Cluster) -> int:
+    """Runs a standby for 1 s, and returns the number of its events after slot 2."""
+    engine = cluster.popen(
+        [BIN / "matching-engine", "--cluster", cluster.dir, "--client", ENGINE_ID,
+         "--snapshot", cluster.root / "book", "--takeover-timeout-ms", 86_400_000],
+        stdout=PIPE,
+    )
     time.sleep(1)
     engine.terminate()
-    engine.wait()
-    return path.read_text() if path.exists() else ""
+    summary = json.loads((engine.communicate()[0].splitlines() or ["{}"])[-1])
+    return int(summary["trailing_event_count"]) if summary.get("last_slot") == 2 else 0
 
 
 with Cluster() as cluster:
@@ -39,14 +43,15 @@ with Cluster() as cluster:
         if not IS_CONTROL and LOSES_OPENING:
             run_checked(cluster, "backup", "--output", backup_path)
         # This session has no lease, so the standby cannot take over before the restore.
-        with Client(cluster.dir, ENGINE_ID):
-            if not wait_until(lambda: '"is_session_open":true' in save_snapshot(cluster), 60):
+        with Client(cluster.dir, ENGINE_ID) as publisher:
+            publisher.wait_until_ready()
+            if not wait_until(lambda: save_snapshot(cluster) == 1, 60):
                 fail_setup("the standby's snapshot lacks the opening")
             if not LOSES_OPENING:
                 if not IS_CONTROL:
                     run_checked(cluster, "backup", "--output", backup_path)
                 second_client.close_session()
-                if not wait_until(lambda: '"cancelled"' in save_snapshot(cluster), 60):
+                if not wait_until(lambda: save_snapshot(cluster) == 2, 60):
                     fail_setup("the standby's snapshot lacks the close")
     if IS_CONTROL:
         run_checked(cluster, "backup", "--output", backup_path)

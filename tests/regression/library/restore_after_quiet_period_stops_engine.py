@@ -1,7 +1,8 @@
 """LM6: an engine whose snapshot is at the last shared slot must continue after a restore.
 
 Retention removes the last order before the backup. The snapshot follows the backup by idle batches
-only, or with --close by the close of client 1. With --control it precedes the backup.
+only, or with --close by the close of client 1; an older one then precedes the backup. With
+--control both precede it.
 """
 import json
 import sys
@@ -21,6 +22,10 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 32 << 10}) as cluster
         client.commit(b"SELL 1 100")
         run_checked(cluster, "submit", "--client", 2, input="SELL 1 101\n")
         wait_for_removal(cluster)
+        if "--close" in sys.argv:
+            engine.terminate()
+            engine.wait()
+            engine = cluster.popen(command, stdout=PIPE)
         if not IS_CONTROL:
             run_checked(cluster, "backup", "--output", backup_path)
         if "--close" in sys.argv:

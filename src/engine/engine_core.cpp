@@ -1,0 +1,291 @@
+#include "engine/engine_core.h"
+
+#include "base/error.h"
+
+namespace fenceline::engine {
+namespace {
+
+constexpr std::chrono::seconds kOutageLogDelay(5);
+
+}  // namespace
+
+Result<> validate_options(const EngineOptions& options) {
+  for (const auto& [name, duration] : {std::pair("snapshot_period", options.snapshot_period),
+                                       std::pair("takeover_timeout", options.takeover_timeout)}) {
+    if (duration < std::chrono::milliseconds(1) || duration > std::chrono::years(1)) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is {} ns; it must be 1 ms to one year",
+                        name, duration.count());
+    }
+  }
+  if (options.snapshot_slot_interval > 0 && options.snapshot_path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "snapshot_slot_interval needs a snapshot_path");
+  }
+  return {};
+}
+
+EngineCore::EngineCore(EngineHost& host, SnapshotStore* store, EngineApplication& application,
+                       EngineOptions options, std::string cluster_id)
+    : host_(host),
+      store_(store),
+      application_(application),
+      options_(std::move(options)),
+      cluster_id_(std::move(cluster_id)),
+      initial_state_(application.save_state()),
+      state_(application, options_) {}
+
+Result<> EngineCore::poll() {
+  if (result_) {
+    result_ = advance_phase();
+  }
+  if (!result_) {
+    // The lease then ends the session, unless a standby takes over first.
+    publisher_.reset();
+    subscriber_.reset();
+  }
+  return result_;
+}
+
+void EngineCore::request_stop() {
+  stop_delivery();
+  if (publisher_) {
+    publisher_->close_session();
+  }
+}
+
+Result<> EngineCore::save_final_snapshot() {
+  FENCELINE_RETURN_IF_ERROR(result_);
+  if (store_ == nullptr || phase_ != Phase::kFollowing) {
+    return {};
+  }
+  finish_snapshot();
+  FENCELINE_RETURN_IF_ERROR(start_snapshot(/*should_log_digest=*/false));
+  snapshot_write_.reset();
+  return store_->finish_write().map([](const std::string& /*digest*/) {});
+}
+
+EngineStatus EngineCore::get_status() const {
+  const Outbox& outbox = state_.get_outbox();
+  return {.first_slot = first_slot_,
+          .last_slot = state_.get_last_slot(),
+          .trailing_event_count = state_.get_trailing_event_count(),
+          .published_count = outbox.get_published_count(),
+          .unpublished_count = outbox.get_end_index() - outbox.get_published_count(),
+          .is_publisher = publisher_ && publisher_->is_publishing(),
+          .rollback_count = rollback_count_};
+}
+
+Result<> EngineCore::advance_phase() {
+  if (phase_ == Phase::kStarting) {
+    return start_recovery();
+  }
+  if (stream_error_ && !is_finished_) {
+    return handle_stream_error(*std::exchange(stream_error_, std::nullopt));
+  }
+  log_outage();
+  if (phase_ == Phase::kFollowing) {
+    return finish_round();
+  }
+  return subscriber_->get_generation() && !is_finished_ ? start_following() : Result<>();
+}
+
+Result<> EngineCore::start_recovery() {
+  publisher_.reset();
+  older_names_.clear();
+  if (store_ != nullptr) {
+    finish_snapshot();
+    const Result<std::vector<std::string>> names = store_->list_snapshots();
+    FENCELINE_RETURN_IF_ERROR(names);
+    older_names_.assign(names->begin(), names->end());
+  }
+  return validate_next_snapshot();
+}
+
+Result<> EngineCore::validate_next_snapshot() {
+  phase_ = Phase::kValidating;
+  progress_time_ = host_.get_time();
+  candidate_ = {.position = {.generation = kCurrentGeneration}, .state = initial_state_};
+  candidate_name_.clear();
+  for (; candidate_name_.empty() && !older_names_.empty(); older_names_.pop_front()) {
+    const std::string& name = older_names_.front();
+    if (Result<Snapshot> snapshot = read_snapshot(name)) {
+      candidate_ = *std::move(snapshot);
+      candidate_name_ = name;
+    } else if (snapshot.error().code == ErrorCode::kInvalidArgument) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot use the snapshot {}: {}", name,
+                        snapshot.error().message);
+    } else {
+      options_.on_log(fmt::format("skipping the snapshot {}: {}", name, snapshot.error().message));
+    }
+  }
+  subscriber_.reset();
+  auto subscriber = host_.connect_subscriber(
+      {.on_order = [this](const DeliveredOrder& order) { handle_order(order); },
+       .on_session_event = [this](const SessionEvent& event) { handle_session_event(event); },
+       .on_error = [this](const Error& error) { stream_error_ = error; },
+       .is_matching_engine = true,
+       .position = candidate_.position});
+  FENCELINE_RETURN_IF_ERROR(subscriber);
+  subscriber_ = *std::move(subscriber);
+  subscriber_->pause_delivery();
+  return {};
+}
+
+Result<Snapshot> EngineCore::read_snapshot(const std::string& name) {
+  const Result<std::string> bytes = store_->read_snapshot(name);
+  FENCELINE_RETURN_IF_ERROR(bytes);
+  Result<Snapshot> snapshot = decode_snapshot(*bytes, options_.client_id);
+  FENCELINE_RETURN_IF_ERROR(snapshot);
+  const SnapshotHeader& header = snapshot->header;
+  if (!header.cluster_id.empty() && header.cluster_id != cluster_id_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it belongs to cluster {}, not to {}; use another snapshot_path",
+                      header.cluster_id, cluster_id_);
+  }
+  if (options_.client_id && header.client_id != options_.client_id) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it lacks the unpublished messages of client {}; use the snapshot of a copy "
+                      "with that client, or another snapshot_path to replay from slot 1",
+                      *options_.client_id);
+  }
+  return snapshot;
+}
+
+Result<> EngineCore::handle_stream_error(const Error& error) {
+  if (error.code == ErrorCode::kOutOfRetention) {
+    return make_error(error.code,
+                      "{}. An engine cannot skip history that retention has removed; start it from "
+                      "a recent snapshot of another copy",
+                      error.message);
+  }
+  if (error.code != ErrorCode::kHistoryChanged) {
+    return tl::make_unexpected(error);
+  }
+  if (phase_ == Phase::kFollowing) {
+    ++rollback_count_;
+    options_.on_log("a restore has abandoned applied events; returning to an older snapshot");
+    return start_recovery();
+  }
+  if (!candidate_name_.empty()) {
+    options_.on_log(fmt::format("a restore has abandoned the snapshot {} of slot {}",
+                                candidate_name_, candidate_.position.next_slot - 1));
+    FENCELINE_RETURN_IF_ERROR(store_->abandon_snapshot(candidate_name_));
+  }
+  return validate_next_snapshot();
+}
+
+Result<> EngineCore::start_following() {
+  if (const Result<> result = state_.load_snapshot(std::exchange(candidate_, {})); !result) {
+    return make_error(result.error().code, "load_state failed for {}: {}",
+                      candidate_name_.empty() ? "the initial state" : candidate_name_,
+                      result.error().message);
+  }
+  phase_ = Phase::kFollowing;
+  first_slot_ = state_.get_last_slot() + 1;
+  last_snapshot_time_ = host_.get_time();
+  if (options_.client_id) {
+    publisher_.emplace(host_, options_, state_, *subscriber_);
+  }
+  is_finished_ = state_.get_last_slot() >= options_.last_slot;
+  if (!is_finished_) {
+    subscriber_->resume_delivery();
+  }
+  return {};
+}
+
+Result<> EngineCore::finish_round() {
+  // Another history can have events before this time, so it becomes part of the position.
+  if (!is_finished_ && state_.fire_timers(subscriber_->get_log_time())) {
+    subscriber_->pin_log_time();
+  }
+  FENCELINE_RETURN_IF_ERROR(application_.flush_effects());
+  if (const size_t byte_count = state_.get_outbox().get_byte_count();
+      byte_count > options_.max_unpublished_bytes) {
+    return make_error(ErrorCode::kBackPressure,
+                      "{} bytes of messages are unpublished at slot {}; check that the engine's "
+                      "client can submit, and raise max_unpublished_bytes above {}",
+                      byte_count, state_.get_last_slot(), options_.max_unpublished_bytes);
+  }
+  if (publisher_) {
+    FENCELINE_RETURN_IF_ERROR(publisher_->poll());
+  }
+  if (snapshot_write_ && store_->is_write_complete()) {
+    finish_snapshot();
+  }
+  if (store_ != nullptr && !snapshot_write_ && !is_finished_ &&
+      host_.get_time() - last_snapshot_time_ >= options_.snapshot_period) {
+    return start_snapshot(/*should_log_digest=*/false);
+  }
+  return {};
+}
+
+void EngineCore::handle_order(const DeliveredOrder& order) {
+  Result<> result = state_.apply_order(order);
+  const uint64_t interval = options_.snapshot_slot_interval;
+  if (result && interval > 0 && order.slot % interval == 0 &&
+      (!snapshot_write_ || store_->is_write_complete())) {
+    finish_snapshot();
+    result = start_snapshot(/*should_log_digest=*/true);
+  }
+  if (!result) {
+    result_ = std::move(result);
+    subscriber_->pause_delivery();
+  } else if (order.slot == options_.last_slot) {
+    stop_delivery();
+  }
+}
+
+void EngineCore::handle_session_event(const SessionEvent& event) {
+  state_.apply_session_event(event);
+  if (publisher_) {
+    publisher_->record_session_event(event);
+  }
+}
+
+void EngineCore::stop_delivery() {
+  is_finished_ = true;
+  if (subscriber_) {
+    subscriber_->pause_delivery();
+  }
+}
+
+void EngineCore::log_outage() {
+  const TimePoint now = host_.get_time();
+  const uint64_t batch_count = subscriber_->get_applied_batch_count();
+  if (std::exchange(batch_count_, batch_count) != batch_count || is_finished_) {
+    progress_time_ = now;
+  } else if (now - kOutageLogDelay > progress_time_) {
+    progress_time_ = kNoDeadline;
+    const std::optional<Error> error = subscriber_->get_connection_error();
+    options_.on_log(fmt::format("the log has not advanced for {} s: {}", kOutageLogDelay.count(),
+                                error ? error->message : "check `fenceline status`"));
+  }
+}
+
+Result<> EngineCore::start_snapshot(bool should_log_digest) {
+  CapturedSnapshot snapshot{subscriber_->get_position(), state_.make_header(),
+                            application_.capture_state()};
+  // A snapshot must not pass an effect that has failed.
+  FENCELINE_RETURN_IF_ERROR(application_.flush_effects());
+  snapshot.header.cluster_id = cluster_id_;
+  store_->start_write(std::move(snapshot));
+  snapshot_write_ = {state_.get_last_slot(), should_log_digest};
+  last_snapshot_time_ = host_.get_time();
+  return {};
+}
+
+void EngineCore::finish_snapshot() {
+  const std::optional<SnapshotWrite> write = std::exchange(snapshot_write_, std::nullopt);
+  if (!write) {
+    return;
+  }
+  const Result<std::string> digest = store_->finish_write();
+  if (!digest) {
+    // The log can rebuild the state, so trading continues.
+    options_.on_log(fmt::format("cannot save the snapshot of slot {}: {}", write->last_slot,
+                                digest.error().message));
+  } else if (write->should_log_digest) {
+    options_.on_log(fmt::format("slot {} has the digest {}", write->last_slot, *digest));
+  }
+}
+
+}  // namespace fenceline::engine

@@ -1,0 +1,56 @@
+// The part of an engine that is a function of the stream alone: the application, its timers and its
+// unpublished messages. Every copy has the same one at the same position.
+//
+// Invariant: the log holds a prefix of the application's messages, and the outbox the rest.
+// Thread: that of its owner.
+#pragma once
+
+#include "engine/outbox.h"
+#include "engine/snapshot.h"
+#include "fenceline/engine_types.h"
+
+namespace fenceline::engine {
+
+class EngineState final : private EngineOutput {
+ public:
+  // `application` and `options` must outlive the state.
+  EngineState(EngineApplication& application, const EngineOptions& options)
+      : application_(application), options_(options) {}
+
+  [[nodiscard]] Result<> load_snapshot(const Snapshot& snapshot);
+  // Without the cluster's identifier.
+  [[nodiscard]] SnapshotHeader make_header() const;
+
+  // Fails if the publisher's client has submitted anything but the next message.
+  [[nodiscard]] Result<> apply_order(const DeliveredOrder& order);
+  void apply_session_event(const SessionEvent& event);
+  // No later event may precede `time_ns`. Returns whether a timer was due.
+  bool fire_timers(int64_t time_ns);
+
+  [[nodiscard]] std::string compute_digest() const;
+  [[nodiscard]] uint64_t get_last_slot() const { return last_slot_; }
+  [[nodiscard]] uint64_t get_trailing_event_count() const { return trailing_event_count_; }
+  [[nodiscard]] const Outbox& get_outbox() const { return outbox_; }
+  [[nodiscard]] const PublisherRecord& get_publisher() const { return publisher_; }
+
+ private:
+  Result<> send_message(uint32_t recipient_id, std::string_view payload) override;
+  void set_timer(uint64_t timer_id, int64_t deadline_ns) override;
+  void cancel_timer(uint64_t timer_id) override { timers_.cancel_timer(timer_id); }
+
+  [[nodiscard]] Result<> record_publication(const DeliveredOrder& order);
+
+  EngineApplication& application_;
+  const EngineOptions& options_;
+  uint64_t last_slot_ = 0;
+  uint64_t trailing_event_count_ = 0;
+  // Of the event that is being applied.
+  int64_t event_time_ns_ = 0;
+  TimerQueue timers_;
+  Outbox outbox_;
+  PublisherRecord publisher_;
+  // Since the process started.
+  uint64_t invalid_message_count_ = 0;
+};
+
+}  // namespace fenceline::engine

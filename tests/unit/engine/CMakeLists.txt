@@ -1,0 +1,2 @@
+fenceline_add_test(engine_test LABEL unit
+  DEPENDS example_order_book fenceline_engine_core fenceline_harness)
