@@ -101,6 +101,8 @@ void print_lost_ranges(const history::LossReport& report, const config::Generati
                   report.incomplete_history_slot, describe_lost_ranges(ranges)));
 }
 
+}  // namespace
+
 void print_loss_report(const history::LossReport& report, const config::Generation& generation) {
   // A restored backup can continue a history that a later generation has abandoned.
   config::SharedPrefix latest{.last_slot = report.last_decided_slot};
@@ -108,12 +110,16 @@ void print_loss_report(const history::LossReport& report, const config::Generati
     latest = prefix.generation > latest.generation ? prefix : latest;
   }
   write_output(fmt::format(
-      "History generation {} keeps the first {} slots, up to {:%F %T} UTC. Any later order is "
-      "lost, and its slot will be assigned again.\nAll sessions are closed. Consumers that have "
-      "passed slot {} get an error.\nRegistry changes repeated from the operator's log: {}.\n",
+      "History generation {} keeps the first {} slots, up to {:%F %T} UTC. {}\nRegistry changes "
+      "repeated from the operator's log: {}.\n",
       report.generation, report.last_kept_slot,
       fmt::gmtime(std::chrono::system_clock::to_time_t(report.last_kept_time)),
-      std::min(latest.last_slot, report.last_decided_slot), report.repeated_change_count));
+      report.is_lossless
+          ? "No acknowledged order is lost, and consumers keep their positions."
+          : fmt::format("Any later order is lost, and its slot will be assigned again.\nAll "
+                        "sessions are closed. Consumers that have passed slot {} get an error.",
+                        std::min(latest.last_slot, report.last_decided_slot)),
+      report.repeated_change_count));
   if (latest.last_slot < report.last_decided_slot) {
     write_output(fmt::format(
         "The kept history does not continue generation {}, the latest before it. The orders of "
@@ -147,15 +153,17 @@ void print_loss_report(const history::LossReport& report, const config::Generati
   }
 }
 
-}  // namespace
+void add_incomplete_log_option(CLI::App& parser, bool& can_use_incomplete_log) {
+  parser.add_flag("--allow-incomplete-operator-log", can_use_incomplete_log,
+                  "Continue although operator-log may lack revocations and key replacements");
+}
 
 void add_loss_options(CLI::App& parser, LossOptions& options) {
   parser.add_flag("--absent-disks-are-erased", options.are_absent_disks_erased,
                   "Give up the history of the memory nodes that do not answer");
   parser.add_flag("--skip-unreadable-data", options.should_skip_unreadable_data,
                   "Give up the history that the memory nodes fail to read");
-  parser.add_flag("--allow-incomplete-operator-log", options.can_use_incomplete_log,
-                  "Continue although operator-log may lack revocations and key replacements");
+  add_incomplete_log_option(parser, options.can_use_incomplete_log);
   parser.add_flag("--ignore-mirrors", options.should_ignore_mirrors,
                   "Give up the history that only the mirrors and their archives hold");
   CLI::Option* keep_option =

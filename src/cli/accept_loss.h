@@ -5,6 +5,8 @@
 
 #include "cli/command.h"
 #include "cli/operator_client.h"
+#include "config/generation.h"
+#include "history/loss_report.h"
 
 namespace fenceline::cli {
 
@@ -17,6 +19,9 @@ struct LossOptions {
   bool should_drop_unproven_slots = false;
 };
 
+void print_loss_report(const history::LossReport& report, const config::Generation& generation);
+
+void add_incomplete_log_option(CLI::App& parser, bool& can_use_incomplete_log);
 void add_loss_options(CLI::App& parser, LossOptions& options);
 [[nodiscard]] Result<> accept_loss(const OperatorClient& client,
                                    const std::filesystem::path& directory,

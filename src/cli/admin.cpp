@@ -8,6 +8,7 @@
 #include "cli/operator_client.h"
 #include "cli/output.h"
 #include "cli/pending_key.h"
+#include "cli/promote.h"
 #include "cli/record_registry.h"
 #include "cli/retention.h"
 #include "cli/vote_from_disk.h"
@@ -31,6 +32,7 @@ struct AdminOptions {
   RetentionOptions retention;
   MirrorOptions mirror;
   StandbyOptions standby;
+  PromoteOptions promotion;
   memory::VoteFromDisk disk_vote;
   std::vector<std::string> ignored_names;
 };
@@ -309,6 +311,11 @@ void add_admin_command(CLI::App& app) {
                                return remove_standby(client, parsed.standby.site);
                              }),
                   options->standby.site);
+  add_promote_options(add_action("promote", "Make the standby the active site",
+                                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                                   return promote_site(client, parsed.promotion);
+                                 }),
+                      options->promotion);
 
   add_action("set-durability", "Sign another durability into cluster.toml", set_durability)
       .add_option("durability", options->durability,

@@ -1,10 +1,12 @@
 #include "cli/cluster_status.h"
 
 #include <algorithm>
+#include <future>
 
 #include "base/error.h"
 #include "cli/duration_text.h"
 #include "config/cluster_directory.h"
+#include "config/standby.h"
 #include "monitoring/failure_tolerance.h"
 #include "monitoring/node_health.h"
 #include "net/status_query.h"
@@ -139,6 +141,18 @@ bool needs_disk_vote(const ClusterStatus& status, const config::ClusterConfig& c
          !(is_site_restart && usable_count > majority);
 }
 
+std::vector<NodeStatus> query_servers(const config::ClusterConfig& config,
+                                      const crypto::PrivateKey& key,
+                                      const std::vector<Principal>& servers) {
+  std::vector<Result<Metrics>> replies = net::query_status(config, key, servers, kStatusTimeout);
+  std::vector<NodeStatus> statuses;
+  statuses.reserve(servers.size());
+  for (size_t index = 0; index < servers.size(); ++index) {
+    statuses.push_back({servers[index], std::move(replies[index])});
+  }
+  return statuses;
+}
+
 }  // namespace
 
 std::string describe_retention(const memory::RetentionRule& rule) {
@@ -180,12 +194,20 @@ Result<StatusReader> StatusReader::open(const std::filesystem::path& directory) 
 }
 
 ClusterStatus StatusReader::read_status() const {
-  const std::vector<Principal> nodes = config_.list_servers();
-  std::vector<Result<Metrics>> replies = net::query_status(config_, key_, nodes, kStatusTimeout);
+  std::future<std::vector<NodeStatus>> standby_nodes;
+  if (config_.standby) {
+    standby_nodes = std::async(std::launch::async, [this] {
+      const config::ClusterConfig standby = config::get_standby_config(config_);
+      return query_servers(standby, key_, standby.list_nodes());
+    });
+  }
   ClusterStatus status;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    (nodes[index].role == Role::kMirror ? status.mirrors : status.nodes)
-        .push_back({nodes[index], std::move(replies[index])});
+  for (NodeStatus& server : query_servers(config_, key_, config_.list_servers())) {
+    (server.node.role == Role::kMirror ? status.mirrors : status.nodes)
+        .push_back(std::move(server));
+  }
+  if (standby_nodes.valid()) {
+    status.standby_nodes = standby_nodes.get();
   }
   const config::Quorums quorums = config_.get_quorums();
   mark_replaced_memory_nodes(status, config_);

@@ -26,6 +26,8 @@ struct NodeStatus {
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   std::vector<NodeStatus> mirrors;
+  // The replicas and memory nodes of the standby site. Its mirrors are among `mirrors`.
+  std::vector<NodeStatus> standby_nodes;
   // Empty if no memory node answered.
   std::optional<Epoch> epoch;
   // The highest history generation of a memory node; empty if none answered.

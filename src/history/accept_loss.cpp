@@ -110,22 +110,23 @@ class GenerationChange {
 
   Result<LossReport> start_generation() {
     FENCELINE_RETURN_IF_ERROR(check_logged_addresses(options_.config, log_));
-    const Result<uint64_t> chosen_number =
-        config::choose_generation_number(options_.config, find_highest_number(), options_.now);
+    const Result<uint64_t> chosen_number = config::choose_generation_number(
+        options_.config, find_highest_number(log_, nodes_), options_.now);
     FENCELINE_RETURN_IF_ERROR(chosen_number);
     const uint64_t number = *chosen_number;
-    FENCELINE_RETURN_IF_ERROR(check_node_count(get_majority()));
+    FENCELINE_RETURN_IF_ERROR(check_node_count(nodes_, get_majority()));
     if (answering_count_ < nodes_.size() && !options_.can_omit_nodes) {
       return make_error(
           ErrorCode::kUnavailable,
           "{} of the memory nodes did not answer, and their disks may hold a longer history; start "
           "them and repeat the command, or give that history up with --absent-disks-are-erased:{}",
-          nodes_.size() - answering_count_, describe_failures());
+          nodes_.size() - answering_count_, describe_failures(nodes_));
     }
     // Any node that has answered can hold the only copy of a batch, so each must be sealed and
     // read.
-    FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
-    FENCELINE_RETURN_IF_ERROR(check_log_baseline());
+    FENCELINE_RETURN_IF_ERROR(check_node_count(nodes_, answering_count_));
+    FENCELINE_RETURN_IF_ERROR(options_.can_use_incomplete_log ? Result<>()
+                                                              : check_log_baseline(log_));
     FENCELINE_RETURN_IF_ERROR(preview_unproven_tail(number));
     FENCELINE_RETURN_IF_ERROR(command_nodes({memory::SealGeneration{number}}, answering_count_));
     FENCELINE_RETURN_IF_ERROR(repeat_node_replacements());
@@ -139,10 +140,8 @@ class GenerationChange {
     FENCELINE_RETURN_IF_ERROR(run_step(
         [&](NodeSource& node) { return copy_history(node, history, *plan); }, get_majority()));
     FENCELINE_RETURN_IF_ERROR(check_copies_stored(*plan));
-    FENCELINE_RETURN_IF_ERROR(options_.save_record(plan->start_change));
-    FENCELINE_RETURN_IF_ERROR(options_.save_record(plan->generation));
-    FENCELINE_RETURN_IF_ERROR(options_.save_record(
-        config::sign_statement(plan->report, options_.config.id, options_.operator_key)));
+    FENCELINE_RETURN_IF_ERROR(
+        save_plan(*plan, options_.config, options_.operator_key, options_.save_record));
     FENCELINE_RETURN_IF_ERROR(
         command_nodes({memory::EnterGeneration{plan->generation, plan->start.certified.checkpoint,
                                                plan->start.state}},
@@ -153,10 +152,6 @@ class GenerationChange {
  private:
   [[nodiscard]] size_t get_majority() const {
     return options_.config.get_quorums().memory_majority;
-  }
-
-  [[nodiscard]] size_t count_nodes() const {
-    return std::ranges::count_if(nodes_, [](const auto& node) { return node.has_value(); });
   }
 
   // A node refuses an empty read at once, whereas its view waits for its disk.
@@ -213,19 +208,6 @@ class GenerationChange {
     return *is_lost;
   }
 
-  [[nodiscard]] Result<> check_log_baseline() const {
-    if (log_.has_baseline || options_.can_use_incomplete_log) {
-      return {};
-    }
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "nothing was changed, because operator-log may be incomplete: `init` did not create it, "
-        "and `admin record-registry` has not completed it. A revocation or key replacement that "
-        "both it and the surviving history lack would be undone. Run the command in a directory "
-        "with the complete log, or pass --allow-incomplete-operator-log and make those changes "
-        "again");
-  }
-
   // Sealing cannot be undone, so the operator sees the tail, or has its file, before that.
   Result<> preview_unproven_tail(uint64_t number) {
     if (unproven_action_ == UnprovenAction::kKeep) {
@@ -263,38 +245,6 @@ class GenerationChange {
     return {};
   }
 
-  [[nodiscard]] uint64_t find_highest_number() const {
-    uint64_t highest = log_.generations.empty() ? 0 : log_.generations.rbegin()->first;
-    if (!log_.changes.empty()) {
-      highest = std::max(highest, log_.changes.rbegin()->first / config::kMaxTermsPerSecond);
-    }
-    for (const Result<NodeSource>& node : nodes_) {
-      if (node) {
-        highest = std::max({highest, get_generation(*node).min_next_number,
-                            node->view.get_table().epoch.term / config::kMaxTermsPerSecond});
-      }
-    }
-    return highest;
-  }
-
-  [[nodiscard]] std::string describe_failures() const {
-    std::string failures;
-    for (size_t id = 0; id < nodes_.size(); ++id) {
-      failures +=
-          nodes_[id] ? "" : fmt::format("\n  memory-{}: {}", id, nodes_[id].error().message);
-    }
-    return failures;
-  }
-
-  [[nodiscard]] Result<> check_node_count(size_t required_count) const {
-    if (count_nodes() >= required_count) {
-      return {};
-    }
-    return make_error(ErrorCode::kUnavailable,
-                      "the command needs {} memory nodes; resolve these and repeat it:{}",
-                      required_count, describe_failures());
-  }
-
   // A node for which `step` fails takes no further part.
   Result<> run_step(const std::function<Result<>(NodeSource&)>& step, size_t required_count) {
     for (Result<NodeSource>& node : nodes_) {
@@ -302,7 +252,7 @@ class GenerationChange {
         node = tl::make_unexpected(result.error());
       }
     }
-    return check_node_count(required_count);
+    return check_node_count(nodes_, required_count);
   }
 
   Result<> command_nodes(const memory::OperatorRequest& request, size_t required_count) {
@@ -320,7 +270,7 @@ class GenerationChange {
     }
     for (const auto& [number, change] : log_.changes) {
       if (std::holds_alternative<config::ReplaceNode>(change.statement.action)) {
-        FENCELINE_RETURN_IF_ERROR(command_nodes({change}, count_nodes()));
+        FENCELINE_RETURN_IF_ERROR(command_nodes({change}, count_nodes(nodes_)));
       }
     }
     return {};
@@ -363,7 +313,7 @@ class GenerationChange {
         exclude_failed_nodes(snapshot->get_sources());
       }
     }
-    FENCELINE_RETURN_IF_ERROR(check_node_count(answering_count_));
+    FENCELINE_RETURN_IF_ERROR(check_node_count(nodes_, answering_count_));
     return result;
   }
 
@@ -376,7 +326,7 @@ class GenerationChange {
     if (plan.copies.size() > 1 && std::ranges::none_of(nodes_, has_all_copies)) {
       return make_error(ErrorCode::kUnavailable,
                         "no memory node stored the batches from {} on; repeat the command:{}",
-                        first_batch, describe_failures());
+                        first_batch, describe_failures(nodes_));
     }
     return {};
   }

@@ -42,6 +42,62 @@ Result<> copy_range(NodeSource& node, SurvivingHistory& history, const Generatio
 
 }  // namespace
 
+std::string describe_failures(const NodeSources& nodes) {
+  std::string failures;
+  for (size_t id = 0; id < nodes.size(); ++id) {
+    failures += nodes[id] ? "" : fmt::format("\n  memory-{}: {}", id, nodes[id].error().message);
+  }
+  return failures;
+}
+
+size_t count_nodes(const NodeSources& nodes) {
+  return std::ranges::count_if(nodes, [](const auto& node) { return node.has_value(); });
+}
+
+Result<> check_node_count(const NodeSources& nodes, size_t required_count) {
+  if (count_nodes(nodes) >= required_count) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the command needs {} memory nodes; resolve these and repeat it:{}",
+                    required_count, describe_failures(nodes));
+}
+
+uint64_t find_highest_number(const OperatorLog& log, const NodeSources& nodes) {
+  uint64_t highest = log.generations.empty() ? 0 : log.generations.rbegin()->first;
+  if (!log.changes.empty()) {
+    highest = std::max(highest, log.changes.rbegin()->first / config::kMaxTermsPerSecond);
+  }
+  for (const Result<NodeSource>& node : nodes) {
+    if (node) {
+      highest = std::max({highest, node->reader.get_generation_report().generation.min_next_number,
+                          node->view.get_table().epoch.term / config::kMaxTermsPerSecond});
+    }
+  }
+  return highest;
+}
+
+Result<> check_log_baseline(const OperatorLog& log) {
+  if (log.has_baseline) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "nothing was changed, because operator-log may be incomplete: `init` did not create it, "
+      "and `admin record-registry` has not completed it. A revocation or key replacement that "
+      "both it and the surviving history lack would be undone. Run the command in a directory "
+      "with the complete log, or pass --allow-incomplete-operator-log and make those changes "
+      "again");
+}
+
+Result<> save_plan(const GenerationPlan& plan, const config::ClusterConfig& config,
+                   const crypto::PrivateKey& operator_key,
+                   const std::function<Result<>(const OperatorRecord&)>& save_record) {
+  FENCELINE_RETURN_IF_ERROR(save_record(plan.start_change));
+  FENCELINE_RETURN_IF_ERROR(save_record(plan.generation));
+  return save_record(config::sign_statement(plan.report, config.id, operator_key));
+}
+
 Result<> send_command(NodeSource& node, const memory::OperatorRequest& request) {
   for (int attempt_count = 1;; ++attempt_count) {
     Result<> result = node.reader.send_operator_request(request);

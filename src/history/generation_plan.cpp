@@ -9,68 +9,6 @@
 namespace fenceline::history {
 namespace {
 
-// Applies batches to a checkpoint, to compute a later one as a replica would.
-class CheckpointBuilder {
- public:
-  explicit CheckpointBuilder(const config::ClusterConfig& config)
-      : config_(config), machine_(config) {}
-
-  Result<> restore_checkpoint(const LoadedCheckpoint& base) {
-    const auto state = base.state.empty() ? learner::CheckpointState{}
-                                          : learner::decode_checkpoint_state(base.state);
-    if (!state || !machine_.restore_checkpoint(state->listener_state)) {
-      return make_error(ErrorCode::kCorrupt,
-                        "the checkpoint has an unknown format; use the cluster's release");
-    }
-    checkpoint_ = base.certified.checkpoint;
-    term_ = state->term;
-    history_bytes_ = state->history_bytes;
-    return {};
-  }
-
-  void apply_batch(ByteView value) {
-    const learner::BatchRegister batch = learner::decode_batch_register(value);
-    term_ = std::max(term_, batch.term);
-    history_bytes_ += value.size() + memory::kRegisterOverheadBytes;
-    ++checkpoint_.batch_count;
-    checkpoint_.history_digest = crypto::extend_digest(checkpoint_.history_digest, value);
-    session::StateObserver observer;
-    machine_.apply_batch(term_, batch.payload, observer);
-  }
-
-  // The checkpoint at an opening of `epoch` that no replica has signed.
-  [[nodiscard]] LoadedCheckpoint make_checkpoint(Epoch epoch) const {
-    const Bytes machine_state = machine_.encode_checkpoint();
-    LoadedCheckpoint result{
-        {checkpoint_},
-        wire::encode(learner::CheckpointState{
-            .term = term_, .history_bytes = history_bytes_, .listener_state = machine_state})};
-    memory::Checkpoint& checkpoint = result.certified.checkpoint;
-    checkpoint.certificate = wire::encode(learner::Certificate{
-        .opening = {.epoch = epoch, .anchor_batch_count = checkpoint.batch_count}});
-    checkpoint.prefix = {
-        epoch, 1,
-        crypto::extend_digest(memory::compute_log_seed(config_.id, epoch), checkpoint.certificate)};
-    checkpoint.state_digest = crypto::compute_digest(result.state);
-    checkpoint.seek_key = machine_.get_last_slot();
-    checkpoint.timestamp = machine_.get_timestamp();
-    return result;
-  }
-
-  [[nodiscard]] const session::StateMachine& get_machine() const { return machine_; }
-  [[nodiscard]] uint64_t get_batch_count() const { return checkpoint_.batch_count; }
-  [[nodiscard]] const crypto::Digest& get_history_digest() const {
-    return checkpoint_.history_digest;
-  }
-
- private:
-  const config::ClusterConfig& config_;
-  session::StateMachine machine_;
-  memory::Checkpoint checkpoint_;
-  uint64_t term_ = 0;
-  uint64_t history_bytes_ = 0;
-};
-
 // A later attempt may read what this one cannot, so only the operator gives that data up.
 Result<> check_read(const Result<>& read_status, const PlanOptions& options) {
   if (read_status || options.can_skip_unreadable_data) {
@@ -287,8 +225,7 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   }
 
   config::Generation generation =
-      config::make_generation(config, number, plan.parent.statement.number);
-  generation.shared_prefixes = list_shared_prefixes(plan.parent.statement, decided, log);
+      continue_generation(config, number, plan.parent.statement, decided, log);
   Result<SurvivingHistory::Ranges> ranges =
       history.find_ranges(newest.certified.checkpoint, generation,
                           std::bind_front(read_decided_tail, std::cref(options)));
@@ -313,6 +250,30 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
     include_parent_report(parent->second, builder.get_batch_count(), plan.report);
   }
 
+  FENCELINE_RETURN_IF_ERROR(
+      append_operator_batches(config, operator_key, log, history, builder, plan));
+  plan.copies = std::move(ranges->copies);
+  plan.copies.push_back({std::move(newest), builder.get_batch_count()});
+  return plan;
+}
+
+}  // namespace
+
+config::Generation continue_generation(const config::ClusterConfig& config, uint64_t number,
+                                       const config::Generation& parent,
+                                       const config::SharedPrefix& kept, const OperatorLog& log) {
+  config::Generation generation = config::make_generation(config, number, parent.number);
+  generation.shared_prefixes = list_shared_prefixes(parent, kept, log);
+  return generation;
+}
+
+Result<> append_operator_batches(const config::ClusterConfig& config,
+                                 const crypto::PrivateKey& operator_key, const OperatorLog& log,
+                                 BatchSource& history, CheckpointBuilder& builder,
+                                 GenerationPlan& plan) {
+  const config::Generation& generation = plan.generation.statement;
+  const uint64_t number = generation.number;
+  const session::StateMachine& machine = builder.get_machine();
   const std::vector<ClientId> registered_clients = list_registered_clients(machine);
   const auto append_change = [&](const config::RegistryChange& change) {
     const Bytes batch =
@@ -336,10 +297,10 @@ Result<GenerationPlan> plan_from_checkpoint(SurvivingHistory& history, LoadedChe
   FENCELINE_CHECK(machine.is_last_change(plan.start_change));
   plan.start = builder.make_checkpoint({generation.first_term, 1});
   plan.report.batch_count = builder.get_batch_count();
-  plan.copies = std::move(ranges->copies);
-  plan.copies.push_back({std::move(newest), builder.get_batch_count()});
-  return plan;
+  return {};
 }
+
+namespace {
 
 bool has_member_majority(const SurvivingHistory& history, const GenerationPlan& plan,
                          const config::ClusterConfig& config) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "archive/objects.h"
+#include "history/checkpoint_builder.h"
 #include "history/cluster_snapshot.h"
 #include "history/operator_log.h"
 #include "history/surviving_history.h"
@@ -47,6 +48,22 @@ struct PlanOptions {
   // Optional.
   TailSource read_mirrored_tail;
 };
+
+// Generation `number` of the membership of `config`, which keeps the prefix `kept` of `parent`. It
+// has no lost ranges.
+[[nodiscard]] config::Generation continue_generation(const config::ClusterConfig& config,
+                                                     uint64_t number,
+                                                     const config::Generation& parent,
+                                                     const config::SharedPrefix& kept,
+                                                     const OperatorLog& log);
+
+// Appends to `builder` and to plan.tail the changes of `log` that the kept history lacks, and the
+// start of plan.generation. `history` holds the batches before plan.tail. Sets plan.start and
+// plan.start_change, and completes plan.report.
+[[nodiscard]] Result<> append_operator_batches(const config::ClusterConfig& config,
+                                               const crypto::PrivateKey& operator_key,
+                                               const OperatorLog& log, BatchSource& history,
+                                               CheckpointBuilder& builder, GenerationPlan& plan);
 
 // The first step of plan_generation alone. It reads no batch below the newest checkpoint.
 [[nodiscard]] Result<std::optional<UnprovenTail>> find_unproven_tail(SurvivingHistory& history,

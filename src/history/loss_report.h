@@ -41,10 +41,12 @@ struct LossReport {
   std::vector<DroppedSlots> dropped_slots;
   // The clients that the kept history has registered, and that a repeated change locks out.
   std::vector<ClientId> revoked_clients;
+  // A promotion that kept every acknowledged order.
+  bool is_lossless = false;
   FENCELINE_FIELDS(generation, last_kept_slot, last_decided_slot, last_checkpoint_slot,
                    incomplete_history_slot, last_kept_time, repeated_change_count,
                    lost_change_numbers, batch_count, last_expired_slot, dropped_slots,
-                   revoked_clients)
+                   revoked_clients, is_lossless)
 };
 
 using SignedLossReport = config::OperatorSigned<LossReport>;

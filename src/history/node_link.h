@@ -28,6 +28,10 @@ class NodeLink {
 [[nodiscard]] Result<std::unique_ptr<NodeLink>> open_remote_link(
     const config::ClusterConfig& config, MemoryNodeId id, const crypto::PrivateKey& key);
 
+// The same for a memory node or a mirror.
+[[nodiscard]] Result<std::unique_ptr<NodeLink>> open_remote_link(
+    const config::ClusterConfig& config, Principal server, const crypto::PrivateKey& key);
+
 // Serves the data directory of node `id` in the cluster directory `directory`, without changing it.
 // The link has the operator's permissions.
 [[nodiscard]] Result<std::unique_ptr<NodeLink>> open_offline_link(

@@ -140,6 +140,12 @@ Result<LoadedCheckpoint> NodeReader::read_checkpoint(memory::CheckpointSelector 
   return load_checkpoint(*reply);
 }
 
+Result<LoadedCheckpoint> NodeReader::read_retained_checkpoint(memory::CheckpointSelector selector,
+                                                              uint64_t value) {
+  return request_reply<memory::CheckpointReply>(memory::CheckpointRequest{0, selector, value})
+      .and_then(load_checkpoint);
+}
+
 Result<IndexedCheckpoint> NodeReader::read_next_checkpoint(uint64_t min_batch_count) {
   const auto reply = request_reply<memory::CheckpointReply>(memory::CheckpointRequest{
       0, memory::CheckpointSelector::kBatchCountAtLeast, min_batch_count});

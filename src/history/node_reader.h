@@ -38,6 +38,9 @@ class NodeReader {
   // The checkpoint that `selector` and `value` select, or else the oldest retained one.
   [[nodiscard]] Result<LoadedCheckpoint> read_checkpoint(memory::CheckpointSelector selector,
                                                          uint64_t value);
+  // The same, but it fails if that checkpoint is not retained.
+  [[nodiscard]] Result<LoadedCheckpoint> read_retained_checkpoint(
+      memory::CheckpointSelector selector, uint64_t value);
   // The node's first checkpoint with at least `min_batch_count` batches.
   [[nodiscard]] Result<IndexedCheckpoint> read_next_checkpoint(uint64_t min_batch_count);
   // These return at least one value. The result is valid until the next call.

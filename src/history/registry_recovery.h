@@ -24,7 +24,7 @@ namespace fenceline::history {
 // `tail`.
 struct KeptHistory {
   const config::ClusterConfig& config;
-  SurvivingHistory& trimmed;
+  BatchSource& trimmed;
   uint64_t first_tail_batch = 0;
   const std::vector<Bytes>& tail;
 };

@@ -12,13 +12,13 @@ constexpr std::chrono::seconds kTimeout(10);
 class RemoteLink final : public NodeLink, wire::Endpoint {
  public:
   RemoteLink(std::unique_ptr<net::EventLoop> loop, std::unique_ptr<net::Dialer> dialer,
-             const config::ClusterConfig& config, MemoryNodeId id, const crypto::PrivateKey& key)
+             const config::ClusterConfig& config, Principal server, const crypto::PrivateKey& key)
       : loop_(std::move(loop)),
         dialer_(std::move(dialer)),
         host_(*loop_, *dialer_, key,
               {.cluster_id = config.id, .link_formats = {.newest = wire::get_oldest_format()}}) {
-    const config::NodeConfig& node = config.get_node(to_principal(id));
-    host_.connect(to_principal(id), node.get_address(), node.key);
+    const config::NodeConfig& node = config.get_node(server);
+    host_.connect(server, node.get_address(), node.key);
     host_.start(*this);
   }
 
@@ -77,11 +77,17 @@ class RemoteLink final : public NodeLink, wire::Endpoint {
 
 Result<std::unique_ptr<NodeLink>> open_remote_link(const config::ClusterConfig& config,
                                                    MemoryNodeId id, const crypto::PrivateKey& key) {
+  return open_remote_link(config, to_principal(id), key);
+}
+
+Result<std::unique_ptr<NodeLink>> open_remote_link(const config::ClusterConfig& config,
+                                                   Principal server,
+                                                   const crypto::PrivateKey& key) {
   Result<std::unique_ptr<net::EventLoop>> loop = net::EventLoop::create();
   FENCELINE_RETURN_IF_ERROR(loop);
   Result<std::unique_ptr<net::Dialer>> dialer = net::Dialer::create(**loop);
   FENCELINE_RETURN_IF_ERROR(dialer);
-  return std::make_unique<RemoteLink>(std::move(*loop), std::move(*dialer), config, id, key);
+  return std::make_unique<RemoteLink>(std::move(*loop), std::move(*dialer), config, server, key);
 }
 
 }  // namespace fenceline::history

@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "config/lost_history.h"
+#include "history/batch_source.h"
 #include "history/node_source.h"
 
 namespace fenceline::history {
@@ -17,10 +18,8 @@ namespace fenceline::history {
 [[nodiscard]] bool can_enter_generation(const NodeSource& node,
                                         const config::Generation& generation);
 
-class SurvivingHistory {
+class SurvivingHistory final : public BatchSource {
  public:
-  using BatchVisitor = std::function<Result<>(ByteView)>;
-
   // Returns the untrimmed batches from `first_batch` on that `nodes`, which are in one generation,
   // prove decided.
   using TailReader =
@@ -50,11 +49,10 @@ class SurvivingHistory {
     return newest_checkpoint_;
   }
 
-  // The newest readable checkpoint up to `max_batch_count`, or else the empty history.
-  [[nodiscard]] LoadedCheckpoint read_checkpoint(uint64_t max_batch_count);
+  [[nodiscard]] LoadedCheckpoint read_checkpoint(uint64_t max_batch_count) override;
   // Visits the batches below the nodes' checkpoints, and those that find_ranges has kept.
   [[nodiscard]] Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
-                                       const BatchVisitor& visit);
+                                       const BatchVisitor& visit) override;
   // The nodes of `generation` whose untrimmed logs can continue the first `batch_count` batches.
   [[nodiscard]] learner::NodeSet select_tail_nodes(uint64_t generation, uint64_t batch_count) const;
   // Reads every batch before `end`. `next` decides which nodes can serve their batches afterwards.

@@ -5,7 +5,7 @@
 // Thread: any; these are values. Decoded views point into their frame.
 #pragma once
 
-#include "memory/protocol/protocol.h"
+#include "memory/protocol/history_summary.h"
 
 namespace fenceline::learner {
 
@@ -71,8 +71,9 @@ struct TailRequest {
   FENCELINE_FIELDS(generation, first_batch)
 };
 
-using MirrorRequest = std::variant<memory::CheckpointRequest, MirrorStatusRequest, FollowRequest,
-                                   BarrierRequest, TailRequest>;
+using MirrorRequest =
+    std::variant<memory::CheckpointRequest, MirrorStatusRequest, FollowRequest, BarrierRequest,
+                 TailRequest, memory::HistorySummaryRequest, memory::HistoryRequest>;
 using MirrorMessage =
     std::variant<memory::HistoryReply, memory::CheckpointReply, MirrorStatus, BarrierReply>;
 

@@ -113,6 +113,9 @@ void MemoryCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing)
   if (peer.role == Role::kMemoryNode && !is_outgoing) {
     exchange_.add_recipient(link, {peer.index});
   }
+  if (peer.role == Role::kMirror && is_outgoing) {
+    backfill_.get_mirrors().add_link(link, {peer.index});
+  }
   if (peer.role != Role::kReplica) {
     return;
   }
@@ -130,6 +133,7 @@ void MemoryCore::on_link_down(wire::LinkId link) {
   reads_.remove_link(link);
   holds_.remove_link(link);
   exchange_.remove_link(link);
+  backfill_.get_mirrors().remove_link(link);
   if (attestations_) {
     attestations_->remove_link(link);
   }
@@ -137,6 +141,9 @@ void MemoryCore::on_link_down(wire::LinkId link) {
 
 void MemoryCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
   const config::ClusterConfig& config = context_.config;
+  if (!config.has_node(peer)) {
+    return;
+  }
   if (const auto replacement = config::apply_newer_key(config, peer, config.get_node(peer), key)) {
     replace_node(peer, *replacement);
   }
@@ -147,8 +154,13 @@ void MemoryCore::on_frame(wire::LinkId link, ByteView frame) {
   bool is_accepted = false;
   if (found != links_.end()) {
     const auto [peer, is_outgoing] = found->second;
-    is_accepted = is_outgoing ? handle_peer_message(link, {peer.index}, frame)
-                              : handle_request(link, peer, frame);
+    if (!is_outgoing) {
+      is_accepted = handle_request(link, peer, frame);
+    } else if (peer.role == Role::kMirror) {
+      is_accepted = handle_mirror_message(link, {peer.index}, frame);
+    } else {
+      is_accepted = handle_peer_message(link, {peer.index}, frame);
+    }
   }
   rejected_frame_count_ += is_accepted ? 0 : 1;
 }
@@ -293,6 +305,20 @@ bool MemoryCore::handle_peer_message(wire::LinkId link, MemoryNodeId peer, ByteV
                  [&](const auto& reply) { backfill_.handle_reply(reply); }},
       *message);
   return true;
+}
+
+bool MemoryCore::handle_mirror_message(wire::LinkId link, MirrorId mirror, ByteView frame) {
+  const auto message =
+      wire::decode_message<std::variant<HistorySummary, CheckpointReply, HistoryReply>>(
+          frame, context_.host.get_link_format(link));
+  if (message) {
+    std::visit(Overloaded{[&](const HistorySummary& summary) {
+                            backfill_.get_mirrors().handle_summary(mirror, summary);
+                          },
+                          [&](const auto& reply) { backfill_.handle_reply(reply); }},
+               *message);
+  }
+  return message.has_value();
 }
 
 void MemoryCore::run_maintenance() {

@@ -59,6 +59,7 @@ class MemoryCore final : public wire::Endpoint {
   // These return false for a frame that is malformed or not permitted to its sender.
   [[nodiscard]] bool handle_request(wire::LinkId link, Principal sender, ByteView frame);
   [[nodiscard]] bool handle_peer_message(wire::LinkId link, MemoryNodeId peer, ByteView frame);
+  [[nodiscard]] bool handle_mirror_message(wire::LinkId link, MirrorId mirror, ByteView frame);
 
   // The work that is not tied to one request. It also retries whatever a full disk refused.
   void run_maintenance();

@@ -53,6 +53,11 @@ bool ConsumerService::handle_frame(wire::LinkId link, ByteView frame, learner::L
           [&](const learner::MirrorStatusRequest& /*request*/) { consumer.needs_status = true; },
           [&](const memory::CheckpointRequest& read) { consumer.checkpoint_request = read; },
           [&](const learner::TailRequest& tail) { send_tail(link, consumer, tail); },
+          [&](const memory::HistorySummaryRequest& /*request*/) {
+            consumer.needs_summary =
+                consumer.role == Role::kOperator || consumer.role == Role::kMemoryNode;
+          },
+          [&](const memory::HistoryRequest& read) { start_history_read(link, consumer, read); },
           [&](const learner::BarrierRequest& barrier) {
             consumer.barrier = {barrier.request_id, source.start_barrier()};
           },
@@ -78,7 +83,14 @@ TimePoint ConsumerService::poll(const learner::LogSource& source, const Freshnes
       consumer.needs_status = false;
       send_status(link, freshness);
     }
-    if (!freshness.confirmation_age) {
+    if (consumer.needs_summary && has_room(link)) {
+      consumer.needs_summary = false;
+      consumer.summary_generation = store_.get_generation().statement.number;
+      host_.send(link, store_.summarize_history());
+    }
+    if (consumer.summary_generation
+            ? consumer.summary_generation != store_.get_generation().statement.number
+            : !freshness.confirmation_age) {
       continue;
     }
     if (consumer.barrier && source.has_passed_barrier(consumer.barrier->source_barrier) &&
@@ -88,7 +100,7 @@ TimePoint ConsumerService::poll(const learner::LogSource& source, const Freshnes
                                        store_.get_batch_count()});
     }
     if (consumer.checkpoint_request && !consumer.is_reading) {
-      send_checkpoint(link, consumer, freshness.is_current);
+      send_checkpoint(link, consumer, freshness.is_current || consumer.summary_generation);
     }
     deadline = std::min(deadline, send_batches(link, consumer));
   }
@@ -115,6 +127,19 @@ void ConsumerService::send_status(wire::LinkId link, const Freshness& freshness)
                  .batch_count = store_.get_batch_count(),
                  .checkpoint_batch_count = store_.get_history().get_intervals().back().batch_count,
                  .retained_seek_key = store_.get_retained_seek_key()});
+}
+
+void ConsumerService::start_history_read(wire::LinkId link, Consumer& consumer,
+                                         const memory::HistoryRequest& request) {
+  const uint64_t end_batch = std::min(request.end_batch, store_.get_batch_count());
+  if (consumer.summary_generation == store_.get_generation().statement.number &&
+      request.first_batch < end_batch) {
+    consumer.stream = {.request = {request.request_id, request.first_batch, request.max_bytes},
+                       .end_batch = end_batch};
+  } else {
+    host_.send(link, memory::HistoryReply{request.request_id, ReadStatus::kUnavailable,
+                                          request.first_batch});
+  }
 }
 
 TimePoint ConsumerService::send_batches(wire::LinkId link, Consumer& consumer) {
@@ -168,11 +193,21 @@ void ConsumerService::finish_batch_read(wire::LinkId link, learner::FollowReques
                                           request.first_batch});
     return;
   }
+  Stream& stream = *consumer->stream;
+  const uint64_t count =
+      std::min(run->count, stream.end_batch.value_or(UINT64_MAX) - request.first_batch);
+  const memory::PackedRegisters batches =
+      count == run->count ? run->values : run->values.get_slice(0, count);
+  stream.request.first_batch += count;
+  stream.sent_bytes += batches.bytes.size();
+  served_bytes_ += batches.bytes.size();
+  const bool is_last = stream.end_batch && (stream.request.first_batch == stream.end_batch ||
+                                            stream.sent_bytes >= stream.request.max_bytes);
   host_.send(link, memory::HistoryReply{request.request_id, ReadStatus::kOk, request.first_batch,
-                                        run->values, /*is_last=*/false});
-  consumer->stream->request.first_batch += run->count;
-  consumer->stream->sent_bytes += run->values.bytes.size();
-  served_bytes_ += run->values.bytes.size();
+                                        batches, is_last});
+  if (is_last) {
+    consumer->stream.reset();
+  }
 }
 
 void ConsumerService::send_checkpoint(wire::LinkId link, Consumer& consumer, bool is_current) {

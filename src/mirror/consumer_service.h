@@ -51,6 +51,8 @@ class ConsumerService {
     learner::FollowRequest request;
     uint64_t sent_bytes = 0;
     TimePoint next_send_time;
+    // Set for a memory::HistoryRequest, whose last reply says that it is the last.
+    std::optional<uint64_t> end_batch;
   };
 
   struct Barrier {
@@ -61,6 +63,9 @@ class ConsumerService {
   struct Consumer {
     Role role = Role::kSubscriber;
     bool needs_status = false;
+    bool needs_summary = false;
+    // That of the last memory::HistorySummary on the link.
+    std::optional<uint64_t> summary_generation;
     std::optional<memory::CheckpointRequest> checkpoint_request;
     std::optional<Barrier> barrier;
     std::optional<Stream> stream;
@@ -74,10 +79,12 @@ class ConsumerService {
     return host_.get_backlog_bytes(link) < kIdleBacklogBytes;
   }
   void send_status(wire::LinkId link, const Freshness& freshness);
+  void start_history_read(wire::LinkId link, Consumer& consumer,
+                          const memory::HistoryRequest& request);
   // Returns when the consumer can next be sent batches.
   TimePoint send_batches(wire::LinkId link, Consumer& consumer);
   [[nodiscard]] bool can_read_archive(const Consumer& consumer) const {
-    return archive_ && consumer.role != Role::kMirror;
+    return archive_ && consumer.role != Role::kMirror && !consumer.summary_generation;
   }
   void finish_batch_read(wire::LinkId link, learner::FollowRequest request, bool is_from_archive,
                          const Result<memory::ValueRun>& run);

@@ -67,6 +67,31 @@ uint64_t MirrorStore::get_retained_seek_key() const {
       .seek_key;
 }
 
+memory::HistorySummary MirrorStore::summarize_history() const {
+  const config::LostHistory lost_history(generation_.statement);
+  memory::HistorySummary summary{generation_, {}, get_batch_count()};
+  for (const Interval& interval : history_.get_intervals()) {
+    const config::SurvivingOrigin end{interval.batch_count, interval.seek_key};
+    if (summary.ranges.empty()) {
+      summary.ranges.push_back({end, end});
+      continue;
+    }
+    config::SurvivingOrigin& previous_end = summary.ranges.back().end;
+    const auto gap = history_.find_gap({previous_end.batch_count, end.batch_count});
+    if (!gap) {
+      previous_end = end;
+      continue;
+    }
+    // Between two checkpoints, only a generation states a slot.
+    if (const config::LostRange* lost = lost_history.find_range(gap->first);
+        lost != nullptr && lost->begin.batch_count > previous_end.batch_count) {
+      previous_end = lost->begin;
+    }
+    summary.ranges.push_back({end, end});
+  }
+  return summary;
+}
+
 void MirrorStore::read_batches(uint64_t first_batch, size_t max_bytes,
                                memory::RecordReader::ValueCallback callback) {
   FENCELINE_CHECK(first_batch < get_batch_count());

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "learner/register_queue.h"
+#include "memory/protocol/history_summary.h"
 #include "memory/record_reader.h"
 #include "mirror/mirror_snapshot.h"
 
@@ -36,6 +37,7 @@ class MirrorStore {
   [[nodiscard]] const memory::HistoryIndex& get_history() const { return history_; }
   // The seek key after which no batch is missing.
   [[nodiscard]] uint64_t get_retained_seek_key() const;
+  [[nodiscard]] memory::HistorySummary summarize_history() const;
   [[nodiscard]] bool has_disk_fault() const {
     return store_.get_fault() != storage::DiskFault::kNone;
   }

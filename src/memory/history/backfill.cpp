@@ -67,6 +67,8 @@ void Backfill::poll() {
     } else if (task_) {
       continue_task(task_->goal);
     } else if (std::optional<Goal> goal = select_goal()) {
+      is_interval_unsplit_ = false;
+      mirrors_.connect_mirrors();
       start_task(std::move(*goal));
     } else {
       end_task(kRetryDelay);
@@ -171,16 +173,16 @@ void Backfill::end_task(Duration delay) {
 }
 
 template <typename Message>
-void Backfill::send_request(Message request) {
+void Backfill::send_request(Message request, uint64_t last_batch) {
   const TimePoint now = context_.host.get_time();
-  const auto peer = peers_.find(source_);
-  if (peer == peers_.end() || !is_reachable(peer->second)) {
+  const std::optional<wire::LinkId> link = find_source_link(last_batch);
+  if (!link) {
     fail_request(std::nullopt);
     return;
   }
   request.request_id = request_id_ = ++request_count_;
   deadline_ = now + reply_timeout_;
-  context_.host.send(peer->second.link, request);
+  context_.host.send(*link, request);
 }
 
 void Backfill::end_request() {
@@ -198,8 +200,23 @@ bool Backfill::is_reachable(const Peer& peer) const {
          peer.status.generation.get_number() == context_.state.get_generation().get_number();
 }
 
+std::optional<size_t> Backfill::find_source_mirror() const {
+  const uint32_t node_count = context_.config.get_memory_node_count();
+  return source_.value < node_count ? std::nullopt : std::optional(source_.value - node_count);
+}
+
+std::optional<wire::LinkId> Backfill::find_source_link(uint64_t batch) const {
+  if (const std::optional<size_t> mirror = find_source_mirror()) {
+    return is_interval_unsplit_ ? std::nullopt : mirrors_.find_link(*mirror, batch);
+  }
+  const auto peer = peers_.find(source_);
+  return peer != peers_.end() && is_reachable(peer->second) ? std::optional(peer->second.link)
+                                                            : std::nullopt;
+}
+
 void Backfill::request_checkpoint(uint64_t max_batch_count) {
-  send_request(CheckpointRequest{0, CheckpointSelector::kBatchCountAtMost, max_batch_count});
+  send_request(CheckpointRequest{0, CheckpointSelector::kBatchCountAtMost, max_batch_count},
+               max_batch_count);
 }
 
 void Backfill::continue_task(Goal& goal) {
@@ -270,7 +287,7 @@ void Backfill::continue_copy(IntervalCopy& copy) {
     verify_local_batches(copy, *extent);
   } else if (const auto gap = extent ? copy.get_replaced() : history.find_gap(remaining);
              gap && gap->first == remaining.first) {
-    send_request(HistoryRequest{0, gap->first, gap->end, kRequestBytes});
+    send_request(HistoryRequest{0, gap->first, gap->end, kRequestBytes}, gap->end - 1);
   } else {
     // Retention removed the interval.
     end_task({});
@@ -345,11 +362,17 @@ void Backfill::apply_checkpoint(const Goal& goal, const std::optional<StoredChec
 void Backfill::fail_request(std::optional<ReadStatus> status) {
   FENCELINE_CHECK(task_.has_value());
   ++failed_request_count_;
+  if (const std::optional<size_t> mirror = find_source_mirror()) {
+    // Only peers count towards a majority.
+    status.reset();
+    mirrors_.renew_summary(*mirror);
+  }
   end_request();
   select_next_source();
   task_->refusal_count += status ? 1 : 0;
   task_->absence_count += status == ReadStatus::kOutOfRetention ? 1 : 0;
-  if (++task_->failure_count + 1 >= context_.config.get_memory_node_count()) {
+  if (++task_->failure_count + 1 >=
+      context_.config.get_memory_node_count() + mirrors_.get_count()) {
     abandon_task(*task_);
   }
 }
@@ -377,6 +400,7 @@ void Backfill::abandon_task(Task& task) {
                                              : split->end_batch);
     } else if (is_stored || is_refused_by_majority(task)) {
       // No peer has the whole interval, but together the nodes may hold every batch.
+      is_interval_unsplit_ = true;
       start_copy(split->end_batch);
       return;
     }
@@ -408,7 +432,8 @@ bool Backfill::is_refused_by_majority(const Task& task) const {
 
 void Backfill::select_next_source() {
   do {
-    source_.value = (source_.value + 1) % context_.config.get_memory_node_count();
+    source_.value =
+        (source_.value + 1) % (context_.config.get_memory_node_count() + mirrors_.get_count());
   } while (source_ == context_.id);
 }
 

@@ -1,6 +1,8 @@
 // Copies from peers what this node lacks: a checkpoint whose trim it missed, and history that it
 // never had or cannot read. It reads suspect data again first, and copies only what fails again.
 //
+// After a promotion, the mirrors of the site follow the peers as sources.
+//
 // It works from the newest gap backwards: it fetches the peer's last checkpoint before the end of
 // the gap, which splits off one interval, and then that interval's batches.
 // Invariant: one request is in flight. A task that fails on every peer is retried later.
@@ -11,6 +13,7 @@
 #include <variant>
 
 #include "memory/history/interval_copy.h"
+#include "memory/history/mirror_links.h"
 #include "memory/history/retention_service.h"
 
 namespace fenceline::memory {
@@ -23,10 +26,15 @@ class Backfill {
   static constexpr Duration kReplyTimeout = std::chrono::milliseconds(500);
 
   Backfill(NodeContext& context, const PeerTable& peers, const RetentionService& retention)
-      : context_(context), peers_(peers), retention_(retention), source_(context.id) {
+      : context_(context),
+        peers_(peers),
+        retention_(retention),
+        mirrors_(context),
+        source_(context.id) {
     select_next_source();
   }
 
+  [[nodiscard]] MirrorLinks& get_mirrors() { return mirrors_; }
   void handle_reply(const CheckpointReply& reply);
   void handle_reply(const HistoryReply& reply);
 
@@ -77,8 +85,13 @@ class Backfill {
   void start_disk_request();
   [[nodiscard]] bool is_reachable(const Peer& peer) const;
   void request_checkpoint(uint64_t max_batch_count);
+  // The index of `source_` among the mirrors, if it is one.
+  [[nodiscard]] std::optional<size_t> find_source_mirror() const;
+  // The link to `source_`, unless it is known that it cannot supply `batch`.
+  [[nodiscard]] std::optional<wire::LinkId> find_source_link(uint64_t batch) const;
+  // `request` reads up to `last_batch`.
   template <typename Message>
-  void send_request(Message request);
+  void send_request(Message request, uint64_t last_batch);
   // Ends the request in flight, so that the next poll continues the task.
   void end_request();
 
@@ -93,7 +106,12 @@ class Backfill {
   NodeContext& context_;
   const PeerTable& peers_;
   const RetentionService& retention_;
+  MirrorLinks mirrors_;
+  // A peer. The values from the node count on stand for the mirrors.
   MemoryNodeId source_;
+  // No source had a checkpoint within the interval that is being copied. A mirror has them, so a
+  // copy from it would only make the interval permanent.
+  bool is_interval_unsplit_ = false;
   std::optional<Task> task_;
   // Copies that no peer could continue, by end batch. They resume instead of storing their batches
   // again.

@@ -178,13 +178,21 @@ struct PingReply {
   FENCELINE_FIELDS(request_id, wall_time, padding)
 };
 
+// A node that was voting when it was sealed still counts in a read set of its generation.
+struct SealedVote {
+  // As in the PermissionTable of that moment.
+  std::optional<Epoch> unverified_epoch;
+  FENCELINE_FIELDS(unverified_epoch)
+};
+
 struct GenerationState {
   config::SignedGeneration current;
   // The highest generation for which the node was sealed. It enters no lower one.
   uint64_t min_next_number = 0;
   // The batch count at which the operator told `restore` to end the history.
   std::optional<uint64_t> requested_end;
-  FENCELINE_FIELDS(current, min_next_number, since<7>(requested_end))
+  std::optional<SealedVote> sealed_vote;
+  FENCELINE_FIELDS(current, min_next_number, since<7>(requested_end), since<7>(sealed_vote))
 
   [[nodiscard]] uint64_t get_number() const { return current.statement.number; }
 };

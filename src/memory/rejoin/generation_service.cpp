@@ -41,6 +41,10 @@ Result<> GenerationService::seal_generation(const SealGeneration& command) {
                       generation.min_next_number);
   }
   generation.min_next_number = command.next_number;
+  if (const ControlState& control = context_.state.get_control();
+      !control.is_waiting && !context_.is_store_unconfirmed) {
+    generation.sealed_vote = SealedVote{control.get_unverified_epoch()};
+  }
   if (!context_.state.write_generation(generation,
                                        make_sealed_control(context_.state.get_control()))) {
     return make_disk_full_error();
@@ -55,8 +59,12 @@ Result<> GenerationService::seal_generation(const SealGeneration& command) {
 }
 
 Result<> GenerationService::copy_checkpoint(const CopyCheckpoint& command) {
-  FENCELINE_RETURN_IF_ERROR(validate_copy(command.generation));
   NodeState& state = context_.state;
+  // A copy starts with this command, so it can follow a restart.
+  if (!copy_ && state.get_control().is_sealed()) {
+    restart_copy();
+  }
+  FENCELINE_RETURN_IF_ERROR(validate_copy(command.generation));
   const Checkpoint& checkpoint = command.certified.checkpoint;
   if (state.get_trim_point().is_before(checkpoint.prefix)) {
     // After an interrupted command, the copy must not pass for history of the node's older
@@ -139,11 +147,16 @@ GenerationReport GenerationService::make_report() const {
   const auto is_after_restart = [&](const auto& entry) {
     return state.get_control().abstention_epoch < entry.first;
   };
-  return {
+  const bool is_damaged = state.get_store().get_condition() == storage::DiskCondition::kDamaged;
+  GenerationReport report{
       .generation = state.get_generation(),
       .has_complete_history = state.get_history().is_complete(),
-      .has_original_logs = state.get_store().get_condition() != storage::DiskCondition::kDamaged &&
-                           std::ranges::all_of(state.get_regions().get_epochs(), is_after_restart)};
+      .has_original_logs =
+          !is_damaged && std::ranges::all_of(state.get_regions().get_epochs(), is_after_restart)};
+  if (is_damaged) {
+    report.generation.sealed_vote.reset();
+  }
+  return report;
 }
 
 void GenerationService::collect_metrics(Metrics& metrics) const {

@@ -1,0 +1,143 @@
+#include "cli/promote.h"
+
+#include <thread>
+
+#include "cli/accept_loss.h"
+#include "cli/add_standby.h"
+#include "cli/output.h"
+#include "config/cluster_directory.h"
+#include "config/standby.h"
+#include "history/promotion.h"
+
+namespace fenceline::cli {
+namespace {
+
+void run_in_threads(size_t count, const std::function<void(size_t)>& task) {
+  std::vector<std::jthread> threads;
+  threads.reserve(count);
+  for (size_t index = 0; index < count; ++index) {
+    threads.emplace_back(task, index);
+  }
+}
+
+// A link to a silent server takes 10 s to fail. So the servers that have not answered a status
+// request are skipped, if the command can do without them.
+history::LinkOpener make_link_opener(const OperatorClient& client, bool is_old_site_stopped) {
+  std::map<crypto::PublicKey, Error> errors;
+  const auto add_errors = [&](const config::ClusterConfig& config,
+                              const std::vector<NodeStatus>& servers, Role role,
+                              size_t required_count) {
+    const auto has_answered = [&](const NodeStatus& server) {
+      return server.node.role == role && server.metrics;
+    };
+    for (const NodeStatus& server : servers) {
+      if (server.node.role == role && !server.metrics &&
+          std::cmp_greater_equal(std::ranges::count_if(servers, has_answered), required_count)) {
+        errors.emplace(config.get_node(server.node).key, server.metrics.error());
+      }
+    }
+  };
+  const config::ClusterConfig& config = client.get_config();
+  const config::ClusterConfig site = config::get_standby_config(config);
+  add_errors(config, client.get_status().nodes, Role::kMemoryNode,
+             is_old_site_stopped ? 0 : config.get_quorums().memory_majority);
+  add_errors(site, client.get_status().standby_nodes, Role::kMemoryNode,
+             site.get_quorums().memory_majority);
+  return [&client, errors](const config::ClusterConfig& site_config,
+                           Principal server) -> Result<std::unique_ptr<history::NodeLink>> {
+    if (const auto error = errors.find(site_config.get_node(server).key); error != errors.end()) {
+      return tl::make_unexpected(error->second);
+    }
+    return history::open_remote_link(site_config, server, client.get_key());
+  };
+}
+
+void print_promotion(const config::ClusterConfig& config, const history::OperatorLog& log,
+                     uint64_t generation) {
+  const auto report = log.reports.find(generation);
+  write_output(fmt::format("Site {} is the active site.\n", config.site));
+  if (report != log.reports.end() && log.generations.contains(generation)) {
+    print_loss_report(report->second, log.generations.at(generation));
+  }
+  write_output(
+      "Copy the new cluster.toml to the hosts of both sites and to the clients. Keep the site's "
+      "mirrors running until `fenceline status` shows its memory nodes as healthy: until then, "
+      "only "
+      "the mirrors hold the older history.\n");
+  for (const auto& [id, mirror] : config.mirrors) {
+    if (mirror.site != config.site && !mirror.archive_location.empty()) {
+      write_output(fmt::format(
+          "Retention waits for the archive of mirror-{0}, which is at another site. If that mirror "
+          "is lost, move it with `fenceline admin add-mirror --id {0}`.\n",
+          id.value));
+    }
+  }
+}
+
+// The generation with which the membership of `config` started, or 0 if `log` lacks it. Of those
+// that interrupted commands have signed, it is the last.
+uint64_t find_promotion(const config::ClusterConfig& config, const history::OperatorLog& log) {
+  uint64_t promotion = 0;
+  for (const auto& [number, generation] : log.generations) {
+    if (config::get_generation_membership(number) == config.get_membership_number() &&
+        generation.succession &&
+        config::get_generation_membership(generation.succession->predecessor) <
+            config.get_membership_number()) {
+      promotion = number;
+    }
+  }
+  return promotion;
+}
+
+}  // namespace
+
+void add_promote_options(CLI::App& parser, PromoteOptions& options) {
+  add_site_option(parser, options.site);
+  parser.add_flag(
+      "--old-site-is-stopped", options.is_old_site_stopped,
+      "State that the old site runs no more, and give up the orders that only it holds");
+  add_incomplete_log_option(parser, options.can_use_incomplete_log);
+}
+
+Result<> promote_site(const OperatorClient& client, const PromoteOptions& options) {
+  FENCELINE_RETURN_IF_ERROR(config::validate_site_name(options.site));
+  const config::ClusterConfig& config = client.get_config();
+  Result<history::OperatorLog> log = history::load_operator_log(client.get_directory(), config);
+  FENCELINE_RETURN_IF_ERROR(log);
+  if (options.site == config.site) {
+    print_promotion(config, *log, find_promotion(config, *log));
+    return {};
+  }
+  if (!config.standby || config.standby->site != options.site) {
+    return make_error(ErrorCode::kInvalidArgument, "site {} is not the standby in cluster.toml; {}",
+                      options.site,
+                      config.standby ? "that is site " + config.standby->site
+                                     : "create it with `fenceline admin add-standby`");
+  }
+  const config::ClusterConfig site = config::get_standby_config(config);
+  const Result<config::Generation> generation = history::promote_standby(
+      {.config = config,
+       .operator_key = client.get_key(),
+       .log = *log,
+       .now = std::chrono::system_clock::now(),
+       .is_old_site_stopped = options.is_old_site_stopped,
+       .can_use_incomplete_log = options.can_use_incomplete_log,
+       .open_link = make_link_opener(client, options.is_old_site_stopped),
+       .run_tasks = run_in_threads,
+       .save_record =
+           [&](const history::OperatorRecord& record) {
+             log->add_record(record);
+             return history::save_operator_record(client.get_directory(), record);
+           },
+       .fence_standby = [&](bool /*is_planned*/) { return Result<>(); },
+       .report_warning =
+           [](const std::string& warning) {
+             write_diagnostic("warning: the history is kept without {}\n", warning);
+           }});
+  FENCELINE_RETURN_IF_ERROR(generation);
+  FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), site));
+  print_promotion(site, *log, generation->number);
+  return {};
+}
+
+}  // namespace fenceline::cli

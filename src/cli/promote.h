@@ -1,0 +1,21 @@
+// `fenceline admin promote`: makes the standby the active site, and prints what it keeps.
+//
+// Thread: any. The functions block.
+#pragma once
+
+#include "cli/command.h"
+#include "cli/operator_client.h"
+
+namespace fenceline::cli {
+
+struct PromoteOptions {
+  std::string site;
+  bool is_old_site_stopped = false;
+  bool can_use_incomplete_log = false;
+};
+
+void add_promote_options(CLI::App& parser, PromoteOptions& options);
+// After a success, a repetition changes nothing and prints the report again.
+[[nodiscard]] Result<> promote_site(const OperatorClient& client, const PromoteOptions& options);
+
+}  // namespace fenceline::cli
