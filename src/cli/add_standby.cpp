@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fmt/format.h>
+
 #include "cli/init.h"
 #include "cli/output.h"
 #include "config/cluster_directory.h"

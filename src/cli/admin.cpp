@@ -222,6 +222,45 @@ Error add_disk_faults(const OperatorClient& client, Error error) {
   return error;
 }
 
+void add_mirror_and_site_actions(
+    const std::function<CLI::App&(const char*, const char*, const AdminAction&)>& add_action,
+    AdminOptions& options) {
+  add_mirror_options(
+      add_action("add-mirror", "Add a mirror, or change its settings; needs no running node",
+                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                   return add_mirror(client, parsed.mirror);
+                 }),
+      options.mirror);
+  add_mirror_id_option(add_action("remove-mirror", "Remove a mirror from cluster.toml",
+                                  [](const OperatorClient& client, const AdminOptions& parsed) {
+                                    return remove_mirror(client, {parsed.mirror.id});
+                                  }),
+                       options.mirror.id);
+
+  add_mirror_id_option(add_action("release-archive-hold",
+                                  "Let retention remove history that a mirror's archive lacks",
+                                  [](const OperatorClient& client, const AdminOptions& parsed) {
+                                    return release_archive_hold(client, {parsed.mirror.id});
+                                  }),
+                       options.mirror.id);
+
+  add_standby_options(add_action("add-standby", "Create a standby site; needs no running node",
+                                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                                   return add_standby(client, parsed.standby);
+                                 }),
+                      options.standby);
+  add_site_option(add_action("remove-standby", "Remove the standby site from cluster.toml",
+                             [](const OperatorClient& client, const AdminOptions& parsed) {
+                               return remove_standby(client, parsed.standby.site);
+                             }),
+                  options.standby.site);
+  add_promote_options(add_action("promote", "Make the standby the active site",
+                                 [](OperatorClient& client, const AdminOptions& parsed) {
+                                   return promote_site(client, parsed.promotion);
+                                 }),
+                      options.promotion);
+}
+
 }  // namespace
 
 void add_admin_command(CLI::App& app) {
@@ -282,40 +321,7 @@ void add_admin_command(CLI::App& app) {
       ->required();
   move.add_option("--host", options->host, "New host")->required();
 
-  add_mirror_options(
-      add_action("add-mirror", "Add a mirror, or change its settings; needs no running node",
-                 [](const OperatorClient& client, const AdminOptions& parsed) {
-                   return add_mirror(client, parsed.mirror);
-                 }),
-      options->mirror);
-  add_mirror_id_option(add_action("remove-mirror", "Remove a mirror from cluster.toml",
-                                  [](const OperatorClient& client, const AdminOptions& parsed) {
-                                    return remove_mirror(client, {parsed.mirror.id});
-                                  }),
-                       options->mirror.id);
-
-  add_mirror_id_option(add_action("release-archive-hold",
-                                  "Let retention remove history that a mirror's archive lacks",
-                                  [](const OperatorClient& client, const AdminOptions& parsed) {
-                                    return release_archive_hold(client, {parsed.mirror.id});
-                                  }),
-                       options->mirror.id);
-
-  add_standby_options(add_action("add-standby", "Create a standby site; needs no running node",
-                                 [](const OperatorClient& client, const AdminOptions& parsed) {
-                                   return add_standby(client, parsed.standby);
-                                 }),
-                      options->standby);
-  add_site_option(add_action("remove-standby", "Remove the standby site from cluster.toml",
-                             [](const OperatorClient& client, const AdminOptions& parsed) {
-                               return remove_standby(client, parsed.standby.site);
-                             }),
-                  options->standby.site);
-  add_promote_options(add_action("promote", "Make the standby the active site",
-                                 [](const OperatorClient& client, const AdminOptions& parsed) {
-                                   return promote_site(client, parsed.promotion);
-                                 }),
-                      options->promotion);
+  add_mirror_and_site_actions(add_action, *options);
 
   add_action("set-durability", "Sign another durability into cluster.toml", set_durability)
       .add_option("durability", options->durability,

@@ -141,6 +141,33 @@ bool needs_disk_vote(const ClusterStatus& status, const config::ClusterConfig& c
          !(is_site_restart && usable_count > majority);
 }
 
+StandbyStatus summarize_standby(const ClusterStatus& status, const config::ClusterConfig& config) {
+  const config::ClusterConfig site = config::get_standby_config(config);
+  StandbyStatus summary{site.site};
+  size_t mirror_count = 0;
+  for (const NodeStatus& mirror : status.mirrors) {
+    if (mirror.metrics && config.is_standby_mirror({mirror.node.index})) {
+      ++mirror_count;
+      const Duration lag = std::chrono::microseconds(mirror.metrics->get_value("lag_microseconds"));
+      summary.lag = std::min(summary.lag.value_or(lag), lag);
+    }
+  }
+  size_t replica_count = 0;
+  size_t memory_node_count = 0;
+  for (const NodeStatus& node : status.standby_nodes) {
+    if (node.metrics && node.node.role == Role::kReplica) {
+      ++replica_count;
+    } else if (node.metrics) {
+      memory_node_count += node.get_state() == "standby" ? 1 : 0;
+      summary.is_promoted |= node.metrics->get_value("standby") == 0;
+    }
+  }
+  summary.is_ready = 2 * mirror_count >= config.list_standby_mirrors().size() &&
+                     replica_count >= site.get_quorums().witness &&
+                     memory_node_count >= site.get_quorums().memory_majority;
+  return summary;
+}
+
 std::vector<NodeStatus> query_servers(const config::ClusterConfig& config,
                                       const crypto::PrivateKey& key,
                                       const std::vector<Principal>& servers) {
@@ -181,16 +208,28 @@ std::vector<Principal> ClusterStatus::list_reachable_nodes(Role role) const {
 Result<StatusReader> StatusReader::open(const std::filesystem::path& directory) {
   const Result<config::ClusterConfig> config = config::load_config(directory);
   FENCELINE_RETURN_IF_ERROR(config);
-  // Unlike a node's key, that of a standby's mirror is valid at both sites.
+  const std::optional<config::ClusterConfig> standby =
+      config->standby ? std::optional(config::get_standby_config(*config)) : std::nullopt;
+  // A mirror of the standby answers the keys of other mirrors, but not yet those of its nodes.
   std::vector<Principal> candidates = config->list_mirrors();
+  if (standby) {
+    std::ranges::copy(standby->list_nodes(), std::back_inserter(candidates));
+  }
   std::ranges::copy(config->list_nodes(), std::back_inserter(candidates));
   candidates.insert(candidates.begin(), {kOperatorPrincipal, kSubscriberPrincipal});
   const auto holder = std::find_if(candidates.begin(), candidates.end(), [&](Principal principal) {
     std::error_code error;
     return std::filesystem::exists(config::get_key_path(directory, principal), error);
   });
-  return config::load_key(directory, holder == candidates.end() ? kOperatorPrincipal : *holder)
-      .map([&](const crypto::PrivateKey& key) { return StatusReader(*config, key); });
+  const Principal self = holder == candidates.end() ? kOperatorPrincipal : *holder;
+  const Result<crypto::PrivateKey> key = config::load_key(directory, self);
+  FENCELINE_RETURN_IF_ERROR(key);
+  // The active site does not answer the keys of the standby, so their holder sees its own site.
+  const bool is_in_standby =
+      standby &&
+      ((self.role == Role::kMirror && config->is_standby_mirror({self.index})) ||
+       (standby->has_node(self) && standby->get_node(self).key == key->get_public_key()));
+  return StatusReader(is_in_standby ? *standby : *config, *key);
 }
 
 ClusterStatus StatusReader::read_status() const {
@@ -208,6 +247,7 @@ ClusterStatus StatusReader::read_status() const {
   }
   if (standby_nodes.valid()) {
     status.standby_nodes = standby_nodes.get();
+    status.standby = summarize_standby(status, config_);
   }
   const config::Quorums quorums = config_.get_quorums();
   mark_replaced_memory_nodes(status, config_);

@@ -23,11 +23,22 @@ struct NodeStatus {
   }
 };
 
+struct StandbyStatus {
+  std::string site;
+  // The lowest lag of its mirrors; empty if none answered.
+  std::optional<Duration> lag;
+  // Enough of its servers answer to be promoted and to trade.
+  bool is_ready = false;
+  // A node has entered a generation, which the cluster file does not show.
+  bool is_promoted = false;
+};
+
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   std::vector<NodeStatus> mirrors;
   // The replicas and memory nodes of the standby site. Its mirrors are among `mirrors`.
   std::vector<NodeStatus> standby_nodes;
+  std::optional<StandbyStatus> standby;
   // Empty if no memory node answered.
   std::optional<Epoch> epoch;
   // The highest history generation of a memory node; empty if none answered.

@@ -110,12 +110,13 @@ Result<> run_cluster(const InitOptions& options) {
   }
   const Result<StatusReader> cluster = StatusReader::open(options.directory);
   FENCELINE_RETURN_IF_ERROR(cluster);
-  const Result<config::ClusterConfig> site =
-      select_local_site(options.directory, cluster->get_config());
+  const Result<config::ClusterConfig> config = config::load_config(options.directory);
+  FENCELINE_RETURN_IF_ERROR(config);
+  const Result<config::ClusterConfig> site = select_local_site(options.directory, *config);
   FENCELINE_RETURN_IF_ERROR(site);
   FENCELINE_RETURN_IF_ERROR(require_loopback(*site));
   const StatusReader reader(*site, cluster->get_key());
-  const bool is_standby = site->site != cluster->get_config().site;
+  const bool is_standby = site->site != config->site;
 
   NodeProcesses processes;
   for (const Principal node : site->list_servers()) {

@@ -39,6 +39,11 @@ class OperatorClient {
                                               size_t required_count) const;
   [[nodiscard]] Result<> command_memory_majority(const memory::OperatorRequest& request) const;
 
+  // Makes later commands use `config`, and reads the status again.
+  void switch_config(config::ClusterConfig config) {
+    reader_ = StatusReader(std::move(config), get_key());
+    status_ = reader_.read_status();
+  }
   // Makes later commands treat `node` as unreachable, and name `reason`.
   void exclude_node(Principal node, Error reason);
 

@@ -5,6 +5,8 @@
 #include "cli/accept_loss.h"
 #include "cli/add_standby.h"
 #include "cli/output.h"
+#include "cli/retention.h"
+#include "cli/write_text.h"
 #include "config/cluster_directory.h"
 #include "config/standby.h"
 #include "history/promotion.h"
@@ -52,13 +54,31 @@ history::LinkOpener make_link_opener(const OperatorClient& client, bool is_old_s
   };
 }
 
-void print_promotion(const config::ClusterConfig& config, const history::OperatorLog& log,
+// A rule removes history, so only the old site's nodes are believed that it is still in effect.
+void copy_retention_rule(const ClusterStatus& old_status, uint32_t old_majority,
+                         const history::OperatorLog& log, OperatorClient& client) {
+  if (old_status.retention == memory::RetentionRule{} ||
+      old_status.list_reachable_nodes(Role::kMemoryNode).size() < old_majority) {
+    return;
+  }
+  if (const Result<> applied =
+          apply_retention_rule(client, old_status.retention, log.retention_number);
+      !applied) {
+    write_diagnostic("warning: the retention rule was not copied: {}\n", applied.error().message);
+  }
+  client.switch_config(client.get_config());
+}
+
+void print_promotion(const OperatorClient& client, const history::OperatorLog& log,
                      uint64_t generation) {
+  const config::ClusterConfig& config = client.get_config();
   const auto report = log.reports.find(generation);
   write_output(fmt::format("Site {} is the active site.\n", config.site));
   if (report != log.reports.end() && log.generations.contains(generation)) {
     print_loss_report(report->second, log.generations.at(generation));
   }
+  write_output(fmt::format("The site keeps {}; `fenceline admin set-retention` changes that.\n",
+                           describe_retention(client.get_status().retention)));
   write_output(
       "Copy the new cluster.toml to the hosts of both sites and to the clients. Keep the site's "
       "mirrors running until `fenceline status` shows its memory nodes as healthy: until then, "
@@ -99,13 +119,13 @@ void add_promote_options(CLI::App& parser, PromoteOptions& options) {
   add_incomplete_log_option(parser, options.can_use_incomplete_log);
 }
 
-Result<> promote_site(const OperatorClient& client, const PromoteOptions& options) {
+Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
   FENCELINE_RETURN_IF_ERROR(config::validate_site_name(options.site));
-  const config::ClusterConfig& config = client.get_config();
+  const config::ClusterConfig config = client.get_config();
   Result<history::OperatorLog> log = history::load_operator_log(client.get_directory(), config);
   FENCELINE_RETURN_IF_ERROR(log);
   if (options.site == config.site) {
-    print_promotion(config, *log, find_promotion(config, *log));
+    print_promotion(client, *log, find_promotion(config, *log));
     return {};
   }
   if (!config.standby || config.standby->site != options.site) {
@@ -136,7 +156,11 @@ Result<> promote_site(const OperatorClient& client, const PromoteOptions& option
            }});
   FENCELINE_RETURN_IF_ERROR(generation);
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), site));
-  print_promotion(site, *log, generation->number);
+  const ClusterStatus old_status = client.get_status();
+  const uint32_t old_majority = config.get_quorums().memory_majority;
+  client.switch_config(site);
+  copy_retention_rule(old_status, old_majority, *log, client);
+  print_promotion(client, *log, generation->number);
   return {};
 }
 

@@ -16,6 +16,6 @@ struct PromoteOptions {
 
 void add_promote_options(CLI::App& parser, PromoteOptions& options);
 // After a success, a repetition changes nothing and prints the report again.
-[[nodiscard]] Result<> promote_site(const OperatorClient& client, const PromoteOptions& options);
+[[nodiscard]] Result<> promote_site(OperatorClient& client, const PromoteOptions& options);
 
 }  // namespace fenceline::cli

@@ -173,6 +173,25 @@ void add_retention_options(CLI::App& parser, RetentionOptions& options) {
                   "Accept a very small limit, or one that removes most of the history");
 }
 
+Result<> apply_retention_rule(const OperatorClient& client, const memory::RetentionRule& rule,
+                              uint32_t last_number) {
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({rule}));
+  const uint32_t number = make_confirmation_number(last_number);
+  FENCELINE_RETURN_IF_ERROR(history::save_operator_record(
+      client.get_directory(), config::sign_statement(history::RetentionChange{number},
+                                                     client.get_config().id, client.get_key())));
+  // A node confirms only what it has stored. One with a disk fault adopts the rule from its peers.
+  const size_t writable_count =
+      std::ranges::count_if(client.get_status().nodes, [](const NodeStatus& node) {
+        return node.node.role == Role::kMemoryNode && node.metrics &&
+               !monitoring::assess_node_health(Role::kMemoryNode, *node.metrics).has_disk_fault;
+      });
+  FENCELINE_RETURN_IF_ERROR(client.command_memory_nodes(
+      {memory::ConfirmRetention{rule, number}},
+      std::max<size_t>(writable_count, client.get_config().get_quorums().memory_majority)));
+  return {};
+}
+
 Result<> set_retention(OperatorClient& client, const RetentionOptions& options) {
   const Result<config::Generation> generation = read_newest_generation(client);
   FENCELINE_RETURN_IF_ERROR(generation);
@@ -202,20 +221,7 @@ Result<> set_retention(OperatorClient& client, const RetentionOptions& options) 
                       "that removes most of the history, needs --force",
                       effect, kMinPlausibleBytes, kMinPlausibleAge.count());
   }
-  FENCELINE_RETURN_IF_ERROR(client.command_memory_majority({rule}));
-  const uint32_t number = make_confirmation_number(estimate->confirmation_number);
-  FENCELINE_RETURN_IF_ERROR(history::save_operator_record(
-      client.get_directory(), config::sign_statement(history::RetentionChange{number},
-                                                     client.get_config().id, client.get_key())));
-  // A node confirms only what it has stored. One with a disk fault adopts the rule from its peers.
-  const size_t writable_count =
-      std::ranges::count_if(client.get_status().nodes, [](const NodeStatus& node) {
-        return node.node.role == Role::kMemoryNode && node.metrics &&
-               !monitoring::assess_node_health(Role::kMemoryNode, *node.metrics).has_disk_fault;
-      });
-  FENCELINE_RETURN_IF_ERROR(client.command_memory_nodes(
-      {memory::ConfirmRetention{rule, number}},
-      std::max<size_t>(writable_count, client.get_config().get_quorums().memory_majority)));
+  FENCELINE_RETURN_IF_ERROR(apply_retention_rule(client, rule, estimate->confirmation_number));
   write_output(fmt::format("The rule {}.\n", effect));
   return {};
 }

@@ -11,6 +11,7 @@
 #include "cli/output.h"
 #include "cli/process_releases.h"
 #include "config/latest_generation.h"
+#include "config/standby.h"
 #include "monitoring/node_health.h"
 
 namespace fenceline::cli {
@@ -63,6 +64,9 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
   if (const std::string& zone = config.get_node(node.node).zone; !zone.empty()) {
     json["zone"] = zone;
   }
+  if (node.node.role == Role::kMirror && !config.mirrors.at({node.node.index}).site.empty()) {
+    json["site"] = config.mirrors.at({node.node.index}).site;
+  }
   if (!node.metrics) {
     json["error"] = node.metrics.error().message;
     return json;
@@ -96,6 +100,28 @@ Json convert_node_to_json(const config::ClusterConfig& config, const NodeStatus&
   return json;
 }
 
+void add_nodes_to_json(const config::ClusterConfig& config, const std::vector<NodeStatus>& nodes,
+                       Json& json) {
+  for (const NodeStatus& node : nodes) {
+    json[node.node.role == Role::kReplica ? "replicas" : "memory_nodes"].push_back(
+        convert_node_to_json(config, node));
+  }
+}
+
+Json convert_standby_to_json(const config::ClusterConfig& config, const ClusterStatus& status) {
+  if (!status.standby) {
+    return {};
+  }
+  const StandbyStatus& standby = *status.standby;
+  Json json = {{"site", standby.site},
+               {"lag_seconds",
+                standby.lag ? Json(std::chrono::duration<double>(*standby.lag).count()) : Json()},
+               {"ready", standby.is_ready},
+               {"promoted", standby.is_promoted}};
+  add_nodes_to_json(config::get_standby_config(config), status.standby_nodes, json);
+  return json;
+}
+
 std::string format_json(const config::ClusterConfig& config, const StatusReport& report) {
   const auto& [status, replacing_generation, readers] = report;
   const std::optional<Epoch>& epoch = status.epoch;
@@ -117,10 +143,9 @@ std::string format_json(const config::ClusterConfig& config, const StatusReport&
       {"tolerable_failures",
        {{"replicas", status.tolerable_replica_failures},
         {"memory_nodes", status.tolerable_memory_node_failures}}}};
-  for (const NodeStatus& node : status.nodes) {
-    json[node.node.role == Role::kReplica ? "replicas" : "memory_nodes"].push_back(
-        convert_node_to_json(config, node));
-  }
+  add_nodes_to_json(config, status.nodes, json);
+  json["site"] = config.site.empty() ? Json() : Json(config.site);
+  json["standby"] = convert_standby_to_json(config, status);
   json["mirrors"] = Json::array();
   for (const NodeStatus& mirror : status.mirrors) {
     json["mirrors"].push_back(convert_node_to_json(config, mirror));
@@ -188,11 +213,46 @@ std::string describe_node(const NodeStatus& node, uint64_t cluster_last_slot) {
   return text;
 }
 
+std::string format_servers(const config::ClusterConfig& config,
+                           const std::vector<NodeStatus>& servers, uint64_t last_slot,
+                           bool is_standby) {
+  std::string text;
+  for (const NodeStatus& node : servers) {
+    const bool is_stalled =
+        !is_standby && node.metrics && node.node.role != Role::kMirror && !node.is_committing();
+    text += fmt::format("{:<10} {:<21} {:<12} {}{}{}\n", to_string(node.node),
+                        to_string(config.get_node(node.node).get_address()), node.get_state(),
+                        is_stalled ? "NOT COMMITTING, " : "", describe_node(node, last_slot),
+                        node.metrics ? ", version " + get_node_release(node).version : "");
+  }
+  return text;
+}
+
+std::string describe_standby(const StandbyStatus& standby) {
+  if (standby.is_promoted) {
+    return fmt::format(
+        "Site {0} is PROMOTED. Use its cluster.toml, or run `fenceline admin promote --site {0}` "
+        "again\n",
+        standby.site);
+  }
+  return fmt::format(
+      "Standby site {}, {}, {}\n", standby.site, standby.is_ready ? "ready" : "NOT READY",
+      standby.lag ? fmt::format("lag {:.3f} s", std::chrono::duration<double>(*standby.lag).count())
+                  : "no mirror answers");
+}
+
 std::string format_table(const config::ClusterConfig& config, const StatusReport& report) {
   const auto& [status, replacing_generation, readers] = report;
   std::string text =
       fmt::format("{}, last slot {}\n", status.is_committing ? "Committing" : "NOT COMMITTING",
                   status.last_slot);
+  const bool is_waiting =
+      status.generation &&
+      config::get_generation_membership(*status.generation) < config.get_membership_number();
+  if (!config.site.empty()) {
+    text +=
+        fmt::format("Site {}{}\n", config.site, is_waiting ? ", waiting for its promotion" : "");
+  }
   if (status.generation) {
     text += fmt::format("History generation {}{}\n", *status.generation,
                         replacing_generation
@@ -220,19 +280,19 @@ std::string format_table(const config::ClusterConfig& config, const StatusReport
                 : fmt::format("Trading DOES NOT SURVIVE the loss of zone {}\n",
                               fmt::join(*status.critical_zones, " or "));
   }
-  text += '\n';
   std::vector<NodeStatus> servers = status.nodes;
-  std::ranges::copy(status.mirrors, std::back_inserter(servers));
-  for (const NodeStatus& node : servers) {
-    const bool is_stalled =
-        node.metrics && node.node.role != Role::kMirror && !node.is_committing();
-    text += fmt::format("{:<10} {:<21} {:<12} {}{}{}\n", to_string(node.node),
-                        to_string(config.get_node(node.node).get_address()), node.get_state(),
-                        is_stalled ? "NOT COMMITTING, " : "", describe_node(node, status.last_slot),
-                        node.metrics ? ", version " + get_node_release(node).version : "");
+  std::vector<NodeStatus> standby_servers = status.standby_nodes;
+  for (const NodeStatus& mirror : status.mirrors) {
+    (config.is_standby_mirror({mirror.node.index}) ? standby_servers : servers).push_back(mirror);
   }
+  text += '\n' + format_servers(config, servers, status.last_slot, is_waiting);
   for (const ProcessRelease& reader : readers.value_or(std::vector<ProcessRelease>())) {
     text += fmt::format("{:<32} {:<12} version {}\n", reader.name, "reading", reader.version);
+  }
+  if (status.standby) {
+    text +=
+        '\n' + describe_standby(*status.standby) +
+        format_servers(config::get_standby_config(config), standby_servers, 0, /*is_standby=*/true);
   }
   return text;
 }

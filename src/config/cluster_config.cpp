@@ -190,6 +190,16 @@ Result<> validate_standby(const ClusterConfig& config) {
                       "`fenceline admin remove-standby`",
                       config.standby->site);
   }
+  for (const MirrorId id : config.list_standby_mirrors()) {
+    if (const MirrorConfig& mirror = config.mirrors.at(id);
+        mirror.retention_max_bytes != 0 || mirror.retention_max_age != Duration::zero()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "mirror-{} belongs to the standby, so it must keep all that the active site "
+          "keeps; omit --max-bytes and --max-age",
+          id.value);
+    }
+  }
   const ClusterConfig successor = get_standby_config(config);
   FENCELINE_RETURN_IF_ERROR(validate_config(successor).map_error([](const Error& error) {
     return Error{error.code, "in the standby site, " + error.message};

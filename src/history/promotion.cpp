@@ -1,5 +1,7 @@
 #include "history/promotion.h"
 
+#include <fmt/format.h>
+
 #include "base/error.h"
 #include "config/standby.h"
 #include "history/mirrored_history.h"

@@ -246,14 +246,15 @@ Result<> move_store(const std::filesystem::path& staging_directory, storage::Dis
 
 Result<> fill_data_directory(ArchiveReader& reader, const config::ClusterConfig& config,
                              const RestorePlan& plan, const RestoreOptions& options) {
-  const auto disk = storage::open_node_disk(options.cluster_directory, config, options.id);
+  const auto disk = storage::open_node_disk(
+      config::find_server_directory(options.cluster_directory, config.site), config, options.id);
   FENCELINE_RETURN_IF_ERROR(disk);
   const Result<storage::FileSizes> files = (*disk)->list_files();
   FENCELINE_RETURN_IF_ERROR(files);
   const auto loaded = storage::load_manifest(**disk, *files);
   FENCELINE_RETURN_IF_ERROR(loaded);
-  const std::filesystem::path directory =
-      config::get_data_directory(options.cluster_directory, options.id);
+  const std::filesystem::path directory = config::get_data_directory(
+      config::find_server_directory(options.cluster_directory, config.site), options.id);
   const std::filesystem::path staging_directory = directory / kStagingDirectory;
   std::error_code ignored;
   if (*loaded && (*loaded)->manifest.node == options.id &&
@@ -294,7 +295,9 @@ Result<std::optional<RestoreSummary>> restore_history(const RestoreOptions& opti
                         options.input.location);
     }
     FENCELINE_RETURN_IF_ERROR(migration::restore_store_backup(
-        options.input.location, options.cluster_directory, *config, options.id));
+        options.input.location,
+        config::find_server_directory(options.cluster_directory, config->site), *config,
+        options.id));
     return std::nullopt;
   }
   Result<OpenArchive> input = open_archive(options.input, *config);

@@ -236,7 +236,10 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
     return false;
   }
   if (generations_.is_sealed() && sender.role != Role::kOperator) {
-    drop_link(link);
+    // A standby's replicas would redial for months. Its promotion closes their links.
+    if (!generations_.is_standby() || sender.role != Role::kReplica) {
+      drop_link(link);
+    }
     return true;
   }
   if (sender.role == Role::kOperator) {

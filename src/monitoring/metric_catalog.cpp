@@ -142,6 +142,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"scrub_passes_total", "Completed checks of the whole history."},
     {"sealed", "1 if the node's history generation has ended."},
     {"served_history_bytes_total", "Bytes of history sent to readers."},
+    {"standby", "1 until the memory node first enters a generation of its membership."},
     {"storage_corrupt_reads_total", "Disk reads that failed or found a damaged record."},
     {"storage_created_segments_total", "Segments created because none could be recycled."},
     {"storage_failed_writes_total", "Failed disk requests, other than reads of the log."},
@@ -182,6 +183,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"dropped_consumers_total", "Links to consumers that the mirror closed, by cause."},
     {"lag_microseconds", "How long the mirror takes to reach the end of the decided log."},
     {"serving", "1 while the mirror's source confirms its history generation."},
+    {"standby_mirror", "1 while the mirror belongs to a standby site that is not promoted."},
     // Gateways.
     {"gateway_account_logins_total", "Accepted logins of the busiest accounts."},
     {"gateway_account_order_bytes_total", "Bytes of the orders of the busiest accounts."},

@@ -16,7 +16,7 @@ std::string_view classify_node(Role role, const Metrics& metrics) {
     return metrics.get_value("catching_up") != 0 ? "catching_up" : "follower";
   }
   for (const std::string_view state :
-       {"unmigrated", "disk_failed", "disk_hung", "disk_full", "sealed", "healthy"}) {
+       {"unmigrated", "disk_failed", "disk_hung", "disk_full", "standby", "sealed", "healthy"}) {
     if (metrics.get_value(state) != 0) {
       return state;
     }

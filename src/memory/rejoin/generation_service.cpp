@@ -50,11 +50,19 @@ Result<> GenerationService::seal_generation(const SealGeneration& command) {
     return make_disk_full_error();
   }
   restart_copy();
+  const bool is_promotion = config::get_generation_membership(command.next_number) >
+                            config::get_generation_membership(generation.get_number());
+  if (command.next_number % config::kGenerationsPerMembership == 0) {
+    context_.host.write_log(wire::LogLevel::kInfo,
+                            "waiting for the promotion of this site, or for peers that vote");
+    return {};
+  }
   context_.host.write_log(
       wire::LogLevel::kWarning,
       fmt::format("history generation {} is sealed; if no generation from {} on "
-                  "starts, run `fenceline admin accept-loss`",
-                  generation.get_number(), command.next_number));
+                  "starts, run `fenceline admin {}`",
+                  generation.get_number(), command.next_number,
+                  is_promotion ? "promote" : "accept-loss"));
   return {};
 }
 
@@ -162,6 +170,7 @@ GenerationReport GenerationService::make_report() const {
 void GenerationService::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("history_generation", context_.state.get_generation().get_number());
   metrics.add_gauge("sealed", is_sealed() ? 1 : 0);
+  metrics.add_gauge("standby", is_standby());
 }
 
 // An empty disk, or one from a backup, is in a generation that other nodes ran. This membership

@@ -35,6 +35,11 @@ class GenerationService {
     return context_.state.get_control().is_sealed() ||
            context_.state.get_published_control().is_sealed();
   }
+  // True until the node first enters a generation of its membership.
+  [[nodiscard]] bool is_standby() const {
+    return config::get_generation_membership(context_.state.get_generation().get_number()) <
+           context_.config.get_membership_number();
+  }
   [[nodiscard]] GenerationReport make_report() const;
   void collect_metrics(Metrics& metrics) const;
 
