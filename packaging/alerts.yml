@@ -1,5 +1,6 @@
 # Prometheus rules. They assume the scrape jobs "fenceline-replica", "fenceline-memory",
 # "fenceline-mirror" and "fenceline-gateway", without honor_labels, and the target label `cluster`.
+# The servers of a standby site have jobs such as "fenceline-standby-mirror".
 # Each rule evaluates every cluster separately. `up` lists the clusters, because it exists while
 # their nodes are down.
 #
@@ -50,22 +51,22 @@ groups:
           summary: "{{ $labels.instance }} voted against a slow or lying leader: {{ $labels.kind }}."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineleaderlate
       - alert: FencelineDiskFailed
-        expr: fenceline_state{job=~"fenceline-(memory|mirror)", state=~"disk_failed|disk_hung"}
+        expr: fenceline_state{job=~"fenceline-(standby-)?(memory|mirror)", state=~"disk_failed|disk_hung"}
         labels: { severity: critical }
         annotations:
           summary: "The disk of {{ $labels.instance }} does not work. Read its log."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinediskfailed
       - alert: FencelineDiskFull
-        expr: fenceline_disk_full{job=~"fenceline-(memory|mirror)"} == 1
+        expr: fenceline_disk_full{job=~"fenceline-(standby-)?(memory|mirror)"} == 1
         labels: { severity: critical }
         annotations:
           summary: "Free space on {{ $labels.instance }}, or set a retention rule."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinediskfull
       - alert: FencelineDiskFilling
         expr: >
-          fenceline_disk_space_low{job=~"fenceline-(memory|mirror)"} == 1
+          fenceline_disk_space_low{job=~"fenceline-(standby-)?(memory|mirror)"} == 1
           or predict_linear(
-            fenceline_disk_available_bytes{job=~"fenceline-(memory|mirror)"}[15m], 4 * 3600
+            fenceline_disk_available_bytes{job=~"fenceline-(standby-)?(memory|mirror)"}[15m], 4 * 3600
           ) < 0
         for: 2m
         labels: { severity: warning }
@@ -114,6 +115,15 @@ groups:
         annotations:
           summary: "The mirrors of {{ $labels.cluster }} deliver no new orders."
           runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenocurrentmirror
+      - alert: FencelineStandbyBehind
+        expr: >
+          count by (cluster) (up{job="fenceline-standby-mirror"})
+          unless on (cluster) fenceline_lag_seconds{job="fenceline-standby-mirror"} <= 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The loss of the active site of {{ $labels.cluster }} would lose over 1 s of orders."
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinestandbybehind
       - alert: FencelineArchiveLagging
         expr: fenceline_archive_lag_seconds > 10 or fenceline_archive_failing == 1
         for: 1m

@@ -148,6 +148,7 @@ StandbyStatus summarize_standby(const ClusterStatus& status, const config::Clust
   for (const NodeStatus& mirror : status.mirrors) {
     if (mirror.metrics && config.is_standby_mirror({mirror.node.index})) {
       ++mirror_count;
+      summary.is_current |= mirror.get_state() == "current";
       const Duration lag = std::chrono::microseconds(mirror.metrics->get_value("lag_microseconds"));
       summary.lag = std::min(summary.lag.value_or(lag), lag);
     }

@@ -27,6 +27,8 @@ struct StandbyStatus {
   std::string site;
   // The lowest lag of its mirrors; empty if none answered.
   std::optional<Duration> lag;
+  // One of its mirrors is current.
+  bool is_current = false;
   // Enough of its servers answer to be promoted and to trade.
   bool is_ready = false;
   // A node has entered a generation, which the cluster file does not show.

@@ -1,5 +1,6 @@
 // `fenceline dev`: a whole cluster on loopback, one process per node. A node that exits stays down,
 // so that failures can be tried out.
+#include <arpa/inet.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -72,7 +73,10 @@ class NodeProcesses {
 Result<> require_loopback(const config::ClusterConfig& config) {
   for (const Principal node : config.list_servers()) {
     const std::string& host = config.get_node(node).host;
-    if (host != "127.0.0.1" && host != "::1" && host != "localhost") {
+    in_addr address{};
+    const bool is_ipv4_loopback = ::inet_pton(AF_INET, host.c_str(), &address) == 1 &&
+                                  ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+    if (!is_ipv4_loopback && host != "::1" && host != "localhost") {
       return make_error(ErrorCode::kInvalidArgument,
                         "dev listens on loopback only, but {} has the host {}; start the nodes "
                         "with `fenceline memory`, `fenceline replica` and `fenceline mirror`",

@@ -4,7 +4,6 @@
 #include "base/version.h"
 #include "cli/output.h"
 #include "cli/process_releases.h"
-#include "config/standby.h"
 #include "history/operator_log.h"
 
 namespace fenceline::cli {
@@ -39,9 +38,7 @@ Obstacles find_obstacles(const OperatorClient& client) {
   add_nodes(obstacles, "", status.nodes);
   add_nodes(obstacles, "", status.mirrors);
   if (config.standby) {
-    add_nodes(
-        obstacles, config.standby->site + "/",
-        StatusReader(config::get_standby_config(config), client.get_key()).read_status().nodes);
+    add_nodes(obstacles, config.standby->site + "/", status.standby_nodes);
   }
   const ConnectedReaders readers = query_readers(config, client.get_key(), status);
   for (const auto& [node, error] : readers.failed_nodes) {

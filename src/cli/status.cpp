@@ -116,6 +116,7 @@ Json convert_standby_to_json(const config::ClusterConfig& config, const ClusterS
   Json json = {{"site", standby.site},
                {"lag_seconds",
                 standby.lag ? Json(std::chrono::duration<double>(*standby.lag).count()) : Json()},
+               {"current", standby.is_current},
                {"ready", standby.is_ready},
                {"promoted", standby.is_promoted}};
   add_nodes_to_json(config::get_standby_config(config), status.standby_nodes, json);
@@ -236,7 +237,8 @@ std::string describe_standby(const StandbyStatus& standby) {
         standby.site);
   }
   return fmt::format(
-      "Standby site {}, {}, {}\n", standby.site, standby.is_ready ? "ready" : "NOT READY",
+      "Standby site {}, {}, {}, {}\n", standby.site, standby.is_ready ? "ready" : "NOT READY",
+      standby.is_current ? "current" : "BEHIND",
       standby.lag ? fmt::format("lag {:.3f} s", std::chrono::duration<double>(*standby.lag).count())
                   : "no mirror answers");
 }

@@ -366,6 +366,10 @@ class Promotion final : private BatchSource {
       FENCELINE_RETURN_IF_ERROR(copier_->add_batch(batch));
     }
     FENCELINE_RETURN_IF_ERROR(copier_->flush_batches());
+    if (const FormatLevel format = builder_.get_machine().get_format_version();
+        format > wire::kBaseFormat) {
+      FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({config::ActivateFormat{format}}));
+    }
     FENCELINE_RETURN_IF_ERROR(save_plan(*plan, site_, options_.operator_key, options_.save_record));
     FENCELINE_RETURN_IF_ERROR(nodes_.command_majority({memory::EnterGeneration{
         plan->generation, plan->start.certified.checkpoint, plan->start.state}}));

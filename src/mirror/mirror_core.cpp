@@ -110,8 +110,6 @@ void MirrorCore::collect_metrics(Metrics& metrics) const {
     archiver_->collect_metrics(metrics);
   }
   metrics.add_gauge("serving", is_serving());
-  metrics.add_gauge("standby_mirror", config_.get_config().standby &&
-                                          config_.get_config().standby->site == own_config_.site);
   metrics.add_gauge("current", freshness_.is_current);
   metrics.add_gauge("lag_batches", state_ == State::kConnecting ? 0 : source_->get_lag_batches());
   metrics.add_gauge("lag_microseconds", get_lag() / std::chrono::microseconds(1));

@@ -183,7 +183,6 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"dropped_consumers_total", "Links to consumers that the mirror closed, by cause."},
     {"lag_microseconds", "How long the mirror takes to reach the end of the decided log."},
     {"serving", "1 while the mirror's source confirms its history generation."},
-    {"standby_mirror", "1 while the mirror belongs to a standby site that is not promoted."},
     // Gateways.
     {"gateway_account_logins_total", "Accepted logins of the busiest accounts."},
     {"gateway_account_order_bytes_total", "Bytes of the orders of the busiest accounts."},

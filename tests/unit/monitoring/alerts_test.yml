@@ -163,6 +163,22 @@ tests:
           - { labels: '{alertname="FencelineMirrorLagging"}', value: 1 }
           - { labels: '{alertname="FencelineNoCurrentMirror"}', value: 1 }
 
+  - name: a standby is behind once all its mirrors are
+    interval: 1m
+    input_series:
+      - *committing
+      - { series: 'up{job="fenceline-standby-mirror", cluster="a", instance="s0"}', values: 1x10 }
+      - { series: 'up{job="fenceline-standby-mirror", cluster="a", instance="s1"}', values: 1x10 }
+      - series: 'fenceline_lag_seconds{job="fenceline-standby-mirror", cluster="a", instance="s0"}'
+        values: 5x10
+      - series: 'fenceline_lag_seconds{job="fenceline-standby-mirror", cluster="a", instance="s1"}'
+        values: 0x4 5x5
+    promql_expr_test:
+      - { expr: *firing_alerts, eval_time: 4m, exp_samples: [] }
+      - expr: *firing_alerts
+        eval_time: 8m
+        exp_samples: [{ labels: '{alertname="FencelineStandbyBehind"}', value: 1 }]
+
   - name: an outage of the archive warns, and is critical while most of the disk is still free
     interval: 1m
     input_series:
