@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kTimeoutAfterQuorum = std::chrono::seconds(1);
 
+// A round of the event loop that ends more than this late was stalled.
+constexpr Duration kMaxRoundDuration = std::chrono::milliseconds(20);
+
 class QueryEndpoint final : public wire::Endpoint {
  public:
   QueryEndpoint(wire::Host& host, const config::ClusterConfig& config, const NodeQuery& query)
@@ -115,8 +118,15 @@ Result<std::vector<Result<Bytes>>> run_query(const config::ClusterConfig& config
     return std::min(endpoint.get_quorum_deadline(),
                     lookup_end_time == kNoDeadline ? kNoDeadline : lookup_end_time + query.timeout);
   };
-  while (!endpoint.is_complete() && host.get_time() < get_deadline()) {
-    (*loop)->run_once(get_deadline());
+  // The time in which this process was paused or busy says nothing about the nodes.
+  Duration stall_duration{};
+  for (TimePoint now = host.get_time();
+       !endpoint.is_complete() && now - stall_duration < get_deadline();) {
+    const TimePoint round_end_time =
+        std::min(now - stall_duration + kMaxRoundDuration, get_deadline()) + stall_duration;
+    (*loop)->run_once(round_end_time);
+    now = host.get_time();
+    stall_duration += std::max(now - round_end_time - kMaxRoundDuration, Duration::zero());
   }
   std::vector<Result<Bytes>> results;
   results.reserve(query.nodes.size());

@@ -1,9 +1,12 @@
 // Listen addresses and stalled links, on real processes.
+#include <thread>
+
 #include <gmock/gmock.h>
 
 #include "cluster_fixture.h"
 #include "fenceline/subscriber.h"
 #include "net/socket.h"
+#include "net/status_query.h"
 
 namespace fenceline {
 namespace {
@@ -38,6 +41,25 @@ TEST_F(NodeLinksTest, DefaultClusterListensOnOneLoopbackAddress) {
     EXPECT_TRUE(is_listening({"127.0.0.1", port}));
     EXPECT_FALSE(is_listening({"127.0.0.77", port}));
   }
+}
+
+TEST_F(NodeLinksTest, StallOfTheCallerDoesNotCountTowardsTheTimeoutOfAQuery) {
+  start_cluster();
+  net::NodeQuery query{{make_replica(3), make_replica(4)},
+                       wire::encode_message(wire::StatusRequest{}),
+                       wire::StatusReply::kType,
+                       std::chrono::seconds(2)};
+  Duration min_duration = query.timeout;
+  query.completes_quorum = [&](ByteView /*reply*/) {
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    min_duration += std::chrono::milliseconds(800);
+    return false;
+  };
+  get_cluster().pause_node(make_replica(4));
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  EXPECT_FALSE(net::query_nodes(get_cluster().get_config(), get_cluster().get_observer().get_key(),
+                                query)[1]);
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, min_duration);
 }
 
 TEST_F(NodeLinksTest, SubscriberAndReplicaRedialThroughAStalledProxy) {
