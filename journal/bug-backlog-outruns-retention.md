@@ -21,5 +21,5 @@ The state keeps [each client's last outcomes](last-outcomes.md), so a move needs
 
 ## Tests
 
-`core/outage_backlog_expires_leases`, in which no session may end, and `ClientScenario.ClientThatIsCutOffBeyondRetentionLearnsItsOutcome`. The second
+`core/outage_backlog_expires_leases`, in which no session may end, and `CutOffClientScenario.LearnsItsOutcomeBeyondRetention`. The second
 replaces a test with the same faults that expected the retention error.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/promises.h"
+#include "simulation/scripted_ingress.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -104,26 +105,69 @@ TEST(ClientScenario, ClientWithoutStandbyConnectionsFindsTheSuccessorOfAHungLead
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
-TEST(ClientScenario, ClientThatIsCutOffBeyondRetentionLearnsItsOutcome) {
+class CutOffClientScenario : public testing::Test {
+ protected:
+  void SetUp() override {
+    set_retention_age(simulation, 5s);
+    ASSERT_TRUE(simulation.wait_until_ready());
+    simulation.run_for(50ms);  // The client follows its first hint.
+    simulation.get_network().cut_one_way(simulation.get_replicas(), {&client});
+  }
+
+  void heal_after_retention() {
+    simulation.run_for(10ms);
+    const uint64_t last_slot = simulation.get_leader().get_metric("last_slot");
+    ASSERT_GT(last_slot, 0U);
+    simulation.start_load({.max_payload_bytes = 2 * kKiB});
+    simulation.run_for(15s);
+    for (const Process* node : simulation.get_memory_nodes()) {
+      ASSERT_GT(node->get_metric("retention_slot"), last_slot);
+    }
+    simulation.heal();
+    simulation.end_outage();
+  }
+
+  [[nodiscard]] OrderStatus get_first_status() {
+    return simulation.get_history().get_orders().front().status;
+  }
+
+  void expect_promises_kept(size_t closed_client_count) {
+    const uint64_t trim_slot = simulation.get_memory_node(0).get_metric("trim_slot");
+    EXPECT_THAT(check_promises(simulation, {.first_retained_slot = trim_slot,
+                                            .closed_client_count = closed_client_count}),
+                IsEmpty());
+  }
+
   Simulation simulation;
   ClientProcess& client = simulation.get_client(3);
-  set_retention_age(simulation, 5s);
-  ASSERT_TRUE(simulation.wait_until_ready());
-  simulation.run_for(50ms);  // The client follows its first hint.
-  simulation.get_network().cut_one_way(simulation.get_replicas(), {&client});
+};
+
+TEST_F(CutOffClientScenario, LearnsItsOutcomeBeyondRetention) {
   client.submit_orders(1);
-  simulation.start_load({.max_payload_bytes = 2 * kKiB});
-  simulation.run_for(15s);
-  simulation.heal();
-  simulation.end_outage();
-  ASSERT_TRUE(simulation.wait_until([&] {
-    return simulation.get_history().get_orders().front().status == OrderStatus::kCommitted;
-  }));
+  heal_after_retention();
+  ASSERT_TRUE(simulation.wait_until([&] { return get_first_status() == OrderStatus::kCommitted; }));
   EXPECT_GT(client.get_metric("attested_entries_total"), 0);
   EXPECT_FALSE(client.get_close_error());
-  const PromiseOptions options{.first_retained_slot =
-                                   simulation.get_memory_node(0).get_metric("trim_slot")};
-  EXPECT_THAT(check_promises(simulation, options), IsEmpty());
+  expect_promises_kept(/*closed_client_count=*/0);
+}
+
+TEST_F(CutOffClientScenario, GetsAnErrorIfAnAlteredEntryNeedsTheRemovedDigests) {
+  client.submit_orders(1);
+  simulation.run_for(10ms);
+  ReplicaProcess& ingress = simulation.get_replica(client.get_core().get_ingress().value().value);
+  set_ingress_script(ingress, {.rewrite_request = [](Bytes& frame) {
+                       const auto submission = faulty::decode_frame<session::Submission>(frame);
+                       frame.back() ^= submission && submission->first_sequence > 0 ? 1 : 0;
+                     }});
+  client.submit_orders(1);
+  simulation.run_for(10ms);
+  ingress.set_behavior(faulty::Behavior::kHonest);
+  ASSERT_EQ(simulation.get_history().count_void_slots(), 1U);
+  heal_after_retention();
+  ASSERT_TRUE(simulation.wait_until([&] { return client.get_close_error().has_value(); }));
+  EXPECT_EQ(client.get_close_error().value().code, ErrorCode::kOutOfRetention);
+  EXPECT_EQ(get_first_status(), OrderStatus::kUnknown);
+  expect_promises_kept(/*closed_client_count=*/0);
 }
 
 TEST(ClientScenario, ClientResumesAfterItsClockWasSetBack) {

@@ -31,6 +31,26 @@ class SharedLinkScenario : public testing::Test {
     EXPECT_THAT(check_promises(simulation), IsEmpty());
   }
 
+  // Of the key attestations that the clients request while `run` runs.
+  size_t count_attestation_requests(const std::function<void()>& run) {
+    size_t request_count = 0;
+    network.set_frame_filter([&](Process& sender, Process& /*receiver*/, ByteView frame) {
+      const auto message = faulty::decode_frame<session::ChannelFrame>(frame);
+      if (sender.get_principal().role == Role::kClient && message &&
+          faulty::decode_frame<config::KeyAttestationRequest>(message->frame)) {
+        ++request_count;
+      }
+      return FrameAction::kDeliver;
+    });
+    run();
+    network.set_frame_filter({});
+    return request_count;
+  }
+  void commit_order() {
+    ASSERT_EQ(first_client.submit_orders(1), 1U);
+    ASSERT_TRUE(simulation.wait_until_ready());
+  }
+
   Simulation simulation{make_sharing_options()};
   Network& network = simulation.get_network();
   // It dials the carrier to replica 0.
@@ -53,6 +73,26 @@ TEST_F(SharedLinkScenario, IdleClientsHoldOneLinkPerReplicaAndSendNothing) {
     EXPECT_EQ(replica->get_metric("shared_links"), 1);
   }
   EXPECT_EQ(sum_metric(simulation.get_replicas(), "client_links"), 2 * kClientCount);
+}
+
+TEST_F(SharedLinkScenario, NewConnectionNeedsANewKeyAttestation) {
+  // This attestation is the pool's latest, and follows the start of every client.
+  simulation.get_client(1).restart();
+  simulation.run_for(3s);
+  EXPECT_EQ(count_attestation_requests([&] { commit_order(); }), 0U);
+  network.reset_links(simulation.get_replicas(), simulation.get_connections());
+  EXPECT_GT(count_attestation_requests([&] { commit_order(); }), 0U);
+}
+
+TEST_F(SharedLinkScenario, KeyAttestationExpiresOnAConnectionThatStaysUp) {
+  simulation.run_for(3s);
+  std::ranges::for_each(simulation.get_replicas(), &Process::pause);
+  std::ranges::for_each(simulation.get_memory_nodes(), &Process::pause);
+  simulation.run_for(config::kKeyAttestationLifetime);
+  simulation.heal();
+  simulation.end_outage();
+  simulation.run_for(5s);
+  EXPECT_GT(count_attestation_requests([&] { commit_order(); }), 0U);
 }
 
 TEST_F(SharedLinkScenario, LeaderCrashLosesNoOrder) {

@@ -4,7 +4,7 @@ that of one uninterrupted run, and `restore` must accept only a whole backup.
 import shutil
 from pathlib import Path
 
-from cluster_harness import NODES, SMALL, Cluster, get_data_directory, run_checked
+from cluster_harness import NODES, SMALL, Cluster, get_data_directory, run_checked, wait_until
 from interruption import draw_call_numbers, interrupt_command, repeat_command
 from restore_helpers import commit_orders, erase_node
 from verdict import IS_CONTROL, fail_test, finish
@@ -14,12 +14,28 @@ def inspect_offline(cluster: Cluster, directory: Path) -> str:
     return cluster.run("inspect", "--offline", dir=directory)[1].replace("preserved\t", "decided\t")
 
 
-def describe_restored_node(cluster: Cluster) -> tuple[set[str], str, str]:
+def read_started_state(cluster: Cluster) -> list[object]:
+    """Runs memory-0 alone, so it waits for its peers."""
+    state: list[object] = []
+
+    def is_waiting() -> bool:
+        status = cluster.status()
+        node = status.get("memory_nodes", [{}])[0]
+        state[:] = [status.get("generation"), *map(node.get, ("term", "round", "trim_slot"))]
+        return bool(node.get("state") == "waiting")
+
+    cluster.start("memory", 0)
+    if not wait_until(is_waiting, 20):
+        fail_test(f"expected the restored node to be waiting; got {cluster.states()}")
+    cluster.kill("memory", 0)
+    return state
+
+
+def describe_restored_node(cluster: Cluster) -> tuple[set[str], str, str, list[object]]:
     """Returns what memory-0 holds. Each restore salts its records anew, so their bytes differ."""
-    paths = get_data_directory(cluster, 0).iterdir()
-    names = {path.name for path in paths if path.suffix != ".seg"}
+    names = {path.name for path in get_data_directory(cluster, 0).iterdir()}
     verdict = cluster.run("verify", "--offline")[1].splitlines()[0]
-    return names, verdict, inspect_offline(cluster, cluster.dir)
+    return names, verdict, inspect_offline(cluster, cluster.dir), read_started_state(cluster)
 
 
 def read_backup(cluster: Cluster, backup_directory: Path) -> str | None:
