@@ -2,16 +2,26 @@
 
 Gateway 0's clock is 1 s ahead; all replicas' clocks are correct. While the replicas pause for 2 s,
 each member logs in on gateway 0, and 0.5 s later on gateway 1. Both open a session, and exactly one
-connection remains. With --control all clocks are correct.
+connection remains and trades. With --control all clocks are correct.
 """
 import signal
 import time
 
-from cluster_harness import Cluster, get_program_path
-from gateway_support import Gateway, read_log_records, write_logins
+from cluster_harness import Cluster, get_program_path, wait_until
+from gateway_support import Gateway, Member, read_log_records, write_logins
 from verdict import IS_CONTROL, finish
 
 ACCOUNT_COUNT, ROUND_COUNT = 20, 3
+
+
+def is_one_member_trading(members: tuple[Member, Member], deadline: float) -> bool:
+    wait_until(lambda: any(member.is_closed for member in members), deadline - time.monotonic())
+    open_members = [member for member in members if not member.is_closed]
+    if len(open_members) != 1 or not wait_until(lambda: open_members[0].is_accepted, 5):
+        return False
+    open_members[0].send_orders(["BUY 1 100"])
+    return open_members[0].wait_for_messages(1)
+
 
 with Cluster(clients=ACCOUNT_COUNT) as cluster:
     cluster.start_all()
@@ -33,11 +43,11 @@ with Cluster(clients=ACCOUNT_COUNT) as cluster:
         time.sleep(1.5)
         for index in range(5):
             cluster.nodes["replica", index].send_signal(signal.SIGCONT)
-        time.sleep(3)
+        deadline = time.monotonic() + 5
         failures = [
             (old.describe_state(), new.describe_state())
             for old, new in zip(old_members, new_members)
-            if [old.is_closed, new.is_closed].count(False) != 1
+            if not is_one_member_trading((old, new), deadline)
         ]
         opening_count = sum(row.get("event") == "opened" for row in read_log_records(cluster))
         expected_count = 2 * ACCOUNT_COUNT * round_number

@@ -43,6 +43,9 @@ def check_impostor_is_rejected(
 
         for kind, index in NODES:
             cluster.start(kind, index, dir=impostor_directory)
+        has_memory_keys = any(kind == "memory" for kind, _ in leaked_nodes)
+        if has_memory_keys and cluster.submit(dir=stale_directory, timeout=30)[0] != 0:
+            fail_setup("the impostor does not serve a client with the stale cluster.toml")
         directory = cluster.dir if has_current_file else stale_directory
         exit_code, output, errors = cluster.submit(dir=directory)
         finish(
