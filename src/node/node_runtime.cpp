@@ -161,9 +161,18 @@ void NodeRuntime::run(wire::Endpoint& endpoint, const ShutdownHooks& hooks) {
   health_timer.set_deadline(loop_->get_time() + kHealthLogInterval);
   loop_->run();
   log_.write(wire::LogLevel::kInfo, should_restart() ? "restarting" : "shutting down");
-  if (!has_received_signal_ || !hooks.begin_shutdown) {
+  if (!has_received_signal_) {
     return;
   }
+  if (hooks.begin_shutdown) {
+    run_shutdown_hooks(hooks);
+  }
+  // Peers and clients would otherwise wait for this node until its memory and threads are released.
+  host_.close_all_links();
+  loop_->run_once(loop_->get_time());
+}
+
+void NodeRuntime::run_shutdown_hooks(const ShutdownHooks& hooks) {
   hooks.begin_shutdown();
   host_.request_poll();
   const TimePoint deadline = loop_->get_time() + kShutdownTimeout;

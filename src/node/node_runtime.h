@@ -38,7 +38,7 @@ class NodeRuntime : net::Immovable {
   [[nodiscard]] net::EventLoop& get_loop() { return *loop_; }
   [[nodiscard]] net::TlsHost& get_host() { return host_; }
 
-  // Runs `endpoint` until a signal or a call of stop ends it.
+  // Runs `endpoint` until a signal or a call of stop ends it. A signal also closes the links.
   void run(wire::Endpoint& endpoint, const ShutdownHooks& hooks = {});
   // Makes run return after the current round.
   void stop();
@@ -57,6 +57,7 @@ class NodeRuntime : net::Immovable {
                                     const config::Tuning& tuning);
   // Runs on a thread of the metrics server.
   [[nodiscard]] std::optional<monitoring::HealthReport> fetch_report();
+  void run_shutdown_hooks(const ShutdownHooks& hooks);
   void run_in_background(const std::function<void()>& task);
   void log_health_change(const wire::Endpoint& endpoint);
 

@@ -79,6 +79,28 @@ TEST_F(NodeRuntimeTest, SigtermRunsTheShutdownHooks) {
   EXPECT_TRUE(is_complete);
 }
 
+TEST_F(NodeRuntimeTest, SigtermClosesTheLinksBeforeTheTeardown) {
+  struct SelfDialingEndpoint final : wire::Endpoint {
+    std::optional<Principal> identify_peer(const crypto::PublicKey& /*key*/) const override {
+      return kSelf;
+    }
+    void on_link_up(wire::LinkId /*link*/, Principal /*peer*/, bool /*is_outgoing*/) override {
+      if (++link_count == 2) {
+        std::raise(SIGTERM);
+      }
+    }
+    void on_link_down(wire::LinkId /*link*/) override { --link_count; }
+    void on_frame(wire::LinkId /*link*/, ByteView /*frame*/) override {}
+    TimePoint poll() override { return kNoDeadline; }
+
+    int link_count = 0;
+  } linked_endpoint;
+  const std::unique_ptr<NodeRuntime> runtime = create_runtime();
+  runtime->get_host().connect(kSelf, config.get_node(kSelf).get_address(), key.get_public_key());
+  runtime->run(linked_endpoint);
+  EXPECT_EQ(linked_endpoint.link_count, 0);
+}
+
 TEST_F(NodeRuntimeTest, BusyMetricsPortIsNamed) {
   const FileDescriptor listener =
       net::open_listener(metrics_address, net::LinkClass::kNode).value();
