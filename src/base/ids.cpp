@@ -14,6 +14,8 @@ std::string to_string(Principal principal) {
       return fmt::format("client-{}", principal.index);
     case Role::kMirror:
       return fmt::format("mirror-{}", principal.index);
+    case Role::kOtherSite:
+      return fmt::format("server {} of the other site", principal.index);
     case Role::kSubscriber:
       return "subscriber";
     case Role::kOperator:

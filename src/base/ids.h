@@ -57,7 +57,9 @@ enum class Role : uint8_t {
   kSubscriber,
   kOperator,
   kMirror,
-  kMaxValue = kMirror
+  // A server of the standby site, or a memory node of a site that has been replaced.
+  kOtherSite,
+  kMaxValue = kOtherSite
 };
 
 // The holder of a key. Subscribers share one key, and so do operators: their index is 0.

@@ -140,7 +140,8 @@ Result<> remove_standby(const OperatorClient& client, const std::string& site) {
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), config));
   write_output(fmt::format(
       "Removed standby site {}. Copy the new cluster.toml to the active site's hosts and to the "
-      "clients. Then stop the standby's servers, and delete their keys and data.\n",
+      "clients. Then stop the standby's servers, delete their keys and data, and run `fenceline "
+      "admin vote-without-standby --forget-standby`.\n",
       site));
   return {};
 }

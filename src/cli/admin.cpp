@@ -12,6 +12,7 @@
 #include "cli/record_registry.h"
 #include "cli/retention.h"
 #include "cli/vote_from_disk.h"
+#include "cli/vote_without_standby.h"
 #include "config/cluster_directory.h"
 #include "config/config_signatures.h"
 #include "config/replica_moves.h"
@@ -35,6 +36,7 @@ struct AdminOptions {
   PromoteOptions promotion;
   memory::VoteFromDisk disk_vote;
   std::vector<std::string> ignored_names;
+  memory::VoteWithoutStandby standby_vote;
 };
 
 using AdminAction = std::function<Result<>(OperatorClient&, const AdminOptions&)>;
@@ -348,6 +350,13 @@ void add_admin_command(CLI::App& app) {
              })
       .add_flag("--former-store-erased", options->disk_vote.is_former_store_erased,
                 "Also state that the original of each copied or moved data directory is erased");
+  add_action("vote-without-standby",
+             "State that the standby site was not promoted, so that a restarted site votes",
+             [](const OperatorClient& client, const AdminOptions& parsed) {
+               return vote_without_standby(client, parsed.standby_vote);
+             })
+      .add_flag("--forget-standby", options->standby_vote.should_forget_standby,
+                "Also state that the standby no longer exists");
   add_loss_options(
       add_action("accept-loss", "Continue from the longest surviving history, in a new generation",
                  [](const OperatorClient& client, const AdminOptions& parsed) {

@@ -123,6 +123,22 @@ void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
       std::chrono::microseconds(metrics.get_value("retention_max_age_microseconds"))};
 }
 
+SiteFenceState find_site_fence(const ClusterStatus& status) {
+  const auto has_node = [&](std::string_view metric, std::string_view label = {}) {
+    return std::ranges::any_of(status.nodes, [&](const NodeStatus& node) {
+      return node.metrics && node.metrics->get_value(metric, label) != 0;
+    });
+  };
+  if (has_node("site_replaced")) {
+    return SiteFenceState::kReplaced;
+  }
+  if (!has_node("awaiting_standby")) {
+    return SiteFenceState::kNone;
+  }
+  return has_node("standby_answers", "fenced") ? SiteFenceState::kFenced
+                                               : SiteFenceState::kAwaitingStandby;
+}
+
 // Whether the reachable stores are a majority only with unverified ones, which memory::Rejoin and
 // plan_recovery accept unaided only after a site restart and with one store to spare.
 bool needs_disk_vote(const ClusterStatus& status, const config::ClusterConfig& config) {
@@ -259,6 +275,7 @@ ClusterStatus StatusReader::read_status() const {
   const std::vector<uint64_t> committing = collect_replica_values(status, "committing");
   status.is_committing =
       committing.size() >= quorums.witness && committing[quorums.witness - 1] != 0;
+  status.site_fence = status.is_committing ? SiteFenceState::kNone : find_site_fence(status);
   status.needs_disk_vote = !status.is_committing && needs_disk_vote(status, config_);
   const monitoring::ClusterLinks links = collect_links(status);
   status.critical_zones = monitoring::find_critical_zones(links, config_);

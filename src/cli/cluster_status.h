@@ -34,6 +34,8 @@ struct StandbyStatus {
   // A node has entered a generation, which the cluster file does not show.
   bool is_promoted = false;
 };
+// Why the standby site keeps this one from trading.
+enum class SiteFenceState : uint8_t { kNone, kAwaitingStandby, kFenced, kReplaced };
 
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
@@ -57,6 +59,7 @@ struct ClusterStatus {
   bool is_committing = false;
   // Trading waits for `admin vote-from-disk`, unless another memory node starts.
   bool needs_disk_vote = false;
+  SiteFenceState site_fence = SiteFenceState::kNone;
   // How many more nodes of each kind can fail while trading continues.
   uint32_t tolerable_replica_failures = 0;
   uint32_t tolerable_memory_node_failures = 0;

@@ -10,6 +10,7 @@
 #include "config/cluster_directory.h"
 #include "config/standby.h"
 #include "history/promotion.h"
+#include "history/standby_fence.h"
 
 namespace fenceline::cli {
 namespace {
@@ -149,7 +150,10 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
              log->add_record(record);
              return history::save_operator_record(client.get_directory(), record);
            },
-       .fence_standby = [&](bool /*is_planned*/) { return Result<>(); },
+       .fence_standby =
+           [&](bool is_sealed) {
+             return history::fence_standby(config, client.get_key(), is_sealed);
+           },
        .report_warning =
            [](const std::string& warning) {
              write_diagnostic("warning: the history is kept without {}\n", warning);

@@ -24,6 +24,21 @@ constexpr std::string_view kDiskVoteReason =
     "Too few memory nodes have returned to make up for a disk that was rolled back. Start another "
     "memory node or, if no data directory was restored from a snapshot or an older copy, run";
 
+constexpr std::string_view kStandbyVoteCommand = "fenceline admin vote-without-standby";
+
+// Both are indexed by SiteFenceState.
+constexpr std::array<const char*, 4> kSiteFenceNames{"none", "awaiting_standby", "fenced",
+                                                     "replaced"};
+constexpr std::array<std::string_view, 4> kSiteFenceTexts{
+    "",
+    "The site has restarted, and waits for the standby to confirm that it was not promoted. Start "
+    "the standby's mirrors or, if you know that it was not, run `fenceline admin "
+    "vote-without-standby`\n",
+    "A promotion of the standby has begun, so this site does not vote. Repeat `fenceline admin "
+    "promote` if it has not finished\n",
+    "This site is sealed for good, because the standby takes over. Use the cluster.toml of the "
+    "promoted site, or repeat `fenceline admin promote` if it has not finished\n"};
+
 struct StatusOptions {
   std::filesystem::path directory;
   bool is_json = false;
@@ -140,7 +155,11 @@ std::string format_json(const config::ClusterConfig& config, const StatusReport&
        {{"max_bytes", status.retention.max_bytes},
         {"max_age_seconds", std::chrono::duration<double>(status.retention.max_age).count()}}},
       {"committing", status.is_committing},
-      {"required_command", status.needs_disk_vote ? Json(kDiskVoteCommand) : Json()},
+      {"required_command", status.site_fence == SiteFenceState::kAwaitingStandby
+                               ? Json(kStandbyVoteCommand)
+                           : status.needs_disk_vote ? Json(kDiskVoteCommand)
+                                                    : Json()},
+      {"site_fence", kSiteFenceNames.at(static_cast<size_t>(status.site_fence))},
       {"tolerable_failures",
        {{"replicas", status.tolerable_replica_failures},
         {"memory_nodes", status.tolerable_memory_node_failures}}}};
@@ -261,6 +280,7 @@ std::string format_table(const config::ClusterConfig& config, const StatusReport
                             ? fmt::format(", REPLACED by generation {}", *replacing_generation)
                             : "");
   }
+  text += kSiteFenceTexts.at(static_cast<size_t>(status.site_fence));
   if (status.needs_disk_vote) {
     text += fmt::format("{} `{}`\n", kDiskVoteReason, kDiskVoteCommand);
   }

@@ -6,7 +6,7 @@ fenceline_add_module(client_core
 # The implementation of include/fenceline/.
 add_library(fenceline_client STATIC
   api/client.cpp api/client_scheduler.cpp api/cluster.cpp api/poller.cpp
-  api/replay_workers.cpp api/stream_position.cpp api/subscriber.cpp)
+  api/replay_workers.cpp api/site_monitor.cpp api/stream_position.cpp api/subscriber.cpp)
 target_link_libraries(fenceline_client
   PUBLIC fenceline_base
   PRIVATE fenceline_client_core fenceline_net)

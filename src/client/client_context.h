@@ -39,9 +39,11 @@ struct VerifiedLogState {
   uint64_t assigned_slot = 0;
   // The first and the last slot of the session's last confirmed entry.
   std::pair<uint64_t, uint64_t> last_confirmed_slots;
-  // The history generation of the first status. Answers from any other are invalid.
+  // The history generation of the latest status. Answers from any other are invalid.
   std::optional<uint64_t> generation;
-  // Set once a quorum has stated another generation, or an outdated one.
+  // That of the first status; see config::LosslessStart.
+  std::optional<uint64_t> lineage;
+  // Set once a quorum has stated another lineage, or an outdated generation.
   std::optional<Error> generation_error;
 
   void record_assigned_slot(uint64_t slot) { assigned_slot = std::max(assigned_slot, slot); }
@@ -54,7 +56,8 @@ using StreamSecretLoader =
 
 struct ClientContext {
   wire::Host& host;
-  const config::ClusterConfig& config;
+  // Never null. A promotion replaces it.
+  const config::ClusterConfig* config;
   ClientId id;
   VerifiedLogState log;
   crypto::PrivateKey key;

@@ -5,6 +5,17 @@
 #include "client/session/session_errors.h"
 
 namespace fenceline::client {
+namespace {
+
+// References to `part` stay valid, and refer to the new object.
+template <typename Part, typename... Arguments>
+void reconstruct_part(Part& part, Arguments&&... arguments) {
+  std::destroy_at(&part);
+  std::construct_at(&part, std::forward<Arguments>(arguments)...);
+}
+
+}  // namespace
+
 ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, ClientId id,
                        const crypto::PrivateKey& key, ClientOptions options,
                        StreamSecretLoader load_stream_secret, LeaseBinding lease_binding,
@@ -12,7 +23,7 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
                        SharedKeyAttestation* shared_attestation)
     : options_(std::move(options)),
       context_{.host = host,
-               .config = config,
+               .config = &config,
                .id = id,
                .key = key,
                .load_stream_secret = std::move(load_stream_secret),
@@ -28,7 +39,12 @@ ClientCore::ClientCore(wire::Host& host, const config::ClusterConfig& config, Cl
                     options_.is_read_only ? static_cast<QueryRoute&>(selector_) : read_router_,
                     session::QueryClass::kRead),
       queries_(options_.is_read_only ? read_queries_ : session_queries_),
-      reads_(context_, selector_, read_queries_, orders_, options_) {
+      reads_(context_, selector_, read_queries_, orders_, options_),
+      shared_attestation_(shared_attestation) {
+  if (latest_config != nullptr) {
+    // Another process of this directory can have seen the promotion.
+    latest_config->record_membership(config::get_generation_membership(context_.min_generation));
+  }
   options_.has_permanent_order_numbers |= options_.first_order_number.has_value();
   options_.should_resume |= options_.has_permanent_order_numbers;
   if (const auto stream_secret = key.compute_shared_secret(config.stream_key)) {
@@ -102,6 +118,30 @@ void ClientCore::reconnect() {
   request_full_poll();
   if (!close_error_) {
     selector_.redial_links();
+  }
+}
+
+void ClientCore::move_to_site(const config::ClusterConfig& config) {
+  context_.host.write_log(wire::LogLevel::kInfo,
+                          fmt::format("moving to site {}, which was promoted", config.site));
+  if (session_) {
+    session_->leave_site();
+  }
+  for (ReplicaId replica; replica.value < context_.config->get_replica_count(); ++replica.value) {
+    context_.host.disconnect(to_principal(replica));
+  }
+  context_.config = &config;
+  reconstruct_part(replicas_, context_);
+  reconstruct_part(links_, context_, replicas_);
+  reconstruct_part(verifier_, context_, replicas_, shared_attestation_);
+  reconstruct_part(selector_, context_, replicas_, links_, options_.has_standby_connections);
+  reconstruct_part(read_router_, context_, replicas_, links_, selector_);
+  if (round_duration_ != nullptr) {
+    track_round_duration(*round_duration_);
+  }
+  read_queries_.leave_site();
+  if (session_) {
+    session_queries_.leave_site();
   }
 }
 
@@ -207,6 +247,8 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
             selector_.get_rebalancer().on_leader_change(sender, body.leader);
           },
           [&](const config::KeyAttestationReply& body) { handle_attestations(sender, link, body); },
+          // It is meant for the PromotionWatcher of a client at an earlier site.
+          [](const config::PromotionNotice& /*body*/) {},
           [&](const config::ReplicaMoves& body) {
             links_.redial_replicas(replicas_.apply_moves(body));
           },
@@ -277,6 +319,12 @@ TimePoint ClientCore::poll_all_parts(TimePoint now) {
   full_poll_time_ = kNoDeadline;
   if (!close_error_) {
     close_error_ = context_.log.generation_error;
+  }
+  if (context_.latest_config != nullptr && !close_error_) {
+    if (const config::ClusterConfig& latest = context_.latest_config->get_config();
+        !context_.config->has_membership(latest.get_membership_number())) {
+      move_to_site(latest);
+    }
   }
   KeyRefusals& refusals = links_.get_key_refusals();
   if (context_.log.generation) {

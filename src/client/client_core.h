@@ -52,15 +52,18 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   // `cause` satisfies is_stated_by_client.
   void abort_session(SessionCloseCause cause = SessionCloseCause::kClosedByClient);
   void reconnect();
+  // Call it after a promotion has been recorded in `latest_config`.
+  void request_full_poll() { full_poll_time_ = TimePoint::min(); }
   // See IngressRebalancer::track_round_duration.
   void track_round_duration(const Duration& duration) {
+    round_duration_ = &duration;
     selector_.get_rebalancer().track_round_duration(duration);
   }
 
   [[nodiscard]] bool is_last_order_number_exact() const { return !uncertain_order_number_; }
   [[nodiscard]] Result<> set_last_order_number(uint64_t order_number);
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
-  [[nodiscard]] std::optional<uint64_t> get_generation() const { return context_.log.generation; }
+  [[nodiscard]] std::optional<uint64_t> get_generation() const { return context_.log.lineage; }
   [[nodiscard]] size_t get_pending_count() const { return orders_.get_pending_count(); }
   [[nodiscard]] std::optional<Error> get_connection_error() const {
     std::optional<Error> error = links_.get_connection_error();
@@ -126,7 +129,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   void handle_query_reply(ReplicaId sender, wire::LinkId link, const session::QueryReply& reply);
   void handle_attestations(ReplicaId sender, wire::LinkId link,
                            const config::KeyAttestationReply& reply);
-  void request_full_poll() { full_poll_time_ = TimePoint::min(); }
+  // Replaces every part that knows the replicas.
+  void move_to_site(const config::ClusterConfig& config);
   // Returns nullopt if a full poll must follow.
   [[nodiscard]] std::optional<TimePoint> poll_orders(Session& session);
   TimePoint poll_all_parts(TimePoint now);
@@ -165,6 +169,9 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   ReadService reads_;
   // Empty in a read-only client.
   std::optional<Session> session_;
+  // Both can be null.
+  SharedKeyAttestation* shared_attestation_;
+  const Duration* round_duration_ = nullptr;
 };
 
 }  // namespace fenceline::client

@@ -1,5 +1,6 @@
 #include "config/generation.h"
 
+#include "base/check.h"
 #include "base/error.h"
 
 namespace fenceline::config {
@@ -16,6 +17,41 @@ Result<> validate_number(const ClusterConfig& config, uint64_t number) {
 }
 
 }  // namespace
+
+uint64_t Generation::get_lineage(uint64_t generation) const {
+  if (succession) {
+    for (const LosslessStart& start : succession->lossless_starts) {
+      if (start.generation == generation) {
+        return start.lineage;
+      }
+    }
+  }
+  return generation;
+}
+
+SharedPrefix Generation::get_lineage_prefix(uint64_t generation) const {
+  uint64_t latest = generation;
+  if (succession) {
+    for (const LosslessStart& start : succession->lossless_starts) {
+      latest = start.lineage == get_lineage(generation) ? start.generation : latest;
+    }
+  }
+  SharedPrefix prefix = get_shared_prefix(latest);
+  prefix.generation = generation;
+  return prefix;
+}
+
+void inherit_lineages(Generation& generation, const Generation& parent) {
+  FENCELINE_CHECK(generation.succession.has_value());
+  generation.succession->lossless_starts = parent.succession.value_or(Succession{}).lossless_starts;
+}
+
+void mark_lossless(Generation& generation, const Generation& parent) {
+  inherit_lineages(generation, parent);
+  FENCELINE_CHECK(generation.succession.has_value());
+  generation.succession->lossless_starts.push_back(
+      {generation.number, parent.get_lineage(parent.number)});
+}
 
 Result<uint64_t> choose_generation_number(const ClusterConfig& config,
                                           uint64_t highest_known_number, WallTime now) {

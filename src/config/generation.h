@@ -32,12 +32,22 @@ struct SurvivingOrigin {
   FENCELINE_FIELDS(batch_count, last_slot)
 };
 
+// A generation that started without loss, as a planned promotion does. It continues the *lineage*
+// of its predecessor. A lineage has the number of its first generation, and is what consumers see.
+struct LosslessStart {
+  uint64_t generation = 0;
+  uint64_t lineage = 0;
+  FENCELINE_FIELDS(generation, lineage)
+};
+
 // Where a generation comes from, and which nodes start it.
 struct Succession {
   // The generation whose history it continues.
   uint64_t predecessor = 0;
   Membership membership;
-  FENCELINE_FIELDS(predecessor, membership)
+  // Of this generation and its ancestors.
+  std::vector<LosslessStart> lossless_starts;
+  FENCELINE_FIELDS(predecessor, membership, lossless_starts)
 };
 
 // The default value describes generation 0, which needs no signature.
@@ -65,9 +75,28 @@ struct Generation {
     const auto prefix = std::ranges::find(shared_prefixes, generation, &SharedPrefix::generation);
     return prefix == shared_prefixes.end() ? SharedPrefix{generation} : *prefix;
   }
+  // `generation` is this one or an earlier one.
+  [[nodiscard]] uint64_t get_lineage(uint64_t generation) const;
+  // The longest prefix that is shared with any generation in the lineage of `generation`.
+  [[nodiscard]] SharedPrefix get_lineage_prefix(uint64_t generation) const;
 };
 
 using SignedGeneration = OperatorSigned<Generation>;
+
+// To a memory node or a mirror. It sends a PromotionNotice as soon as it has one, or closes the
+// link when it gets one.
+struct PromotionRequest {
+  static constexpr wire::MessageType kType = wire::kFirstStatusType + 13;
+  static constexpr FormatLevel kFirstFormat = 7;
+};
+
+// The sender's generation, unless that belongs to membership 0. Replicas send it to every client.
+struct PromotionNotice {
+  static constexpr wire::MessageType kType = wire::kFirstStatusType + 14;
+  static constexpr FormatLevel kFirstFormat = 7;
+  SignedGeneration generation;
+  FENCELINE_FIELDS(generation)
+};
 
 // The number of a generation of `config`'s membership that starts at `now`. It exceeds
 // `highest_known_number`, and because it includes the Unix time in seconds, also that of a history
@@ -78,6 +107,10 @@ using SignedGeneration = OperatorSigned<Generation>;
 // A generation of `config`'s membership, without shared prefixes and lost ranges.
 [[nodiscard]] Generation make_generation(const ClusterConfig& config, uint64_t number,
                                          uint64_t predecessor);
+// For both, `generation` is a result of make_generation, and `parent` its predecessor.
+void inherit_lineages(Generation& generation, const Generation& parent);
+// States that `generation` keeps every batch that `parent` has decided or ever could.
+void mark_lossless(Generation& generation, const Generation& parent);
 // Fails unless `config` lists the membership of `generation`, so that it can judge its history.
 [[nodiscard]] Result<> validate_membership(const ClusterConfig& config,
                                            const Generation& generation);

@@ -1,8 +1,10 @@
 // A cluster file with the latest node entries that any client or subscriber of the process has
 // verified. New ones start from it, so they reach nodes that have moved since the file was loaded.
+// After a promotion it is the file of the promoted site.
 //
-// Invariant: a node's (key_version, move_count) never falls. Each change by the operator adds one
-// immutable snapshot. Thread: any. There is no lock that a forked child could inherit.
+// Invariant: neither the membership nor a node's (key_version, move_count) ever falls. Each change
+// by the operator adds one immutable snapshot. Thread: any. There is no lock that a forked child
+// could inherit.
 #pragma once
 
 #include <atomic>
@@ -15,8 +17,7 @@ class LatestConfig {
  public:
   // `state_directories` hold the LatestGeneration.
   explicit LatestConfig(ClusterConfig config,
-                        const std::vector<std::filesystem::path>& state_directories = {})
-      : generation_(state_directories, config.id), latest_(new Snapshot{std::move(config)}) {}
+                        const std::vector<std::filesystem::path>& state_directories = {});
   LatestConfig(const LatestConfig&) = delete;
   LatestConfig& operator=(const LatestConfig&) = delete;
   ~LatestConfig();
@@ -25,6 +26,11 @@ class LatestConfig {
   [[nodiscard]] const ClusterConfig& get_config() const { return latest_.load()->config; }
   // `entry` is authentic. It has no effect unless it is later than the known one.
   void record_node(Principal node, const NodeConfig& entry);
+  // The operator has started a generation of `membership`. If that is later than the current one,
+  // the standby takes its place, and no later process of these directories trusts an earlier one.
+  void record_membership(uint64_t membership);
+  // Takes a later membership, or else the standby, from the verified `file` of the same cluster.
+  void record_file(const ClusterConfig& file);
   [[nodiscard]] LatestGeneration& get_generation() { return generation_; }
 
  private:
@@ -32,6 +38,10 @@ class LatestConfig {
     ClusterConfig config;
     const Snapshot* previous = nullptr;
   };
+
+  // Appends the result of `update` for the latest snapshot, until that is nullopt.
+  template <typename Update>
+  void update_config(const Update& update);
 
   LatestGeneration generation_;
   // Owns all snapshots.

@@ -263,6 +263,7 @@ config::Generation continue_generation(const config::ClusterConfig& config, uint
                                        const config::Generation& parent,
                                        const config::SharedPrefix& kept, const OperatorLog& log) {
   config::Generation generation = config::make_generation(config, number, parent.number);
+  config::inherit_lineages(generation, parent);
   generation.shared_prefixes = list_shared_prefixes(parent, kept, log);
   return generation;
 }

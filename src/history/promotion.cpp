@@ -343,6 +343,9 @@ class Promotion final : private BatchSource {
     const std::vector<config::LostRange> ranges = mirrors_.list_missing_ranges(
         {base_.get_batch_count(), base_.certified.checkpoint.seek_key});
     store_lost_ranges(ranges, generation);
+    if (has_recovery_base()) {
+      config::mark_lossless(generation, parent);
+    }
     GenerationPlan plan{
         .parent = get_parent(),
         .generation = config::sign_statement(generation, site_.id, options_.operator_key),

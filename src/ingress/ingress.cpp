@@ -65,6 +65,9 @@ void Ingress::on_link_up(wire::LinkId link, ClientId client) {
     context_.host.send(link, moves_);
   }
   sessions_.send_limit_hint(client, link);
+  if (promotion_) {
+    context_.host.send(link, *promotion_);
+  }
   send_status(link, *clients_.find_link(link));
 }
 
@@ -407,6 +410,12 @@ void Ingress::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("queued_submission_bytes", queued_bytes);
   metrics.add_gauge("submission_interval_microseconds",
                     get_submission_interval() / std::chrono::microseconds(1));
+}
+
+void Ingress::publish_promotion(const config::SignedGeneration& generation) {
+  if (!promotion_ && config::get_generation_membership(generation.statement.number) > 0) {
+    clients_.broadcast_message(promotion_.emplace(config::PromotionNotice{generation}));
+  }
 }
 
 void Ingress::publish_moves(const learner::Membership& membership) {

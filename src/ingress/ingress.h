@@ -30,6 +30,8 @@ class Ingress {
   void on_link_down(wire::LinkId link);
   // Sends the replicas' moves to every client if `membership` has changed.
   void publish_moves(const learner::Membership& membership);
+  // Tells every client of the replica's `generation`, unless that belongs to membership 0.
+  void publish_promotion(const config::SignedGeneration& generation);
   void on_frame(wire::LinkId link, ClientLink& client_link, ByteView frame);
   void on_shard_frame(uint32_t shard_index, ByteView frame);
 
@@ -121,6 +123,7 @@ class Ingress {
 
   // The registry number of the last node replacement that clients were told of.
   uint64_t published_replacement_number_ = 0;
+  std::optional<config::PromotionNotice> promotion_;
   uint64_t term_ = 0;
   bool is_storage_full_ = false;
   // The next client whose links update_hints visits.

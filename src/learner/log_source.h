@@ -54,4 +54,11 @@ class LogSource {
   virtual void collect_metrics(Metrics& metrics) const = 0;
 };
 
+// Stops dialling the memory nodes of a replaced site, of which the next source may have fewer.
+inline void disconnect_memory_nodes(wire::Host& host) {
+  for (MemoryNodeId node; node.value < kMaxNodeCount; ++node.value) {
+    host.disconnect(to_principal(node));
+  }
+}
+
 }  // namespace fenceline::learner

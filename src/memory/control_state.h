@@ -42,6 +42,13 @@ struct RetentionVersion {
   [[nodiscard]] bool is_confirmed() const { return confirmation_number > 0 && command_count == 0; }
 };
 
+// What the standby's mirrors have told the node. Peers adopt the highest version.
+struct StandbyRecord {
+  uint64_t version = 0;
+  StandbyContacts contacts;
+  FENCELINE_FIELDS(version, contacts)
+};
+
 struct ControlState {
   Epoch epoch;
   Incarnation grant_holder;
@@ -68,10 +75,11 @@ struct ControlState {
   std::vector<ArchiveHold> archive_holds;
   // The highest of any config::ActivateFormat command to this node or a peer; 0 for none.
   FormatLevel active_format = 0;
+  StandbyRecord standby;
   FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
                    lost_epoch, met_nodes, retention, retention_version, node_changes,
                    since<4>(rejoin_counts), since<7>(store_identity), since<7>(archive_holds),
-                   since<7>(active_format))
+                   since<7>(active_format), since<7>(standby))
 
   [[nodiscard]] uint32_t get_rejoin_count(MemoryNodeId node) const {
     return node.value < rejoin_counts.size() ? rejoin_counts[node.value] : 0;

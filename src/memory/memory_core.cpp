@@ -28,10 +28,10 @@ bool is_permitted(const Request& request, Role role) {
       requests_withheld_logs<ReadRequest>(request)) {
     return role == Role::kOperator;
   }
-  if (holds_any<ArchiveHold>(request)) {
+  if (holds_any<ArchiveHold, StandbyContacts>(request)) {
     return role == Role::kMirror;
   }
-  if (holds_any<SummaryRequest>(request)) {
+  if (holds_any<SummaryRequest, config::PromotionRequest>(request)) {
     return role != Role::kReplica;
   }
   return role == Role::kReplica || holds_any<WatchRequest, SyncRequest, PingRequest, ReadRequest,
@@ -46,6 +46,7 @@ PeerStatus make_empty_disk_status(const PeerStatus& received) {
   status.acknowledged_sequence = received.acknowledged_sequence;
   status.acknowledged_incarnation = received.acknowledged_incarnation;
   status.incarnation = received.incarnation;
+  status.control.standby = received.control.standby;
   return status;
 }
 
@@ -79,7 +80,7 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
       watches_(context_, permissions_),
       reads_(context_, permissions_),
       trims_(context_, peers_),
-      operator_(context_, rejoin_, generations_),
+      operator_(context_, rejoin_, generations_, standby_),
       retention_(context_, peers_),
       exchange_(context_, peers_, permissions_.get_incarnation(), rejoin_, retention_),
       backfill_(context_, peers_, retention_),
@@ -115,6 +116,8 @@ void MemoryCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing)
   }
   if (peer.role == Role::kMirror && is_outgoing) {
     backfill_.get_mirrors().add_link(link, {peer.index});
+    standby_.add_link(link, {peer.index});
+    maintenance_time_ = context_.host.get_time();
   }
   if (peer.role != Role::kReplica) {
     return;
@@ -134,6 +137,7 @@ void MemoryCore::on_link_down(wire::LinkId link) {
   holds_.remove_link(link);
   exchange_.remove_link(link);
   backfill_.get_mirrors().remove_link(link);
+  standby_.remove_link(link);
   if (attestations_) {
     attestations_->remove_link(link);
   }
@@ -156,6 +160,9 @@ void MemoryCore::on_frame(wire::LinkId link, ByteView frame) {
     const auto [peer, is_outgoing] = found->second;
     if (!is_outgoing) {
       is_accepted = handle_request(link, peer, frame);
+    } else if (standby_.owns_link(link)) {
+      is_accepted = standby_.handle_reply(link, frame);
+      maintenance_time_ = context_.host.get_time();
     } else if (peer.role == Role::kMirror) {
       is_accepted = handle_mirror_message(link, {peer.index}, frame);
     } else {
@@ -193,6 +200,7 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
   permissions_.collect_metrics(metrics);
   rejoin_.collect_metrics(metrics);
   generations_.collect_metrics(metrics);
+  standby_.collect_metrics(metrics);
   writes_.collect_metrics(metrics);
   watches_.collect_metrics(metrics);
   reads_.collect_metrics(metrics);
@@ -235,7 +243,8 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
   if (!is_permitted(*request, sender.role)) {
     return false;
   }
-  if (generations_.is_sealed() && sender.role != Role::kOperator) {
+  if (generations_.is_sealed() && sender.role != Role::kOperator &&
+      !holds_any<config::PromotionRequest>(*request)) {
     // A standby's replicas would redial for months. Its promotion closes their links.
     if (!generations_.is_standby() || sender.role != Role::kReplica) {
       drop_link(link);
@@ -268,6 +277,13 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
         }
       },
       [&](const ArchiveHold& report) { handle_archive_report(context_, link, report); },
+      [&](const StandbyContacts& contacts) { is_valid = standby_.handle_contacts(contacts); },
+      [&](config::PromotionRequest /*request*/) {
+        if (const config::SignedGeneration& generation = state_->get_generation().current;
+            config::get_generation_membership(generation.statement.number) > 0) {
+          context_.host.send(link, config::PromotionNotice{generation});
+        }
+      },
       [&](const RetentionQuery& query) {
         context_.host.send(link, retention_.estimate_retention(query.rule));
       },
@@ -335,6 +351,8 @@ void MemoryCore::run_maintenance() {
   confirm_store(context_, peers_);
   resolve_unknown_key(context_, peers_);
   rejoin_.advance_state();
+  standby_.update_permission();
+  drop_outdated_links();
   record_store_identity(context_);
   permissions_.apply_requests();
   maintain_history();
@@ -352,7 +370,7 @@ void MemoryCore::maintain_history() {
 bool MemoryCore::is_healthy() const {
   const ControlState& control = state_->get_published_control();
   return !control.is_waiting && !control.restart_epoch && state_->get_history().is_complete() &&
-         !context_.is_store_unconfirmed && !scrubber_.is_checking_tail() &&
+         !context_.is_withheld() && !scrubber_.is_checking_tail() &&
          state_->get_store().get_fault() == storage::DiskFault::kNone;
 }
 
@@ -386,7 +404,8 @@ void MemoryCore::drop_outdated_links() {
 // Statuses name their generation and state, so the links on which they arrive can stay.
 void MemoryCore::drop_learner_links() {
   for (const auto& [id, link] : std::map(links_)) {
-    if (link.peer.role != Role::kOperator && link.peer.role != Role::kMemoryNode) {
+    if (link.peer.role != Role::kOperator && link.peer.role != Role::kMemoryNode &&
+        !link.is_outgoing) {
       drop_link(id);
     }
   }

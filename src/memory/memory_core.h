@@ -83,6 +83,7 @@ class MemoryCore final : public wire::Endpoint {
   PeerTable peers_;
   Rejoin rejoin_;
   GenerationService generations_;
+  StandbyGate standby_{context_, peers_, generations_};
   Permissions permissions_;
   WriteService writes_;
   WatchService watches_;

@@ -30,6 +30,12 @@ struct NodeContext {
   // The store reaches its mark, but may be one that the node has left: see confirm_store. Meanwhile
   // the node shows itself as waiting. This never becomes true after the start.
   bool is_store_unconfirmed = false;
+  // See StandbyGate. The second is true while the node knows of a standby and lacks the first.
+  bool has_site_permission = false;
+  bool is_awaiting_standby = false;
+
+  // Whether readers other than the operator see the node as waiting, whatever its control state.
+  [[nodiscard]] bool is_withheld() const { return is_store_unconfirmed || is_awaiting_standby; }
 
   // As NodeState::install_checkpoint. The age of the trimmed batches counts from now.
   [[nodiscard]] bool install_checkpoint(const Checkpoint& checkpoint, ByteView encoded,

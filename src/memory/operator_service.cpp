@@ -47,6 +47,7 @@ std::string describe_request(const OperatorRequest& request) {
         return fmt::format("finalize-upgrade to format {}", command.format);
       },
       [](VoteFromDisk /*command*/) { return std::string("vote-from-disk"); },
+      [](VoteWithoutStandby /*command*/) { return std::string("vote-without-standby"); },
       [](const SealGeneration& command) {
         return fmt::format("accept-loss: seal for generation {}", command.next_number);
       },
@@ -108,6 +109,7 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
       [&](const SetArchiveHold& command) { return set_archive_hold(command); },
       [&](config::ActivateFormat command) { return activate_format(command.format); },
       [&](VoteFromDisk command) { return rejoin_.force_vote(command); },
+      [&](VoteWithoutStandby command) { return standby_.force_permission(command); },
       [&](const SealGeneration& command) { return generations_.seal_generation(command); },
       [&](const CopyCheckpoint& command) { return generations_.copy_checkpoint(command); },
       [&](const CopyBatches& command) { return generations_.copy_batches(command); },

@@ -6,15 +6,16 @@
 
 #include <deque>
 
-#include "memory/rejoin/generation_service.h"
 #include "memory/rejoin/rejoin.h"
+#include "memory/rejoin/standby_gate.h"
 
 namespace fenceline::memory {
 
 class OperatorService {
  public:
-  OperatorService(NodeContext& context, Rejoin& rejoin, GenerationService& generations)
-      : context_(context), rejoin_(rejoin), generations_(generations) {}
+  OperatorService(NodeContext& context, Rejoin& rejoin, GenerationService& generations,
+                  StandbyGate& standby)
+      : context_(context), rejoin_(rejoin), generations_(generations), standby_(standby) {}
 
   void handle_request(wire::LinkId link, const OperatorRequest& request);
   // Adopts the node replacements of `peer`, and its retention rule unless that is older. A rule
@@ -40,6 +41,7 @@ class OperatorService {
   NodeContext& context_;
   Rejoin& rejoin_;
   GenerationService& generations_;
+  StandbyGate& standby_;
   // At kMaxPendingReplies, a further request closes its link.
   std::deque<PendingReply> replies_;
 };

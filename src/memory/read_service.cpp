@@ -119,7 +119,7 @@ void ReadService::handle_request(wire::LinkId link, const SummaryRequest& reques
   const NodeState& state = context_.state;
   const ControlState& control = state.get_published_control();
   SummaryReply reply{request.request_id,
-                     permissions_.make_table(context_.is_store_unconfirmed),
+                     permissions_.make_table(context_.is_withheld()),
                      state.get_checkpoint(),
                      {},
                      context_.state.get_history().get_expired_seek_key()};

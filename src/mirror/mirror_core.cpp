@@ -30,10 +30,16 @@ MirrorCore::MirrorCore(wire::Host& host, const config::ClusterConfig& config, Mi
                        std::shared_ptr<archive::ObjectStore> archive, const MirrorLimits& limits)
     : host_(host),
       config_(config),
+      id_(id),
       own_config_(config.mirrors.at(id)),
       store_(std::move(store)),
       consumers_(host, *store_, limits.max_total_backlog_bytes),
-      hold_reporter_(id, own_config_.archive_number) {
+      hold_reporter_(id, own_config_.archive_number),
+      watcher_(host, config_, Role::kMemoryNode,
+               std::bind_front(&MirrorCore::follow_promotion, this)) {
+  // The cluster file can predate the promotion.
+  config_.record_membership(
+      config::get_generation_membership(store_->get_generation().statement.number));
   if (archive) {
     consumers_.add_archive(archive);
     archiver_.emplace(host, config.id, *store_, std::move(archive));
@@ -43,47 +49,90 @@ MirrorCore::MirrorCore(wire::Host& host, const config::ClusterConfig& config, Mi
 }
 
 std::optional<Principal> MirrorCore::identify_peer(const crypto::PublicKey& key) const {
-  return config_.get_config().find_principal(key);
+  const config::ClusterConfig& config = config_.get_config();
+  for (const config::Membership& former : config.former_memberships) {
+    if (const auto found = std::ranges::find(former.memory_node_keys, key);
+        found != former.memory_node_keys.end()) {
+      return Principal{Role::kOtherSite,
+                       static_cast<uint32_t>(found - former.memory_node_keys.begin())};
+    }
+  }
+  return config.find_principal(key);
 }
 
 std::optional<Principal> MirrorCore::identify_certified_peer(const wire::CertifiedKey& key) const {
-  return config::identify_mirror(config_.get_config(), key);
+  const config::ClusterConfig& config = config_.get_config();
+  if (const std::optional<Principal> mirror = config::identify_mirror(config, key)) {
+    return mirror;
+  }
+  // A memory node that was replaced after this file was written must still get its answers.
+  for (Principal node{Role::kMemoryNode}; node.index < kMaxNodeCount; ++node.index) {
+    const bool is_replaced =
+        config::get_key_membership(key.version) == config.get_membership_number() &&
+        (!config.has_node(node) || key.version <= config.get_node(node).key_version);
+    if (!is_replaced && config::is_authentic_key(config, node, key)) {
+      return Principal{Role::kOtherSite, node.index};
+    }
+  }
+  return std::nullopt;
 }
 
 void MirrorCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
-  if (is_outgoing) {
+  if (is_outgoing && peer.role == Role::kOtherSite) {
+    watcher_.on_link_up(link, peer, is_outgoing);
+  } else if (is_outgoing) {
     source_->on_link_up(link, peer, is_outgoing);
+    if (peer.role == Role::kMemoryNode && config_.get_config().is_standby_mirror(id_)) {
+      host_.send(link, memory::make_standby_contacts(config_.get_config()));
+    }
   } else if (peer.role != Role::kReplica) {
     // A replica's key can ask for the status, but a liar must not take the consumers' capacity.
-    consumers_.add_link(link, peer.role);
+    fence_.add_link(link, peer);
+    if (peer.role != Role::kOtherSite) {
+      consumers_.add_link(link, peer.role);
+    }
   }
 }
 
 void MirrorCore::on_link_down(wire::LinkId link) {
   source_->on_link_down(link);
   consumers_.remove_link(link);
+  fence_.remove_link(link);
+  watcher_.on_link_down(link);
 }
 
 void MirrorCore::on_connect_failed(Principal peer, const Error& /*error*/) {
-  source_->on_connect_failed(peer);
+  if (peer.role != Role::kOtherSite) {
+    source_->on_connect_failed(peer);
+  }
 }
 
 void MirrorCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
-  source_->on_unexpected_key(peer, key);
+  if (peer.role == Role::kOtherSite) {
+    watcher_.on_unexpected_key(peer, key);
+  } else {
+    source_->on_unexpected_key(peer, key);
+  }
 }
 
 void MirrorCore::on_frame(wire::LinkId link, ByteView frame) {
+  if (watcher_.owns_link(link)) {
+    watcher_.on_frame(link, frame);
+    return;
+  }
   if (learner::MemoryClient* memory = source_->find_memory_client();
       memory != nullptr && hold_reporter_.handle_frame(memory->get_remote(), link, frame)) {
     return;
   }
-  if (!source_->on_frame(link, frame) && !consumers_.handle_frame(link, frame, *source_)) {
+  if (!source_->on_frame(link, frame) && !consumers_.handle_frame(link, frame, *source_) &&
+      !fence_.handle_frame(link, frame, config_.get_config().get_membership_number())) {
     ++rejected_frame_count_;
   }
 }
 
 TimePoint MirrorCore::poll() {
   const TimePoint now = host_.get_time();
+  watcher_.poll();
   follow_generation();
   const bool was_backlogged = store_->is_backlogged();
   source_->set_paused(state_ != State::kFollowing || was_backlogged);
@@ -97,9 +146,11 @@ TimePoint MirrorCore::poll() {
   const TimePoint consumer_deadline = consumers_.poll(*source_, freshness_);
   const TimePoint archive_deadline = poll_archive();
   const TimePoint store_deadline = store_->poll(now);
+  const TimePoint fence_deadline = fence_.poll();
   return was_backlogged && !store_->is_backlogged()
              ? now
-             : std::min({source_deadline, consumer_deadline, archive_deadline, store_deadline});
+             : std::min({source_deadline, consumer_deadline, archive_deadline, store_deadline,
+                         fence_deadline});
 }
 
 void MirrorCore::collect_metrics(Metrics& metrics) const {
@@ -109,6 +160,7 @@ void MirrorCore::collect_metrics(Metrics& metrics) const {
   if (archiver_) {
     archiver_->collect_metrics(metrics);
   }
+  metrics.add_gauge("fenced", !config_.get_config().has_membership(store_->get_fence()));
   metrics.add_gauge("serving", is_serving());
   metrics.add_gauge("current", freshness_.is_current);
   metrics.add_gauge("lag_batches", state_ == State::kConnecting ? 0 : source_->get_lag_batches());
@@ -118,33 +170,55 @@ void MirrorCore::collect_metrics(Metrics& metrics) const {
 
 void MirrorCore::create_source() {
   learner::LearnerListener& listener = *this;
-  if (own_config_.upstream_ids.empty()) {
+  const config::ClusterConfig& config = config_.get_config();
+  // After a promotion, the mirrors of the former site may be gone.
+  std::vector<MirrorId> upstream_ids = own_config_.upstream_ids;
+  std::erase_if(upstream_ids, [&](MirrorId upstream) {
+    return own_config_.site == config.site && config.mirrors.at(upstream).site != config.site;
+  });
+  if (upstream_ids.empty()) {
     source_ = std::make_unique<learner::MemorySource>(host_, config_.get_config(), &config_,
                                                       listener, learner::LearnerOptions{});
   } else {
     source_ = std::make_unique<learner::MirrorSource>(
         host_, config_.get_config(),
-        learner::MirrorSourceOptions{own_config_.upstream_ids,
-                                     store_->get_generation().statement.number,
+        learner::MirrorSourceOptions{upstream_ids, store_->get_generation().statement.number,
                                      kUpstreamWindowBytes},
         listener, learner::LearnerOptions{});
   }
   lag_probe_.barrier = source_->start_barrier();
 }
 
+void MirrorCore::replace_source() {
+  state_ = State::kConnecting;
+  next_checkpoint_.reset();
+  consumers_.close_links();
+  source_->close_links();
+  create_source();
+}
+
+void MirrorCore::follow_promotion(const config::SignedGeneration* promotion) {
+  host_.write_log(wire::LogLevel::kWarning,
+                  fmt::format("following site {}, which was promoted", config_.get_config().site));
+  if (promotion != nullptr) {
+    fence_.record_generation(*promotion);
+  }
+  hold_reporter_ = {id_, own_config_.archive_number};
+  learner::disconnect_memory_nodes(host_);
+  replace_source();
+}
+
 void MirrorCore::follow_generation() {
   if (source_->is_superseded()) {
-    state_ = State::kConnecting;
-    next_checkpoint_.reset();
-    consumers_.close_links();
-    source_->close_links();
-    create_source();
+    replace_source();
   }
   const config::SignedGeneration* generation = source_->find_generation();
   if (state_ != State::kConnecting || generation == nullptr) {
     return;
   }
   const uint64_t number = generation->statement.number;
+  // An upstream mirror can show the promotion before the watcher does.
+  config_.record_membership(config::get_generation_membership(number));
   const uint64_t own_number = store_->get_generation().statement.number;
   const uint64_t batch_count = store_->get_batch_count();
   if (number < own_number) {
@@ -155,6 +229,7 @@ void MirrorCore::follow_generation() {
     return;
   }
   if (number > own_number) {
+    fence_.record_generation(*generation);
     if (!store_->enter_generation(*generation)) {
       return;
     }
@@ -214,7 +289,9 @@ TimePoint MirrorCore::poll_archive() {
 }
 
 void MirrorCore::apply_retention() {
-  if (host_.get_time() < next_retention_time_) {
+  // A promotion in progress counts on the history that the mirror has shown it.
+  if (host_.get_time() < next_retention_time_ ||
+      !config_.get_config().has_membership(store_->get_fence())) {
     return;
   }
   next_retention_time_ = host_.get_time() + kRetentionInterval;
@@ -254,6 +331,9 @@ void MirrorCore::update_freshness() {
   const std::optional<TimePoint> confirmation_time = source_->poll_confirmation_time();
   if (state_ != State::kConnecting && confirmation_time &&
       now - *confirmation_time < kMaxConfirmationAge) {
+    fence_.record_majority(
+        config::get_generation_membership(store_->get_generation().statement.number),
+        *confirmation_time);
     freshness_ = {now - *confirmation_time, lag_probe_.last_duration &&
                                                 get_lag() < kMaxBarrierTime &&
                                                 !store_->has_disk_fault()};

@@ -3,12 +3,15 @@
 //
 // Invariant: it serves only while a memory majority was in the store's generation a moment ago, so
 // never a history that `accept-loss` has abandoned before that.
+// It follows the site that was promoted last.
 // Thread: the mirror's.
 #pragma once
 
+#include "learner/promotion_watcher.h"
 #include "mirror/archive_hold_reporter.h"
 #include "mirror/archiver.h"
 #include "mirror/consumer_service.h"
+#include "mirror/site_fence.h"
 
 namespace fenceline::mirror {
 
@@ -31,6 +34,9 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   [[nodiscard]] static Result<std::unique_ptr<MirrorCore>> create(
       wire::Host& host, const config::ClusterConfig& config, MirrorId id, storage::Store& store,
       std::shared_ptr<archive::ObjectStore> archive, const MirrorLimits& limits = {});
+
+  // A poll must follow a change.
+  [[nodiscard]] config::LatestConfig& get_latest_config() { return config_; }
 
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
   [[nodiscard]] std::optional<Principal> identify_certified_peer(
@@ -68,6 +74,8 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
              const MirrorLimits& limits);
 
   void create_source();
+  void replace_source();
+  void follow_promotion(const config::SignedGeneration* promotion);
   void follow_generation();
   void copy_checkpoints();
   TimePoint poll_archive();
@@ -84,12 +92,15 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
 
   wire::Host& host_;
   config::LatestConfig config_;
+  MirrorId id_;
   config::MirrorConfig own_config_;
   std::unique_ptr<MirrorStore> store_;
   ConsumerService consumers_;
   // Absent without an archive.
   std::optional<Archiver> archiver_;
   ArchiveHoldReporter hold_reporter_;
+  SiteFence fence_{host_, *store_};
+  learner::PromotionWatcher watcher_;
   std::unique_ptr<learner::LogSource> source_;
   State state_ = State::kConnecting;
   // It views the source's buffer, and waits for its batches or for the disk.

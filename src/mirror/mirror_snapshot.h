@@ -16,7 +16,9 @@ struct MirrorSnapshot {
   std::vector<memory::Interval> intervals;
   // The batches after the newest checkpoint.
   std::vector<memory::Extent> tail;
-  FENCELINE_FIELDS(position, accounted_position, generation, intervals, tail)
+  // As MirrorStore::get_fence.
+  uint32_t fence = 0;
+  FENCELINE_FIELDS(position, accounted_position, generation, intervals, tail, fence)
 };
 
 }  // namespace fenceline::mirror

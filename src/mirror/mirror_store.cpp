@@ -186,6 +186,14 @@ bool MirrorStore::enter_generation(const config::SignedGeneration& generation) {
   return true;
 }
 
+void MirrorStore::raise_fence(uint32_t membership) {
+  FENCELINE_CHECK(membership > fence_);
+  fence_ = membership;
+  save_snapshot();
+  FENCELINE_CHECK(pending_snapshot_.has_value());
+  fence_version_ = pending_snapshot_->version;
+}
+
 void MirrorStore::set_held_batch(uint64_t batch) {
   held_batch_ = batch;
   history_.set_held_batch(batch);
@@ -245,6 +253,7 @@ Result<> MirrorStore::load_state() {
     accounted_position_ = snapshot->accounted_position;
     generation_ = snapshot->generation;
     tail_ = std::move(snapshot->tail);
+    fence_ = snapshot->fence;
   }
   saved_history_version_ = history_.get_version();
   Result<> result;
@@ -373,8 +382,12 @@ Callback MirrorStore::require_same_generation(Callback callback) const {
 }
 
 void MirrorStore::save_snapshot() {
-  const MirrorSnapshot snapshot{store_.get_append_position(), accounted_position_, generation_,
-                                history_.get_intervals(), tail_};
+  const MirrorSnapshot snapshot{store_.get_append_position(),
+                                accounted_position_,
+                                generation_,
+                                history_.get_intervals(),
+                                tail_,
+                                fence_};
   std::vector<memory::RecordSpan> spans = history_.list_spans();
   spans.push_back({snapshot.position, snapshot.position});
   if (!tail_.empty()) {

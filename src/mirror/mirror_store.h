@@ -63,6 +63,13 @@ class MirrorStore {
   // Discards what the later `generation` does not share with the current one.
   [[nodiscard]] bool enter_generation(const config::SignedGeneration& generation);
 
+  // The lowest membership whose nodes may get permission to vote. See SiteFence.
+  [[nodiscard]] uint32_t get_fence() const { return fence_; }
+  void raise_fence(uint32_t membership);
+  [[nodiscard]] bool is_fence_durable() const {
+    return store_.get_durable_metadata_version() >= fence_version_;
+  }
+
   // Retention keeps `batch` and all later ones. A restart forgets the hold.
   void set_held_batch(uint64_t batch);
   void apply_retention(const memory::RetentionRule& rule, WallTime now);
@@ -122,6 +129,9 @@ class MirrorStore {
   uint64_t held_batch_ = UINT64_MAX;
   uint64_t saved_history_version_ = 0;
   std::optional<PendingSnapshot> pending_snapshot_;
+  uint32_t fence_ = 0;
+  // Of the first snapshot that holds `fence_`.
+  storage::MetadataVersion fence_version_ = 0;
   Bytes record_buffer_;
 };
 

@@ -100,6 +100,10 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"tolerable_failures", "Further nodes of each role that can fail while trading continues."},
     {"withdrawn_term_requests_total", "Requests for a later term that were withdrawn."},
     // Memory nodes.
+    {"awaiting_standby", "1 while the node lacks the standby site's permission to vote."},
+    {"site_replaced", "1 once the node is sealed for good, because the standby was promoted."},
+    {"standby_answers", "The standby's mirrors by their last answer: granted or fenced."},
+    {"standby_mirrors", "The mirrors of the standby site that the node knows of."},
     {"damaged_ranges_total", "Ranges of the history that were damaged or unreadable."},
     {"disk_available_bytes", "Available space in the file system of the data directory."},
     {"disk_bytes", "Size of the data directory."},
@@ -169,6 +173,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"waiting", "1 while the node waits for its peers after a restart."},
     {"watches", "Readers that follow the log."},
     // Mirrors.
+    {"fenced", "1 from the start of a promotion until the mirror follows the new site."},
     {"archive_batches", "Batches that the archive holds, from the start of the log."},
     {"archive_bytes_total", "Bytes of batches that were archived, or found in the archive."},
     {"archive_failing", "1 from a failure of the archive until a write succeeds."},

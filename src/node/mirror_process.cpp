@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "config/site_reloader.h"
 #include "mirror/mirror_core.h"
 #include "net/system_limits.h"
 #include "node/node_process.h"
@@ -11,6 +12,7 @@ namespace fenceline::node {
 
 Result<> run_mirror(const std::filesystem::path& directory, MirrorId id,
                     const std::string& listen_host) {
+  const config::SiteReloader reloader(directory);
   const auto run_core = [&](NodeRuntime& runtime, const config::ClusterConfig& config,
                             const crypto::PrivateKey& /*key*/) -> Result<> {
     // A link has a TCP and a UDP socket.
@@ -42,6 +44,12 @@ Result<> run_mirror(const std::filesystem::path& directory, MirrorId id,
     const auto core =
         mirror::MirrorCore::create(runtime.get_host(), config, id, **store, std::move(*archive));
     FENCELINE_RETURN_IF_ERROR(core);
+    net::Timer reload_timer(runtime.get_loop(), [&] {
+      reload_timer.set_deadline(runtime.get_loop().get_time() + config::SiteReloader::kInterval);
+      reloader.reload_sites((*core)->get_latest_config());
+      runtime.get_host().request_poll();
+    });
+    reload_timer.set_deadline(runtime.get_loop().get_time());
     runtime.run(**core);
     return storage::sync_store(**store);
   };

@@ -128,7 +128,8 @@ void QueryService::answer_status(ReplicaId ingress, const sequencer::PeerQuery& 
           std::max(sequencer::get_or_create(opening_times_, query.client), restore_time_),
       .is_suspended = context_.state.get_controls().is_suspended(query.client),
       .is_closed_by_suspension = client->is_closed_by_suspension,
-      .limit = context_.state.get_controls().get_limit(query.client)};
+      .limit = context_.state.get_controls().get_limit(query.client),
+      .lineage = lineage_};
   send_answer(ingress, query, wire::encode(session::Answer(status)), status);
 }
 

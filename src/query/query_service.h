@@ -44,6 +44,8 @@ class QueryService {
   void on_restore();
   // Sets ClientStatus::wall_time. It must precede each poll.
   void set_stated_time(WallTime time) { stated_time_ = time; }
+  // Sets ClientStatus::lineage. It must precede the first barrier's end.
+  void set_lineage(uint64_t lineage) { lineage_ = lineage; }
   // A client signs its opening only after a status of QueryClass::kSession. Holding these while the
   // log's time is stale keeps liars from dating an opening at the start of a past outage.
   // A query with kOpenSessionMark is not held.
@@ -109,6 +111,7 @@ class QueryService {
   uint64_t cost_ = 0;
   uint32_t latency_margin_us_ = 0;
   WallTime stated_time_;
+  uint64_t lineage_ = 0;
   bool are_session_statuses_held_ = false;
   // When this replica applied each client's last opening, and when it last replaced its state.
   std::vector<TimePoint> opening_times_;

@@ -225,7 +225,13 @@ void ReplicaCore::send_answer(ReplicaId ingress, const sequencer::PeerAnswer& an
 
 TimePoint ReplicaCore::poll() {
   commit_tracer_.sample_if_due(context_.host.get_time());
-  ingress_.publish_moves(log_.get_memory_client().get_remote().get_membership());
+  const learner::RemoteMemory& remote_memory = log_.get_memory_client().get_remote();
+  ingress_.publish_moves(remote_memory.get_membership());
+  if (const config::SignedGeneration* generation = remote_memory.find_signed_generation();
+      generation != nullptr) {
+    ingress_.publish_promotion(*generation);
+    query_service_.set_lineage(generation->statement.get_lineage(generation->statement.number));
+  }
   if (config_.max_byzantine_replicas == 0 && peers_.get_clock_limiter().needs_memory_sample()) {
     if (const std::optional<sequencer::ClockLimiter::Sample> sample = memory_clocks_.poll()) {
       peers_.get_clock_limiter().record_memory_sample(*sample);

@@ -7,6 +7,7 @@
 
 #include <variant>
 
+#include "config/generation.h"
 #include "config/key_attestation.h"
 #include "config/operator_statements.h"
 #include "config/replica_moves.h"
@@ -204,7 +205,8 @@ struct LimitHint {
 using ReplicaMessage =
     std::variant<Acknowledgment, DelayReply, DepositionHint, QueryReply, IngressStatus,
                  SessionEndHint, NodeReplacements, config::ReplicaMoves,
-                 config::KeyAttestationReply, LeaseTimeReply, LogTimeConfirmation, LimitHint>;
+                 config::KeyAttestationReply, LeaseTimeReply, LogTimeConfirmation, LimitHint,
+                 config::PromotionNotice>;
 
 // ---- Operator and replica, on the node port ----
 

@@ -100,9 +100,11 @@ struct ClientStatus {
   // Whether the latest session ended with a suspension.
   bool is_closed_by_suspension = false;
   ClientLimit limit;
+  // That of `generation`; see config::LosslessStart.
+  uint64_t lineage = 0;
   FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
                    is_lease_expired, generation, latency_margin_us, wall_time, min_session_age,
-                   is_suspended, is_closed_by_suspension, limit)
+                   is_suspended, is_closed_by_suspension, limit, lineage)
 };
 
 struct Attestations {

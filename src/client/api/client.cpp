@@ -56,7 +56,10 @@ class Client::Impl final : public client::Attachment {
                               cluster.impl_->get_config().stream_key, id),
               {std::move(lease), [this] { request_poll(); }}, &cluster_.impl_->replaced_keys,
               &cluster_.impl_->latest_config,
-              shared_links_ ? &shared_links_->get_host().get_shared_attestation() : nullptr) {
+              shared_links_ ? &shared_links_->get_host().get_shared_attestation() : nullptr),
+        site_member_(poller.impl_->get_site_monitor(Role::kReplica, cluster.impl_->latest_config,
+                                                    *cluster.impl_->site_reloader),
+                     key, [this] { begin_operation().request_full_poll(); }) {
     core_.track_round_duration(poller.impl_->get_round_duration());
     if (shared_links_) {
       shared_links_->start_core(core_);
@@ -141,6 +144,7 @@ class Client::Impl final : public client::Attachment {
   // Empty without ClientOptions::should_share_links. With it, get_host() is unused.
   std::optional<client::ScheduledClient> shared_links_;
   client::ClientCore core_;
+  client::SiteMonitor::Member site_member_;
 };
 
 Result<Client> Client::connect(Poller& poller, const Cluster& cluster, uint32_t client_id,

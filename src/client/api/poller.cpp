@@ -36,6 +36,19 @@ std::shared_ptr<client::ClientScheduler> Poller::Impl::get_scheduler(
   return scheduler;
 }
 
+std::shared_ptr<client::SiteMonitor> Poller::Impl::get_site_monitor(
+    Role role, config::LatestConfig& latest_config, const config::SiteReloader& reloader) {
+  std::erase_if(site_monitors_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<client::SiteMonitor>& shared = site_monitors_[{role, &latest_config}];
+  std::shared_ptr<client::SiteMonitor> monitor = shared.lock();
+  if (!monitor) {
+    monitor =
+        std::make_shared<client::SiteMonitor>(*loop_, *dialer_, role, latest_config, reloader);
+    shared = monitor;
+  }
+  return monitor;
+}
+
 Result<> Poller::Impl::validate_process() const {
   if (loop_->is_inherited()) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/api/client_scheduler.h"
+#include "client/api/site_monitor.h"
 #include "client/session/lease.h"
 #include "fenceline/poller.h"
 #include "net/tls_host.h"
@@ -31,6 +32,10 @@ class Poller::Impl {
   [[nodiscard]] std::shared_ptr<client::ClientScheduler> get_scheduler(
       const config::ClusterId& cluster);
 
+  // Shared by all users of `latest_config` that dial servers of `role`, which own it.
+  [[nodiscard]] std::shared_ptr<client::SiteMonitor> get_site_monitor(
+      Role role, config::LatestConfig& latest_config, const config::SiteReloader& reloader);
+
   [[nodiscard]] Result<> validate_process() const;
   [[nodiscard]] Result<> run_round(TimePoint deadline);
   // `handler` runs once, in the next round of a process that inherited this poller.
@@ -51,6 +56,8 @@ class Poller::Impl {
   std::unique_ptr<net::Dialer> dialer_;
   std::map<config::ClusterId, std::shared_ptr<client::Lease>> leases_;
   std::map<config::ClusterId, std::weak_ptr<client::ClientScheduler>> schedulers_;
+  std::map<std::pair<Role, const config::LatestConfig*>, std::weak_ptr<client::SiteMonitor>>
+      site_monitors_;
   std::map<int, std::unique_ptr<net::DescriptorWatch>> watches_;
   std::multimap<const void*, ForkHandler> fork_handlers_;
   bool is_polling_ = false;

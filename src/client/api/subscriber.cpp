@@ -16,6 +16,11 @@ class Subscriber::Impl final : public client::Attachment {
       : Attachment(poller.impl_, stream_key,
                    {.cluster_id = cluster.impl_->get_config().id, .is_log_reader = true}),
         cluster_(cluster),
+        site_member_(
+            poller.impl_->get_site_monitor(
+                options.source == SubscriberSource::kMirrors ? Role::kMirror : Role::kMemoryNode,
+                cluster.impl_->latest_config, *cluster.impl_->site_reloader),
+            stream_key, [this] { get_host().request_poll(); }),
         core_(get_host(), cluster_.impl_->get_config(), stream_key,
               guard_callbacks(std::move(options)), &cluster_.impl_->latest_config,
               client::make_replay_pool_factory()) {
@@ -41,6 +46,7 @@ class Subscriber::Impl final : public client::Attachment {
   }
 
   Cluster cluster_;
+  client::SiteMonitor::Member site_member_;
   client::SubscriberCore core_;
 };
 

@@ -15,12 +15,14 @@ bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
          left.is_key_revoked == right.is_key_revoked &&
          left.is_lease_expired == right.is_lease_expired && left.generation == right.generation &&
          left.is_suspended == right.is_suspended &&
-         left.is_closed_by_suspension == right.is_closed_by_suspension && left.limit == right.limit;
+         left.is_closed_by_suspension == right.is_closed_by_suspension &&
+         left.limit == right.limit && left.lineage == right.lineage;
 }
 
-// A quorum has stated `generation`. Returns the error that closes the client, unless that is the
-// client's generation or can become it.
-std::optional<Error> accept_generation(ClientContext& context, uint64_t generation) {
+// A quorum has stated `status`. Returns the error that closes the client, unless its generation is
+// the client's or can become it.
+std::optional<Error> accept_generation(ClientContext& context, const ClientStatus& status) {
+  const uint64_t generation = status.generation;
   std::optional<uint64_t>& accepted = context.log.generation;
   if (generation == accepted) {
     return std::nullopt;
@@ -35,8 +37,9 @@ std::optional<Error> accept_generation(ClientContext& context, uint64_t generati
   if (latest != nullptr) {
     latest->record_number(generation);
   }
-  if (!accepted) {
+  if (!accepted || context.log.lineage == status.lineage) {
     accepted = generation;
+    context.log.lineage = status.lineage;
     return std::nullopt;
   }
   return Error{ErrorCode::kHistoryChanged,
@@ -89,20 +92,39 @@ void QueryChannel::on_generation_hint(ReplicaId sender, uint64_t generation) {
   earlier_generation_senders_ |= generation < accepted_generation ? sender_mask : 0;
   if (is_new_later_hint ||
       (!had_earlier_quorum && replicas_.is_quorum(earlier_generation_senders_))) {
-    if (std::exchange(is_checking_generation_, true)) {
-      return;
-    }
-    // Another generation leaves the other queries unanswered, or its answers look like lies.
-    restart_queries();
-    for (; !active_requests_.empty(); active_requests_.erase(std::prev(active_requests_.end()))) {
-      waiting_requests_.push_front(std::move(active_requests_.rbegin()->second));
-    }
-    waiting_requests_.push_front({make_status_query(), kNoDeadline, [this](const auto& /*status*/) {
-                                    is_checking_generation_ = false;
-                                    activate_requests();
-                                  }});
-    activate_requests();
+    check_generation();
   }
+}
+
+void QueryChannel::leave_site() {
+  generation_hint_senders_ = 0;
+  earlier_generation_senders_ = 0;
+  for (auto& [request_id, request] : active_requests_) {
+    request.replies.clear();
+  }
+  for (Request& request : waiting_requests_) {
+    request.replies.clear();
+  }
+  restart_queries();
+  if (context_.log.generation) {
+    check_generation();
+  }
+}
+
+void QueryChannel::check_generation() {
+  if (std::exchange(is_checking_generation_, true)) {
+    return;
+  }
+  // Another generation leaves the other queries unanswered, or its answers look like lies.
+  restart_queries();
+  for (; !active_requests_.empty(); active_requests_.erase(std::prev(active_requests_.end()))) {
+    waiting_requests_.push_front(std::move(active_requests_.rbegin()->second));
+  }
+  waiting_requests_.push_front({make_status_query(), kNoDeadline, [this](const auto& /*status*/) {
+                                  is_checking_generation_ = false;
+                                  activate_requests();
+                                }});
+  activate_requests();
 }
 
 void QueryChannel::add_request(Request request) {
@@ -193,7 +215,7 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
   if (!status) {
     return;
   }
-  if (const std::optional<Error> error = accept_generation(context_, status->generation)) {
+  if (const std::optional<Error> error = accept_generation(context_, *status)) {
     context_.log.generation_error = error;
     finish_request(position, tl::make_unexpected(*error));
     return;
@@ -228,7 +250,7 @@ void QueryChannel::finish_request(Requests::iterator position,
   if (result) {
     ++context_.counters.answered_queries;
     latency_ = std::min(request.timer.measure_latency(request.start_time, context_.host.get_time()),
-                        timeouts::get_max_query_latency(context_.config.tuning.ingress_timeout));
+                        timeouts::get_max_query_latency(context_.config->tuning.ingress_timeout));
     route_.get_timer().record_completion();
   }
   request.callback(result);
@@ -255,7 +277,7 @@ bool QueryChannel::take_receive_progress(wire::LinkId link, Request& request) co
   return counts.byte_count >= previous.byte_count + kKiB &&
          counts.answer_count == previous.answer_count &&
          context_.host.get_time() - request.start_time <
-             timeouts::get_max_receive_time(context_.config.tuning.ingress_timeout);
+             timeouts::get_max_receive_time(context_.config->tuning.ingress_timeout);
 }
 
 TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id,

@@ -73,6 +73,9 @@ class QueryChannel {
   // `sender` claims to be in `generation`. Each replica can cause one query that checks this.
   void on_generation_hint(ReplicaId sender, uint64_t generation);
 
+  // Discards what the replicas of a replaced site have stated. The queries continue at the new one.
+  void leave_site();
+
   [[nodiscard]] bool is_idle() const { return active_requests_.empty(); }
   // When the oldest active query became active, or kNoDeadline.
   [[nodiscard]] TimePoint get_oldest_request_time() const {
@@ -141,6 +144,8 @@ class QueryChannel {
   }
   [[nodiscard]] static Error make_retention_error();
 
+  // Holds all queries until a status has shown the generation.
+  void check_generation();
   void add_request(Request request);
   void activate_requests();
   TimePoint poll_requests();

@@ -41,7 +41,7 @@ class QueryRoute {
   QueryRoute(ClientContext& context, const ReplicaSet& replicas)
       : context_(context),
         replicas_(replicas),
-        timer_(replicas, context.config.tuning.ingress_timeout) {}
+        timer_(replicas, context.config->tuning.ingress_timeout) {}
 
   ClientContext& context_;
   const ReplicaSet& replicas_;

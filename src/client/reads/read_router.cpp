@@ -53,7 +53,7 @@ bool ReadRouter::is_downlink_slow(wire::LinkId link, TimePoint oldest_read_time)
   return byte_count >= std::exchange(received_byte_count_, byte_count) + kMinProgressBytes &&
          replicas_.is_quorum(used_replicas_) &&
          context_.host.get_time() - std::max(stay_start_time_, oldest_read_time) <
-             timeouts::get_max_receive_time(context_.config.tuning.ingress_timeout);
+             timeouts::get_max_receive_time(context_.config->tuning.ingress_timeout);
 }
 
 void ReadRouter::leave_ingress(Ingress ingress, TimePoint now) {
@@ -63,7 +63,7 @@ void ReadRouter::leave_ingress(Ingress ingress, TimePoint now) {
   timer_.restart_timer(now);
   links_.probe_link(ingress.replica);
 
-  const uint32_t replica_count = context_.config.get_replica_count();
+  const uint32_t replica_count = context_.config->get_replica_count();
   std::optional<ReplicaId> next;
   for (uint32_t offset = 1; offset <= replica_count; ++offset) {
     const ReplicaId replica{(ingress.replica.value + offset) % replica_count};

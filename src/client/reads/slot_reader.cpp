@@ -70,7 +70,7 @@ void SlotReader::start_queries() {
 
 void SlotReader::grow_window(size_t payload_bytes, Duration latency) {
   const bool would_second_answer_time_out =
-      payload_bytes >= window_bytes_ && 2 * latency > context_.config.tuning.ingress_timeout;
+      payload_bytes >= window_bytes_ && 2 * latency > context_.config->tuning.ingress_timeout;
   if (!would_second_answer_time_out) {
     window_bytes_ =
         std::min(window_bytes_ + std::min(payload_bytes, kMaxGrowthBytes), kMaxWindowBytes);

@@ -15,7 +15,7 @@ class CongestionDetector {
   // Returns the time of the next sample. `check_time` can be kNoDeadline.
   TimePoint poll(wire::LinkId link, TimePoint check_time, TimePoint now) {
     const TimePoint due_time =
-        check_time - timeouts::get_congestion_lead_time(context_.config.tuning.ingress_timeout);
+        check_time - timeouts::get_congestion_lead_time(context_.config->tuning.ingress_timeout);
     if (check_time == kNoDeadline || sample_time_ >= due_time) {
       return kNoDeadline;
     }

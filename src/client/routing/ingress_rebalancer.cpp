@@ -135,7 +135,7 @@ std::optional<ReplicaId> IngressRebalancer::select_faster_replica(TimePoint now)
   }
   ReplicaMask slow_replicas = to_mask(ingress->replica);
   ReplicaMask candidates = 0;
-  for (uint32_t index = 0; index < context_.config.get_replica_count(); ++index) {
+  for (uint32_t index = 0; index < context_.config->get_replica_count(); ++index) {
     if (avoidance_.get_latency({index}, now) >= target_latency) {
       slow_replicas |= to_mask({index});
     } else if (!route_.is_ingress({index}) && !avoidance_.has_failed({index}, now)) {

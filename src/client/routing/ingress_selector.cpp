@@ -63,7 +63,7 @@ void IngressSelector::on_link_up(ReplicaId replica) {
 }
 
 void IngressSelector::on_status(ReplicaId sender, const session::IngressStatus& status) {
-  if (status.preferred_ingress.value >= context_.config.get_replica_count()) {
+  if (status.preferred_ingress.value >= context_.config->get_replica_count()) {
     ++context_.counters.rejected_frames;
     return;
   }
@@ -118,7 +118,7 @@ void IngressSelector::record_completion(Duration latency, TimePoint now) {
   change_state(Event::kRequestCompleted);
   if (ingress_) {
     ingress_->timeout_count = 0;
-    if (latency < context_.config.tuning.ingress_timeout) {
+    if (latency < context_.config->tuning.ingress_timeout) {
       ingress_->postponed_check_count = 0;
     }
   }
@@ -137,7 +137,7 @@ TimePoint IngressSelector::get_probe_time() const {
 
 TimePoint IngressSelector::get_probe_start_time() const {
   return timer_.get_check_time() -
-         timeouts::get_probe_lead_time(context_.config.tuning.ingress_timeout);
+         timeouts::get_probe_lead_time(context_.config->tuning.ingress_timeout);
 }
 
 ReplicaMask IngressSelector::select_slow_replicas(Duration timeout) const {
@@ -167,7 +167,7 @@ void IngressSelector::check_ingress(Ingress& ingress, TimePoint oldest_request_t
       !ingress.has_answered_probe && replicas_.is_quorum(repliers) ? repliers : 0;
   // This many replicas may lie or be cut off. With f = 0, a quorum is one, which may be cut off.
   const uint32_t max_fault_count =
-      context_.config.get_replica_count() - replicas_.get_quorum_size();
+      context_.config->get_replica_count() - replicas_.get_quorum_size();
   is_hedge_due_ = true;
   if (now >= (is_delay_explained ? timer_.get_request_deadline() : timer_.get_deadline())) {
     early_move_count_ = 0;
@@ -213,7 +213,7 @@ std::optional<wire::LinkId> IngressSelector::take_hedge_link() {
   if (!std::exchange(is_hedge_due_, false)) {
     return std::nullopt;
   }
-  const uint32_t replica_count = context_.config.get_replica_count();
+  const uint32_t replica_count = context_.config->get_replica_count();
   for (uint32_t step = 0; step < replica_count; ++step) {
     hedge_replica_ = {(hedge_replica_.value + 1) % replica_count};
     if (const auto link = links_.find_link(hedge_replica_); link && !is_ingress(hedge_replica_)) {
@@ -275,7 +275,7 @@ Error IngressSelector::describe_timeout() const {
   }
   Error error{ErrorCode::kTimeout,
               fmt::format("timed out with {} of {} replicas connected; run `fenceline status`",
-                          links_.count_links(), context_.config.get_replica_count())};
+                          links_.count_links(), context_.config->get_replica_count())};
   if (const std::optional<Error> cause = links_.get_connection_error()) {
     error.message += fmt::format(" (last connection error: {})", cause->message);
   }

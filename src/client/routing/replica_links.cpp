@@ -16,7 +16,7 @@ constexpr uint64_t kMinProgressBytes = kKiB;
 
 ReplicaLinks::ReplicaLinks(ClientContext& context, const ReplicaSet& replicas)
     : context_(context), replicas_(replicas), key_refusals_(replicas.get_quorum_size()) {
-  const uint32_t replica_count = context.config.get_replica_count();
+  const uint32_t replica_count = context.config->get_replica_count();
   for (uint32_t offset = 0; offset < replica_count; ++offset) {
     order_.push_back({(context.id.value + offset) % replica_count});
   }

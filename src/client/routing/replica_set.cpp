@@ -10,11 +10,11 @@ using session::to_mask;
 
 ReplicaSet::ReplicaSet(ClientContext& context)
     : context_(context),
-      quorum_size_(context.config.get_quorums().witness),
-      nodes_(context.config.get_replica_count()) {
+      quorum_size_(context.config->get_quorums().witness),
+      nodes_(context.config->get_replica_count()) {
   // Deriving every MAC key now keeps key agreements out of a failover.
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
-    set_node({index}, context.config.replicas[index]);
+    set_node({index}, context.config->replicas[index]);
   }
 }
 
@@ -31,7 +31,7 @@ ReplicaMask ReplicaSet::apply_replacements(const session::NodeReplacements& repl
         !config::is_later_key_version(action->replacement.key_version, known->key_version)) {
       continue;
     }
-    if (!change.is_authentic(context_.config)) {
+    if (!change.is_authentic(*context_.config)) {
       ++context_.counters.rejected_frames;
     } else if (action->node.role == Role::kReplica) {
       set_node({action->node.index}, action->replacement);
@@ -44,7 +44,7 @@ ReplicaMask ReplicaSet::apply_replacements(const session::NodeReplacements& repl
 }
 
 ReplicaMask ReplicaSet::apply_moves(const config::ReplicaMoves& message) {
-  const auto moves = config::select_newer_moves(context_.config, nodes_, message);
+  const auto moves = config::select_newer_moves(*context_.config, nodes_, message);
   if (!moves) {
     ++context_.counters.rejected_frames;
     return 0;
@@ -58,7 +58,7 @@ ReplicaMask ReplicaSet::apply_moves(const config::ReplicaMoves& message) {
 }
 
 ReplicaMask ReplicaSet::apply_presented_key(Principal peer, const wire::CertifiedKey& key) {
-  const auto node = config::apply_newer_key(context_.config, peer, nodes_[peer.index], key);
+  const auto node = config::apply_newer_key(*context_.config, peer, nodes_[peer.index], key);
   if (!node) {
     return 0;
   }
@@ -67,14 +67,15 @@ ReplicaMask ReplicaSet::apply_presented_key(Principal peer, const wire::Certifie
 }
 
 const config::NodeConfig* ReplicaSet::find_known_node(Principal node) const {
-  if (!context_.config.has_node(node)) {
+  if (!context_.config->has_node(node)) {
     return nullptr;
   }
   if (node.role == Role::kReplica) {
     return &nodes_[node.index];
   }
-  return context_.latest_config != nullptr ? &context_.latest_config->get_config().get_node(node)
-                                           : nullptr;
+  const config::ClusterConfig* latest =
+      context_.latest_config != nullptr ? &context_.latest_config->get_config() : nullptr;
+  return latest != nullptr && latest->has_node(node) ? &latest->get_node(node) : nullptr;
 }
 
 void ReplicaSet::publish_node(Principal node, const config::NodeConfig& entry) const {
@@ -86,7 +87,7 @@ void ReplicaSet::publish_node(Principal node, const config::NodeConfig& entry) c
 void ReplicaSet::set_node(ReplicaId id, const config::NodeConfig& node) {
   publish_node(to_principal(id), node);
   nodes_[id.value] = node;
-  mac_keys_[id.value] = session::derive_mac_key(context_.key, node.key, context_.config.id);
+  mac_keys_[id.value] = session::derive_mac_key(context_.key, node.key, context_.config->id);
   replaced_replicas_ &= ~to_mask(id);
   exclude_keys_below(id, node.key_version);
   if (context_.replaced_keys != nullptr &&

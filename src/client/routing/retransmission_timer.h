@@ -10,8 +10,9 @@ class RetransmissionTimer {
  public:
   // `latency` is that of a recent request.
   void start_timer(const ClientContext& context, TimePoint now, Duration latency) {
-    delay_ = std::max(timeouts::get_min_retransmission_delay(context.config.tuning.ingress_timeout),
-                      2 * latency);
+    delay_ =
+        std::max(timeouts::get_min_retransmission_delay(context.config->tuning.ingress_timeout),
+                 2 * latency);
     // Every acknowledgment restarts the timer, so this jitter must not cost a random number.
     deadline_ = now + delay_ + delay_ * (context.id.value % 64) / 64;
   }

@@ -33,7 +33,7 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
     return {.next_attempt_time = pacing_time_};
   }
   const TimePoint max_acceptance_time =
-      context_.config.max_byzantine_replicas > 0 && now > time_proof_.get_min_expiry_time()
+      context_.config->max_byzantine_replicas > 0 && now > time_proof_.get_min_expiry_time()
           ? time_proof_.get_expiry_time(monitor_.get_clock_bound(), context_.host)
           : kNoDeadline;
   if (should_close ? close_time_ > max_acceptance_time
@@ -110,7 +110,7 @@ void EntrySender::record_entry_acknowledgment(const PendingEntry& entry, WallTim
                                               bool is_oldest) {
   const TimePoint now = context_.host.get_time();
   time_proof_ = {entry.append_time, timestamp};
-  if (now - entry.append_time < context_.config.tuning.ingress_timeout) {
+  if (now - entry.append_time < context_.config->tuning.ingress_timeout) {
     window_bytes_ = std::min(window_bytes_ + entry.size, kMaxPendingBytes);
   }
   if (is_oldest) {
@@ -136,7 +136,7 @@ void EntrySender::send_entries(uint32_t move_number, uint64_t first_sequence, By
 
 void EntrySender::record_latency(TimePoint send_time) {
   latency_ = std::min(retransmission_timer_.measure_latency(send_time, context_.host.get_time()),
-                      timeouts::get_max_entry_latency(context_.config.tuning.ingress_timeout));
+                      timeouts::get_max_entry_latency(context_.config->tuning.ingress_timeout));
 }
 
 const Ingress& EntrySender::get_ingress() const {

@@ -48,6 +48,7 @@ class EntrySender {
   // The ingress asks for `interval` between two submissions.
   void set_submission_interval(Duration interval);
 
+  [[nodiscard]] bool is_close_requested() const { return close_cause_.has_value(); }
   // Since when the close entry is due, or kNoDeadline.
   [[nodiscard]] TimePoint get_close_time() const { return close_time_; }
   [[nodiscard]] TimePoint get_retransmission_time() const {

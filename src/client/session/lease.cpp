@@ -26,9 +26,20 @@ void LeaseMember::send_message(ReplicaId replica, const Message& message) {
   }
 }
 
+std::shared_ptr<Lease> Lease::get_site_lease(uint32_t membership) {
+  if (membership == 0) {
+    return shared_from_this();
+  }
+  std::shared_ptr<Lease>& lease = site_leases_[membership];
+  if (!lease) {
+    lease = std::make_shared<Lease>(key_);
+  }
+  return lease;
+}
+
 std::list<LeaseMember*>::iterator Lease::add_member(LeaseMember& member, uint64_t generation) {
   if (members_.empty()) {
-    peers_.resize(member.context_.config.get_replica_count());
+    peers_.resize(member.context_.config->get_replica_count());
     // The requests are staggered, so that only the first replica finds a renewal due.
     first_dial_time_ = member.context_.host.get_time();
     for (Peer& peer : peers_) {
@@ -211,7 +222,7 @@ void Lease::advance_lease_time(const LeaseMember& member,
   for (const session::ClockStatement& clock : clocks) {
     if (clock.lease_time <= lease_time_ || clock.generation != generation_ ||
         !member.replicas_.is_current_key(clock.replica, clock.signature.key) ||
-        !replica_keys_.verify_clock(member.context_.config, clock)) {
+        !replica_keys_.verify_clock(*member.context_.config, clock)) {
       continue;
     }
     replica_keys_.record_key(clock.replica, clock.signature.key);
@@ -242,7 +253,7 @@ void Lease::send_renewals(LeaseMember& member, ReplicaId replica, Duration lease
       renewal.released_sessions.push_back(releases_[releases_.size() - release_count--].session);
     }
     renewal.signature =
-        session::sign_timed_renewal(key_, member.context_.config.id, generation_, renewal);
+        session::sign_timed_renewal(key_, member.context_.config->id, generation_, renewal);
     ++member.context_.counters.lease_renewals;
     member.send_message(replica, session::RenewalSubmission{std::move(renewal)});
   } while (release_count > 0);

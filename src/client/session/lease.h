@@ -12,6 +12,7 @@
 #include <deque>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 
 #include "client/routing/replica_links.h"
@@ -22,10 +23,14 @@ namespace fenceline::client {
 class LeaseMember;
 
 // All members belong to one cluster.
-class Lease {
+class Lease : public std::enable_shared_from_this<Lease> {
  public:
   // `key` is random, and never stored.
   explicit Lease(const crypto::PrivateKey& key) : key_(key) {}
+
+  // The lease for sessions at the nodes of `membership`, which is this one for membership 0. The
+  // clients of one thread do not all move to a promoted site at once.
+  [[nodiscard]] std::shared_ptr<Lease> get_site_lease(uint32_t membership);
 
  private:
   friend class LeaseMember;
@@ -85,6 +90,8 @@ class Lease {
                      size_t release_count);
 
   crypto::PrivateKey key_;
+  // By membership.
+  std::map<uint32_t, std::shared_ptr<Lease>> site_leases_;
   // The first one polls the lease.
   std::list<LeaseMember*> members_;
   // Indexed by replica; empty without members.

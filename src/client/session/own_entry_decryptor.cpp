@@ -14,7 +14,7 @@ Result<const OrderDecryptor*> OwnEntryDecryptor::decrypt_entry(const session::En
                       record.get_last_slot(), context_.id.value);
   }
   const crypto::AeadKey key(session::derive_order_secret(
-      session::derive_session_secret(*stream_secret, context_.config.id, context_.id,
+      session::derive_session_secret(*stream_secret, context_.config->id, context_.id,
                                      record.entry.session, record.binding.session_nonce),
       record.binding.move_number));
   return decryptor_.decrypt_entry(key, record) ? &decryptor_ : nullptr;

@@ -36,7 +36,8 @@ Session::Session(ClientContext& context, const ClientOptions& options, const Rep
       lease_binding_(std::move(lease_binding)) {}
 
 TimePoint Session::poll() {
-  if (!selector_.get_ingress() || state_.has_ended()) {
+  if (!selector_.get_ingress() || state_.has_ended() ||
+      (!is_taking_entries() && monitor_.is_changing_site())) {
     return kNoDeadline;
   }
   if (state_.get_phase() == SessionPhase::kOpening && !move_) {
@@ -68,12 +69,13 @@ void Session::open_session(uint64_t number, const session::Nonce& nonce) {
   state_.start_opening(number, nonce);
   leave_lease();
   const uint64_t generation = context_.log.generation.value_or(0);
-  if (lease_binding_.lease) {
+  if (LeaseBinding binding = lease_binding_; binding.lease) {
+    binding.lease = binding.lease->get_site_lease(context_.config->get_membership_number());
     lease_ =
-        std::make_unique<LeaseMember>(lease_binding_, context_, replicas_, links_,
+        std::make_unique<LeaseMember>(std::move(binding), context_, replicas_, links_,
                                       session::SessionIdentity{context_.id, nonce}, generation);
   }
-  issuer_.emplace(context_.config, context_.key, context_.id, number, nonce, numbering_,
+  issuer_.emplace(*context_.config, context_.key, context_.id, number, nonce, numbering_,
                   context_.host.generate_random<crypto::Secret>(),
                   lease_ ? std::optional(lease_->get_key()) : std::nullopt, generation);
   move_.reset();
@@ -95,6 +97,21 @@ void Session::set_limit(const config::RateLimit& limit) {
   }
 }
 
+void Session::leave_site() {
+  leave_lease();
+  if (state_.has_ended()) {
+    return;
+  }
+  if (state_.is_open()) {
+    state_.set_phase(SessionPhase::kMoving, "the standby site was promoted");
+  }
+  move_.reset();
+  move_start_time_ = std::min(move_start_time_, context_.host.get_time());
+  monitor_.leave_site();
+}
+
+void Session::resolve_closed_session() { resolve_entries(/*fence_sequence=*/UINT64_MAX); }
+
 void Session::enter_ending_phase(const Error& cause) {
   state_.set_phase(SessionPhase::kEnding, cause.message);
   end_cause_ = cause;
@@ -114,13 +131,13 @@ void Session::leave_lease() {
 }
 
 crypto::Digest Session::compute_move_digest(uint32_t move_number) const {
-  return session::compute_move_digest(context_.config.id, context_.id, state_.get_number(),
+  return session::compute_move_digest(context_.config->id, context_.id, state_.get_number(),
                                       state_.get_nonce(), move_number);
 }
 
 void Session::move_session(std::string_view cause) {
   const std::optional<Ingress>& ingress = selector_.get_ingress();
-  if (!issuer_ || !ingress || state_.has_ended()) {
+  if (!issuer_ || !ingress || state_.has_ended() || monitor_.is_changing_site()) {
     return;
   }
   if (state_.is_open()) {
@@ -206,19 +223,26 @@ void Session::finish_resolution() {
     report_end();
   } else if (move_ && move_->attestation) {
     finish_move(move_->number, *move_->attestation);
+  } else if (state_.is_open() && monitor_.can_continue_session()) {
+    if (sender_.is_close_requested() && orders_.get_pending_count() == 0) {
+      end_session(make_session_closed_error());
+    } else {
+      numbering_ = Numbering::kContinue;
+      monitor_.continue_session();
+    }
   }
 }
 
 void Session::finish_move(uint32_t move_number, session::Attestation attestation) {
   const crypto::Secret session_secret =
-      session::derive_session_secret(context_.stream_secret, context_.config.id, context_.id,
+      session::derive_session_secret(context_.stream_secret, context_.config->id, context_.id,
                                      state_.get_number(), state_.get_nonce());
   last_confirmed_sequence_ = attestation.sequence;
   log_.emplace(context_, move_number, attestation,
                session::derive_order_secret(session_secret, move_number));
   move_.reset();
   move_start_time_ = kNoDeadline;
-  const bool was_open = state_.is_open();
+  const bool was_open = std::exchange(last_confirmed_session_, state_.get_number()) != 0;
   state_.set_phase(SessionPhase::kOpen, "the move is acknowledged");
   if (was_open) {
     ++context_.counters.session_moves;

@@ -38,6 +38,9 @@ class Session final : SessionMonitor::Listener {
   }
   // Issues a move to the current ingress.
   void move_session(std::string_view cause);
+  // The standby was promoted, which has closed the session. If nothing was lost, a new session
+  // continues this one at the new site. Call it while the links of the old site exist.
+  void leave_site();
   void request_retransmission() { sender_.request_retransmission(); }
   // See EntrySender::request_close.
   void request_close(SessionCloseCause cause, std::optional<uint64_t> uncertain_order_number) {
@@ -62,7 +65,7 @@ class Session final : SessionMonitor::Listener {
   }
   // Names the latest confirmed entry or move. Requires on_session_opened.
   [[nodiscard]] session::EntryQuery make_last_entry_query() const {
-    return {state_.get_number(), last_confirmed_sequence_};
+    return {last_confirmed_session_, last_confirmed_sequence_};
   }
   // Whether the session takes entries, and so has no move or query of its own under way.
   [[nodiscard]] bool is_taking_entries() const { return state_.get_phase() == SessionPhase::kOpen; }
@@ -97,6 +100,7 @@ class Session final : SessionMonitor::Listener {
   void open_session(uint64_t number, const session::Nonce& nonce) override;
   void end_session(const Error& cause) override;
   void set_limit(const config::RateLimit& limit) override;
+  void resolve_closed_session() override;
   void enter_ending_phase(const Error& cause);
   // A quorum has confirmed that the session is not open.
   void leave_lease();
@@ -145,6 +149,8 @@ class Session final : SessionMonitor::Listener {
   // Valid from SessionPhase::kEnding on.
   Error end_cause_{};
 
+  // 0 until the first opening is acknowledged.
+  uint64_t last_confirmed_session_ = 0;
   session::Numbering numbering_;
   // Empty until the session has its number.
   std::optional<session::MoveIssuer> issuer_;

@@ -46,15 +46,34 @@ void SessionMonitor::on_limit_hint(ReplicaId sender, const session::LimitHint& h
   query_status();
 }
 
+void SessionMonitor::leave_site() {
+  is_changing_site_ = true;
+  closed_status_.reset();
+  end_hint_senders_ = 0;
+  query_status();
+}
+
+void SessionMonitor::continue_session() {
+  FENCELINE_CHECK(closed_status_.has_value());
+  const session::ClientStatus status = *closed_status_;
+  is_continuing_ = true;
+  open_next_session(status);
+}
+
 void SessionMonitor::query_status() {
   if (std::exchange(is_querying_, true)) {
     return;
   }
   hinted_limit_number_ = 0;
-  const auto on_status = [this, hint_count = unchecked_hint_count_,
+  const auto on_status = [this, hint_count = unchecked_hint_count_, config = context_.config,
                           query_time = context_.host.get_time()](const auto& status) {
     is_querying_ = false;
     if (!status || state_.has_ended()) {
+      return;
+    }
+    // Its mark can have made the new site answer before an opening is safe.
+    if (config != context_.config) {
+      query_status();
       return;
     }
     unchecked_hint_count_ -= hint_count;
@@ -72,7 +91,7 @@ void SessionMonitor::query_status() {
     }
   };
   session::StatusQuery query = queries_.make_status_query();
-  if (state_.is_open()) {
+  if (state_.is_open() && !is_changing_site_) {
     session::add_open_session_mark(query);
   }
   queries_.start_query<session::ClientStatus>(query, kNoDeadline, on_status);
@@ -86,9 +105,15 @@ void SessionMonitor::handle_status(const session::ClientStatus& status) {
     listener_.end_session(make_revoked_error(context_.id));
   } else if (status.is_suspended || (is_own_session && status.is_closed_by_suspension)) {
     listener_.end_session(make_suspended_error(context_.id));
+  } else if (is_changing_site_ && status.latest_session < number) {
+    // The opening did not commit, and its signature names the former generation.
+    open_next_session(status);
+  } else if (is_changing_site_ && state_.is_open() && is_own_session && !status.is_lease_expired) {
+    closed_status_ = status;
+    listener_.resolve_closed_session();
   } else if (status.latest_session < number || (is_own_session && status.is_session_open)) {
     return;
-  } else if (state_.is_open()) {
+  } else if (state_.is_open() || (is_continuing_ && !is_own_session)) {
     listener_.end_session(is_own_session && status.is_lease_expired
                               ? make_lease_expired_error(context_.id)
                               : make_superseded_error(context_.id));
@@ -104,9 +129,13 @@ void SessionMonitor::handle_status(const session::ClientStatus& status) {
 
 void SessionMonitor::query_own_opening(const session::ClientStatus& status) {
   is_querying_ = true;
-  const auto on_record = [this, status](const auto& record) {
+  const auto on_record = [this, status, config = context_.config](const auto& record) {
     is_querying_ = false;
     if (state_.has_ended()) {
+      return;
+    }
+    if (config != context_.config) {
+      query_status();
       return;
     }
     if (!record || record->binding.session_nonce == state_.get_nonce()) {
@@ -136,8 +165,10 @@ void SessionMonitor::decide_opening(const session::ClientStatus& status) {
 }
 
 void SessionMonitor::open_next_session(const session::ClientStatus& status) {
-  context_.counters.session_number_conflicts += state_.is_active() ? 1 : 0;
+  context_.counters.session_number_conflicts += state_.is_active() && !is_changing_site_ ? 1 : 0;
   end_hint_senders_ = 0;
+  is_changing_site_ = false;
+  closed_status_.reset();
   listener_.open_session(
       status.latest_session + 1,
       make_session_nonce(start_time_.get_time(), context_.host.generate_random<session::Nonce>()));

@@ -26,6 +26,8 @@ class SessionMonitor {
     virtual void end_session(const Error& cause) = 0;
     // A quorum has stated that the client's limit has changed to `limit`.
     virtual void set_limit(const config::RateLimit& limit) = 0;
+    // A promotion has closed the session. Call continue_session once its entries are resolved.
+    virtual void resolve_closed_session() = 0;
   };
 
   // Starts the first query.
@@ -35,6 +37,14 @@ class SessionMonitor {
 
   void on_end_hint(ReplicaId sender, const session::SessionEndHint& hint);
   void on_limit_hint(ReplicaId sender, const session::LimitHint& hint);
+
+  // The standby was promoted. The client sends nothing until a status of the new site has led to an
+  // opening there.
+  void leave_site();
+  [[nodiscard]] bool is_changing_site() const { return is_changing_site_; }
+  [[nodiscard]] bool can_continue_session() const { return closed_status_.has_value(); }
+  // Opens the next number. If another process takes that, the session has ended.
+  void continue_session();
 
   // Whether a replica has reported the end of the session, and no status has refuted that yet.
   [[nodiscard]] bool has_unchecked_hint() const { return unchecked_hint_count_ > 0; }
@@ -73,6 +83,11 @@ class SessionMonitor {
   uint64_t hinted_limit_number_ = 0;
   // The replicas that have hinted at a limit after `limit_number_`.
   session::ReplicaMask limit_hint_senders_ = 0;
+  bool is_changing_site_ = false;
+  // The opening continues a session that a promotion has closed.
+  bool is_continuing_ = false;
+  // Shows that nothing but the promotion has closed the session.
+  std::optional<session::ClientStatus> closed_status_;
   ClockBound clock_bound_;
   StartTime start_time_;
 };

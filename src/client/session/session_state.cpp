@@ -12,7 +12,7 @@ bool is_valid_transition(SessionPhase from, SessionPhase to) {
     case kUnnumbered:
       return false;
     case kOpening:
-      return from == kUnnumbered || from == kOpening;
+      return from == kUnnumbered || from == kOpening || from == kMoving;
     case kOpen:
       return from == kOpening || from == kMoving;
     case kMoving:
@@ -34,7 +34,7 @@ std::string_view to_string(SessionPhase phase) {
 }  // namespace
 
 void SessionState::start_opening(uint64_t number, const session::Nonce& nonce) {
-  FENCELINE_CHECK(number > number_);
+  FENCELINE_CHECK(number >= number_);
   number_ = number;
   nonce_ = nonce;
   set_phase(kOpening, "a quorum has stated the latest session number");

@@ -27,7 +27,7 @@ class SessionState {
  public:
   explicit SessionState(const ClientContext& context) : context_(context) {}
 
-  // Enters kOpening, also after an opening that has lost its number.
+  // Enters kOpening, also after an opening that has lost its number, and at a promoted site.
   void start_opening(uint64_t number, const session::Nonce& nonce);
   void set_phase(SessionPhase phase, std::string_view cause);
 

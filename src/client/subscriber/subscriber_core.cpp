@@ -20,10 +20,11 @@ uint64_t get_checkpoint_distance(const SubscriberOptions& options) {
 // For kUnknownGeneration, the shortest prefix that `current` shares with any earlier generation.
 config::SharedPrefix find_shared_prefix(const config::Generation& current, uint64_t generation) {
   if (generation != kUnknownGeneration) {
-    return current.get_shared_prefix(generation);
+    return current.get_lineage_prefix(generation);
   }
-  config::SharedPrefix shortest = current.get_shared_prefix(0);
-  for (const config::SharedPrefix& prefix : config::list_generation_prefixes(current)) {
+  config::SharedPrefix shortest = current.get_lineage_prefix(0);
+  for (const config::SharedPrefix& entry : config::list_generation_prefixes(current)) {
+    const config::SharedPrefix prefix = current.get_lineage_prefix(entry.generation);
     shortest = prefix.batch_count < shortest.batch_count ? prefix : shortest;
   }
   return shortest;
@@ -74,7 +75,7 @@ SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& co
                                const crypto::PrivateKey& stream_key, SubscriberOptions options,
                                config::LatestConfig* latest_config, WorkerPoolFactory create_pool)
     : host_(host),
-      config_(config),
+      config_(&config),
       latest_config_(latest_config),
       stream_key_(stream_key),
       options_(expand_position(std::move(options))),
@@ -90,7 +91,7 @@ SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& co
 }
 
 SubscriberCore::Stream::Stream(SubscriberCore& core)
-    : decoder(core.config_, core.stream_key_, core.options_, core.create_pool_),
+    : decoder(*core.config_, core.stream_key_, core.options_, core.create_pool_),
       source(core.create_source()) {}
 
 learner::Position SubscriberCore::get_decided_position() const {
@@ -168,10 +169,27 @@ TimePoint SubscriberCore::poll() {
   return needs_poll_ ? host_.get_time() : deadline;
 }
 
+void SubscriberCore::follow_promotion(uint64_t generation) {
+  if (latest_config_ == nullptr) {
+    return;
+  }
+  latest_config_->record_membership(config::get_generation_membership(generation));
+  if (const config::ClusterConfig& latest = latest_config_->get_config();
+      !config_->has_membership(latest.get_membership_number())) {
+    config_ = &latest;
+    connection_errors_ = {};
+    learner::disconnect_memory_nodes(host_);
+    restart_stream();
+  }
+}
+
 void SubscriberCore::follow_generation() {
   if (has_failed_) {
     return;
   }
+  // A mirror of the former site shows the promotion too.
+  const config::SignedGeneration* shown = stream_->source->find_generation();
+  follow_promotion(std::max(min_generation_, shown != nullptr ? shown->statement.number : 0));
   if (stream_->needs_restart || stream_->source->is_superseded()) {
     restart_stream();
   }
@@ -184,12 +202,17 @@ void SubscriberCore::follow_generation() {
   if (current == nullptr || current->number == generation_ || !accept_generation(current->number)) {
     return;
   }
+  if (const Result<> validity = config::validate_membership(*config_, *current); !validity) {
+    on_learner_error(validity.error());
+    return;
+  }
   const uint64_t previous = generation_.value_or(options_.generation);
   const config::SharedPrefix shared = find_shared_prefix(*current, previous);
   const bool has_position = previous != kCurrentGeneration && get_next_slot() != UINT64_MAX;
   const bool are_slots_shared = !has_position || get_next_slot() - 1 <= shared.last_slot;
   if (are_slots_shared && last_event_batch_ <= shared.batch_count) {
     generation_ = current->number;
+    lineage_ = current->get_lineage(current->number);
     restart_batch_count_ = 0;
     if (has_position && options_.delivered_batch_count > shared.batch_count) {
       options_.delivered_batch_count = shared.batch_count;
@@ -197,13 +220,13 @@ void SubscriberCore::follow_generation() {
     }
     return;
   }
-  on_learner_error(
-      {ErrorCode::kHistoryChanged,
-       fmt::format("cannot continue after {}slot {} of history generation {}: the "
-                   "cluster is in generation {}, which shares only the first {} slots "
-                   "with it; discard what followed them, and resume in generation {}",
-                   are_slots_shared ? "the session events that follow " : "", get_next_slot() - 1,
-                   shared.generation, current->number, shared.last_slot, current->number)});
+  on_learner_error({ErrorCode::kHistoryChanged,
+                    fmt::format("cannot continue after {}slot {} of history generation {}: the "
+                                "cluster is in generation {}, which shares only the first {} slots "
+                                "with it; discard what followed them, and resume in generation {}",
+                                are_slots_shared ? "the session events that follow " : "",
+                                get_next_slot() - 1, shared.generation, current->number,
+                                shared.last_slot, current->get_lineage(current->number))});
 }
 
 bool SubscriberCore::accept_generation(uint64_t generation) {
@@ -246,6 +269,12 @@ uint64_t SubscriberCore::get_min_generation() const {
   return std::max(min_generation_, is_named ? position_generation : 0);
 }
 
+const config::ClusterConfig& SubscriberCore::get_node_config() const {
+  const config::ClusterConfig& latest =
+      latest_config_ != nullptr ? latest_config_->get_config() : *config_;
+  return config_->has_membership(latest.get_membership_number()) ? latest : *config_;
+}
+
 learner::LearnerOptions SubscriberCore::make_learner_options() const {
   const uint64_t from_slot = std::max<uint64_t>(options_.from_slot, 1);
   if (start_search_) {
@@ -261,16 +290,16 @@ std::unique_ptr<learner::LogSource> SubscriberCore::create_source() {
   learner::LearnerListener& listener = *this;
   if (options_.source == SubscriberSource::kMirrors) {
     return std::make_unique<learner::MirrorSource>(
-        host_, config_,
-        learner::MirrorSourceOptions{order_mirrors(host_, config_, options_), get_min_generation()},
+        host_, *config_,
+        learner::MirrorSourceOptions{order_mirrors(host_, *config_, options_),
+                                     get_min_generation()},
         listener, make_learner_options());
   }
   learner::LearnerOptions learner_options = make_learner_options();
   // The workers of a replay must be ahead, or each segment would wait for their wake-up.
   learner_options.history_reserve_bytes = create_pool_ ? kMiB : 0;
-  auto source = std::make_unique<learner::MemorySource>(
-      host_, latest_config_ != nullptr ? latest_config_->get_config() : config_, latest_config_,
-      listener, learner_options);
+  auto source = std::make_unique<learner::MemorySource>(host_, get_node_config(), latest_config_,
+                                                        listener, learner_options);
   if (options_.is_matching_engine) {
     source->find_memory_client()->get_remote().set_report_pace(memory::ReportPace::kImmediate);
   }

@@ -42,7 +42,7 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   }
   // During on_session_event: the number of the batch that holds the event.
   [[nodiscard]] uint64_t get_event_batch() const { return stream_->decoder.get_last_event_batch(); }
-  [[nodiscard]] std::optional<uint64_t> get_generation() const { return generation_; }
+  [[nodiscard]] std::optional<uint64_t> get_generation() const { return lineage_; }
   [[nodiscard]] uint64_t get_first_retained_slot() const;
   [[nodiscard]] std::optional<Error> get_connection_error() const {
     return connection_errors_.get_latest_error();
@@ -80,6 +80,8 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
     bool needs_restart = false;
   };
 
+  // Restarts the stream if the standby was promoted, which `generation` can show.
+  void follow_promotion(uint64_t generation);
   // Resumes at the next slot if the generation has changed, and fails if that position is lost.
   void follow_generation();
   // Fails the subscriber and returns false if `generation` precedes one that it knows.
@@ -87,6 +89,8 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   void request_restart();
   void restart_stream();
   [[nodiscard]] uint64_t get_min_generation() const;
+  // `config_`, with the latest known entries of its nodes.
+  [[nodiscard]] const config::ClusterConfig& get_node_config() const;
   [[nodiscard]] learner::LearnerOptions make_learner_options() const;
   [[nodiscard]] std::unique_ptr<learner::LogSource> create_source();
   void on_restore(uint64_t batch_count, ByteView state) override;
@@ -99,7 +103,8 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   void finish_catch_ups();
 
   wire::Host& host_;
-  const config::ClusterConfig& config_;
+  // Never null. A promotion replaces it.
+  const config::ClusterConfig* config_;
   config::LatestConfig* latest_config_;
   crypto::PrivateKey stream_key_;
   SubscriberOptions options_;
@@ -109,6 +114,8 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
       latest_config_ != nullptr ? latest_config_->get_generation().load_number() : 0;
   // The latest generation that is known to contain every delivered slot.
   std::optional<uint64_t> generation_;
+  // That of `generation_`; see config::LosslessStart.
+  std::optional<uint64_t> lineage_;
   std::optional<StartSearch> start_search_;
   std::unique_ptr<Stream> stream_;
   // As StreamDecoder::get_last_event_batch, for the streams before the current one and for

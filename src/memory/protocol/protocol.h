@@ -15,6 +15,7 @@
 #include "memory/protocol/checkpoint.h"
 #include "memory/protocol/permission_table.h"
 #include "memory/protocol/registers.h"
+#include "memory/protocol/standby_protocol.h"
 
 namespace fenceline::memory {
 
@@ -522,7 +523,7 @@ struct OperatorRequest {
   // A registry change must be a ReplaceNode. An ActivateFormat follows its entry in the log.
   std::variant<RetentionRule, VoteFromDisk, SealGeneration, CopyCheckpoint, CopyBatches,
                EnterGeneration, config::SignedRegistryChange, ConfirmRetention, SetArchiveHold,
-               config::ActivateFormat>
+               config::ActivateFormat, VoteWithoutStandby>
       command;
   FENCELINE_FIELDS(command)
 };
@@ -542,9 +543,10 @@ using NodeMessage =
                  OperatorReply, SyncReply, GenerationReport, PingReply>;
 
 // Everything that they send to one.
-using Request = std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest,
-                             SummaryRequest, ReadRequest, CheckpointRequest, HistoryRequest,
-                             TrimRequest, StateReply, OperatorRequest, RetentionQuery, SyncRequest,
-                             PingRequest, StallReport, ArchiveHold>;
+using Request =
+    std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest, SummaryRequest,
+                 ReadRequest, CheckpointRequest, HistoryRequest, TrimRequest, StateReply,
+                 OperatorRequest, RetentionQuery, SyncRequest, PingRequest, StallReport,
+                 ArchiveHold, StandbyContacts, config::PromotionRequest>;
 
 }  // namespace fenceline::memory

@@ -35,7 +35,7 @@ class Permissions {
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
   // Positive. Rises whenever make_table's result may have changed.
   [[nodiscard]] uint64_t get_table_version() const {
-    return (context_.is_store_unconfirmed ? 1 : 2) + health_version_ +
+    return (context_.is_withheld() ? 1 : 2) + health_version_ +
            context_.state.get_published_control_version() + context_.state.get_disk_full_version() +
            context_.state.get_history().get_version();
   }

@@ -13,7 +13,7 @@ constexpr Duration kMinReportInterval = kReportInterval * 4 / 5;
 
 // The operator's commands must read a single survivor, and must not take a restart for a loss.
 bool is_withheld_from(const NodeContext& context, Principal watcher) {
-  return context.is_store_unconfirmed && watcher.role != Role::kOperator;
+  return context.is_withheld() && watcher.role != Role::kOperator;
 }
 
 }  // namespace

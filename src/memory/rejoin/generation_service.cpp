@@ -57,6 +57,13 @@ Result<> GenerationService::seal_generation(const SealGeneration& command) {
                             "waiting for the promotion of this site, or for peers that vote");
     return {};
   }
+  if (!context_.config.has_membership(config::get_generation_membership(command.next_number))) {
+    context_.host.write_log(wire::LogLevel::kWarning,
+                            fmt::format("the standby site takes over with history generation {}; "
+                                        "this node never votes again",
+                                        command.next_number));
+    return {};
+  }
   context_.host.write_log(
       wire::LogLevel::kWarning,
       fmt::format("history generation {} is sealed; if no generation from {} on "
@@ -176,13 +183,14 @@ void GenerationService::collect_metrics(Metrics& metrics) const {
 // An empty disk, or one from a backup, is in a generation that other nodes ran. This membership
 // could otherwise start generation 0 again, or continue a log without the former quorums.
 void GenerationService::leave_former_membership() {
+  seal_at_least(context_.config.get_membership_number() * config::kGenerationsPerMembership);
+}
+
+void GenerationService::seal_at_least(uint64_t number) {
   NodeState& state = context_.state;
-  const uint64_t first_number =
-      context_.config.get_membership_number() * config::kGenerationsPerMembership;
-  if (state.get_generation().min_next_number < first_number) {
-    // This holds even if the disk is too full for the record.
+  if (state.get_generation().min_next_number < number) {
     state.override_control(make_sealed_control(state.get_control()));
-    std::ignore = seal_generation({first_number});
+    std::ignore = seal_generation({number});
   }
 }
 

@@ -86,6 +86,7 @@ PeerStatus PeerExchange::make_status(MemoryNodeId recipient) const {
   status.control = state.get_published_control();
   status.is_first_start = rejoin_.is_first_start();
   status.is_store_unconfirmed = context_.is_store_unconfirmed;
+  status.has_site_permission = context_.has_site_permission;
   const storage::DiskFault fault = state.get_store().get_fault();
   status.has_failed_disk =
       fault == storage::DiskFault::kFailed || fault == storage::DiskFault::kHung;

@@ -46,11 +46,13 @@ struct PeerStatus {
   uint64_t receiver_missing_bytes = 0;
   // The highest trim point that the receiver's disk is known to have held.
   LogPrefix receiver_trim_point;
+  // As in NodeContext.
+  bool has_site_permission = false;
   FENCELINE_FIELDS(sequence, acknowledged_sequence, acknowledged_incarnation, incarnation,
                    generation, control, is_first_start, is_store_unconfirmed, has_failed_disk,
                    trim_point, batch_count, has_all_batches, origin, expired_batch_count,
                    is_at_retention_limit, unresolved_ranges, missing_batches, suspect_batches,
-                   receiver_missing_bytes, receiver_trim_point)
+                   receiver_missing_bytes, receiver_trim_point, since<7>(has_site_permission))
 
   // Whether the sender's history has an intact copy of `batch`, as far as it knows.
   [[nodiscard]] bool holds_batch(uint64_t batch) const {

@@ -132,7 +132,7 @@ Result<> Rejoin::force_vote(const VoteFromDisk& command) {
 
 void Rejoin::collect_metrics(Metrics& metrics) const {
   const ControlState& control = context_.state.get_published_control();
-  const bool is_waiting = control.is_waiting || context_.is_store_unconfirmed;
+  const bool is_waiting = control.is_waiting || context_.is_withheld();
   metrics.add_gauge("waiting", is_waiting ? 1 : 0);
   metrics.add_gauge("voting", !is_waiting && control.knows_regions_of(control.epoch) ? 1 : 0);
   // Readers need none of the node's regions below its checkpoint.
@@ -177,6 +177,8 @@ void Rejoin::advance_first_start() {
     record_met_nodes();
     is_first_start_ =
         !commit_transition(context_.state.get_control(), "voting after the first start");
+    // A standby cannot have taken over from a cluster that has never run.
+    context_.has_site_permission |= !is_first_start_ && !has_peer_majority(is_active);
   }
 }
 

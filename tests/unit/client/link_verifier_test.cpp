@@ -22,7 +22,7 @@ class LinkVerifierTest : public ClientTest {
   }
 
   ClientContext context{
-      cluster, cluster.get_config(), ClientId{0}, {}, cluster.get_key(to_principal(ClientId{0}))};
+      cluster, &cluster.get_config(), ClientId{0}, {}, cluster.get_key(to_principal(ClientId{0}))};
   ReplicaSet replicas{context};
   SharedKeyAttestation shared{.request_time = cluster.get_uptime(),
                               .memory_nodes = cluster.get_config().memory_nodes};
