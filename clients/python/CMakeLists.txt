@@ -12,7 +12,8 @@ find_package(pybind11 REQUIRED)
 
 # <build>/python is a complete package directory for PYTHONPATH.
 set(package_directory ${PROJECT_BINARY_DIR}/python/fenceline)
-pybind11_add_module(fenceline_python NO_EXTRAS native/engine.cpp native/module.cpp)
+pybind11_add_module(fenceline_python NO_EXTRAS
+                    native/engine.cpp native/engine_output.cpp native/module.cpp)
 target_link_libraries(fenceline_python PRIVATE fenceline_engine)
 target_link_options(fenceline_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(fenceline_python PROPERTIES

@@ -107,11 +107,11 @@ class Subscriber:
 class EngineOutput:
     """The effects of one event. It is valid during the call that receives it."""
 
-    def send_message(self, recipient_id: int, payload: bytes) -> bool:
+    def send_message(self, recipient_id: int, payload: bytes, /) -> bool:
         """Delivers `payload` exactly once. Logs an invalid size or recipient, and returns False."""
-    def set_timer(self, timer_id: int, deadline_ns: int) -> None:
+    def set_timer(self, timer_id: int, deadline_ns: int, /) -> None:
         """Causes apply_timer at a Unix time of the log. It replaces a pending `timer_id`."""
-    def cancel_timer(self, timer_id: int) -> None:
+    def cancel_timer(self, timer_id: int, /) -> None:
         """Does nothing unless the timer is pending."""
 
 class Engine:

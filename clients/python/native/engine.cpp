@@ -8,23 +8,11 @@
 
 #include "base/error.h"
 #include "conversions.h"
+#include "engine_output.h"
 #include "fenceline/engine.h"
 
 namespace fenceline::python {
 namespace {
-
-// It exists for as long as Python code refers to it, and works only during an event.
-struct BoundOutput {
-  [[nodiscard]] EngineOutput& get_target() const {
-    if (target == nullptr) {
-      get_value_or_raise<void>(make_error(
-          ErrorCode::kInvalidArgument, "an EngineOutput is valid only while an event is applied"));
-    }
-    return *target;
-  }
-
-  EngineOutput* target = nullptr;
-};
 
 class BoundApplication final : public EngineApplication {
  public:
@@ -116,8 +104,8 @@ class BoundApplication final : public EngineApplication {
   py::object apply_order_;
   py::object flush_effects_;
   py::object timer_type_ = get_record_types().records.attr("TimerEvent");
-  py::object output_object_ = py::cast(BoundOutput{});
-  BoundOutput& output_ = output_object_.cast<BoundOutput&>();
+  py::object output_object_ = create_output_object();
+  OutputObject& output_ = *reinterpret_cast<OutputObject*>(output_object_.ptr());
   mutable bool has_failed_ = false;
   mutable std::exception_ptr exception_;
 };
@@ -207,25 +195,7 @@ std::unique_ptr<BoundEngine> create_engine(
 }  // namespace
 
 void define_engine(py::module_& module) {
-  py::class_<BoundOutput>(module, "EngineOutput")
-      .def(
-          "send_message",
-          [](const BoundOutput& output, uint32_t recipient_id, const py::bytes& payload) {
-            return output.get_target().send_message(recipient_id, payload).has_value();
-          },
-          py::arg("recipient_id"), py::arg("payload"))
-      .def(
-          "set_timer",
-          [](const BoundOutput& output, uint64_t timer_id, int64_t deadline_ns) {
-            output.get_target().set_timer(timer_id, deadline_ns);
-          },
-          py::arg("timer_id"), py::arg("deadline_ns"))
-      .def(
-          "cancel_timer",
-          [](const BoundOutput& output, uint64_t timer_id) {
-            output.get_target().cancel_timer(timer_id);
-          },
-          py::arg("timer_id"));
+  define_engine_output(module);
 
   py::class_<BoundEngine>(module, "Engine")
       .def(py::init(&create_engine), py::arg("cluster"), py::arg("application"), py::kw_only(),

@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import create_cluster
@@ -141,6 +142,15 @@ def test_misuse_raises(cluster: Path) -> None:
     engine.close()
     with pytest.raises(FencelineError, match="is closed"):
         engine.poll()
+
+
+@pytest.mark.parametrize(
+    "arguments, text",
+    [((1, "text"), "pass bytes"), ((-1, b"x"), "recipient_id is -1"), ((1,), "2 arguments")],
+)
+def test_invalid_argument_raises(cluster: Path, arguments: tuple[Any, ...], text: str) -> None:
+    with pytest.raises(TypeError, match=text):
+        Engine(cluster, Recorder(lambda output: output.send_message(*arguments))).run()
 
 
 def test_invalid_start_is_refused(cluster: Path, stopped_cluster: Path, tmp_path: Path) -> None:
