@@ -1,5 +1,7 @@
 #include "engine_copy.h"
 
+#include <gtest/gtest.h>
+
 #include "crypto/text_encoding.h"
 
 namespace fenceline::simulation {
@@ -50,7 +52,7 @@ Result<> HashApplication::load_state(std::string_view state) {
 }
 
 void HashApplication::record_event(int64_t timestamp_ns, ByteView event) {
-  FENCELINE_CHECK(std::exchange(state_.timestamp_ns, timestamp_ns) <= timestamp_ns);
+  EXPECT_LE(std::exchange(state_.timestamp_ns, timestamp_ns), timestamp_ns);
   state_.hash = crypto::extend_digest(state_.hash, wire::encode(timestamp_ns, event));
 }
 
