@@ -15,7 +15,7 @@ namespace fenceline {
 
 class Subscriber {
  public:
-  // Loads keys/subscriber.key, the stream key, and starts to connect, without blocking.
+  // Loads the key file that `options.name` selects, and starts to connect, without blocking.
   [[nodiscard]] static Result<Subscriber> connect(Poller& poller, const Cluster& cluster,
                                                   SubscriberOptions options);
 

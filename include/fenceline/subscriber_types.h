@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "fenceline/result.h"
@@ -164,6 +165,9 @@ struct SubscriberOptions {
   // Continues at a value of Subscriber::get_position. It replaces `from_slot`, `generation`,
   // `delivered_batch_count` and `last_event_batch`, which must keep their defaults.
   std::optional<StreamPosition> position = std::nullopt;
+  // Selects keys/subscriber-NAME.key. An empty name selects keys/subscriber.key, the shared key,
+  // which the first rotation of the stream key revokes. A revocation gives on_error kUnauthorized.
+  std::string name = {};
 };
 
 }  // namespace fenceline

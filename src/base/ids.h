@@ -62,7 +62,7 @@ enum class Role : uint8_t {
   kMaxValue = kOtherSite
 };
 
-// The holder of a key. Subscribers share one key, and so do operators: their index is 0.
+// The holder of a key. The index of the operator, and of the subscribers' shared key, is 0.
 struct Principal {
   Role role = Role::kReplica;
   uint32_t index = 0;

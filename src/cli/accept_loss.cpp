@@ -5,6 +5,7 @@
 #include <fmt/chrono.h>
 
 #include "base/files.h"
+#include "cli/access_commands.h"
 #include "cli/lost_ranges.h"
 #include "cli/output.h"
 #include "cli/write_text.h"
@@ -21,11 +22,11 @@ Result<std::string> format_orders(
     const history::UnprovenTail& tail, const config::ClusterConfig& config,
     const std::filesystem::path& directory,
     const std::function<void(std::string&, const DeliveredOrder&)>& append_line) {
-  const Result<crypto::PrivateKey> stream_key = config::load_key(directory, kSubscriberPrincipal);
-  FENCELINE_RETURN_IF_ERROR(stream_key);
+  const Result<config::StreamKeyRing> stream_keys = load_operator_key_ring(directory, config);
+  FENCELINE_RETURN_IF_ERROR(stream_keys);
   std::string lines;
   FENCELINE_RETURN_IF_ERROR(history::decrypt_orders(
-      tail, config, *stream_key, [&](const DeliveredOrder& order) { append_line(lines, order); }));
+      tail, config, *stream_keys, [&](const DeliveredOrder& order) { append_line(lines, order); }));
   return lines;
 }
 

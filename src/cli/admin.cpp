@@ -1,5 +1,6 @@
 // `fenceline admin`: the commands that need the operator's key.
 #include "cli/accept_loss.h"
+#include "cli/access_commands.h"
 #include "cli/add_mirror.h"
 #include "cli/add_standby.h"
 #include "cli/client_registration.h"
@@ -28,6 +29,9 @@ struct AdminOptions {
   uint32_t node_id = 0;
   std::string host;
   std::string durability;
+  std::string subscriber_name;
+  bool should_skip_wait = false;
+  bool is_json = false;
   RegistrationOptions registration;
   LossOptions loss;
   RetentionOptions retention;
@@ -239,6 +243,12 @@ void add_mirror_and_site_actions(
                                   }),
                        options.mirror.id);
 
+  add_mirror_id_option(add_action("revoke-mirror", "Lock a mirror's key out, and remove the mirror",
+                                  [](const OperatorClient& client, const AdminOptions& parsed) {
+                                    return revoke_mirror(client, {parsed.mirror.id});
+                                  }),
+                       options.mirror.id);
+
   add_mirror_id_option(add_action("release-archive-hold",
                                   "Let retention remove history that a mirror's archive lacks",
                                   [](const OperatorClient& client, const AdminOptions& parsed) {
@@ -303,6 +313,29 @@ void add_admin_command(CLI::App& app) {
                                  return revoke_client(client, {parsed.registration.client_id});
                                }),
                     options->registration.client_id);
+  for (CLI::App* parser :
+       {&add_action("add-subscriber", "Create a named key that reads the stream",
+                    [](const OperatorClient&client, const AdminOptions&parsed) {
+                      return add_subscriber(client, parsed.subscriber_name);
+                    }),
+        &add_action("revoke-subscriber", "Disconnect a subscriber, and lock its key out",
+                    [](const OperatorClient&client, const AdminOptions&parsed) {
+                      return revoke_subscriber(client, parsed.subscriber_name);
+                    })}) {
+    parser->add_option("--name", options->subscriber_name, "Subscriber name")->required();
+  }
+  add_action("list-subscribers", "Show the subscribers and their connections",
+             [](const OperatorClient& client, const AdminOptions& parsed) {
+               return list_subscribers(client, parsed.is_json);
+             })
+      .add_flag("--json", options->is_json, "Print one JSON object");
+  add_action("rotate-stream-key",
+             "Encrypt new orders for the named subscribers only; revokes keys/subscriber.key",
+             [](const OperatorClient& client, const AdminOptions& parsed) {
+               return rotate_stream_key(client, !parsed.should_skip_wait);
+             })
+      .add_flag("--no-wait", options->should_skip_wait,
+                "Return before clients that are cut off have stopped using the old key");
   add_action("record-registry", "Add the keys and revocations in effect to the operator's log",
              [](const OperatorClient& client, const AdminOptions& parsed) {
                return record_registry(client, parsed.directory);

@@ -7,6 +7,7 @@
 #include "cli/duration_text.h"
 #include "config/cluster_directory.h"
 #include "config/standby.h"
+#include "config/subscriber_key_file.h"
 #include "monitoring/failure_tolerance.h"
 #include "monitoring/node_health.h"
 #include "net/status_query.h"
@@ -233,11 +234,21 @@ Result<StatusReader> StatusReader::open(const std::filesystem::path& directory) 
     std::ranges::copy(standby->list_nodes(), std::back_inserter(candidates));
   }
   std::ranges::copy(config->list_nodes(), std::back_inserter(candidates));
-  candidates.insert(candidates.begin(), {kOperatorPrincipal, kSubscriberPrincipal});
+  candidates.insert(candidates.begin(), kOperatorPrincipal);
+  const std::vector<std::string> names = config::list_subscriber_key_files(directory);
+  // A rotation revokes the shared key.
+  if (names.empty()) {
+    candidates.push_back(kSubscriberPrincipal);
+  }
   const auto holder = std::find_if(candidates.begin(), candidates.end(), [&](Principal principal) {
     std::error_code error;
     return std::filesystem::exists(config::get_key_path(directory, principal), error);
   });
+  if (holder == candidates.end() && !names.empty()) {
+    return config::load_subscriber_keys(directory, names.front()).map([&](const auto& keys) {
+      return StatusReader(*config, keys.get_own_key());
+    });
+  }
   const Principal self = holder == candidates.end() ? kOperatorPrincipal : *holder;
   const Result<crypto::PrivateKey> key = config::load_key(directory, self);
   FENCELINE_RETURN_IF_ERROR(key);
@@ -271,6 +282,7 @@ ClusterStatus StatusReader::read_status() const {
   summarize_memory_nodes(status, quorums.memory_majority);
   status.last_slot = get_witnessed_value(status, "last_slot", quorums.witness);
   status.log_format = get_witnessed_value(status, "log_format", quorums.witness);
+  status.stream_key_number = get_witnessed_value(status, "stream_key_number", quorums.witness);
   status.registry_number = get_witnessed_value(status, "registry_number", quorums.witness);
   const std::vector<uint64_t> committing = collect_replica_values(status, "committing");
   status.is_committing =

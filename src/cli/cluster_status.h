@@ -54,6 +54,7 @@ struct ClusterStatus {
   uint64_t last_slot = 0;
   // The number of the last applied config::RegistryChange.
   uint64_t registry_number = 0;
+  uint64_t stream_key_number = 0;
   // The log's active format; 0 if it is unknown.
   uint64_t log_format = 0;
   bool is_committing = false;
@@ -76,7 +77,7 @@ struct ClusterStatus {
 // Queries a cluster with one key.
 class StatusReader {
  public:
-  // Uses the operator's key, the stream key or a node's key, whichever `directory` holds.
+  // Uses the operator's key, a node's or a subscriber's, whichever `directory` holds.
   [[nodiscard]] static Result<StatusReader> open(const std::filesystem::path& directory);
   StatusReader(config::ClusterConfig config, const crypto::PrivateKey& key)
       : config_(std::move(config)), key_(key) {}

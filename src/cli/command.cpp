@@ -44,6 +44,14 @@ void add_client_option(CLI::App& parser, uint32_t& client_id) {
       ->required();
 }
 
+void add_subscriber_option(CLI::App& parser, std::string& name) {
+  parser
+      .add_option("--subscriber", name,
+                  "Read with keys/subscriber-NAME.key instead of keys/subscriber.key")
+      ->type_name("NAME")
+      ->envname("FENCELINE_SUBSCRIBER");
+}
+
 void add_source_option(CLI::App& parser, SubscriberSource& source) {
   parser
       .add_option_function<std::string>(

@@ -59,6 +59,8 @@ void add_cluster_option(CLI::App& parser, std::filesystem::path& directory);
 void add_client_option(CLI::App& parser, uint32_t& client_id);
 // --source memory-nodes|mirrors.
 void add_source_option(CLI::App& parser, SubscriberSource& source);
+// --subscriber NAME, or FENCELINE_SUBSCRIBER.
+void add_subscriber_option(CLI::App& parser, std::string& name);
 // An option for parse_duration, whose default is the current value of `duration`.
 void add_duration_option(CLI::App& parser, const std::string& name, Duration& duration,
                          const std::string& description);

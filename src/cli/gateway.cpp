@@ -119,7 +119,8 @@ void add_gateway_command(CLI::App& app) {
   add_integer_option(parser, "--max-index-gigabytes", options.max_index_gigabytes, 1, 1'000'000,
                      "Size beyond which the index deletes its oldest messages")
       ->capture_default_str();
-  add_source_option(parser, options.source);
+  add_source_option(parser, options.source.nodes);
+  add_subscriber_option(parser, options.source.subscriber_name);
   add_copy_command(app);
 }
 

@@ -5,7 +5,7 @@
 #include "cli/output.h"
 #include "cli/source_options.h"
 #include "cli/write_text.h"
-#include "config/cluster_directory.h"
+#include "config/subscriber_key_file.h"
 
 namespace fenceline::cli {
 namespace {
@@ -34,8 +34,9 @@ void print_nodes(const history::ClusterSnapshot& snapshot) {
 Result<> print_preserved_orders(const InspectOptions& options) {
   Result<history::ClusterSnapshot> snapshot = history::ClusterSnapshot::take(options.source);
   FENCELINE_RETURN_IF_ERROR(snapshot);
-  const auto stream_key = config::load_key(options.source.cluster_directory, kSubscriberPrincipal);
-  FENCELINE_RETURN_IF_ERROR(stream_key);
+  const auto stream_keys = config::load_subscriber_keys(options.source.cluster_directory,
+                                                        options.source.subscriber_name);
+  FENCELINE_RETURN_IF_ERROR(stream_keys);
   print_nodes(*snapshot);
 
   std::string line;
@@ -50,7 +51,7 @@ Result<> print_preserved_orders(const InspectOptions& options) {
     write_output(line);
   };
   const auto summary =
-      history::inspect_orders(*snapshot, *stream_key, options.from_slot, print_order);
+      history::inspect_orders(*snapshot, *stream_keys, options.from_slot, print_order);
   FENCELINE_RETURN_IF_ERROR(flush_output());
   FENCELINE_RETURN_IF_ERROR(summary);
   write_diagnostic("{}", describe_lost_ranges(summary->lost_ranges));

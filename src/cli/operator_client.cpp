@@ -166,11 +166,12 @@ Result<ReplicaId> OperatorClient::transfer_leadership(std::optional<ReplicaId> s
                     kCommandTimeout.count());
 }
 
-Result<session::ClientRegistration> OperatorClient::read_registration(ClientId id) const {
-  using Reply = session::ClientRegistration;
+template <typename Reply, typename Request>
+Result<Reply> OperatorClient::read_agreed_reply(const Request& request,
+                                                std::string_view subject) const {
   FENCELINE_RETURN_IF_ERROR(require_quorums());
   const net::NodeQuery query{.nodes = status_.list_reachable_nodes(Role::kReplica),
-                             .request = wire::encode_message(session::RegistrationQuery{id}),
+                             .request = wire::encode_message(request),
                              .reply_type = Reply::kType};
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
@@ -192,9 +193,18 @@ Result<session::ClientRegistration> OperatorClient::read_registration(ClientId i
     std::this_thread::sleep_for(kPollPeriod);
   }
   return make_error(ErrorCode::kTimeout,
-                    "the command was not sent, because no {} replicas agreed on the key of client "
-                    "{} within {} s; see `fenceline status`",
-                    get_config().get_quorums().witness, id.value, kCommandTimeout.count());
+                    "the command was not sent, because no {} replicas agreed on {} within {} s; "
+                    "see `fenceline status`",
+                    get_config().get_quorums().witness, subject, kCommandTimeout.count());
+}
+
+Result<session::ClientRegistration> OperatorClient::read_registration(ClientId id) const {
+  return read_agreed_reply<session::ClientRegistration>(
+      session::RegistrationQuery{id}, fmt::format("the key of client {}", id.value));
+}
+
+Result<session::AccessRegistration> OperatorClient::read_access() const {
+  return read_agreed_reply<session::AccessRegistration>(session::AccessQuery{}, "the subscribers");
 }
 
 Result<learner::Membership> OperatorClient::read_membership() const {

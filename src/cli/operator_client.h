@@ -26,6 +26,8 @@ class OperatorClient {
   [[nodiscard]] Result<ReplicaId> transfer_leadership(std::optional<ReplicaId> successor) const;
   // The newest registration on which a witness quorum agrees.
   [[nodiscard]] Result<session::ClientRegistration> read_registration(ClientId id) const;
+  // The same for the subscribers and the stream keys.
+  [[nodiscard]] Result<session::AccessRegistration> read_access() const;
   // The nodes of get_config(), with every authentic replacement that a replica reports.
   [[nodiscard]] Result<learner::Membership> read_membership() const;
   // Returns once a witness quorum has applied the change, and it is in the operator's log. Fails
@@ -60,6 +62,10 @@ class OperatorClient {
   // Fails unless `required_count` nodes of `role` have answered the status request.
   [[nodiscard]] Result<> require_reachable_nodes(Role role, size_t required_count) const;
   [[nodiscard]] Result<> require_quorums() const;
+  // The newest current reply on which a witness quorum agrees. `subject` is for the error.
+  template <typename Reply, typename Request>
+  [[nodiscard]] Result<Reply> read_agreed_reply(const Request& request,
+                                                std::string_view subject) const;
   template <typename Reply, typename Request>
   [[nodiscard]] Result<> send_command(Role role, const Request& request,
                                       size_t required_count) const;

@@ -113,6 +113,28 @@ struct RegistryRecorder {
     return {};
   }
 
+  // The state holds no number of an access change, so a repetition without effect replaces it.
+  Result<> repeat_access_changes() {
+    const config::AccessRegistry& current = state.get_access();
+    config::AccessRegistry logged;
+    for (const auto& [number, change] : log.changes) {
+      if (const auto* action = std::get_if<config::UpdateAccess>(&change.statement.action)) {
+        logged.apply_update(*action);
+      }
+    }
+    if (logged.rotation_version < current.rotation_version) {
+      config::AccessList list = current.list.statement;
+      list.version = current.rotation_version;
+      FENCELINE_RETURN_IF_ERROR(submit_change(config::UpdateAccess{
+          config::sign_statement(list, client.get_config().id, client.get_key()),
+          config::Rotation{current.rotated_keys.back(), current.grants}}));
+    }
+    return std::max(logged.list.statement.version, current.rotation_version) <
+                   current.list.statement.version
+               ? submit_change(config::UpdateAccess{current.list})
+               : Result<>();
+  }
+
   // The replicas refuse it if the registry has changed since `state`.
   Result<> submit_change(const OperatorClient::RegistryAction& action) {
     FENCELINE_RETURN_IF_ERROR(client.change_registry(action, last_number++));
@@ -135,6 +157,7 @@ Result<> record_registry(const OperatorClient& client, const std::filesystem::pa
   FENCELINE_RETURN_IF_ERROR(recorder.log_applied_changes());
   FENCELINE_RETURN_IF_ERROR(recorder.reconcile_revocations());
   FENCELINE_RETURN_IF_ERROR(recorder.retire_replaced_keys());
+  FENCELINE_RETURN_IF_ERROR(recorder.repeat_access_changes());
   FENCELINE_RETURN_IF_ERROR(
       history::save_log_baseline(directory, config, client.get_key(), recorder.last_number));
   write_output(

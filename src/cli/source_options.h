@@ -7,9 +7,10 @@
 
 namespace fenceline::cli {
 
-// --cluster DIR and --offline.
+// --cluster DIR, --subscriber NAME and --offline.
 inline void add_source_options(CLI::App& parser, history::SourceOptions& options) {
   add_cluster_option(parser, options.cluster_directory);
+  add_subscriber_option(parser, options.subscriber_name);
   parser.add_flag("--offline", options.is_offline,
                   "Read only the data directories under DIR/data, which must be the current ones");
 }

@@ -149,6 +149,7 @@ std::string format_json(const config::ClusterConfig& config, const StatusReport&
       {"format", status.log_format != 0 ? Json(status.log_format) : Json()},
       {"generation", status.generation ? Json(*status.generation) : Json()},
       {"replaced_by_generation", replacing_generation ? Json(*replacing_generation) : Json()},
+      {"stream_key_number", status.stream_key_number},
       {"first_slot", status.first_slot},
       {"last_slot", status.last_slot},
       {"retention",
@@ -293,6 +294,9 @@ std::string format_table(const config::ClusterConfig& config, const StatusReport
   }
   if (status.log_format != 0) {
     text += fmt::format("Active format {}\n", status.log_format);
+  }
+  if (status.stream_key_number != 0) {
+    text += fmt::format("Stream key {}\n", status.stream_key_number);
   }
   text += fmt::format("Further failures tolerated: {} of the replicas, {} of the memory nodes\n",
                       status.tolerable_replica_failures, status.tolerable_memory_node_failures);

@@ -20,6 +20,7 @@ struct TailOptions {
   uint64_t to_slot = UINT64_MAX;
   SubscriberSource source = SubscriberSource::kMemoryNodes;
   std::optional<uint32_t> preferred_mirror_id;
+  std::string subscriber_name;
   uint64_t generation = kUnknownGeneration;
   bool should_stop_at_end = false;
   bool is_json = false;
@@ -40,7 +41,8 @@ Result<SubscriberOptions> parse_start(const TailOptions& options) {
   SubscriberOptions start{.from_slot = options.from_slot,
                           .generation = options.generation,
                           .source = options.source,
-                          .preferred_mirror_id = options.preferred_mirror_id};
+                          .preferred_mirror_id = options.preferred_mirror_id,
+                          .name = options.subscriber_name};
   if (options.position) {
     const Result<StreamPosition> position = parse_position(*options.position);
     FENCELINE_RETURN_IF_ERROR(position);
@@ -191,6 +193,7 @@ void add_tail_command(CLI::App& app) {
       })
       ->capture_default_str();
   add_integer_option(parser, "--to", options.to_slot, 1, INT64_MAX, "Exit after this slot");
+  add_subscriber_option(parser, options.subscriber_name);
   add_source_option(parser, options.source);
   add_integer_option(parser, "--mirror", options.preferred_mirror_id, 0, kMaxMirrorCount - 1,
                      "With --source mirrors, the one to try first");

@@ -49,10 +49,10 @@ struct VerifiedLogState {
   void record_assigned_slot(uint64_t slot) { assigned_slot = std::max(assigned_slot, slot); }
 };
 
-// Returns the secret that `client_key`, a replaced key of the client, shares with the stream key,
+// Returns the secret that `client_key`, a replaced key of the client, shares with `stream_key`,
 // or nullopt if the process holds neither private key.
-using StreamSecretLoader =
-    std::function<std::optional<crypto::Secret>(const crypto::PublicKey& client_key)>;
+using StreamSecretLoader = std::function<std::optional<crypto::Secret>(
+    const crypto::PublicKey& client_key, const crypto::PublicKey& stream_key)>;
 
 struct ClientContext {
   wire::Host& host;
@@ -66,7 +66,9 @@ struct ClientContext {
   // These two can be null.
   config::ReplacedKeys* replaced_keys = nullptr;
   config::LatestConfig* latest_config = nullptr;
-  // Shared by `key` and the stream key. Order keys derive from it.
+  // The latest stream key that a quorum has stated, and the secret that `key` shares with it. Order
+  // keys derive from that.
+  uint32_t stream_key_number = 0;
   crypto::Secret stream_secret;
   ClientCounters counters;
   // The latest generation that was known before the client sent its first request.

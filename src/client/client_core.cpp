@@ -228,6 +228,11 @@ void ClientCore::on_frame(wire::LinkId link, ByteView frame) {
               session_->on_limit_hint(sender, body);
             }
           },
+          [&](const session::StreamKeyHint& body) {
+            if (session_) {
+              session_->on_key_hint(sender, body);
+            }
+          },
           [&](const session::IngressStatus& body) {
             selector_.on_status(sender, body);
             queries_.on_generation_hint(sender, body.generation);

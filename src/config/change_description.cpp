@@ -15,6 +15,15 @@ std::string describe_addition(const AddClient& action) {
 
 }  // namespace
 
+std::string describe_access_list(const AccessList& list) {
+  std::string names;
+  for (const NamedSubscriber& subscriber : list.subscribers) {
+    names += fmt::format("{}{:?}", names.empty() ? "" : ", ", subscriber.name);
+  }
+  return fmt::format("set access list {} with the subscribers [{}] and {} revoked mirror keys",
+                     list.version, names, list.revoked_mirror_keys.size());
+}
+
 std::string describe_change(const RegistryChange& change) {
   const Overloaded describe_action{
       [](const AddClient& action) { return describe_addition(action); },
@@ -37,6 +46,12 @@ std::string describe_change(const RegistryChange& change) {
       [](const SetSuspension& action) {
         return fmt::format("{} {}", action.is_suspended ? "suspend" : "resume",
                            describe_clients(action.clients));
+      },
+      [](const UpdateAccess& action) {
+        return fmt::format("{}{}", describe_access_list(action.list.statement),
+                           action.rotation ? ", rotate-stream-key to " +
+                                                 crypto::encode_hex(action.rotation->next.key)
+                                           : "");
       },
       [](const ReplaceNode& action) {
         return fmt::format("replace {} with key {} at {:?}", to_string(action.node),

@@ -9,5 +9,6 @@ namespace fenceline::config {
 
 // Such as "revoke-client client-7 (registry change 3)".
 [[nodiscard]] std::string describe_change(const RegistryChange& change);
+[[nodiscard]] std::string describe_access_list(const AccessList& list);
 
 }  // namespace fenceline::config

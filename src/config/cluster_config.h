@@ -136,7 +136,8 @@ struct ClusterConfig {
   // A directory that does not survive a reboot, for the memory nodes' high-water marks.
   std::string runtime_directory = "/dev/shm";
   crypto::PublicKey operator_key{};
-  // The subscribers' identity, and the key for which clients encrypt orders.
+  // Stream key 0. Until the first rotation, clients encrypt orders for it, and it identifies the
+  // subscribers without a name.
   crypto::PublicKey stream_key{};
   // Indexed by node identifier. Replacing a node rewrites its element.
   std::vector<NodeConfig> replicas;

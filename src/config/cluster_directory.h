@@ -2,6 +2,7 @@
 //
 //   cluster.toml           public configuration
 //   keys/<principal>.key   private keys, readable by their owner only
+//   keys/subscriber-*.key  see subscriber_key_file.h
 //   keys/client-<id>.pub   the public key of a client that created its own
 //   data/memory-<id>/      a memory node's segment files
 //   data/mirror-<id>/      a mirror's

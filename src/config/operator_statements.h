@@ -6,6 +6,7 @@
 #include <string_view>
 #include <variant>
 
+#include "config/access_list.h"
 #include "config/client_controls.h"
 #include "config/cluster_config.h"
 #include "wire/codec.h"
@@ -115,13 +116,25 @@ struct SetSuspension {
   FENCELINE_FIELDS(clients, is_suspended)
 };
 
+using SignedAccessList = OperatorSigned<AccessList>;
+
+// Replaces the access list, and can rotate the stream key. A rotation unbinds every session, so the
+// state machine skips a client's entries until it has moved under the new key.
+struct UpdateAccess {
+  static constexpr FormatLevel kFirstFormat = 7;
+  // It has its own signature, because memory nodes and mirrors apply it without the log.
+  SignedAccessList list;
+  std::optional<Rotation> rotation;
+  FENCELINE_FIELDS(list, rotation)
+};
+
 // A log entry. It applies only if `number` is one more than that of the last applied change,
 // apart from those of make_start_change in generation.h.
 struct RegistryChange {
   static constexpr std::string_view kDomain = "fenceline registry change v1";
   uint64_t number = 0;
   std::variant<AddClient, RevokeClient, ReplaceNode, StartGeneration, RetireClientKey,
-               ActivateFormat, SetLimit, SetSuspension>
+               ActivateFormat, SetLimit, SetSuspension, UpdateAccess>
       action;
   FENCELINE_FIELDS(number, action)
 

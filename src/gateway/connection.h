@@ -23,7 +23,7 @@ class IndexSet;
 // What all threads share. It is immutable.
 struct Service {
   Cluster cluster;
-  SubscriberSource source;
+  StreamSource source;
   config::ClusterId cluster_id;
   MessageRule message_rule;
   LogWriter write_log;

@@ -43,7 +43,8 @@ void FeedSession::connect_subscriber() {
        .on_order = [this](const DeliveredOrder& order) { add_order(order); },
        .on_error = [this](const Error& error) { handle_subscriber_error(error); },
        .generation = generation_,
-       .source = context_.source});
+       .source = context_.source.nodes,
+       .name = context_.source.subscriber_name});
   if (!subscriber) {
     return set_error(subscriber.error());
   }

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "config/subscriber_key_file.h"
 #include "net/process_metrics.h"
 #include "net/socket_address.h"
 #include "net/system_limits.h"
@@ -44,7 +45,7 @@ Result<std::unique_ptr<Gateway>> Gateway::create(const GatewayOptions& options,
   FENCELINE_RETURN_IF_ERROR(net::raise_descriptor_limit(kMinDescriptorCount));
   const Result<config::ClusterConfig> config = config::load_config(options.directory);
   FENCELINE_RETURN_IF_ERROR(config);
-  if (options.source == SubscriberSource::kMirrors) {
+  if (options.source.nodes == SubscriberSource::kMirrors) {
     FENCELINE_RETURN_IF_ERROR(config::require_mirrors(*config));
   }
   const Result<Cluster> cluster = Cluster::load(options.directory, options.index_directory);
@@ -103,8 +104,9 @@ Gateway::~Gateway() {
 
 Result<> Gateway::start_indexes(const GatewayOptions& options) {
   const MessageRule& rule = service_.message_rule;
-  const Result<crypto::PrivateKey> stream_key = config::load_key(directory_, kSubscriberPrincipal);
-  if (!stream_key && rule.engine_ids.empty()) {
+  const std::string& name = options.source.subscriber_name;
+  const Result<config::StreamKeyRing> stream_key = config::load_subscriber_keys(directory_, name);
+  if (!stream_key && name.empty() && rule.engine_ids.empty()) {
     service_.write_log(LogLevel::kWarning, "no feed and no index, so long replays are slow: " +
                                                stream_key.error().message);
     return {};
@@ -130,8 +132,9 @@ Result<> Gateway::add_drop_copies(const Logins& logins) {
   }
   if (std::ranges::any_of(logins.feeds,
                           [](const auto& entry) { return entry.second.drop_copy.has_value(); })) {
-    return make_error(ErrorCode::kNotFound,
-                      "a drop copy needs keys/subscriber.key at the gateway's start");
+    return make_error(
+        ErrorCode::kNotFound,
+        "a drop copy needs --subscriber or keys/subscriber.key at the gateway's start");
   }
   return {};
 }

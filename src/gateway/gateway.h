@@ -35,7 +35,7 @@ struct GatewayOptions {
   // Empty selects `directory`/data/gateway-<order_port>.
   std::filesystem::path index_directory;
   // Of the indexes and the feed.
-  SubscriberSource source = SubscriberSource::kMemoryNodes;
+  StreamSource source;
   uint32_t max_index_gigabytes = 100;
 };
 

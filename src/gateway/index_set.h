@@ -19,7 +19,7 @@ namespace fenceline::gateway {
 
 struct IndexSetOptions {
   Cluster cluster;
-  SubscriberSource source;
+  StreamSource source;
   config::ClusterId cluster_id;
   std::filesystem::path directory;
   // Of each index.

@@ -6,7 +6,8 @@ namespace fenceline::gateway {
 
 void IndexedSession::open_stream(uint64_t min_end_number) {
   if (context_.index == nullptr) {
-    return on_stream_error({ErrorCode::kNotFound, "engine messages need keys/subscriber.key"});
+    return on_stream_error(
+        {ErrorCode::kNotFound, "engine messages need --subscriber or keys/subscriber.key"});
   }
   reader_ = std::make_shared<StreamReader>(context_.login.client_id,
                                            context_.login.stream.value_or(StreamKind::kAnswers),

@@ -11,6 +11,7 @@
 #include "gateway/logins.h"
 #include "gateway/packet_socket.h"
 #include "gateway/stream_reader.h"
+#include "gateway/stream_source.h"
 
 namespace fenceline::gateway {
 
@@ -21,7 +22,7 @@ class StreamIndex;
 struct SessionContext {
   Poller& poller;
   const Cluster& cluster;
-  SubscriberSource source;
+  StreamSource source;
   // Null in a gateway without the stream key.
   StreamIndex* index;
   SharedFeed& feed;

@@ -30,8 +30,8 @@ size_t append_slot(std::vector<Chunk>& chunks, const DeliveredOrder& order) {
   return chunk.packets.size() - previous_size;
 }
 
-SharedFeed::SharedFeed(Cluster cluster, SubscriberSource source, Poller poller)
-    : cluster_(std::move(cluster)), source_(source), thread_(std::move(poller)) {
+SharedFeed::SharedFeed(Cluster cluster, StreamSource source, Poller poller)
+    : cluster_(std::move(cluster)), source_(std::move(source)), thread_(std::move(poller)) {
   thread_.start("feed-log", [this] { finish_round(); });
 }
 
@@ -90,7 +90,8 @@ void SharedFeed::connect_end_subscriber() {
                           {.from_slot = UINT64_MAX,
                            .on_error = [this](const Error& error) { fail_openings(error); },
                            .generation = kCurrentGeneration,
-                           .source = source_});
+                           .source = source_.nodes,
+                           .name = source_.subscriber_name});
   if (!subscriber) {
     return fail_openings(subscriber.error());
   }
@@ -146,7 +147,8 @@ void SharedFeed::open_stream(uint64_t from_slot, uint64_t generation) {
            [this](const DeliveredOrder& order) { buffered_bytes_ += append_slot(chunks_, order); },
        .on_error = [this](const Error& /*error*/) { close_stream(); },
        .generation = generation,
-       .source = source_});
+       .source = source_.nodes,
+       .name = source_.subscriber_name});
   if (subscriber) {
     subscriber_ = std::make_unique<Subscriber>(std::move(*subscriber));
     request_end(*subscriber_);

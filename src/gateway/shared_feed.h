@@ -14,6 +14,7 @@
 #include "gateway/history_permits.h"
 #include "gateway/poller_thread.h"
 #include "gateway/stream_reader.h"
+#include "gateway/stream_source.h"
 
 namespace fenceline::gateway {
 
@@ -23,7 +24,7 @@ size_t append_slot(std::vector<Chunk>& chunks, const DeliveredOrder& order);
 class SharedFeed {
  public:
   // Reads the log only while it has readers, and for kIdleTimeout afterwards.
-  SharedFeed(Cluster cluster, SubscriberSource source, Poller poller);
+  SharedFeed(Cluster cluster, StreamSource source, Poller poller);
   ~SharedFeed() { stop(); }
 
   // Joins the thread, after which no reader is notified.
@@ -60,7 +61,7 @@ class SharedFeed {
   HistoryPermits check_permits_;
   BacklogBudget backlog_budget_;
   Cluster cluster_;
-  SubscriberSource source_;
+  StreamSource source_;
   PollerThread thread_;
   // Delivers the slots of `generation_` to `chunks_`, which start at `first_slot_`.
   std::unique_ptr<Subscriber> subscriber_;

@@ -128,7 +128,8 @@ SubscriberOptions StreamIndex::make_subscriber_options(const IndexUpdate& summar
       .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
       .on_error = [this](const Error& error) { handle_stream_error(error); },
       .generation = summary.is_restarted ? kCurrentGeneration : state.generation,
-      .source = options_.source};
+      .source = options_.source.nodes,
+      .name = options_.source.subscriber_name};
   // Members wait for the engine messages of this index.
   options.is_matching_engine = !options_.rule.is_drop_copy() && !options_.rule.engine_ids.empty();
   if (options_.rule.is_drop_copy()) {

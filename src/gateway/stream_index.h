@@ -14,6 +14,7 @@
 #include "fenceline/subscriber.h"
 #include "gateway/log.h"
 #include "gateway/poller_thread.h"
+#include "gateway/stream_source.h"
 #include "gateway/stream_table.h"
 
 namespace fenceline::gateway {
@@ -22,7 +23,7 @@ struct IndexOptions {
   std::filesystem::path path;
   uint64_t max_bytes = 0;
   MessageRule rule;
-  SubscriberSource source = SubscriberSource::kMemoryNodes;
+  StreamSource source;
 };
 
 class StreamIndex {

@@ -2,6 +2,7 @@
 
 #include "client/subscriber/stream_decoder.h"
 #include "config/cluster_directory.h"
+#include "config/subscriber_key_file.h"
 #include "crypto/aead.h"
 #include "history/checkpoints.h"
 #include "history/history_start.h"
@@ -16,8 +17,8 @@ using memory::CheckpointSelector;
 class OrderExporter final : private HistoryVisitor {
  public:
   OrderExporter(const ExportOptions& options, const config::ClusterConfig& config,
-                const crypto::PrivateKey& stream_key, const OrderWriter& write_order)
-      : options_(options), config_(config), stream_key_(stream_key), write_order_(write_order) {}
+                const config::StreamKeyRing& stream_keys, const OrderWriter& write_order)
+      : options_(options), config_(config), stream_keys_(stream_keys), write_order_(write_order) {}
 
   Result<> read_archive(archive::ArchiveReader& reader) {
     generation_ = reader.get_generation().generation.statement.number;
@@ -152,7 +153,7 @@ class OrderExporter final : private HistoryVisitor {
     batch_count_ = checkpoint.batch_count;
     decoder_options_ = {.from_slot = loaded.get_next_slot(),
                         .on_order = [this](const DeliveredOrder& order) { filter_order(order); }};
-    decoder_.emplace(config_, stream_key_, decoder_options_);
+    decoder_.emplace(config_, stream_keys_, decoder_options_);
     return decoder_->restore_checkpoint(state->listener_state);
   }
 
@@ -162,7 +163,7 @@ class OrderExporter final : private HistoryVisitor {
     ++batch_count_;
     decoder_->apply_batch(term_, batch.payload);
     FENCELINE_RETURN_IF_ERROR(write_status_);
-    return decoder_->validate_format();
+    return decoder_->validate_stream();
   }
 
   Result<> on_checkpoint(const LoadedCheckpoint& /*loaded*/) override { return {}; }
@@ -180,7 +181,7 @@ class OrderExporter final : private HistoryVisitor {
 
   const ExportOptions& options_;
   const config::ClusterConfig& config_;
-  const crypto::PrivateKey& stream_key_;
+  const config::StreamKeyRing& stream_keys_;
   const OrderWriter& write_order_;
   SubscriberOptions decoder_options_;
   std::optional<client::StreamDecoder> decoder_;
@@ -198,9 +199,9 @@ Result<ExportSummary> export_orders(const ExportOptions& options, const OrderWri
   const std::filesystem::path& directory = options.source.cluster_directory;
   const Result<config::ClusterConfig> config = config::load_config(directory);
   FENCELINE_RETURN_IF_ERROR(config);
-  const Result<crypto::PrivateKey> stream_key = config::load_key(directory, kSubscriberPrincipal);
-  FENCELINE_RETURN_IF_ERROR(stream_key);
-  OrderExporter exporter(options, *config, *stream_key, write_order);
+  const auto stream_keys = config::load_subscriber_keys(directory, options.source.subscriber_name);
+  FENCELINE_RETURN_IF_ERROR(stream_keys);
+  OrderExporter exporter(options, *config, *stream_keys, write_order);
   if (options.archive.location.empty()) {
     Result<ClusterSnapshot> snapshot = ClusterSnapshot::take(options.source);
     FENCELINE_RETURN_IF_ERROR(snapshot);

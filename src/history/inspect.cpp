@@ -13,7 +13,7 @@ using OrderVisitor = std::function<void(const DeliveredOrder&, bool is_decided)>
 
 // Ends at the first lost batch that no node can read. The summary then has that one range.
 Result<InspectionSummary> decode_range(ClusterSnapshot& snapshot,
-                                       const crypto::PrivateKey& stream_key,
+                                       const config::StreamKeyRing& stream_keys,
                                        const LoadedCheckpoint& start, uint64_t from_slot,
                                        const OrderVisitor& on_order) {
   const memory::Checkpoint& checkpoint = start.certified.checkpoint;
@@ -24,7 +24,7 @@ Result<InspectionSummary> decode_range(ClusterSnapshot& snapshot,
   const SubscriberOptions options{
       .from_slot = std::max(from_slot, start.get_next_slot()),
       .on_order = [&](const DeliveredOrder& order) { on_order(order, is_decided); }};
-  client::StreamDecoder decoder(snapshot.get_config(), stream_key, options);
+  client::StreamDecoder decoder(snapshot.get_config(), stream_keys, options);
   FENCELINE_RETURN_IF_ERROR(decoder.restore_checkpoint(state->listener_state));
 
   InspectionSummary summary{.last_decided_slot = checkpoint.seek_key};
@@ -38,7 +38,7 @@ Result<InspectionSummary> decode_range(ClusterSnapshot& snapshot,
     if (is_decided) {
       summary.last_decided_slot = decoder.get_last_applied_slot();
     }
-    return decoder.validate_format();
+    return decoder.validate_stream();
   };
   const Result<> result = snapshot.visit_batches(checkpoint.batch_count,
                                                  snapshot.get_preserved_batch_count(), apply_batch);
@@ -55,11 +55,11 @@ Result<InspectionSummary> decode_range(ClusterSnapshot& snapshot,
 }
 
 Result<InspectionSummary> decode_orders(ClusterSnapshot& snapshot,
-                                        const crypto::PrivateKey& stream_key,
+                                        const config::StreamKeyRing& stream_keys,
                                         const LoadedCheckpoint& start, uint64_t from_slot,
                                         const OrderVisitor& on_order) {
   const auto decode_from = [&](const LoadedCheckpoint& checkpoint) {
-    return decode_range(snapshot, stream_key, checkpoint, from_slot, on_order);
+    return decode_range(snapshot, stream_keys, checkpoint, from_slot, on_order);
   };
   std::vector<config::LostRange> lost_ranges;
   Result<InspectionSummary> summary = decode_from(start);
@@ -75,8 +75,8 @@ Result<InspectionSummary> decode_orders(ClusterSnapshot& snapshot,
 }  // namespace
 
 Result<InspectionSummary> inspect_orders(ClusterSnapshot& snapshot,
-                                         const crypto::PrivateKey& stream_key, uint64_t from_slot,
-                                         const OrderVisitor& on_order) {
+                                         const config::StreamKeyRing& stream_keys,
+                                         uint64_t from_slot, const OrderVisitor& on_order) {
   FENCELINE_RETURN_IF_ERROR(crypto::validate_aead_support());
   bool has_visited_order = false;
   const auto visit_order = [&](const DeliveredOrder& order, bool is_decided) {
@@ -88,7 +88,7 @@ Result<InspectionSummary> inspect_orders(ClusterSnapshot& snapshot,
     const Result<LoadedCheckpoint> start = find_history_start(snapshot, from_slot);
     FENCELINE_RETURN_IF_ERROR(start);
     Result<InspectionSummary> summary =
-        decode_orders(snapshot, stream_key, *start, from_slot, visit_order);
+        decode_orders(snapshot, stream_keys, *start, from_slot, visit_order);
     if (summary || summary.error().code != ErrorCode::kOutOfRetention || has_visited_order ||
         previous_batch_count == start->get_batch_count()) {
       return summary;

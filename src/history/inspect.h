@@ -4,6 +4,7 @@
 #pragma once
 
 #include "config/lost_history.h"
+#include "config/stream_key_ring.h"
 #include "fenceline/subscriber_types.h"
 #include "history/cluster_snapshot.h"
 
@@ -18,7 +19,7 @@ struct InspectionSummary {
 
 // Calls `on_order` for each slot from `from_slot` on, or for each retained one if `from_slot` is 0.
 [[nodiscard]] Result<InspectionSummary> inspect_orders(
-    ClusterSnapshot& snapshot, const crypto::PrivateKey& stream_key, uint64_t from_slot,
+    ClusterSnapshot& snapshot, const config::StreamKeyRing& stream_keys, uint64_t from_slot,
     const std::function<void(const DeliveredOrder&, bool is_decided)>& on_order);
 
 }  // namespace fenceline::history

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "config/cluster_directory.h"
+#include "config/subscriber_key_file.h"
 #include "learner/quorum_rules.h"
 
 namespace fenceline::history {
@@ -107,7 +108,8 @@ Result<std::vector<Result<NodeSource>>> open_node_sources(const config::ClusterC
   // A sealed node serves only the operator.
   Result<crypto::PrivateKey> key = config::load_key(directory, kOperatorPrincipal);
   if (!key && !options.is_offline) {
-    key = config::load_key(directory, kSubscriberPrincipal);
+    key = config::load_subscriber_keys(directory, options.subscriber_name)
+              .map([](const config::StreamKeyRing& keys) { return keys.get_own_key(); });
     FENCELINE_RETURN_IF_ERROR(key);
   }
   const std::filesystem::path server_directory =

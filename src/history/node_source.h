@@ -11,6 +11,8 @@ struct SourceOptions {
   std::filesystem::path cluster_directory;
   // Reads only data directories and contacts no node.
   bool is_offline = false;
+  // Selects the key file that decrypts orders, and that connects without the operator's key.
+  std::string subscriber_name;
 };
 
 struct NodeSource {

@@ -15,6 +15,10 @@ std::optional<Principal> get_subject(const config::RegistryChange& change) {
       [](const config::ActivateFormat& /*action*/) { return std::nullopt; },
       [](const config::SetLimit& /*action*/) { return std::nullopt; },
       [](const config::SetSuspension& /*action*/) { return std::nullopt; },
+      // Each list replaces all earlier ones, but only a rotation replaces a rotation.
+      [](const config::UpdateAccess& action) {
+        return Principal{Role::kSubscriber, action.rotation ? 1U : 0U};
+      },
       [](const config::RetireClientKey& action) {
         return action.replacement ? std::optional(to_principal(action.replacement->client))
                                   : std::nullopt;
@@ -59,6 +63,9 @@ bool is_in_effect(const config::RegistryChange& change, const session::StateMach
       },
       [&](const config::SetSuspension& action) {
         return machine.get_controls().select_affected_clients(action).is_empty();
+      },
+      [&](const config::UpdateAccess& action) {
+        return machine.get_access().includes_update(action);
       },
       [](const config::StartGeneration& /*action*/) { return true; }};
   return std::visit(is_applied, change.action);

@@ -8,6 +8,7 @@
 
 #include <functional>
 
+#include "config/stream_key_ring.h"
 #include "fenceline/subscriber_types.h"
 #include "history/node_reader.h"
 
@@ -26,7 +27,7 @@ struct UnprovenTail {
 
 // Calls `on_order` for each slot of `tail`.
 [[nodiscard]] Result<> decrypt_orders(const UnprovenTail& tail, const config::ClusterConfig& config,
-                                      const crypto::PrivateKey& stream_key,
+                                      const config::StreamKeyRing& stream_keys,
                                       const std::function<void(const DeliveredOrder&)>& on_order);
 
 }  // namespace fenceline::history

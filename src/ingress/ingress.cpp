@@ -163,6 +163,8 @@ void Ingress::handle_move(wire::LinkId link, ClientLink& client_link,
   if (!is_own_session && (move.session <= state.last_entry.session ||
                           context_.state.get_controls().is_suspended(client))) {
     context_.host.send(link, session::SessionEndHint{move.session});
+  } else if (move.stream_key_number < context_.state.get_stream_key_number()) {
+    send_key_hint(link);
   } else if (is_own_session && move.number == state.binding.move_number) {
     ++context_.counters.resent_submissions;
     context_.counters.record_rejected_macs(submission.excluded_replicas);
@@ -190,6 +192,8 @@ void Ingress::handle_entries(wire::LinkId link, ClientId client,
   if (!is_latest_binding || state.ingress != context_.self) {
     if (state.has_passed(submission.session, UINT64_MAX)) {
       context_.host.send(link, session::SessionEndHint{submission.session});
+    } else if (state.binding.stream_key_number < context_.state.get_stream_key_number()) {
+      send_key_hint(link);
     }
   } else if (!sessions_.is_bound(client, link)) {
     // The shard takes the client's next resend.
@@ -253,6 +257,10 @@ bool Ingress::handle_message(wire::LinkId link, ClientLink& /*client_link*/,
   return true;
 }
 
+void Ingress::send_key_hint(wire::LinkId link) {
+  context_.host.send(link, session::StreamKeyHint{context_.state.get_stream_key_number()});
+}
+
 void Ingress::bind_moved_session(const session::EntryRecord& record) {
   std::optional<wire::LinkId> destination;
   for (const wire::LinkId link : clients_.get_links(record.client)) {
@@ -287,7 +295,8 @@ void Ingress::on_session_closed(ClientId client, uint64_t session, session::Clos
 }
 
 void Ingress::on_restore() {
-  sessions_.on_restore();
+  // The shards have missed entries.
+  sessions_.end_all_bindings();
   rates_.on_restore();
   synchronize_registry();
   const std::vector<session::ClientState>& states = context_.state.get_clients();
@@ -302,6 +311,11 @@ void Ingress::on_restore() {
 
 void Ingress::synchronize_registry() {
   clients_.synchronize_registry();
+  if (const uint32_t number = context_.state.get_stream_key_number();
+      std::exchange(published_stream_key_number_, number) != number) {
+    sessions_.end_all_bindings();
+    clients_.broadcast_message(session::StreamKeyHint{number});
+  }
   const std::vector<config::SignedRegistryChange>& changes = context_.state.get_node_replacements();
   if (!changes.empty() && changes.back().statement.number != published_replacement_number_) {
     published_replacement_number_ = changes.back().statement.number;

@@ -90,6 +90,7 @@ class Ingress {
                    const session::Submission& submission);
   // For entries that a shard has seen before, or has not accepted.
   void handle_entries(wire::LinkId link, ClientId client, const session::Submission& submission);
+  void send_key_hint(wire::LinkId link);
   void bind_moved_session(const session::EntryRecord& record);
   void record_report(uint32_t shard_index, const ShardReport& report);
   [[nodiscard]] Duration get_submission_interval() const;
@@ -123,6 +124,8 @@ class Ingress {
 
   // The registry number of the last node replacement that clients were told of.
   uint64_t published_replacement_number_ = 0;
+  // The same for the stream key.
+  uint32_t published_stream_key_number_ = 0;
   std::optional<config::PromotionNotice> promotion_;
   uint64_t term_ = 0;
   bool is_storage_full_ = false;

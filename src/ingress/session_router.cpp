@@ -57,7 +57,7 @@ void SessionRouter::on_link_down(ClientId client, wire::LinkId link) {
   }
 }
 
-void SessionRouter::on_restore() {
+void SessionRouter::end_all_bindings() {
   for (ClientId client; client.value < bindings_.size(); ++client.value) {
     end_binding(client);
   }

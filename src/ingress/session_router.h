@@ -31,9 +31,8 @@ class SessionRouter {
   void end_binding(ClientId client);
   void on_session_closed(ClientId client, uint64_t session);
   void on_link_down(ClientId client, wire::LinkId link);
-  // Ends all bindings, since the shards have missed entries. A client's next resend restores its
-  // own.
-  void on_restore();
+  // A client's next resend restores its own binding, if the log still has that.
+  void end_all_bindings();
 
   // Whether the client's latest session and move are bound to `link`.
   [[nodiscard]] bool is_bound(ClientId client, wire::LinkId link) const;

@@ -76,10 +76,11 @@ struct ControlState {
   // The highest of any config::ActivateFormat command to this node or a peer; 0 for none.
   FormatLevel active_format = 0;
   StandbyRecord standby;
+  config::SignedAccessList access_list;
   FENCELINE_FIELDS(epoch, grant_holder, is_waiting, disk_trust, restart_epoch, abstention_epoch,
                    lost_epoch, met_nodes, retention, retention_version, node_changes,
                    since<4>(rejoin_counts), since<7>(store_identity), since<7>(archive_holds),
-                   since<7>(active_format), since<7>(standby))
+                   since<7>(active_format), since<7>(standby), since<7>(access_list))
 
   [[nodiscard]] uint32_t get_rejoin_count(MemoryNodeId node) const {
     return node.value < rejoin_counts.size() ? rejoin_counts[node.value] : 0;

@@ -96,21 +96,29 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
                                config.get_quorums().memory_majority - 1));
   }
   apply_node_changes();
+  apply_access_list();
   for (MemoryNodeId peer; peer.value < config.get_memory_node_count(); ++peer.value) {
     connect_peer(peer);
   }
 }
 
 std::optional<Principal> MemoryCore::identify_peer(const crypto::PublicKey& key) const {
-  return context_.config.find_principal(key);
+  return access_.identify_peer(context_.config, key);
 }
 
 std::optional<Principal> MemoryCore::identify_certified_peer(const wire::CertifiedKey& key) const {
-  return config::identify_mirror(context_.config, key);
+  return access_.identify_certified_peer(context_.config, key);
+}
+
+bool MemoryCore::is_key_revoked(const crypto::PublicKey& key) const {
+  return access_.is_key_revoked(context_.config, key);
 }
 
 void MemoryCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
   links_[link] = {peer, is_outgoing};
+  if (!is_outgoing) {
+    access_.add_link(link, peer);
+  }
   if (peer.role == Role::kMemoryNode && !is_outgoing) {
     exchange_.add_recipient(link, {peer.index});
   }
@@ -130,6 +138,7 @@ void MemoryCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing)
 
 void MemoryCore::on_link_down(wire::LinkId link) {
   links_.erase(link);
+  access_.remove_link(link);
   writes_.remove_link(link);
   permissions_.remove_link(link);
   watches_.remove_link(link);
@@ -207,6 +216,7 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
   trims_.collect_metrics(metrics);
   backfill_.collect_metrics(metrics);
   scrubber_.collect_metrics(metrics);
+  access_.collect_metrics(metrics);
   state_->get_store().collect_metrics(metrics);
   const HistoryIndex& history = state_->get_history();
   metrics.add_gauge("healthy", is_healthy());
@@ -276,6 +286,10 @@ bool MemoryCore::handle_request(wire::LinkId link, Principal sender, ByteView fr
           retention_.expire_history();
         }
       },
+      [&](const AccessListUpdate& update) {
+        is_valid = operator_.raise_access_list(update.list).has_value();
+        apply_access_list();
+      },
       [&](const ArchiveHold& report) { handle_archive_report(context_, link, report); },
       [&](const StandbyContacts& contacts) { is_valid = standby_.handle_contacts(contacts); },
       [&](config::PromotionRequest /*request*/) {
@@ -342,6 +356,7 @@ bool MemoryCore::handle_mirror_message(wire::LinkId link, MirrorId mirror, ByteV
 
 void MemoryCore::run_maintenance() {
   apply_node_changes();
+  apply_access_list();
   generations_.follow_peers();
   drop_outdated_links();
   if (is_voting_with_former_store(context_, peers_)) {
@@ -424,6 +439,15 @@ void MemoryCore::apply_node_changes() {
     if (action != nullptr && config.has_node(action->node) &&
         config.get_node(action->node).key_version < action->replacement.key_version) {
       replace_node(action->node, action->replacement);
+    }
+  }
+}
+
+void MemoryCore::apply_access_list() {
+  if (const config::SignedAccessList& list = state_->get_control().access_list;
+      list.statement.version > access_.get_version()) {
+    for (const wire::LinkId link : access_.replace_list(list)) {
+      drop_link(link);
     }
   }
 }

@@ -13,6 +13,7 @@
 #include "memory/history/scrubber.h"
 #include "memory/key_attestation_service.h"
 #include "memory/operator_service.h"
+#include "memory/protocol/access_control.h"
 #include "memory/read_service.h"
 #include "memory/regions/trim_service.h"
 #include "memory/regions/watch_service.h"
@@ -36,6 +37,7 @@ class MemoryCore final : public wire::Endpoint {
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
   [[nodiscard]] std::optional<Principal> identify_certified_peer(
       const wire::CertifiedKey& key) const override;
+  [[nodiscard]] bool is_key_revoked(const crypto::PublicKey& key) const override;
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;
   void on_unexpected_key(Principal peer, const wire::CertifiedKey& key) override;
@@ -70,6 +72,7 @@ class MemoryCore final : public wire::Endpoint {
   void drop_outdated_links();
   void drop_learner_links();
   void apply_node_changes();
+  void apply_access_list();
   // Locks the previous key of `node` out.
   void replace_node(Principal node, const config::NodeConfig& replacement);
   // Oldest first.
@@ -96,6 +99,7 @@ class MemoryCore final : public wire::Endpoint {
   Backfill backfill_;
   Scrubber scrubber_;
   std::optional<KeyAttestationService> attestations_;
+  AccessControl access_{context_.host};
 
   std::map<wire::LinkId, Link> links_;
   // The generation, and whether it was sealed, when the links were last dropped.

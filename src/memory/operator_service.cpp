@@ -46,6 +46,7 @@ std::string describe_request(const OperatorRequest& request) {
       [](config::ActivateFormat command) {
         return fmt::format("finalize-upgrade to format {}", command.format);
       },
+      [](const AccessListUpdate& update) { return describe_access_list(update.list.statement); },
       [](VoteFromDisk /*command*/) { return std::string("vote-from-disk"); },
       [](VoteWithoutStandby /*command*/) { return std::string("vote-without-standby"); },
       [](const SealGeneration& command) {
@@ -108,6 +109,7 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
       [&](const ConfirmRetention& command) { return confirm_retention(command); },
       [&](const SetArchiveHold& command) { return set_archive_hold(command); },
       [&](config::ActivateFormat command) { return activate_format(command.format); },
+      [&](const AccessListUpdate& update) { return set_access_list(update.list); },
       [&](VoteFromDisk command) { return rejoin_.force_vote(command); },
       [&](VoteWithoutStandby command) { return standby_.force_permission(command); },
       [&](const SealGeneration& command) { return generations_.seal_generation(command); },
@@ -140,6 +142,10 @@ void OperatorService::merge_settings(const ControlState& peer, const PeerTable& 
   }
   if (peer.active_format > control.active_format) {
     control.active_format = peer.active_format;
+    has_changed = true;
+  }
+  if (peer.access_list.statement.version > control.access_list.statement.version) {
+    control.access_list = peer.access_list;
     has_changed = true;
   }
   if (has_changed) {
@@ -202,6 +208,29 @@ Result<> OperatorService::activate_format(FormatLevel format) {
   ControlState control = context_.state.get_control();
   control.active_format = std::max(control.active_format, format);
   return store_control(control);
+}
+
+Result<> OperatorService::raise_access_list(const config::SignedAccessList& list) {
+  if (list.statement.version <= context_.state.get_control().access_list.statement.version) {
+    return {};
+  }
+  if (!list.is_authentic(context_.config)) {
+    return make_signature_error();
+  }
+  ControlState control = context_.state.get_control();
+  control.access_list = list;
+  return store_control(control);
+}
+
+Result<> OperatorService::set_access_list(const config::SignedAccessList& list) {
+  if (const uint64_t version = context_.state.get_control().access_list.statement.version;
+      version > list.statement.version) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the node has the later access list {}, whose version is the time of its "
+                      "command in nanoseconds; correct this machine's clock",
+                      version);
+  }
+  return raise_access_list(list);
 }
 
 Result<> OperatorService::replace_node(const config::SignedRegistryChange& change) {

@@ -18,9 +18,12 @@ class OperatorService {
       : context_(context), rejoin_(rejoin), generations_(generations), standby_(standby) {}
 
   void handle_request(wire::LinkId link, const OperatorRequest& request);
-  // Adopts the node replacements of `peer`, and its retention rule unless that is older. A rule
-  // that can remove more history must also be confirmed, or held by q of `peers`.
+  // Adopts the node replacements and a newer access list of `peer`, and its retention rule unless
+  // that is older. A rule that can remove more history must also be confirmed, or held by q of
+  // `peers`.
   void merge_settings(const ControlState& peer, const PeerTable& peers);
+  // Fails if `list` is newer than the node's and not authentic, or if the disk is full.
+  [[nodiscard]] Result<> raise_access_list(const config::SignedAccessList& list);
   void send_replies();
 
  private:
@@ -35,6 +38,7 @@ class OperatorService {
   [[nodiscard]] Result<> store_retention(const RetentionRule& rule, RetentionVersion version);
   [[nodiscard]] Result<> set_archive_hold(const SetArchiveHold& command);
   [[nodiscard]] Result<> activate_format(FormatLevel format);
+  [[nodiscard]] Result<> set_access_list(const config::SignedAccessList& list);
   [[nodiscard]] Result<> replace_node(const config::SignedRegistryChange& change);
   [[nodiscard]] Result<> store_control(const ControlState& control);
 

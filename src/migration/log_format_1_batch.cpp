@@ -159,7 +159,8 @@ class BatchApplier {
   void open_session(const StoredEntry& entry, ClientState& client) {
     const auto opening = wire::decode<SessionOpening>(entry.payload).value_or(SessionOpening{});
     state_.open_session(entry.client, observer_);
-    client.binding = {opening.nonce, 0, client.series.last_entry};
+    client.binding = {.session_nonce = opening.nonce,
+                      .last_entry_before_move = client.series.last_entry};
     client.signed_through_term = std::min(opening.signed_through_term, std::optional(term_));
     client.digest = crypto::compute_digest(
         wire::encode(to_byte_view(kDigestDomain), config_.id, entry.client, entry.session));

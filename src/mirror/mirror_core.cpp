@@ -57,12 +57,12 @@ std::optional<Principal> MirrorCore::identify_peer(const crypto::PublicKey& key)
                        static_cast<uint32_t>(found - former.memory_node_keys.begin())};
     }
   }
-  return config.find_principal(key);
+  return access_.identify_peer(config, key);
 }
 
 std::optional<Principal> MirrorCore::identify_certified_peer(const wire::CertifiedKey& key) const {
   const config::ClusterConfig& config = config_.get_config();
-  if (const std::optional<Principal> mirror = config::identify_mirror(config, key)) {
+  if (const std::optional<Principal> mirror = access_.identify_certified_peer(config, key)) {
     return mirror;
   }
   // A memory node that was replaced after this file was written must still get its answers.
@@ -75,6 +75,10 @@ std::optional<Principal> MirrorCore::identify_certified_peer(const wire::Certifi
     }
   }
   return std::nullopt;
+}
+
+bool MirrorCore::is_key_revoked(const crypto::PublicKey& key) const {
+  return access_.is_key_revoked(config_.get_config(), key);
 }
 
 void MirrorCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
@@ -91,6 +95,7 @@ void MirrorCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing)
     if (peer.role != Role::kOtherSite) {
       consumers_.add_link(link, peer.role);
     }
+    access_.add_link(link, peer);
   }
 }
 
@@ -99,6 +104,7 @@ void MirrorCore::on_link_down(wire::LinkId link) {
   consumers_.remove_link(link);
   fence_.remove_link(link);
   watcher_.on_link_down(link);
+  access_.remove_link(link);
 }
 
 void MirrorCore::on_connect_failed(Principal peer, const Error& /*error*/) {
@@ -120,6 +126,10 @@ void MirrorCore::on_frame(wire::LinkId link, ByteView frame) {
     watcher_.on_frame(link, frame);
     return;
   }
+  if (const auto update = wire::decode_message<std::variant<memory::AccessListUpdate>>(
+          frame, host_.get_link_format(link))) {
+    return apply_access_list(std::get<memory::AccessListUpdate>(*update).list);
+  }
   if (learner::MemoryClient* memory = source_->find_memory_client();
       memory != nullptr && hold_reporter_.handle_frame(memory->get_remote(), link, frame)) {
     return;
@@ -127,6 +137,20 @@ void MirrorCore::on_frame(wire::LinkId link, ByteView frame) {
   if (!source_->on_frame(link, frame) && !consumers_.handle_frame(link, frame, *source_) &&
       !fence_.handle_frame(link, frame, config_.get_config().get_membership_number())) {
     ++rejected_frame_count_;
+  }
+}
+
+void MirrorCore::apply_access_list(const config::SignedAccessList& list) {
+  if (list.statement.version <= access_.get_version()) {
+    return;
+  }
+  if (!list.is_authentic(config_.get_config())) {
+    ++rejected_frame_count_;
+    return;
+  }
+  for (const wire::LinkId link : access_.replace_list(list)) {
+    host_.close_link(link);
+    on_link_down(link);
   }
 }
 
@@ -157,6 +181,7 @@ void MirrorCore::collect_metrics(Metrics& metrics) const {
   source_->collect_metrics(metrics);
   store_->collect_metrics(metrics);
   consumers_.collect_metrics(metrics);
+  access_.collect_metrics(metrics);
   if (archiver_) {
     archiver_->collect_metrics(metrics);
   }

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "learner/promotion_watcher.h"
+#include "memory/protocol/access_control.h"
 #include "mirror/archive_hold_reporter.h"
 #include "mirror/archiver.h"
 #include "mirror/consumer_service.h"
@@ -41,6 +42,7 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   [[nodiscard]] std::optional<Principal> identify_peer(const crypto::PublicKey& key) const override;
   [[nodiscard]] std::optional<Principal> identify_certified_peer(
       const wire::CertifiedKey& key) const override;
+  [[nodiscard]] bool is_key_revoked(const crypto::PublicKey& key) const override;
   void on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) override;
   void on_link_down(wire::LinkId link) override;
   void on_connect_failed(Principal peer, const Error& error) override;
@@ -76,6 +78,7 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   void create_source();
   void replace_source();
   void follow_promotion(const config::SignedGeneration* promotion);
+  void apply_access_list(const config::SignedAccessList& list);
   void follow_generation();
   void copy_checkpoints();
   TimePoint poll_archive();
@@ -96,6 +99,8 @@ class MirrorCore final : public wire::Endpoint, private learner::LearnerListener
   config::MirrorConfig own_config_;
   std::unique_ptr<MirrorStore> store_;
   ConsumerService consumers_;
+  // Its list is not stored: each source sends it before the mirror can serve.
+  memory::AccessControl access_{host_};
   // Absent without an archive.
   std::optional<Archiver> archiver_;
   ArchiveHoldReporter hold_reporter_;

@@ -34,9 +34,9 @@ Acceptor::Acceptor(EventLoop& loop, std::unique_ptr<EventLoop> thread_loop, int 
 
 Acceptor::~Acceptor() { thread_.stop(); }
 
-void Acceptor::refuse_stream(std::unique_ptr<TlsStream> stream) {
+void Acceptor::refuse_stream(std::unique_ptr<TlsStream> stream, Admission refusal) {
   thread_.get_calls().post(
-      [stream = std::move(stream)] { stream->send(wire::encode(Admission::kRefused)); });
+      [stream = std::move(stream), refusal] { stream->send(wire::encode(refusal)); });
 }
 
 void Acceptor::resume_accepting() {

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "net/framing.h"
 #include "net/handshake.h"
 #include "net/loop_thread.h"
 
@@ -21,7 +22,7 @@ class Acceptor : Immovable {
   ~Acceptor();
 
   // Sends Admission::kRefused and closes `stream`.
-  void refuse_stream(std::unique_ptr<TlsStream> stream);
+  void refuse_stream(std::unique_ptr<TlsStream> stream, Admission refusal);
   [[nodiscard]] CallQueue& get_cleanup_queue() { return thread_.get_calls(); }
 
  private:

@@ -17,7 +17,8 @@ enum class Admission : uint8_t {
   kAccepted,
   kTicketFollows,
   kRouteFollows,
-  kMaxValue = kRouteFollows
+  kRevoked,
+  kMaxValue = kRevoked
 };
 
 inline constexpr uint32_t kRewindMarker = UINT32_MAX;

@@ -107,7 +107,8 @@ Result<> Handshake::read_admission() {
       Ticket ticket;
       if (!reader.read(value)) {
         admission = Admission::kRefused;
-      } else if (value == Admission::kAccepted || value == Admission::kRefused) {
+      } else if (value == Admission::kAccepted || value == Admission::kRefused ||
+                 value == Admission::kRevoked) {
         admission = value;
       } else if (value == Admission::kTicketFollows && reader.read(ticket)) {
         identity_->get_ticket_store().store_ticket(peer_key_, ticket);
@@ -122,6 +123,9 @@ Result<> Handshake::read_admission() {
   });
   if (admission == Admission::kRefused) {
     return make_error(ErrorCode::kUnauthorized, wire::kKeyRefusalMessage);
+  }
+  if (admission == Admission::kRevoked) {
+    return make_error(ErrorCode::kUnauthorized, wire::kKeyRevocationMessage);
   }
   if (stream_->get_failure()) {
     return identity_->make_handshake_error();

@@ -54,8 +54,8 @@ IoThread* Listener::choose_io_thread(bool serves_all_clients) {
       ->get();
 }
 
-void Listener::refuse_stream(std::unique_ptr<TlsStream> stream) {
-  acceptors_.front()->refuse_stream(std::move(stream));
+void Listener::refuse_stream(std::unique_ptr<TlsStream> stream, Admission refusal) {
+  acceptors_.front()->refuse_stream(std::move(stream), refusal);
 }
 
 void Listener::publish_commands() {

@@ -26,7 +26,7 @@ class Listener : Immovable {
                                        const Handshake::Callback& callback);
 
   [[nodiscard]] ConnectionSetup accept_stream(wire::LinkId id, std::unique_ptr<TlsStream> stream);
-  void refuse_stream(std::unique_ptr<TlsStream> stream);
+  void refuse_stream(std::unique_ptr<TlsStream> stream, Admission refusal);
   // The I/O thread with the fewest links, or null if the listener has none. A host that serves only
   // a share of the clients uses a quarter of its threads: few busy threads, which poll, answer
   // sooner than many that sleep between packets.

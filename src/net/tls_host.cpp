@@ -382,7 +382,10 @@ void TlsHost::finish_admission(IncomingStream incoming, bool can_refuse_key) {
   }
   // A client at the node port would get a node's frame and backlog limits.
   if (!peer || (peer->role == Role::kClient && listener.get_link_class() != LinkClass::kClient)) {
-    listener.refuse_stream(std::move(incoming.handshake.stream));
+    listener.refuse_stream(std::move(incoming.handshake.stream),
+                           endpoint_->is_key_revoked(incoming.handshake.peer_key)
+                               ? Admission::kRevoked
+                               : Admission::kRefused);
     record_refusal(peer ? "a client dialled the node port"
                         : "the peer's key is unknown or revoked");
     return;

@@ -36,7 +36,7 @@ bool can_answer_query(const session::StateMachine& state, ClientId client,
 
 AnswerBuilder::AnswerBuilder(const session::StateMachine& state, ClientId client,
                              const session::Query& query)
-    : client_(client), query_(query) {
+    : state_(&state), client_(client), query_(query) {
   const session::ClientState& client_state = state.get_clients()[client.value];
   const auto get_last_entry = [&](uint64_t session) {
     const bool is_superseded = client_state.last_entry.session > session;
@@ -151,6 +151,10 @@ void AnswerBuilder::set_next_location(const session::EntryPosition& position) {
 void AnswerBuilder::keep_record(const session::EntryRecord& record, bool should_keep_payload) {
   session::EntryRecord& kept = records_.emplace_back(record);
   kept.payload = payloads_.emplace_back(should_keep_payload ? copy_bytes(record.payload) : Bytes());
+  if (const uint32_t number = record.binding.stream_key_number;
+      number > 0 && number <= state_->get_stream_key_number()) {
+    kept.stream_key = state_->get_stream_key(number);
+  }
   record_bytes_ += wire::get_encoded_size(kept);
 }
 

@@ -18,7 +18,8 @@ namespace fenceline::query {
 
 class AnswerBuilder {
  public:
-  // Requires can_answer_query, and a query other than a StatusQuery.
+  // Requires can_answer_query, and a query other than a StatusQuery. `state` must outlive the
+  // builder.
   AnswerBuilder(const session::StateMachine& state, ClientId client, const session::Query& query);
 
   // The record that add_record needs next, or nullopt once the answer is complete.
@@ -37,6 +38,7 @@ class AnswerBuilder {
   void set_next_location(const session::EntryPosition& position);
   void keep_record(const session::EntryRecord& record, bool should_keep_payload);
 
+  const session::StateMachine* state_;
   ClientId client_;
   session::Query query_;
   std::optional<EntryLocation> next_;

@@ -129,7 +129,9 @@ void QueryService::answer_status(ReplicaId ingress, const sequencer::PeerQuery& 
       .is_suspended = context_.state.get_controls().is_suspended(query.client),
       .is_closed_by_suspension = client->is_closed_by_suspension,
       .limit = context_.state.get_controls().get_limit(query.client),
-      .lineage = lineage_};
+      .lineage = lineage_,
+      .stream_key_number = context_.state.get_stream_key_number(),
+      .stream_key = context_.state.get_stream_key(context_.state.get_stream_key_number())};
   send_answer(ingress, query, wire::encode(session::Answer(status)), status);
 }
 

@@ -78,8 +78,13 @@ ReplicaCore::ReplicaCore(wire::Host& host, const config::ClusterConfig& config, 
 }
 
 std::optional<Principal> ReplicaCore::identify_peer(const crypto::PublicKey& key) const {
-  const std::optional<Principal> node = log_.identify_peer(key);
-  return node ? node : clients_.identify_client(key);
+  if (const std::optional<Principal> node = log_.identify_peer(key)) {
+    return node;
+  }
+  const config::NamedSubscriber* subscriber =
+      state_.get_access().list.statement.find_subscriber(key);
+  const std::optional<Principal> client = clients_.identify_client(key);
+  return client || subscriber == nullptr ? client : subscriber->get_principal();
 }
 
 void ReplicaCore::on_link_up(wire::LinkId link, Principal peer, bool is_outgoing) {
@@ -163,6 +168,9 @@ bool ReplicaCore::handle_node_frame(wire::LinkId link, ByteView frame) {
     registry_requests_.on_query(link, query->client, is_current);
   } else if (std::holds_alternative<session::ClientListQuery>(*message)) {
     registry_requests_.on_list_query(link, ingress_.get_rates(), is_current);
+  } else if (std::holds_alternative<session::AccessQuery>(*message)) {
+    context_.host.send(link, session::AccessRegistration{is_current, state_.get_registry_number(),
+                                                         state_.get_access()});
   } else {
     registry_requests_.on_request(link, std::get<session::RegistryChangeRequest>(*message).change);
   }
@@ -405,6 +413,7 @@ void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
         "replica");
   }
   ingress_.on_restore();
+  publish_access_list();
   registry_requests_.reply_to_finished();
   query_service_.on_restore();
   statistics_.on_restore();
@@ -545,7 +554,17 @@ void ReplicaCore::on_registry_change(const config::SignedRegistryChange& change)
   context_.host.write_log(wire::LogLevel::kInfo,
                           "operator command applied: " + config::describe_change(change.statement));
   ingress_.on_registry_change(change.statement);
+  if (std::holds_alternative<config::UpdateAccess>(change.statement.action)) {
+    publish_access_list();
+  }
   registry_requests_.reply_to_finished();
+}
+
+// Memory nodes do not apply the log, and can have lost their list with their disk or their site.
+void ReplicaCore::publish_access_list() {
+  if (const config::SignedAccessList& list = state_.get_access().list; list.statement.version > 0) {
+    log_.get_memory_client().get_remote().set_standing_request(memory::AccessListUpdate{list});
+  }
 }
 
 void ReplicaCore::collect_metrics(Metrics& metrics) const {
@@ -554,6 +573,7 @@ void ReplicaCore::collect_metrics(Metrics& metrics) const {
   metrics.add_gauge("last_slot", state_.get_last_slot());
   metrics.add_gauge("key_replaced", is_key_replaced());
   metrics.add_gauge("log_format", state_.has_clock_quorum() ? state_.get_format_version() : 0);
+  metrics.add_gauge("stream_key_number", state_.get_stream_key_number());
   metrics.add_gauge("registry_number", state_.get_registry_number());
   metrics.add_gauge("leader_rate_limit_bytes_per_second", rate_limiter_.get_rate());
   ingress_.collect_metrics(metrics);

@@ -87,6 +87,7 @@ class ReplicaCore final : public wire::Endpoint,
   [[nodiscard]] bool should_ignore_client_frame(ByteView frame);
   TimePoint poll_log();
   void report_stall();
+  void publish_access_list();
   TimePoint publish_status();
   TimePoint submit_bundles();
   TimePoint propose_batches();

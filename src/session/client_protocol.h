@@ -7,6 +7,7 @@
 
 #include <variant>
 
+#include "config/access_registry.h"
 #include "config/generation.h"
 #include "config/key_attestation.h"
 #include "config/operator_statements.h"
@@ -202,11 +203,19 @@ struct LimitHint {
   FENCELINE_FIELDS(number)
 };
 
+// A hint that the log skips the client's entries and moves under an earlier stream key. The client
+// reads the key with a StatusQuery.
+struct StreamKeyHint {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 40;
+  uint32_t stream_key_number = 0;
+  FENCELINE_FIELDS(stream_key_number)
+};
+
 using ReplicaMessage =
     std::variant<Acknowledgment, DelayReply, DepositionHint, QueryReply, IngressStatus,
                  SessionEndHint, NodeReplacements, config::ReplicaMoves,
                  config::KeyAttestationReply, LeaseTimeReply, LogTimeConfirmation, LimitHint,
-                 config::PromotionNotice>;
+                 config::PromotionNotice, StreamKeyHint>;
 
 // ---- Operator and replica, on the node port ----
 
@@ -270,7 +279,22 @@ struct ClientList {
   FENCELINE_FIELDS(is_current, registry, activities)
 };
 
-using OperatorMessage = std::variant<RegistryChangeRequest, RegistrationQuery, ClientListQuery>;
+// The reply is an AccessRegistration.
+struct AccessQuery {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 41;
+};
+
+struct AccessRegistration {
+  static constexpr wire::MessageType kType = wire::kFirstSequencerType + 42;
+  // As in ClientRegistration.
+  bool is_current = false;
+  uint64_t registry_number = 0;
+  config::AccessRegistry registry;
+  FENCELINE_FIELDS(is_current, registry_number, registry)
+};
+
+using OperatorMessage =
+    std::variant<RegistryChangeRequest, RegistrationQuery, ClientListQuery, AccessQuery>;
 
 struct OperatorReply {
   static constexpr wire::MessageType kType = wire::kFirstSequencerType + 34;

@@ -44,7 +44,8 @@ struct alignas(64) ClientState {
   // The series of the latest session.
   SeriesEnd series;
   SessionBinding binding;
-  // The only replica whose bundles extend the session. Empty unless the session is open.
+  // The only replica whose bundles extend the session. Empty unless the session is open, and
+  // has moved since the last rotation of the stream key.
   std::optional<ReplicaId> ingress;
   crypto::PublicKey key{};
   // The number of the registry change that set `key`; 0 for an initial key.

@@ -113,7 +113,10 @@ struct SessionMove {
   std::vector<MoveToken> tokens;
   // Required unless a move from the same block of tokens has been applied.
   std::optional<SessionAuthorization> authorization;
-  FENCELINE_FIELDS(session, number, tokens, authorization)
+  // The stream key for which the client encrypts after the move. It must be the latest. No
+  // signature covers it, but the digest in the acknowledgment does.
+  uint32_t stream_key_number = 0;
+  FENCELINE_FIELDS(session, number, tokens, authorization, since<7>(stream_key_number))
 };
 
 struct OrderNumberStatement {

@@ -69,9 +69,10 @@ struct SessionBinding {
   Nonce session_nonce{};
   // 0 in a version 1 history, whose sessions had no moves.
   uint32_t move_number = 0;
+  uint32_t stream_key_number = 0;
   // SeriesEnd::last_entry at the move.
   EntryPosition last_entry_before_move;
-  FENCELINE_FIELDS(session_nonce, move_number, last_entry_before_move)
+  FENCELINE_FIELDS(session_nonce, move_number, last_entry_before_move, since<7>(stream_key_number))
 };
 
 // An applied entry with everything that its client or a subscriber needs to decrypt it.
@@ -91,8 +92,10 @@ struct EntryRecord {
   SessionBinding binding;
   crypto::PublicKey client_key{};
   ByteView payload;
+  // Only in an answer to a client: the key with binding.stream_key_number, unless that is 0.
+  std::optional<crypto::PublicKey> stream_key;
   FENCELINE_FIELDS(entry, client, kind, order_count, timestamp, previous_digest, digest, previous,
-                   series, binding, client_key, payload)
+                   series, binding, client_key, payload, since<7>(stream_key))
 
   [[nodiscard]] bool is_opening() const { return entry.sequence == 0; }
   [[nodiscard]] uint64_t get_last_slot() const { return entry.position.last_slot; }

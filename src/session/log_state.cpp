@@ -68,6 +68,15 @@ void set_suspension(LogState& state, const config::SetSuspension& action, StateO
   }
 }
 
+// The entries of an unbound session are skipped, so no entry needs a check of its key number.
+void update_access(LogState& state, const config::UpdateAccess& action) {
+  if (state.access.apply_update(action)) {
+    for (ClientId client; client.value < state.clients.size(); ++client.value) {
+      state.clients.edit_state(client).ingress.reset();
+    }
+  }
+}
+
 void record_replacement(LogState& state, const config::SignedRegistryChange& change) {
   const auto& action = std::get<config::ReplaceNode>(change.statement.action);
   const config::NodeConfig* current = state.find_replaced_node(action.node);
@@ -99,8 +108,8 @@ void LogState::enter_format(FormatLevel format) {
 
 void LogState::update_outcome_budget() {
   if (should_keep_outcomes && version >= wire::kBaseFormat) {
-    outcome_keeper.update_budget(
-        clients, std::span(retired_keys.prefixes).size_bytes() + wire::get_encoded_size(controls));
+    outcome_keeper.update_budget(clients, std::span(retired_keys.prefixes).size_bytes() +
+                                              wire::get_encoded_size(controls, access));
   }
 }
 
@@ -215,6 +224,7 @@ void LogState::apply_registry_change(const config::SignedRegistryChange& change,
           [&](const config::StartGeneration& action) {
             start_generation(*this, action.number, observer);
           },
+          [&](const config::UpdateAccess& action) { update_access(*this, action); },
           [&](const config::ActivateFormat& action) { enter_format(action.format); },
           [&](const config::SetLimit& action) { controls.set_limit(action, registry_number); },
           [&](const config::SetSuspension& action) { set_suspension(*this, action, observer); },

@@ -4,6 +4,7 @@
 // Thread: that of its owner.
 #pragma once
 
+#include "config/access_registry.h"
 #include "session/client_table.h"
 #include "session/control_table.h"
 #include "session/handover_table.h"
@@ -42,10 +43,12 @@ struct LogState {
   // Whether a session may have opened or closed since the last slot was assigned.
   bool may_have_trailing_event = true;
   ControlTable controls;
+  config::AccessRegistry access;
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
                    last_change_signature, node_replacements, clients, leases, generation,
                    invalid_signature_term, since<7>(retired_keys), since<7>(signature_count),
-                   since<7>(handovers), since<7>(may_have_trailing_event), since<7>(controls))
+                   since<7>(handovers), since<7>(may_have_trailing_event), since<7>(controls),
+                   since<7>(access))
 
   // These two are not encoded. A state that no replica, backup or verification uses needs no
   // outcomes.

@@ -56,12 +56,12 @@ MoveIssuer::MoveIssuer(const config::ClusterConfig& config, const crypto::Privat
       lease_key_(lease_key),
       generation_(generation) {}
 
-SessionMove MoveIssuer::issue_move(ReplicaId ingress) {
+SessionMove MoveIssuer::issue_move(ReplicaId ingress, uint32_t stream_key_number) {
   const uint32_t chain_index = get_chain_index(++move_number_);
   if (chain_index == 1) {
     authorize_block();
   }
-  SessionMove move{session_, move_number_, anchors_, authorization_};
+  SessionMove move{session_, move_number_, anchors_, authorization_, stream_key_number};
   move.tokens.at(ingress.value) = derive_token(ingress, chain_index);
   return move;
 }

@@ -26,7 +26,7 @@ class MoveIssuer {
 
   // The next move. Its ingress can apply it at any time until a later one is applied, so the client
   // must append no further entry to the current binding.
-  [[nodiscard]] SessionMove issue_move(ReplicaId ingress);
+  [[nodiscard]] SessionMove issue_move(ReplicaId ingress, uint32_t stream_key_number = 0);
   // The last issued move is acknowledged, so the others of its block need no authorization.
   void confirm_move() { authorization_.reset(); }
 

@@ -14,13 +14,13 @@ namespace fenceline::session {
 // An entry of orders with a larger payload is not kept.
 inline constexpr size_t kMaxKeptPayloadBytes = 256;
 // The most that a client adds to a checkpoint with empty LastOutcomes, with a lease and a handover.
-inline constexpr size_t kMaxClientBytes = 417;
+inline constexpr size_t kMaxClientBytes = 421;
 
 // It keeps nothing before the first update_budget.
 class OutcomeKeeper {
  public:
   // Must follow each restore and each registry change, which can shrink the free space.
-  // `other_bytes` is the size of the retired keys.
+  // `other_bytes` is the size of the retired keys, the controls and the access registry.
   void update_budget(ClientTable& clients, size_t other_bytes);
   // `record` is the next entry of `client`, and no move. `client` does not reflect it yet.
   void record_entry(ClientState& client, const EntryRecord& record, uint16_t outcome_count);

@@ -102,9 +102,13 @@ struct ClientStatus {
   ClientLimit limit;
   // That of `generation`; see config::LosslessStart.
   uint64_t lineage = 0;
+  // The latest stream key.
+  uint32_t stream_key_number = 0;
+  crypto::PublicKey stream_key{};
   FENCELINE_FIELDS(last_slot, latest_session, session_nonce, is_session_open, is_key_revoked,
                    is_lease_expired, generation, latency_margin_us, wall_time, min_session_age,
-                   is_suspended, is_closed_by_suspension, limit, lineage)
+                   is_suspended, is_closed_by_suspension, limit, lineage, stream_key_number,
+                   stream_key)
 };
 
 struct Attestations {

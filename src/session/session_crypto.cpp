@@ -25,9 +25,14 @@ Bytes encode_timed_renewal(const config::ClusterId& cluster, uint64_t generation
 
 crypto::Digest compute_move_digest(const config::ClusterId& cluster, ClientId client,
                                    uint64_t session, const Nonce& session_nonce,
-                                   uint32_t move_number) {
-  return crypto::compute_digest(wire::encode(to_byte_view(kMoveDigestDomain), cluster, client,
-                                             session, session_nonce, move_number));
+                                   uint32_t move_number, uint32_t stream_key_number) {
+  Bytes input = wire::encode(to_byte_view(kMoveDigestDomain), cluster, client, session,
+                             session_nonce, move_number);
+  // Earlier formats have only key 0.
+  if (stream_key_number > 0) {
+    wire::append_encoded(input, stream_key_number);
+  }
+  return crypto::compute_digest(input);
 }
 
 [[gnu::flatten]] crypto::Digest extend_session_digest(const crypto::Digest& previous,

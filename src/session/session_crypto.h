@@ -15,7 +15,8 @@ namespace fenceline::session {
 // even if a liar has altered them.
 [[nodiscard]] crypto::Digest compute_move_digest(const config::ClusterId& cluster, ClientId client,
                                                  uint64_t session, const Nonce& session_nonce,
-                                                 uint32_t move_number);
+                                                 uint32_t move_number,
+                                                 uint32_t stream_key_number = 0);
 // The session digest after `entry`, which is not a move. It covers the kind, the order count and
 // the payload; `previous` implies the client, the session, the move and the entries since.
 [[nodiscard]] crypto::Digest extend_session_digest(const crypto::Digest& previous,

@@ -54,6 +54,12 @@ bool has_valid_replicas(const LogClock& clock, size_t replica_count) {
   });
 }
 
+bool has_valid_key_numbers(const LogState& state) {
+  return std::ranges::all_of(state.clients.get_states(), [&](const ClientState& client) {
+    return client.binding.stream_key_number <= state.access.get_key_number();
+  });
+}
+
 Bytes encode_state(const LogState& state) {
   Bytes checkpoint = wire::encode(wire::InFormat{state.version, state});
   migration::append_checkpoint_extension(state, checkpoint);
@@ -84,7 +90,7 @@ bool StateMachine::restore_checkpoint(ByteView checkpoint) {
       !state->controls.suspended_clients.is_valid() ||
       !has_valid_replicas(state->clock, state->signing_terms.size()) ||
       state->clock.time < WallTime{} || state->clock.lease_time < Duration::zero() ||
-      state->clients.size() > config::kMaxClientCount ||
+      state->clients.size() > config::kMaxClientCount || !has_valid_key_numbers(*state) ||
       !config_.has_membership(state->get_membership_number())) {
     return false;
   }
@@ -308,7 +314,8 @@ bool StateMachine::apply_registry_change(const Entry& entry, StateObserver& obse
 bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserver& observer) {
   ClientState& client = state_.clients.edit_state(entry.client);
   const auto move = wire::decode<SessionMove>(entry.payload, decoder_.get_header().version);
-  if (!move || move->number == 0 || move->tokens.size() != get_replica_count()) {
+  if (!move || move->number == 0 || move->tokens.size() != get_replica_count() ||
+      move->stream_key_number != get_stream_key_number()) {
     return false;
   }
   const SessionAuthorization authorization =
@@ -343,11 +350,13 @@ bool StateMachine::apply_move(ReplicaId ingress, const Entry& entry, StateObserv
   }
   client.token_root = token_root;
   client.ingress = ingress;
-  client.binding = {authorization.nonce, move->number, client.series.last_entry};
-  state_.append_entry(entry, move->session,
-                      compute_move_digest(config_.id, entry.client, move->session,
-                                          authorization.nonce, move->number),
-                      observer);
+  client.binding = {authorization.nonce, move->number, move->stream_key_number,
+                    client.series.last_entry};
+  state_.append_entry(
+      entry, move->session,
+      compute_move_digest(config_.id, entry.client, move->session, authorization.nonce,
+                          move->number, move->stream_key_number),
+      observer);
   return true;
 }
 

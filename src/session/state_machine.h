@@ -51,6 +51,12 @@ class StateMachine {
   }
   [[nodiscard]] const RetiredKeys& get_retired_keys() const { return state_.retired_keys; }
   [[nodiscard]] const ControlTable& get_controls() const { return state_.controls; }
+  [[nodiscard]] const config::AccessRegistry& get_access() const { return state_.access; }
+  [[nodiscard]] uint32_t get_stream_key_number() const { return state_.access.get_key_number(); }
+  // `number` is at most get_stream_key_number().
+  [[nodiscard]] const crypto::PublicKey& get_stream_key(uint32_t number) const {
+    return state_.access.get_stream_key(config_, number);
+  }
   [[nodiscard]] bool may_have_trailing_event() const { return state_.may_have_trailing_event; }
   [[nodiscard]] uint64_t get_last_slot() const { return state_.last_entry.last_slot; }
   [[nodiscard]] uint64_t get_entry_count() const { return state_.last_entry.number; }

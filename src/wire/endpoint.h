@@ -200,6 +200,11 @@ class Endpoint {
       const CertifiedKey& /*key*/) const {
     return std::nullopt;
   }
+  // Whether the operator has revoked `key`, which these two do not identify. The refusal then says
+  // that it is final.
+  [[nodiscard]] virtual bool is_key_revoked(const crypto::PublicKey& /*key*/) const {
+    return false;
+  }
   // An endpoint whose registry of clients can lag overrides these two. A barrier has passed once
   // identify_peer reflects every change that was decided before its start. A poll must follow that.
   [[nodiscard]] virtual uint64_t start_registry_barrier() { return 0; }

@@ -124,7 +124,8 @@ void ClusterTest::start_load(bench::Workload workload, bool has_retention) {
   load_ = require_value(
       bench::LoadRun::connect(std::move(workload), {.cluster_directory = cluster_->get_directory(),
                                                     .has_retention = has_retention,
-                                                    .busy_poll = get_load_busy_poll()}));
+                                                    .busy_poll = get_load_busy_poll(),
+                                                    .subscriber_name = load_subscriber_name_}));
   periods_ = {{load_->start_arrivals(), bench::ServiceExpectation::kRequired}};
   wait_for_progress();
 }

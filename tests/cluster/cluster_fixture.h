@@ -62,6 +62,8 @@ class ClusterTest : public testing::Test {
   void wait_for_metric(Principal node, std::string_view name, uint64_t minimum,
                        std::string_view label_value = {});
 
+  // The name under which later loads read the stream.
+  void set_load_subscriber(std::string name) { load_subscriber_name_ = std::move(name); }
   // Returns once orders are being acknowledged. It may be called again after finish_load.
   void start_load(bench::Workload workload = make_background_workload(),
                   bool has_retention = false);
@@ -77,6 +79,7 @@ class ClusterTest : public testing::Test {
 
  private:
   std::unique_ptr<harness::LocalCluster> cluster_;
+  std::string load_subscriber_name_;
   std::unique_ptr<bench::LoadRun> load_;
   std::vector<bench::ServicePeriod> periods_;
 };

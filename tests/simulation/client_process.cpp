@@ -113,10 +113,11 @@ wire::Endpoint* ClientProcess::create_endpoint() {
       order.timer.reset();
     }
   };
-  const auto load_stream_secret = [this](const crypto::PublicKey& client_key) {
+  const auto load_stream_secret = [this](const crypto::PublicKey& client_key,
+                                         const crypto::PublicKey& stream_key) {
     const auto key = retired_keys_.find(client_key);
     return key == retired_keys_.end() ? std::nullopt
-                                      : key->second.compute_shared_secret(config_.stream_key);
+                                      : key->second.compute_shared_secret(stream_key);
   };
   const auto request_poll = [this] { request_round(); };
   wire::Host* host = this;
@@ -157,6 +158,7 @@ void ClientProcess::on_frame_sent(ByteView frame) {
   if (to_string_view(frame).find(kPayloadPrefix) != std::string_view::npos) {
     environment_.history.report_violation("P7: {} sent an order in plaintext", get_name());
   }
+  environment_.history.get_stream_keys().record_frame(config_, get_key().get_public_key(), frame);
 }
 
 bool ClientProcess::prepare_call() {

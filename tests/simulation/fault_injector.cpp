@@ -104,6 +104,15 @@ FaultInjector::FaultInjector(Simulation& simulation)
   }
 }
 
+void FaultInjector::enable_rotations() {
+  operator_.add_subscriber();
+  if (!simulation_.wait_until([&] { return !has_pending_change(); })) {
+    simulation_.get_history().report_violation("P5: the addition of a subscriber did not complete");
+  }
+  enabled_faults_.insert(enabled_faults_.end(), enabled_faults_.size() / 4 + 1,
+                         &FaultInjector::rotate_stream_key);
+}
+
 void FaultInjector::run_faults(Duration duration) {
   const Duration mean_interval = random_.draw_element<Duration>({15ms, 50ms, 150ms});
   const TimePoint end_time = simulation_.get_time() + duration;

@@ -18,6 +18,8 @@ class FaultInjector {
   void run_faults(Duration duration);
   // Repairs all faults, then sometimes leaves tolerated ones: liars, stopped nodes and cut links.
   void end_faults();
+  // Gives the subscribers a named key, and adds rotations of the stream key to the faults.
+  void enable_rotations();
   [[nodiscard]] bool is_replacing_client_key() const { return operator_.is_replacing_client_key(); }
   [[nodiscard]] bool has_pending_change() const { return operator_.has_pending_change(); }
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
@@ -67,6 +69,7 @@ class FaultInjector {
   void transfer_leadership() { operator_.transfer_leadership(); }
   void set_retention() { operator_.set_retention(); }
   void change_client_registry() { operator_.change_client_registry(); }
+  void rotate_stream_key() { operator_.rotate_stream_key(); }
   void replace_node() { operator_.replace_node(); }
   void start_lie();
   void start_twin();

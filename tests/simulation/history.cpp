@@ -50,6 +50,7 @@ void History::record_outcome(size_t order_index, const OrderOutcome& outcome) {
     order.message_delays = outcome.message_delays;
     order.memory_round_trips = outcome.memory_round_trips;
     ++acknowledged_count_;
+    stream_keys_.record_acknowledgment(order_index);
     known_slot_ = std::max(known_slot_, outcome.slot);
   }
   if (outcome.status != OrderStatus::kUnknown) {

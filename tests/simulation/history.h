@@ -19,6 +19,7 @@
 #include "memory/protocol/checkpoint.h"
 #include "simulation/scheduler.h"
 #include "simulation/session_checker.h"
+#include "simulation/stream_key_checker.h"
 #include "simulation/wait_tracker.h"
 
 namespace fenceline::simulation {
@@ -80,6 +81,7 @@ class History {
   [[nodiscard]] size_t get_slot_read_count() const { return slot_reads_.size(); }
   [[nodiscard]] WaitTracker& get_waits() { return waits_; }
   [[nodiscard]] SessionChecker& get_sessions() { return sessions_; }
+  [[nodiscard]] StreamKeyChecker& get_stream_keys() { return stream_keys_; }
   [[nodiscard]] size_t count_void_slots() const;
   // Over the finished orders from `first_order_index` on, of `client` or of all clients.
   [[nodiscard]] Duration get_max_latency(size_t first_order_index = 0,
@@ -151,6 +153,7 @@ class History {
   const Scheduler& scheduler_;
   WaitTracker waits_{scheduler_};
   SessionChecker sessions_{scheduler_, std::bind_front(&History::add_violation, this)};
+  StreamKeyChecker stream_keys_{*this};
   checker::HistoryChecker checker_{checker::CheckerOptions{}};
   // By stream index. Stream 0 is the union of the others, which is matched with the orders.
   std::vector<uint64_t> stream_start_slots_ = {1};

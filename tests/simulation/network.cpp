@@ -189,7 +189,9 @@ std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
   if (!identity) {
     if (dialer.get_principal().role != Role::kClient ||
         (pending && endpoint.has_passed_registry_barrier(pending->barrier))) {
-      return DialFailure{{ErrorCode::kUnauthorized, wire::kKeyRefusalMessage}};
+      const bool is_revoked = endpoint.is_key_revoked(dialer.get_key().get_public_key());
+      return DialFailure{{ErrorCode::kUnauthorized,
+                          is_revoked ? wire::kKeyRevocationMessage : wire::kKeyRefusalMessage}};
     }
     if (pending && scheduler_.get_time() >= pending->deadline) {
       return DialFailure{{ErrorCode::kUnavailable, "the peer closed the connection"}};

@@ -60,6 +60,25 @@ void RandomOperator::replace_node() {
   start_change(simulation_.make_replacement(node, crypto::PrivateKey(new_key_seed_)));
 }
 
+void RandomOperator::add_subscriber() {
+  if (!pending_change_) {
+    const std::string name = fmt::format("reader-{}", change_count_);
+    peer_.write_trace("adds subscriber " + name);
+    start_change(access_.add_subscriber(name));
+    simulation_.set_subscriber_keys(access_.get_keys(name));
+    for (size_t index = 0; index < simulation_.get_subscribers().size(); ++index) {
+      simulation_.get_subscriber(index).restart_with_keys(access_.get_keys(name));
+    }
+  }
+}
+
+void RandomOperator::rotate_stream_key() {
+  if (!pending_change_) {
+    peer_.write_trace("rotates the stream key");
+    start_change(access_.rotate_stream_key());
+  }
+}
+
 ProcessGroup RandomOperator::choose_recipients(const ProcessGroup& nodes) {
   return random_.draw_chance(70) ? nodes : random_.draw_subset(nodes);
 }
@@ -91,6 +110,10 @@ void RandomOperator::poll_change() {
   if (!is_change_decided_ && poll_replicas()) {
     is_change_decided_ = true;
     completed_changes_.push_back(*pending_change_);
+    if (const auto* update = std::get_if<config::UpdateAccess>(&pending_change_->statement.action);
+        update != nullptr && update->rotation) {
+      access_.record_rotation();
+    }
   }
   const auto* replacement = std::get_if<config::ReplaceNode>(&pending_change_->statement.action);
   if (!is_change_decided_ || (replacement != nullptr && !poll_memory_nodes())) {

@@ -1,6 +1,7 @@
 // An operator who gives the commands of `fenceline admin` at random, in the middle of other faults.
 #pragma once
 
+#include "simulation/access_planner.h"
 #include "simulation/fault_budget.h"
 
 namespace fenceline::simulation {
@@ -23,6 +24,9 @@ class RandomOperator {
   // These are repeated until they complete, and do nothing while an earlier one has not.
   void change_client_registry();
   void replace_node();
+  // All of the simulation's subscribers then use the new key file.
+  void add_subscriber();
+  void rotate_stream_key();
 
   // Meanwhile the process with the old key may be closed.
   [[nodiscard]] bool is_replacing_client_key() const { return rekeyed_client_ != nullptr; }
@@ -45,6 +49,7 @@ class RandomOperator {
   Random& random_;
   FaultBudget& budget_;
   ScriptedPeer& peer_;
+  AccessPlanner access_{simulation_};
   uint64_t change_count_ = 0;
   std::optional<config::SignedRegistryChange> pending_change_;
   // The history generation in which `pending_change_` was signed.

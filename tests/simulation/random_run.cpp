@@ -153,6 +153,9 @@ RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshol
   const Duration load_interval = random.draw_element<Duration>({1ms, 4ms, 10ms, 20ms});
   simulation.start_load({.mean_interval = load_interval});
   FaultInjector injector(simulation);
+  if (seed >= kFirstRotatingSeed) {
+    injector.enable_rotations();
+  }
   injector.run_faults(600ms + 200 * load_interval);
   injector.end_faults();
   simulation.end_outage();

@@ -9,6 +9,9 @@
 
 namespace fenceline::simulation {
 
+// The runs of this seed and above also rotate the stream key.
+inline constexpr uint64_t kFirstRotatingSeed = 1'000'000'000;
+
 struct RunResult {
   std::vector<std::string> violations;
   // The longest waits of each operation that exceed `wait_report_threshold`.

@@ -19,6 +19,7 @@ TEST_P(FixedSeeds, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(RandomRun, FixedSeeds, testing::Range<uint64_t>(1, 200, kSeedsPerTest));
+INSTANTIATE_TEST_SUITE_P(Rotations, FixedSeeds, testing::Values(kFirstRotatingSeed));
 INSTANTIATE_TEST_SUITE_P(UnevenRetention, FixedSeeds, testing::Values(80161, 94197));
 INSTANTIATE_TEST_SUITE_P(IsolatedReplicas, FixedSeeds, testing::Values(2963));
 

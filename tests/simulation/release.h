@@ -18,7 +18,7 @@ struct Release {
   decltype(&memory::MemoryCore::create) create_memory_core = nullptr;
   std::unique_ptr<client::SubscriberCore> (*create_subscriber)(wire::Host&,
                                                                const config::ClusterConfig&,
-                                                               const crypto::PrivateKey&,
+                                                               const config::StreamKeyRing&,
                                                                SubscriberOptions) = nullptr;
 };
 

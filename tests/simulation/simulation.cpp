@@ -146,8 +146,8 @@ std::shared_ptr<client::Lease> Simulation::select_lease(ClientId id) {
 SubscriberProcess& Simulation::add_subscriber(uint64_t from_slot,
                                               std::optional<MirrorId> preferred_mirror) {
   SubscriberProcess& subscriber = subscribers_.emplace_back(
-      environment_, make_identity(kSubscriberPrincipal, get_key(kSubscriberPrincipal)), from_slot,
-      preferred_mirror);
+      environment_, make_identity(kSubscriberPrincipal, subscriber_keys_.get_own_key()),
+      subscriber_keys_, from_slot, preferred_mirror);
   if (subscriber_release_ != nullptr) {
     subscriber.set_release(*subscriber_release_);
   }

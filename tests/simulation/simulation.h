@@ -102,6 +102,8 @@ class Simulation {
   ReplicaProcess& add_replica(ReplicaId id, const crypto::PrivateKey& key);
   MemoryProcess& add_memory_node(MemoryNodeId id, const crypto::PrivateKey& key);
   ClientProcess& add_client(ClientId id, const crypto::PrivateKey& key);
+  // The key file of the subscribers that are added from now on; at first the shared key.
+  void set_subscriber_keys(const config::StreamKeyRing& keys) { subscriber_keys_ = keys; }
   // With `preferred_mirror`, it follows the mirrors.
   SubscriberProcess& add_subscriber(uint64_t from_slot = 1,
                                     std::optional<MirrorId> preferred_mirror = std::nullopt);
@@ -159,6 +161,7 @@ class Simulation {
   History history_;
   NonceMonitor nonce_monitor_{history_};
   config::GeneratedCluster cluster_;
+  config::StreamKeyRing subscriber_keys_{get_key(kSubscriberPrincipal)};
   faulty::SharedKeys liar_keys_;
   Environment environment_{network_, history_, cluster_.config, liar_keys_};
   std::map<Principal, uint32_t> process_counts_;

@@ -49,7 +49,7 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
     write_trace("error: " + error.message);
     error_ = error;
   };
-  core_ = get_release().create_subscriber(*this, config_, get_key(), std::move(options));
+  core_ = get_release().create_subscriber(*this, config_, keys_, std::move(options));
   return core_.get();
 }
 

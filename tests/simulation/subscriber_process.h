@@ -9,15 +9,23 @@ namespace fenceline::simulation {
 
 class SubscriberProcess final : public Process {
  public:
-  SubscriberProcess(const Environment& environment, ProcessIdentity identity, uint64_t from_slot,
+  SubscriberProcess(const Environment& environment, ProcessIdentity identity,
+                    config::StreamKeyRing keys, uint64_t from_slot,
                     std::optional<MirrorId> preferred_mirror)
       : Process(environment.network, std::move(identity)),
         environment_(environment),
+        keys_(std::move(keys)),
         next_slot_(from_slot),
         preferred_mirror_(preferred_mirror) {}
 
   // Starts again without state, in the current history generation.
   void restart_from(uint64_t slot);
+  void restart_with_keys(const config::StreamKeyRing& keys) {
+    crash();
+    keys_ = keys;
+    set_key(keys.get_own_key(), {});
+    start();
+  }
   // Takes effect at the next start.
   void disable_session_events() { has_session_events_ = false; }
   // Starts a fresh read, unless the process is stopped or paused.
@@ -45,6 +53,7 @@ class SubscriberProcess final : public Process {
 
   Environment environment_;
   config::ClusterConfig config_;
+  config::StreamKeyRing keys_;
   uint64_t next_slot_;
   std::optional<MirrorId> preferred_mirror_;
   uint32_t stream_index_ = 0;

@@ -5,6 +5,7 @@
 #include "bench/fence_checker.h"
 #include "bench/plaintext_check.h"
 #include "config/cluster_directory.h"
+#include "config/subscriber_key_file.h"
 #include "gateway/logins.h"
 #include "harness/wait.h"
 
@@ -180,9 +181,10 @@ Result<BenchmarkResult> run_on_external_cluster(const Workload& workload,
   const auto config = config::load_config(options.load.cluster_directory);
   FENCELINE_RETURN_IF_ERROR(config);
   FENCELINE_RETURN_IF_ERROR(validate_faults(workload, *config, /*is_local=*/false));
-  const auto key = config::load_key(options.load.cluster_directory, kSubscriberPrincipal);
+  const auto key =
+      config::load_subscriber_keys(options.load.cluster_directory, options.load.subscriber_name);
   FENCELINE_RETURN_IF_ERROR(key);
-  const harness::ClusterObserver observer(*config, *key);
+  const harness::ClusterObserver observer(*config, key->get_own_key());
   if (!observer.find_leader()) {
     return make_error(ErrorCode::kUnavailable, "no memory node of {} answers; start the cluster",
                       options.load.cluster_directory.string());

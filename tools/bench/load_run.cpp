@@ -145,6 +145,7 @@ Result<> LoadRun::connect_subscribers() {
   const auto connect = [this] {
     return mirror_followers_.connect_subscribers(
         {.cluster_directory = options_.cluster_directory,
+         .subscriber_name = options_.subscriber_name,
          .stream_index = workload_.subscriber_count + 2,
          .from_slot = first_slot_,
          .on_batch = [this](StreamBatch batch) { recorder_->add_batch(std::move(batch)); }});
@@ -158,6 +159,7 @@ Result<std::unique_ptr<StreamFollower>> LoadRun::start_follower(uint32_t stream_
   return StreamFollower::start(
       workload_,
       {.cluster_directory = options_.cluster_directory,
+       .subscriber_name = options_.subscriber_name,
        .stream_index = stream_index,
        .from_slot = from_slot,
        .busy_poll = workload_.subscriber_count == 1 && stream_index == 0 ? options_.busy_poll

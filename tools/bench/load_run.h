@@ -29,6 +29,8 @@ struct LoadOptions {
   Duration busy_poll{};
   // If set, the subscribers of the mirrors run on its consumers' cores.
   const CorePartition* core_partition = nullptr;
+  // As SubscriberOptions::name.
+  std::string subscriber_name;
 };
 
 struct LoadResult {

@@ -41,6 +41,8 @@ void define_options(CLI::App& app, Arguments& arguments) {
                  "Start a subscriber that replays the history at this time");
   CLI::Option* cluster =
       app.add_option("--cluster", options.load.cluster_directory, "Use this running cluster");
+  app.add_option("--subscriber", options.load.subscriber_name, "Read as this named subscriber")
+      ->needs(cluster);
   app.add_option("--shard-count", options.load.shard.count, "Load machines that share the workload")
       ->needs(cluster);
   app.add_option("--shard-index", options.load.shard.index, "This load machine, from 0")

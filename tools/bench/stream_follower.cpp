@@ -32,7 +32,8 @@ Result<std::unique_ptr<StreamFollower>> StreamFollower::start(const Workload& wo
        .on_error = [self](const Error& error) { self->end_stream(tl::make_unexpected(error)); },
        .source =
            self->options_.mirror_id ? SubscriberSource::kMirrors : SubscriberSource::kMemoryNodes,
-       .preferred_mirror_id = self->options_.mirror_id});
+       .preferred_mirror_id = self->options_.mirror_id,
+       .name = self->options_.subscriber_name});
   FENCELINE_RETURN_IF_ERROR(subscriber);
   subscriber->catch_up([self](uint64_t /*last_slot*/) { self->is_live_ = true; });
   self->subscriber_ = std::move(*subscriber);

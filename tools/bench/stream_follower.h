@@ -14,6 +14,7 @@ namespace fenceline::bench {
 
 struct FollowerOptions {
   std::filesystem::path cluster_directory;
+  std::string subscriber_name;
   uint32_t stream_index = 0;
   uint64_t from_slot = 1;
   Duration busy_poll{};

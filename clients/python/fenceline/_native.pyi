@@ -94,6 +94,7 @@ class Subscriber:
         should_use_mirrors: bool,
         preferred_mirror_id: int | None,
         is_matching_engine: bool,
+        name: str,
         /,
     ) -> None: ...
     def get_generation(self) -> int | None: ...

@@ -42,6 +42,7 @@ class _SubscriberBase(ABC):
         from_slot: int = 1,
         *,
         position: StreamPosition | str | None = None,
+        name: str = "",
         generation: int = _UNKNOWN_GENERATION,
         delivered_batch_count: int | None = None,
         last_event_batch: int | None = None,
@@ -53,7 +54,10 @@ class _SubscriberBase(ABC):
         timeout: float | None = None,
         state_directory: str | PathLike[str] | None = None,
     ) -> None:
-        """Loads the stream key from `cluster_directory`, without waiting for the cluster.
+        """Loads its key file from `cluster_directory`, without waiting for the cluster.
+
+        `name` selects keys/subscriber-NAME.key; the default is the shared key, keys/subscriber.key.
+        Iteration raises UNAUTHORIZED once the operator has revoked that key.
 
         Without `should_follow`, the stream ends once it has passed every order that was
         acknowledged before this call. Iteration raises TIMEOUT after `timeout` without an event.
@@ -86,6 +90,7 @@ class _SubscriberBase(ABC):
             source == "mirrors",
             preferred_mirror_id,
             is_matching_engine,
+            name,
         )
         # The driver owns the poller, so that close can release it.
         self._poller = weakref.ref(poller)

@@ -293,7 +293,8 @@ struct BoundSubscriber {
 
   BoundSubscriber(Poller& poller, Cluster cluster, const PositionFields& position,
                   bool should_follow, bool should_use_mirrors,
-                  std::optional<uint32_t> preferred_mirror_id, bool is_matching_engine)
+                  std::optional<uint32_t> preferred_mirror_id, bool is_matching_engine,
+                  std::string name)
       : poller(poller),
         cluster(std::move(cluster)),
         options{
@@ -305,7 +306,8 @@ struct BoundSubscriber {
             .source =
                 should_use_mirrors ? SubscriberSource::kMirrors : SubscriberSource::kMemoryNodes,
             .preferred_mirror_id = preferred_mirror_id,
-            .is_matching_engine = is_matching_engine},
+            .is_matching_engine = is_matching_engine,
+            .name = std::move(name)},
         should_follow(should_follow) {
     get_value_or_raise(connect_subscriber(to_position(position)));
   }
@@ -508,7 +510,7 @@ void define_module(py::module_& module) {
 
   py::class_<BoundSubscriber>(module, "Subscriber")
       .def(py::init<Poller&, Cluster, const PositionFields&, bool, bool, std::optional<uint32_t>,
-                    bool>())
+                    bool, std::string>())
       .def("get_generation", &BoundSubscriber::get_generation)
       .def("get_position",
            [](const BoundSubscriber& bound) { return to_fields(bound.get_position()); })

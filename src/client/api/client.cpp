@@ -9,11 +9,11 @@
 namespace fenceline {
 namespace {
 
-// The secret that `client_key`, a replaced key of `client`, shares with the stream key.
+// The secret that `client_key`, a replaced key of `client`, shares with `stream_key`.
 std::optional<crypto::Secret> load_stream_secret(const std::filesystem::path& directory,
-                                                 const crypto::PublicKey& stream_key,
                                                  ClientId client,
-                                                 const crypto::PublicKey& client_key) {
+                                                 const crypto::PublicKey& client_key,
+                                                 const crypto::PublicKey& stream_key) {
   const auto retired_key = config::load_key(directory / "retired", to_principal(client));
   if (retired_key && retired_key->get_public_key() == client_key) {
     return retired_key->compute_shared_secret(stream_key);
@@ -52,8 +52,7 @@ class Client::Impl final : public client::Attachment {
         shared_links_(create_shared_links(poller, key, options.should_share_links)),
         core_(shared_links_ ? static_cast<wire::Host&>(shared_links_->get_host()) : get_host(),
               cluster_.impl_->get_config(), id, key, guard_callbacks(std::move(options)),
-              std::bind_front(load_stream_secret, cluster.impl_->directory,
-                              cluster.impl_->get_config().stream_key, id),
+              std::bind_front(load_stream_secret, cluster.impl_->directory, id),
               {std::move(lease), [this] { request_poll(); }}, &cluster_.impl_->replaced_keys,
               &cluster_.impl_->latest_config,
               shared_links_ ? &shared_links_->get_host().get_shared_attestation() : nullptr),

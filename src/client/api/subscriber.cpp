@@ -5,25 +5,24 @@
 #include "client/api/poller_impl.h"
 #include "client/api/replay_workers.h"
 #include "client/subscriber/subscriber_core.h"
-#include "config/cluster_directory.h"
+#include "config/subscriber_key_file.h"
 
 namespace fenceline {
 
 class Subscriber::Impl final : public client::Attachment {
  public:
-  Impl(const Poller& poller, const Cluster& cluster, const crypto::PrivateKey& stream_key,
+  Impl(const Poller& poller, const Cluster& cluster, const config::StreamKeyRing& keys,
        SubscriberOptions options)
-      : Attachment(poller.impl_, stream_key,
+      : Attachment(poller.impl_, keys.get_own_key(),
                    {.cluster_id = cluster.impl_->get_config().id, .is_log_reader = true}),
         cluster_(cluster),
         site_member_(
             poller.impl_->get_site_monitor(
                 options.source == SubscriberSource::kMirrors ? Role::kMirror : Role::kMemoryNode,
                 cluster.impl_->latest_config, *cluster.impl_->site_reloader),
-            stream_key, [this] { get_host().request_poll(); }),
-        core_(get_host(), cluster_.impl_->get_config(), stream_key,
-              guard_callbacks(std::move(options)), &cluster_.impl_->latest_config,
-              client::make_replay_pool_factory()) {
+            keys.get_own_key(), [this] { get_host().request_poll(); }),
+        core_(get_host(), cluster_.impl_->get_config(), keys, guard_callbacks(std::move(options)),
+              &cluster_.impl_->latest_config, client::make_replay_pool_factory()) {
     get_host().start(core_);
   }
 
@@ -63,9 +62,9 @@ Result<Subscriber> Subscriber::connect(Poller& poller, const Cluster& cluster,
                       "last_event_batch; set either it or them");
   }
   FENCELINE_RETURN_IF_ERROR(client::validate_source(cluster.impl_->get_config(), options));
-  const auto stream_key = config::load_key(cluster.impl_->directory, kSubscriberPrincipal);
-  FENCELINE_RETURN_IF_ERROR(stream_key);
-  return Subscriber(std::make_unique<Impl>(poller, cluster, *stream_key, std::move(options)));
+  const auto keys = config::load_subscriber_keys(cluster.impl_->directory, options.name);
+  FENCELINE_RETURN_IF_ERROR(keys);
+  return Subscriber(std::make_unique<Impl>(poller, cluster, *keys, std::move(options)));
 }
 
 Subscriber::Subscriber(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

@@ -16,7 +16,8 @@ bool has_equal_session(const ClientStatus& left, const ClientStatus& right) {
          left.is_lease_expired == right.is_lease_expired && left.generation == right.generation &&
          left.is_suspended == right.is_suspended &&
          left.is_closed_by_suspension == right.is_closed_by_suspension &&
-         left.limit == right.limit && left.lineage == right.lineage;
+         left.limit == right.limit && left.lineage == right.lineage &&
+         left.stream_key_number == right.stream_key_number && left.stream_key == right.stream_key;
 }
 
 // A quorum has stated `status`. Returns the error that closes the client, unless its generation is

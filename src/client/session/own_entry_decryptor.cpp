@@ -6,7 +6,7 @@
 namespace fenceline::client {
 
 Result<const OrderDecryptor*> OwnEntryDecryptor::decrypt_entry(const session::EntryRecord& record) {
-  const std::optional<crypto::Secret> stream_secret = find_stream_secret(record.client_key);
+  const std::optional<crypto::Secret> stream_secret = find_stream_secret(record);
   if (!stream_secret) {
     return make_error(ErrorCode::kUnauthorized,
                       "slot {0} was encrypted with a replaced key of client {1}; put that key at "
@@ -20,13 +20,19 @@ Result<const OrderDecryptor*> OwnEntryDecryptor::decrypt_entry(const session::En
   return decryptor_.decrypt_entry(key, record) ? &decryptor_ : nullptr;
 }
 
-std::optional<crypto::Secret> OwnEntryDecryptor::find_stream_secret(const crypto::PublicKey& key) {
-  if (key == context_.key.get_public_key()) {
+std::optional<crypto::Secret> OwnEntryDecryptor::find_stream_secret(
+    const session::EntryRecord& record) {
+  const bool is_own_key = record.client_key == context_.key.get_public_key();
+  const uint32_t number = record.binding.stream_key_number;
+  if (is_own_key && number == context_.stream_key_number) {
     return context_.stream_secret;
   }
-  std::optional<crypto::Secret>& secret = stream_secrets_[key];
-  if (!secret && context_.load_stream_secret) {
-    secret = context_.load_stream_secret(key);
+  const crypto::PublicKey stream_key = record.stream_key.value_or(context_.config->stream_key);
+  std::optional<crypto::Secret>& secret = stream_secrets_[{record.client_key, number}];
+  if (!secret && is_own_key) {
+    secret = context_.key.compute_shared_secret(stream_key);
+  } else if (!secret && context_.load_stream_secret) {
+    secret = context_.load_stream_secret(record.client_key, stream_key);
   }
   return secret;
 }

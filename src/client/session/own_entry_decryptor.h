@@ -1,4 +1,5 @@
-// Decrypts a client's own entries from any of its sessions, also those under a replaced key.
+// Decrypts a client's own entries from any of its sessions, also those under a replaced key or an
+// earlier stream key.
 // Thread: the core's.
 #pragma once
 
@@ -18,11 +19,12 @@ class OwnEntryDecryptor {
   [[nodiscard]] Result<const OrderDecryptor*> decrypt_entry(const session::EntryRecord& record);
 
  private:
-  [[nodiscard]] std::optional<crypto::Secret> find_stream_secret(const crypto::PublicKey& key);
+  [[nodiscard]] std::optional<crypto::Secret> find_stream_secret(
+      const session::EntryRecord& record);
 
   const ClientContext& context_;
-  // By replaced key. Only keys that a quorum has attested get here.
-  std::map<crypto::PublicKey, std::optional<crypto::Secret>> stream_secrets_;
+  // By client key and stream key number. Only keys that a quorum has attested get here.
+  std::map<std::pair<crypto::PublicKey, uint32_t>, std::optional<crypto::Secret>> stream_secrets_;
   OrderDecryptor decryptor_;
 };
 

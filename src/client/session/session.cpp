@@ -112,6 +112,12 @@ void Session::leave_site() {
 
 void Session::resolve_closed_session() { resolve_entries(/*fence_sequence=*/UINT64_MAX); }
 
+void Session::on_stream_key_change() {
+  // Without an ingress no move is issued, and the pending one must not complete under the new key.
+  move_.reset();
+  move_session("the stream key was rotated");
+}
+
 void Session::enter_ending_phase(const Error& cause) {
   state_.set_phase(SessionPhase::kEnding, cause.message);
   end_cause_ = cause;
@@ -132,7 +138,7 @@ void Session::leave_lease() {
 
 crypto::Digest Session::compute_move_digest(uint32_t move_number) const {
   return session::compute_move_digest(context_.config->id, context_.id, state_.get_number(),
-                                      state_.get_nonce(), move_number);
+                                      state_.get_nonce(), move_number, context_.stream_key_number);
 }
 
 void Session::move_session(std::string_view cause) {
@@ -148,7 +154,8 @@ void Session::move_session(std::string_view cause) {
     return;
   }
   const TimePoint now = context_.host.get_time();
-  const session::SessionMove payload = issuer_->issue_move(ingress->replica);
+  const session::SessionMove payload =
+      issuer_->issue_move(ingress->replica, context_.stream_key_number);
   move_ = std::make_unique<Move>(Move{
       .number = payload.number, .digest = compute_move_digest(payload.number), .send_time = now});
   session::append_entry(

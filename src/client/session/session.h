@@ -36,6 +36,9 @@ class Session final : SessionMonitor::Listener {
   void on_limit_hint(ReplicaId sender, const session::LimitHint& hint) {
     monitor_.on_limit_hint(sender, hint);
   }
+  void on_key_hint(ReplicaId sender, const session::StreamKeyHint& hint) {
+    monitor_.on_key_hint(sender, hint);
+  }
   // Issues a move to the current ingress.
   void move_session(std::string_view cause);
   // The standby was promoted, which has closed the session. If nothing was lost, a new session
@@ -101,6 +104,7 @@ class Session final : SessionMonitor::Listener {
   void end_session(const Error& cause) override;
   void set_limit(const config::RateLimit& limit) override;
   void resolve_closed_session() override;
+  void on_stream_key_change() override;
   void enter_ending_phase(const Error& cause);
   // A quorum has confirmed that the session is not open.
   void leave_lease();

@@ -24,10 +24,21 @@ void SessionMonitor::on_end_hint(ReplicaId sender, const session::SessionEndHint
   if (!state_.is_active() || hint.session < state_.get_number()) {
     return;
   }
+  check_hint(sender, end_hint_senders_);
+}
+
+void SessionMonitor::on_key_hint(ReplicaId sender, const session::StreamKeyHint& hint) {
+  if (!state_.is_active() || hint.stream_key_number <= context_.stream_key_number) {
+    return;
+  }
+  check_hint(sender, key_hint_senders_);
+}
+
+void SessionMonitor::check_hint(ReplicaId sender, session::ReplicaMask& earlier_senders) {
   // A query that starts after a correct replica's hint confirms it, so only the first hint of each
   // replica holds back orders.
-  if ((end_hint_senders_ & session::to_mask(sender)) == 0) {
-    end_hint_senders_ |= session::to_mask(sender);
+  if ((earlier_senders & session::to_mask(sender)) == 0) {
+    earlier_senders |= session::to_mask(sender);
     ++unchecked_hint_count_;
     query_status();
   } else if (selector_.is_ingress(sender)) {
@@ -80,7 +91,12 @@ void SessionMonitor::query_status() {
     const auto [min_time, max_time] = queries_.get_stated_times();
     start_time_.record_status(query_time, min_time, max_time);
     clock_bound_.record_status(context_.host, query_time, max_time);
+    const uint64_t number = state_.get_number();
+    const bool has_new_key = adopt_stream_key(*status);
     handle_status(*status);
+    if (has_new_key && state_.is_active() && state_.get_number() == number) {
+      listener_.on_stream_key_change();
+    }
     if (status->limit.number > limit_number_ && !state_.has_ended()) {
       limit_number_ = status->limit.number;
       limit_hint_senders_ = 0;
@@ -95,6 +111,19 @@ void SessionMonitor::query_status() {
     session::add_open_session_mark(query);
   }
   queries_.start_query<session::ClientStatus>(query, kNoDeadline, on_status);
+}
+
+bool SessionMonitor::adopt_stream_key(const session::ClientStatus& status) {
+  const std::optional<crypto::Secret> secret =
+      status.stream_key_number > context_.stream_key_number
+          ? context_.key.compute_shared_secret(status.stream_key)
+          : std::nullopt;
+  if (secret) {
+    context_.stream_key_number = status.stream_key_number;
+    context_.stream_secret = *secret;
+    key_hint_senders_ = 0;
+  }
+  return secret.has_value();
 }
 
 void SessionMonitor::handle_status(const session::ClientStatus& status) {

@@ -28,6 +28,8 @@ class SessionMonitor {
     virtual void set_limit(const config::RateLimit& limit) = 0;
     // A promotion has closed the session. Call continue_session once its entries are resolved.
     virtual void resolve_closed_session() = 0;
+    // ClientContext has a later stream key than the session's moves.
+    virtual void on_stream_key_change() = 0;
   };
 
   // Starts the first query.
@@ -37,6 +39,7 @@ class SessionMonitor {
 
   void on_end_hint(ReplicaId sender, const session::SessionEndHint& hint);
   void on_limit_hint(ReplicaId sender, const session::LimitHint& hint);
+  void on_key_hint(ReplicaId sender, const session::StreamKeyHint& hint);
 
   // The standby was promoted. The client sends nothing until a status of the new site has led to an
   // opening there.
@@ -46,12 +49,17 @@ class SessionMonitor {
   // Opens the next number. If another process takes that, the session has ended.
   void continue_session();
 
-  // Whether a replica has reported the end of the session, and no status has refuted that yet.
+  // Whether a replica has reported the end of the session or a rotation, and no status has
+  // refuted that yet.
   [[nodiscard]] bool has_unchecked_hint() const { return unchecked_hint_count_ > 0; }
   [[nodiscard]] const ClockBound& get_clock_bound() const { return clock_bound_; }
 
  private:
+  // `earlier_senders` have sent such a hint before.
+  void check_hint(ReplicaId sender, session::ReplicaMask& earlier_senders);
   void query_status();
+  // Returns whether `status` has a later stream key than the client.
+  bool adopt_stream_key(const session::ClientStatus& status);
   void handle_status(const session::ClientStatus& status);
   // The latest session is above this client's, whose opening is not acknowledged. Finds out whether
   // that opening lost its number, or committed and was superseded.
@@ -88,6 +96,8 @@ class SessionMonitor {
   bool is_continuing_ = false;
   // Shows that nothing but the promotion has closed the session.
   std::optional<session::ClientStatus> closed_status_;
+  // Those that have reported a rotation since the last one that a status has confirmed.
+  session::ReplicaMask key_hint_senders_ = 0;
   ClockBound clock_bound_;
   StartTime start_time_;
 };

@@ -30,7 +30,7 @@ void PartitionDecoder::on_entry(const session::EntryRecord& record) {
   if ((!has_orders && !record.is_opening()) || record.binding.move_number == 0) {
     return;
   }
-  const crypto::AeadKey* key = keys_.load_key(record, &result_.new_secrets);
+  const crypto::AeadKey* key = keys_.load_key(state_, record, &result_.new_secrets);
   const bool is_authentic = has_orders && key != nullptr && decryptor_.decrypt_entry(*key, record);
   const ByteView plaintext = is_authentic ? decryptor_.get_plaintext() : ByteView();
   result_.entries.push_back(

@@ -6,33 +6,38 @@
 
 namespace fenceline::client {
 
-SessionKeyCache::SessionKeyCache(const config::ClusterId& cluster_id,
-                                 const crypto::PrivateKey& stream_key)
-    : cluster_id_(cluster_id),
-      stream_key_(stream_key),
+SessionKeyCache::SessionKeyCache(const config::ClusterConfig& config,
+                                 config::StreamKeyRing stream_keys)
+    : config_(config),
+      stream_keys_(std::move(stream_keys)),
       // A chunk of this many keys fills a huge page.
       key_memory_(std::make_unique<std::pmr::unsynchronized_pool_resource>(
           std::pmr::pool_options{.max_blocks_per_chunk = 2040}, get_huge_page_resource())) {}
 
-const crypto::AeadKey* SessionKeyCache::load_key(const session::EntryRecord& record,
+const crypto::AeadKey* SessionKeyCache::load_key(const session::StateMachine& state,
+                                                 const session::EntryRecord& record,
                                                  std::vector<StreamSecret>* new_secrets) {
   if (record.client.value >= keys_.size()) {
     keys_.resize(record.client.value + 1);
   }
   CachedKey& cached = keys_[record.client.value];
   if (cached.session != record.entry.session || cached.move_number != record.binding.move_number) {
-    cached = derive_key(record, new_secrets);
+    cached = derive_key(state, record, new_secrets);
   }
   return cached.key ? &*cached.key : nullptr;
 }
 
-SessionKeyCache::CachedKey SessionKeyCache::derive_key(const session::EntryRecord& record,
+SessionKeyCache::CachedKey SessionKeyCache::derive_key(const session::StateMachine& state,
+                                                       const session::EntryRecord& record,
                                                        std::vector<StreamSecret>* new_secrets) {
   secrets_.resize(std::max<size_t>(secrets_.size(), record.client.value + 1));
   std::optional<StreamSecret>& secret = secrets_[record.client.value];
-  if (!secret || secret->client_key != record.client_key) {
-    secret = {record.client, record.client_key,
-              stream_key_.compute_shared_secret(record.client_key)};
+  const uint32_t number = record.binding.stream_key_number;
+  if (!secret || secret->client_key != record.client_key || secret->stream_key_number != number) {
+    const crypto::PrivateKey* stream_key = find_stream_key(state, number);
+    secret = {record.client, record.client_key, number,
+              stream_key != nullptr ? stream_key->compute_shared_secret(record.client_key)
+                                    : std::nullopt};
     if (new_secrets != nullptr) {
       new_secrets->push_back(*secret);
     }
@@ -40,11 +45,22 @@ SessionKeyCache::CachedKey SessionKeyCache::derive_key(const session::EntryRecor
   CachedKey cached{record.entry.session, record.binding.move_number};
   if (secret->value) {
     const crypto::Secret session_secret = session::derive_session_secret(
-        *secret->value, cluster_id_, record.client, cached.session, record.binding.session_nonce);
+        *secret->value, config_.id, record.client, cached.session, record.binding.session_nonce);
     cached.key.emplace(session::derive_order_secret(session_secret, cached.move_number),
                        key_memory_.get());
   }
   return cached;
+}
+
+const crypto::PrivateKey* SessionKeyCache::find_stream_key(const session::StateMachine& state,
+                                                           uint32_t number) {
+  const crypto::PrivateKey* key =
+      number == missing_key_number_ ? nullptr
+                                    : stream_keys_.unlock_key(config_, state.get_access(), number);
+  if (key == nullptr) {
+    missing_key_number_ = number;
+  }
+  return key;
 }
 
 // The address of an expanded key is known only once its CachedKey has arrived.
@@ -65,7 +81,7 @@ void SessionKeyCache::add_secret(const StreamSecret& secret) {
 }
 
 SessionKeyCache SessionKeyCache::copy_secrets() const {
-  SessionKeyCache copy(cluster_id_, stream_key_);
+  SessionKeyCache copy(config_, stream_keys_);
   copy.secrets_ = secrets_;
   return copy;
 }

@@ -18,14 +18,13 @@ std::string_view& get_payload(DeliveredOrder& order) {
 
 }  // namespace
 
-StreamDecoder::StreamDecoder(const config::ClusterConfig& config,
-                             const crypto::PrivateKey& stream_key, const SubscriberOptions& options,
-                             WorkerPoolFactory create_pool)
+StreamDecoder::StreamDecoder(const config::ClusterConfig& config, config::StreamKeyRing keys,
+                             const SubscriberOptions& options, WorkerPoolFactory create_pool)
     : config_(config),
       options_(options),
       create_pool_(std::move(create_pool)),
       state_(config),
-      keys_(config.id, stream_key),
+      keys_(config, std::move(keys)),
       next_slot_(std::max<uint64_t>(options.from_slot, 1)) {
   state_.disable_outcomes();
 }
@@ -56,6 +55,17 @@ void StreamDecoder::apply_batch(const learner::DecidedBatch& batch) {
   batch_number_ = batch.number;
   select_hints(batch);
   state_.apply_batch(batch.term, batch.payload, *this);
+}
+
+Result<> StreamDecoder::validate_stream() const {
+  if (unreadable_entry_) {
+    return make_error(
+        ErrorCode::kUnauthorized,
+        "slot {} is encrypted for stream key {}, which this key file does not unlock; "
+        "read as a subscriber that `fenceline admin list-subscribers` shows",
+        unreadable_entry_->first_slot, unreadable_entry_->stream_key_number);
+  }
+  return state_.validate_format();
 }
 
 void StreamDecoder::select_hints(const learner::DecidedBatch& batch) {
@@ -96,12 +106,15 @@ void StreamDecoder::deliver_buffered_events() {
 
 void StreamDecoder::on_entry(const session::EntryRecord& record) {
   const uint64_t last_slot = record.get_last_slot();
+  if (unreadable_entry_) {
+    return;
+  }
   if (record.kind == session::EntryKind::kOrders && last_slot >= options_.from_slot) {
     emit_orders(record);
   } else if (record.is_opening() && last_slot + 1 >= options_.from_slot) {
     // Keeps the key agreement out of the latency of the session's first order.
     if (!parallel_decoder_) {
-      std::ignore = keys_.load_key(record);
+      std::ignore = keys_.load_key(state_, record);
     }
     emit_session_event(record.client, record.entry.session, std::nullopt);
   }
@@ -109,7 +122,7 @@ void StreamDecoder::on_entry(const session::EntryRecord& record) {
 
 void StreamDecoder::on_session_closed(ClientId client, uint64_t session,
                                       session::CloseCause cause) {
-  if (state_.get_last_slot() + 1 >= options_.from_slot) {
+  if (!unreadable_entry_ && state_.get_last_slot() + 1 >= options_.from_slot) {
     emit_session_event(client, session, cause);
   }
 }
@@ -119,13 +132,17 @@ bool StreamDecoder::decrypt_entry(const session::EntryRecord& record) {
           parallel_decoder_ ? parallel_decoder_->find_plaintext(record) : std::nullopt) {
     return decryptor_.parse_plaintext(*plaintext, record);
   }
-  const crypto::AeadKey* key = keys_.load_key(record);
+  const crypto::AeadKey* key = keys_.load_key(state_, record);
   return key != nullptr && decryptor_.decrypt_entry(*key, record);
 }
 
 void StreamDecoder::emit_orders(const session::EntryRecord& record) {
   const uint64_t first_slot = record.get_first_slot();
   const bool is_authentic = decrypt_entry(record);
+  if (!is_authentic && !keys_.has_stream_key(state_, record.binding.stream_key_number)) {
+    unreadable_entry_ = {first_slot, record.binding.stream_key_number};
+    return;
+  }
   const bool is_permanent_number =
       is_authentic && !state_.get_clients()[record.client.value].suspended_series;
   for (uint64_t slot = std::max(first_slot, options_.from_slot); record.contains_slot(slot);

@@ -19,7 +19,7 @@ class StreamDecoder final : private session::StateObserver {
  public:
   // `config` and `options` must outlive the decoder. Without `create_pool`, a replay uses only
   // the calling thread.
-  StreamDecoder(const config::ClusterConfig& config, const crypto::PrivateKey& stream_key,
+  StreamDecoder(const config::ClusterConfig& config, config::StreamKeyRing keys,
                 const SubscriberOptions& options, WorkerPoolFactory create_pool = {});
 
   // Fails if `checkpoint` is malformed or lies beyond the next slot.
@@ -35,7 +35,9 @@ class StreamDecoder final : private session::StateObserver {
     apply_batch({number, term, batch});
   }
 
-  [[nodiscard]] Result<> validate_format() const { return state_.validate_format(); }
+  // Fails once the log has a later format than this release, or an order under a stream key that
+  // the ring lacks. No callback covers anything from that point on, so the caller must stop.
+  [[nodiscard]] Result<> validate_stream() const;
 
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   void deliver_buffered_events();
@@ -60,6 +62,11 @@ class StreamDecoder final : private session::StateObserver {
     // Its payload view is stale.
     DeliveredOrder order;
     std::string payload;
+  };
+
+  struct UnreadableEntry {
+    uint64_t first_slot = 0;
+    uint32_t stream_key_number = 0;
   };
 
   void on_upcoming_entry(ClientId client) override;
@@ -90,6 +97,7 @@ class StreamDecoder final : private session::StateObserver {
   uint64_t batch_event_count_ = 0;
   uint64_t repeated_event_count_ = 0;
   uint64_t void_slot_count_ = 0;
+  std::optional<UnreadableEntry> unreadable_entry_;
   bool is_paused_ = false;
   std::deque<std::variant<BufferedOrder, SessionEvent>> buffered_events_;
 };

@@ -7,6 +7,7 @@
 #include "config/lost_history.h"
 #include "learner/memory_source.h"
 #include "learner/mirror_source.h"
+#include "wire/key_refusal.h"
 
 namespace fenceline::client {
 namespace {
@@ -57,6 +58,17 @@ std::vector<MirrorId> order_mirrors(wire::Host& host, const config::ClusterConfi
   return ids;
 }
 
+Error make_revocation_error(const std::string& name) {
+  return {ErrorCode::kUnauthorized,
+          name.empty()
+              ? "a rotation of the stream key has revoked the shared key, "
+                "keys/subscriber.key; read as a named subscriber, which `fenceline admin "
+                "add-subscriber` creates"
+              : fmt::format("the operator has revoked this key of subscriber {}; `fenceline "
+                            "admin add-subscriber` creates another",
+                            name)};
+}
+
 }  // namespace
 
 Result<> validate_source(const config::ClusterConfig& config, const SubscriberOptions& options) {
@@ -72,12 +84,12 @@ Result<> validate_source(const config::ClusterConfig& config, const SubscriberOp
 }
 
 SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
-                               const crypto::PrivateKey& stream_key, SubscriberOptions options,
+                               config::StreamKeyRing keys, SubscriberOptions options,
                                config::LatestConfig* latest_config, WorkerPoolFactory create_pool)
     : host_(host),
       config_(&config),
       latest_config_(latest_config),
-      stream_key_(stream_key),
+      keys_(std::move(keys)),
       options_(expand_position(std::move(options))),
       create_pool_(std::move(create_pool)),
       stream_(std::make_unique<Stream>(*this)),
@@ -91,7 +103,7 @@ SubscriberCore::SubscriberCore(wire::Host& host, const config::ClusterConfig& co
 }
 
 SubscriberCore::Stream::Stream(SubscriberCore& core)
-    : decoder(*core.config_, core.stream_key_, core.options_, core.create_pool_),
+    : decoder(*core.config_, core.keys_, core.options_, core.create_pool_),
       source(core.create_source()) {}
 
 learner::Position SubscriberCore::get_decided_position() const {
@@ -139,6 +151,9 @@ void SubscriberCore::on_link_down(wire::LinkId link) { stream_->source->on_link_
 void SubscriberCore::on_connect_failed(Principal peer, const Error& error) {
   connection_errors_.record_error(peer, error);
   stream_->source->on_connect_failed(peer);
+  if (wire::is_key_revocation(error)) {
+    on_learner_error(make_revocation_error(options_.name));
+  }
 }
 
 void SubscriberCore::on_unexpected_key(Principal peer, const wire::CertifiedKey& key) {
@@ -333,7 +348,7 @@ void SubscriberCore::on_batch(const learner::DecidedBatch& batch) {
   ++applied_batch_count_;
   if (!has_failed_) {
     stream_->decoder.apply_batch(batch);
-    if (const Result<> result = stream_->decoder.validate_format(); !result) {
+    if (const Result<> result = stream_->decoder.validate_stream(); !result) {
       on_learner_error(result.error());
     }
     validate_position(batch.number);

@@ -21,9 +21,9 @@ namespace fenceline::client {
 class SubscriberCore final : public wire::Endpoint, private learner::LearnerListener {
  public:
   // `host`, `config` and `latest_config`, which can be null, must outlive the core.
-  SubscriberCore(wire::Host& host, const config::ClusterConfig& config,
-                 const crypto::PrivateKey& stream_key, SubscriberOptions options,
-                 config::LatestConfig* latest_config = nullptr, WorkerPoolFactory create_pool = {});
+  SubscriberCore(wire::Host& host, const config::ClusterConfig& config, config::StreamKeyRing keys,
+                 SubscriberOptions options, config::LatestConfig* latest_config = nullptr,
+                 WorkerPoolFactory create_pool = {});
 
   void pause_delivery() { stream_->decoder.set_paused(true); }
   void resume_delivery();
@@ -106,7 +106,7 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   // Never null. A promotion replaces it.
   const config::ClusterConfig* config_;
   config::LatestConfig* latest_config_;
-  crypto::PrivateKey stream_key_;
+  config::StreamKeyRing keys_;
   SubscriberOptions options_;
   WorkerPoolFactory create_pool_;
   // The latest generation that was known before the subscriber dialed the nodes.

@@ -518,12 +518,21 @@ struct EnterGeneration {
   FENCELINE_FIELDS(generation, checkpoint, state)
 };
 
+// From a replica to a memory node, and from a memory node or a mirror to a connected mirror. The
+// receiver applies an authentic list with a higher version than its own.
+struct AccessListUpdate {
+  static constexpr wire::MessageType kType = wire::kFirstMemoryType + 60;
+  static constexpr FormatLevel kFirstFormat = 7;
+  config::SignedAccessList list;
+  FENCELINE_FIELDS(list)
+};
+
 struct OperatorRequest {
   static constexpr wire::MessageType kType = wire::kFirstMemoryType + 23;
   // A registry change must be a ReplaceNode. An ActivateFormat follows its entry in the log.
   std::variant<RetentionRule, VoteFromDisk, SealGeneration, CopyCheckpoint, CopyBatches,
                EnterGeneration, config::SignedRegistryChange, ConfirmRetention, SetArchiveHold,
-               config::ActivateFormat, VoteWithoutStandby>
+               config::ActivateFormat, VoteWithoutStandby, AccessListUpdate>
       command;
   FENCELINE_FIELDS(command)
 };
@@ -547,6 +556,6 @@ using Request =
     std::variant<WriteRequest, EchoRequest, TermRequest, FenceRequest, WatchRequest, SummaryRequest,
                  ReadRequest, CheckpointRequest, HistoryRequest, TrimRequest, StateReply,
                  OperatorRequest, RetentionQuery, SyncRequest, PingRequest, StallReport,
-                 ArchiveHold, StandbyContacts, config::PromotionRequest>;
+                 ArchiveHold, StandbyContacts, config::PromotionRequest, AccessListUpdate>;
 
 }  // namespace fenceline::memory

@@ -119,7 +119,7 @@ TEST_F(ParallelDecoderTest, DeliversTheEventsOfASerialReplay) {
 TEST_F(ParallelDecoderTest, SuppliesAResultOnlyForItsOwnInputs) {
   apply_entries({SessionWriter(kAlice, 1).make_move()});
   const uint64_t number = batches.size() + 1;
-  SessionKeyCache keys(config.id, get_cluster().keys.at(kSubscriberPrincipal));
+  SessionKeyCache keys(config, get_cluster().keys.at(kSubscriberPrincipal));
   ParallelDecoder decoder(config, state, number, keys, std::make_unique<InlinePool>());
   while (batches.size() < number + 2) {
     apply_entries({encrypt_order(kAlice)});

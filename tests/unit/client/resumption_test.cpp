@@ -166,7 +166,8 @@ TEST_F(ResumptionTest, ReplacedKeyNeverRestartsTheNumbers) {
   commit_orders(1);
   EXPECT_EQ(read_history(1).error().code, ErrorCode::kUnauthorized);
 
-  cluster.start_client({.should_resume = true}, [&](const crypto::PublicKey& client_key) {
+  cluster.start_client({.should_resume = true}, [&](const crypto::PublicKey& client_key,
+                                                    const crypto::PublicKey& /*stream_key*/) {
     return cluster.get_key(kSubscriberPrincipal).compute_shared_secret(client_key);
   });
   EXPECT_THAT(read_history(1).value(), ElementsAre(FieldsAre(1, 1, 2), FieldsAre(3, 3, 1)));

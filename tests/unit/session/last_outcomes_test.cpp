@@ -128,7 +128,10 @@ TEST(LastOutcomesTest, FitTheCheckpointOfTheMostClients) {
   state.apply_registry_change(
       {{1, config::AddClient{ClientId{config::kMaxClientCount - 1}, crypto::PublicKey{1}}}},
       observer);
-  EXPECT_NEAR(get_max_size(), 14 * kMiB - 32 * kKiB, 32 * kKiB);
+  // A smaller budget drops a client's outcomes whole, which leaves less than their size unused.
+  const size_t outcome_bytes = wire::get_encoded_size(state.clients[0].outcomes);
+  EXPECT_LE(get_max_size(), 14 * kMiB);
+  EXPECT_GT(get_max_size(), 14 * kMiB - 64 * kKiB - outcome_bytes);
 }
 
 }  // namespace

@@ -83,9 +83,10 @@ class SessionWriter {
         issuer_(get_cluster().config, get_key(client), client, session, nonce_, numbering,
                 crypto::Secret{random_byte}, lease_key) {}
 
-  Bytes make_move(ReplicaId ingress = kIngress) {
-    const SessionMove move = issuer_.issue_move(ingress);
-    digest_ = compute_move_digest(get_cluster().config.id, client_, session_, nonce_, move.number);
+  Bytes make_move(ReplicaId ingress = kIngress, uint32_t stream_key_number = 0) {
+    const SessionMove move = issuer_.issue_move(ingress, stream_key_number);
+    digest_ = compute_move_digest(get_cluster().config.id, client_, session_, nonce_, move.number,
+                                  stream_key_number);
     return encode_entry(
         {.kind = EntryKind::kMove, .client = client_, .payload = wire::encode(move)});
   }
