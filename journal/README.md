@@ -13,6 +13,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [When and where threads poll](busy-polling.md)
 - [Review of changed tests](changed-tests.md)
 - [The schedule of the tests](ci-schedule.md)
+- [Intermittent test failures](ci-intermittent-failures.md)
 - [The cost of an order in the client, and in the benchmark](client-cost.md)
 - [Client design](client-design.md)
 - [Restart of a client](client-restart.md)

@@ -188,3 +188,29 @@ orders there enlarge the range, which `generations.md` should say.
 |---|---|
 | A `Poller` has one attestation for each cluster identifier, but each client verifies against its own `cluster.toml`. If one client's file lists three leaked, replaced memory node keys, a forged attestation also reaches clients whose files have the new ones. With three leaked replica keys in their files, they accept false acknowledgments, which they formerly rejected | Share an attestation only among the clients of one `Cluster`, and test two directories on one `Poller` |
 | `LinkVerifierTest` sets `connection_times` and `delivery_time` itself, and no other test checks them. Without the second assignment in `MultiplexedConnection`, an attestation never expires | Test a renewal and a reconnection over a real shared connection, with a mutant for each assignment |
+
+## Review of those repairs, and the open ones
+
+A model that wrote none of them read the repairs of 28dde1a7 and efcc3bc0, and the three earlier changes that had no review.
+
+| Change | Verdict |
+|---|---|
+| `RetentionBySizeFreesSegments*`, `EntriesThatAreBundledAfterAMoveHaveNoEffect`, the end of polling in `SteadyOrdersAreDense*` | As prescribed, and as strict as the originals |
+| `restore/backup_with_stale_node` | Still weaker by one interval. It is strict again, with [its cause proven](ci-intermittent-failures.md) |
+| Shared attestations compare the files' keys | Incomplete: a client verifies under the latest keys that its process has learned, which can differ between two equal files. Those keys are now compared |
+| `NoBackdatingOfARevocationsClose`, `GapOnNodesThatWereOnlyAbsent*`, the stage of `core/outage_backlog_expires_leases` | As strict. No assertion changed, and the first counts replicas as `OperatorClient` does |
+
+The same model then made these changes, which nobody else has read.
+
+| Test | Change |
+|---|---|
+| `CutOffClientScenario.*`, formerly `ClientThatIsCutOffBeyondRetention*` | Every node must have removed the order's slot. A second case alters an entry, and requires `kUnknown` with `kOutOfRetention` from real replicas |
+| `restore/interrupted_backup_and_restore` | Also compares the segments' names, and the generation, epoch and trim slot of the started node, which must be waiting |
+| `library/events_by_slot_fail_after_quiet_period` | Runs with and without the second session, and requires the payload |
+| `SharedLinkScenario.NewConnectionNeedsANewKeyAttestation`, `KeyAttestationExpires*` | New. Each catches the mutant of one assignment in `MultiplexedConnection` |
+| `replicas/current_file_rejects_replaced_majorities` | The set-up requires that the impostor acknowledges an order of the client with the stale file |
+| `gateway/fast_clock_rejects_newest_login` | The remaining connection must be accepted and get an answer. It waits up to the promised 5 s for the other's close, instead of sleeping for 3 s |
+| `library/expired_lease_fails_pending_reads`, `RollingRestartCountsAsTransfers` | [They asserted races](ci-intermittent-failures.md). The second now allows `joined` for two of four followers; simulations fix each order of events |
+
+Of the repairs for release 0.4.0, those of `throttleWrongPasswords`, `LeaderChangesEndBelow*`, `OperatorClient`, `RejoinTest`, the power cuts at scale, `no_abstention`, `--keep-unproven`,
+`stale_login_costs_no_order` and the property tests' seed were not made here.

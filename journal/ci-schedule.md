@@ -59,3 +59,20 @@ The load tests follow with 160 to 200 s. Alone, `release` takes 105 s and `simul
 
 The run found faults in the schedule itself: two stages wrote one list of tests at once, clang-tidy lacked a generated header, and the control of
 `core/outage_backlog_expires_leases` cannot run beside builds.
+
+## Cheaper sanitizer builds
+
+A new machine needs 1,910 s. Its ASan build takes 818 s and its TSan build 384 s, while other stages share the cores. These are seconds of CPU for one compilation with Clang 14, in one run each on a loaded machine:
+
+| Flags | `client_core.cpp` | `memory_core.cpp` | `lease_scenarios_test.cpp` | `read_test.cpp` |
+|---|---|---|---|---|
+| The `asan` preset | 14.7 | 24.0 | 40.4 | 20.8 |
+| Without the fuzzers' counters | 13.7 | 22.9 | 38.9 | 20.4 |
+| `-fsanitize-trap=undefined` | 12.7 | 21.4 | 37.4 | 18.5 |
+| Fast instruction selection and register allocation | 12.7 | 21.4 | 36.0 | 18.8 |
+| Without UBSan | 8.5 | 12.7 | 27.6 | 15.5 |
+| `-O0` | 7.9 | 13.3 | 23.3 | 10.4 |
+
+None was adopted. Traps lose UBSan's messages, and the last two rows lose checks or run time: `-O0` for the tests alone would save an estimated 100 s, but their
+objects grow fourfold, and the linker then prefers their unoptimized copies of inline functions. Half of the time remains at `-O0`, so unity builds, which instantiate each template once, are the next
+candidate. They need unique names in all anonymous namespaces of a module.

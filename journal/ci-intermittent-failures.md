@@ -1,0 +1,35 @@
+# Intermittent test failures
+
+A full run failed on a second machine in one test that had always passed here, and two other tests had each failed once. Each cause was
+reproduced before its fix. Then all tests on real processes were repeated, 10 to 13 at once, on 32 cores that compilers kept at a load average of 50 to 220.
+
+## Causes
+
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| `library/expired_lease_fails_pending_reads` | The test asserted a race. The client confirms the expiry with a query, and the read's queries run beside it. A read that wins is correct | With 100 expired clients on one cluster, the read won 44 times. Every client closed afterwards | The read waits for an order, which only the close resolves: 0 of 100. A unit test has both orders of the replies |
+| `HealthTest.RollingRestartCountsAsTransfers` | Two races. The leader and f followers end a term, so another follower can see the term first, and correctly counts `joined`. A follower that saw the leader's exit first had forgotten the resignation, and counted `disconnected`, which is a bug | Both repeat in the simulator with held frames. Neither showed in 42 restarts of real processes, so which one caused the failure is unknown | The election remembers the resignation. The test requires of all four followers `transfer` or `joined`, and `transfer` of at least f |
+| `restore/backup_with_stale_node` | A new epoch adds a checkpoint. That adds up to 0.6 MB to a history of 7.0 to 8.0 MB under a limit of 8 MB, and can expire an interval after the test has read `first_slot` | With the leader paused for 0.5 s at that point, `inspect` lacked one interval in 7 of 26 runs, and `first_slot` had advanced by exactly that. Without the pause, in 0 of 4 | The test raises the limit first, and requires every slot again |
+| `archive/s3_server_faults` | SeaweedFS connects its parts through fixed socket names in `/tmp`, so two concurrent runs joined each other's servers | Found by an independent tester (a model), whose run had overlapped | Each server has its own `/tmp`; three concurrent runs pass |
+| 13 of 129 cluster tests under TSan, at a load average of 180 to 220 | `status` and `admin` wait 1 s for the nodes, and spent it on their own handshakes | `status` needs 0.17 s of CPU under TSan, and took 1.3 to 1.6 s | The timeout excludes the command's own stalls |
+
+The wrong guess was that SeaweedFS does not survive its restart: its log showed duplicate volumes and an empty listing. Replacing the restart by a fault of the proxy would have
+passed, and removed a real check.
+
+A follower could also count the cause late, once the resignation or the old leader's candidacy arrives. That would delay every count for a label, and was not built.
+Waiting longer for a majority would also have cured `status`, but slows it in every real outage.
+
+## Failures that were left
+
+These are starvation beyond what the schedule allows: the tests then had about an eighth of the machine.
+
+| Test | Load average | Result |
+|---|---|---|
+| `core/resumption_slow_after_rolling_restart` | 119 | 281 of 500 resumptions within its ceiling of 45 s. Its replays need CPU only |
+| Control of `replicas/separated_replicas_depose_each_other` | 190 | An order waited 6.7 s |
+| `LyingLeaderTest.IsDeposed/favor` under TSan | 217 | Commits took 500 ms, which hides a delay of 240 ms |
+| `WorkloadsTest.BackupAtPeak*` under TSan | 214 | 58% of the acknowledged orders took the fast path |
+
+## Repetitions without a failure
+
+The property tests passed with seeds 1 to 300. All 306 controls of fixed bugs outside the `load` stage passed once, so no value of `CONTROL_SHARD` is known to fail.
