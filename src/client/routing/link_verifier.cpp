@@ -1,6 +1,13 @@
 #include "client/routing/link_verifier.h"
 
 namespace fenceline::client {
+namespace {
+
+const config::ClusterConfig& get_latest_config(const ClientContext& context) {
+  return context.latest_config != nullptr ? context.latest_config->get_config() : *context.config;
+}
+
+}  // namespace
 
 void LinkVerifier::on_link_up(wire::LinkId link, ReplicaId replica) {
   renew_attestation(replica, links_[replica] = {link}, context_.host.get_uptime());
@@ -24,7 +31,7 @@ bool LinkVerifier::apply_shared_attestation(ReplicaId replica, Link& link, Durat
   const SharedKeyAttestation& shared = *shared_attestation_;
   if (shared.request_time < std::max(start_time_, shared.connection_times[replica.value]) ||
       now >= shared.request_time + config::kMinKeyAttestationInterval ||
-      !std::ranges::equal(shared.memory_nodes, context_.config->memory_nodes, {},
+      !std::ranges::equal(shared.memory_nodes, get_latest_config(context_).memory_nodes, {},
                           &config::NodeConfig::key, &config::NodeConfig::key)) {
     return false;
   }
@@ -79,8 +86,7 @@ std::optional<std::vector<Bytes>> LinkVerifier::verify_link(
   }
   const crypto::Digest nonce = *link.nonce;
   if (!apply_shared_attestation(sender, link, context_.host.get_uptime())) {
-    const config::ClusterConfig& config =
-        context_.latest_config != nullptr ? context_.latest_config->get_config() : *context_.config;
+    const config::ClusterConfig& config = get_latest_config(context_);
     const auto versions = config::verify_key_attestations(config, nonce, reply);
     if (!versions) {
       return std::nullopt;
@@ -89,7 +95,7 @@ std::optional<std::vector<Bytes>> LinkVerifier::verify_link(
     if (shared_attestation_ != nullptr && link.request_time > shared_attestation_->request_time) {
       shared_attestation_->request_time = link.request_time;
       shared_attestation_->key_versions = *versions;
-      shared_attestation_->memory_nodes = context_.config->memory_nodes;
+      shared_attestation_->memory_nodes = config.memory_nodes;
     }
   }
   link.held_bytes = 0;

@@ -51,6 +51,14 @@ TEST_F(LinkVerifierTest, SharedAttestationMustBeVerifiedUnderTheSameKeys) {
   EXPECT_FALSE(is_new_link_verified());
 }
 
+TEST_F(LinkVerifierTest, SharedAttestationMustBeVerifiedUnderTheLatestKnownKeys) {
+  config::ClusterConfig config = cluster.get_config();
+  config.memory_nodes[0].key = {};
+  config::LatestConfig latest_config(config);
+  context.latest_config = &latest_config;
+  EXPECT_FALSE(is_new_link_verified());
+}
+
 TEST_F(LinkVerifierTest, SharedAttestationExpiresFromItsRequest) {
   cluster.wall_time += config::kMinKeyAttestationInterval - 1s;
   EXPECT_TRUE(is_new_link_verified());
