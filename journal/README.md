@@ -8,6 +8,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Which process of a client has the session, and what is a repeat](account-ownership.md)
 - [One boundary for all cores, and several orders per entry](architecture.md)
 - [The archive, its hold on retention, and restores to a point](archive.md)
+- [Rate limits and suspensions](rate-limits.md)
 - [The baseline](baseline.md)
 - [The benchmark and the real-process fault tests](benchmark-harness.md)
 - [When and where threads poll](busy-polling.md)

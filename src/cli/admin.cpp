@@ -3,6 +3,7 @@
 #include "cli/access_commands.h"
 #include "cli/add_mirror.h"
 #include "cli/add_standby.h"
+#include "cli/client_controls.h"
 #include "cli/client_registration.h"
 #include "cli/command.h"
 #include "cli/finalize_upgrade.h"
@@ -336,6 +337,7 @@ void add_admin_command(CLI::App& app) {
              })
       .add_flag("--no-wait", options->should_skip_wait,
                 "Return before clients that are cut off have stopped using the old key");
+  add_client_control_commands(admin, options->directory);
   add_action("record-registry", "Add the keys and revocations in effect to the operator's log",
              [](const OperatorClient& client, const AdminOptions& parsed) {
                return record_registry(client, parsed.directory);

@@ -121,7 +121,8 @@ void summarize_memory_nodes(ClusterStatus& status, size_t majority) {
   status.first_slot = metrics.get_value("retention_slot") + 1;
   status.retention = {
       metrics.get_value("retention_max_bytes"),
-      std::chrono::microseconds(metrics.get_value("retention_max_age_microseconds"))};
+      std::chrono::microseconds(metrics.get_value("retention_max_age_microseconds")),
+      std::chrono::microseconds(metrics.get_value("retention_min_age_microseconds"))};
 }
 
 SiteFenceState find_site_fence(const ClusterStatus& status) {
@@ -203,10 +204,14 @@ std::vector<NodeStatus> query_servers(const config::ClusterConfig& config,
 std::string describe_retention(const memory::RetentionRule& rule) {
   const std::string size = fmt::format("{} bytes", rule.max_bytes);
   const std::string age = format_duration(rule.max_age);
+  const std::string minimum = rule.min_age == Duration::zero()
+                                  ? ""
+                                  : fmt::format(", but at least {}", format_duration(rule.min_age));
   if (rule.max_age == Duration::zero()) {
-    return rule.max_bytes == 0 ? "all history" : size + " of history";
+    return rule.max_bytes == 0 ? "all history" : size + " of history" + minimum;
   }
-  return (rule.max_bytes == 0 ? age : fmt::format("at most {} and {}", size, age)) + " of history";
+  return (rule.max_bytes == 0 ? age : fmt::format("at most {} and {}", size, age)) + " of history" +
+         minimum;
 }
 
 std::string_view NodeStatus::get_state() const {

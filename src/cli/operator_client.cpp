@@ -51,13 +51,24 @@ std::string describe_unreachable_nodes(const ClusterStatus& status, Role role) {
 }  // namespace
 
 Result<OperatorClient> OperatorClient::open(const std::filesystem::path& directory) {
+  Result<OperatorClient> client = open_without_status(directory);
+  FENCELINE_RETURN_IF_ERROR(client);
+  client->status_ = client->reader_.read_status();
+  return client;
+}
+
+Result<OperatorClient> OperatorClient::open_without_status(const std::filesystem::path& directory) {
   Result<FileDescriptor> lock = lock_cluster_directory(directory);
   FENCELINE_RETURN_IF_ERROR(lock);
   Result<config::ClusterConfig> config = config::load_config(directory);
   FENCELINE_RETURN_IF_ERROR(config);
   const Result<crypto::PrivateKey> key = config::load_key(directory, kOperatorPrincipal);
   FENCELINE_RETURN_IF_ERROR(key);
-  return OperatorClient(directory, std::move(*lock), StatusReader(std::move(*config), *key));
+  OperatorClient client(directory, std::move(*lock), StatusReader(std::move(*config), *key));
+  for (const Principal node : client.get_config().list_nodes()) {
+    client.status_.nodes.push_back({node, Metrics{}});
+  }
+  return client;
 }
 
 Result<> OperatorClient::require_reachable_nodes(Role role, size_t required_count) const {

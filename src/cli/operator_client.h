@@ -16,6 +16,9 @@ class OperatorClient {
   // Locks `directory` for the lifetime of the result, loads the operator's key and reads the
   // cluster's status.
   [[nodiscard]] static Result<OperatorClient> open(const std::filesystem::path& directory);
+  // Like open, but waits for no node: the status lists each one as reachable, without metrics.
+  [[nodiscard]] static Result<OperatorClient> open_without_status(
+      const std::filesystem::path& directory);
 
   [[nodiscard]] const config::ClusterConfig& get_config() const { return reader_.get_config(); }
   [[nodiscard]] const crypto::PrivateKey& get_key() const { return reader_.get_key(); }
@@ -51,10 +54,7 @@ class OperatorClient {
 
  private:
   OperatorClient(std::filesystem::path directory, FileDescriptor lock, StatusReader reader)
-      : directory_(std::move(directory)),
-        lock_(std::move(lock)),
-        reader_(std::move(reader)),
-        status_(reader_.read_status()) {}
+      : directory_(std::move(directory)), lock_(std::move(lock)), reader_(std::move(reader)) {}
 
   [[nodiscard]] Result<uint64_t> get_current_term() const;
   // The first term after the current one that the reachable `replica` leads.

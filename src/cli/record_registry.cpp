@@ -43,7 +43,8 @@ struct RegistryRecorder {
   uint64_t last_number = state.get_registry_number();
   size_t added_count = 0;
 
-  // Logs what the history has applied. The state supplies the keys whose changes are not retained.
+  // Logs what the history has applied. The state supplies the keys and limits whose changes are not
+  // retained.
   Result<> log_applied_changes() {
     std::vector<config::SignedRegistryChange> changes = stored.changes;
     std::ranges::copy(state.get_node_replacements(), std::back_inserter(changes));
@@ -53,6 +54,11 @@ struct RegistryRecorder {
             config::RegistryChange{current.key_number, config::AddClient{id, current.key}},
             client.get_config().id, client.get_key()));
       }
+    }
+    for (const auto& [id, limit] : state.get_controls().limits) {
+      changes.push_back(config::sign_statement(
+          config::RegistryChange{limit.number, config::SetLimit{id, limit.rate}},
+          client.get_config().id, client.get_key()));
     }
     for (const config::SignedRegistryChange& change : changes) {
       if (log.changes.try_emplace(change.statement.number, change).second) {
@@ -96,6 +102,23 @@ struct RegistryRecorder {
         "`revoke-client`.\n",
         id.value, number));
     return submit_change(config::AddClient{id, state.find_client(id)->key});
+  }
+
+  // The state holds the number of each limit, but not those of the suspensions. So if the log's
+  // suspensions differ from the state's, two new changes restate all of them.
+  Result<> reconcile_suspensions() {
+    session::ControlTable logged;
+    for (const config::RegistryChange& change : history::list_last_controls(log)) {
+      if (const auto* action = std::get_if<config::SetSuspension>(&change.action)) {
+        logged.set_suspension(*action);
+      }
+    }
+    const config::ClientSet& clients = state.get_controls().suspended_clients;
+    if (logged.suspended_clients == clients) {
+      return {};
+    }
+    FENCELINE_RETURN_IF_ERROR(submit_change(config::SetSuspension{clients, true}));
+    return submit_change(config::SetSuspension{clients.get_complement(), false});
   }
 
   Result<> retire_replaced_keys() {
@@ -156,6 +179,7 @@ Result<> record_registry(const OperatorClient& client, const std::filesystem::pa
   RegistryRecorder recorder{client, directory, std::move(*log), *stored, replay.get_state()};
   FENCELINE_RETURN_IF_ERROR(recorder.log_applied_changes());
   FENCELINE_RETURN_IF_ERROR(recorder.reconcile_revocations());
+  FENCELINE_RETURN_IF_ERROR(recorder.reconcile_suspensions());
   FENCELINE_RETURN_IF_ERROR(recorder.retire_replaced_keys());
   FENCELINE_RETURN_IF_ERROR(recorder.repeat_access_changes());
   FENCELINE_RETURN_IF_ERROR(

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "cli/duration_text.h"
 #include "cli/output.h"
 #include "config/lost_history.h"
 #include "history/operator_log.h"
@@ -169,6 +170,8 @@ void add_retention_limit_options(CLI::App& parser, memory::RetentionRule& rule) 
 
 void add_retention_options(CLI::App& parser, RetentionOptions& options) {
   add_retention_limit_options(parser, options.rule);
+  add_duration_option(parser, "--min-age", options.rule.min_age,
+                      "History that stays even beyond --max-bytes, such as 30d");
   parser.add_flag("--force", options.is_forced,
                   "Accept a very small limit, or one that removes most of the history");
 }
@@ -193,6 +196,11 @@ Result<> apply_retention_rule(const OperatorClient& client, const memory::Retent
 }
 
 Result<> set_retention(OperatorClient& client, const RetentionOptions& options) {
+  if (options.rule.max_age > Duration::zero() && options.rule.min_age > options.rule.max_age) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--min-age {} exceeds --max-age {}; lower the first, or raise the second",
+                      format_duration(options.rule.min_age), format_duration(options.rule.max_age));
+  }
   const Result<config::Generation> generation = read_newest_generation(client);
   FENCELINE_RETURN_IF_ERROR(generation);
   exclude_abandoned_histories(client, *generation);
@@ -200,8 +208,8 @@ Result<> set_retention(OperatorClient& client, const RetentionOptions& options) 
   const Result<memory::RetentionEstimate> estimate = estimate_removal(client, rule);
   FENCELINE_RETURN_IF_ERROR(estimate);
   const uint64_t removed_count = estimate->get_removed_count();
-  const bool is_estimate_partial =
-      rule != memory::RetentionRule{} && !is_whole_history_reachable(client.get_status());
+  const bool is_estimate_partial = (rule.max_bytes > 0 || rule.max_age > Duration::zero()) &&
+                                   !is_whole_history_reachable(client.get_status());
   const std::string effect = fmt::format(
       "keeps {}, and removes {} now{}", describe_retention(rule),
       removed_count == 0

@@ -154,7 +154,8 @@ std::string format_json(const config::ClusterConfig& config, const StatusReport&
       {"last_slot", status.last_slot},
       {"retention",
        {{"max_bytes", status.retention.max_bytes},
-        {"max_age_seconds", std::chrono::duration<double>(status.retention.max_age).count()}}},
+        {"max_age_seconds", std::chrono::duration<double>(status.retention.max_age).count()},
+        {"min_age_seconds", std::chrono::duration<double>(status.retention.min_age).count()}}},
       {"committing", status.is_committing},
       {"required_command", status.site_fence == SiteFenceState::kAwaitingStandby
                                ? Json(kStandbyVoteCommand)

@@ -237,6 +237,7 @@ void MemoryCore::collect_metrics(Metrics& metrics) const {
     metrics.add_gauge("unarchived_bytes", history.measure_disk_bytes({batch, UINT64_MAX}));
   }
   metrics.add_gauge("retention_max_bytes", rule.max_bytes);
+  metrics.add_gauge("retention_min_age_microseconds", rule.min_age / std::chrono::microseconds(1));
   metrics.add_gauge("retention_max_age_microseconds", rule.max_age / std::chrono::microseconds(1));
   metrics.add_counter("damaged_ranges_total", context_.reader.get_damage_count());
   metrics.add_counter("excess_links_total", excess_link_count_);

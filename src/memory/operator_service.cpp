@@ -33,8 +33,12 @@ bool insert_change(ControlState& control, const config::SignedRegistryChange& ch
 std::string describe_request(const OperatorRequest& request) {
   const Overloaded describe_command{
       [](const RetentionRule& rule) {
-        return fmt::format("set-retention --max-bytes {} --max-age {}", rule.max_bytes,
-                           rule.max_age / std::chrono::seconds(1));
+        return fmt::format(
+            "set-retention --max-bytes {} --max-age {}{}", rule.max_bytes,
+            rule.max_age / std::chrono::seconds(1),
+            rule.min_age == Duration::zero()
+                ? ""
+                : fmt::format(" --min-age {}", rule.min_age / std::chrono::seconds(1)));
       },
       [](const ConfirmRetention& command) {
         return fmt::format("confirmation {} of the retention rule", command.number);
@@ -72,7 +76,8 @@ bool keeps_at_least(const RetentionRule& rule, const RetentionRule& other) {
   const auto is_at_least = []<typename Limit>(Limit limit, Limit other_limit) {
     return limit == Limit{} || (other_limit != Limit{} && limit >= other_limit);
   };
-  return is_at_least(rule.max_bytes, other.max_bytes) && is_at_least(rule.max_age, other.max_age);
+  return is_at_least(rule.max_bytes, other.max_bytes) && is_at_least(rule.max_age, other.max_age) &&
+         (rule.max_bytes == 0 || rule.min_age >= other.min_age);
 }
 
 // Each node counts the commands that reach it, failed ones too, so a higher retention_version does
@@ -184,6 +189,11 @@ Result<> OperatorService::store_retention(const RetentionRule& rule, RetentionVe
     return make_error(ErrorCode::kInvalidArgument,
                       "max_age is {} ns; give a positive age, or 0 for no limit",
                       rule.max_age.count());
+  }
+  if (rule.min_age < Duration::zero() ||
+      (rule.max_age > Duration::zero() && rule.min_age > rule.max_age)) {
+    return make_error(ErrorCode::kInvalidArgument, "min_age is {} ns; give 0 to max_age",
+                      rule.min_age.count());
   }
   ControlState control = context_.state.get_control();
   control.retention = rule;

@@ -143,6 +143,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"repairs_total", "Intervals and checkpoints restored from peers."},
     {"retention_max_age_microseconds", "Age limit of the retention rule; 0 for none."},
     {"retention_max_bytes", "Size limit of the retention rule; 0 for none."},
+    {"retention_min_age_microseconds", "Age below which the size limit removes no history."},
     {"retention_slot", "Slot of the checkpoint at which the retained history starts."},
     {"retired_logs", "Superseded logs kept until their batches are resolved."},
     {"scrub_passes_total", "Completed checks of the whole history."},

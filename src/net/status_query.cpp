@@ -8,8 +8,6 @@
 namespace fenceline::net {
 namespace {
 
-constexpr Duration kTimeoutAfterQuorum = std::chrono::seconds(1);
-
 // A round of the event loop that ends more than this late was stalled.
 constexpr Duration kMaxRoundDuration = std::chrono::milliseconds(20);
 
@@ -41,7 +39,7 @@ class QueryEndpoint final : public wire::Endpoint {
     if (!frame.empty() && frame[0] == query_.reply_type && !results_.contains(peers_.at(link))) {
       record_result(peers_.at(link), copy_bytes(frame));
       if (query_.completes_quorum && query_.completes_quorum(frame)) {
-        quorum_deadline_ = host_.get_time() + kTimeoutAfterQuorum;
+        quorum_deadline_ = host_.get_time() + query_.timeout_after_quorum;
       }
       if (has_majorities()) {
         majority_time_ = std::min(majority_time_, host_.get_time());

@@ -19,8 +19,10 @@ struct NodeQuery {
   wire::MessageType reply_type = 0;
   // It starts when the nodes' names are resolved, or a majority of each role has replied.
   Duration timeout = std::chrono::seconds(1);
-  // If set, it gets each reply. Once it returns true, the other nodes have only 1 s more.
+  // If set, it gets each reply. Once it returns true, the other nodes have only
+  // `timeout_after_quorum`.
   std::function<bool(ByteView)> completes_quorum;
+  Duration timeout_after_quorum = std::chrono::seconds(1);
   // Of `request` and the replies. The links speak no other.
   FormatLevel format = wire::get_oldest_format();
 };

@@ -230,6 +230,7 @@ const std::vector<PlantedViolation> kPlantedViolations = {
      "WrongCause",
      {kRefusal, {Kind::kCloseCompleted}, make_close(SessionCloseCause::kLeaseExpired)}},
     {"sessions", "InventedGeneration", {kRefusal, make_close(SessionCloseCause::kNewGeneration)}},
+    {"sessions", "InventedSuspension", {kRefusal, make_close(SessionCloseCause::kSuspended)}},
     {"leases", "DeadSessionStaysOpen", {kStop}},
     {"leases", "LateExpiry", {kStop, make_close(SessionCloseCause::kLeaseExpired, 2, 15001)}},
     {"leases", "LiveSessionExpires", {kRefusal, {Kind::kLeaseLost}}},

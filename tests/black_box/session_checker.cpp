@@ -62,7 +62,8 @@ void SessionChecker::check_close(const Event& event, Client& client) {
     client.stop.reset();
     ++summary_.counts[fmt::format("stopped_and_{}", to_string(cause))];
   }
-  if (to_string(cause).empty() ||
+  // No run suspends a client.
+  if (to_string(cause).empty() || cause == SessionCloseCause::kSuspended ||
       (cause == SessionCloseCause::kNewGeneration && client.session_count > 0)) {
     summary_.violations.add_violation("sessions", "session {} of client {} closes with cause {}",
                                       event.order_number, event.client_id, event.detail);

@@ -81,7 +81,8 @@ FaultInjector::FaultInjector(Simulation& simulation)
       {&FaultInjector::replay_history, 1},   {&FaultInjector::limit_reachable_nodes, 10},
       {&FaultInjector::switch_majority, 10}, {&FaultInjector::transfer_leadership, 6},
       {&FaultInjector::set_retention, 1},    {&FaultInjector::change_client_registry, 2},
-      {&FaultInjector::replace_node, 2},
+      {&FaultInjector::replace_node, 2},     {&FaultInjector::limit_client, 2},
+      {&FaultInjector::suspend_client, 1},
   };
   enabled_faults_.assign(random_.draw_between(1, 4), &FaultInjector::start_lie);
   for (const auto& [fault, weight] : weighted_faults) {

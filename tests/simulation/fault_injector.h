@@ -20,7 +20,7 @@ class FaultInjector {
   void end_faults();
   // Gives the subscribers a named key, and adds rotations of the stream key to the faults.
   void enable_rotations();
-  [[nodiscard]] bool is_replacing_client_key() const { return operator_.is_replacing_client_key(); }
+  [[nodiscard]] bool is_locking_out_client() const { return operator_.is_locking_out_client(); }
   [[nodiscard]] bool has_pending_change() const { return operator_.has_pending_change(); }
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
     return operator_.get_completed_changes();
@@ -70,6 +70,8 @@ class FaultInjector {
   void set_retention() { operator_.set_retention(); }
   void change_client_registry() { operator_.change_client_registry(); }
   void rotate_stream_key() { operator_.rotate_stream_key(); }
+  void limit_client() { operator_.limit_client(); }
+  void suspend_client() { operator_.suspend_client(); }
   void replace_node() { operator_.replace_node(); }
   void start_lie();
   void start_twin();

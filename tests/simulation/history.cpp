@@ -37,7 +37,8 @@ size_t History::record_submission(uint32_t client, uint32_t incarnation, uint64_
                      .order_number = order_number,
                      .payload = std::move(payload),
                      .submit_time = scheduler_.get_time(),
-                     .known_slot = known_slot_});
+                     .known_slot = known_slot_,
+                     .was_suspended = controls_.is_suspended({client})});
   return orders_.size() - 1;
 }
 
@@ -58,6 +59,12 @@ void History::record_outcome(size_t order_index, const OrderOutcome& outcome) {
   }
 }
 
+void History::record_control(const decltype(config::RegistryChange::action)& action) {
+  if (const auto* suspension = std::get_if<config::SetSuspension>(&action)) {
+    controls_.set_suspension(*suspension);
+  }
+}
+
 uint32_t History::add_stream(uint64_t from_slot) {
   stream_start_slots_.push_back(from_slot);
   return stream_start_slots_.size() - 1;
@@ -72,6 +79,10 @@ void History::record_delivery(uint32_t stream_index, const DeliveredOrder& order
   check_batch(checker::StreamBatch{stream_index, stream_start_slots_[stream_index], {delivery}});
   if (slots_.emplace(order.slot, record).second && record.order_index) {
     orders_[*record.order_index].delivered_slot = order.slot;
+    if (orders_[*record.order_index].was_suspended) {
+      report_violation("P7: slot {} holds an order that client {} submitted while suspended",
+                       order.slot, order.client_id);
+    }
   }
 }
 
@@ -158,6 +169,8 @@ void History::record_generation(const config::Generation& generation, uint64_t l
   std::erase_if(slot_reads_, [&](const auto& read) { return read.second.slot > last_slot; });
   known_slot_ = std::min(known_slot_, last_slot);
   max_read_slot_ = std::min(max_read_slot_, last_slot);
+  // The operator's log may lack the last change.
+  controls_ = {};
   decisions_.clear();
   checkpoints_.clear();
   expired_slots_.clear();

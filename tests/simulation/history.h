@@ -17,6 +17,7 @@
 #include "fenceline/client_types.h"
 #include "fenceline/subscriber_types.h"
 #include "memory/protocol/checkpoint.h"
+#include "session/control_table.h"
 #include "simulation/scheduler.h"
 #include "simulation/session_checker.h"
 #include "simulation/stream_key_checker.h"
@@ -36,6 +37,8 @@ struct OrderRecord {
   TimePoint submit_time;
   // The highest acknowledged slot at the time of the submission.
   uint64_t known_slot = 0;
+  // Whether the client was suspended at that time.
+  bool was_suspended = false;
   OrderStatus status = OrderStatus::kUnknown;
   // From the submission to the final outcome.
   Duration latency{};
@@ -94,6 +97,9 @@ class History {
                            std::string payload);
   void record_outcome(size_t order_index, const OrderOutcome& outcome);
   void record_resumption(const ResumptionRecord& resumption) { resumptions_.push_back(resumption); }
+  // No order that a client submits while it is suspended may be delivered. A suspension is recorded
+  // once it has applied, and a resumption before the client can use it.
+  void record_control(const decltype(config::RegistryChange::action)& action);
   // Returns the stream index of a subscriber that starts now.
   [[nodiscard]] uint32_t add_stream(uint64_t from_slot);
   void record_delivery(uint32_t stream_index, const DeliveredOrder& order);
@@ -175,6 +181,7 @@ class History {
   // Records of epochs before it are ignored.
   config::Generation generation_;
   uint64_t max_read_slot_ = 0;
+  session::ControlTable controls_;
   size_t acknowledged_count_ = 0;
   size_t completed_read_count_ = 0;
 };

@@ -44,6 +44,37 @@ void RandomOperator::change_client_registry() {
   }
 }
 
+void RandomOperator::limit_client() {
+  if (pending_change_) {
+    return;
+  }
+  // A burst exceeds these, and the steady load does not, since a backlog would count against P5.
+  const config::SetLimit action{{static_cast<uint32_t>(random_.draw_below(3))},
+                                {random_.draw_element<uint32_t>({0, 3000, 10'000}),
+                                 random_.draw_element<uint32_t>({0, 1'000'000})}};
+  peer_.write_trace(
+      fmt::format("gives client {} {}", action.client.value, config::describe_limit(action.rate)));
+  start_change(action);
+}
+
+void RandomOperator::suspend_client() {
+  if (pending_change_) {
+    return;
+  }
+  const ClientId client{
+      static_cast<uint32_t>(random_.draw_below(simulation_.get_clients().size()))};
+  suspended_client_ = &simulation_.get_client(client.value);
+  peer_.write_trace(fmt::format("suspends client {}", client.value));
+  start_change(config::SetSuspension{{.clients = {client}}, /*is_suspended=*/true});
+}
+
+void RandomOperator::resume_client() {
+  const config::SetSuspension action{{.clients = {{suspended_client_->get_index()}}}};
+  peer_.write_trace("resumes " + config::describe_clients(action.clients));
+  simulation_.get_history().record_control(action);
+  start_change(action);
+}
+
 void RandomOperator::replace_node() {
   const bool is_replica = random_.draw_chance(60);
   const config::ClusterConfig& config = simulation_.get_config();
@@ -120,7 +151,18 @@ void RandomOperator::poll_change() {
     simulation_.get_scheduler().schedule_after(kRetryInterval, [this] { poll_change(); });
     return;
   }
-  if (replacement != nullptr) {
+  if (const auto* suspension =
+          std::get_if<config::SetSuspension>(&pending_change_->statement.action)) {
+    if (suspension->is_suspended) {
+      if (signing_generation_ == simulation_.get_history().get_generation()) {
+        simulation_.get_history().record_control(*suspension);
+      }
+      simulation_.get_scheduler().schedule_after(random_.draw_log_duration(1ms, 300ms),
+                                                 [this] { resume_client(); });
+      return;
+    }
+    std::exchange(suspended_client_, nullptr)->restart();
+  } else if (replacement != nullptr) {
     simulation_.start_replacement(*replacement, crypto::PrivateKey(new_key_seed_));
     budget_.complete_replacement();
   } else if (rekeyed_client_ != nullptr) {

@@ -27,9 +27,14 @@ class RandomOperator {
   // All of the simulation's subscribers then use the new key file.
   void add_subscriber();
   void rotate_stream_key();
+  void limit_client();
+  // It also resumes the client, and restarts its process.
+  void suspend_client();
 
-  // Meanwhile the process with the old key may be closed.
-  [[nodiscard]] bool is_replacing_client_key() const { return rekeyed_client_ != nullptr; }
+  // While a key is replaced or a client is suspended, one process may be closed.
+  [[nodiscard]] bool is_locking_out_client() const {
+    return rekeyed_client_ != nullptr || suspended_client_ != nullptr;
+  }
   [[nodiscard]] bool has_pending_change() const { return pending_change_.has_value(); }
   // As the operator's log records them.
   [[nodiscard]] const std::vector<config::SignedRegistryChange>& get_completed_changes() const {
@@ -42,6 +47,7 @@ class RandomOperator {
   void start_change(const decltype(config::RegistryChange::action)& action);
   void sign_change(const config::RegistryChange& change);
   void poll_change();
+  void resume_client();
   [[nodiscard]] bool poll_replicas();
   [[nodiscard]] bool poll_memory_nodes();
 
@@ -56,6 +62,7 @@ class RandomOperator {
   uint64_t signing_generation_ = 0;
   std::vector<config::SignedRegistryChange> completed_changes_;
   ClientProcess* rekeyed_client_ = nullptr;
+  ClientProcess* suspended_client_ = nullptr;
   bool is_change_decided_ = false;
   crypto::Secret new_key_seed_{};
 };

@@ -159,7 +159,7 @@ RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshol
   injector.run_faults(600ms + 200 * load_interval);
   injector.end_faults();
   simulation.end_outage();
-  promises.closed_client_count = injector.is_replacing_client_key() ? 1 : 0;
+  promises.closed_client_count = injector.is_locking_out_client() ? 1 : 0;
   simulation.get_network().get_options().delay_spike_period = 0;
 
   std::vector<std::string> long_waits;
@@ -182,11 +182,11 @@ RunResult run_seed(uint64_t seed, bool is_verbose, Duration wait_report_threshol
       simulation.get_history().report_violation("P5: a registry change did not complete");
     }
   }
-  // The run's only client can have been between two keys during the check.
+  // The run's only client can have been locked out during the check.
   if (promises.closed_client_count == 1 && simulation.get_clients().size() == 1 &&
       simulation.get_history().get_acknowledged_count() == 0) {
-    if (!simulation.wait_until([&] { return !injector.is_replacing_client_key(); })) {
-      simulation.get_history().report_violation("P5: a client key replacement did not complete");
+    if (!simulation.wait_until([&] { return !injector.is_locking_out_client(); })) {
+      simulation.get_history().report_violation("P5: a client's lockout did not end");
     }
     promises.closed_client_count = 0;
     check_run();

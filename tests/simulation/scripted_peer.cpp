@@ -19,7 +19,12 @@ void ScriptedPeer::send_frame(Principal node, Bytes frame) {
 
 void ScriptedPeer::record_revocation(ByteView frame) {
   const auto record_action = [this](const auto& action) {
-    if constexpr (requires { action.client; }) {
+    using Action = std::decay_t<decltype(action)>;
+    if constexpr (std::is_same_v<Action, config::SetSuspension>) {
+      if (action.is_suspended) {
+        sessions_.record_suspension(action.clients);
+      }
+    } else if constexpr (requires { action.client; } && !std::is_same_v<Action, config::SetLimit>) {
       sessions_.record_cause(action.client.value, SessionCloseCause::kRevoked);
     }
   };

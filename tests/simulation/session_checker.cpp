@@ -29,6 +29,14 @@ void SessionChecker::record_cause(uint32_t client, SessionCloseCause cause, Dura
   }
 }
 
+void SessionChecker::record_suspension(const config::ClientSet& clients) {
+  for (const auto& [client, times] : cause_times_) {
+    if (clients.contains_client({client})) {
+      record_cause(client, SessionCloseCause::kSuspended);
+    }
+  }
+}
+
 void SessionChecker::record_event(SessionStream& stream, const SessionEvent& event) {
   EventRun& run = runs_[{stream.generation, event.next_slot}];
   const size_t index = stream.event_count++;

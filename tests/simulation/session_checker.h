@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "config/client_controls.h"
 #include "fenceline/subscriber_types.h"
 #include "simulation/scheduler.h"
 
@@ -31,6 +32,8 @@ class SessionChecker {
   void record_start(uint32_t client, bool has_lease);
   // Permits one more close of a session of `client`, from `delay` on.
   void record_cause(uint32_t client, SessionCloseCause cause, Duration delay = {});
+  // Permits each of `clients` one more close with kSuspended.
+  void record_suspension(const config::ClientSet& clients);
   void record_event(SessionStream& stream, const SessionEvent& event);
   void record_order(SessionStream& stream, const DeliveredOrder& order);
 

@@ -31,6 +31,12 @@ TEST_F(SessionCheckerTest, ReportsASupersessionWithoutASecondProcess) {
   EXPECT_THAT(violations, ElementsAre(HasSubstr("false cause superseded")));
 }
 
+TEST_F(SessionCheckerTest, ReportsASuspensionOfAnExceptedClient) {
+  checker.record_suspension({.is_complement = true, .clients = {{0}}});
+  close_session(SessionCloseCause::kSuspended);
+  EXPECT_THAT(violations, ElementsAre(HasSubstr("false cause suspended")));
+}
+
 TEST_F(SessionCheckerTest, ReportsAnEarlyExpiry) {
   close_session(SessionCloseCause::kLeaseExpired);
   EXPECT_THAT(violations, ElementsAre(HasSubstr("false cause lease_expired")));

@@ -263,7 +263,8 @@ void HistoryIndex::apply_retention(const RetentionRule& rule, WallTime now, Wall
   size_t count = 0;
   for (; count + 1 < intervals_.size(); ++count) {
     const Interval& oldest = intervals_[count + 1];
-    const bool is_too_large = rule.max_bytes > 0 && remaining_bytes > rule.max_bytes;
+    const bool is_too_large =
+        rule.max_bytes > 0 && remaining_bytes > rule.max_bytes && !is_protected(oldest, rule, time);
     const bool is_too_old = is_expired(oldest, rule, time);
     // The newest interval always stays: learners that are slightly behind the trim read it.
     if ((!is_too_large && !is_too_old) || count + 2 == intervals_.size() ||
@@ -327,17 +328,29 @@ BatchRange HistoryIndex::get_required_batches(size_t index) const {
 
 bool HistoryIndex::can_retain_more(const RetentionRule& rule, WallTime log_time) const {
   const bool has_reached_limit = annotations_.origin_size_limit >= rule.max_bytes;
-  return (rule.max_bytes == 0 || disk_bytes_ < rule.max_bytes / (has_reached_limit ? 2 : 1)) &&
+  return (rule.max_bytes == 0 || disk_bytes_ < rule.max_bytes / (has_reached_limit ? 2 : 1) ||
+          is_protected(get_origin(), rule, log_time)) &&
          !is_expired(get_origin(), rule, log_time);
 }
 
 bool HistoryIndex::is_expired(const Interval& interval, const RetentionRule& rule,
                               WallTime time) const {
+  const WallTime timestamp = get_timestamp(interval);
+  return rule.max_age > Duration::zero() && timestamp != WallTime{} &&
+         timestamp < time - rule.max_age;
+}
+
+bool HistoryIndex::is_protected(const Interval& interval, const RetentionRule& rule,
+                                WallTime time) const {
+  return rule.min_age > Duration::zero() && get_timestamp(interval) >= time - rule.min_age;
+}
+
+WallTime HistoryIndex::get_timestamp(const Interval& interval) const {
   // A checkpoint before the first timestamped batch takes the time of the first that has one.
   const auto first_dated = std::ranges::find_if(
       intervals_, [](const Interval& candidate) { return candidate.timestamp != WallTime{}; });
-  return rule.max_age > Duration::zero() && first_dated != intervals_.end() &&
-         std::max(interval.timestamp, first_dated->timestamp) < time - rule.max_age;
+  return first_dated == intervals_.end() ? WallTime{}
+                                         : std::max(interval.timestamp, first_dated->timestamp);
 }
 
 size_t HistoryIndex::find_interval(uint64_t batch) const {

@@ -71,6 +71,9 @@ class HistoryIndex {
   // Whether `rule` can keep batches before the origin. It is false once the size limit has removed
   // them, unless less than half of the limit is left, so nodes do not copy them back and forth.
   [[nodiscard]] bool can_retain_more(const RetentionRule& rule, WallTime log_time) const;
+  // Whether the batches before `interval` may be younger than RetentionRule::min_age at `time`.
+  [[nodiscard]] bool is_protected(const Interval& interval, const RetentionRule& rule,
+                                  WallTime time) const;
 
   [[nodiscard]] const std::vector<Interval>& get_intervals() const { return intervals_; }
   [[nodiscard]] const IndexAnnotations& get_annotations() const { return annotations_; }
@@ -128,6 +131,8 @@ class HistoryIndex {
   };
 
   // Whether the batches up to `interval` are older than `rule` allows at `time`.
+  // The empty time if no checkpoint has one.
+  [[nodiscard]] WallTime get_timestamp(const Interval& interval) const;
   [[nodiscard]] bool is_expired(const Interval& interval, const RetentionRule& rule,
                                 WallTime time) const;
   void merge_into_next(size_t index);

@@ -22,7 +22,8 @@ void apply_rule_to_last_interval(HistoryIndex& history, const RetentionRule& rul
     return;
   }
   const Interval& newest = history.get_intervals().back();
-  if ((rule.max_bytes > 0 && newest.disk_bytes > rule.max_bytes) ||
+  if ((rule.max_bytes > 0 && newest.disk_bytes > rule.max_bytes &&
+       !history.is_protected(newest, rule, time)) ||
       (rule.max_age > Duration::zero() && newest.timestamp != WallTime{} &&
        newest.timestamp < time - rule.max_age)) {
     history.expire_before(newest.batch_count);

@@ -85,6 +85,27 @@ TEST(HistoryIndexTest, CheckpointWithoutATimestampExpiresWithTheNextOne) {
   EXPECT_EQ(index.get_origin().batch_count, 20);
 }
 
+TEST(HistoryIndexTest, MinimumAgeKeepsHistoryBeyondTheSizeLimit) {
+  const WallTime start_time{std::chrono::hours(1000)};
+  const RetentionRule rule{.max_bytes = 1, .min_age = std::chrono::hours(10)};
+  HistoryIndex index;
+  for (int hour = 1; hour <= 4; ++hour) {
+    add_checkpoint(index, 10 * hour, start_time + std::chrono::hours(hour));
+  }
+  const auto apply_rule = [&](int wall_hour, int log_hour) {
+    index.apply_retention(rule, start_time + std::chrono::hours(wall_hour),
+                          start_time + std::chrono::hours(log_hour));
+    return index.get_origin().batch_count;
+  };
+  EXPECT_EQ(apply_rule(11, 11), 0);
+  // A step of the node's own clock removes nothing.
+  EXPECT_EQ(apply_rule(100, 11), 0);
+  EXPECT_EQ(apply_rule(13, 13), 20);
+  EXPECT_FALSE(index.can_retain_more(rule, start_time + std::chrono::hours(13)));
+  EXPECT_TRUE(index.can_retain_more({.max_bytes = 1, .min_age = std::chrono::hours(12)},
+                                    start_time + std::chrono::hours(13)));
+}
+
 TEST(HistoryIndexTest, IntervalInstalledDuringAClockStepExpiresOnTime) {
   const WallTime start_time{std::chrono::hours(1000)};
   const RetentionRule rule{0, std::chrono::hours(1)};

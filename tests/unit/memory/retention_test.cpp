@@ -185,6 +185,17 @@ TEST_F(RetentionTest, AgeRuleFreesFullDisksAlthoughNoCheckpointFollows) {
   EXPECT_EQ(sum_metric(get_nodes(), "disk_full"), 0);
 }
 
+TEST_F(RetentionTest, FullDisksKeepTheMinimumAgeAndThenFreeThemselves) {
+  EXPECT_FALSE(run_command(0, {RetentionRule{.max_age = 1s, .min_age = 2s}}).is_accepted);
+  set_retention({.max_bytes = 100 * kKiB, .min_age = 60s});
+  write_intervals(log, 16);
+  fill_disks({0, 1, 2, 3, 4});
+  run_for(40s);
+  EXPECT_EQ(sum_metric(get_nodes(), "retention_slot"), 0);
+  run_for(30s);
+  EXPECT_EQ(sum_metric(get_nodes(), "disk_full"), 0);
+}
+
 TEST_F(RetentionTest, DiskOfTwoSegmentsGivesUpTheNewestIntervalWhenItIsFull) {
   set_retention({.max_bytes = 100 * kKiB});
   simulation::SimulatedDisk& disk = get_node(0).get_disk();
