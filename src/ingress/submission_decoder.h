@@ -12,7 +12,7 @@ namespace fenceline::ingress {
   const bool is_move = submission.first_sequence == 0;
   const auto is_permitted = [&](const session::Entry& entry) {
     return entry.client == entries.front().client &&
-           (entry.kind <= session::EntryKind::kCloseSession ||
+           (entry.kind <= session::EntryKind::kOrderNumberGap ||
             entry.kind == session::EntryKind::kCloseWithCause) &&
            (entry.kind == session::EntryKind::kMove) == is_move;
   };

@@ -2,18 +2,12 @@
 
 #include <algorithm>
 
+#include "migration/trust_grant.h"
+
 namespace fenceline::learner {
 namespace {
 
 constexpr std::string_view kOpeningDomain = "fenceline opening v1";
-
-bool is_signed_under_grant(const Certificate& certificate, const config::ClusterConfig& config) {
-  const config::Version1Grant& grant = certificate.version_1_grant;
-  const uint64_t term = certificate.opening.epoch.term;
-  return grant && grant->statement.term == term && certificate.signatures.size() == 1 &&
-         certificate.signatures.front().replica == config.get_leader(term) &&
-         grant->is_authentic(config);
-}
 
 bool has_witness_quorum(const Certificate& certificate, const config::ClusterConfig& config) {
   const auto& signatures = certificate.signatures;
@@ -45,7 +39,7 @@ bool verify_certificate(const Certificate& certificate, Epoch epoch,
                           entry.signature);
   };
   return certificate.version == Certificate::kVersion && certificate.opening.epoch == epoch &&
-         (certificate.version_1_grant ? is_signed_under_grant(certificate, config)
+         (certificate.version_1_grant ? migration::is_signed_under_grant(certificate, config)
                                       : has_witness_quorum(certificate, config)) &&
          std::ranges::all_of(certificate.signatures, is_valid);
 }

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "config/config_signatures.h"
 #include "memory/rejoin/former_store.h"
+#include "migration/unknown_key.h"
 
 namespace fenceline::memory {
 namespace {
@@ -88,7 +89,7 @@ MemoryCore::MemoryCore(wire::Host& host, const config::ClusterConfig& config, Me
   if (key != nullptr) {
     attestations_.emplace(context_, *key, config.memory_nodes[id.value].get_certified_key());
   }
-  check_own_key(context_);
+  migration::check_own_key(context_);
   context_.is_store_unconfirmed = !state_->get_control().is_waiting;
   if (context_.is_store_unconfirmed) {
     host.write_log(wire::LogLevel::kInfo,
@@ -365,7 +366,7 @@ void MemoryCore::run_maintenance() {
     drop_learner_links();
   }
   confirm_store(context_, peers_);
-  resolve_unknown_key(context_, peers_);
+  migration::resolve_unknown_key(context_, peers_);
   rejoin_.advance_state();
   standby_.update_permission();
   drop_outdated_links();

@@ -13,6 +13,14 @@ namespace fenceline::migration {
   return format == 2 || format == 3;
 }
 
+// A replica that has started beside a running cluster of release 0.3.0 has learned no batch. Liars
+// could write its statement into that cluster's log, which skips it, so it must start no `format`.
+[[nodiscard]] inline bool is_premature_statement(const session::LogState& state, FormatLevel format,
+                                                 const session::ClockStatement& statement) {
+  return format == wire::kBaseFormat && statement.batch_count == 0 &&
+         state.clock.time != WallTime{};
+}
+
 // `checkpoint` states a format below wire::kBaseFormat. Returns nullopt if it is malformed.
 [[nodiscard]] std::optional<session::LogState> decode_earlier_checkpoint(
     const config::ClusterConfig& config, ByteView checkpoint);

@@ -1,21 +1,16 @@
 #include <algorithm>
 
 #include "migration/log_format_2.h"
+#include "session/session_crypto.h"
 
 namespace fenceline::migration::log_format_2 {
+namespace {
 
 using StatedClock = LogClock::StatedClock;
 
 void record_statement(LogClock& clock, const ClockStatement& statement) {
   if (clock.is_new_statement(statement)) {
     clock.replace_statement(statement, ++clock.statement_count);
-  }
-}
-
-void discard_statement(LogClock& clock, ReplicaId replica) {
-  if (const auto recorded = std::ranges::find(clock.clocks, replica, &StatedClock::replica);
-      recorded != clock.clocks.end()) {
-    recorded->batch_count = 0;
   }
 }
 
@@ -30,4 +25,43 @@ void advance_times(LogClock& clock, const BatchHeader& header, uint32_t witness_
   }
 }
 
+}  // namespace
+
+void apply_clocks(const session::StateMachine& machine, const BatchHeader& header,
+                  uint32_t witness_quorum, session::LogState& state) {
+  for (const ClockStatement& statement : header.clocks) {
+    if (machine.verify_clock(statement, kFormatVersion)) {
+      state.record_node_key(to_principal(statement.replica), statement.signature.key);
+      record_statement(state.clock, statement);
+    }
+  }
+  advance_times(state.clock, header, witness_quorum);
+}
+
+void discard_statement(LogClock& clock, ReplicaId replica) {
+  if (const auto recorded = std::ranges::find(clock.clocks, replica, &StatedClock::replica);
+      recorded != clock.clocks.end()) {
+    recorded->batch_count = 0;
+  }
+}
+
 }  // namespace fenceline::migration::log_format_2
+
+namespace fenceline::session {
+
+// Only release 0.2.0 wrote entries of EntryKind::kLeaseRenewal.
+bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
+  ClientState& client = state_.clients.edit_state(entry.client);
+  const auto renewal = wire::decode<LeaseRenewal>(entry.payload, decoder_.get_header().version);
+  if (!renewal || !client.lease || !verify_renewal(client.lease->key, client.digest, *renewal)) {
+    return false;
+  }
+  const SessionLease lease = *client.lease;
+  client.lease->anchor_time = get_lease_time();
+  state_.leases.renew_lease(lease.key, lease.anchor_time);
+  append_session_entry(entry, observer);
+  release_sessions(lease.key, renewal->released_sessions, observer);
+  return true;
+}
+
+}  // namespace fenceline::session

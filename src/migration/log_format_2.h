@@ -3,7 +3,7 @@
 // Invariant: the rules here never change. Thread: any.
 #pragma once
 
-#include "session/log_clock.h"
+#include "session/state_machine.h"
 
 namespace fenceline::migration::log_format_2 {
 
@@ -13,9 +13,11 @@ using session::LogClock;
 
 inline constexpr FormatLevel kFormatVersion = 2;
 
-// Each replaces the LogClock method of the same name.
-void record_statement(LogClock& clock, const ClockStatement& statement);
+// Records the statements of `header` in `state`, which is that of `machine`, and advances its
+// times.
+void apply_clocks(const session::StateMachine& machine, const BatchHeader& header,
+                  uint32_t witness_quorum, session::LogState& state);
+// Replaces LogClock::discard_statement.
 void discard_statement(LogClock& clock, ReplicaId replica);
-void advance_times(LogClock& clock, const BatchHeader& header, uint32_t witness_quorum);
 
 }  // namespace fenceline::migration::log_format_2

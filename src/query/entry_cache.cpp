@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "migration/format_1_entries.h"
 #include "sequencer/per_client.h"
 #include "session/session_crypto.h"
 
@@ -111,10 +112,9 @@ void EntryCache::append_record(const EntryRecord& record) {
 
 bool EntryCache::can_compact(const EntryRecord& record) const {
   const session::EntryPosition& previous = record.previous.position;
-  // This cache has seen the previous entry, so it has the context. A version 1 history has other
-  // digests, and no move number.
+  // This cache has seen the previous entry, so it has the context.
   return record.kind == session::EntryKind::kOrders && previous.number >= base_number_ &&
-         record.binding.move_number > 0 && record.series.last_entry == previous &&
+         !migration::is_format_1_entry(record) && record.series.last_entry == previous &&
          record.payload.size() <= UINT8_MAX && end_number_ - previous.number <= UINT32_MAX &&
          record.get_last_slot() - previous.last_slot <= UINT32_MAX;
 }

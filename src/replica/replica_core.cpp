@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "config/change_description.h"
 #include "config/lost_history.h"
+#include "migration/format_1_entries.h"
 
 namespace fenceline::replica {
 namespace {
@@ -501,8 +502,7 @@ void ReplicaCore::on_upcoming_entry(ClientId client) {
 
 void ReplicaCore::on_entry(const session::EntryRecord& record) {
   query_service_.on_entry(record);
-  // An entry of a version 1 history has no ingress.
-  if (record.binding.move_number == 0) {
+  if (migration::is_format_1_entry(record)) {
     return;
   }
   ingress_.get_rates().record_entry(record);

@@ -176,11 +176,8 @@ Result<> StateMachine::validate_format() const {
 bool StateMachine::is_clock_quorum(const BatchHeader& header) const {
   std::bitset<kMaxNodeCount> replicas;
   for (const ClockStatement& statement : header.clocks) {
-    // A replica that has started beside a running cluster of release 0.3.0 has learned no batch.
-    // Liars could write its statement into that cluster's log, which skips it.
-    const bool is_premature = header.version == wire::kBaseFormat && statement.batch_count == 0 &&
-                              state_.clock.time != WallTime{};
-    if (!is_premature && verify_clock(statement, header.version)) {
+    if (!migration::is_premature_statement(state_, header.version, statement) &&
+        verify_clock(statement, header.version)) {
       replicas.set(statement.replica.value);
     }
   }
@@ -193,23 +190,17 @@ bool StateMachine::verify_clock(const ClockStatement& statement, FormatLevel for
 }
 
 void StateMachine::apply_header(const BatchHeader& header, StateObserver& observer) {
-  const bool is_version_2 = header.version == migration::log_format_2::kFormatVersion;
-  for (const ClockStatement& statement : header.clocks) {
-    if (!verify_clock(statement, header.version)) {
-      continue;
-    }
-    state_.record_node_key(to_principal(statement.replica), statement.signature.key);
-    if (is_version_2) {
-      migration::log_format_2::record_statement(state_.clock, statement);
-    } else {
-      observer.on_clock_statement(statement);
-      state_.clock.record_statement(statement);
-    }
-  }
-  if (is_version_2) {
-    migration::log_format_2::advance_times(state_.clock, header,
-                                           get_witness_quorum(config_, state_));
+  if (header.version == migration::log_format_2::kFormatVersion) {
+    migration::log_format_2::apply_clocks(*this, header, get_witness_quorum(config_, state_),
+                                          state_);
   } else {
+    for (const ClockStatement& statement : header.clocks) {
+      if (verify_clock(statement, header.version)) {
+        state_.record_node_key(to_principal(statement.replica), statement.signature.key);
+        observer.on_clock_statement(statement);
+        state_.clock.record_statement(statement);
+      }
+    }
     state_.clock.advance_times(header, get_witness_quorum(config_, state_));
   }
   if (!header.clocks.empty()) {
@@ -390,20 +381,6 @@ bool StateMachine::apply_close(const Entry& entry, StateObserver& observer) {
     client.series.bound = {*statement->order_number, /*is_exact=*/true};
   }
   state_.close_session(entry.client, statement->cause, observer);
-  return true;
-}
-
-bool StateMachine::apply_renewal(const Entry& entry, StateObserver& observer) {
-  ClientState& client = state_.clients.edit_state(entry.client);
-  const auto renewal = wire::decode<LeaseRenewal>(entry.payload, decoder_.get_header().version);
-  if (!renewal || !client.lease || !verify_renewal(client.lease->key, client.digest, *renewal)) {
-    return false;
-  }
-  const SessionLease lease = *client.lease;
-  client.lease->anchor_time = get_lease_time();
-  state_.leases.renew_lease(lease.key, lease.anchor_time);
-  append_session_entry(entry, observer);
-  release_sessions(lease.key, renewal->released_sessions, observer);
   return true;
 }
 

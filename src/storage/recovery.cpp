@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "migration/manifests.h"
 #include "storage/log_scanner.h"
 #include "storage/partial_page.h"
 
@@ -39,15 +40,6 @@ Manifest make_manifest(const StoreOptions& options, const FileSizes& files,
   return manifest;
 }
 
-// A directory that version 1 formatted holds a manifest, which a copy can put beside later
-// segments.
-bool is_overwritten(const Manifest& manifest, const FileSizes& files) {
-  return manifest.condition == DiskCondition::kFormatted && manifest.sequence == 0 &&
-         std::ranges::any_of(files, [&](const auto& file) {
-           return parse_segment_file_name(file.first) >= manifest.end_segment;
-         });
-}
-
 Result<LoadedManifest> load_or_make_manifest(Disk& disk, const StoreOptions& options,
                                              const FileSizes& files) {
   Result<std::optional<LoadedManifest>> loaded = load_manifest(disk, files);
@@ -57,7 +49,7 @@ Result<LoadedManifest> load_or_make_manifest(Disk& disk, const StoreOptions& opt
     return LoadedManifest{make_manifest(
         options, files, is_formatted ? DiskCondition::kFormatted : DiskCondition::kEmpty)};
   }
-  if (!*loaded || is_overwritten((*loaded)->manifest, files)) {
+  if (!*loaded || migration::is_overwritten((*loaded)->manifest, files)) {
     FENCELINE_RETURN_IF_ERROR(preserve_manifests(disk, files));
     return LoadedManifest{make_manifest(options, files, DiskCondition::kDamaged)};
   }

@@ -79,10 +79,14 @@ void LyingClient::send_conflicting_entries(const ProcessGroup& replicas, uint64_
     random_.fill_bytes(payload);
     if (random_.draw_chance(30)) {
       entry.kind = random_.draw_chance(80) ? session::EntryKind::kOrderNumberGap
-                                           : session::EntryKind::kCloseSession;
+                                           : session::EntryKind::kCloseWithCause;
       entry.order_count = 0;
-      payload = wire::encode(session::sign_order_number(peer_.get_key(), entry.kind, state.digest,
-                                                        draw_field_value()));
+      const uint64_t order_number = draw_field_value();
+      payload = entry.kind == session::EntryKind::kOrderNumberGap
+                    ? wire::encode(session::sign_order_number(peer_.get_key(), entry.kind,
+                                                              state.digest, order_number))
+                    : wire::encode(session::sign_close(peer_.get_key(), state.digest, order_number,
+                                                       SessionCloseCause::kClosedByClient));
       payload.back() ^= random_.draw_chance(20) ? 1 : 0;
     }
     entry.payload = payload;

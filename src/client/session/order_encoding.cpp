@@ -1,6 +1,7 @@
 #include "client/session/order_encoding.h"
 
 #include "fenceline/client_types.h"
+#include "migration/format_1_entries.h"
 #include "session/session_crypto.h"
 #include "wire/codec.h"
 
@@ -47,7 +48,7 @@ bool OrderDecryptor::decrypt_entry(const crypto::AeadKey& key, const session::En
     return false;
   }
   // A version 1 entry with the flag was void, and must stay so.
-  const bool can_have_recipient = record.binding.move_number > 0;
+  const bool can_have_recipient = !migration::is_format_1_entry(record);
   orders_.clear();
   while (orders_.size() < record.order_count) {
     OrderContent& order = orders_.emplace_back();

@@ -1,5 +1,7 @@
 #include "client/subscriber/partition_decoder.h"
 
+#include "migration/format_1_entries.h"
+
 namespace fenceline::client {
 
 PartitionDecoder::PartitionDecoder(const config::ClusterConfig& config,
@@ -26,8 +28,7 @@ DecodedSegment PartitionDecoder::decode_segment(const LogSegment& segment) {
 
 void PartitionDecoder::on_entry(const session::EntryRecord& record) {
   const bool has_orders = record.kind == session::EntryKind::kOrders;
-  // A version 1 batch takes no hints.
-  if ((!has_orders && !record.is_opening()) || record.binding.move_number == 0) {
+  if ((!has_orders && !record.is_opening()) || migration::is_format_1_entry(record)) {
     return;
   }
   const crypto::AeadKey* key = keys_.load_key(state_, record, &result_.new_secrets);

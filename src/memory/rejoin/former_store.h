@@ -20,20 +20,14 @@ namespace fenceline::memory {
 // Stores the current identity once the node votes.
 void record_store_identity(NodeContext& context);
 
-// Makes the node wait if its store has format 1 or 2, whose manifest names no key version, and
-// lacks the replacement that gave the node its key. Call it before the node saves a snapshot.
-void check_own_key(NodeContext& context);
-
-// Trusts such a store again once all peers show intact disks without that replacement, as they do
-// after a restore of an earlier backup. A majority is no evidence: former stores can form one.
-void resolve_unknown_key(NodeContext& context, const PeerTable& peers);
-
 // Whether the node votes, although a peer has seen a later rejoin or checkpoint on it.
 [[nodiscard]] bool is_voting_with_former_store(const NodeContext& context, const PeerTable& peers);
 
 // Clears NodeContext::is_store_unconfirmed once `peers` include a witness of any later rejoin.
 void confirm_store(NodeContext& context, const PeerTable& peers);
 
+// Makes the node wait with `trust`, and logs `message`.
+void withhold_store(NodeContext& context, DiskTrust trust, std::string_view message);
 // Makes the node wait, and rejoin as one with an old disk.
 void mark_store_outdated(NodeContext& context);
 

@@ -4,6 +4,8 @@ Half of them go back and forward again. Replica 4 lies: it writes the next relea
 before the format is active. It stays on this release with one mirror and one subscriber, so
 `finalize-upgrade` must name the three, and each must stop once the operator has ignored it.
 """
+import socket
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -21,6 +23,7 @@ LIAR, OLD_MIRROR = ("replica", 4), ("mirror", 2)
 ROLLED_NODES = [node for node in NODES if node != LIAR] + [("mirror", 0), ("mirror", 1)]
 MEMBER_CLIENT = 3
 TIMEOUT_SECONDS = 60
+VERSION = subprocess.check_output([CURRENT, "--version"], text=True).strip()
 TOO_OLD_ERROR = "this release reads up to format 7; upgrade this program"
 
 
@@ -117,7 +120,10 @@ def roll_processes(program: Path, nodes: list[Node], rolled_followers: list[Foll
 def trade_through_gateway() -> None:
     """Logs in at the next answer's number, and waits for the answer to one more order."""
     gateway.wait_until_healthy(TIMEOUT_SECONDS)
-    member = gateway.log_in(MEMBER_CLIENT, len(member_orders) + 1, login_timeout=TIMEOUT_SECONDS)
+    for _ in range(5):
+        member = gateway.log_in(MEMBER_CLIENT, len(member_orders) + 1, login_timeout=30)
+        if member.is_accepted:
+            break
     member_orders.append(f"member-{len(member_orders)}")
     member.send_orders(member_orders[-1:])
     member.wait_for_messages(1, TIMEOUT_SECONDS)
@@ -153,6 +159,10 @@ def finalize_upgrade(*options: object) -> tuple[int | None, list[str]]:
     exit_code, _, errors = cluster.run("admin", "finalize-upgrade", *options, program=NEXT)
     lines = [line for line in errors.splitlines() if line.endswith("reads up to format 7")]
     return exit_code, sorted(line.split(":")[0].strip().split("@")[0] for line in lines)
+
+
+def list_recorded_changes() -> list[Path]:
+    return list((cluster.dir / "operator-log").glob("change-*"))
 
 
 def require_old_processes(expected_names: list[str]) -> None:
@@ -201,16 +211,22 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     wait_for_checkpoint()
     roll_processes(NEXT, ROLLED_NODES[1::2], followers[:1])
     require_old_processes(["replica-4", "mirror-2", "tail"])
+    require_condition(
+        "the previous release's command to name its cause",
+        lambda: "run a later release" in cluster.run("admin", "finalize-upgrade")[2],
+    )
     require_equal("new records", sum_metric("memory", "next_release_written_records_total"), 0)
 
-    # An interrupted command can leave its entry in the log and no record in the site directory.
-    name = next(reader["name"] for reader in cluster.status()["readers"]
-                if reader["name"].endswith(f"/{old_follower.process.pid}"))
+    name = f"tail@{socket.gethostname()}/{old_follower.process.pid}"
+    old_reader = {"name": name, "version": VERSION, "newest_format": 7}
+    require_condition("status to list it", lambda: old_reader in cluster.status()["readers"])
     ignore_options = ("--ignore", "replica-4", "mirror-2", name)
     require_condition("the activation", lambda: finalize_upgrade(*ignore_options)[0] == 0)
-    for path in (cluster.dir / "operator-log").glob("change*"):
+    # An interrupted command can leave its entry in the log and no record in the site directory.
+    for path in list_recorded_changes():
         path.unlink()
     require_condition("a repetition to succeed", lambda: finalize_upgrade()[0] == 0)
+    require_equal("a record of the activation", bool(list_recorded_changes()), True)
 
     old_follower.process.wait(TIMEOUT_SECONDS)
     errors = old_follower.process.communicate()[1]
@@ -236,7 +252,7 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     ):
         require_condition(name, lambda: sum_metric(kind, f"next_release_{name}_total") > 0)
     for node in (("memory", 0), ("mirror", 1)):
-        require_condition("format 8 on disk", lambda: cluster.metrics(*node)["store_format"] == 8)
+        require_condition("store format 8", lambda: cluster.metrics(*node).get("store_format") == 8)
         cluster.kill(*node)
         exit_code, _, errors = cluster.run(node[0], "--id", node[1])
         if exit_code != 1 or "has disk format version 8" not in errors:
