@@ -81,6 +81,9 @@ Result<> EngineCore::advance_phase() {
   if (stream_error_ && !is_finished_) {
     return handle_stream_error(*std::exchange(stream_error_, std::nullopt));
   }
+  if (has_passed_mirror_ && !is_finished_) {
+    return connect_stream(subscriber_->get_position(), SubscriberSource::kMemoryNodes);
+  }
   log_outage();
   if (phase_ == Phase::kFollowing) {
     return finish_round();
@@ -89,7 +92,6 @@ Result<> EngineCore::advance_phase() {
 }
 
 Result<> EngineCore::start_recovery() {
-  publisher_.reset();
   older_names_.clear();
   if (store_ != nullptr) {
     finish_snapshot();
@@ -102,7 +104,6 @@ Result<> EngineCore::start_recovery() {
 
 Result<> EngineCore::validate_next_snapshot() {
   phase_ = Phase::kValidating;
-  progress_time_ = host_.get_time();
   candidate_ = {.position = {.generation = kCurrentGeneration}, .state = initial_state_};
   candidate_name_.clear();
   for (; candidate_name_.empty() && !older_names_.empty(); older_names_.pop_front()) {
@@ -117,17 +118,39 @@ Result<> EngineCore::validate_next_snapshot() {
       options_.on_log(fmt::format("skipping the snapshot {}: {}", name, snapshot.error().message));
     }
   }
+  return connect_stream(candidate_.position, SubscriberSource::kMemoryNodes);
+}
+
+Result<> EngineCore::connect_stream(StreamPosition position, SubscriberSource source) {
+  publisher_.reset();
   subscriber_.reset();
+  source_ = source;
+  has_passed_mirror_ = false;
+  progress_time_ = host_.get_time();
   auto subscriber = host_.connect_subscriber(
       {.on_order = [this](const DeliveredOrder& order) { handle_order(order); },
        .on_session_event = [this](const SessionEvent& event) { handle_session_event(event); },
        .on_error = [this](const Error& error) { stream_error_ = error; },
+       .source = source,
        .is_matching_engine = true,
-       .position = candidate_.position});
+       .position = position});
   FENCELINE_RETURN_IF_ERROR(subscriber);
   subscriber_ = *std::move(subscriber);
-  subscriber_->pause_delivery();
+  if (source == SubscriberSource::kMirrors) {
+    subscriber_->catch_up([this](uint64_t /*last_slot*/) { has_passed_mirror_ = true; });
+  }
+  if (phase_ == Phase::kValidating) {
+    subscriber_->pause_delivery();
+  } else {
+    create_publisher();
+  }
   return {};
+}
+
+void EngineCore::create_publisher() {
+  if (options_.client_id && source_ == SubscriberSource::kMemoryNodes) {
+    publisher_.emplace(host_, options_, state_, *subscriber_);
+  }
 }
 
 Result<Snapshot> EngineCore::read_snapshot(const std::string& name) {
@@ -152,6 +175,15 @@ Result<Snapshot> EngineCore::read_snapshot(const std::string& name) {
 
 Result<> EngineCore::handle_stream_error(const Error& error) {
   if (error.code == ErrorCode::kOutOfRetention) {
+    // A mirror can keep more history, or read its archive. Without mirrors, connecting fails.
+    const StreamPosition position = subscriber_->get_position();
+    if (source_ == SubscriberSource::kMemoryNodes &&
+        connect_stream(position, SubscriberSource::kMirrors)) {
+      options_.on_log(
+          fmt::format("retention has removed the history after slot {}; reading it from a mirror",
+                      position.next_slot - 1));
+      return {};
+    }
     return make_error(error.code,
                       "{}. An engine cannot skip history that retention has removed; start it from "
                       "a recent snapshot of another copy",
@@ -182,9 +214,7 @@ Result<> EngineCore::start_following() {
   phase_ = Phase::kFollowing;
   first_slot_ = state_.get_last_slot() + 1;
   last_snapshot_time_ = host_.get_time();
-  if (options_.client_id) {
-    publisher_.emplace(host_, options_, state_, *subscriber_);
-  }
+  create_publisher();
   is_finished_ = state_.get_last_slot() >= options_.last_slot;
   if (!is_finished_) {
     subscriber_->resume_delivery();

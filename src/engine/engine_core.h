@@ -40,6 +40,9 @@ class EngineCore {
   // Connects at the next readable snapshot, or at the start of the log.
   [[nodiscard]] Result<> validate_next_snapshot();
   [[nodiscard]] Result<Snapshot> read_snapshot(const std::string& name);
+  // Replaces the subscriber, and with it the publisher.
+  [[nodiscard]] Result<> connect_stream(StreamPosition position, SubscriberSource source);
+  void create_publisher();
   [[nodiscard]] Result<> handle_stream_error(const Error& error);
   [[nodiscard]] Result<> start_following();
   [[nodiscard]] Result<> finish_round();
@@ -85,8 +88,11 @@ class EngineCore {
   std::optional<SnapshotWrite> snapshot_write_;
   TimePoint last_snapshot_time_;
 
+  // A mirror serves only until the engine has caught up with it.
+  SubscriberSource source_ = SubscriberSource::kMemoryNodes;
+  bool has_passed_mirror_ = false;
   std::unique_ptr<SubscriberPort> subscriber_;
-  // Set in kFollowing, if the engine has a client.
+  // Set while the engine follows the memory nodes, if it has a client.
   std::optional<Publisher> publisher_;
 };
 

@@ -57,6 +57,13 @@ class Engine::Impl final : private engine::EngineHost {
         files_(std::move(files)),
         core_(*this, files_.get(), application, std::move(options), cluster.get_id()) {}
 
+  // A forked child lacks the thread of a snapshot's write, so it must not wait for it.
+  ~Impl() override {
+    if (!poller_.validate_process()) {
+      std::ignore = files_.release();
+    }
+  }
+
   [[nodiscard]] engine::EngineCore& get_core() { return core_; }
 
   [[nodiscard]] Result<> poll(Duration timeout) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "crypto/text_encoding.h"
 
 namespace fenceline::simulation {
@@ -120,6 +121,7 @@ void EngineCopy::schedule_poll() {
 
 Result<std::unique_ptr<engine::SubscriberPort>> EngineCopy::connect_subscriber(
     SubscriberOptions options) {
+  FENCELINE_RETURN_IF_ERROR(client::validate_source(simulation_.get_config(), options));
   auto handle = stream_.start_core(stream_.get_key(), options);
   return std::make_unique<engine::SubscriberAdapter<decltype(handle)>>(std::move(handle));
 }

@@ -16,10 +16,17 @@ using testing::Not;
 
 constexpr ClientId kEngineId{3};
 
+SimulationOptions make_options(uint64_t seed, uint32_t mirror_count) {
+  SimulationOptions options{
+      .seed = seed, .scripted_client_count = 1, .archiving_mirror_count = mirror_count};
+  options.cluster.mirror_count = mirror_count;
+  return options;
+}
+
 class EngineScenario : public testing::Test {
  protected:
-  explicit EngineScenario(uint64_t seed = 1)
-      : simulation_({.seed = seed, .scripted_client_count = 1}) {}
+  explicit EngineScenario(uint64_t seed = 1, uint32_t mirror_count = 0)
+      : simulation_(make_options(seed, mirror_count)) {}
 
   EngineCopy& add_copy() {
     EngineCopy& copy = copies_.emplace_back(simulation_, fmt::format("engine-{}", copies_.size()),
@@ -55,6 +62,25 @@ class EngineScenario : public testing::Test {
     return longest_gap;
   }
 
+  void send_command(const memory::OperatorRequest& request) {
+    simulation_.add_scripted_peer(kOperatorPrincipal)
+        .send_to(simulation_.get_memory_nodes(), request);
+  }
+
+  // The standby is down until retention has removed the history after its snapshot.
+  void outrun_standby() {
+    start_two_copies();
+    copies_[1].crash();
+    const uint64_t last_slot = copies_[0].get_status().last_slot;
+    send_command({memory::RetentionRule{.max_bytes = 128 * kKiB}});
+    simulation_.start_load({.max_payload_bytes = kKiB, .read_percent = 0});
+    ASSERT_TRUE(simulation_.wait_until(
+        [&] { return simulation_.get_memory_node(0).get_metric("retention_slot") > 4 * last_slot; },
+        20s));
+    start_load();
+    copies_[1].start();
+  }
+
   void take_backup() { backup_ = simulation_.get_memory_node(0).get_disk().take_snapshot(); }
 
   void restore_backup() {
@@ -72,11 +98,14 @@ class EngineScenario : public testing::Test {
   std::vector<uint64_t> read_message_numbers() {
     std::vector<uint64_t> numbers;
     bool is_caught_up = false;
-    const SubscriberOptions options{.on_order = [&](const DeliveredOrder& order) {
+    SubscriberOptions options{.on_order = [&](const DeliveredOrder& order) {
       if (order.message) {
         numbers.push_back(std::stoull(std::string(order.message->payload)));
       }
     }};
+    if (!simulation_.get_mirrors().empty()) {
+      options.source = SubscriberSource::kMirrors;
+    }
     const auto reader = reader_.start_core(reader_.get_key(), options);
     reader->catch_up([&](uint64_t /*last_slot*/) { is_caught_up = true; });
     EXPECT_TRUE(simulation_.wait_until([&] { return is_caught_up; }));
@@ -245,6 +274,27 @@ TEST_F(EngineScenario, SessionOfANewGenerationPublishesNothingOfTheAbandonedOne)
   network.restore_routes({&copies_[1].get_client_process()}, simulation_.get_replicas());
   EXPECT_TRUE(simulation_.wait_until([&] { return !copies_[1].get_core().has_client(); }, 30s));
   EXPECT_THAT(copies_[1].get_log(), HasSubstr("different history generations"));
+  expect_agreement();
+}
+
+TEST_F(EngineScenario, CopyBehindRetentionStops) {
+  outrun_standby();
+  ASSERT_TRUE(simulation_.wait_until([&] { return !copies_[1].get_error().empty(); }));
+  EXPECT_THAT(copies_[1].get_error(), HasSubstr("snapshot of another copy"));
+}
+
+class MirroredEngineScenario : public EngineScenario {
+ protected:
+  MirroredEngineScenario() : EngineScenario(/*seed=*/1, /*mirror_count=*/1) {}
+};
+
+TEST_F(MirroredEngineScenario, CopyBehindRetentionCatchesUpFromTheArchiveAndTakesOver) {
+  ASSERT_TRUE(simulation_.wait_until_ready());
+  send_command({memory::SetArchiveHold{MirrorId{0}}});
+  outrun_standby();
+  copies_[0].crash();
+  ASSERT_TRUE(simulation_.wait_until([&] { return copies_[1].get_status().is_publisher; }, 10s));
+  EXPECT_THAT(copies_[1].get_log(), HasSubstr("reading it from a mirror"));
   expect_agreement();
 }
 
