@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   app.add_option("--cluster", cluster_directory, "Cluster directory")->required();
   app.add_option("--client", options.client_id,
                  "Send execution reports as this client; a further copy with it is a standby");
+  app.add_option("--subscriber", options.subscriber_name, "Use keys/subscriber-NAME.key");
   app.add_option("--snapshot", options.snapshot_path, "File to resume from and to save to");
   app.add_option_function<uint32_t>(
       "--snapshot-period-ms", [&](uint32_t count) { options.snapshot_period = count * 1ms; },

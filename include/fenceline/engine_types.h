@@ -68,6 +68,8 @@ struct EngineOptions {
   // The client that publishes the messages. All copies of the engine share it, and nothing else may
   // use it. Without it, this copy discards its messages.
   std::optional<uint32_t> client_id;
+  // As SubscriberOptions::name.
+  std::string subscriber_name;
   // The newest snapshot. Older ones get the suffix ".older-<number>". Each copy needs its own path.
   // Without it, the engine replays the log from slot 1.
   std::filesystem::path snapshot_path;

@@ -133,7 +133,8 @@ Result<> EngineCore::connect_stream(StreamPosition position, SubscriberSource so
        .on_error = [this](const Error& error) { stream_error_ = error; },
        .source = source,
        .is_matching_engine = true,
-       .position = position});
+       .position = position,
+       .name = options_.subscriber_name});
   FENCELINE_RETURN_IF_ERROR(subscriber);
   subscriber_ = *std::move(subscriber);
   if (source == SubscriberSource::kMirrors) {

@@ -122,6 +122,7 @@ class Engine:
         application: object,
         *,
         client_id: int | None,
+        subscriber_name: str,
         snapshot_path: str | PathLike[str] | None,
         snapshot_period: float,
         snapshot_slot_interval: int,

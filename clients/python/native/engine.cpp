@@ -178,12 +178,13 @@ class BoundEngine {
 
 std::unique_ptr<BoundEngine> create_engine(
     const Cluster& cluster, const py::object& application, std::optional<uint32_t> client_id,
-    const std::optional<std::filesystem::path>& snapshot_path, double snapshot_period,
-    uint64_t snapshot_slot_interval, double takeover_timeout, std::optional<uint64_t> last_slot,
-    size_t max_unpublished_bytes) {
+    const std::string& subscriber_name, const std::optional<std::filesystem::path>& snapshot_path,
+    double snapshot_period, uint64_t snapshot_slot_interval, double takeover_timeout,
+    std::optional<uint64_t> last_slot, size_t max_unpublished_bytes) {
   return std::make_unique<BoundEngine>(
       cluster, application,
       EngineOptions{.client_id = client_id,
+                    .subscriber_name = subscriber_name,
                     .snapshot_path = snapshot_path.value_or(""),
                     .snapshot_period = to_duration(snapshot_period),
                     .snapshot_slot_interval = snapshot_slot_interval,
@@ -199,9 +200,9 @@ void define_engine(py::module_& module) {
 
   py::class_<BoundEngine>(module, "Engine")
       .def(py::init(&create_engine), py::arg("cluster"), py::arg("application"), py::kw_only(),
-           py::arg("client_id"), py::arg("snapshot_path"), py::arg("snapshot_period"),
-           py::arg("snapshot_slot_interval"), py::arg("takeover_timeout"), py::arg("last_slot"),
-           py::arg("max_unpublished_bytes"))
+           py::arg("client_id"), py::arg("subscriber_name"), py::arg("snapshot_path"),
+           py::arg("snapshot_period"), py::arg("snapshot_slot_interval"),
+           py::arg("takeover_timeout"), py::arg("last_slot"), py::arg("max_unpublished_bytes"))
       .def("poll", &BoundEngine::poll)
       .def("stop", [](BoundEngine& bound) { get_value_or_raise(bound.call_engine(&Engine::stop)); })
       .def("is_finished",

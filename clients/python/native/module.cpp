@@ -378,8 +378,8 @@ struct BoundSubscriber {
   }
 
   [[nodiscard]] std::optional<uint64_t> get_generation() const {
-    return has_started ? subscriber.value().get_position().generation
-                       : subscriber.value().get_generation();
+    const std::optional<uint64_t> generation = subscriber.value().get_generation();
+    return has_started ? generation.value_or(options.position.value().generation) : generation;
   }
 
   // The position before `events`.

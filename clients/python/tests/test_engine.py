@@ -163,6 +163,8 @@ def test_invalid_start_is_refused(cluster: Path, stopped_cluster: Path, tmp_path
         Engine(cluster, Recorder(), snapshot_path=path, client_id=ENGINE_ID)
     with pytest.raises(FencelineError, match="client-99.key"):
         Engine(cluster, Recorder(), client_id=99)
+    with pytest.raises(FencelineError, match="subscriber-absent.key"):
+        Engine(cluster, Recorder(), subscriber_name="absent")
     with pytest.raises(FencelineError, match="takeover_timeout is 0"):
         Engine(cluster, Recorder(), takeover_timeout=0)
 

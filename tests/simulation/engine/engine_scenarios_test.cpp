@@ -208,16 +208,16 @@ TEST_F(EngineScenario, NewPublisherWaitsForMessagesThatItsStreamLacks) {
   // The standby suspects a publisher that then continues, before the standby's opening commits.
   const ProcessGroup client{&copies_[1].get_client_process()};
   const ProcessGroup stream{&copies_[1].get_stream_process()};
-  network.hold_frames(client, simulation_.get_replicas());
+  network.isolate_group(client);
   copies_[0].pause();
   ASSERT_TRUE(simulation_.wait_until([&] { return copies_[1].get_core().has_client(); }));
   network.hold_frames(simulation_.get_memory_nodes(), stream);
   copies_[0].resume();
   simulation_.run_for(50ms);
-  network.release_frames(client, simulation_.get_replicas());
+  network.restore_routes(client, simulation_.get_replicas());
+  ASSERT_TRUE(simulation_.wait_until([&] { return !copies_[0].get_status().is_publisher; }));
   simulation_.run_for(100ms);
   ASSERT_GT(copies_[0].get_status().published_count, copies_[1].get_status().published_count);
-  EXPECT_THAT(copies_[0].get_log(), HasSubstr("stopped publishing"));
   EXPECT_FALSE(copies_[1].get_status().is_publisher);
   network.release_frames(simulation_.get_memory_nodes(), stream);
   EXPECT_TRUE(simulation_.wait_until([&] { return copies_[1].get_status().is_publisher; }));
