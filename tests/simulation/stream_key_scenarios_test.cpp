@@ -323,6 +323,7 @@ class RestoredStreamKeyScenario : public StreamKeyScenario,
                                   public testing::WithParamInterface<bool> {};
 
 TEST_P(RestoredStreamKeyScenario, RestoreRepeatsTheRevocationAndTheRotations) {
+  simulation_.add_subscriber();
   apply_change(planner_.add_subscriber("risk"));
   simulation_.start_load();
   simulation_.run_for(300ms);

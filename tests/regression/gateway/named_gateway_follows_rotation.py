@@ -5,13 +5,13 @@ Retention then removes the rotation from the history, and a new process starts f
 import json
 import shutil
 
-from cluster_harness import Cluster
+from cluster_harness import SMALL, Cluster
 from gateway_support import Gateway, fill_log, run_admin, write_logins
 from verdict import fail_setup, finish
 
 from fenceline import ErrorCode, FencelineError, Subscriber
 
-with Cluster() as cluster:
+with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
     run_admin(cluster, "add-subscriber", "--name", "edge")
     directory = cluster.root / "edge"
