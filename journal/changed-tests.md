@@ -205,7 +205,7 @@ The same model then made these changes, which nobody else has read.
 | Test | Change |
 |---|---|
 | `CutOffClientScenario.*`, formerly `ClientThatIsCutOffBeyondRetention*` | Every node must have removed the order's slot. A second case alters an entry, and requires `kUnknown` with `kOutOfRetention` from real replicas |
-| `restore/interrupted_backup_and_restore` | Also compares the segments' names, and the generation, epoch and trim slot of the started node, which must be waiting |
+| `restore/interrupted_backup_and_restore` | Also compares the names of the segments with records, and the generation, epoch and trim slot of the started node, which must be waiting |
 | `library/events_by_slot_fail_after_quiet_period` | Runs with and without the second session, and requires the payload |
 | `SharedLinkScenario.NewConnectionNeedsANewKeyAttestation`, `KeyAttestationExpires*` | New. Each catches the mutant of one assignment in `MultiplexedConnection` |
 | `replicas/current_file_rejects_replaced_majorities` | The set-up requires that the impostor acknowledges an order of the client with the stale file |

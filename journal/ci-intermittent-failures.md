@@ -13,6 +13,9 @@ reproduced before its fix. Then all tests on real processes were repeated, 10 to
 | `archive/s3_server_faults` | SeaweedFS connects its parts through fixed socket names in `/tmp`, so two concurrent runs joined each other's servers | Found by an independent tester (a model), whose run had overlapped | Each server has its own `/tmp`; three concurrent runs pass |
 | 13 of 129 cluster tests under TSan, at a load average of 180 to 220 | `status` and `admin` wait 1 s for the nodes, and spent it on their own handshakes | `status` needs 0.17 s of CPU under TSan, and took 1.3 to 1.6 s | The timeout excludes the command's own stalls |
 
+The repair of `restore/interrupted_backup_and_restore` at first compared all segments' names, as its review had prescribed, and failed 1 of 4 runs. The store allocates the next segment in the
+background, and 2 of 733 restores exited without it. The test now ignores empty segments.
+
 The wrong guess was that SeaweedFS does not survive its restart: its log showed duplicate volumes and an empty listing. Replacing the restart by a fault of the proxy would have
 passed, and removed a real check.
 
@@ -32,4 +35,5 @@ These are starvation beyond what the schedule allows: the tests then had about a
 
 ## Repetitions without a failure
 
-The property tests passed with seeds 1 to 300. All 306 controls of fixed bugs outside the `load` stage passed once, so no value of `CONTROL_SHARD` is known to fail.
+Two further rounds of the 353 regression tests passed, as did one round of all unit and cluster tests under each sanitizer and the fuzzers with seeds 2 to 4.
+The `load` stage was not repeated. The property tests passed with seeds 1 to 300. All 306 controls of fixed bugs outside the `load` stage passed once, so no value of `CONTROL_SHARD` is known to fail.

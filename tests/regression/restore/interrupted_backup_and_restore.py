@@ -14,6 +14,11 @@ def inspect_offline(cluster: Cluster, directory: Path) -> str:
     return cluster.run("inspect", "--offline", dir=directory)[1].replace("preserved\t", "decided\t")
 
 
+def is_unused_segment(path: Path) -> bool:
+    """The store allocates segments ahead in the background, and `restore` does not wait."""
+    return path.suffix == ".seg" and not any(path.read_bytes()[64 << 10:1 << 20])
+
+
 def read_started_state(cluster: Cluster) -> list[object]:
     """Runs memory-0 alone, so it waits for its peers."""
     state: list[object] = []
@@ -33,7 +38,8 @@ def read_started_state(cluster: Cluster) -> list[object]:
 
 def describe_restored_node(cluster: Cluster) -> tuple[set[str], str, str, list[object]]:
     """Returns what memory-0 holds. Each restore salts its records anew, so their bytes differ."""
-    names = {path.name for path in get_data_directory(cluster, 0).iterdir()}
+    paths = get_data_directory(cluster, 0).iterdir()
+    names = {path.name for path in paths if not is_unused_segment(path)}
     verdict = cluster.run("verify", "--offline")[1].splitlines()[0]
     return names, verdict, inspect_offline(cluster, cluster.dir), read_started_state(cluster)
 
