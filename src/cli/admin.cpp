@@ -229,9 +229,52 @@ Error add_disk_faults(const OperatorClient& client, Error error) {
   return error;
 }
 
-void add_mirror_and_site_actions(
-    const std::function<CLI::App&(const char*, const char*, const AdminAction&)>& add_action,
-    AdminOptions& options) {
+// It takes the name, the description and the action of a subcommand.
+using ActionAdder = std::function<CLI::App&(const char*, const char*, const AdminAction&)>;
+
+void add_client_and_subscriber_actions(const ActionAdder& add_action, AdminOptions& options) {
+  CLI::App& registration =
+      add_action("add-client", "Register a client key",
+                 [](const OperatorClient& client, const AdminOptions& parsed) {
+                   return add_client(client, parsed.directory, parsed.registration);
+                 });
+  add_client_option(registration, options.registration.client_id);
+  registration.add_option(
+      "--public-key", options.registration.public_key,
+      "The output of the member's `fenceline keygen`; without it, a key is created here");
+  registration.add_flag("--replace-key", options.registration.should_replace_key,
+                        "Give an existing or revoked client a new key");
+  add_client_option(add_action("revoke-client", "Lock a client out",
+                               [](const OperatorClient& client, const AdminOptions& parsed) {
+                                 return revoke_client(client, {parsed.registration.client_id});
+                               }),
+                    options.registration.client_id);
+  for (CLI::App* parser :
+       {&add_action("add-subscriber", "Create a named key that reads the stream",
+                    [](const OperatorClient&client, const AdminOptions&parsed) {
+                      return add_subscriber(client, parsed.subscriber_name);
+                    }),
+        &add_action("revoke-subscriber", "Disconnect a subscriber, and lock its key out",
+                    [](const OperatorClient&client, const AdminOptions&parsed) {
+                      return revoke_subscriber(client, parsed.subscriber_name);
+                    })}) {
+    parser->add_option("--name", options.subscriber_name, "Subscriber name")->required();
+  }
+  add_action("list-subscribers", "Show the subscribers and their connections",
+             [](const OperatorClient& client, const AdminOptions& parsed) {
+               return list_subscribers(client, parsed.is_json);
+             })
+      .add_flag("--json", options.is_json, "Print one JSON object");
+  add_action("rotate-stream-key",
+             "Encrypt new orders for the named subscribers only; revokes keys/subscriber.key",
+             [](const OperatorClient& client, const AdminOptions& parsed) {
+               return rotate_stream_key(client, !parsed.should_skip_wait);
+             })
+      .add_flag("--no-wait", options.should_skip_wait,
+                "Return before clients that are cut off have stopped using the old key");
+}
+
+void add_mirror_and_site_actions(const ActionAdder& add_action, AdminOptions& options) {
   add_mirror_options(
       add_action("add-mirror", "Add a mirror, or change its settings; needs no running node",
                  [](const OperatorClient& client, const AdminOptions& parsed) {
@@ -298,45 +341,7 @@ void add_admin_command(CLI::App& app) {
                      "--to", options->successor, 0, kMaxNodeCount - 1,
                      "Replica to lead; by default the next running one");
 
-  CLI::App& registration =
-      add_action("add-client", "Register a client key",
-                 [](const OperatorClient& client, const AdminOptions& parsed) {
-                   return add_client(client, parsed.directory, parsed.registration);
-                 });
-  add_client_option(registration, options->registration.client_id);
-  registration.add_option(
-      "--public-key", options->registration.public_key,
-      "The output of the member's `fenceline keygen`; without it, a key is created here");
-  registration.add_flag("--replace-key", options->registration.should_replace_key,
-                        "Give an existing or revoked client a new key");
-  add_client_option(add_action("revoke-client", "Lock a client out",
-                               [](const OperatorClient& client, const AdminOptions& parsed) {
-                                 return revoke_client(client, {parsed.registration.client_id});
-                               }),
-                    options->registration.client_id);
-  for (CLI::App* parser :
-       {&add_action("add-subscriber", "Create a named key that reads the stream",
-                    [](const OperatorClient&client, const AdminOptions&parsed) {
-                      return add_subscriber(client, parsed.subscriber_name);
-                    }),
-        &add_action("revoke-subscriber", "Disconnect a subscriber, and lock its key out",
-                    [](const OperatorClient&client, const AdminOptions&parsed) {
-                      return revoke_subscriber(client, parsed.subscriber_name);
-                    })}) {
-    parser->add_option("--name", options->subscriber_name, "Subscriber name")->required();
-  }
-  add_action("list-subscribers", "Show the subscribers and their connections",
-             [](const OperatorClient& client, const AdminOptions& parsed) {
-               return list_subscribers(client, parsed.is_json);
-             })
-      .add_flag("--json", options->is_json, "Print one JSON object");
-  add_action("rotate-stream-key",
-             "Encrypt new orders for the named subscribers only; revokes keys/subscriber.key",
-             [](const OperatorClient& client, const AdminOptions& parsed) {
-               return rotate_stream_key(client, !parsed.should_skip_wait);
-             })
-      .add_flag("--no-wait", options->should_skip_wait,
-                "Return before clients that are cut off have stopped using the old key");
+  add_client_and_subscriber_actions(add_action, *options);
   add_client_control_commands(admin, options->directory);
   add_action("record-registry", "Add the keys and revocations in effect to the operator's log",
              [](const OperatorClient& client, const AdminOptions& parsed) {

@@ -52,20 +52,30 @@ void retire_key(LogState& state, const config::RetireClientKey& action, StateObs
   }
 }
 
+// It updates the leases in one pass. Removing each session from them would take quadratic time.
+void close_sessions(LogState& state, const config::ClientSet& clients, CloseCause cause,
+                    StateObserver& observer) {
+  for (LeaseTable::Lease& lease : state.leases.leases) {
+    std::erase_if(lease.clients, [&](ClientId client) { return clients.contains_client(client); });
+  }
+  std::erase_if(state.leases.leases,
+                [](const LeaseTable::Lease& lease) { return lease.clients.empty(); });
+  for (ClientId client; client.value < state.clients.size(); ++client.value) {
+    if (clients.contains_client(client)) {
+      state.clients.edit_state(client).lease.reset();
+      state.close_session(client, cause, observer);
+    }
+  }
+}
+
 void start_generation(LogState& state, uint64_t number, StateObserver& observer) {
   state.generation = number;
-  for (ClientId client; client.value < state.clients.size(); ++client.value) {
-    state.close_session(client, CloseCause::kNewGeneration, observer);
-  }
+  close_sessions(state, {.is_complement = true}, CloseCause::kNewGeneration, observer);
 }
 
 void set_suspension(LogState& state, const config::SetSuspension& action, StateObserver& observer) {
   state.controls.set_suspension(action);
-  for (ClientId client; client.value < state.clients.size(); ++client.value) {
-    if (state.controls.is_suspended(client)) {
-      state.close_session(client, CloseCause::kSuspended, observer);
-    }
-  }
+  close_sessions(state, state.controls.suspended_clients, CloseCause::kSuspended, observer);
 }
 
 // The entries of an unbound session are skipped, so no entry needs a check of its key number.

@@ -78,24 +78,17 @@ def measure_halt(directory: Path) -> None:
     with run_load(directory, 60_000, clients=HALTED_CLIENT_COUNT, should_share_links=True):
         while list_clients(directory)[0]["rate"]["orders_per_second"] == 0:
             time.sleep(0.5)
-        tail_command = (PROGRAM, "tail", "--cluster", directory, "--from", "latest", "--events")
-        with (
-            run_process(*tail_command, "--json", stdout=PIPE, stderr=DEVNULL) as tail,
-            run_process(
-                "grep", "-m", HALTED_CLIENT_COUNT, "suspended", stdin=tail.stdout, stdout=PIPE
-            ) as closes,
-        ):
-            time.sleep(1)
-            start_time = time.time()
-            halt_command = (PROGRAM, "admin", "suspend-client", "--all", "--cluster", directory)
-            with run_process(*halt_command, stdout=DEVNULL) as halt:
-                rows = closes.communicate()[0].splitlines()
-                delivery_time = time.time()
-                halt.wait()
-                exit_time = time.time()
-    log_time = json.loads(rows[-1])["timestamp_ns"] / 1e9
-    delays = [round((end - start_time) * 1e3) for end in (log_time, delivery_time, exit_time)]
-    print("halt: in the log after {} ms, all closes printed after {}, exit by {}".format(*delays))
+        start_time = time.time()
+        run_command(directory, "admin", "suspend-client", "--all")
+        exit_delay = time.time() - start_time
+    last_slot = json.loads(run_command(directory, "status", "--json"))["last_slot"]
+    lines = run_command(directory, "tail", "--from", last_slot, "--no-follow", "--events", "--json")
+    closes = [row for row in map(json.loads, lines.splitlines()) if row.get("cause") == "suspended"]
+    log_delay = closes[-1]["timestamp_ns"] / 1e9 - start_time
+    print(
+        f"halt: {len(closes)} closes in the log after {log_delay * 1e3:.0f} ms, "
+        f"exit after {exit_delay * 1e3:.0f} ms"
+    )
 
 
 def main() -> None:

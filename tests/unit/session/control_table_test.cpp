@@ -68,6 +68,18 @@ TEST_F(SuspensionTest, SkipsOpeningsUntilItIsLiftedAndEarlierOrdersForGood) {
   EXPECT_EQ(state.get_last_slot(), 0U);
 }
 
+TEST_F(SuspensionTest, RemovesOnlyItsClientsFromASharedLease) {
+  const crypto::PublicKey key{7};
+  apply_entries({SessionWriter(kAlice, 1, Numbering::kContinue, 1, key).make_move(),
+                 SessionWriter(kBob, 1, Numbering::kContinue, 1, key).make_move()});
+  apply_suspension({.clients = {kAlice}}, true);
+  EXPECT_FALSE(state.find_client(kAlice)->lease);
+  ASSERT_EQ(state.get_leases().leases.size(), 1U);
+  EXPECT_THAT(state.get_leases().leases[0].clients, ElementsAre(kBob));
+  apply_suspension({.is_complement = true}, true);
+  EXPECT_TRUE(state.get_leases().leases.empty());
+}
+
 TEST_F(SuspensionTest, HaltCoversALaterRegistrationAndANewKey) {
   apply_suspension({.is_complement = true, .clients = {kBob}}, true);
   const crypto::PublicKey key = crypto::PrivateKey(crypto::Secret{9}).get_public_key();
