@@ -29,6 +29,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Recovery and the history commands](disk-recovery.md)
 - [Disk writes](disk-writes.md)
 - [The history index in the manifest](index-pages.md)
+- [Fencing the old site, and following a promotion](site-fence.md)
 - [Mirrors: consumers that do not load the commit path](mirrors.md)
 - [Recycling segments without zeroing them](segment-recycling.md)
 - [A store of release 0.2.0 does not state its durability](durability-of-old-stores.md)

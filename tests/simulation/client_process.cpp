@@ -126,15 +126,21 @@ wire::Endpoint* ClientProcess::create_endpoint() {
         std::make_unique<client::SharedLinkHost>(*this, request_poll, connection_pool_, get_key());
     host = shared_links_.get();
   }
+  if (config_.standby) {
+    follower_ = std::make_unique<SiteFollower>(*this, config_, Role::kReplica, recorded_generation_,
+                                               [this] { core_->request_full_poll(); });
+  }
   core_ = std::make_unique<client::ClientCore>(
       *host, config_, ClientId{get_index()}, get_key(), std::move(options), load_stream_secret,
-      client::LeaseBinding{lease_, request_poll}, nullptr, nullptr,
+      client::LeaseBinding{lease_, request_poll}, nullptr,
+      follower_ ? &follower_->get_latest_config() : nullptr,
       shared_links_ ? &shared_links_->get_shared_attestation() : nullptr);
+  wire::Endpoint* endpoint = core_.get();
   if (shared_links_) {
     shared_links_->attach_core(*core_);
-    return shared_links_.get();
+    endpoint = shared_links_.get();
   }
-  return core_.get();
+  return follower_ ? follower_->attach_core(*endpoint) : endpoint;
 }
 
 // A core releases its lease once: when it closes, or else when it is destroyed.
@@ -148,6 +154,7 @@ void ClientProcess::destroy_endpoint() {
   record_lease_release();
   core_.reset();
   shared_links_.reset();
+  follower_.reset();
   session_timer_.reset();
   pending_orders_.clear();
   pending_read_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "client/routing/shared_link_host.h"
 #include "simulation/environment.h"
+#include "simulation/site_follower.h"
 
 namespace fenceline::simulation {
 
@@ -92,6 +93,9 @@ class ClientProcess final : public Process {
   size_t pending_read_count_ = 0;
   std::optional<Error> close_error_;
   std::optional<Error> order_error_;
+  uint64_t recorded_generation_ = 0;
+  // Null without a standby.
+  std::unique_ptr<SiteFollower> follower_;
   std::unique_ptr<client::SharedLinkHost> shared_links_;
   std::unique_ptr<client::ClientCore> core_;
 };

@@ -1,6 +1,7 @@
 #include "simulation/loss_operator.h"
 
 #include "base/error.h"
+#include "simulation/simulated_link.h"
 #include "storage/store_copy.h"
 
 namespace fenceline::simulation {
@@ -10,41 +11,6 @@ using namespace std::chrono_literals;
 
 // Unwinds accept_loss, which then has no further effect.
 struct Interruption : std::exception {};
-
-// Runs the simulation while it waits for a frame.
-class SimulatedLink final : public history::NodeLink {
- public:
-  SimulatedLink(Simulation& simulation, MemoryNodeId node, std::function<void(ByteView)> frame_hook)
-      : simulation_(simulation),
-        peer_(simulation.add_scripted_peer(kOperatorPrincipal)),
-        node_(node),
-        frame_hook_(std::move(frame_hook)) {}
-  ~SimulatedLink() override { peer_.crash(); }
-
-  Result<> send_frame(ByteView frame) override {
-    frame_hook_(frame);
-    peer_.send_frame(to_principal(node_), copy_bytes(frame));
-    return {};
-  }
-
-  Result<Bytes> receive_frame() override {
-    const auto has_frame = [this] { return read_count_ < peer_.get_frames().size(); };
-    has_timed_out_ = has_timed_out_ || !simulation_.run_until(has_frame, 2s);
-    if (has_timed_out_) {
-      return make_error(ErrorCode::kTimeout, "no reply within 2 s");
-    }
-    return peer_.get_frames()[read_count_++].second;
-  }
-
- private:
-  Simulation& simulation_;
-  ScriptedPeer& peer_;
-  MemoryNodeId node_;
-  std::function<void(ByteView)> frame_hook_;
-  size_t read_count_ = 0;
-  // Permanent, as in the link of history::open_remote_link.
-  bool has_timed_out_ = false;
-};
 
 SimulatedDisk make_disk() {
   return {0, [] { return TimePoint(); }};
@@ -99,12 +65,14 @@ uint64_t accept_loss_with_fault(Simulation& simulation, LossOperator& loss_opera
 }  // namespace
 
 std::unique_ptr<history::NodeLink> LossOperator::open_link(MemoryNodeId id) {
-  return std::make_unique<SimulatedLink>(simulation_, id, [this](ByteView frame) {
-    frame_hook_();
-    if (faulty::decode_frame<memory::OperatorRequest>(frame)) {
-      count_effect();
-    }
-  });
+  return std::make_unique<SimulatedLink>(
+      simulation_, simulation_.add_scripted_peer(kOperatorPrincipal), to_principal(id),
+      [this](ByteView frame) {
+        frame_hook_();
+        if (faulty::decode_frame<memory::OperatorRequest>(frame)) {
+          count_effect();
+        }
+      });
 }
 
 void LossOperator::count_effect() {

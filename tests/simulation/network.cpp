@@ -184,8 +184,10 @@ std::optional<DialFailure> Network::open_link(Process& dialer, Principal peer,
                        listener->get_certified_key()};
   }
   wire::Endpoint& endpoint = listener->get_endpoint();
-  const std::optional<Principal> identity =
-      endpoint.identify_peer(dialer.get_key().get_public_key());
+  std::optional<Principal> identity = endpoint.identify_peer(dialer.get_key().get_public_key());
+  if (const auto& certified_key = dialer.get_certified_key(); !identity && certified_key) {
+    identity = endpoint.identify_certified_peer(*certified_key);
+  }
   if (!identity) {
     if (dialer.get_principal().role != Role::kClient ||
         (pending && endpoint.has_passed_registry_barrier(pending->barrier))) {

@@ -8,8 +8,7 @@ void ScriptedPeer::send_frame(Principal node, Bytes frame) {
   if (!is_running()) {
     return;
   }
-  const config::NodeConfig& target =
-      (node.role == Role::kReplica ? config_.replicas : config_.memory_nodes).at(node.index);
+  const config::NodeConfig& target = config_.get_node(node);
   const bool is_client = get_principal().role == Role::kClient;
   connect(node, is_client ? target.get_client_address() : target.get_address(), target.key);
   record_revocation(frame);

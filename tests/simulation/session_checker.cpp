@@ -81,7 +81,7 @@ void SessionChecker::check_sequence(const SessionEvent& previous, const SessionE
 void SessionChecker::check_cause(uint64_t generation, uint32_t client, SessionCloseCause cause) {
   const auto client_times = cause_times_.find(client);
   if (client_times == cause_times_.end() ||
-      (cause == SessionCloseCause::kNewGeneration && generation > 0)) {
+      (cause == SessionCloseCause::kNewGeneration && (generation > 0 || has_promotion_))) {
     return;
   }
   const std::vector<TimePoint>& times = client_times->second[cause];

@@ -37,6 +37,9 @@ class SessionChecker {
   void record_event(SessionStream& stream, const SessionEvent& event);
   void record_order(SessionStream& stream, const DeliveredOrder& order);
 
+  // A generation without loss closes the sessions too.
+  void record_promotion() { has_promotion_ = true; }
+
  private:
   // The events that precede one slot.
   struct EventRun {
@@ -55,6 +58,7 @@ class SessionChecker {
   std::map<uint32_t, std::map<SessionCloseCause, std::vector<TimePoint>>> cause_times_;
   // By generation, client and cause.
   std::map<std::tuple<uint64_t, uint32_t, SessionCloseCause>, size_t> close_counts_;
+  bool has_promotion_ = false;
 };
 
 }  // namespace fenceline::simulation

@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "config/standby.h"
+
 namespace fenceline::simulation {
 namespace {
 
@@ -43,6 +45,16 @@ config::ClusterOptions make_small_cluster_options() {
   return options;
 }
 
+config::ClusterOptions make_standby_options() {
+  config::ClusterOptions options = make_small_cluster_options();
+  options.replica_count = 3;
+  options.memory_node_count = 3;
+  options.max_byzantine_replicas = 1;
+  options.mirror_count = 3;
+  options.base_port += 1000;
+  return options;
+}
+
 Simulation::Simulation(const SimulationOptions& options)
     : scheduler_(options.is_verbose),
       random_(options.seed),
@@ -69,6 +81,9 @@ Simulation::Simulation(const SimulationOptions& options)
         make_identity(to_principal(id), get_key(to_principal(id)), {mirror.node.get_address()}),
         archive_));
   }
+  if (options.standby) {
+    start_standby(*options.standby);
+  }
   const uint32_t client_count = options.cluster.client_count - options.scripted_client_count;
   for (ClientId id; id.value < client_count; ++id.value) {
     add_client(id, get_key(to_principal(id)));
@@ -76,6 +91,64 @@ Simulation::Simulation(const SimulationOptions& options)
   while (subscribers_.size() < options.subscriber_count) {
     add_subscriber();
   }
+}
+
+void Simulation::start_standby(const config::ClusterOptions& options) {
+  crypto::Secret seed{};
+  random_.fill_bytes(seed);
+  const Result<config::GeneratedCluster> standby = config::generate_standby(
+      cluster_.config, "standby", options, seed, get_key(kOperatorPrincipal));
+  if (!standby) {
+    throw std::invalid_argument(standby.error().message);
+  }
+  cluster_.config = standby->config;
+  standby_config_ = config::get_standby_config(cluster_.config);
+  // In the product, they read the new file while they run.
+  std::ranges::for_each(mirrors_, &Process::restart);
+  for (const auto& [server, key] : standby->keys) {
+    const config::NodeConfig& node = standby_config_.get_node(server);
+    ProcessIdentity identity{"standby-" + to_string(server), server, key, {node.get_address()}};
+    if (server.role == Role::kReplica) {
+      identity.listen_addresses.push_back(node.get_client_address());
+      start_process(standby_replicas_.emplace_back(standby_environment_, identity));
+    } else if (server.role == Role::kMemoryNode) {
+      start_process(standby_memory_nodes_.emplace_back(standby_environment_, identity));
+    } else {
+      MirrorProcess& mirror = mirrors_.emplace_back(environment_, identity, archive_);
+      mirror.set_key(key, node.get_certified_key());
+      mirror.start();
+    }
+  }
+}
+
+ProcessGroup Simulation::get_standby_replicas() { return select_processes(standby_replicas_, {}); }
+
+ProcessGroup Simulation::get_standby_memory_nodes() {
+  return select_processes(standby_memory_nodes_, {});
+}
+
+ProcessGroup Simulation::get_standby_mirrors() {
+  ProcessGroup group = get_mirrors();
+  std::erase_if(group, [&](const Process* mirror) {
+    return !cluster_.config.is_standby_mirror({mirror->get_index()});
+  });
+  return group;
+}
+
+ProcessGroup Simulation::get_old_site() {
+  ProcessGroup group = get_replicas();
+  std::ranges::copy(get_memory_nodes(), std::back_inserter(group));
+  std::ranges::copy_if(get_mirrors(), std::back_inserter(group), [&](const Process* mirror) {
+    return !cluster_.config.is_standby_mirror({mirror->get_index()});
+  });
+  return group;
+}
+
+ProcessGroup Simulation::get_standby_site() {
+  ProcessGroup group = get_standby_replicas();
+  std::ranges::copy(get_standby_memory_nodes(), std::back_inserter(group));
+  std::ranges::copy(get_standby_mirrors(), std::back_inserter(group));
+  return group;
 }
 
 ProcessGroup Simulation::get_replicas(const std::vector<uint32_t>& indexes) {
@@ -154,9 +227,10 @@ SubscriberProcess& Simulation::add_subscriber(uint64_t from_slot,
   return start_process(subscriber);
 }
 
-ScriptedPeer& Simulation::add_scripted_peer(Principal principal) {
+ScriptedPeer& Simulation::add_scripted_peer(Principal principal, bool dials_standby_nodes) {
   return start_process(
-      scripted_peers_.emplace_back(environment_, make_identity(principal, get_key(principal))));
+      scripted_peers_.emplace_back(dials_standby_nodes ? standby_environment_ : environment_,
+                                   make_identity(principal, get_key(principal))));
 }
 
 config::ReplaceNode Simulation::make_replacement(Principal node,

@@ -34,6 +34,9 @@ inline constexpr Duration kRecoveryTimeout = checker::kMaxWaitTime;
 // cause a checkpoint.
 [[nodiscard]] config::ClusterOptions make_small_cluster_options();
 
+// 3 + 3 nodes and 3 mirrors, at other addresses.
+[[nodiscard]] config::ClusterOptions make_standby_options();
+
 struct SimulationOptions {
   uint64_t seed = 1;
   config::ClusterOptions cluster = make_small_cluster_options();
@@ -44,6 +47,8 @@ struct SimulationOptions {
   uint32_t downstream_mirror_count = 0;
   // The first ones write the archive.
   uint32_t archiving_mirror_count = 0;
+  // The nodes of the first site start with a cluster file that predates it.
+  std::optional<config::ClusterOptions> standby;
   NetworkOptions network;
   // This many consecutive client identifiers share a lease. With 0, sessions have none.
   uint32_t clients_per_lease = 0;
@@ -74,6 +79,8 @@ class Simulation {
   [[nodiscard]] TimePoint get_time() const { return scheduler_.get_time(); }
   // A change applies to the processes that start afterwards, like an edit of the cluster file.
   [[nodiscard]] config::ClusterConfig& get_config() { return cluster_.config; }
+  // The cluster after a promotion. No process of the first site, client or subscriber gets it.
+  [[nodiscard]] const config::ClusterConfig& get_standby_config() const { return standby_config_; }
   // The key that `principal` had at the start.
   [[nodiscard]] const crypto::PrivateKey& get_key(Principal principal) const {
     return cluster_.keys.at(principal);
@@ -94,6 +101,13 @@ class Simulation {
   [[nodiscard]] ProcessGroup get_mirrors(const std::vector<uint32_t>& indexes = {});
   [[nodiscard]] ProcessGroup get_clients(const std::vector<uint32_t>& indexes = {});
   [[nodiscard]] ProcessGroup get_subscribers(const std::vector<uint32_t>& indexes = {});
+  [[nodiscard]] ProcessGroup get_standby_replicas();
+  [[nodiscard]] ProcessGroup get_standby_memory_nodes();
+  // get_mirrors includes them.
+  [[nodiscard]] ProcessGroup get_standby_mirrors();
+  // All servers of the first site, or of the standby.
+  [[nodiscard]] ProcessGroup get_old_site();
+  [[nodiscard]] ProcessGroup get_standby_site();
   // The hosts of the shared links so far.
   [[nodiscard]] ProcessGroup get_connections();
 
@@ -110,7 +124,7 @@ class Simulation {
   // For the subscribers that start afterwards, such as those of check_promises.
   void set_subscriber_release(const Release& release) { subscriber_release_ = &release; }
   // It holds get_key(principal).
-  ScriptedPeer& add_scripted_peer(Principal principal);
+  ScriptedPeer& add_scripted_peer(Principal principal, bool dials_standby_nodes = false);
 
   // The operator's change that gives `node` the key `new_key`.
   [[nodiscard]] config::ReplaceNode make_replacement(Principal node,
@@ -149,6 +163,7 @@ class Simulation {
  private:
   [[nodiscard]] ProcessIdentity make_identity(Principal principal, const crypto::PrivateKey& key,
                                               std::vector<wire::Address> listen_addresses = {});
+  void start_standby(const config::ClusterOptions& options);
   [[nodiscard]] std::shared_ptr<client::Lease> select_lease(ClientId id);
   [[nodiscard]] client::ConnectionHost start_connection(const crypto::PrivateKey& key,
                                                         wire::Endpoint& connection);
@@ -164,11 +179,16 @@ class Simulation {
   config::StreamKeyRing subscriber_keys_{get_key(kSubscriberPrincipal)};
   faulty::SharedKeys liar_keys_;
   Environment environment_{network_, history_, cluster_.config, liar_keys_};
+  config::ClusterConfig standby_config_;
+  faulty::SharedKeys standby_liar_keys_;
+  Environment standby_environment_{network_, history_, standby_config_, standby_liar_keys_};
   std::map<Principal, uint32_t> process_counts_;
   uint32_t clients_per_lease_;
   std::map<uint32_t, std::shared_ptr<client::Lease>> leases_;
   std::deque<MemoryProcess> memory_nodes_;
   std::deque<ReplicaProcess> replicas_;
+  std::deque<MemoryProcess> standby_memory_nodes_;
+  std::deque<ReplicaProcess> standby_replicas_;
   std::shared_ptr<archive::MemoryObjectStore> archive_ =
       std::make_shared<archive::MemoryObjectStore>();
   std::deque<MirrorProcess> mirrors_;

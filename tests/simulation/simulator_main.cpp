@@ -13,12 +13,14 @@
 #include <CLI/CLI.hpp>
 
 #include "base/check.h"
-#include "simulation/random_run.h"
+#include "simulation/promotion_operator.h"
 
 namespace fenceline::simulation {
 namespace {
 
 constexpr unsigned kSeedTimeoutSeconds = 120;
+
+using SeedRunner = std::function<RunResult(uint64_t seed)>;
 
 // Returns the exit code.
 int report_seed(uint64_t seed, const RunResult& result) {
@@ -33,20 +35,20 @@ int report_seed(uint64_t seed, const RunResult& result) {
   return result.violations.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
-pid_t start_seed_process(uint64_t seed, Duration wait_report_threshold) {
+pid_t start_seed_process(uint64_t seed, const SeedRunner& run) {
   std::fflush(stdout);
   const pid_t pid = ::fork();
   FENCELINE_CHECK(pid >= 0);
   if (pid == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     ::alarm(kSeedTimeoutSeconds);
-    std::exit(report_seed(seed, run_seed(seed, /*is_verbose=*/false, wait_report_threshold)));
+    std::exit(report_seed(seed, run(seed)));
   }
   return pid;
 }
 
 int run_seed_range(uint64_t first_seed, uint64_t last_seed, size_t job_count,
-                   uint64_t max_failure_count, Duration wait_report_threshold) {
+                   uint64_t max_failure_count, const SeedRunner& run) {
   std::map<pid_t, uint64_t> running_seeds;
   uint64_t next_seed = first_seed;
   uint64_t failure_count = 0;
@@ -54,7 +56,7 @@ int run_seed_range(uint64_t first_seed, uint64_t last_seed, size_t job_count,
     for (; running_seeds.size() < job_count && next_seed <= last_seed &&
            failure_count < max_failure_count;
          ++next_seed) {
-      running_seeds.emplace(start_seed_process(next_seed, wait_report_threshold), next_seed);
+      running_seeds.emplace(start_seed_process(next_seed, run), next_seed);
     }
     int status = 0;
     const auto finished = running_seeds.extract(::wait(&status));
@@ -79,6 +81,7 @@ int run_command_line(int argc, char** argv) {
   uint64_t max_failure_count = 100;
   int64_t wait_report_threshold_ms = checker::kMaxWaitTime / std::chrono::milliseconds(1);
   bool is_verbose = false;
+  bool has_promotion = false;
   CLI::Option* range_option = app.add_option("--seeds", seed_range, "Run FIRST..LAST, inclusive");
   app.add_option("--jobs", job_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", max_failure_count, "Start no seed after this many failures")
@@ -88,11 +91,16 @@ int run_command_line(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--seed", seed, "Run one seed in this process")->excludes(range_option);
   app.add_flag("--verbose", is_verbose, "Print faults, logs and metrics")->excludes(range_option);
+  app.add_flag("--promotion", has_promotion, "Promote a standby site in each seed");
   CLI11_PARSE(app, argc, argv);
 
   const std::chrono::milliseconds wait_report_threshold(wait_report_threshold_ms);
+  const SeedRunner run = [&](uint64_t number) {
+    return has_promotion ? run_promotion_seed(number, is_verbose)
+                         : run_seed(number, is_verbose, wait_report_threshold);
+  };
   if (range_option->empty()) {
-    const RunResult result = run_seed(seed, is_verbose, wait_report_threshold);
+    const RunResult result = run(seed);
     fmt::print("seed {}: {} orders acknowledged, traffic hash {:016x}\n", seed,
                result.acknowledged_count, result.traffic_hash);
     return report_seed(seed, result);
@@ -104,7 +112,7 @@ int run_command_line(int argc, char** argv) {
     return EXIT_FAILURE;
   }
   return run_seed_range(std::stoull(bounds[1]), std::stoull(bounds[2]), job_count,
-                        max_failure_count, wait_report_threshold);
+                        max_failure_count, run);
 }
 
 }  // namespace

@@ -49,12 +49,20 @@ wire::Endpoint* SubscriberProcess::create_endpoint() {
     write_trace("error: " + error.message);
     error_ = error;
   };
+  if (config_.standby) {
+    const Role role = preferred_mirror_ ? Role::kMirror : Role::kMemoryNode;
+    follower_ = std::make_unique<SiteFollower>(*this, config_, role, recorded_generation_, [] {});
+    core_ = std::make_unique<client::SubscriberCore>(*this, config_, keys_, std::move(options),
+                                                     &follower_->get_latest_config());
+    return follower_->attach_core(*core_);
+  }
   core_ = get_release().create_subscriber(*this, config_, keys_, std::move(options));
   return core_.get();
 }
 
 void SubscriberProcess::destroy_endpoint() {
   core_.reset();
+  follower_.reset();
   pending_read_count_ = 0;
   max_event_batch_ = 0;
   error_.reset();

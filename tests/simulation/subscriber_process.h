@@ -4,6 +4,7 @@
 
 #include "client/subscriber/subscriber_core.h"
 #include "simulation/environment.h"
+#include "simulation/site_follower.h"
 
 namespace fenceline::simulation {
 
@@ -66,6 +67,9 @@ class SubscriberProcess final : public Process {
   SessionStream session_stream_;
   // Those since the last slot. They are also part of each generation that the core follows.
   std::vector<SessionEvent> trailing_events_;
+  uint64_t recorded_generation_ = 0;
+  // Null without a standby.
+  std::unique_ptr<SiteFollower> follower_;
   std::unique_ptr<client::SubscriberCore> core_;
 };
 
