@@ -199,7 +199,8 @@ void MirrorCore::create_source() {
   // After a promotion, the mirrors of the former site may be gone.
   std::vector<MirrorId> upstream_ids = own_config_.upstream_ids;
   std::erase_if(upstream_ids, [&](MirrorId upstream) {
-    return own_config_.site == config.site && config.mirrors.at(upstream).site != config.site;
+    return !config.mirrors.contains(upstream) ||
+           (own_config_.site == config.site && config.mirrors.at(upstream).site != config.site);
   });
   if (upstream_ids.empty()) {
     source_ = std::make_unique<learner::MemorySource>(host_, config_.get_config(), &config_,

@@ -1,5 +1,7 @@
 #include "mirror/site_fence.h"
 
+#include <fmt/core.h>
+
 #include "base/overloaded.h"
 
 namespace fenceline::mirror {

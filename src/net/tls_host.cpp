@@ -1,5 +1,6 @@
 #include "net/tls_host.h"
 
+#include <bit>
 #include <ctime>
 #include <set>
 
@@ -377,7 +378,13 @@ void TlsHost::finish_admission(IncomingStream incoming, bool can_refuse_key) {
     peer = endpoint_->identify_certified_peer(*key);
   }
   if (!peer && !can_refuse_key) {
-    record_refusal("the peer's key is unknown, and this replica has not read the current registry");
+    // At a standby site this recurs for every waiting client, until the promotion.
+    if (std::has_single_bit(refusal_count_ + 1)) {
+      record_refusal(
+          "the peer's key is unknown, and this replica has not read the current registry");
+    } else {
+      ++refusal_count_;
+    }
     return;
   }
   // A client at the node port would get a node's frame and backlog limits.

@@ -8,6 +8,15 @@
 #include "config/subscriber_key_file.h"
 
 namespace fenceline {
+namespace {
+
+// Until the promotion, only the standby's mirrors know the keys of named subscribers.
+Role select_watched_role(const SubscriberOptions& options) {
+  return options.source == SubscriberSource::kMirrors || !options.name.empty() ? Role::kMirror
+                                                                               : Role::kMemoryNode;
+}
+
+}  // namespace
 
 class Subscriber::Impl final : public client::Attachment {
  public:
@@ -16,11 +25,10 @@ class Subscriber::Impl final : public client::Attachment {
       : Attachment(poller.impl_, keys.get_own_key(),
                    {.cluster_id = cluster.impl_->get_config().id, .is_log_reader = true}),
         cluster_(cluster),
-        site_member_(
-            poller.impl_->get_site_monitor(
-                options.source == SubscriberSource::kMirrors ? Role::kMirror : Role::kMemoryNode,
-                cluster.impl_->latest_config, *cluster.impl_->site_reloader),
-            keys.get_own_key(), [this] { get_host().request_poll(); }),
+        site_member_(poller.impl_->get_site_monitor(select_watched_role(options),
+                                                    cluster.impl_->latest_config,
+                                                    *cluster.impl_->site_reloader),
+                     keys.get_own_key(), [this] { get_host().request_poll(); }),
         core_(get_host(), cluster_.impl_->get_config(), keys, guard_callbacks(std::move(options)),
               &cluster_.impl_->latest_config, client::make_replay_pool_factory()) {
     get_host().start(core_);

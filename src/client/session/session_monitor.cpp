@@ -61,6 +61,8 @@ void SessionMonitor::leave_site() {
   is_changing_site_ = true;
   closed_status_.reset();
   end_hint_senders_ = 0;
+  key_hint_senders_ = 0;
+  limit_hint_senders_ = 0;
   query_status();
 }
 
@@ -134,14 +136,14 @@ void SessionMonitor::handle_status(const session::ClientStatus& status) {
     listener_.end_session(make_revoked_error(context_.id));
   } else if (status.is_suspended || (is_own_session && status.is_closed_by_suspension)) {
     listener_.end_session(make_suspended_error(context_.id));
-  } else if (is_changing_site_ && status.latest_session < number) {
-    // The opening did not commit, and its signature names the former generation.
-    open_next_session(status);
   } else if (is_changing_site_ && state_.is_open() && is_own_session && !status.is_lease_expired) {
     closed_status_ = status;
     listener_.resolve_closed_session();
   } else if (status.latest_session < number || (is_own_session && status.is_session_open)) {
-    return;
+    // An opening that the old site did not commit is void, since its signature names a generation.
+    if (is_changing_site_) {
+      open_next_session(status);
+    }
   } else if (state_.is_open() || (is_continuing_ && !is_own_session)) {
     listener_.end_session(is_own_session && status.is_lease_expired
                               ? make_lease_expired_error(context_.id)

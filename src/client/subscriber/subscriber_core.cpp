@@ -191,6 +191,11 @@ void SubscriberCore::follow_promotion(uint64_t generation) {
   latest_config_->record_membership(config::get_generation_membership(generation));
   if (const config::ClusterConfig& latest = latest_config_->get_config();
       !config_->has_membership(latest.get_membership_number())) {
+    if (const Result<> mirrors = config::require_mirrors(latest);
+        !mirrors && options_.source == SubscriberSource::kMirrors) {
+      on_learner_error(mirrors.error());
+      return;
+    }
     config_ = &latest;
     connection_errors_ = {};
     learner::disconnect_memory_nodes(host_);
@@ -205,6 +210,9 @@ void SubscriberCore::follow_generation() {
   // A mirror of the former site shows the promotion too.
   const config::SignedGeneration* shown = stream_->source->find_generation();
   follow_promotion(std::max(min_generation_, shown != nullptr ? shown->statement.number : 0));
+  if (has_failed_) {
+    return;
+  }
   if (stream_->needs_restart || stream_->source->is_superseded()) {
     restart_stream();
   }

@@ -1,6 +1,23 @@
 #include "memory/rejoin/standby_gate.h"
 
 namespace fenceline::memory {
+namespace {
+
+// A mirror whose cluster file is outdated must not shrink the permission quorum. Lists without a
+// common mirror describe different standbys.
+StandbyContacts merge_contacts(const StandbyContacts& known, StandbyContacts received) {
+  if (std::ranges::find_first_of(known.mirrors, received.mirrors) != known.mirrors.end()) {
+    for (const StandbyMirror& mirror : known.mirrors) {
+      if (std::ranges::count(received.mirrors, mirror.id, &StandbyMirror::id) == 0) {
+        received.mirrors.push_back(mirror);
+      }
+    }
+    std::ranges::sort(received.mirrors, {}, &StandbyMirror::id);
+  }
+  return received;
+}
+
+}  // namespace
 
 void StandbyGate::add_link(wire::LinkId link, MirrorId mirror) {
   if (std::ranges::count(mirrors_, mirror, &StandbyMirror::id) > 0) {
@@ -29,14 +46,15 @@ bool StandbyGate::handle_reply(wire::LinkId link, ByteView frame) {
 }
 
 bool StandbyGate::handle_contacts(const StandbyContacts& contacts) {
-  if (contacts.mirrors.empty() || contacts.mirrors.size() > kMaxMirrorCount) {
+  if (contacts.mirrors.empty() || contacts.mirrors.size() > kMaxMirrorCount ||
+      std::ranges::max(contacts.mirrors, {}, &StandbyMirror::id).id.value >= kMaxMirrorCount) {
     return false;
   }
   const StandbyRecord& newest = find_newest_record();
-  if (contacts.membership == context_.config.get_membership_number() &&
-      contacts != newest.contacts) {
+  if (const StandbyContacts merged = merge_contacts(newest.contacts, contacts);
+      merged.membership == context_.config.get_membership_number() && merged != newest.contacts) {
     // The mirror repeats its message on its next link, and the peers pass it on.
-    std::ignore = store_record({newest.version + 1, contacts});
+    std::ignore = store_record({newest.version + 1, merged});
   }
   return true;
 }

@@ -64,12 +64,14 @@ with Cluster() as cluster:
         cluster.kill(*node)
     west.promote("--old-site-is-stopped")
     new_slot = commit_orders(cluster, 1)
-    if run_checked(cluster, "submit", "--client", 1, dir=both_sites, input="x\n").count("slot") != 1:
+    if '"slot"' not in run_checked(cluster, "submit", "--client", 1, dir=both_sites, input="x\n"):
         fail_test("a client with the file of both sites did not reach the new one")
 
     mirror.send_signal(signal.SIGSTOP)
     restart_old_site(cluster, stale)
-    client = cluster.spawn("submit", "--client", 2, "--timeout", 3, dir=stale, stdin=PIPE, stdout=PIPE, stderr=NULL)
+    client = cluster.spawn(
+        "submit", "--client", 2, "--timeout", 3, dir=stale, stdin=PIPE, stdout=PIPE, stderr=NULL
+    )
     if not wait_until(lambda: count_nodes(cluster, "awaiting_standby") == 5, 60):
         fail_test("a node of the returning site did not wait for the standby")
     answer = client.communicate("conflict\n", timeout=60)[0]

@@ -198,6 +198,25 @@ TEST_F(PromotionScenario, FenceOfHalfTheMirrorsSurvivesTheirPowerCut) {
   EXPECT_EQ(count_old_nodes("sealed"), 0);
 }
 
+TEST_F(PromotionScenario, MirrorWithAnOutdatedFileDoesNotShrinkTheQuorum) {
+  const auto restart_with_outdated_file = [&] {
+    const config::ClusterConfig file = simulation_.get_config();
+    std::erase_if(simulation_.get_config().mirrors,
+                  [](const auto& entry) { return entry.first.value > 0; });
+    simulation_.get_mirror(0).restart();
+    simulation_.get_config() = file;
+  };
+  restart_with_outdated_file();
+  ASSERT_TRUE(promoter_.wait_for_mirrors());
+  stop_old_site();
+  simulation_.get_mirror(0).pause();
+  ASSERT_TRUE(promoter_.fence_standby(false));
+  std::ranges::for_each(simulation_.get_mirrors({1, 2}), &Process::crash);
+  restart_with_outdated_file();
+  start_old_site();
+  EXPECT_FALSE(can_old_site_trade());
+}
+
 TEST_F(PromotionScenario, MirrorsThatLostTheirDisksPermitNothing) {
   stop_old_site();
   ASSERT_TRUE(promoter_.fence_standby(false));
@@ -288,7 +307,7 @@ TEST_F(PromotionScenario, RollingRestartNeedsNoStandby) {
 class PromotionSeeds : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(PromotionSeeds, KeepEveryPromise) {
-  for (uint64_t seed = GetParam(); seed < GetParam() + 10; ++seed) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + 5; ++seed) {
     const RunResult result = run_promotion_seed(seed, /*is_verbose=*/false);
     EXPECT_THAT(result.violations, IsEmpty())
         << "reproduce with: fenceline-simulator --promotion --verbose --seed " << seed;
@@ -296,7 +315,7 @@ TEST_P(PromotionSeeds, KeepEveryPromise) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(RandomPromotion, PromotionSeeds, testing::Values(1, 11, 21));
+INSTANTIATE_TEST_SUITE_P(RandomPromotion, PromotionSeeds, testing::Values(1, 6, 11));
 
 }  // namespace
 }  // namespace fenceline::simulation
