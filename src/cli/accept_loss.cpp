@@ -200,7 +200,13 @@ Result<> accept_loss(const OperatorClient& client, const std::filesystem::path& 
        .open_link =
            [&](MemoryNodeId id) { return history::open_remote_link(config, id, client.get_key()); },
        .save_record = save_record,
-       .read_mirrored_tail = options.should_ignore_mirrors ? nullptr : make_tail_source(client)});
+       .read_mirrored_tail = options.should_ignore_mirrors ? nullptr : make_tail_source(client),
+       .open_mirror_link = [&](MirrorId id) -> Result<std::unique_ptr<history::NodeLink>> {
+         if (options.should_ignore_mirrors) {
+           return make_error(ErrorCode::kUnavailable, "--ignore-mirrors is set");
+         }
+         return history::open_remote_link(config, to_principal(id), client.get_key());
+       }});
   FENCELINE_RETURN_IF_ERROR(result);
   const std::optional<history::LossReport>& report = *result;
   if (!report || log->reports.contains(report->generation)) {

@@ -64,6 +64,11 @@ class GenerationChange {
       answering_count_ += probe ? 1 : 0;
       nodes_.push_back(probe.and_then([&] { return open_node(id, NodeLogs::kAll); }));
     }
+    for (const auto& [id, mirror] : options.config.mirrors) {
+      if (options.open_mirror_link && !mirror.site.empty() && mirror.site == options.config.site) {
+        site_mirrors_.add_mirror(id, options.open_mirror_link(id));
+      }
+    }
   }
 
   [[nodiscard]] uint64_t get_current_generation() const {
@@ -133,6 +138,7 @@ class GenerationChange {
     lift_replaced_retention_rules();
     nodes_ = reopen_nodes();
     SurvivingHistory history(options_.config, reopen_nodes());
+    history.add_site_mirrors(site_mirrors_);
     Result<GenerationPlan> plan = read_history(history, number, plan_generation);
     FENCELINE_RETURN_IF_ERROR(plan);
     FENCELINE_RETURN_IF_ERROR(
@@ -195,6 +201,7 @@ class GenerationChange {
       end_batch = std::max(end_batch, node ? node->view.get_checkpoint().batch_count : 0);
     }
     SurvivingHistory history(options_.config, reopen_nodes());
+    history.add_site_mirrors(site_mirrors_);
     const Result<bool> is_lost =
         history.has_lost_batch(end_batch, options_.can_skip_unreadable_data);
     exclude_failed_nodes(history.get_sources());
@@ -348,6 +355,7 @@ class GenerationChange {
   // Indexed by node identifier.
   std::vector<Result<NodeSource>> nodes_;
   size_t answering_count_ = 0;
+  StandbyHistory site_mirrors_;
 };
 
 }  // namespace

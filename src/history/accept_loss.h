@@ -38,6 +38,8 @@ struct AcceptLossOptions {
   std::function<Result<>(const OperatorRecord&)> save_record;
   // Optional. The kept history continues with its batches.
   TailSource read_mirrored_tail;
+  // Optional. As `open_link`, for the mirrors from which the nodes of a promoted site copy history.
+  std::function<Result<std::unique_ptr<NodeLink>>(MirrorId)> open_mirror_link;
 };
 
 // Changes nothing if a memory majority votes and has lost nothing. It then returns the report that

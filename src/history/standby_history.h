@@ -1,4 +1,5 @@
-// The decided history that the mirrors of a standby site hold together, for promote.
+// The decided history that the mirrors of a standby site hold together, for promote, and for an
+// accept-loss after it.
 //
 // Invariant: it returns only checkpoints and batches of get_generation(). A mirror of an earlier
 // generation supplies the shared prefix.

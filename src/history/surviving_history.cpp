@@ -36,6 +36,24 @@ Result<> check_disk_error(size_t node, const Error& error) {
   return {};
 }
 
+// Both arguments ascend, and so does the result.
+std::vector<config::LostRange> intersect_ranges(
+    const std::vector<config::LostRange>& left_ranges,
+    const std::vector<config::LostRange>& right_ranges) {
+  constexpr auto kGetBatchCount = &config::SurvivingOrigin::batch_count;
+  std::vector<config::LostRange> common;
+  for (const config::LostRange& left : left_ranges) {
+    for (const config::LostRange& right : right_ranges) {
+      const config::LostRange range{std::ranges::max(left.begin, right.begin, {}, kGetBatchCount),
+                                    std::ranges::min(left.end, right.end, {}, kGetBatchCount)};
+      if (range.begin.batch_count < range.end.batch_count) {
+        common.push_back(range);
+      }
+    }
+  }
+  return common;
+}
+
 }  // namespace
 
 bool can_enter_generation(const NodeSource& node, const config::Generation& generation) {
@@ -72,6 +90,12 @@ SurvivingHistory::SurvivingHistory(const config::ClusterConfig& config,
   }
   std::ranges::stable_sort(logs_, std::greater(),
                            [](const UntrimmedLog& log) { return log.opening.epoch; });
+}
+
+void SurvivingHistory::add_site_mirrors(StandbyHistory& mirrors) {
+  mirrors.read_summaries();
+  mirrors.set_generation(generation_);
+  unmirrored_ranges_ = mirrors.list_missing_ranges({UINT64_MAX, UINT64_MAX});
 }
 
 LoadedCheckpoint SurvivingHistory::read_checkpoint(uint64_t max_batch_count) {
@@ -163,6 +187,7 @@ Result<SurvivingHistory::Ranges> SurvivingHistory::find_ranges(const memory::Che
     }
     ranges.lost.back().end = {interval_end.batch_count, interval_end.seek_key};
   }
+  ranges.lost = intersect_ranges(ranges.lost, unmirrored_ranges_);
   return ranges;
 }
 
@@ -179,7 +204,9 @@ Result<bool> SurvivingHistory::has_lost_batch(uint64_t end_batch, bool can_skip_
     if (batch == range_end || is_expired(batch)) {
       continue;
     }
-    batch = find_untrimmed_end(batch);
+    const uint64_t unmirrored_batch =
+        intersect_ranges({{{batch}, {UINT64_MAX}}}, unmirrored_ranges_).front().begin.batch_count;
+    batch = unmirrored_batch > batch ? unmirrored_batch : find_untrimmed_end(batch);
     if (batch == 0) {
       return can_skip_unreadable_data ? true : read_status_.map([] { return true; });
     }

@@ -11,6 +11,7 @@
 #include "config/lost_history.h"
 #include "history/batch_source.h"
 #include "history/node_source.h"
+#include "history/standby_history.h"
 
 namespace fenceline::history {
 
@@ -41,6 +42,10 @@ class SurvivingHistory final : public BatchSource {
 
   // `sources` is indexed by node identifier. `config` must outlive this object.
   SurvivingHistory(const config::ClusterConfig& config, std::vector<Result<NodeSource>> sources);
+
+  // After a promotion, the nodes copy older history from the mirrors of their site. What `mirrors`
+  // holds is then not lost for find_ranges and has_lost_batch.
+  void add_site_mirrors(StandbyHistory& mirrors);
 
   [[nodiscard]] const std::vector<Result<NodeSource>>& get_sources() const { return sources_; }
   [[nodiscard]] const config::SignedGeneration& get_generation() const { return generation_; }
@@ -131,6 +136,8 @@ class SurvivingHistory final : public BatchSource {
   // that hide other ones.
   std::map<uint64_t, KnownCheckpoint> checkpoints_;
   std::map<uint64_t, Result<>> checkpoint_errors_;
+  // The batches that no mirror of the site holds.
+  std::vector<config::LostRange> unmirrored_ranges_{{{}, {UINT64_MAX, UINT64_MAX}}};
   // By descending epoch.
   std::vector<UntrimmedLog> logs_;
   // By number: the surviving batches that only `logs_` hold. The nodes' windows bound their size.

@@ -1,0 +1,48 @@
+"""`accept-loss` keeps the older history that only the mirrors of a promoted site hold."""
+import shutil
+
+from cluster_harness import SMALL, Cluster, get_memory_states, run_checked, wait_until
+from restore_helpers import commit_orders
+from standby_site import StandbySite, read_orders, require_prefix
+from verdict import fail_setup, fail_test, finish
+
+
+def wait_for_memory_states(cluster: Cluster, states: set[str]) -> None:
+    if not wait_until(lambda: set(get_memory_states(cluster)) <= states, 60):
+        fail_setup(f"expected memory nodes in {states}; got {cluster.states()}")
+
+
+with Cluster(tuning=SMALL) as cluster:
+    cluster.start_all()
+    commit_orders(cluster, 4000)
+    old_orders = read_orders(cluster)
+    west = StandbySite(cluster, "west", "--replicas", 3, "--memory-nodes", 3, "--mirrors", 1)
+    memory_nodes = west.list_servers("memory")
+
+    # The memory nodes get a wrong port for the mirror, so they cannot copy from it.
+    config_path = west.directory / "cluster.toml"
+    config_text = config_path.read_text()
+    config_path.write_text(config_text.replace(f"port = {cluster.base + 170}", "port = 9"))
+    west.start_servers(memory_nodes)
+    if not wait_until(
+        lambda: all(n["state"] == "standby" for n in cluster.status()["standby"]["memory_nodes"]), 60
+    ):
+        fail_setup("the standby's memory nodes did not start")
+    config_path.write_text(config_text)
+    west.start_servers(west.list_servers("replica") + west.list_servers("mirror"))
+    west.wait_for_mirrors("current")
+    west.promote()
+    commit_orders(cluster, 1)
+    wait_for_memory_states(cluster, {"mirroring"})
+    if "nothing was changed" not in (report := run_checked(cluster, "admin", "accept-loss")):
+        fail_test(f"expected no change while the nodes are intact; got {report!r}")
+
+    west.kill_servers(memory_nodes[1:])
+    for _, index in memory_nodes[1:]:
+        shutil.rmtree(west.directory / "data" / f"memory-{index}")
+    west.start_servers(memory_nodes[1:])
+    wait_for_memory_states(cluster, {"mirroring", "standby"})
+    report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
+    west.wait_for_backfill()
+    require_prefix(read_orders(cluster), old_orders)
+    finish("No node holds" not in report, f"expected no lost range; got {report!r}")
