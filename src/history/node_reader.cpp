@@ -8,8 +8,8 @@ namespace {
 
 using memory::ReadStatus;
 
-// The node streams this much history for one request, so round trips do not limit the rate.
-constexpr size_t kHistoryRequestBytes = 16 * kMiB;
+// The node streams this much for one request, so round trips do not limit the rate.
+constexpr size_t kStreamBytes = 16 * kMiB;
 // A node whose disk has failed or hangs sends no reply, but its reports keep the link alive.
 constexpr std::chrono::seconds kReplyTimeout(10);
 
@@ -55,7 +55,7 @@ bool apply_to_view(const memory::NodeMessage& message, learner::NodeView& view) 
 
 }  // namespace
 
-// Apart from the rest of a superseded history stream, the first message of the type is the reply.
+// Apart from the rest of a superseded stream, the first message of the type is the reply.
 template <typename Reply>
 Result<Reply> NodeReader::receive_reply() {
   restart_timeout();
@@ -63,7 +63,10 @@ Result<Reply> NodeReader::receive_reply() {
     const Result<memory::NodeMessage> message = receive_message();
     FENCELINE_RETURN_IF_ERROR(message);
     const auto* history = std::get_if<memory::HistoryReply>(&*message);
-    const bool is_superseded = history != nullptr && history->request_id != history_request_id_;
+    const auto* registers = std::get_if<memory::ReadReply>(&*message);
+    const bool is_superseded =
+        (history != nullptr && history->request_id != stream_request_id_) ||
+        (registers != nullptr && registers->request_id != stream_request_id_);
     if (const auto* reply = std::get_if<Reply>(&*message); reply != nullptr && !is_superseded) {
       return *reply;
     }
@@ -157,20 +160,22 @@ Result<IndexedCheckpoint> NodeReader::read_next_checkpoint(uint64_t min_batch_co
   return IndexedCheckpoint{checkpoint.batch_count, checkpoint.seek_key, load_checkpoint(*reply)};
 }
 
-Result<memory::PackedRegisters> NodeReader::read_history(uint64_t first_batch, uint64_t end_batch) {
-  const bool is_streamed =
-      std::exchange(streamed_range_, std::nullopt) == std::pair(first_batch, end_batch);
-  const auto request_batches = [&] {
-    return request_reply<memory::HistoryReply>(
-        memory::HistoryRequest{.request_id = ++history_request_id_,
-                               .first_batch = first_batch,
-                               .end_batch = end_batch,
-                               .max_bytes = kHistoryRequestBytes});
-  };
-  auto reply = is_streamed ? receive_reply<memory::HistoryReply>() : request_batches();
-  if (is_streamed && !reply) {
-    reply = request_batches();
+template <typename Reply, typename Request>
+Result<Reply> NodeReader::read_stream(const StreamedRange& range, Request request) {
+  if (std::exchange(streamed_range_, std::nullopt) == range) {
+    if (Result<Reply> reply = receive_reply<Reply>()) {
+      return reply;
+    }
   }
+  request.request_id = ++stream_request_id_;
+  return request_reply<Reply>(request);
+}
+
+Result<memory::PackedRegisters> NodeReader::read_history(uint64_t first_batch, uint64_t end_batch) {
+  const auto reply = read_stream<memory::HistoryReply>(
+      {first_batch, end_batch},
+      memory::HistoryRequest{
+          .first_batch = first_batch, .end_batch = end_batch, .max_bytes = kStreamBytes});
   FENCELINE_RETURN_IF_ERROR(reply);
   FENCELINE_RETURN_IF_ERROR(check_status(reply->status));
   if (!reply->is_last) {
@@ -181,14 +186,19 @@ Result<memory::PackedRegisters> NodeReader::read_history(uint64_t first_batch, u
 
 Result<memory::LogRun> NodeReader::read_registers(Epoch epoch, uint64_t first_index,
                                                   uint64_t end_index) {
-  const auto reply = request_reply<memory::ReadReply>(
+  const auto reply = read_stream<memory::ReadReply>(
+      {first_index, end_index, epoch},
       memory::ReadRequest{.epoch = epoch,
                           .first_index = first_index,
                           .max_count = end_index - first_index,
                           .include_bytes = true,
                           .must_read_disk = must_read_disk_,
-                          .should_show_withheld_logs = should_show_withheld_logs_});
+                          .should_show_withheld_logs = should_show_withheld_logs_,
+                          .stream_bytes = kStreamBytes});
   FENCELINE_RETURN_IF_ERROR(reply);
+  if (!reply->is_last) {
+    streamed_range_ = {first_index + reply->run.get_count(), end_index, epoch};
+  }
   const bool is_missing = reply->status == ReadStatus::kOk && reply->run.get_count() == 0;
   FENCELINE_RETURN_IF_ERROR(check_status(is_missing ? ReadStatus::kUnavailable : reply->status));
   return reply->run;

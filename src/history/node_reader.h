@@ -63,6 +63,15 @@ class NodeReader {
   [[nodiscard]] Result<> send_operator_request(const memory::OperatorRequest& request);
 
  private:
+  struct StreamedRange {
+    uint64_t first = 0;
+    uint64_t end = 0;
+    // Of registers; absent for the history.
+    std::optional<Epoch> epoch;
+
+    friend bool operator==(const StreamedRange&, const StreamedRange&) = default;
+  };
+
   [[nodiscard]] Result<memory::NodeMessage> receive_message();
   void restart_timeout();
   template <typename Reply>
@@ -71,6 +80,9 @@ class NodeReader {
   [[nodiscard]] Result<Reply> exchange_messages(const Request& request);
   template <typename Reply, typename Request>
   [[nodiscard]] Result<Reply> request_reply(const Request& request);
+  // Sends `request` for `range`, unless the last stream continues with it.
+  template <typename Reply, typename Request>
+  [[nodiscard]] Result<Reply> read_stream(const StreamedRange& range, Request request);
 
   std::unique_ptr<NodeLink> link_;
   memory::GenerationReport generation_report_;
@@ -79,9 +91,9 @@ class NodeReader {
   TimePoint deadline_;
   bool must_read_disk_ = false;
   bool should_show_withheld_logs_ = false;
-  uint64_t history_request_id_ = 0;
-  // The first and the end batch of what that request will still deliver, if anything.
-  std::optional<std::pair<uint64_t, uint64_t>> streamed_range_;
+  uint64_t stream_request_id_ = 0;
+  // What that request will still deliver, if anything.
+  std::optional<StreamedRange> streamed_range_;
   // The last frame received; decoded messages point into it.
   Bytes frame_;
 };

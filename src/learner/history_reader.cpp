@@ -156,7 +156,8 @@ std::optional<ByteView> HistoryReader::read_batch(uint64_t batch_count) {
   batches_.trim_below(batch_count);
   take_batch_replies();
   const size_t read_ahead_bytes =
-      std::clamp(delivered_bytes_, kMinReadAheadBytes, kMaxReadAheadBytes);
+      std::max(memory_.get_read_window(),
+               std::clamp(delivered_bytes_, kMinReadAheadBytes, kMaxReadAheadBytes));
   if (batches_.get_size_from(batch_count) < read_ahead_bytes && batch_channel_.poll_idle()) {
     const uint64_t first_batch = batches_.get_end_index();
     batch_channel_.send_request(

@@ -109,7 +109,7 @@ bool Learner::deliver_batches() {
     }
     // Near a trim both sources are tried, since either may be on a node that has hung.
     std::optional<NextBatch> next = read_from_log();
-    if (!next) {
+    if (!next && !log_reader_.take_streaming_flag()) {
       next = read_from_history();
     }
     if (!next) {

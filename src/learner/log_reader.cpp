@@ -19,8 +19,7 @@ std::optional<ByteView> LogReader::read_register(const memory::LogPrefix& prefix
   if (const auto cached = find_cached(*target)) {
     return cached;
   }
-  if (!has_fetched(*target)) {
-    take_reply();
+  while (!has_fetched(*target) && take_reply()) {
   }
   if (has_fetched(*target)) {
     return fetched_.get_register(index);
@@ -32,8 +31,10 @@ std::optional<ByteView> LogReader::read_register(const memory::LogPrefix& prefix
     channel_.send_request(sources, memory::ReadRequest{.epoch = prefix.epoch,
                                                        .first_index = index,
                                                        .max_count = prefix.length - index,
-                                                       .include_bytes = true});
+                                                       .include_bytes = true,
+                                                       .stream_bytes = memory_->get_read_window()});
   }
+  is_streaming_ = memory_->get_read_window() > 0 && channel_.is_first_attempt();
   return std::nullopt;
 }
 
@@ -54,18 +55,20 @@ bool LogReader::has_fetched(const memory::LogPrefix& target) const {
          fetched_digests_[index - fetched_.get_first_index()] == target.digest;
 }
 
-void LogReader::take_reply() {
+bool LogReader::take_reply() {
   const auto reply = channel_.take_reply<memory::ReadReply>();
   if (!reply) {
-    return;
+    return false;
   }
   const memory::LogRun& run = reply->run;
   if (reply->status != memory::ReadStatus::kOk || !run.is_well_formed() ||
       run.registers.is_empty()) {
     channel_.fail_read();
-    return;
+    return false;
   }
-  channel_.finish_read();
+  if (reply->is_last) {
+    channel_.finish_read();
+  }
   fetched_.restart_at(run.first_index);
   fetched_digests_.clear();
   for (const ByteView value : run.registers) {
@@ -73,6 +76,7 @@ void LogReader::take_reply() {
     fetched_.append_register(value);
   }
   FENCELINE_CHECK(fetched_.get_end_index() - fetched_.get_first_index() == fetched_digests_.size());
+  return true;
 }
 
 std::optional<crypto::Digest> TailReader::poll_digest() {

@@ -2,7 +2,7 @@
 // otherwise from a node that stores them.
 //
 // Invariant: a register is identified by its running digest, never by its index alone, so the bytes
-// are right even if the leader equivocated. It buffers one ReadReply.
+// are right even if the leader equivocated. It buffers the replies to one ReadRequest.
 // Thread: the core thread.
 #pragma once
 
@@ -18,18 +18,23 @@ class LogReader {
   // started a read if it can, while the bytes are not here.
   [[nodiscard]] std::optional<ByteView> read_register(const memory::LogPrefix& prefix,
                                                       uint64_t index);
+  // Whether the last read_register, unless this was called since, waits for a read of a whole
+  // window that has not failed. A second source would then send the same bytes.
+  [[nodiscard]] bool take_streaming_flag() { return std::exchange(is_streaming_, false); }
 
  private:
   // In these, the register is the last one of `target`.
   [[nodiscard]] std::optional<ByteView> find_cached(const memory::LogPrefix& target) const;
   [[nodiscard]] bool has_fetched(const memory::LogPrefix& target) const;
-  void take_reply();
+  // Returns false unless it has taken registers.
+  bool take_reply();
 
   RemoteMemory* memory_;
   ReadChannel channel_;
   RegisterQueue fetched_;
   // Of the registers in `fetched_`.
   std::vector<crypto::Digest> fetched_digests_;
+  bool is_streaming_ = false;
 };
 
 // Reads the last registers of a prefix in order, and computes their Opening::tail_digest.

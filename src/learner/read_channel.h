@@ -21,6 +21,9 @@ class ReadChannel {
   // channel is idle. Take the replies first.
   [[nodiscard]] bool poll_idle();
 
+  // Whether a read is open, and none has failed since the last one that was finished.
+  [[nodiscard]] bool is_first_attempt() const { return read_ && failure_count_ == 0; }
+
   // Sends `request` to one of `candidates`, or does nothing if there is none.
   template <typename Request>
   void send_request(NodeSet candidates, Request request) {

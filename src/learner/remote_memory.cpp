@@ -207,9 +207,10 @@ void RemoteMemory::update_watch(MemoryNodeId node) {
   const size_t rank = (index + count - reader_index_ % count) % count;
   const bool is_source = rank + quorum <= std::max<size_t>(count, quorum);
   const bool is_writer = writer_ != nullptr && table.grant_holder == writer_->get_incarnation();
-  const memory::WatchRequest request{
-      .mode = is_source && !is_writer ? memory::WatchMode::kBytes : memory::WatchMode::kDigests,
-      .pace = report_pace_};
+  const memory::WatchRequest request{.mode = is_source && !is_writer && read_window_bytes_ == 0
+                                                 ? memory::WatchMode::kBytes
+                                                 : memory::WatchMode::kDigests,
+                                     .pace = report_pace_};
   if (is_connected(node) && std::exchange(connections_[node.value].watch, request) != request) {
     send(node, request);
   }

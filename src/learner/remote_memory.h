@@ -82,6 +82,15 @@ class RemoteMemory {
   }
 
   void set_report_pace(memory::ReportPace pace);
+  // For a reader at another site: the watches carry only digests, and each read streams up to
+  // `byte_count`. That costs a round trip of delay, but every batch crosses the link once, and a
+  // reader that is behind catches up at the link's rate. See journal/standby-site.md.
+  void set_read_window(size_t byte_count) {
+    read_window_bytes_ = byte_count;
+    update_watches();
+  }
+  // 0 unless it was set.
+  [[nodiscard]] size_t get_read_window() const { return read_window_bytes_; }
   // See WriterListener.
   [[nodiscard]] std::optional<ByteView> find_written_register(
       const memory::LogPrefix& prefix) const {
@@ -206,6 +215,7 @@ class RemoteMemory {
   uint32_t reader_index_;
   WriterListener* writer_;
   memory::ReportPace report_pace_ = memory::ReportPace::kAutomatic;
+  size_t read_window_bytes_ = 0;
   Membership membership_;
   std::vector<MemoryNodeId> node_ids_;
   std::vector<Connection> connections_;

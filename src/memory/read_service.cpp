@@ -212,8 +212,21 @@ void ReadService::serve_request(wire::LinkId link, const ReadRequest& request) {
     if (needs_disk_read(request, regions->log)) {
       read_evicted_registers(link, request, regions->log, run);
     } else {
-      context_.host.send(link, ReadReply{request.request_id, ReadStatus::kOk, run});
+      send_registers(link, request, run, /*is_end=*/run.get_count() == count);
     }
+  }
+}
+
+void ReadService::send_registers(wire::LinkId link, ReadRequest request, const LogRun& run,
+                                 bool is_end) {
+  const size_t size = run.registers.bytes.size();
+  const bool is_last = is_end || size >= request.stream_bytes;
+  context_.host.send(link, ReadReply{request.request_id, ReadStatus::kOk, run, is_last});
+  if (!is_last) {
+    request.first_index += run.get_count();
+    request.max_count -= run.get_count();
+    request.stream_bytes -= size;
+    enqueue_request(link, request);
   }
 }
 

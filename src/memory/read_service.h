@@ -51,6 +51,8 @@ class ReadService {
   void serve_request(wire::LinkId link, const ReadRequest& request);
   void serve_request(wire::LinkId link, const CheckpointRequest& request);
   void serve_request(wire::LinkId link, const HistoryRequest& request);
+  // `is_end` says that `run` ends the requested registers, or the log.
+  void send_registers(wire::LinkId link, ReadRequest request, const LogRun& run, bool is_end);
   void read_evicted_registers(wire::LinkId link, const ReadRequest& request, const LogRegion& log,
                               const LogRun& run);
   void send_batches(wire::LinkId link, HistoryRequest request, const ValueRun& run);

@@ -205,6 +205,9 @@ void MirrorCore::create_source() {
   if (upstream_ids.empty()) {
     source_ = std::make_unique<learner::MemorySource>(host_, config_.get_config(), &config_,
                                                       listener, learner::LearnerOptions{});
+    if (own_config_.site != config.site) {
+      source_->find_memory_client()->get_remote().set_read_window(kUpstreamWindowBytes);
+    }
   } else {
     source_ = std::make_unique<learner::MirrorSource>(
         host_, config_.get_config(),

@@ -309,8 +309,10 @@ struct ReadRequest {
   bool must_read_disk = false;
   // As in WatchRequest.
   bool should_show_withheld_logs = false;
+  // The node streams consecutive replies until it has sent this many bytes, or needs its disk.
+  uint64_t stream_bytes = 0;
   FENCELINE_FIELDS(request_id, epoch, first_index, max_count, include_bytes, must_read_disk,
-                   should_show_withheld_logs)
+                   should_show_withheld_logs, since<7>(stream_bytes))
 };
 
 // With kOk the run can be shorter than requested; it is empty only at the end of the log.
@@ -319,7 +321,8 @@ struct ReadReply {
   uint64_t request_id = 0;
   ReadStatus status = ReadStatus::kOk;
   LogRun run;
-  FENCELINE_FIELDS(request_id, status, run)
+  bool is_last = true;
+  FENCELINE_FIELDS(request_id, status, run, since<7>(is_last))
 };
 
 enum class CheckpointSelector : uint8_t {
