@@ -57,6 +57,14 @@ std::optional<Principal> MirrorCore::identify_peer(const crypto::PublicKey& key)
                        static_cast<uint32_t>(found - former.memory_node_keys.begin())};
     }
   }
+  // They copy the older history from here, and can dial before this mirror has seen the promotion.
+  if (config.standby) {
+    const std::vector<config::NodeConfig>& nodes = config.standby->memory_nodes;
+    if (const auto found = std::ranges::find(nodes, key, &config::NodeConfig::key);
+        found != nodes.end()) {
+      return Principal{Role::kMemoryNode, static_cast<uint32_t>(found - nodes.begin())};
+    }
+  }
   return access_.identify_peer(config, key);
 }
 

@@ -19,16 +19,8 @@ with Cluster(tuning=SMALL) as cluster:
     west = StandbySite(cluster, "west", "--replicas", 3, "--memory-nodes", 3, "--mirrors", 1)
     memory_nodes = west.list_servers("memory")
 
-    # The memory nodes get a wrong port for the mirror, so they cannot copy from it.
-    config_path = west.directory / "cluster.toml"
-    config_text = config_path.read_text()
-    config_path.write_text(config_text.replace(f"port = {cluster.base + 170}", "port = 9"))
-    west.start_servers(memory_nodes)
-    if not wait_until(
-        lambda: all(n["state"] == "standby" for n in cluster.status()["standby"]["memory_nodes"]), 60
-    ):
-        fail_setup("the standby's memory nodes did not start")
-    config_path.write_text(config_text)
+    # The memory nodes cannot copy from the mirror.
+    west.start_with_wrong_ports(memory_nodes, [70])
     west.start_servers(west.list_servers("replica") + west.list_servers("mirror"))
     west.wait_for_mirrors("current")
     west.promote()

@@ -27,6 +27,20 @@ class StandbySite:
                     kind, "--id", index, dir=self.directory, stdout=NULL, stderr=log
                 )
 
+    def start_with_wrong_ports(self, servers: list[Node], port_offsets: Iterable[int]) -> None:
+        """Starts `servers` so that they cannot dial these ports above the site's base port."""
+        config_path = self.directory / "cluster.toml"
+        edited_text = config_text = config_path.read_text()
+        for offset in port_offsets:
+            port = self.cluster.base + 100 + offset
+            edited_text = edited_text.replace(f"\nport = {port}\n", f"\nport = {port + 1000}\n")
+        config_path.write_text(edited_text)
+        self.start_servers(servers)
+        log_paths = [self.cluster.root / f"{self.name}-{kind}-{index}.log" for kind, index in servers]
+        if not wait_until(lambda: all("listening" in path.read_text() for path in log_paths), 60):
+            fail_setup(f"{servers} did not start")
+        config_path.write_text(config_text)
+
     def kill_servers(self, servers: Iterable[Node]) -> None:
         for server in servers:
             self.processes[server].kill()
