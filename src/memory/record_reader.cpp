@@ -1,6 +1,7 @@
 #include "memory/record_reader.h"
 
 #include "base/error.h"
+#include "memory/register_seek.h"
 
 namespace fenceline::memory {
 namespace {
@@ -57,10 +58,30 @@ void RecordReader::scan_values(ValueScan scan) {
       values.has_skipped_records = scan.error.has_value();
       scan.callback(values);
     } else {
-      continue_scan(std::move(scan), run->next_position);
+      skip_run(std::move(scan), *run);
     }
   };
   store_.read(span.begin, span.end, max_bytes, std::move(on_records));
+}
+
+void RecordReader::skip_run(ValueScan scan, const storage::RecordRun& run) {
+  const ValueLocation rest = scan.rest;
+  const std::optional<RegisterSeek::Bound> lower =
+      scan.end_index && rest.epoch ? find_last_register(run, *rest.epoch, rest.first_index)
+                                   : std::nullopt;
+  if (!lower || !scan.end_index || !rest.epoch) {
+    continue_scan(std::move(scan), run.next_position);
+    return;
+  }
+  const uint64_t end_index = *scan.end_index;
+  scan.end_index.reset();
+  seek_register(store_,
+                {.epoch = *rest.epoch,
+                 .target_index = rest.first_index,
+                 .lower = {lower->index + 1, run.next_position},
+                 .upper = {end_index, rest.span.end},
+                 .callback = std::bind_front(&RecordReader::continue_scan, this, std::move(scan)),
+                 .on_read = [this] { ++read_count_; }});
 }
 
 void RecordReader::continue_scan(ValueScan scan, storage::Position position) {
@@ -90,8 +111,11 @@ void RecordReader::read_batches(const Extent& extent, uint64_t end_batch, size_t
     }
     callback(run);
   };
-  read_values(extent.location, extent.batches.intersect({0, end_batch}).get_count(), max_bytes,
-              std::move(on_values));
+  scan_values({.rest = extent.location,
+               .max_count = extent.batches.intersect({0, end_batch}).get_count(),
+               .max_bytes = max_bytes,
+               .callback = std::move(on_values),
+               .end_index = extent.location.first_index + extent.batches.get_count()});
 }
 
 void RecordReader::read_checkpoint(RecordSpan parts, CheckpointCallback callback) {

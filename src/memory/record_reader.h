@@ -58,6 +58,8 @@ class RecordReader {
     ValueCallback callback;
     // Why the scan has skipped records.
     std::optional<Error> error;
+    // The index after the last value in the span, if the scan may still seek.
+    std::optional<uint64_t> end_index;
   };
   struct CheckpointRead {
     RecordSpan parts;
@@ -66,6 +68,8 @@ class RecordReader {
   };
 
   void scan_values(ValueScan scan);
+  // `run` has none of the values.
+  void skip_run(ValueScan scan, const storage::RecordRun& run);
   void continue_scan(ValueScan scan, storage::Position position);
   [[nodiscard]] ValueRun pack_values(const storage::RecordRun& run, const ValueLocation& location,
                                      uint64_t max_count);

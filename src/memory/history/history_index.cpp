@@ -6,6 +6,8 @@ namespace fenceline::memory {
 namespace {
 
 constexpr size_t kMaxSeekHints = 512;
+// 8 MiB, for the last 64 GB. A read of older history searches the disk.
+constexpr size_t kMaxSeekSamples = 512 * kKiB;
 constexpr size_t kMaxChangedRanges = 64;
 
 Extent get_suffix(Extent extent, uint64_t first_batch) {
@@ -373,12 +375,17 @@ std::optional<Extent> HistoryIndex::locate_batch(uint64_t batch) const {
       continue;
     }
     Extent suffix = get_suffix(extent, batch);
-    for (const SeekHint& hint : seek_hints_) {
+    const auto apply_hint = [&](const SeekHint& hint) {
       if (hint.batch >= extent.batches.first && hint.batch <= batch &&
           suffix.location.span.contains(hint.position)) {
         suffix.location.span.begin = hint.position;
       }
+    };
+    if (const auto next = std::ranges::upper_bound(seek_samples_, batch, {}, &SeekHint::batch);
+        next != seek_samples_.begin()) {
+      apply_hint(next[-1]);
     }
+    std::ranges::for_each(seek_hints_, apply_hint);
     return suffix;
   }
   return std::nullopt;
@@ -389,6 +396,15 @@ void HistoryIndex::add_seek_hint(uint64_t batch, storage::Position position) {
     seek_hints_.pop_front();
   }
   seek_hints_.push_back({batch, position});
+}
+
+void HistoryIndex::add_seek_sample(uint64_t batch, storage::Position position) {
+  seek_samples_.insert(std::ranges::upper_bound(seek_samples_, batch, {}, &SeekHint::batch),
+                       {batch, position});
+  while (seek_samples_.size() > kMaxSeekSamples ||
+         (!seek_samples_.empty() && seek_samples_.front().batch < get_origin().batch_count)) {
+    seek_samples_.pop_front();
+  }
 }
 
 std::optional<BatchRange> HistoryIndex::find_gap(BatchRange batches) const {

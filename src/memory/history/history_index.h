@@ -95,6 +95,8 @@ class HistoryIndex {
   [[nodiscard]] std::optional<Extent> locate_batch(uint64_t batch) const;
   // Records that a scan for `batch` or a later one of its extent can start at `position`.
   void add_seek_hint(uint64_t batch, storage::Position position);
+  // The same for the samples of a new extent, which stay until kMaxSeekSamples later ones follow.
+  void add_seek_sample(uint64_t batch, storage::Position position);
 
   // The missing batches, ascending. No gap crosses a checkpoint.
   [[nodiscard]] const std::vector<BatchRange>& get_gaps() const { return gaps_; }
@@ -155,6 +157,8 @@ class HistoryIndex {
   RecordSpan suspect_records_;
   // The oldest is dropped at kMaxSeekHints.
   std::deque<SeekHint> seek_hints_;
+  // In ascending batch.
+  std::deque<SeekHint> seek_samples_;
   std::vector<BatchRange> gaps_;
   std::vector<BatchRange> suspect_ranges_;
   std::vector<uint64_t> lost_checkpoints_;

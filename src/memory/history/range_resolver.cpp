@@ -5,8 +5,8 @@
 namespace fenceline::memory {
 namespace {
 
-// Learners that a trim overtakes read from near the end of the newest extent.
-constexpr uint64_t kSeekHintsPerExtent = 32;
+// A read of any batch then starts within one run of it.
+constexpr uint64_t kSeekSampleBytes = kMaxRunBytes / 2;
 
 bool is_range_valid(const DecidedRange& range) {
   return range.prefix.length > 0 && range.prefix.length - 1 <= range.batch_count;
@@ -118,11 +118,13 @@ void RangeResolver::index_batches(const DecidedRange& range, const LogRegion& lo
     if (batches.is_empty()) {
       continue;
     }
-    history_.add_extent({batches, locate_batches(batches.first, batches.end)});
-    const uint64_t step = batches.get_count() / kSeekHintsPerExtent + 1;
+    const ValueLocation location = locate_batches(batches.first, batches.end);
+    history_.add_extent({batches, location});
+    const uint64_t sample_count = (location.span.end - location.span.begin) / kSeekSampleBytes + 1;
+    const uint64_t step = batches.get_count() / sample_count + 1;
     for (uint64_t offset = step; offset < batches.get_count(); offset += step) {
       const uint64_t batch = batches.first + offset;
-      history_.add_seek_hint(batch, locate_batches(batch, batch + 1).span.begin);
+      history_.add_seek_sample(batch, locate_batches(batch, batch + 1).span.begin);
     }
   }
 }

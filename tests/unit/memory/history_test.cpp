@@ -30,6 +30,31 @@ TEST_F(HistoryTest, TrimNeedsThreeValidSignatures) {
   EXPECT_EQ(read_summary(0).checkpoint, checkpoint);
 }
 
+class LargeIntervalTest : public MemoryFixture {
+ protected:
+  LargeIntervalTest() : MemoryFixture(config::Durability::kDisk, /*window_bytes=*/16 * kMiB) {}
+};
+
+TEST_F(LargeIntervalTest, ReadOfOneBatchSkipsMostOfItsInterval) {
+  ScriptedLog log = start_log(0, {0});
+  for (int count = 0; count < 240; ++count) {
+    write_batches(log, 2, {0}, count < 100 ? 2000 : 28000);
+  }
+  trim_log(log, {0});
+  const std::vector<Bytes> batches = read_history(0);
+  ASSERT_EQ(batches.size(), 480U);
+  // A restart drops the seek hints, and a descending read gets none from the previous one.
+  reboot_nodes({0});
+  const uint64_t initial_bytes = get_node(0).get_metric("storage_read_bytes_total");
+  for (uint64_t index = 479; index < batches.size(); index -= 20) {
+    const auto reply = query_node<HistoryReply>(
+        0, HistoryRequest{.first_batch = index, .end_batch = index + 1, .max_bytes = 1});
+    EXPECT_THAT(copy_registers(reply.batches), testing::ElementsAre(batches[index]));
+  }
+  // Scans from the start would read 65 MB.
+  EXPECT_LT(get_node(0).get_metric("storage_read_bytes_total") - initial_bytes, 16 * kMiB);
+}
+
 class LargeCheckpointTest : public MemoryFixture {
  protected:
   // Returns when node 0 has asked all three signers for the state.

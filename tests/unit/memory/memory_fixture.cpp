@@ -5,11 +5,11 @@ namespace {
 
 constexpr uint32_t kWitnessCount = 3;
 
-simulation::SimulationOptions make_options(config::Durability durability) {
+simulation::SimulationOptions make_options(config::Durability durability, uint64_t window_bytes) {
   simulation::SimulationOptions options;
   options.subscriber_count = 0;
   options.cluster.durability = durability;
-  options.cluster.tuning.region_window_bytes = kWindowBytes;
+  options.cluster.tuning.region_window_bytes = window_bytes;
   options.cluster.tuning.segment_bytes = 2 * kMiB;
   return options;
 }
@@ -24,8 +24,8 @@ std::vector<Bytes> copy_registers(PackedRegisters registers) {
   return copies;
 }
 
-MemoryFixture::MemoryFixture(config::Durability durability)
-    : simulation_(make_options(durability)),
+MemoryFixture::MemoryFixture(config::Durability durability, uint64_t window_bytes)
+    : simulation_(make_options(durability, window_bytes)),
       operator_(simulation_.add_scripted_peer(kOperatorPrincipal)) {
   for (simulation::Process* client : simulation_.get_clients()) {
     client->crash();

@@ -22,7 +22,8 @@ inline constexpr uint64_t kWindowBytes = kMiB;
 
 class MemoryFixture : public testing::Test {
  protected:
-  explicit MemoryFixture(config::Durability durability = config::Durability::kDisk);
+  explicit MemoryFixture(config::Durability durability = config::Durability::kDisk,
+                         uint64_t window_bytes = kWindowBytes);
 
   simulation::Simulation& get_simulation() { return simulation_; }
   simulation::MemoryProcess& get_node(uint32_t node) { return simulation_.get_memory_node(node); }
