@@ -41,11 +41,34 @@ The tester's scripts at 10 Mbit/s. Most figures before the fix are the tester's;
 A replica keeps about 100 bytes for 10 s for each large reply. On a busy shared link, a read that the ingress has dropped is repeated only
 at the timeout, as on a busy link of one client. The fix also caused [a regression on unverified links](bug-unverified-link-drops-large-answers.md).
 
+## A window for all clients of a poller
+
+After that fix, each further ingress that a waiting client tried still sent its own copy. The window of reads was per client, and acknowledgments queued
+behind the answers. Now a query whose answer can be large needs a grant from an `AnswerWindow`.
+
+| Design | Verdict |
+|---|---|
+| A fixed window | Too small for a distant link, or too large for a slow one |
+| One window for all replicas | Queries to a hung ingress fill it, and block the others' |
+| The replica announces a large answer, and the client fetches it | No size is guessed, but it costs a round trip and state in the ingress |
+| A window for small answers too | 2,000 readers behind a hung ingress would enter it 160 at a time |
+| **One window for each replica, of the bytes that it delivered in 100 ms plus the lowest latency** | Built |
+
+Only the last was built; the other verdicts are estimates. One run each at 10 Mbit/s, on a machine with a load average of about 100. The earlier figures are from the table above.
+
+| Workload | Links | Before | After |
+|---|---|---|---|
+| 20 readers: longest order wait | shared | 2.0 s | 1.4 s |
+| 60 readers | shared | 11.9 s with 40 readers | 1.7 s |
+| | own | 3.7 s with 40, and 15 s with 100 | 1.6 s |
+| 100 resumptions: duration | shared | 3.9 to 4.4 s | 4.0 s |
+| 300 resumptions, whose answers take 7.4 s | shared | 23.8 s | 11.2 s |
+| | own | 58 s | 22.8 s |
+
 ## Still open
 
-From reading the code: each further ingress that a waiting client tries sends its own copy. The window of reads is per client, and
-acknowledgments queue behind the answers. So the waits exceed 5 s once the awaited answers of all clients need several seconds. A fix needs a
-limit on the awaited bytes of all clients behind the link. It was not attempted.
+300 resumptions on their own links miss the limit of 12.4 s. Their handshakes share the link and are outside the window, which is a guess at the cause.
+The window also does not span pollers or processes, and the first large answers after many small ones pass it.
 
 ## Tests
 
@@ -53,6 +76,5 @@ limit on the awaited bytes of all clients behind the link. It was not attempted.
 `IngressTest.SendsALargeAnswerOncePerLinkAndRequest`, `ReadTest.OnlyARejectedAnswerChangesTheRequestId` and
 `ReadTest.LinkThatReceivesBytesIsNotSilent`.
 
-`network/many_readers_fill_downlink` and `network/many_resumptions_fill_downlink` are expected to fail. So are
-`network/twenty_readers_fill_downlink` and `network/hundred_resumptions_fill_downlink`, which have the tester's sizes and pass unless the
-machine is overloaded.
+`network/many_readers_fill_downlink`, `network/twenty_readers_fill_downlink`, `network/hundred_resumptions_fill_downlink` and `AnswerWindowTest` cover the window.
+`network/many_resumptions_fill_downlink` uses own links, and is expected to fail.

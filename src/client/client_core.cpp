@@ -418,7 +418,10 @@ TimePoint ClientCore::poll_routed_reads() {
   if (read_router_.take_exclusion_change() || has_new_ingress) {
     read_queries_.restart_queries();
   }
-  return std::min({router_time, read_queries_.poll(), links_.poll(now)});
+  const TimePoint query_time = read_queries_.poll();
+  // A read that has just got its grant needs its timer.
+  const bool has_new_read = read_queries_.get_oldest_request_time() < oldest_read_time;
+  return std::min({router_time, has_new_read ? now : query_time, links_.poll(now)});
 }
 
 void ClientCore::on_session_opened() {

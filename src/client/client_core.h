@@ -60,6 +60,12 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
     selector_.get_rebalancer().track_round_duration(duration);
   }
 
+  // `window` must outlive the core. `request_poll` makes the host poll the core.
+  void share_answer_window(AnswerWindow& window, const std::function<void()>& request_poll) {
+    session_queries_.share_window(window, request_poll);
+    read_queries_.share_window(window, request_poll);
+  }
+
   [[nodiscard]] bool is_last_order_number_exact() const { return !uncertain_order_number_; }
   [[nodiscard]] Result<> set_last_order_number(uint64_t order_number);
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }

@@ -45,6 +45,9 @@ set(load_tests
     core/old_slot_reads_wait
     core/recent_read_waits_for_few_old_reads
     gateway/gateway_failover_rejects_logins
+    network/hundred_resumptions_fill_downlink
+    network/many_readers_fill_downlink
+    network/twenty_readers_fill_downlink
     network/replay_livelock_on_shared_link
     overload/accepted_large_orders_wait
     overload/cubic_stalls_under_loss

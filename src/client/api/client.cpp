@@ -60,6 +60,8 @@ class Client::Impl final : public client::Attachment {
                                                     *cluster.impl_->site_reloader),
                      key, [this] { begin_operation().request_full_poll(); }) {
     core_.track_round_duration(poller.impl_->get_round_duration());
+    core_.share_answer_window(poller.impl_->get_answer_window(cluster.impl_->get_config()),
+                              [this] { request_poll(); });
     if (shared_links_) {
       shared_links_->start_core(core_);
     } else {

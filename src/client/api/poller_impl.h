@@ -10,6 +10,7 @@
 
 #include "client/api/client_scheduler.h"
 #include "client/api/site_monitor.h"
+#include "client/reads/answer_window.h"
 #include "client/session/lease.h"
 #include "fenceline/poller.h"
 #include "net/tls_host.h"
@@ -28,6 +29,10 @@ class Poller::Impl {
   [[nodiscard]] const Duration& get_round_duration() const { return round_duration_; }
   // Shared by all clients of `cluster` with ClientOptions::has_lease.
   [[nodiscard]] std::shared_ptr<client::Lease> get_lease(const config::ClusterId& cluster);
+  // Shared by all clients of the cluster. It lives as long as the poller.
+  [[nodiscard]] client::AnswerWindow& get_answer_window(const config::ClusterConfig& config) {
+    return answer_windows_.try_emplace(config.id, config.tuning.ingress_timeout).first->second;
+  }
   // Shared by all clients of `cluster` with ClientOptions::should_share_links, which own it.
   [[nodiscard]] std::shared_ptr<client::ClientScheduler> get_scheduler(
       const config::ClusterId& cluster);
@@ -55,6 +60,7 @@ class Poller::Impl {
   std::unique_ptr<net::EventLoop> loop_;
   std::unique_ptr<net::Dialer> dialer_;
   std::map<config::ClusterId, std::shared_ptr<client::Lease>> leases_;
+  std::map<config::ClusterId, client::AnswerWindow> answer_windows_;
   std::map<config::ClusterId, std::weak_ptr<client::ClientScheduler>> schedulers_;
   std::map<std::pair<Role, const config::LatestConfig*>, std::weak_ptr<client::SiteMonitor>>
       site_monitors_;

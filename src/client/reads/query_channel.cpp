@@ -138,9 +138,33 @@ void QueryChannel::activate_requests() {
       is_checking_generation_ ? 1 : session::get_max_pending_queries(query_class_);
   while (!waiting_requests_.empty() && active_requests_.size() < max_count) {
     waiting_requests_.front().start_time = context_.host.get_time();
+    waiting_requests_.front().needs_grant = needs_grant(waiting_requests_.front());
     active_requests_.emplace(next_request_id_++, std::move(waiting_requests_.front()));
     waiting_requests_.pop_front();
   }
+}
+
+bool QueryChannel::needs_grant(const Request& request) const {
+  return window_ != nullptr && window_->is_limiting() && AnswerWindow::can_be_large(request.query);
+}
+
+TimePoint QueryChannel::find_oldest_request_time() const {
+  TimePoint oldest_time = kNoDeadline;
+  for (const auto& [request_id, request] : active_requests_) {
+    if (!request.needs_grant || !route_.get_ingress()) {
+      // Only a grant, which renews the start time, breaks the order of the requests.
+      if (!request.rank) {
+        return std::min(oldest_time, request.start_time);
+      }
+      oldest_time = std::min(oldest_time, request.start_time);
+    } else if (request.ticket) {
+      const TimePoint stall_time = request.ticket->get_stall_start_time();
+      if (context_.host.get_time() - stall_time >= context_.config->tuning.ingress_timeout) {
+        oldest_time = std::min(oldest_time, stall_time);
+      }
+    }
+  }
+  return oldest_time;
 }
 
 void QueryChannel::fail_queries(const Error& error) {
@@ -179,6 +203,10 @@ void QueryChannel::on_reply(ReplicaId sender, wire::LinkId link, const session::
     is_probing_ingress_ &= !route_.is_ingress(sender);
     for (auto later = std::next(position); later != active_requests_.end(); ++later) {
       later->second.is_queue_advancing = true;
+    }
+    if (window_ != nullptr && AnswerWindow::can_be_large(request.query)) {
+      window_->record_answer(sender, reply.answer.size(), request.ticket.get(),
+                             context_.host.get_time());
     }
     const ClientStatus* confirmed = request.find_unconfirmed_status(sender);
     context_.log.record_assigned_slot(confirmed != nullptr ? confirmed->last_slot : 0);
@@ -246,7 +274,8 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
 
 void QueryChannel::finish_request(Requests::iterator position,
                                   const Result<session::Answer>& result) {
-  const Request request = std::move(active_requests_.extract(position).mapped());
+  Request request = std::move(active_requests_.extract(position).mapped());
+  request.ticket.reset();
   activate_requests();
   if (result) {
     ++context_.counters.answered_queries;
@@ -260,14 +289,18 @@ void QueryChannel::finish_request(Requests::iterator position,
 void QueryChannel::restart_queries() {
   for (auto& [request_id, request] : active_requests_) {
     request.is_restarted |= std::exchange(request.is_sent, false);
+    request.ticket.reset();
+    request.needs_grant = needs_grant(request);
   }
   is_probing_ingress_ = query_class_ == session::QueryClass::kRead;
 }
 
 void QueryChannel::hedge_queries(wire::LinkId link) {
   for (const auto& [request_id, request] : active_requests_) {
-    ++context_.counters.retransmissions;
-    context_.host.send(link, session::QueryRequest{request_id, 0, request.query, query_class_});
+    if (!request.needs_grant) {
+      ++context_.counters.retransmissions;
+      context_.host.send(link, session::QueryRequest{request_id, 0, request.query, query_class_});
+    }
   }
 }
 
@@ -281,12 +314,28 @@ bool QueryChannel::take_receive_progress(wire::LinkId link, Request& request) co
              timeouts::get_max_receive_time(context_.config->tuning.ingress_timeout);
 }
 
+std::optional<TimePoint> QueryChannel::acquire_grant(const Ingress& ingress, Request& request) {
+  const TimePoint now = context_.host.get_time();
+  if (!request.rank) {
+    request.rank = window_->allocate_rank(query_class_);
+  }
+  if (!request.ticket || !request.ticket->is_for(ingress.replica)) {
+    request.ticket = std::make_unique<AnswerWindow::Ticket>(*window_, ingress.replica,
+                                                            *request.rank, now, request_poll_);
+  }
+  if (request.ticket->try_grant(now)) {
+    request.needs_grant = false;
+    request.start_time = now;
+    return std::nullopt;
+  }
+  const TimePoint stall_time =
+      request.ticket->get_stall_start_time() + context_.config->tuning.ingress_timeout;
+  return std::min(request.ticket->get_retry_time(), stall_time > now ? stall_time : kNoDeadline);
+}
+
 TimePoint QueryChannel::send_request(const Ingress& ingress, uint64_t request_id,
                                      Request& request) {
   const TimePoint now = context_.host.get_time();
-  if (is_probing_ingress_ && request.is_restarted && has_older_request(request_id)) {
-    return kNoDeadline;
-  }
   if (request.is_sent && now < request.timer.get_deadline()) {
     return request.timer.get_deadline();
   }
@@ -312,6 +361,7 @@ TimePoint QueryChannel::poll_requests() {
   const TimePoint now = context_.host.get_time();
   const std::optional<Ingress>& ingress = route_.get_ingress();
   TimePoint next_time = kNoDeadline;
+  bool has_waiting_ticket = false;
   for (auto position = active_requests_.begin(); position != active_requests_.end();) {
     const uint64_t request_id = position->first;
     Request& request = position->second;
@@ -320,9 +370,23 @@ TimePoint QueryChannel::poll_requests() {
       position = active_requests_.upper_bound(request_id);
       continue;
     }
-    next_time = std::min({next_time, request.deadline,
-                          ingress ? send_request(*ingress, request_id, request) : kNoDeadline});
     ++position;
+    next_time = std::min(next_time, request.deadline);
+    const bool is_held =
+        !ingress || (request.needs_grant && has_waiting_ticket) ||
+        (is_probing_ingress_ && request.is_restarted && has_older_request(request_id));
+    if (is_held) {
+      // A ticket that is not polled would block its queue.
+      if (request.needs_grant) {
+        request.ticket.reset();
+      }
+    } else if (const std::optional<TimePoint> retry_time =
+                   request.needs_grant ? acquire_grant(*ingress, request) : std::nullopt) {
+      has_waiting_ticket = true;
+      next_time = std::min(next_time, *retry_time);
+    } else {
+      next_time = std::min(next_time, send_request(*ingress, request_id, request));
+    }
   }
   return next_time;
 }

@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 
+#include "client/reads/answer_window.h"
 #include "client/routing/ingress_selector.h"
 #include "client/routing/retransmission_timer.h"
 
@@ -32,6 +33,12 @@ class QueryChannel {
         query_class_(query_class),
         next_request_id_(query_class == session::QueryClass::kRead ? kFirstReadRequestId
                                                                    : kProbeRequestId + 1) {}
+
+  // `window` must outlive the channel. `request_poll` schedules a call of poll.
+  void share_window(AnswerWindow& window, std::function<void()> request_poll) {
+    window_ = &window;
+    request_poll_ = std::move(request_poll);
+  }
 
   // `Answer` is the type that answers `query`. The query fails at `deadline`, or with
   // kOutOfRetention. ClientStatus::last_slot is not stale, but a liar can have overstated it.
@@ -77,9 +84,10 @@ class QueryChannel {
   void leave_site();
 
   [[nodiscard]] bool is_idle() const { return active_requests_.empty(); }
-  // When the oldest active query became active, or kNoDeadline.
+  // Since when an active query has waited for the ingress, or kNoDeadline. The wait for a grant
+  // counts only if the ingress has answered no client for its timeout.
   [[nodiscard]] TimePoint get_oldest_request_time() const {
-    return active_requests_.empty() ? kNoDeadline : active_requests_.begin()->second.start_time;
+    return is_idle() ? kNoDeadline : find_oldest_request_time();
   }
   [[nodiscard]] bool has_older_request(uint64_t request_id) const {
     return !active_requests_.empty() &&
@@ -123,6 +131,11 @@ class QueryChannel {
     // By ingress, because a liar's statements could block a correct ingress's answer.
     std::map<ReplicaId, StatusReplies> replies;
     std::array<uint16_t, kMaxNodeCount> rejection_counts{};
+    // Whether it must not be sent before the AnswerWindow grants `ticket`.
+    bool needs_grant = false;
+    std::unique_ptr<AnswerWindow::Ticket> ticket;
+    // It stays the same at each ingress.
+    std::optional<AnswerWindow::Rank> rank;
 
     // Returns null unless a SlotQuery to `ingress` has replaced `query`.
     [[nodiscard]] const session::ClientStatus* find_unconfirmed_status(ReplicaId ingress) const;
@@ -148,7 +161,11 @@ class QueryChannel {
   void check_generation();
   void add_request(Request request);
   void activate_requests();
+  [[nodiscard]] bool needs_grant(const Request& request) const;
+  [[nodiscard]] TimePoint find_oldest_request_time() const;
   TimePoint poll_requests();
+  // Returns the time of the next attempt, if it fails.
+  [[nodiscard]] std::optional<TimePoint> acquire_grant(const Ingress& ingress, Request& request);
   // Whether a large answer may be arriving on `link`. A repetition would be answered in full again.
   [[nodiscard]] bool take_receive_progress(wire::LinkId link, Request& request) const;
   // Returns the time of the next attempt.
@@ -166,6 +183,9 @@ class QueryChannel {
   session::ReplicaMask generation_hint_senders_ = 0;
   // The replicas whose last hint was an earlier generation than the client's.
   session::ReplicaMask earlier_generation_senders_ = 0;
+  // Null unless the channel shares one.
+  AnswerWindow* window_ = nullptr;
+  std::function<void()> request_poll_;
   Requests active_requests_;
   std::deque<Request> waiting_requests_;
   uint64_t next_request_id_;

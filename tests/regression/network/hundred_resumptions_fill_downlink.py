@@ -3,7 +3,5 @@
 With --control, each client's last entry holds one order.
 """
 from shared_downlink import check_resumptions
-from verdict import expect_failure
 
-expect_failure(is_timing_dependent=True)
 check_resumptions(client_count=100)

@@ -3,7 +3,5 @@
 With --control, the orders that are read have 8 bytes.
 """
 from shared_downlink import check_large_reads
-from verdict import expect_failure
 
-expect_failure(is_timing_dependent=True)
 check_large_reads(client_count=60)

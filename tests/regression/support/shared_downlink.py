@@ -15,7 +15,7 @@ from namespace_cluster import NamespaceCluster
 from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 MEGABITS_PER_SECOND, MAX_WAIT_SECONDS, MAX_RUN_SECONDS = 10, 5, 30
-# The ceiling of the known issues: the time by which an order or a session may exceed its limit.
+# The time by which an order or a session may exceed its limit.
 MAX_EXCESS_SECONDS = 100
 
 
@@ -90,7 +90,6 @@ def check_large_reads(client_count: int) -> NoReturn:
         max(order_waits) <= MAX_WAIT_SECONDS and not errors,
         f"expected each order within {MAX_WAIT_SECONDS} s and no error; got a wait of "
         f"{max(order_waits):.1f} s and {len(errors)} errors {errors[:1]}",
-        is_within_ceiling=max(order_waits) <= MAX_WAIT_SECONDS + MAX_EXCESS_SECONDS,
     )
 
 
