@@ -1,4 +1,4 @@
-# The backlog of a long outage takes over 5 s (open)
+# The backlog of a long outage took over 5 s
 
 Found by an independent tester (a model) who checked a record of all requests.
 
@@ -18,6 +18,18 @@ longest wait was 13.2 s with that and 16.3 s without. The machine was so busy th
 
 It was dropped because it lowers limits on which programs for 0.2.0 rely, and only moves the wait into the application.
 
+## Fix
+
+The same rule with lower thresholds: 2 s, and 256 orders or 256 KiB, which leave in one round trip. An outage of any length then queues 2 s of the offered load.
+No library can shorten the wait of an order that the cluster has no capacity for. It can only decline the order, so that the application decides whether to hold,
+drop or reroute it. An application that holds every order waits as long as before. `kBackPressure` was already documented, and the gateway, `submit` and Python wait on it.
+
+| Signal | Verdict |
+|---|---|
+| More pending orders than were committed in the last 2 s | It follows the service rate, but declines the first burst of an idle client, and needs a counter on the commit path |
+| **The age of the oldest pending order** | One comparison, and only above the small limits. At three times the capacity, the backlog reaches 6 s of service before it acts |
+
 ## Test
 
-`SlowDiskAtScale.BacklogOfALongOutage*` offers a third of the capacity during an outage of 20 s, and is expected to fail.
+`SlowDiskAtScale.BacklogOfALongOutage*` offers a third of the capacity during an outage of 20 s. Its clients drop what is declined. No accepted order
+waits 5 s now. The tester's load on real processes was not repeated.

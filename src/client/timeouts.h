@@ -41,6 +41,9 @@ inline constexpr Duration kMinLatencyLifetime = 2 * kLatencyWindow;
 
 // The search for expired orders scans every order, so it runs at most this often.
 inline constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(1);
+// An older backlog causes back-pressure. What an outage of any length adds to the queues then
+// drains within 5 s, even if the cluster has only 40% to spare. A failover is shorter.
+inline constexpr Duration kMaxBacklogAge = std::chrono::seconds(2);
 // A status with a higher latency dates the client's start too coarsely, so it is queried again.
 inline constexpr Duration kMaxPreciseStatusLatency = std::chrono::milliseconds(100);
 

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/ingress_scenario.h"
-#include "simulation/wait_ceiling.h"
 
 namespace fenceline::simulation {
 namespace {
@@ -36,7 +35,7 @@ TEST(SlowDiskAtScale, SaturatedDisksDoNotEnlargeTheBundleWindows) {
   EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
 }
 
-// Expected to fail: the clients' backlog grows with the length of the outage.
+// The clients drop the orders that get back-pressure.
 TEST(SlowDiskAtScale, BacklogOfALongOutageDrainsWithinFiveSeconds) {
   constexpr uint32_t kClientCount = 20;
   SimulationOptions options = make_spread_options(kClientCount);
@@ -55,11 +54,7 @@ TEST(SlowDiskAtScale, BacklogOfALongOutageDrainsWithinFiveSeconds) {
   simulation.heal();
   simulation.end_outage();
   ASSERT_TRUE(simulation.wait_until_ready(30s));
-  const auto violations = check_promises(simulation);
-  ASSERT_THAT(violations, testing::Not(testing::IsEmpty()));
-  ASSERT_THAT(violations, testing::Each(testing::StartsWith("P5")));
-  ASSERT_THAT(list_waits_above(simulation, 8s), testing::IsEmpty());
-  GTEST_SKIP() << "expected failure: " << violations.front();
+  EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
 }
 
 }  // namespace

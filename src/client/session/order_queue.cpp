@@ -9,6 +9,9 @@ namespace fenceline::client {
 namespace {
 
 constexpr size_t kMaxRunBytes = 32 * kKiB;
+// A smaller backlog leaves in one round trip, so its age causes no back-pressure.
+constexpr size_t kMinBacklogOrders = session::kMaxOrdersPerEntry;
+constexpr size_t kMinBacklogBytes = 256 * kKiB;
 static_assert(sizeof(uint16_t) + sizeof(ClientId) + kMaxOrderBytes <= kMaxRunBytes);
 static_assert(sizeof(uint64_t) + kMaxRunBytes + crypto::kAeadTagBytes <=
               session::kMaxEntryPayloadBytes);
@@ -45,6 +48,13 @@ Result<uint64_t> OrderQueue::add_order(const OrderContent& order, TimePoint now,
     return make_error(
         ErrorCode::kBackPressure,
         "max_pending_orders or max_pending_bytes is reached; poll, then submit again");
+  }
+  if ((pending_count_ >= kMinBacklogOrders || pending_bytes_ >= kMinBacklogBytes) &&
+      now - timeouts::kMaxBacklogAge > get_request_time(0)) {
+    return make_error(ErrorCode::kBackPressure,
+                      "the oldest of {} pending orders has waited for over {} s; poll, then submit "
+                      "again",
+                      pending_count_, timeouts::kMaxBacklogAge / std::chrono::seconds(1));
   }
   if (pacing_) {
     FENCELINE_RETURN_IF_ERROR(validate_backlog(timeout));

@@ -46,6 +46,19 @@ TEST_F(SubmissionTest, BackPressureEndsWithAnOutcome) {
   EXPECT_EQ(client.submit("c").value(), 3);
 }
 
+TEST_F(SubmissionTest, OnlyALargeAndOldBacklogCausesBackPressure) {
+  ClientCore& client = cluster.start_client({});
+  submit_orders({"a"});
+  cluster.advance_time(timeouts::kMaxBacklogAge + 1ms);
+  submit_orders(std::vector<std::string>(255, "b"));
+  EXPECT_EQ(client.submit("c").error().code, ErrorCode::kBackPressure);
+  cluster.connect_dialed_replicas();
+  cluster.serve_requests();
+  submit_orders(std::vector<std::string>(1000, "c"));
+  cluster.advance_time(timeouts::kMaxBacklogAge);
+  EXPECT_EQ(client.submit("d").value(), 1257);
+}
+
 TEST_F(SubmissionTest, RefusedOrdersBehindAPendingOneCauseNoBackPressure) {
   ClientCore& client = cluster.start_client(
       {.timeout = Duration::max(), .max_pending_orders = 4, .max_pending_bytes = 40});
