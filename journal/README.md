@@ -98,6 +98,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Directories and namespaces](source-layout.md)
 - [The cost of applying an entry](apply-path.md)
 - [A client's last outcomes are part of the state](last-outcomes.md)
+- [Reading old slots through an index of batches](batch-index.md)
 - [Replaying on several threads](parallel-replay.md)
 - [Spare followers](spare-followers.md)
 - [Subscriber replay rate](subscriber-replay.md)
@@ -294,7 +295,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Retried logins prolonged a long outage](bug-login-retries-prolong-outage.md)
 - [A logout during a replay from the replicas dropped all answers](bug-logout-during-replay-drops-answers.md)
 - [A logout dropped the answers of a replay that outlasted the session](bug-logout-in-outage-drops-replay.md)
-- [The backlog of a long outage takes over 5 s (open)](bug-long-outage-backlog-waits.md)
+- [The backlog of a long outage took over 5 s](bug-long-outage-backlog-waits.md)
 - [The recovery from an outage grew with the outage's length](bug-long-outage-queues-stale-moves.md)
 - [`accept-loss` reported the latest generation's lost slots as shared](bug-loss-report-hides-latest-generation.md)
 - [A link cut during the TCP handshake revived an old login](bug-lost-handshake-repeats-orders.md) (superseded)
@@ -367,7 +368,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [A restore drill committed its order in production](bug-restore-drill-writes-to-production.md)
 - [A running subscriber lost session events at a restore](bug-restore-skips-session-events.md)
 - [Restore tests passed when the command crashed or hung](bug-restore-tests-cannot-fail.md)
-- [Resumptions are slow again after a rolling restart (open)](bug-resumption-slow-after-rolling-restart.md)
+- [Resumptions were slow again after a rolling restart](bug-resumption-slow-after-rolling-restart.md)
 - [Quiet clients resumed slowly beside large orders](bug-resumption-slow-beside-large-orders.md)
 - [`set-retention` treated an abandoned history as the current one](bug-retention-reaches-abandoned-history.md)
 - [After retention, `accept-loss` repeats a superseded revocation](bug-retention-revives-old-revocation.md) (superseded)

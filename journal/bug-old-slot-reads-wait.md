@@ -19,7 +19,7 @@ history, and a read waits for up to two sweeps. So the wait grows with the retai
 
 ## Fix
 
-**Open.** Considered, and not built:
+[An index of batches](batch-index.md) fixed the reads of other clients' slots. **A client's own slots remain open.** Considered before that:
 
 | Option | Objection |
 |---|---|
@@ -31,4 +31,4 @@ The fix is to read one batch. That needs a stored index of each batch's first sl
 
 ## Tests
 
-`core/old_slot_reads_wait` is expected to fail.
+`core/old_slot_reads_wait` requires the random reads to pass, and is expected to fail for own slots.

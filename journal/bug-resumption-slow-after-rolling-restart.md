@@ -1,4 +1,4 @@
-# Resumptions are slow again after a rolling restart (open)
+# Resumptions were slow again after a rolling restart
 
 Found by an independent tester (a model) who tried to break the fixes of sessions and reads.
 
@@ -18,8 +18,8 @@ took 4.1 s. Probably the next peers stopped before a transfer had ended. It also
 
 ## Fix
 
-Checkpoints hold [each client's last entry of orders](last-outcomes.md) up to 256 bytes. Larger ones remain open.
+Checkpoints hold [each client's last entry of orders](last-outcomes.md) up to 256 bytes. For a larger one they hold [its batch's number](batch-index.md).
 
 ## Tests
 
-`core/resumption_waits_for_replays` now includes the restart. `core/resumption_slow_after_rolling_restart` uses orders of 300 bytes, and is expected to fail.
+`core/resumption_waits_for_replays` now includes the restart. `core/resumption_slow_after_rolling_restart` uses orders of 300 bytes.

@@ -47,7 +47,7 @@ Subscribers and history replays skip this work.
 
 ## What remains
 
-- A last entry above 256 bytes is kept only in memory, so it needs a replay after the replicas have restarted.
+- A last entry above 256 bytes needed a replay after the replicas had restarted. It now [needs one batch](batch-index.md).
 - The state has only the latest run of entries. Once a successor has traded, a superseded process needs the history, unless its session is the
   previous one and it asks beyond that session's end. [That order stays unknown](bug-twice-superseded-order-stays-unknown.md) after retention.
   No bounded state closes this: a client can have any number of sessions, and a process may return for any of them. Keeping the ends of the last

@@ -147,7 +147,7 @@ void HistoryReader::finish_checkpoint_read() {
   out_of_retention_nodes_.reset();
 }
 
-std::optional<ByteView> HistoryReader::read_batch(uint64_t batch_count) {
+std::optional<ByteView> HistoryReader::read_batch(uint64_t batch_count, uint64_t end_batch) {
   if (!batches_.contains(batch_count) && batches_.get_end_index() != batch_count) {
     batches_.restart_at(batch_count);
     batch_channel_.finish_read();
@@ -157,13 +157,16 @@ std::optional<ByteView> HistoryReader::read_batch(uint64_t batch_count) {
   take_batch_replies();
   const size_t read_ahead_bytes =
       std::max(memory_.get_read_window(),
-               std::clamp(delivered_bytes_, kMinReadAheadBytes, kMaxReadAheadBytes));
-  if (batches_.get_size_from(batch_count) < read_ahead_bytes && batch_channel_.poll_idle()) {
+               end_batch != UINT64_MAX
+                   ? kMaxReadAheadBytes
+                   : std::clamp(delivered_bytes_, kMinReadAheadBytes, kMaxReadAheadBytes));
+  if (batches_.get_size_from(batch_count) < read_ahead_bytes &&
+      batches_.get_end_index() < end_batch && batch_channel_.poll_idle()) {
     const uint64_t first_batch = batches_.get_end_index();
     batch_channel_.send_request(
         select_checkpointed_nodes(memory_, first_batch + 1),
         memory::HistoryRequest{
-            .first_batch = first_batch, .end_batch = UINT64_MAX, .max_bytes = read_ahead_bytes});
+            .first_batch = first_batch, .end_batch = end_batch, .max_bytes = read_ahead_bytes});
   }
   if (!batches_.contains(batch_count)) {
     return std::nullopt;

@@ -40,8 +40,9 @@ class HistoryReader {
   // one. A reader calls either this method or the one above.
   [[nodiscard]] std::optional<memory::CheckpointReply> read_next_checkpoint(
       uint64_t min_batch_count);
-  // The register of the batch that follows `batch_count` others.
-  [[nodiscard]] std::optional<ByteView> read_batch(uint64_t batch_count);
+  // The register of the batch that follows `batch_count` others. It reads ahead up to `end_batch`.
+  [[nodiscard]] std::optional<ByteView> read_batch(uint64_t batch_count,
+                                                   uint64_t end_batch = UINT64_MAX);
 
   // The result of the last read_batch and the batches after it, with the same index.
   [[nodiscard]] const RegisterQueue& get_buffered_batches() const { return batches_; }

@@ -103,7 +103,7 @@ void Learner::poll_checkpoint() {
 
 bool Learner::deliver_batches() {
   size_t delivered_bytes = 0;
-  while (!is_paused_ && get_lag_batches() > 0) {
+  while (!is_paused_ && get_lag_batches() > 0 && delivered_count_ < options_.max_batch_count) {
     if (delivered_bytes >= options_.max_bytes_per_poll) {
       return false;
     }
@@ -153,7 +153,7 @@ std::optional<Learner::NextBatch> Learner::read_from_history() {
     state_ = State::kSkipping;
     return std::nullopt;
   }
-  if (const auto value = history_reader_.read_batch(delivered_count_)) {
+  if (const auto value = history_reader_.read_batch(delivered_count_, options_.max_batch_count)) {
     ++history_batch_count_;
     return NextBatch{*value, {}, &history_reader_.get_buffered_batches()};
   }

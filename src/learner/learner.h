@@ -29,6 +29,8 @@ struct LearnerOptions {
   // While less history than this is buffered, a poll delivers less than a round of the host
   // receives. DecidedBatch::buffered_batches then fills up, unless the node is the slower side.
   size_t history_reserve_bytes = 0;
+  // No later batch is delivered, or read from the history.
+  uint64_t max_batch_count = UINT64_MAX;
 };
 
 // Charged against LearnerOptions::max_bytes_per_poll, so that it also bounds a run of tiny batches.

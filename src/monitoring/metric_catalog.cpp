@@ -64,6 +64,7 @@ constexpr auto kCatalog = std::to_array<MetricDescription>({
     {"fast_path_returns_total", "Returns to the fast path."},
     {"forwarded_bundles_total", "Bundles of other ingresses submitted to the leader and timed."},
     {"history_batches_total", "Batches read from the memory nodes' history."},
+    {"history_batch_reads_total", "Reads of a few indexed batches for clients' queries."},
     {"history_replays_total", "Replays of the history for clients' queries."},
     {"ingress_departures_total", "Sessions that moved away from each ingress."},
     {"ingress_entries_total", "Applied entries, by ingress."},

@@ -18,13 +18,15 @@ uint64_t compute_replay_count(const config::Tuning& tuning) {
 }  // namespace
 
 EntryFinder::EntryFinder(const sequencer::ReplicaContext& context,
-                         const RecentEntries& recent_entries, HistorySource history)
+                         const RecentEntries& recent_entries, const BatchIndexer& indexer,
+                         HistorySource history)
     : context_(context),
       history_(std::move(history)),
       recent_entries_(recent_entries),
+      batch_lookups_(context, history_, indexer),
       slots_per_range_(compute_cache_capacity(context.config.tuning).record_count) {
   while (replay_queues_.size() < compute_replay_count(context.config.tuning)) {
-    replay_queues_.emplace_back(context, history_);
+    replay_queues_.emplace_back(context, history_, indexer.get_index());
   }
 }
 
@@ -35,10 +37,14 @@ void EntryFinder::start_lookup(Lookup lookup) {
 
 TimePoint EntryFinder::poll() {
   run_lookups(runnable_);
+  run_lookups(batch_lookups_.get_resumed_lookups());
   for (ReplayQueue& queue : replay_queues_) {
     run_lookups(queue.get_resumed_lookups());
   }
-  TimePoint deadline = runnable_.empty() ? kNoDeadline : context_.host.get_time();
+  TimePoint deadline = batch_lookups_.poll();
+  if (!runnable_.empty() || !batch_lookups_.get_resumed_lookups().empty()) {
+    deadline = context_.host.get_time();
+  }
   for (ReplayQueue& queue : replay_queues_) {
     deadline = std::min(deadline, queue.poll());
   }
@@ -46,6 +52,10 @@ TimePoint EntryFinder::poll() {
 }
 
 std::optional<session::EntryRecord> EntryFinder::find_record(const Lookup& lookup) const {
+  if (const Lookup::BatchResult* result = lookup.find_batch_result();
+      result != nullptr && result->record) {
+    return result->record->get_record();
+  }
   std::optional<session::EntryRecord> record =
       recent_entries_.find_record(lookup.location, lookup.payload_client);
   for (size_t index = 0; !record && index < replay_queues_.size(); ++index) {
@@ -76,8 +86,10 @@ void EntryFinder::run_lookups(std::deque<Lookup>& queue) {
         break;
       }
       if (!record) {
-        replay_queues_[next->slot / slots_per_range_ % replay_queues_.size()].add_lookup(
-            std::move(lookup));
+        if (!batch_lookups_.try_add_lookup(lookup)) {
+          replay_queues_[next->slot / slots_per_range_ % replay_queues_.size()].add_lookup(
+              std::move(lookup));
+        }
         break;
       }
       if (record_count == kRecordsPerLookupStep) {

@@ -1,66 +1,40 @@
 // Rebuilds the records up to an old entry, its *target*, by running a private state machine from an
 // earlier checkpoint. It can then continue to a later target.
 //
-// Invariant: once it has reached a target that exists, the cache holds that until the next target.
+// A *full* replay rebuilds every record, and indexes its batches. A *filtered* one takes the other
+// clients' slots from the BatchIndex, and so needs none of their digests and signatures.
+//
+// Invariant: once it has reached a target that exists, a cache holds that until the next target.
 // Thread: the core thread.
 #pragma once
 
-#include <functional>
-
-#include "learner/log_listener.h"
-#include "query/entry_cache.h"
-#include "session/state_machine.h"
+#include "query/batch_index.h"
+#include "query/history_source.h"
+#include "query/record_cache.h"
 
 namespace fenceline::query {
 
-// An entry, named by its number and last slot, or by one of its slots if `number` is 0.
-struct EntryLocation {
-  uint64_t number = 0;
-  uint64_t slot = 0;
-
-  friend bool operator==(EntryLocation, EntryLocation) = default;
-
-  // Whether the log holds this entry once it has reached `position`. Comparing slots too bounds a
-  // replay when a client names a number that does not fit its slot.
-  [[nodiscard]] bool is_reached_at(session::EntryPosition position) const {
-    return number == 0 ? position.last_slot >= slot
-                       : position.number >= number || position.last_slot > slot;
-  }
-  // Returns nullopt on a miss. A record of `payload_client` must have its payload.
-  [[nodiscard]] std::optional<session::EntryRecord> find_record(
-      const EntryCache& cache, std::optional<ClientId> payload_client = std::nullopt) const;
-};
-
-// Makes a bounded number of its listener's callbacks, and returns the time of its next call.
-using HistoryReader = std::function<TimePoint()>;
-
-struct HistorySource {
-  // Starts reading the decided log at the newest checkpoint whose last slot is below `slot`.
-  std::function<HistoryReader(uint64_t slot, learner::LearnerListener& listener)> create_reader;
-  // The last slot that a loss or the retention rule has removed, or 0.
-  std::function<uint64_t()> get_last_removed_slot = [] { return 0; };
-  // Whether the entries after `slot` are stored although a loss has removed later ones.
-  std::function<bool(uint64_t slot)> is_before_loss = [](uint64_t /*slot*/) { return false; };
-  // As create_reader, at the newest checkpoint that covers at most `batch_count` batches.
-  std::function<HistoryReader(uint64_t batch_count, learner::LearnerListener& listener)>
-      create_reader_at_batch;
-
-  [[nodiscard]] bool is_removed_after(uint64_t slot) const {
-    return slot < get_last_removed_slot() && !is_before_loss(slot);
-  }
-};
-
 class HistoryReplay final : public learner::LearnerListener, private session::StateObserver {
  public:
-  HistoryReplay(const config::ClusterConfig& config, EntryCache& cache)
-      : tuning_(config.tuning), state_(config), cache_(cache) {
+  // The records go to `cache`, and to `filtered_cache` once the replay is filtered.
+  HistoryReplay(const config::ClusterConfig& config, BatchIndex& index, EntryCache& cache,
+                RecordCache& filtered_cache)
+      : tuning_(config.tuning),
+        state_(config),
+        indexer_(index, state_),
+        cache_(cache),
+        filtered_cache_(filtered_cache) {
     state_.disable_outcomes();
   }
 
   // The target counts as reached at the latest after entry `last_number`, which must be decided.
   void set_target(EntryLocation target, uint64_t last_number);
-  // Whether continuing to `target` is probably faster than a new replay.
-  [[nodiscard]] bool is_close_behind(EntryLocation target) const;
+  // Can follow set_target if the target is a slot of one of `clients`. The replay becomes filtered
+  // where the index has no gap up to the target. A filtered replay keeps its clients.
+  void request_filter(const session::ClientFilter& clients);
+  // Whether continuing to `target` is possible, and probably faster than a new replay. `owner` is
+  // the client of that entry, if it is known.
+  [[nodiscard]] bool is_close_behind(EntryLocation target, std::optional<ClientId> owner) const;
 
   void on_restore(uint64_t batch_count, ByteView state) override;
   void on_batch(const learner::DecidedBatch& batch) override;
@@ -75,13 +49,22 @@ class HistoryReplay final : public learner::LearnerListener, private session::St
   // A finished replay ignores further batches.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] bool is_out_of_retention() const { return is_out_of_retention_; }
+  [[nodiscard]] bool is_filtered() const { return is_filtered_; }
 
  private:
+  void replay_filtered(const learner::DecidedBatch& batch);
   void on_entry(const session::EntryRecord& record) override;
+  void reset_remaining();
 
   const config::Tuning& tuning_;
   session::StateMachine state_;
+  BatchIndexer indexer_;
   EntryCache& cache_;
+  RecordCache& filtered_cache_;
+  session::ClientFilter filter_;
+  // The batch from which the replay may be filtered.
+  uint64_t filter_start_batch_ = UINT64_MAX;
+  bool is_filtered_ = false;
   EntryLocation target_;
   uint64_t last_number_ = 0;
   // The last slot of the checkpoint, and the size of the batches since.

@@ -25,8 +25,8 @@ QueryService::QueryService(const sequencer::ReplicaContext& context, sequencer::
       recent_entries_(context.config.tuning, context.state),
       barriers_(std::move(barriers)),
       send_answer_(std::move(send_answer)),
-      classes_{{ClassQueues{{context, recent_entries_, history}},
-                ClassQueues{{context, recent_entries_, history}}}} {
+      classes_{{ClassQueues{{context, recent_entries_, indexer_, history}},
+                ClassQueues{{context, recent_entries_, indexer_, history}}}} {
   for (ClassQueues& queues : classes_.values) {
     queues.ingresses.resize(context.config.get_replica_count());
   }
@@ -103,7 +103,8 @@ void QueryService::on_entry(const session::EntryRecord& record) {
   }
 }
 
-void QueryService::on_restore() {
+void QueryService::on_restore(uint64_t batch_count) {
+  indexer_.on_restore(batch_count);
   recent_entries_.on_restore();
   restore_time_ = context_.host.get_time();
 }

@@ -41,7 +41,9 @@ class QueryService {
 
   void on_upcoming_entry(ClientId client) const { recent_entries_.prefetch_client(client); }
   void on_entry(const session::EntryRecord& record);
-  void on_restore();
+  // The state has applied `batch`, which can be a heartbeat.
+  void on_batch(const learner::DecidedBatch& batch) { indexer_.on_batch(batch); }
+  void on_restore(uint64_t batch_count);
   // Sets ClientStatus::wall_time. It must precede each poll.
   void set_stated_time(WallTime time) { stated_time_ = time; }
   // Sets ClientStatus::lineage. It must precede the first barrier's end.
@@ -102,6 +104,8 @@ class QueryService {
   const sequencer::ReplicaContext& context_;
   sequencer::MacKeys& mac_keys_;
   RecentEntries recent_entries_;
+  BatchIndex index_{context_.config.tuning};
+  BatchIndexer indexer_{index_, context_.state};
   BarrierSource barriers_;
   AnswerSink send_answer_;
   session::PerQueryClass<ClassQueues> classes_;

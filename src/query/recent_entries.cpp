@@ -102,11 +102,10 @@ std::optional<session::EntryRecord> RecentEntries::find_record(
   }
   const session::ClientState* client =
       payload_client ? state_.find_client(*payload_client) : nullptr;
-  const std::optional<session::EntryRecord> kept =
-      client != nullptr ? session::find_last_orders(*payload_client, *client) : std::nullopt;
-  return kept && (location.number == 0 ? kept->contains_slot(location.slot)
-                                       : kept->entry.position.number == location.number)
-             ? kept
+  const std::optional<session::KeptOrders> kept =
+      client != nullptr ? session::find_kept_orders(*payload_client, *client) : std::nullopt;
+  return kept && !kept->batch_count && location.names_record(kept->record)
+             ? std::optional(kept->record)
              : std::nullopt;
 }
 

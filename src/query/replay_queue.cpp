@@ -14,8 +14,21 @@ constexpr Duration kReplayCacheLifetime = std::chrono::seconds(5);
 // busy thread polls rarely, and would otherwise take seconds for one replay.
 constexpr Duration kReplayStepInterval = std::chrono::microseconds(100);
 constexpr int64_t kMaxExtraReplaySteps = 64;
+// A step of a filtered replay takes about this much less time.
+constexpr int64_t kFilteredStepFactor = 8;
 
 }  // namespace
+
+std::optional<session::EntryRecord> ReplayQueue::find_record(const Lookup& lookup) const {
+  if (!cache_) {
+    return std::nullopt;
+  }
+  const std::optional<session::EntryRecord> record =
+      lookup.location.find_record(*cache_, lookup.payload_client);
+  return record || lookup.location.number != 0
+             ? record
+             : filtered_cache_->find_by_slot(lookup.location.slot);
+}
 
 TimePoint ReplayQueue::poll_replay() {
   const TimePoint now = context_.host.get_time();
@@ -43,6 +56,7 @@ TimePoint ReplayQueue::poll_replay() {
   if (now >= cache_expiry_) {
     replay_.reset();
     cache_.reset();
+    filtered_cache_.reset();
     return kNoDeadline;
   }
   if (replay_ && replay_->listener.should_read_ahead()) {
@@ -66,7 +80,9 @@ uint64_t ReplayQueue::choose_first_slot(const Lookup& lookup) const {
 }
 
 void ReplayQueue::start_replay(const Lookup& lookup) {
-  if (replay_ && replay_->listener.is_close_behind(lookup.location)) {
+  if (replay_ &&
+      replay_->listener.is_close_behind(
+          lookup.location, lookup.is_own_slot() ? lookup.payload_client : std::nullopt)) {
     replay_->is_conclusive = false;
   } else {
     ++context_.counters.history_replays;
@@ -76,11 +92,15 @@ void ReplayQueue::start_replay(const Lookup& lookup) {
                                        EvictionHooks{[this](const session::EntryRecord& record) {
                                          return record.client == payload_client_;
                                        }});
+      filtered_cache_ = std::make_unique<RecordCache>(context_.config.tuning);
     }
     payload_client_ = lookup.payload_client;
-    replay_ = std::make_unique<Replay>(context_.config, *cache_);
+    replay_ = std::make_unique<Replay>(context_.config, index_, *cache_, *filtered_cache_);
   }
   replay_->listener.set_target(lookup.location, context_.state.get_entry_count());
+  if (lookup.is_own_slot()) {
+    replay_->listener.request_filter(collect_slot_owners());
+  }
   if (!replay_->reader) {
     const uint64_t first_slot = choose_first_slot(lookup);
     const bool needs_search = lookup.removed_slot == lookup.location.slot;
@@ -94,11 +114,26 @@ void ReplayQueue::start_replay(const Lookup& lookup) {
   is_replaying_ = true;
 }
 
+session::ClientFilter ReplayQueue::collect_slot_owners() const {
+  session::ClientFilter clients;
+  for (const Sweep* sweep : {&sweep_, &next_sweep_}) {
+    for (const auto& [position, lookup] : *sweep) {
+      if (lookup.is_own_slot()) {
+        clients.set(lookup.payload_client->value);
+      }
+    }
+  }
+  return clients;
+}
+
 TimePoint ReplayQueue::advance_replay() {
   const TimePoint now = context_.host.get_time();
   int64_t extra_step_count =
       std::min((now - std::exchange(replay_->last_poll_time, now)) / kReplayStepInterval,
                kMaxExtraReplaySteps);
+  if (replay_->listener.is_filtered()) {
+    extra_step_count = (extra_step_count + 1) * kFilteredStepFactor - 1;
+  }
   TimePoint deadline = replay_->reader();
   while (extra_step_count-- > 0 && deadline <= now && replay_->listener.can_advance()) {
     deadline = replay_->reader();
@@ -128,6 +163,9 @@ void ReplayQueue::suspend_replay() {
     const bool is_out_of_retention = replay_->listener.is_out_of_retention();
     if (!replay_->is_conclusive) {
       lookup.origin = lookup.location;
+    } else if (replay_->listener.is_filtered() && !is_out_of_retention) {
+      // The index has dropped a block meanwhile, so the next replay is a full one.
+      lookup.batch_result = {lookup.location};
     } else if (is_out_of_retention && lookup.location.number != 0 &&
                lookup.removed_slot != lookup.location.slot) {
       lookup.removed_slot = lookup.location.slot;

@@ -9,30 +9,16 @@
 #include <map>
 
 #include "query/history_replay.h"
+#include "query/lookup.h"
 #include "sequencer/replica_context.h"
 
 namespace fenceline::query {
 
-// The callbacks run inside EntryFinder::poll.
-struct Lookup {
-  // An entry that this replica has applied.
-  EntryLocation location;
-  // Returns the next entry to visit, or nullopt to end the lookup.
-  std::function<std::optional<EntryLocation>(const session::EntryRecord&)> on_record;
-  // Ends the lookup. Either retention has removed the entry, or `location` names none.
-  std::function<void(bool is_out_of_retention)> on_failure;
-  // The client whose records need their payloads. Other records may lack them.
-  std::optional<ClientId> payload_client;
-  // Where the walk began. EntryFinder sets it.
-  EntryLocation origin;
-  // A replay from before this slot has failed, so its entries need a CheckpointSearch.
-  std::optional<uint64_t> removed_slot;
-};
-
 class ReplayQueue {
  public:
-  ReplayQueue(const sequencer::ReplicaContext& context, const HistorySource& history)
-      : context_(context), history_(history) {}
+  ReplayQueue(const sequencer::ReplicaContext& context, const HistorySource& history,
+              BatchIndex& index)
+      : context_(context), history_(history), index_(index) {}
 
   void add_lookup(Lookup lookup) {
     const std::pair position(lookup.location.slot, lookup.location.number);
@@ -40,10 +26,8 @@ class ReplayQueue {
   }
   // Lookups that a replay has reached. It waits until the owner has taken them.
   [[nodiscard]] std::deque<Lookup>& get_resumed_lookups() { return resumed_; }
-  // Returns nullopt unless the last replay has cached the record at `lookup.location`.
-  [[nodiscard]] std::optional<session::EntryRecord> find_record(const Lookup& lookup) const {
-    return cache_ ? lookup.location.find_record(*cache_, lookup.payload_client) : std::nullopt;
-  }
+  // Returns nullopt unless a replay has cached the record at `lookup.location`.
+  [[nodiscard]] std::optional<session::EntryRecord> find_record(const Lookup& lookup) const;
   TimePoint poll() {
     // Every replay has a cache.
     return sweep_.empty() && next_sweep_.empty() && !cache_ ? kNoDeadline : poll_replay();
@@ -51,7 +35,9 @@ class ReplayQueue {
 
  private:
   struct Replay {
-    Replay(const config::ClusterConfig& config, EntryCache& cache) : listener(config, cache) {}
+    Replay(const config::ClusterConfig& config, BatchIndex& index, EntryCache& cache,
+           RecordCache& filtered_cache)
+        : listener(config, index, cache, filtered_cache) {}
 
     // Whether it started at the last checkpoint before its target. Otherwise, a failure may only
     // concern earlier history.
@@ -69,6 +55,7 @@ class ReplayQueue {
   [[nodiscard]] uint64_t choose_first_slot(const Lookup& lookup) const;
   // Continues the suspended replay, or replaces it.
   void start_replay(const Lookup& lookup);
+  [[nodiscard]] session::ClientFilter collect_slot_owners() const;
   TimePoint advance_replay();
   void resume_lookups();
   void suspend_replay();
@@ -77,8 +64,10 @@ class ReplayQueue {
 
   const sequencer::ReplicaContext& context_;
   const HistorySource& history_;
-  // Allocated while history is in use.
+  BatchIndex& index_;
+  // These two are allocated while history is in use.
   std::unique_ptr<EntryCache> cache_;
+  std::unique_ptr<RecordCache> filtered_cache_;
   // Of the lookup that started `replay_`. Its walk needs these payloads from the whole replay.
   std::optional<ClientId> payload_client_;
   std::unique_ptr<Replay> replay_;

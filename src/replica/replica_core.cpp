@@ -42,6 +42,14 @@ query::HistorySource make_history_source(learner::MemoryClient& memory) {
           [&memory](uint64_t slot) { return is_before_loss(memory.get_remote(), slot); },
           [create_reader](uint64_t batch_count, learner::LearnerListener& listener) {
             return create_reader({.max_start_batch_count = batch_count}, listener);
+          },
+          [&memory](uint64_t first_batch, uint64_t last_batch, learner::LearnerListener& listener) {
+            const auto learner = std::make_shared<learner::Learner>(
+                memory, listener,
+                learner::LearnerOptions{.max_bytes_per_poll = kReplayBytesPerPoll,
+                                        .max_batch_count = last_batch});
+            learner->resume_at(first_batch - 1);
+            return [learner] { return learner->poll(); };
           }};
 }
 
@@ -406,7 +414,7 @@ TimePoint ReplicaCore::advance_shutdown() {
   return kNoDeadline;
 }
 
-void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
+void ReplicaCore::on_restore(uint64_t batch_count, ByteView state) {
   // A correct replica produced every certified checkpoint.
   if (!state_.restore_checkpoint(state)) {
     exit_with_error(
@@ -416,15 +424,18 @@ void ReplicaCore::on_restore(uint64_t /*batch_count*/, ByteView state) {
   ingress_.on_restore();
   publish_access_list();
   registry_requests_.reply_to_finished();
-  query_service_.on_restore();
+  query_service_.on_restore(batch_count);
   statistics_.on_restore();
   ++restore_count_;
 }
 
 void ReplicaCore::on_batch(const learner::DecidedBatch& batch) {
-  if (!batch.payload.empty()) {
+  if (batch.payload.empty()) {
+    state_.apply_batch(batch.term, batch.payload, *this);
+  } else {
     apply_batch(batch);
   }
+  query_service_.on_batch(batch);
   commit_tracer_.on_batch(context_.host.get_time());
   lease_timer_.record_batch(context_.host.get_time(), state_.get_lease_time());
   if (!peers_.has_witness_quorum() || log_.is_catching_up()) {

@@ -18,6 +18,7 @@ void Counters::collect_metrics(Metrics& metrics) const {
   metrics.add_counter("forwarded_bundles_total", forwarded_bundles);
   metrics.add_counter("answered_queries_total", answered_queries);
   metrics.add_counter("history_replays_total", history_replays);
+  metrics.add_counter("history_batch_reads_total", history_batch_reads);
   metrics.add_counter("rejected_frames_total", rejected_frames, {"layer", "sequencer"});
 
   const auto add_refusals = [&](const char* cause, uint64_t count) {

@@ -33,6 +33,7 @@ struct Counters {
   uint64_t forwarded_bundles = 0;
   uint64_t answered_queries = 0;
   uint64_t history_replays = 0;
+  uint64_t history_batch_reads = 0;
   uint64_t rejected_frames = 0;
 
   uint64_t refused_sequence_gap = 0;

@@ -154,7 +154,7 @@ void LogState::append_entry(const Entry& entry, uint64_t session, const crypto::
       .client_key = client.key,
       .payload = entry.payload};
   if (should_keep_outcomes && entry.kind != EntryKind::kMove) {
-    outcome_keeper.record_entry(client, record, entry.outcome_count);
+    outcome_keeper.record_entry(client, record, entry.outcome_count, batch_count);
   }
   client.last_entry = record.entry;
   client.digest = digest;

@@ -39,6 +39,8 @@ struct LogState {
   RetiredKeys retired_keys;
   // The signatures in all batches since format 7 started. It spaces the checkpoints.
   uint64_t signature_count = 0;
+  // The batches since format 7 started, heartbeats included. It locates KeptOrders.
+  uint64_t batch_count = 0;
   HandoverTable handovers;
   // Whether a session may have opened or closed since the last slot was assigned.
   bool may_have_trailing_event = true;
@@ -47,8 +49,8 @@ struct LogState {
   FENCELINE_FIELDS(version, last_entry, clock, replica_keys, signing_terms, registry_number,
                    last_change_signature, node_replacements, clients, leases, generation,
                    invalid_signature_term, since<7>(retired_keys), since<7>(signature_count),
-                   since<7>(handovers), since<7>(may_have_trailing_event), since<7>(controls),
-                   since<7>(access))
+                   since<7>(batch_count), since<7>(handovers), since<7>(may_have_trailing_event),
+                   since<7>(controls), since<7>(access))
 
   // These two are not encoded. A state that no replica, backup or verification uses needs no
   // outcomes.

@@ -18,7 +18,11 @@ struct AttachedOrders {
 };
 
 // The encoding of LastOutcomes::last_orders.
-using KeptOrders = std::variant<AttachedOrders, EntryRecord>;
+struct EncodedOrders {
+  std::variant<AttachedOrders, EntryRecord> orders;
+  std::optional<uint64_t> batch_count;
+  FENCELINE_FIELDS(orders, batch_count)
+};
 constexpr uint8_t kAttachedIndex = 0;
 constexpr uint8_t kDetachedIndex = 1;
 
@@ -55,29 +59,35 @@ bool OutcomeKeeper::resize_allocation(size_t old_bytes, size_t new_bytes) {
 }
 
 template <typename Record>
-void OutcomeKeeper::store_last_orders(LastOutcomes& outcomes, uint8_t index, const Record& record) {
-  const size_t size_bytes = wire::get_encoded_size(index, record);
-  if (record.payload.size() > kMaxKeptPayloadBytes ||
-      !resize_allocation(outcomes.last_orders.size(), size_bytes)) {
+void OutcomeKeeper::store_last_orders(LastOutcomes& outcomes, uint8_t index, const Record& record,
+                                      std::optional<uint64_t> batch_count) {
+  const size_t size_bytes = wire::get_encoded_size(index, record, batch_count);
+  if (!resize_allocation(outcomes.last_orders.size(), size_bytes)) {
     free_bytes_ += outcomes.last_orders.size();
     outcomes.last_orders.clear();
     return;
   }
   outcomes.last_orders.resize(size_bytes);
-  wire::Writer(outcomes.last_orders).write(index, record);
+  wire::Writer(outcomes.last_orders).write(index, record, batch_count);
 }
 
 [[gnu::flatten]] void OutcomeKeeper::record_entry(ClientState& client, const EntryRecord& record,
-                                                  uint16_t outcome_count) {
+                                                  uint16_t outcome_count, uint64_t batch_count) {
   record_slot(client.outcomes, record.get_last_slot(), outcome_count);
+  const bool is_large = record.payload.size() > kMaxKeptPayloadBytes;
+  const ByteView payload = is_large ? ByteView() : record.payload;
+  const auto payload_batch = is_large ? std::optional(batch_count) : std::nullopt;
   if (record.kind != EntryKind::kOrders) {
     detach_last_orders(record.client, client);
   } else if (record.series.last_entry == record.previous.position) {
     store_last_orders(client.outcomes, kAttachedIndex,
                       AttachedOrders{record.previous_digest, record.previous.position,
-                                     record.timestamp, record.order_count, record.payload});
+                                     record.timestamp, record.order_count, payload},
+                      payload_batch);
   } else {
-    store_last_orders(client.outcomes, kDetachedIndex, record);
+    EntryRecord detached = record;
+    detached.payload = payload;
+    store_last_orders(client.outcomes, kDetachedIndex, detached, payload_batch);
   }
 }
 
@@ -104,10 +114,10 @@ void OutcomeKeeper::detach_last_orders(ClientId id, ClientState& client) {
       client.outcomes.last_orders.front() != kAttachedIndex) {
     return;
   }
-  if (std::optional<EntryRecord> record = find_last_orders(id, client)) {
-    const Bytes payload = copy_bytes(record->payload);
-    record->payload = payload;
-    store_last_orders(client.outcomes, kDetachedIndex, *record);
+  if (std::optional<KeptOrders> kept = find_kept_orders(id, client)) {
+    const Bytes payload = copy_bytes(kept->record.payload);
+    kept->record.payload = payload;
+    store_last_orders(client.outcomes, kDetachedIndex, kept->record, kept->batch_count);
   }
 }
 
@@ -146,17 +156,17 @@ std::optional<Attestations> find_last_attestations(const ClientState& client,
   return attestations;
 }
 
-std::optional<EntryRecord> find_last_orders(ClientId id, const ClientState& client) {
-  const std::optional<KeptOrders> kept = wire::decode<KeptOrders>(client.outcomes.last_orders);
+std::optional<KeptOrders> find_kept_orders(ClientId id, const ClientState& client) {
+  const auto kept = wire::decode<EncodedOrders>(client.outcomes.last_orders);
   if (!kept) {
     return std::nullopt;
   }
-  const auto* orders = std::get_if<AttachedOrders>(&*kept);
+  const auto* orders = std::get_if<AttachedOrders>(&kept->orders);
   if (orders == nullptr) {
-    return std::get<EntryRecord>(*kept);
+    return KeptOrders{std::get<EntryRecord>(kept->orders), kept->batch_count};
   }
   const EntryReference& entry = client.last_entry;
-  return EntryRecord{
+  const EntryRecord record{
       .entry = entry,
       .client = id,
       .order_count = orders->order_count,
@@ -169,6 +179,7 @@ std::optional<EntryRecord> find_last_orders(ClientId id, const ClientState& clie
       .binding = client.binding,
       .client_key = client.key,
       .payload = orders->payload};
+  return KeptOrders{record, kept->batch_count};
 }
 
 }  // namespace fenceline::session

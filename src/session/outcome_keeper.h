@@ -11,7 +11,7 @@
 
 namespace fenceline::session {
 
-// An entry of orders with a larger payload is not kept.
+// An entry of orders with a larger payload is kept without it.
 inline constexpr size_t kMaxKeptPayloadBytes = 256;
 // The most that a client adds to a checkpoint with empty LastOutcomes, with a lease and a handover.
 inline constexpr size_t kMaxClientBytes = 421;
@@ -23,7 +23,8 @@ class OutcomeKeeper {
   // `other_bytes` is the size of the retired keys, the controls and the access registry.
   void update_budget(ClientTable& clients, size_t other_bytes);
   // `record` is the next entry of `client`, and no move. `client` does not reflect it yet.
-  void record_entry(ClientState& client, const EntryRecord& record, uint16_t outcome_count);
+  void record_entry(ClientState& client, const EntryRecord& record, uint16_t outcome_count,
+                    uint64_t batch_count);
   // Must precede the end of a session, after which the key and the series of `client` can change.
   void detach_last_orders(ClientId id, ClientState& client);
   // Must precede each move of `client`.
@@ -34,7 +35,8 @@ class OutcomeKeeper {
   [[nodiscard]] bool resize_allocation(size_t old_bytes, size_t new_bytes);
   void record_slot(LastOutcomes& outcomes, uint64_t last_slot, uint16_t outcome_count);
   template <typename Record>
-  void store_last_orders(LastOutcomes& outcomes, uint8_t index, const Record& record);
+  void store_last_orders(LastOutcomes& outcomes, uint8_t index, const Record& record,
+                         std::optional<uint64_t> batch_count);
 
   size_t free_bytes_ = 0;
 };
@@ -43,7 +45,14 @@ class OutcomeKeeper {
 // passed. Returns nullopt if it needs the history.
 [[nodiscard]] std::optional<Attestations> find_last_attestations(const ClientState& client,
                                                                  const AttestationQuery& query);
-// The record of the last entry of orders of `client`, if it is kept. It points into `client`.
-[[nodiscard]] std::optional<EntryRecord> find_last_orders(ClientId id, const ClientState& client);
+
+struct KeptOrders {
+  EntryRecord record;
+  // Present if `record` lacks its payload: LogState::batch_count at the batch that holds it.
+  std::optional<uint64_t> batch_count;
+};
+
+// The last entry of orders of `client`, if it is kept. It points into `client`.
+[[nodiscard]] std::optional<KeptOrders> find_kept_orders(ClientId id, const ClientState& client);
 
 }  // namespace fenceline::session

@@ -110,6 +110,31 @@ bool StateMachine::matches_checkpoint(ByteView checkpoint) const {
 }
 
 bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& observer) {
+  state_.batch_count += state_.version >= wire::kBaseFormat ? 1 : 0;
+  outcome_.has_bundles = false;
+  outcome_.skipped_entries.clear();
+  const bool is_well_formed = apply_payload(term, batch, observer);
+  outcome_.time = get_timestamp();
+  return is_well_formed;
+}
+
+void StateMachine::replay_batch(uint64_t term, ByteView batch, const BatchOutcome& outcome,
+                                const ClientFilter& clients, StateObserver& observer) {
+  state_.clock.time = outcome.time;
+  if (const std::optional<ByteView> change = config::decode_operator_batch(term, batch)) {
+    apply_registry_change({.payload = *change}, observer, /*max_start_number=*/term);
+  } else if (outcome.has_bundles && decoder_.decode_batch(batch, get_replica_count())) {
+    visit_applied_entries(decoder_, outcome, [&](ReplicaId ingress, const Entry& entry) {
+      if (has_record(entry.kind) && !clients[entry.client.value]) {
+        state_.last_entry = {get_entry_count() + 1, get_last_slot() + entry.order_count};
+      } else if (entry.kind != EntryKind::kTimedRenewal) {
+        apply_entry(ingress, entry, observer);
+      }
+    });
+  }
+}
+
+bool StateMachine::apply_payload(uint64_t term, ByteView batch, StateObserver& observer) {
   if (batch.empty() || !is_format_supported()) {
     return true;
   }
@@ -142,6 +167,7 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
   if (state_.version >= wire::kBaseFormat) {
     state_.signature_count += decoder_.get_signature_count();
   }
+  outcome_.has_bundles = true;
   apply_header(header, observer);
   prefetched_entry_count_ = 0;
   for (size_t index = 0; index < bundles.size() && is_format_supported(); ++index) {
@@ -150,10 +176,23 @@ bool StateMachine::apply_batch(uint64_t term, ByteView batch, StateObserver& obs
       apply_entries(bundles[index].ingress, decoder_.get_entries(index), observer);
       observer.on_bundle_end(bundles[index]);
     } else {
-      skipped_entry_count_ += decoder_.get_entries(index).size();
+      record_skipped_entries(decoder_.get_entries(index));
     }
   }
   return true;
+}
+
+void StateMachine::record_skipped_entries(std::span<const Entry> entries) {
+  skipped_entry_count_ += entries.size();
+  if (partition_.count > 1 || entries.empty()) {
+    return;
+  }
+  const uint32_t first_index = entries.data() - decoder_.get_entries().data();
+  std::vector<EntryRange>& ranges = outcome_.skipped_entries;
+  if (ranges.empty() || ranges.back().end_index != first_index) {
+    ranges.push_back({first_index});
+  }
+  ranges.back().end_index = first_index + entries.size();
 }
 
 FormatLevel StateMachine::get_format_version() const {
@@ -228,7 +267,7 @@ void StateMachine::apply_entries(ReplicaId ingress, std::span<const Entry> entri
     prefetch_entries(&entry - decoder_.get_entries().data() + kPrefetchDistance * partition_.count,
                      observer);
     if (is_format_supported() && !apply_entry(ingress, entry, observer)) {
-      ++skipped_entry_count_;
+      record_skipped_entries({&entry, 1});
     }
   }
 }

@@ -7,6 +7,7 @@
 // owner.
 #pragma once
 
+#include "session/batch_outcome.h"
 #include "session/checkpoint_encoder.h"
 #include "session/entry_hints.h"
 
@@ -21,6 +22,13 @@ class StateMachine {
   // correct leader writes: BatchDecoder rejects it, a later format has started, or it has bundles
   // although its clock statements do not start its format.
   bool apply_batch(uint64_t term, ByteView batch, StateObserver& observer);
+  // Of the last apply_batch. A partition has no skipped entries in it.
+  [[nodiscard]] const BatchOutcome& get_batch_outcome() const { return outcome_; }
+  // Like apply_batch, for a batch in the base format or a later one whose `outcome` is known. It
+  // only counts the entries of other clients than `clients`, and omits clocks and leases. After it,
+  // only the records of `clients` are meaningful, and no apply_batch may follow.
+  void replay_batch(uint64_t term, ByteView batch, const BatchOutcome& outcome,
+                    const ClientFilter& clients, StateObserver& observer);
 
   // From now on it skips the entries of all other clients. Its slots are then meaningless.
   void set_partition(ClientPartition partition) { partition_ = partition; }
@@ -60,6 +68,8 @@ class StateMachine {
   [[nodiscard]] bool may_have_trailing_event() const { return state_.may_have_trailing_event; }
   [[nodiscard]] uint64_t get_last_slot() const { return state_.last_entry.last_slot; }
   [[nodiscard]] uint64_t get_entry_count() const { return state_.last_entry.number; }
+  // See LogState::batch_count.
+  [[nodiscard]] uint64_t get_batch_count() const { return state_.batch_count; }
   [[nodiscard]] WallTime get_timestamp() const { return state_.clock.time; }
   [[nodiscard]] Duration get_lease_time() const { return state_.clock.lease_time; }
   [[nodiscard]] const LeaseTable& get_leases() const { return state_.leases; }
@@ -112,6 +122,8 @@ class StateMachine {
   // In the membership of the state's generation.
   [[nodiscard]] uint32_t get_replica_count() const { return state_.signing_terms.size(); }
   [[nodiscard]] bool is_clock_quorum(const BatchHeader& header) const;
+  bool apply_payload(uint64_t term, ByteView batch, StateObserver& observer);
+  void record_skipped_entries(std::span<const Entry> entries);
   void apply_header(const BatchHeader& header, StateObserver& observer);
   [[nodiscard]] bool authenticate_bundle(uint64_t term, const Bundle& bundle);
   void apply_entries(ReplicaId ingress, std::span<const Entry> entries, StateObserver& observer);
@@ -135,6 +147,7 @@ class StateMachine {
   const config::ClusterConfig& config_;
   LogState state_;
   BatchDecoder decoder_;
+  BatchOutcome outcome_;
   ClientPartition partition_;
   EntryHints* hints_ = nullptr;
   size_t prefetched_entry_count_ = 0;

@@ -192,7 +192,9 @@ TEST(RecoveryScenario, ScatteredReadsKeepUpAtADistanceFromTheMemoryNodes) {
                                            40ms);
   simulation.start_load({.mean_interval = 1ms, .read_percent = 10});
   simulation.run_for(12s);
-  EXPECT_GT(simulation.get_replica(0).get_metric("history_replays_total"), 100U);
+  // Only a client's own slots need replays.
+  EXPECT_GT(simulation.get_replica(0).get_metric("history_batch_reads_total"), 100U);
+  EXPECT_GT(simulation.get_replica(0).get_metric("history_replays_total"), 25U);
   EXPECT_THAT(simulation.get_history().get_waits().check_waits(kMaxWait).violations, IsEmpty());
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }

@@ -7,9 +7,7 @@ import runpy
 import sys
 from pathlib import Path
 
-from verdict import IS_CONTROL, expect_failure
-
-expect_failure(is_timing_dependent=True)
+from verdict import IS_CONTROL
 
 sys.argv[1:] = ["--order-bytes=300", *(["--no-restart"] if IS_CONTROL else [])]
 runpy.run_path(str(Path(__file__).with_name("resumption_waits_for_replays.py")))

@@ -105,5 +105,4 @@ with Cluster(clients=BUSY_CLIENT_COUNT + QUIET_CLIENT_COUNT) as cluster:
         timely_count == QUIET_CLIENT_COUNT,
         f"expected all {QUIET_CLIENT_COUNT} sessions ready within 5 s, got {timely_count} within "
         f"5 s and {len(waits)} within {max(waits, default=RESUMPTION_TIMEOUT):.1f} s",
-        is_within_ceiling=len(waits) == QUIET_CLIENT_COUNT,
     )

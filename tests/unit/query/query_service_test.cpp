@@ -1,5 +1,7 @@
 #include "query/query_service.h"
 
+#include <random>
+
 #include "../sequencer/sequencer_fixture.h"
 
 namespace fenceline::query {
@@ -25,10 +27,12 @@ class QueryServiceTest : public sequencer::SequencerTest {
     config.tuning.checkpoint_interval_bytes = 16 * kKiB;
     queries = std::make_unique<QueryService>(
         context, mac_keys,
-        HistorySource{.create_reader = std::bind_front(&QueryServiceTest::create_reader, this),
-                      .get_last_removed_slot = [this] { return last_removed_slot; },
-                      .create_reader_at_batch =
-                          std::bind_front(&QueryServiceTest::create_reader_at_batch, this)},
+        HistorySource{
+            .create_reader = std::bind_front(&QueryServiceTest::create_reader, this),
+            .get_last_removed_slot = [this] { return last_removed_slot; },
+            .create_reader_at_batch =
+                std::bind_front(&QueryServiceTest::create_reader_at_batch, this),
+            .create_range_reader = std::bind_front(&QueryServiceTest::create_range_reader, this)},
         BarrierSource{[this] { return ++started_barrier; },
                       [this](uint64_t barrier) { return barrier <= passed_barrier; }},
         [this](ReplicaId /*ingress*/, const sequencer::PeerAnswer& answer, ByteView encoded) {
@@ -57,9 +61,17 @@ class QueryServiceTest : public sequencer::SequencerTest {
       return [] { return kNoDeadline; };
     }
     listener.on_restore(start->batch_count, start->state);
-    return [this, &listener, index = start->batch_count,
+    return create_range_reader(start->batch_count + 1, UINT64_MAX, listener);
+  }
+  HistoryReader create_range_reader(uint64_t first_batch, uint64_t last_batch,
+                                    learner::LearnerListener& listener) {
+    if (first_batch <= checkpoints.front().batch_count) {
+      listener.on_learner_error({ErrorCode::kOutOfRetention, "removed"});
+      return [] { return kNoDeadline; };
+    }
+    return [this, &listener, index = first_batch - 1, last_batch,
             arrival_time = host.time + batch_delay]() mutable {
-      if (index == batches.size()) {
+      if (index == std::min<uint64_t>(batches.size(), last_batch)) {
         return kNoDeadline;
       }
       if (host.time < arrival_time) {
@@ -157,7 +169,7 @@ TEST_F(QueryServiceTest, AttestsFromSeveralIntervalsOfHistoryDespiteRetries) {
     apply_entries({alice.make_orders()});
     apply_other_traffic();
   }
-  queries->on_restore();
+  queries->on_restore(batches.size());
   for (int retry = 0; retry < 20 && answers.empty(); ++retry) {
     query_id = 0;
     enqueue_query(session::AttestationQuery{1, 0, 4});
@@ -298,7 +310,7 @@ TEST_F(QueryServiceTest, ResumptionNeedsNoReplayAtAnyAge) {
 TEST_F(QueryServiceTest, RestartedReplicaServesAResumptionFromItsState) {
   apply_entries({alice.make_orders(1, 50), alice.make_orders(2, 50)});
   apply_other_traffic();
-  queries->on_restore();
+  queries->on_restore(batches.size());
   apply_entries({SessionWriter(kAlice, 2).make_move()});
   EXPECT_EQ(run_query(session::SeriesQuery{records[3].entry.position, 3, 1}),
             wire::encode(session::Answer(session::SeriesRecords{{records[3]}})));
@@ -312,7 +324,7 @@ TEST_F(QueryServiceTest, OutcomesBeforeAMoveNeedNoHistoryAndEqualThoseFromIt) {
   const Bytes expected = wire::encode(session::Answer(attestations));
   const session::AttestationQuery query{1, 1, 4, /*should_omit_digests=*/true};
   apply_other_traffic();
-  queries->on_restore();
+  queries->on_restore(batches.size());
   last_removed_slot = 3;
   EXPECT_EQ(run_query(query), expected);
   EXPECT_EQ(counters.history_replays, 0U);
@@ -460,7 +472,7 @@ class IdleLogTest : public QueryServiceTest, public testing::WithParamInterface<
 };
 
 TEST_P(IdleLogTest, RestartedReplicaFindsEveryRetainedEntry) {
-  queries->on_restore();
+  queries->on_restore(batches.size());
   for (uint64_t sequence = 1; sequence <= kMoveCount; ++sequence) {
     EXPECT_EQ(run_query(session::EntryQuery{1, sequence}), encode_move(sequence)) << sequence;
   }
@@ -528,6 +540,161 @@ TEST_F(SlowReplayTest, SustainedReplaysRunHalfOfTheTime) {
     }
   }
   EXPECT_NEAR(1.0 * replayed_batch_count * kBatchDelay / (host.time - start_time), 0.5, 0.01);
+}
+
+// The service also learns of each batch, as in a replica. Above, it indexes only its replays.
+class IndexedLogTest : public QueryServiceTest {
+ protected:
+  IndexedLogTest() { queries->on_restore(batches.size()); }
+
+  bool apply_batch(Bytes batch) override {
+    const bool is_well_formed = QueryServiceTest::apply_batch(std::move(batch));
+    queries->on_batch({batches.size(), term, batches.back()});
+    return is_well_formed;
+  }
+
+  // Adds every kind of batch whose outcome its bytes do not show.
+  void apply_irregular_batch(std::mt19937& random) {
+    const auto draw = [&](uint32_t bound) { return static_cast<uint32_t>(random() % bound); };
+    const Duration offset = std::chrono::milliseconds(draw(3) == 0 ? draw(90'000) : 0);
+    clock_time += 1ms;
+    SessionWriter& writer = draw(2) == 0 ? alice : bob;
+    Bytes entries;
+    switch (draw(12)) {
+      case 0:
+        apply_clocks({clock_time, clock_time, clock_time}, clock_time - offset);
+        return;
+      case 1:
+        apply_batch(draw(2) == 0 ? Bytes() : Bytes{1, 2, 3});
+        return;
+      case 2:
+        entries = writer.make_move();
+        break;
+      case 3:
+        entries = writer.make_statement(session::EntryKind::kOrderNumberGap, draw(100));
+        break;
+      case 4:
+        entries = make_registry_entry(
+            {state.get_registry_number() + 1, config::RevokeClient{ClientId{2}}});
+        break;
+      default:
+        break;
+    }
+    for (uint32_t count = draw(6); count > 0; --count) {
+      const Bytes entry = (draw(2) == 0 ? alice : bob).make_orders(1 + draw(3), 20 + draw(300));
+      // Copies are skipped, and so is an entry from another ingress.
+      if (draw(8) == 0) {
+        apply_entries({entry}, kOtherIngress);
+      }
+      for (uint32_t copy_count = draw(4) == 0 ? 3 : 1; copy_count > 0; --copy_count) {
+        append_bytes(entries, entry);
+      }
+    }
+    apply_batch(wire::encode(session::BatchHeader{.timestamp = clock_time + offset},
+                             session::Bundle{.ingress = kIngress, .entries = entries}));
+  }
+
+  void expect_slot_answer(size_t index) {
+    const session::EntryRecord& record = records[index];
+    if (record.order_count > 0) {
+      EXPECT_EQ(run_query(session::SlotQuery{record.get_first_slot() + index % record.order_count}),
+                record.client == kAlice ? encode_record(index, true) : encode_foreign_slot(index))
+          << "record " << index;
+    }
+  }
+
+  WallTime clock_time = kStartTime;
+};
+
+TEST_F(IndexedLogTest, AnswersEqualTheRecordsOfAnIrregularLog) {
+  std::mt19937 random(1);
+  for (int count = 1; count <= 600; ++count) {
+    apply_irregular_batch(random);
+    if (count % 40 == 0) {
+      checkpoints.push_back({state.get_last_slot(), batches.size(), state.encode_checkpoint()});
+    }
+  }
+  ASSERT_GT(state.get_skipped_entry_count(), 500U);
+  ASSERT_GT(records.size(), 1000U);
+  apply_other_traffic();
+  // Each query ends after the replays' caches have expired.
+  for (size_t index = 0; index < records.size(); ++index) {
+    expect_slot_answer(index);
+  }
+}
+
+TEST_F(IndexedLogTest, AnotherClientsSlotNeedsOneBlockAndNoCheckpoint) {
+  for (int count = 0; count < 30; ++count) {
+    apply_entries({bob.make_orders(2), bob.make_orders()});
+  }
+  apply_other_traffic();
+  expect_slot_answer(40);
+  expect_slot_answer(41);
+  EXPECT_EQ(replayed_batch_count, 1U);
+  EXPECT_EQ(checkpoint_read_count, 0U);
+}
+
+TEST_F(IndexedLogTest, OwnSlotNeedsNoDigestOfAnotherClient) {
+  apply_entries({make_run(bob, 2)});
+  // Only a full replay would now skip the second entry, and assign other slots.
+  batches.back()[batches.back().size() - 400] ^= 1U;
+  apply_entries({make_run(alice, 2)});
+  apply_other_traffic();
+  expect_slot_answer(4);
+}
+
+TEST_F(IndexedLogTest, AscendingOwnSlotsShareOneReplay) {
+  for (int count = 0; count < 10; ++count) {
+    apply_entries({alice.make_orders(), bob.make_orders()});
+  }
+  apply_other_traffic();
+  for (uint64_t count = 0; count < 9; ++count) {
+    enqueue_query(session::SlotQuery{1 + 2 * count});
+    poll_until_answered(count + 1);
+    EXPECT_EQ(answers.back(), encode_record(2 + 2 * count, true));
+  }
+  EXPECT_EQ(counters.history_replays, 1U);
+}
+
+TEST_F(QueryServiceTest, ReplayIndexesTheHistoryOfARestartedReplica) {
+  apply_entries({make_run(bob, 5)});
+  apply_other_traffic();
+  for (const size_t index : {4, 2}) {
+    EXPECT_EQ(run_query(session::SlotQuery{index - 1}), encode_foreign_slot(index));
+  }
+  EXPECT_EQ(counters.history_replays, 1U);
+  EXPECT_EQ(counters.history_batch_reads, 1U);
+}
+
+TEST_F(IndexedLogTest, RestartedReplicaReadsOneBatchForALargeLastOrder) {
+  for (const bool is_superseded : {false, true}) {
+    apply_entries({alice.make_orders(1, 5000), alice.make_orders(2, 5000)});
+    const size_t index = records.size() - 1;
+    apply_batch({});
+    if (is_superseded) {
+      apply_entries({SessionWriter(kAlice, 2).make_move()});
+    }
+    apply_other_traffic();
+    queries->on_restore(batches.size());
+    EXPECT_EQ(run_query(session::SeriesQuery{records[index].entry.position, UINT64_MAX, 1}),
+              wire::encode(session::Answer(session::SeriesRecords{{records[index]}})));
+  }
+  EXPECT_EQ(replayed_batch_count, 2U);
+  EXPECT_EQ(checkpoint_read_count, 0U);
+}
+
+TEST_F(IndexedLogTest, FullIndexDropsItsOldestBlocks) {
+  BatchIndex index(config.tuning, /*max_bytes=*/4 * kKiB);
+  BatchIndexer indexer(index, state);
+  indexer.on_restore(batches.size());
+  for (int count = 0; count < 100; ++count) {
+    apply_entries({bob.make_orders()});
+    indexer.on_batch({batches.size(), term, batches.back()});
+  }
+  EXPECT_EQ(index.find_by_slot(1), nullptr);
+  EXPECT_EQ(index.find_by_slot(101), nullptr);
+  ASSERT_NE(index.find_by_slot(100), nullptr);
+  EXPECT_EQ(index.find_by_slot(100)->last_batch, batches.size());
 }
 
 }  // namespace

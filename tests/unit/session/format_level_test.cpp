@@ -38,7 +38,7 @@ TEST_F(FormatLevelTest, OnlyTheOperatorRaisesTheFormatAndNobodyLowersIt) {
 
 TEST_F(FormatLevelTest, BatchWithAnUnknownKindOfEntryHasNoEffect) {
   apply_entries({alice.make_move()});
-  const Bytes checkpoint = state.encode_checkpoint();
+  const Bytes checkpoint = encode_checkpoint_after_heartbeats(1);
   Bytes unknown_entry = encode_entry({});
   unknown_entry.front() = static_cast<uint8_t>(EntryKind::kMaxValue) + 1;
   EXPECT_FALSE(apply_entries({alice.make_orders(), unknown_entry}));

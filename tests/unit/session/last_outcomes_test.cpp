@@ -42,10 +42,20 @@ void check_outcomes(const LogFixture& log) {
       RC_ASSERT(wire::encode(*kept) == wire::encode(attest_from_history(log.records, query)));
     }
   }
-  const bool is_kept =
-      last_orders != nullptr && last_orders->payload.size() <= kMaxKeptPayloadBytes;
-  RC_ASSERT(wire::encode(find_last_orders(kAlice, client)) ==
-            wire::encode(is_kept ? std::optional(*last_orders) : std::nullopt));
+  std::optional<KeptOrders> kept = find_kept_orders(kAlice, client);
+  RC_ASSERT(kept.has_value() == (last_orders != nullptr));
+  if (!kept) {
+    return;
+  }
+  RC_ASSERT(kept->batch_count.has_value() == (last_orders->payload.size() > kMaxKeptPayloadBytes));
+  if (kept->batch_count) {
+    const Bytes& batch =
+        log.batches
+            .rbegin()[static_cast<ptrdiff_t>(log.state.get_batch_count() - *kept->batch_count)];
+    kept->record.payload = ByteView(batch).last(last_orders->payload.size());
+    RC_ASSERT(kept->record.payload.data() == last_orders->payload.data());
+  }
+  RC_ASSERT(wire::encode(kept->record) == wire::encode(*last_orders));
 }
 
 RC_GTEST_PROP(LastOutcomesTest, EqualTheHistoryAndSurviveCheckpoints, ()) {

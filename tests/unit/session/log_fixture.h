@@ -129,7 +129,7 @@ class SessionWriter {
 
 class LogFixture : public StateObserver {
  public:
-  bool apply_batch(Bytes batch) {
+  virtual bool apply_batch(Bytes batch) {
     return state.apply_batch(term, batches.emplace_back(std::move(batch)), *this);
   }
   // Applies a batch in which replica r states `times[r]`, and the leader proposes `timestamp`.
@@ -148,6 +148,15 @@ class LogFixture : public StateObserver {
   }
   bool apply_entries(const std::vector<Bytes>& entries, ReplicaId ingress = kIngress) {
     return apply_bundle({.ingress = ingress, .entries = join_bytes(entries)});
+  }
+  // What `state` becomes if the next batches have no effect but to be counted.
+  Bytes encode_checkpoint_after_heartbeats(size_t heartbeat_count) {
+    StateMachine copy(config);
+    FENCELINE_CHECK(copy.restore_checkpoint(state.encode_checkpoint()));
+    for (size_t count = 0; count < heartbeat_count; ++count) {
+      copy.apply_batch(term, {}, *this);
+    }
+    return copy.encode_checkpoint();
   }
 
   void on_entry(const EntryRecord& record) override { records.push_back(record); }

@@ -50,7 +50,7 @@ TEST_F(StateMachineTest, SkipsDuplicatesGapsAndUnknownSessions) {
 
 TEST_F(StateMachineTest, MalformedBatchIsEmptyAndReported) {
   ASSERT_TRUE(apply_entries({}));
-  const Bytes checkpoint = state.encode_checkpoint();
+  const Bytes checkpoint = encode_checkpoint_after_heartbeats(6);
   EXPECT_FALSE(apply_entries({alice.make_move(), alice.make_orders(), Bytes{0}}));
   EXPECT_FALSE(apply_entries({alice.make_move(), alice.make_orders(kMaxOrdersPerEntry + 1)}));
   EXPECT_FALSE(apply_entries({alice.make_move(), alice.make_orders(0)}));
