@@ -37,6 +37,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [The fast path on a jittery network](fast-path-under-jitter.md)
 - [Fills](fills.md)
 - [One format number, and fields that name their first format](format-numbers.md)
+- [Rolling upgrades, and a next release to test them with](rolling-upgrades.md)
 - [The drop copy](gateway-drop-copy.md)
 - [Feed logins behind the shared buffer](gateway-feed-history.md)
 - [Serving messages after retention has run](gateway-index-copy.md)

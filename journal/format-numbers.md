@@ -38,8 +38,9 @@ A node's manifest and snapshot are rewritten at its first start and its next che
 signed their digests. Records in segments could be, but that would copy the whole history during the stop, and the decoder would stay for
 backups anyway.
 
-Three rules about release 0.1.0 stay outside `src/migration`, because they are conditions inside live checks and not decoders: the trust
-grant in a certificate, the unsigned durability of a cluster file, and order keys without a move number.
+What stays outside `src/migration` are fields of live structs, such as a certificate's trust grant, and conditions of one or two lines inside
+live checks: the recovery of a log under a grant, the unsigned durability of a cluster file of 0.1.0, a generation of 0.2.0 without lost ranges, and order keys
+without a move number.
 
 ## The log's format
 
@@ -86,7 +87,7 @@ All 14,586 orders took one slot each, no session closed early, checkpoints were 
 
 That build shows what the next release still needs. A memory node writes `kCurrentFormat` from its first start, so it cannot go back: it has to learn the
 active format and write that. The commands' `query_nodes` and `NodeLink` encode and decode in the current format, not the link's. Values that travel as
-bytes, such as a query's answer, and signed statements need the format passed in when they first gain a field. No command signs `ActivateFormat` yet.
+bytes, such as a query's answer, and signed statements need the format passed in when they first gain a field. No command signed `ActivateFormat`. [Rolling upgrades](rolling-upgrades.md) added these.
 
 ## Recorded formats
 

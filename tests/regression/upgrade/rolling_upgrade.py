@@ -161,6 +161,14 @@ def finalize_upgrade(*options: object) -> tuple[int | None, list[str]]:
     return exit_code, sorted(line.split(":")[0].strip().split("@")[0] for line in lines)
 
 
+def require_output(text: str, program: Path, *options: object) -> None:
+    def has_printed_text() -> bool:
+        _, output, errors = cluster.run("admin", "finalize-upgrade", *options, program=program)
+        return text in output + errors
+
+    require_condition(f"finalize-upgrade to print {text!r}", has_printed_text)
+
+
 def list_recorded_changes() -> list[Path]:
     return list((cluster.dir / "operator-log").glob("change-*"))
 
@@ -203,6 +211,9 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     trade_through_gateway()
     node_names = [f"{kind}-{index}" for kind, index in [*ROLLED_NODES, LIAR, OLD_MIRROR]]
     require_old_processes([*node_names, "gateway", "tail", "tail", "tail"])
+    all_names = [*node_names, *(f"{name}@{socket.gethostname()}" for name in ("gateway", "tail"))]
+    require_output("trading would stop: 0 replicas", NEXT, "--ignore", *all_names)
+    require_output("Format 7 is active.", CURRENT)
 
     roll_processes(NEXT, ROLLED_NODES, followers)
     wait_for_checkpoint()
@@ -211,10 +222,7 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": 64 << 10}) as cluster
     wait_for_checkpoint()
     roll_processes(NEXT, ROLLED_NODES[1::2], followers[:1])
     require_old_processes(["replica-4", "mirror-2", "tail"])
-    require_condition(
-        "the previous release's command to name its cause",
-        lambda: "run a later release" in cluster.run("admin", "finalize-upgrade")[2],
-    )
+    require_output("the replicas run a later release", CURRENT)
     require_equal("new records", sum_metric("memory", "next_release_written_records_total"), 0)
 
     name = f"tail@{socket.gethostname()}/{old_follower.process.pid}"
