@@ -169,7 +169,7 @@ Result<> revoke_subscriber(const OperatorClient& client, const std::string& name
   return {};
 }
 
-Result<> rotate_stream_key(const OperatorClient& client, bool should_wait) {
+Result<> rotate_stream_key(OperatorClient& client, bool should_wait) {
   const Result<session::AccessRegistration> current = client.read_access();
   FENCELINE_RETURN_IF_ERROR(current);
   const uint32_t number = current->registry.get_key_number();
@@ -205,6 +205,7 @@ Result<> rotate_stream_key(const OperatorClient& client, bool should_wait) {
     write_output(fmt::format("Waiting {} s, until clients that are cut off stop using key {}.\n",
                              client::kMaxBackdating / std::chrono::seconds(1), number));
     FENCELINE_RETURN_IF_ERROR(flush_output());
+    client.unlock_directory();
     std::this_thread::sleep_for(client::kMaxBackdating);
   }
   return {};

@@ -10,7 +10,7 @@ namespace fenceline::cli {
 [[nodiscard]] Result<> add_subscriber(const OperatorClient& client, const std::string& name);
 [[nodiscard]] Result<> revoke_subscriber(const OperatorClient& client, const std::string& name);
 // With `should_wait`, it returns once no client encrypts a new order for the previous key.
-[[nodiscard]] Result<> rotate_stream_key(const OperatorClient& client, bool should_wait);
+[[nodiscard]] Result<> rotate_stream_key(OperatorClient& client, bool should_wait);
 [[nodiscard]] Result<> list_subscribers(const OperatorClient& client, bool is_json);
 // Also removes the mirror from cluster.toml, and deletes its key file.
 [[nodiscard]] Result<> revoke_mirror(const OperatorClient& client, MirrorId id);

@@ -267,7 +267,7 @@ void add_client_and_subscriber_actions(const ActionAdder& add_action, AdminOptio
       .add_flag("--json", options.is_json, "Print one JSON object");
   add_action("rotate-stream-key",
              "Encrypt new orders for the named subscribers only; revokes keys/subscriber.key",
-             [](const OperatorClient& client, const AdminOptions& parsed) {
+             [](OperatorClient& client, const AdminOptions& parsed) {
                return rotate_stream_key(client, !parsed.should_skip_wait);
              })
       .add_flag("--no-wait", options.should_skip_wait,

@@ -49,6 +49,9 @@ class OperatorClient {
     reader_ = StatusReader(std::move(config), get_key());
     status_ = reader_.read_status();
   }
+  // Lets other commands run. This one must change nothing afterwards.
+  void unlock_directory() { lock_ = {}; }
+
   // Makes later commands treat `node` as unreachable, and name `reason`.
   void exclude_node(Principal node, Error reason);
 

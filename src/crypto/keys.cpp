@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "base/recent_values.h"
+#include "crypto/agreement_key.h"
 #include "crypto/digest.h"
 #include "crypto/sodium_init.h"
 
@@ -11,19 +12,6 @@ namespace {
 
 Digest bind_to_domain(std::string_view domain, ByteView message) {
   return extend_digest(compute_digest(to_byte_view(domain)), message);
-}
-
-// The conversion costs as much as the key agreement, and all clients of a thread have the same
-// peers.
-std::optional<PublicKey> convert_to_x25519(const PublicKey& key) {
-  thread_local RecentValues<PublicKey, std::optional<PublicKey>, 16> points;
-  return points.get_or_compute(key, [&]() -> std::optional<PublicKey> {
-    PublicKey point;
-    if (crypto_sign_ed25519_pk_to_curve25519(point.data(), key.data()) != 0) {
-      return std::nullopt;
-    }
-    return point;
-  });
 }
 
 }  // namespace
@@ -54,15 +42,11 @@ Signature PrivateKey::sign(std::string_view domain, ByteView message) const {
 }
 
 std::optional<Secret> PrivateKey::compute_shared_secret(const PublicKey& peer) const {
-  Secret own_scalar;
-  const std::optional<PublicKey> peer_point = convert_to_x25519(peer);
-  Secret shared_secret;
-  crypto_sign_ed25519_sk_to_curve25519(own_scalar.data(), signing_key_.data());
-  if (!peer_point ||
-      crypto_box_beforenm(shared_secret.data(), peer_point->data(), own_scalar.data()) != 0) {
-    return std::nullopt;
-  }
-  return shared_secret;
+  // All clients of a thread have the same peers.
+  thread_local RecentValues<PublicKey, std::optional<AgreementKey>, 16> converted_keys;
+  const std::optional<AgreementKey> converted =
+      converted_keys.get_or_compute(peer, [&] { return convert_to_agreement_key(peer); });
+  return converted ? crypto::compute_shared_secret(*this, *converted) : std::nullopt;
 }
 
 bool verify_signature(const PublicKey& key, std::string_view domain, ByteView message,

@@ -136,7 +136,7 @@ TEST_F(SubscriberAccessTest, PausedClientAndRepeatedWorkCrossARotation) {
   ASSERT_TRUE(harness::wait_until([&] { return read_stream().size() == 1; }));
   client.pause();
   run_successfully({"admin", "revoke-subscriber", "--name", "risk"});
-  rotate_stream_key();
+  EXPECT_THAT(run_successfully({"admin", "rotate-stream-key"}), HasSubstr("Waiting 5 s"));
   require_value(client.write_input("b\n"));
   client.close_input();
   client.resume();

@@ -33,11 +33,17 @@ SessionKeyCache::CachedKey SessionKeyCache::derive_key(const session::StateMachi
   secrets_.resize(std::max<size_t>(secrets_.size(), record.client.value + 1));
   std::optional<StreamSecret>& secret = secrets_[record.client.value];
   const uint32_t number = record.binding.stream_key_number;
-  if (!secret || secret->client_key != record.client_key || secret->stream_key_number != number) {
+  const bool is_new_client_key = !secret || secret->client_key != record.client_key;
+  if (is_new_client_key) {
+    secret = {record.client, record.client_key,
+              crypto::convert_to_agreement_key(record.client_key)};
+  }
+  if (is_new_client_key || secret->stream_key_number != number) {
     const crypto::PrivateKey* stream_key = find_stream_key(state, number);
-    secret = {record.client, record.client_key, number,
-              stream_key != nullptr ? stream_key->compute_shared_secret(record.client_key)
-                                    : std::nullopt};
+    secret->stream_key_number = number;
+    secret->value = stream_key != nullptr && secret->agreement_key
+                        ? crypto::compute_shared_secret(*stream_key, *secret->agreement_key)
+                        : std::nullopt;
     if (new_secrets != nullptr) {
       new_secrets->push_back(*secret);
     }

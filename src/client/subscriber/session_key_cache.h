@@ -9,6 +9,7 @@
 
 #include "config/stream_key_ring.h"
 #include "crypto/aead.h"
+#include "crypto/agreement_key.h"
 #include "session/state_machine.h"
 
 namespace fenceline::client {
@@ -17,8 +18,10 @@ namespace fenceline::client {
 struct StreamSecret {
   ClientId client;
   crypto::PublicKey client_key{};
+  // It outlasts a rotation. Empty if `client_key` is not a valid public key.
+  std::optional<crypto::AgreementKey> agreement_key;
   uint32_t stream_key_number = 0;
-  // Empty if `client_key` is not a valid public key, or the stream key is unavailable.
+  // Empty without `agreement_key`, or if the stream key is unavailable.
   std::optional<crypto::Secret> value;
 };
 
