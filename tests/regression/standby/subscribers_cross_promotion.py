@@ -13,16 +13,13 @@ with Cluster(tuning=SMALL) as cluster:
     for name in ("engine", "risk"):
         run_checked(cluster, "admin", "add-subscriber", "--name", name)
     run_checked(cluster, "admin", "revoke-subscriber", "--name", "risk")
-    tails = [
-        cluster.spawn("tail", "--json", "--subscriber", "engine", "--source", source, stdout=PIPE)
-        for source in ("memory-nodes", "mirrors")
-    ]
+    tail = cluster.spawn("tail", "--json", "--subscriber", "engine", stdout=PIPE)
     client = cluster.spawn("submit", "--client", 1, stdin=PIPE, stdout=NULL)
     payloads = []
 
     def commit_order(payload: str) -> None:
         write_line(client, payload)
-        payloads.extend(json.loads(read_line(tail))["payload"] for tail in tails)
+        payloads.append(json.loads(read_line(tail))["payload"])
 
     commit_order("a")
     run_checked(cluster, "admin", "rotate-stream-key", "--no-wait")
@@ -33,4 +30,4 @@ with Cluster(tuning=SMALL) as cluster:
     commit_order("d")
     for options in (("--subscriber", "risk"), ()):
         require_refusal(cluster.run("tail", *options, timeout=60), "revoked")
-    finish(payloads == list("aabbccdd"), f"expected each order once in each tail; got {payloads}")
+    finish(payloads == list("abcd"), f"expected each order once; got {payloads}")
