@@ -57,20 +57,23 @@ Result<ClientList> read_client_list(const config::ClusterConfig& config,
                        .timeout_after_quorum = {}};
   std::erase_if(query.nodes, [](Principal node) { return node.role != Role::kReplica; });
   const TimePoint deadline = std::chrono::steady_clock::now() + kAgreementTimeout;
+  std::string failures;
   while (std::chrono::steady_clock::now() < deadline) {
     lists_by_registry.clear();
     const std::vector<Result<Bytes>> frames = net::query_nodes(config, operator_key, query);
     if (agreed_list) {
       return std::move(*agreed_list);
     }
-    std::string failures;
+    failures.clear();
+    size_t running_count = frames.size();
     for (size_t index = 0; index < frames.size(); ++index) {
       if (!frames[index]) {
-        failures +=
-            fmt::format("\n  {}: {}", to_string(query.nodes[index]), frames[index].error().message);
+        const Error& error = frames[index].error();
+        failures += fmt::format("\n  {}: {}", to_string(query.nodes[index]), error.message);
+        running_count -= error.code == ErrorCode::kTimeout ? 0 : 1;
       }
     }
-    if (std::ranges::count_if(frames, &Result<Bytes>::has_value) < quorum) {
+    if (running_count < quorum) {
       return make_error(ErrorCode::kUnavailable,
                         "the command needs {} replicas; start more of these:{}", quorum, failures);
     }
@@ -78,8 +81,8 @@ Result<ClientList> read_client_list(const config::ClusterConfig& config,
   }
   return make_error(ErrorCode::kTimeout,
                     "no {} replicas that follow the log agreed on the clients within {} s; see "
-                    "`fenceline status`",
-                    quorum, kAgreementTimeout.count());
+                    "`fenceline status`{}",
+                    quorum, kAgreementTimeout.count(), failures);
 }
 
 }  // namespace fenceline::cli

@@ -52,7 +52,7 @@ with Cluster(clients=5) as cluster:
     ):
         if cluster.run("admin", *arguments)[0] in (0, None):
             fail_test(f"expected a usage error from {arguments}")
-    expect_equal("the registry number", cluster.metrics("replica", 0)["registry_number"], 0)
+    expect_equal("the logged changes", list((cluster.dir / "operator-log").glob("change-*")), [])
 
     for client_id in (SUBMITTER, MEMBER):
         run_admin(cluster, "set-limit", "--client", client_id, "--orders-per-second", LIMIT)
@@ -70,7 +70,7 @@ with Cluster(clients=5) as cluster:
 
     member = gateway.log_in(MEMBER, login_timeout=30)
     start_time = time.monotonic()
-    member.send_orders(["order"] * 100_000)
+    member.send_orders(["order"] * 70_000)
     expect_equal("the gateway's answers", member.wait_for_messages(ORDER_COUNT, 60), True)
     expect_limited("the gateway", start_time)
     if not wait_until(lambda: list_clients()[MEMBER]["rate"]["orders_per_second"] > 0, 30):

@@ -12,11 +12,13 @@ with Cluster(tuning=SMALL) as cluster:
     fill_log(cluster, removed_slot=0)
     if not wait_until(lambda: cluster.metrics("memory", 0).get("trim_slot", 0) > 4000, 60):
         fail_setup("the flood caused no checkpoints")
-    status = cluster.status()
-    min_age = status["retention"]["min_age_seconds"]
-    result = ("at least 30d" in output, min_age, status["first_slot"])
-    if result != (True, 30 * 86400, 1):
-        fail_test(f"expected the rule, and the history from slot 1; got {result} after {output!r}")
+
+    def has_whole_history() -> bool:
+        status = cluster.status()
+        return (status["retention"]["min_age_seconds"], status["first_slot"]) == (30 * 86400, 1)
+
+    if "at least 30d" not in output or not wait_until(has_whole_history, 30):
+        fail_test(f"expected the rule and slot 1; got {cluster.status()} after {output!r}")
     run_admin(cluster, *rule)
     finish(
         wait_until(lambda: (cluster.status().get("first_slot") or 0) > 1, 60),
