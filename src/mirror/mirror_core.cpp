@@ -73,13 +73,15 @@ std::optional<Principal> MirrorCore::identify_certified_peer(const wire::Certifi
   if (const std::optional<Principal> mirror = access_.identify_certified_peer(config, key)) {
     return mirror;
   }
-  // A memory node that was replaced after this file was written must still get its answers.
+  // A memory node that was replaced after this file was written must still get its answers. A node
+  // of the standby is refused, and dials again once the mirror has seen the promotion.
+  const bool is_former = config::get_key_membership(key.version) < config.get_membership_number();
   for (Principal node{Role::kMemoryNode}; node.index < kMaxNodeCount; ++node.index) {
-    const bool is_replaced =
-        config::get_key_membership(key.version) == config.get_membership_number() &&
-        (!config.has_node(node) || key.version <= config.get_node(node).key_version);
-    if (!is_replaced && config::is_authentic_key(config, node, key)) {
-      return Principal{Role::kOtherSite, node.index};
+    const bool is_replacement =
+        config.has_node(node) &&
+        config::is_later_key_version(key.version, config.get_node(node).key_version);
+    if ((is_former || is_replacement) && config::is_authentic_key(config, node, key)) {
+      return is_former ? Principal{Role::kOtherSite, node.index} : node;
     }
   }
   return std::nullopt;

@@ -108,16 +108,17 @@ void Simulation::start_standby(const config::ClusterOptions& options) {
   for (const auto& [server, key] : standby->keys) {
     const config::NodeConfig& node = standby_config_.get_node(server);
     ProcessIdentity identity{"standby-" + to_string(server), server, key, {node.get_address()}};
+    Process* process = nullptr;
     if (server.role == Role::kReplica) {
       identity.listen_addresses.push_back(node.get_client_address());
-      start_process(standby_replicas_.emplace_back(standby_environment_, identity));
+      process = &standby_replicas_.emplace_back(standby_environment_, identity);
     } else if (server.role == Role::kMemoryNode) {
-      start_process(standby_memory_nodes_.emplace_back(standby_environment_, identity));
+      process = &standby_memory_nodes_.emplace_back(standby_environment_, identity);
     } else {
-      MirrorProcess& mirror = mirrors_.emplace_back(environment_, identity, archive_);
-      mirror.set_key(key, node.get_certified_key());
-      mirror.start();
+      process = &mirrors_.emplace_back(environment_, identity, archive_);
     }
+    process->set_key(key, node.get_certified_key());
+    process->start();
   }
 }
 

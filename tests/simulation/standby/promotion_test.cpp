@@ -121,6 +121,17 @@ TEST_F(PromotionScenario, ClientDoesNotTakeItsSessionBackFromASuccessor) {
   EXPECT_FALSE(successor.get_close_error());
 }
 
+TEST_F(PromotionScenario, NodesCopyTheHistoryFromMirrorsThatLearnOfThePromotionLate) {
+  const ProcessGroup nodes = simulation_.get_standby_memory_nodes();
+  simulation_.run_for(1s);
+  network_.hold_frames(nodes, simulation_.get_standby_mirrors());
+  ASSERT_TRUE(promoter_.promote_standby(false));
+  simulation_.run_for(500ms);
+  ASSERT_EQ(sum_metric(nodes, "healthy"), 0);
+  network_.heal();
+  EXPECT_TRUE(simulation_.wait_until([&] { return sum_metric(nodes, "healthy") == nodes.size(); }));
+}
+
 TEST_F(PromotionScenario, UnplannedPromotionJoinsNoHistories) {
   ASSERT_NO_FATAL_FAILURE(promote_after_loss());
   expect_promises();
