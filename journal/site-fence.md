@@ -48,5 +48,13 @@ docs/site-fence.md states this as a limit.
 - **Positions.** Keeping a gateway's session names could have been a mapping in the gateway, with another in the engine library and in every user's program. Instead a
   generation without loss continues its predecessor's *lineage*, and the libraries report the lineage. The gateway needed no change. An unbounded shared prefix would have done the
   same with no new field, but that prefix also limits what the former membership's keys can certify.
+- **A wrong guess about lineages.** I assumed that a sealed site has one successor. If the new site is lost whole, the operator can promote from the sealed one again, and two
+  histories would carry one lineage. So only the first generation that the operator signs for a membership can continue a lineage.
 - **Pending orders.** The new generation closes every session, which is a fence in the client's sense. So the existing resolution applies: ask which entries were applied, and
   encrypt the rest again. The client then signs one opening, for the next number. If another process has taken that, it closes, so it never takes an account back.
+
+## What the tests found
+
+The 670 random seeds of the first version passed, and so did its real-process tests. One of four repetitions of an unplanned promotion then hung in the backfill. A mirror admitted every
+certified memory key that it did not know as a node of the *old* site, so a new node that dialled in the 40 ms before the mirror saw the promotion got no history on that link. The simulator had
+missed it because its standby nodes presented no certified key. They now do, and a scenario delays the mirrors.

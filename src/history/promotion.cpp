@@ -343,7 +343,13 @@ class Promotion final : private BatchSource {
     const std::vector<config::LostRange> ranges = mirrors_.list_missing_ranges(
         {base_.get_batch_count(), base_.certified.checkpoint.seek_key});
     store_lost_ranges(ranges, generation);
-    if (has_recovery_base()) {
+    // Consumers cannot tell two continuations of one lineage apart, and the first may have traded.
+    if (const auto earlier = options_.log.generations.lower_bound(
+            site_.get_membership_number() * config::kGenerationsPerMembership);
+        earlier != options_.log.generations.end()) {
+      options_.report_warning(fmt::format(
+          "any orders of generation {}, which an earlier promotion has signed", earlier->first));
+    } else if (has_recovery_base()) {
       config::mark_lossless(generation, parent);
     }
     GenerationPlan plan{

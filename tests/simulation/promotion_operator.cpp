@@ -222,7 +222,7 @@ RunResult run_promotion_seed(uint64_t seed, bool is_verbose) {
     history.report_violation("P5: promote failed: {}", generation.error().message);
     return {.violations = history.get_violations()};
   }
-  if (!is_planned) {
+  if (generation->get_lineage(generation->number) == generation->number) {
     promoter.resume_after_loss(*generation);
   }
   std::ranges::for_each(simulation.get_old_site(), &Process::cut_power);

@@ -107,6 +107,31 @@ TEST_F(PromotionScenario, PositionFromAfterAPlannedPromotionResumes) {
   expect_promises();
 }
 
+TEST_F(PromotionScenario, SecondPromotionFromOneSiteStartsANewLineage) {
+  ASSERT_TRUE(promoter_.promote_standby(false));
+  const uint64_t last_old_slot = history_.get_known_slot();
+  SubscriberProcess& subscriber = simulation_.get_subscriber(0);
+  ASSERT_TRUE(
+      simulation_.wait_until([&] { return subscriber.get_next_slot() > last_old_slot + 200; }));
+  simulation_.stop_load();
+  std::ranges::for_each(simulation_.get_standby_site(), &Process::crash);
+  for (Process* node : simulation_.get_standby_memory_nodes()) {
+    dynamic_cast<MemoryProcess&>(*node).restart_empty();
+  }
+  for (Process* mirror : simulation_.get_standby_mirrors()) {
+    dynamic_cast<MirrorProcess&>(*mirror).restart_empty();
+  }
+  std::ranges::for_each(simulation_.get_standby_replicas(), &Process::start);
+
+  const Result<config::Generation> generation = promoter_.promote_standby(false);
+  ASSERT_TRUE(generation) << generation.error().message;
+  ASSERT_TRUE(simulation_.wait_until([&] { return subscriber.get_error().has_value(); }));
+  EXPECT_EQ(subscriber.get_error()->code, ErrorCode::kHistoryChanged);
+  subscriber.restart();
+  ASSERT_TRUE(simulation_.wait_until([&] { return subscriber.get_error().has_value(); }));
+  EXPECT_EQ(subscriber.get_error()->code, ErrorCode::kHistoryChanged);
+}
+
 TEST_F(PromotionScenario, ClientDoesNotTakeItsSessionBackFromASuccessor) {
   ClientProcess& former = simulation_.get_client(0);
   former.pause();
@@ -127,7 +152,7 @@ TEST_F(PromotionScenario, NodesCopyTheHistoryFromMirrorsThatLearnOfThePromotionL
   network_.hold_frames(nodes, simulation_.get_standby_mirrors());
   ASSERT_TRUE(promoter_.promote_standby(false));
   simulation_.run_for(500ms);
-  ASSERT_EQ(sum_metric(nodes, "healthy"), 0);
+  ASSERT_EQ(sum_metric(simulation_.get_standby_mirrors(), "history_generation"), 0);
   network_.heal();
   EXPECT_TRUE(simulation_.wait_until([&] { return sum_metric(nodes, "healthy") == nodes.size(); }));
 }

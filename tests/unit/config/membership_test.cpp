@@ -81,6 +81,22 @@ TEST_F(SuccessorTest, StandbyNeedsItsOwnPortsAValidNameAndItsSignature) {
               HasSubstr("in the standby site, signature does not match"));
 }
 
+TEST_F(SuccessorTest, LossAfterAPlannedPromotionSharesTheSlotsOfTheWholeLineage) {
+  constexpr uint64_t kPromoted = kGenerationsPerMembership + kMinGenerationNumber;
+  Generation promoted = make_generation(second, kPromoted, 0);
+  promoted.shared_prefixes = {{0, 10, 100}};
+  mark_lossless(promoted, Generation{});
+  EXPECT_EQ(promoted.get_lineage(kPromoted), 0);
+  EXPECT_EQ(promoted.get_lineage_prefix(0).last_slot, UINT64_MAX);
+
+  Generation restored = make_generation(second, kPromoted + 1, kPromoted);
+  restored.shared_prefixes = {{0, 10, 100}, {kPromoted, 15, 150}};
+  inherit_lineages(restored, promoted);
+  EXPECT_EQ(restored.get_lineage(restored.number), restored.number);
+  EXPECT_EQ(restored.get_lineage_prefix(0).last_slot, 150);
+  EXPECT_EQ(restored.get_shared_prefix(0).last_slot, 100);
+}
+
 TEST_F(SuccessorTest, SignatureCoversTheFormerMemberships) {
   const std::string text = absl::StrReplaceAll(
       format_config(second), {{"max_byzantine_replicas = 1", "max_byzantine_replicas = 0"}});
