@@ -143,15 +143,19 @@ void IoThread::handle_events(ByteView batch) {
   });
 }
 
-size_t count_needed_threads(const IoThreads& threads) {
+size_t count_needed_threads(const IoThreads& threads, bool serves_all_clients) {
   // These send the writes of a batch in parallel.
-  constexpr size_t kMinThreadCount = 3;
+  constexpr size_t kMinThreadCount = 4;
   constexpr size_t kLinksPerFurtherThread = 32;
+  // A link keeps its thread, and a follower's standby links carry all orders after a failover.
+  constexpr size_t kFollowerLinksPerThread = 128;
   size_t link_count = 0;
   for (const std::unique_ptr<IoThread>& thread : threads) {
     link_count += thread->get_link_count();
   }
-  return std::min(threads.size(), kMinThreadCount + link_count / kLinksPerFurtherThread);
+  return serves_all_clients
+             ? std::min(threads.size(), kMinThreadCount + link_count / kLinksPerFurtherThread)
+             : std::min((threads.size() + 1) / 2, 1 + link_count / kFollowerLinksPerThread);
 }
 
 Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,

@@ -68,7 +68,7 @@ using IoThreads = std::vector<std::unique_ptr<IoThread>>;
 
 // The first this many of `threads` should take new links. Every thread with traffic polls, so a few
 // links, however busy, must not occupy a core each.
-[[nodiscard]] size_t count_needed_threads(const IoThreads& threads);
+[[nodiscard]] size_t count_needed_threads(const IoThreads& threads, bool serves_all_clients);
 
 // `datagram_sockets` is empty, or has one socket for each thread.
 [[nodiscard]] Result<IoThreads> start_io_threads(EventLoop& host_loop, LinkObserver& observer,

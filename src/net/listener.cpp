@@ -45,8 +45,7 @@ IoThread* Listener::choose_io_thread(bool serves_all_clients) {
   if (io_threads_.empty()) {
     return nullptr;
   }
-  const size_t count = serves_all_clients ? count_needed_threads(io_threads_)
-                                          : std::max<size_t>(io_threads_.size() / 4, 1);
+  const size_t count = count_needed_threads(io_threads_, serves_all_clients);
   return std::min_element(io_threads_.begin(), io_threads_.begin() + count,
                           [](const auto& left, const auto& right) {
                             return left->get_link_count() < right->get_link_count();

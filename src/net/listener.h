@@ -28,7 +28,7 @@ class Listener : Immovable {
   [[nodiscard]] ConnectionSetup accept_stream(wire::LinkId id, std::unique_ptr<TlsStream> stream);
   void refuse_stream(std::unique_ptr<TlsStream> stream, Admission refusal);
   // The I/O thread with the fewest links, or null if the listener has none. A host that serves only
-  // a share of the clients uses a quarter of its threads: few busy threads, which poll, answer
+  // a share of the clients uses at most half of them: few busy threads, which poll, answer
   // sooner than many that sleep between packets.
   [[nodiscard]] IoThread* choose_io_thread(bool serves_all_clients);
   // Hands the I/O threads all that was done with their links since the last call.

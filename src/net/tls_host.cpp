@@ -177,6 +177,9 @@ void TlsHost::record_output(wire::LinkId link, LinkRecord& record, size_t size) 
   if (!std::exchange(record.is_unflushed, true)) {
     unflushed_links_.push_back(link);
   }
+  if (offloader_ && record.peer.role == Role::kMemoryNode) {
+    offloader_->record_memory_frame(size);
+  }
   sent_bytes_ += size;
 }
 
@@ -259,6 +262,8 @@ void TlsHost::on_frame(wire::LinkId link, ByteView frame) {
   if (offloader_ && latency_role_ == wire::LatencyRole::kOrderDestination &&
       record->peer.role == Role::kClient) {
     offloader_->record_client_frame(frame.size());
+  } else if (offloader_ && record->peer.role == Role::kMemoryNode) {
+    offloader_->record_memory_frame(frame.size());
   }
   if (listeners_.empty() || frame.empty() || frame[0] > ReaderListRequest::kType ||
       !handle_host_frame(link, record->peer.role, frame)) {
