@@ -7,13 +7,20 @@
 #include "base/overloaded.h"
 
 namespace fenceline::consensus {
+namespace {
+
+// Applying this takes about 0.4 ms. MACs leave, and a shard's window returns, once in each round.
+constexpr size_t kBytesPerPoll = 64 * kKiB;
+
+}  // namespace
 
 ReplicatedLog::ReplicatedLog(wire::Host& host, const config::ClusterConfig& config, ReplicaId self,
                              const crypto::PrivateKey& key, learner::ReplicaListener& listener)
     : context_(host, config, self, key, *this),
       listener_(listener),
       checkpointer_(context_.memory, key, listener),
-      learner_(context_.memory, listener, {.may_skip_ahead = true}, &checkpointer_),
+      learner_(context_.memory, listener,
+               {.may_skip_ahead = true, .max_bytes_per_poll = kBytesPerPoll}, &checkpointer_),
       echo_writer_(context_),
       round_trip_probe_(context_),
       report_pacer_(context_),

@@ -143,6 +143,7 @@ std::optional<Learner::NextBatch> Learner::read_from_log() {
   if (!value) {
     return std::nullopt;
   }
+  log_reader_.release_registers(prefix->epoch, length - 1);
   const bool has_path = prefix == &decision.position.prefix && log->copy.has_digest(length);
   return NextBatch{
       *value, has_path ? log->copy.get_path(length).join(decision.echo_path) : wire::CausalPath{}};

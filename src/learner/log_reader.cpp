@@ -4,6 +4,17 @@
 
 namespace fenceline::learner {
 
+void LogReader::release_registers(Epoch epoch, uint64_t index) {
+  // For the tail of the next opening. More would only cool the memory that new payloads reuse.
+  constexpr size_t kDeliveredBytes = 2 * kMiB;
+  for (NodeView& node : memory_->get_views()) {
+    if (const auto found = node.get_logs().find(epoch); found != node.get_logs().end()) {
+      RegisterQueue& payloads = found->second.payloads;
+      payloads.trim_to_size(payloads.get_size_from(index) + kDeliveredBytes);
+    }
+  }
+}
+
 std::optional<ByteView> LogReader::read_register(const memory::LogPrefix& prefix, uint64_t index) {
   std::optional<memory::LogPrefix> target;
   for (const NodeView& node : memory_->get_views()) {

@@ -21,6 +21,8 @@ class LogReader {
   // Whether the last read_register, unless this was called since, waits for a read of a whole
   // window that has not failed. A second source would then send the same bytes.
   [[nodiscard]] bool take_streaming_flag() { return std::exchange(is_streaming_, false); }
+  // The views may drop the registers of `epoch` before `index`.
+  void release_registers(Epoch epoch, uint64_t index);
 
  private:
   // In these, the register is the last one of `target`.

@@ -7,8 +7,9 @@
 namespace fenceline::learner {
 namespace {
 
-// A learner that needs an evicted payload reads it from a node.
-constexpr size_t kMaxCachedPayloadBytes = 8 * kMiB;
+// A learner that needs an evicted payload reads it from a node, which slows it further. This is
+// 200 ms at 2,000,000 orders/s. LogReader::release_registers normally keeps the cache far smaller.
+constexpr size_t kMaxCachedPayloadBytes = 32 * kMiB;
 // The newest log, and the one that its tail was copied from.
 constexpr size_t kCachedLogCount = 2;
 

@@ -193,19 +193,42 @@ void RemoteMemory::send_frame(MemoryNodeId node, const FramesByFormat& frames) {
   }
 }
 
-// Takes payloads from just enough nodes that every deciding quorum includes one of them.
+// At the limit, a second copy takes about a twentieth of a core at each end.
+void RemoteMemory::record_payload_bytes(MemoryNodeId node, size_t byte_count) {
+  constexpr Duration kPeriod = std::chrono::milliseconds(50);
+  constexpr size_t kMinBytesPerPeriod = 3 * kMiB;
+  const bool had_single_source = has_single_source_;
+  if (get_time() >= payload_period_end_) {
+    has_single_source_ &=
+        std::ranges::max(connections_, {}, &Connection::payload_bytes).payload_bytes >=
+        kMinBytesPerPeriod / 2;
+    for (Connection& connection : connections_) {
+      connection.payload_bytes = 0;
+    }
+    payload_period_end_ = get_time() + kPeriod;
+  }
+  has_single_source_ |=
+      (connections_[node.value].payload_bytes += byte_count) >= kMinBytesPerPeriod;
+  if (has_single_source_ != had_single_source) {
+    update_watches();
+  }
+}
+
+// Takes payloads from just enough nodes that every deciding quorum includes one of them. With a
+// single source, LogReader reads the batches that are decided without it.
 void RemoteMemory::update_watch(MemoryNodeId node) {
   const memory::PermissionTable& table = get_view(node).get_table();
   const config::Quorums quorums = config_.get_quorums();
   const bool is_backup = !table.epoch.is_fast() && table.grant_holder.value != 0;
   const uint32_t quorum = is_backup ? quorums.memory_majority : quorums.fast;
   // The backup path usually runs because nodes are down, and those are in no quorum.
-  const NodeSet candidates =
-      select_nodes([&](const NodeView& view) { return !is_backup || view.is_active(); });
+  const NodeSet candidates = select_nodes(
+      [&](const NodeView& view) { return !(is_backup || has_single_source_) || view.is_active(); });
   const size_t count = std::max<size_t>(candidates.count(), 1);
   const size_t index = count - std::min((candidates >> node.value).count(), count);
   const size_t rank = (index + count - reader_index_ % count) % count;
-  const bool is_source = rank + quorum <= std::max<size_t>(count, quorum);
+  const bool is_source =
+      has_single_source_ ? rank == 0 : rank + quorum <= std::max<size_t>(count, quorum);
   const bool is_writer = writer_ != nullptr && table.grant_holder == writer_->get_incarnation();
   const memory::WatchRequest request{.mode = is_source && !is_writer && read_window_bytes_ == 0
                                                  ? memory::WatchMode::kBytes
@@ -238,7 +261,10 @@ bool RemoteMemory::apply_message(MemoryNodeId node, const memory::NodeMessage& m
           [&](const memory::GenerationReport& report) {
             return apply_generation(node, report.generation.current);
           },
-          [&](const memory::LogReport& report) { return view.apply_report(report); },
+          [&](const memory::LogReport& report) {
+            record_payload_bytes(node, report.run.registers.bytes.size());
+            return view.apply_report(report);
+          },
           [&](const memory::TableReport& report) { return apply_table(node, report.table); },
           [&](const memory::NodeChangesReport& report) { return apply_changes(node, report); },
           [&](const memory::CheckpointReport& report) {

@@ -196,11 +196,14 @@ class RemoteMemory {
     WallTime ping_wall_time;
     // The value of `failed_read_count_` after this node's last failed read.
     uint64_t last_failed_read = 0;
+    // Reported since the start of the current period.
+    size_t payload_bytes = 0;
   };
 
   [[nodiscard]] std::optional<MemoryNodeId> find_node(wire::LinkId link) const;
   void dial_nodes();
   void send_frame(MemoryNodeId node, const FramesByFormat& frames);
+  void record_payload_bytes(MemoryNodeId node, size_t byte_count);
   void update_watch(MemoryNodeId node);
   void update_watches();
   bool apply_message(MemoryNodeId node, const memory::NodeMessage& message, ByteView frame);
@@ -216,6 +219,10 @@ class RemoteMemory {
   WriterListener* writer_;
   memory::ReportPace report_pace_ = memory::ReportPace::kAutomatic;
   size_t read_window_bytes_ = 0;
+  TimePoint payload_period_end_;
+  // Whether the log is so fast that a second copy of each payload costs more than the reads that
+  // replace it.
+  bool has_single_source_ = false;
   Membership membership_;
   std::vector<MemoryNodeId> node_ids_;
   std::vector<Connection> connections_;

@@ -307,7 +307,14 @@ void ReadService::serve_request(wire::LinkId link, const HistoryRequest& request
     const auto send_reply = [this, link, request](const ValueRun& run) {
       send_batches(link, request, run);
     };
-    size_t max_read_bytes = kMaxRunBytes;
+    // A busy disk completes few reads. They must still outrun the log, or no reader catches up.
+    constexpr size_t kMinLogRateRatio = 3;
+    const storage::Position position = get_append_position();
+    const size_t growth_bytes =
+        position -
+        std::exchange(queues_.at(link).history_read_position, position).value_or(position);
+    size_t max_read_bytes =
+        std::clamp(kMinLogRateRatio * growth_bytes, kMaxRunBytes, 8 * kMaxRunBytes);
     if (ReadPacer* pacer = find_pacer(link)) {
       pacer->record_start(get_append_position());
       max_read_bytes = pacer->get_max_read_bytes();

@@ -43,6 +43,8 @@ class ReadService {
   struct Queue {
     std::deque<QueuedRequest> requests;
     bool is_reading_disk = false;
+    // The store's append position at the start of the last read of the history.
+    std::optional<storage::Position> history_read_position;
   };
 
   template <typename Message>

@@ -72,6 +72,41 @@ TEST_F(LearnerTest, DeliversTheDecidedBytesAndNotItsFirstSources) {
   EXPECT_EQ(poll_history(), "abc");
 }
 
+TEST_F(LearnerTest, FastLogHasOneSourceOfPayloadsUntilItSlowsDown) {
+  std::array<bool, 5> is_source{};
+  const auto count_sources = [&] {
+    for (const uint32_t node : kAllNodes) {
+      for (const auto& request : host.take_sent<memory::WatchRequest>(get_memory_link(node))) {
+        is_source.at(node) = request.mode == memory::WatchMode::kBytes;
+      }
+    }
+    return std::ranges::count(is_source, true);
+  };
+  EXPECT_EQ(count_sources(), 2);
+  const ScriptedLog log = fast_log.add_batches(std::string(300'000, 'a'));
+  report_log({0}, log);
+  EXPECT_EQ(count_sources(), 1);
+  // A batch that is decided without that source is read.
+  report_log({1, 2, 3, 4}, fast_log);
+  const ScriptedLog next_log = log.add_batches("b");
+  report_log({1, 2, 3, 4}, next_log, 1, /*has_payloads=*/false);
+  while (learner.poll() != kNoDeadline) {
+  }
+  size_t read_count = 0;
+  for (const uint32_t node : kAllNodes) {
+    for (const auto& request : host.take_sent<memory::ReadRequest>(get_memory_link(node))) {
+      EXPECT_EQ(request.first_index, log.get_length());
+      ++read_count;
+    }
+  }
+  EXPECT_EQ(read_count, 1);
+  for (int count = 0; count < 2; ++count) {
+    host.advance_time(100ms);
+    send_from({0}, log.make_echoes({1}));
+  }
+  EXPECT_EQ(count_sources(), 2);
+}
+
 TEST_F(LearnerTest, DeliversACopiedBatchOnce) {
   const ScriptedLog first = fast_log.add_batches("abc");
   report_log(kAllNodes, first);
