@@ -17,7 +17,6 @@ class CheckpointEncoder {
   bool append_part(Bytes& output);
 
  private:
-  FormatLevel format_;
   // The encodings of the fields before and after the clients. The first part empties `head_`.
   Bytes head_;
   Bytes tail_;

@@ -278,7 +278,9 @@ void StateMachine::prefetch_entries(size_t end_index, StateObserver& observer) {
     const ClientId client = entries[prefetched_entry_count_].client;
     if (const ClientState* state = find_client(client);
         state != nullptr && partition_.contains_client(client)) {
-      if (state_.should_keep_outcomes) {
+      if (state_.clients.is_unsaved(client)) {
+        prefetch_object(*state);
+      } else if (state_.should_keep_outcomes) {
         prefetch_bytes(state, kOrderStateBytes);
       } else {
         prefetch_members(*state, state->key_number);

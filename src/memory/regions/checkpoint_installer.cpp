@@ -9,16 +9,13 @@ constexpr Duration kStepInterval = std::chrono::microseconds(250);
 
 }  // namespace
 
-CheckpointInstaller::CheckpointInstaller(NodeContext& context, const StoredCheckpoint& stored,
-                                         Bytes& buffer)
+CheckpointInstaller::CheckpointInstaller(NodeContext& context, const Checkpoint& checkpoint,
+                                         ByteView encoded, size_t state_size)
     : context_(context),
-      checkpoint_(stored.certified.checkpoint),
-      next_step_time_(context.host.get_time()) {
-  buffer.clear();
-  wire::append_encoded(buffer, stored);
-  encoded_ = buffer;
-  unhashed_bytes_ = encoded_.last(stored.state.size());
-}
+      checkpoint_(checkpoint),
+      unhashed_bytes_(encoded.last(state_size)),
+      encoded_(encoded),
+      next_step_time_(context.host.get_time()) {}
 
 CheckpointInstaller::Status CheckpointInstaller::poll() {
   const TimePoint now = context_.host.get_time();

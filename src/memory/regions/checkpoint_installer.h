@@ -13,8 +13,10 @@ class CheckpointInstaller {
  public:
   enum class Status { kInProgress, kInstalled, kBadState, kRefused };
 
-  // `buffer` holds the encoded checkpoint for the lifetime of this object.
-  CheckpointInstaller(NodeContext& context, const StoredCheckpoint& stored, Bytes& buffer);
+  // `encoded` is a StoredCheckpoint of `checkpoint` with a state of `state_size` bytes, and
+  // outlives this object.
+  CheckpointInstaller(NodeContext& context, const Checkpoint& checkpoint, ByteView encoded,
+                      size_t state_size);
 
   // Runs the steps that are due. The checkpoint must be newer than the installed one.
   [[nodiscard]] Status poll();

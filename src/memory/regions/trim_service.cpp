@@ -50,13 +50,16 @@ void TrimService::handle_state(wire::LinkId link, const StateReply& reply) {
     return;
   }
   Bytes& partial_state = pending_->partial_states[link];
+  const StoredCheckpoint header{pending_->certified, {}};
+  const size_t header_size = wire::get_encoded_size(header);
+  // The state arrives where it is stored, since one copy of megabytes would delay the registers.
   if (reply.offset == 0) {
     partial_state.clear();
-    // Growth would copy the state several times.
-    partial_state.reserve(installer_buffer_.size());
+    partial_state.reserve(installer_buffer_.size() * 9 / 8);
+    wire::append_encoded(partial_state, header);
   }
   // The rest of the answer to an earlier request.
-  if (reply.offset != partial_state.size()) {
+  if (partial_state.empty() || reply.offset != partial_state.size() - header_size) {
     return;
   }
   const bool is_too_large = reply.offset + reply.part.size() > kMaxCheckpointStateBytes;
@@ -66,7 +69,7 @@ void TrimService::handle_state(wire::LinkId link, const StateReply& reply) {
       return;
     }
   }
-  const Bytes state = std::exchange(partial_state, {});
+  Bytes encoded = std::exchange(partial_state, {});
   std::erase(pending_->asked_links, link);
   if (is_too_large) {
     ++bad_state_count_;
@@ -77,7 +80,11 @@ void TrimService::handle_state(wire::LinkId link, const StateReply& reply) {
     return;
   }
   bad_state_count_ += installer_ ? 1 : 0;
-  installer_.emplace(context_, StoredCheckpoint{pending_->certified, state}, installer_buffer_);
+  const size_t state_size = encoded.size() - header_size;
+  wire::Writer(MutableByteView(encoded).first(header_size).last(sizeof(uint32_t)))
+      .write(static_cast<uint32_t>(state_size));
+  installer_buffer_ = std::move(encoded);
+  installer_.emplace(context_, pending_->certified.checkpoint, installer_buffer_, state_size);
 }
 
 TimePoint TrimService::poll() {

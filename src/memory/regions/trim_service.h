@@ -51,7 +51,7 @@ class TrimService {
     size_t request_count = 0;
     // Only these links' replies are hashed, one for each request.
     std::vector<wire::LinkId> asked_links;
-    // What they have sent of the state so far.
+    // For each, a StoredCheckpoint with what it has sent of the state, and without its size.
     std::map<wire::LinkId, Bytes> partial_states;
   };
 
