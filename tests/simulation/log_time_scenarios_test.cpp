@@ -329,6 +329,20 @@ TEST_F(LogTimeScenario, OrderNeedsAMoveOnlyAfterFiveIdleSecondsOrOneIfTheClients
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+TEST_F(LeasedLogTimeScenario, IdleClientsThatShareALeaseNeedOneMoveTogether) {
+  simulation.stop_load();
+  const ProcessGroup clients = simulation.get_clients();
+  ASSERT_GT(clients.size(), 1U);
+  simulation.run_for(6s);
+  const uint64_t move_count = sum_metric(clients, "session_moves_total");
+  for (size_t index = 0; index < clients.size(); ++index) {
+    EXPECT_EQ(simulation.get_client(index).submit_orders(1), 1U);
+  }
+  simulation.run_for(100ms);
+  EXPECT_EQ(sum_metric(clients, "session_moves_total") - move_count, 1U);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+}
+
 TEST_F(LogTimeScenario, ClientThatPollsOnceASecondSendsItsOrderDirectlyAfterTheMove) {
   simulation.stop_load();
   simulation.run_for(6s);

@@ -52,6 +52,9 @@ class KeyNumberForgery final : public faulty::Lie {
 
 class StreamKeyScenario : public testing::Test {
  protected:
+  explicit StreamKeyScenario(const SimulationOptions& options = make_options())
+      : simulation_(options) {}
+
   void SetUp() override {
     ASSERT_TRUE(simulation_.wait_until_ready());
     apply_change(planner_.add_subscriber("engine"));
@@ -107,7 +110,7 @@ class StreamKeyScenario : public testing::Test {
     return simulation_.get_history().get_stream_keys().get_exposed_order_count();
   }
 
-  Simulation simulation_{make_options()};
+  Simulation simulation_;
   AccessPlanner planner_{simulation_};
   LossOperator operator_{simulation_};
   uint64_t registry_number_ = 0;
@@ -269,6 +272,26 @@ TEST_F(StreamKeyScenario, ClientThatIsCutOffStopsUsingTheReplacedKeyInTime) {
   simulation_.get_network().get_options().dead_link_timeout = 60s;
   rotate_stream_key();
   simulation_.run_for(client::kMaxBackdating + 1ms);
+  client.submit_orders(3);
+  simulation_.run_for(100ms);
+  simulation_.get_network().heal();
+  expect_only_committed_orders();
+  EXPECT_EQ(get_exposed_order_count(), 0U);
+}
+
+class SharedLeaseKeyScenario : public StreamKeyScenario {
+ protected:
+  SharedLeaseKeyScenario() : StreamKeyScenario({.subscriber_count = 0, .clients_per_lease = 2}) {}
+};
+
+TEST_F(SharedLeaseKeyScenario, ClientThatIsCutOffTakesNoTimeProofOfTheNewKey) {
+  ClientProcess& client = simulation_.get_client(0);
+  simulation_.get_network().hold_frames(simulation_.get_replicas(), {&client});
+  simulation_.get_network().get_options().dead_link_timeout = 60s;
+  rotate_stream_key();
+  simulation_.run_for(client::kMaxBackdating + 1ms);
+  ASSERT_EQ(simulation_.get_client(1).submit_orders(1), 1U);
+  simulation_.run_for(100ms);
   client.submit_orders(3);
   simulation_.run_for(100ms);
   simulation_.get_network().heal();

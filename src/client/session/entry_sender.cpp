@@ -7,6 +7,10 @@ constexpr size_t kCongestedWindowBytes = 16 * kKiB;
 // Orders that wait for the rate limit leave at most this often, so that they share entries.
 constexpr Duration kMinPacingInterval = std::chrono::milliseconds(1);
 
+SharedTimeProof::Scope get_proof_scope(const ClientContext& context) {
+  return {context.log.generation.value_or(0), context.stream_key_number};
+}
+
 }  // namespace
 
 void EntrySender::request_close(SessionCloseCause cause,
@@ -32,12 +36,14 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
   if (now < pacing_time_ && !should_close) {
     return {.next_attempt_time = pacing_time_};
   }
-  const TimePoint max_acceptance_time =
-      context_.config->max_byzantine_replicas > 0 && now > time_proof_.get_min_expiry_time()
-          ? time_proof_.get_expiry_time(monitor_.get_clock_bound(), context_.host)
-          : kNoDeadline;
+  const TimePoint max_acceptance_time = update_time_proof(now);
   if (should_close ? close_time_ > max_acceptance_time
                    : !orders_.has_unsealed_orders(max_acceptance_time)) {
+    if (shared_time_proof_ != nullptr && log.get_entry_count() == 0 &&
+        !shared_time_proof_->request_proof(std::min(close_time_, orders_.get_request_time(0)),
+                                           now)) {
+      return {.next_attempt_time = now + SharedTimeProof::kCheckInterval};
+    }
     return {.needs_time_proof = true};
   }
   // The interval makes orders share entries, so a full entry would wait in vain.
@@ -109,7 +115,7 @@ void EntrySender::record_congestion() { window_bytes_ = kCongestedWindowBytes; }
 void EntrySender::record_entry_acknowledgment(const PendingEntry& entry, WallTime timestamp,
                                               bool is_oldest) {
   const TimePoint now = context_.host.get_time();
-  time_proof_ = {entry.append_time, timestamp};
+  record_time_proof({entry.append_time, timestamp});
   if (now - entry.append_time < context_.config->tuning.ingress_timeout) {
     window_bytes_ = std::min(window_bytes_ + entry.size, kMaxPendingBytes);
   }
@@ -120,7 +126,7 @@ void EntrySender::record_entry_acknowledgment(const PendingEntry& entry, WallTim
 }
 
 void EntrySender::record_move_acknowledgment(TimePoint send_time, WallTime timestamp) {
-  time_proof_ = {send_time, timestamp};
+  record_time_proof({send_time, timestamp});
   record_latency(send_time);
 }
 
@@ -132,6 +138,23 @@ void EntrySender::set_submission_interval(Duration interval) {
 void EntrySender::send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries) {
   context_.host.send_unreliably(get_ingress().link,
                                 make_submission(move_number, first_sequence, entries));
+}
+
+void EntrySender::record_time_proof(const LogTimeProof& proof) {
+  time_proof_ = proof;
+  if (shared_time_proof_ != nullptr) {
+    shared_time_proof_->record_proof(get_proof_scope(context_), proof);
+  }
+}
+
+TimePoint EntrySender::update_time_proof(TimePoint now) {
+  if (context_.config->max_byzantine_replicas == 0 || now <= time_proof_.get_min_expiry_time()) {
+    return kNoDeadline;
+  }
+  if (shared_time_proof_ != nullptr) {
+    shared_time_proof_->update_proof(get_proof_scope(context_), time_proof_);
+  }
+  return time_proof_.get_expiry_time(monitor_.get_clock_bound(), context_.host);
 }
 
 void EntrySender::record_latency(TimePoint send_time) {

@@ -25,8 +25,14 @@ class EntrySender {
   };
 
   EntrySender(ClientContext& context, IngressSelector& selector, OrderQueue& orders,
-              const SessionState& state, const SessionMonitor& monitor)
-      : context_(context), selector_(selector), orders_(orders), state_(state), monitor_(monitor) {}
+              const SessionState& state, const SessionMonitor& monitor,
+              SharedTimeProof* shared_time_proof)
+      : context_(context),
+        selector_(selector),
+        orders_(orders),
+        state_(state),
+        monitor_(monitor),
+        shared_time_proof_(shared_time_proof) {}
 
   // Closes the session once no order is pending. `uncertain_order_number` is only a bound, which
   // the close entry must not state as the last delivered order.
@@ -59,6 +65,9 @@ class EntrySender {
   // Returns when the rate limit lets the remaining orders leave, or kNoDeadline.
   TimePoint append_orders(SessionLog& log, TimePoint max_acceptance_time, TimePoint now);
   void send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries);
+  void record_time_proof(const LogTimeProof& proof);
+  // The latest acceptance time of an order that may be sent now.
+  [[nodiscard]] TimePoint update_time_proof(TimePoint now);
   void record_latency(TimePoint send_time);
   [[nodiscard]] const Ingress& get_ingress() const;
   [[nodiscard]] session::Submission make_submission(uint32_t move_number, uint64_t first_sequence,
@@ -69,6 +78,8 @@ class EntrySender {
   OrderQueue& orders_;
   const SessionState& state_;
   const SessionMonitor& monitor_;
+  // Null without a lease.
+  SharedTimeProof* shared_time_proof_;
   LogTimeProof time_proof_;
   // The present limit on pending bytes. Congestion resets it, and prompt acknowledgments raise it.
   size_t window_bytes_ = kMaxPendingBytes;

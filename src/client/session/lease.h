@@ -16,6 +16,7 @@
 #include <memory>
 
 #include "client/routing/replica_links.h"
+#include "client/session/log_time_proof.h"
 #include "session/replica_signatures.h"
 
 namespace fenceline::client {
@@ -31,6 +32,7 @@ class Lease : public std::enable_shared_from_this<Lease> {
   // The lease for sessions at the nodes of `membership`, which is this one for membership 0. The
   // clients of one thread do not all move to a promoted site at once.
   [[nodiscard]] std::shared_ptr<Lease> get_site_lease(uint32_t membership);
+  [[nodiscard]] SharedTimeProof& get_time_proof() { return time_proof_; }
 
  private:
   friend class LeaseMember;
@@ -92,6 +94,7 @@ class Lease : public std::enable_shared_from_this<Lease> {
   crypto::PrivateKey key_;
   // By membership.
   std::map<uint32_t, std::shared_ptr<Lease>> site_leases_;
+  SharedTimeProof time_proof_;
   // The first one polls the lease.
   std::list<LeaseMember*> members_;
   // Indexed by replica; empty without members.

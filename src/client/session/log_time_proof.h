@@ -58,4 +58,45 @@ struct LogTimeProof {
   }
 };
 
+// The log's time is the same for all clients, so those that share a lease use each other's proofs.
+// One that has been idle then needs no move before its next order.
+class SharedTimeProof {
+ public:
+  // A history generation, and the number of a stream key. A proof also shows that this key was not
+  // replaced before its send time, so it says nothing to a session with another one.
+  using Scope = std::pair<uint64_t, uint32_t>;
+
+  // For how long clients wait for the move of another one, and how often they check.
+  static constexpr Duration kMaxWait = std::chrono::milliseconds(20);
+  static constexpr Duration kCheckInterval = std::chrono::microseconds(500);
+
+  void record_proof(Scope scope, const LogTimeProof& proof) {
+    if (std::tie(scope, proof.send_time) > std::tie(scope_, proof_.send_time)) {
+      scope_ = scope;
+      proof_ = proof;
+      request_time_ = TimePoint::min();
+    }
+  }
+  // Replaces `proof` if a later one is known for `scope`.
+  void update_proof(Scope scope, LogTimeProof& proof) const {
+    if (scope == scope_ && proof_.send_time > proof.send_time) {
+      proof = proof_;
+    }
+  }
+  // A client has needed a proof since `start_time`. Returns whether it should get one by a move;
+  // otherwise another client's move is under way. At a market's open, thousands would move at once.
+  [[nodiscard]] bool request_proof(TimePoint start_time, TimePoint now) {
+    if (now < std::min(request_time_, start_time) + kMaxWait) {
+      return false;
+    }
+    request_time_ = now;
+    return true;
+  }
+
+ private:
+  Scope scope_;
+  LogTimeProof proof_;
+  TimePoint request_time_ = TimePoint::min();
+};
+
 }  // namespace fenceline::client

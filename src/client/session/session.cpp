@@ -30,7 +30,8 @@ Session::Session(ClientContext& context, const ClientOptions& options, const Rep
       observer_(observer),
       state_(context),
       move_start_time_(context.host.get_time()),
-      sender_(context, selector, orders, state_, monitor_),
+      sender_(context, selector, orders, state_, monitor_,
+              lease_binding.lease ? &lease_binding.lease->get_time_proof() : nullptr),
       monitor_(context, options, selector, queries, orders, state_, *this),
       numbering_(select_numbering(options)),
       lease_binding_(std::move(lease_binding)) {}
