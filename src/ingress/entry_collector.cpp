@@ -1,10 +1,13 @@
 #include "ingress/entry_collector.h"
 
+#include <cmath>
+
 namespace fenceline::ingress {
 namespace {
 
 // Each update can wake a shard's thread, so small ones wait for each other.
 constexpr size_t kMinUpdateCost = kShardWindowCost / 8;
+constexpr Duration kRatePeriod = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -76,7 +79,14 @@ void EntryCollector::send_window_updates() {
   for (uint32_t index = 0; index < shards.size(); ++index) {
     Source& source = shards[index];
     if (source.bundled_cost >= (source.is_blocked() ? 1 : kMinUpdateCost)) {
-      source.window_cost = kShardWindowCost / (source.is_blocked() ? blocked_count : 1);
+      const TimePoint now = host_.get_time();
+      recent_cost_ *= std::exp((std::exchange(update_time_, now) - now) / (1.0 * kRatePeriod));
+      recent_cost_ += static_cast<double>(source.bundled_cost);
+      // An update waits for a round of each thread, and busy threads have long rounds.
+      const auto rate_cost =
+          static_cast<size_t>(recent_cost_ * (1.0 * sequencer::kMinTurnaround / kRatePeriod));
+      source.window_cost =
+          std::max(kShardWindowCost, rate_cost) / (source.is_blocked() ? blocked_count : 1);
       send_to_shard(host_, index, WindowUpdate{source.bundled_cost, source.window_cost});
       source.outstanding_cost -= std::exchange(source.bundled_cost, 0);
     }

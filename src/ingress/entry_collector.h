@@ -4,7 +4,8 @@
 // Entries that wait here can delay a quiet client, so a backlog stays in the shards' schedulers:
 // shards send more only when a bundle can follow, and those with a backlog share that bundle.
 //
-// Limit: kShardWindowCost for each shard, which the shard observes.
+// Limit: for each shard, kShardWindowCost or else what was bundled in about
+// sequencer::kMinTurnaround. The shard observes it.
 // Thread: the core thread.
 #pragma once
 
@@ -65,6 +66,9 @@ class EntryCollector {
   std::vector<Source> sources_;
   uint64_t virtual_time_ = 0;
   size_t run_bytes_ = 0;
+  // The cost that updates have returned, which decays from `update_time_` on.
+  double recent_cost_ = 0;
+  TimePoint update_time_;
 };
 
 }  // namespace fenceline::ingress

@@ -379,7 +379,7 @@ void Ingress::update_hints(uint64_t term, bool is_storage_full) {
     }
     report_deposition(context_.config.get_leader(previous_term));
   }
-  load_.update_interval(bundles_.get_timing(context_.self));
+  load_.update_interval(bundles_.get_timing(context_.self), macs_);
   if (context_.host.get_time() < next_hint_time_) {
     return;
   }

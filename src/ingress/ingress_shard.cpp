@@ -1,5 +1,6 @@
 #include "ingress/ingress_shard.h"
 
+#include "base/prefetch.h"
 #include "ingress/pacing.h"
 #include "ingress/submission_decoder.h"
 #include "sequencer/per_client.h"
@@ -198,7 +199,12 @@ void IngressShard::handle_message(const WindowUpdate& message, ByteView /*tail*/
 }
 
 void IngressShard::handle_message(const AppliedRun& run, ByteView entries) {
+  constexpr size_t kPrefetchBytes = 4 * sizeof(AppliedEntry);
   while (!entries.empty()) {
+    if (entries.size() > kPrefetchBytes) {
+      ByteView upcoming = entries.subspan(kPrefetchBytes);
+      prefetch_object(bindings_[take_struct<AppliedEntry>(upcoming).client.value]);
+    }
     const auto entry = take_struct<AppliedEntry>(entries);
     ShardBinding& binding = bindings_[entry.client.value];
     if (binding.session == entry.session && binding.move_number == entry.move_number) {

@@ -10,6 +10,8 @@ constexpr Duration kUnloadedCommitTime = std::chrono::milliseconds(1);
 // The submissions that may be queued, as a time at Tuning::ingress_max_rate.
 constexpr Seconds kQueueDuration = std::chrono::microseconds(350);
 constexpr Seconds kCommitTimeSmoothing = 8 * kLoadPeriod;
+// No window limits the followers' queue, so a long average of it would make the interval oscillate.
+constexpr Seconds kMacDelaySmoothing = std::chrono::milliseconds(5);
 // A sample ends early once it gives the rate to within about 3%, so a burst meets a quick reaction.
 constexpr double kSubmissionsPerSample = 1000;
 constexpr Duration kMinSampleDuration = std::chrono::milliseconds(1);
@@ -27,23 +29,29 @@ void LoadController::record_commit(Duration commit_time) {
   }
 }
 
-void LoadController::update_interval(const sequencer::BundleTiming& own_bundles) {
+void LoadController::update_interval(const sequencer::BundleTiming& own_bundles,
+                                     const MacRouter& macs) {
   const TimePoint now = context_.host.get_time();
   const Duration elapsed = now - sample_start_;
   if (elapsed < (submission_count_ < kSubmissionsPerSample ? kLoadPeriod : kMinSampleDuration)) {
     return;
   }
   sample_start_ = now;
+  apply_load_.finish_sample(elapsed);
   const Duration weight = std::min(elapsed, kLoadPeriod);
   const bool has_commit = own_bundles.decision_time > now - std::max(elapsed, kLoadPeriod);
   const Duration sample = (has_commit ? std::max(own_bundles.turnaround, Duration{}) : Duration{}) +
                           std::min(context_.host.get_receive_delay(), kLoadPeriod);
+  const Duration mac_delay = has_commit ? std::min(macs.get_mac_delay(), kLoadPeriod) : Duration{};
+  mac_delay_ += std::chrono::floor<Duration>((mac_delay - mac_delay_) *
+                                             std::min(weight / kMacDelaySmoothing, 1.0));
   commit_time_ +=
       std::chrono::floor<Duration>((sample - commit_time_) * (weight / kCommitTimeSmoothing));
 
   const double rate = std::exchange(submission_count_, 0) / Seconds(elapsed).count();
-  const double max_rate = static_cast<double>(context_.config.tuning.ingress_max_rate) /
-                          std::max((commit_time_ - kUnloadedCommitTime) / kQueueDuration, 1.0);
+  const double max_rate =
+      static_cast<double>(context_.config.tuning.ingress_max_rate) /
+      std::max((commit_time_ + mac_delay_ - kUnloadedCommitTime) / kQueueDuration, 1.0);
   // Clients react after an interval and a commit. Larger steps would make the interval oscillate.
   const Duration max_step = std::min(weight, packet_interval_ + commit_time_) / 4;
   const double excess = std::min(rate / max_rate - 1, 1.0);

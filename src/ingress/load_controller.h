@@ -7,6 +7,8 @@
 // Thread: the core thread.
 #pragma once
 
+#include "ingress/apply_load_meter.h"
+#include "ingress/mac_router.h"
 #include "ingress/pacing.h"
 #include "sequencer/delay_meter.h"
 #include "sequencer/peer_table.h"
@@ -27,15 +29,21 @@ class LoadController {
 
   // `weight` is a sum of compute_submission_weight.
   void record_submissions(double weight) { submission_count_ += weight; }
+  // A batch has taken this long to apply.
+  void record_apply_time(Duration duration) { apply_load_.record_apply_time(duration); }
   // One of this replica's own proposals is decided.
   void record_commit(Duration commit_time);
   void on_term_change() { hold_down_end_ = context_.host.get_time() + kPlacementHoldDown; }
   // Call in every round.
-  void update_interval(const sequencer::BundleTiming& own_bundles);
+  void update_interval(const sequencer::BundleTiming& own_bundles, const MacRouter& macs);
 
-  [[nodiscard]] Duration get_packet_interval() const { return packet_interval_; }
+  [[nodiscard]] Duration get_packet_interval() const {
+    return std::max(packet_interval_, apply_load_.get_interval());
+  }
   // See ClientStatus::latency_margin_us.
-  [[nodiscard]] Duration get_latency_margin() const { return 2 * commit_time_ + packet_interval_; }
+  [[nodiscard]] Duration get_latency_margin() const {
+    return 2 * (commit_time_ + mac_delay_) + get_packet_interval();
+  }
   // Whether this replica, if it leads, should be the ingress of all clients.
   [[nodiscard]] bool can_serve_all_clients() const;
   [[nodiscard]] bool is_attracting_clients(ReplicaId leader) const;
@@ -53,7 +61,11 @@ class LoadController {
   // The moving average over this ingress's bundles, with the wait in its sockets. A kLoadPeriod
   // without a commit counts as 0.
   Duration commit_time_{};
+  // The same from the decision to a quorum of MACs. The fast path waits for no follower, so only
+  // this shows that they are saturated.
+  Duration mac_delay_{};
   Duration packet_interval_{};
+  ApplyLoadMeter apply_load_;
 };
 
 }  // namespace fenceline::ingress

@@ -17,7 +17,8 @@ void MacRouter::add_entry(uint32_t shard_index, const AppliedRun& run,
   if (open_entries_.empty() || shard_index != open_segment_.shard_index ||
       number != open_segment_.get_end_number()) {
     send_entries();
-    open_segment_ = {number, next_indexes_[shard_index], sent_entry_count_, 0, shard_index};
+    open_segment_ = {number,      next_indexes_[shard_index], sent_entry_count_, 0,
+                     shard_index, context_.host.get_time()};
     open_run_ = run;
   }
   ++open_segment_.entry_count;
@@ -99,11 +100,21 @@ size_t MacRouter::find_segment(uint64_t entry_number) const {
   return position;
 }
 
-uint64_t MacRouter::count_incomplete_entries() const {
+uint64_t MacRouter::get_complete_count() const {
   std::array<uint64_t, kMaxNodeCount> entry_counts{};
   std::ranges::transform(peers_, entry_counts.begin(), &Peer::entry_count);
   std::ranges::sort(entry_counts, std::greater());
-  const uint64_t complete_count = entry_counts[context_.config.get_quorums().witness - 1];
+  return entry_counts[context_.config.get_quorums().witness - 1];
+}
+
+Duration MacRouter::get_mac_delay() const {
+  return is_waiting_for_macs() ? context_.host.get_time() -
+                                     segments_[find_segment(get_complete_count() + 1)].decision_time
+                               : Duration::zero();
+}
+
+uint64_t MacRouter::count_incomplete_entries() const {
+  const uint64_t complete_count = get_complete_count();
   if (segments_.empty() || segments_.back().get_end_number() - 1 <= complete_count) {
     return 0;
   }

@@ -38,6 +38,8 @@ class MacRouter {
   }
   // Whether the newest entry still waits for the MACs of a witness quorum.
   [[nodiscard]] bool is_waiting_for_macs() const { return count_incomplete_entries() > 0; }
+  // For how long the oldest such entry has waited since its decision, or 0.
+  [[nodiscard]] Duration get_mac_delay() const;
   // The fast path waits for no follower, so an ingress could outrun the MACs and overwrite a ring.
   [[nodiscard]] bool is_backlogged() const {
     return count_incomplete_entries() >= ring_capacity_ / 4;
@@ -52,6 +54,7 @@ class MacRouter {
     uint64_t preceding_count = 0;
     uint32_t entry_count = 0;
     uint32_t shard_index = 0;
+    TimePoint decision_time;
 
     [[nodiscard]] uint64_t get_end_number() const { return first_entry_number + entry_count; }
   };
@@ -70,6 +73,8 @@ class MacRouter {
 
   // The position of the first segment that has an entry of at least `entry_number`.
   [[nodiscard]] size_t find_segment(uint64_t entry_number) const;
+  // The entries up to this number have the MACs of a witness quorum.
+  [[nodiscard]] uint64_t get_complete_count() const;
   [[nodiscard]] uint64_t count_incomplete_entries() const;
   void route_macs(ReplicaId peer, const sequencer::MacRun& run);
 

@@ -11,7 +11,7 @@
 
 namespace fenceline::ingress {
 
-// The largest WindowUpdate::window_cost, and the first one. It must fill a bundle.
+// The first WindowUpdate::window_cost, and that of a shard with a low rate. It must fill a bundle.
 inline constexpr size_t kShardWindowCost = sequencer::kMaxBundleBytes;
 
 // ---- Core to shard ----

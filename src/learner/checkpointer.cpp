@@ -15,8 +15,8 @@ constexpr size_t kMaxTransferBacklogBytes = 8 * kBytesPerStep;
 
 // Replicas with different files, or with links to different nodes, get different results. Those are
 // powers of two, so each replica signs at every position of the replicas with a longer interval.
-uint64_t choose_interval(const RemoteMemory& memory) {
-  uint64_t interval = memory.get_config().tuning.checkpoint_interval_bytes;
+uint64_t choose_interval(const RemoteMemory& memory, uint64_t factor) {
+  uint64_t interval = memory.get_config().tuning.checkpoint_interval_bytes * factor;
   for (const NodeView& node : memory.get_views()) {
     interval = std::min(interval, node.get_table().max_checkpoint_interval_bytes);
   }
@@ -38,7 +38,8 @@ void Checkpointer::on_restore(const RestorePoint& point) {
 
 void Checkpointer::on_batch(ByteView value, uint64_t term) {
   FENCELINE_CHECK(term >= term_);
-  const uint64_t interval = choose_interval(memory_.get_remote());
+  const uint64_t interval =
+      choose_interval(memory_.get_remote(), listener_.get_checkpoint_interval_factor());
   const uint64_t size = value.size() + memory::kRegisterOverheadBytes;
   const uint64_t previous_count = std::exchange(signature_count_, listener_.get_signature_count());
   is_interval_complete_ =

@@ -60,6 +60,9 @@ class ReplicaListener : public LearnerListener {
   [[nodiscard]] virtual Snapshot create_snapshot() = 0;
   // The signatures that a replay of the delivered history checks: a function of that history.
   [[nodiscard]] virtual uint64_t get_signature_count() const = 0;
+  // How many times the configured interval should lie between two checkpoints, from 1: a function
+  // of the delivered history too.
+  [[nodiscard]] virtual uint64_t get_checkpoint_interval_factor() const { return 1; }
   // A memory node has entered `term`. All suspicions are cleared.
   virtual void on_term_change(uint64_t term) = 0;
   // This process may propose. Every batch that precedes its first proposal has been delivered, and

@@ -16,7 +16,7 @@ using session::EntryRecord;
 // CompactRecord and its payload.
 struct [[gnu::packed]] RecordHeader {
   uint64_t last_slot;
-  uint8_t payload_size;
+  uint16_t payload_size;
 };
 
 struct [[gnu::packed]] CompactRecord {
@@ -28,12 +28,14 @@ struct [[gnu::packed]] CompactRecord {
   uint32_t number_distance;
   uint32_t slot_distance;
   uint16_t client;
-  uint8_t order_count;
+  uint16_t order_count;
 };
 
 using Offset = uint32_t;
 
 constexpr size_t kTypicalEntryBytes = 128;
+// About 20 orders, which share an entry when the cluster is saturated.
+constexpr size_t kMaxCompactPayloadBytes = kKiB;
 // A store to a line that is not cached would stall the following ones.
 constexpr size_t kPrefetchBytes = 1024;
 
@@ -115,7 +117,8 @@ bool EntryCache::can_compact(const EntryRecord& record) const {
   // This cache has seen the previous entry, so it has the context.
   return record.kind == session::EntryKind::kOrders && previous.number >= base_number_ &&
          !migration::is_format_1_entry(record) && record.series.last_entry == previous &&
-         record.payload.size() <= UINT8_MAX && end_number_ - previous.number <= UINT32_MAX &&
+         record.payload.size() <= std::min(kMaxCompactPayloadBytes, chunk_bytes_ / 4) &&
+         end_number_ - previous.number <= UINT32_MAX &&
          record.get_last_slot() - previous.last_slot <= UINT32_MAX;
 }
 
@@ -150,7 +153,7 @@ void EntryCache::append_compact_record(const EntryRecord& record) {
       allocate_record(record, sizeof(RecordHeader) + sizeof(CompactRecord) + record.payload.size());
   // An entry has at least as many bytes as orders, and at least one order.
   output = store_value(
-      output, RecordHeader{record.get_last_slot(), static_cast<uint8_t>(record.payload.size())});
+      output, RecordHeader{record.get_last_slot(), static_cast<uint16_t>(record.payload.size())});
   new (output) CompactRecord{
       .previous_digest = record.previous_digest,
       .sequence = record.entry.sequence,
@@ -159,7 +162,7 @@ void EntryCache::append_compact_record(const EntryRecord& record) {
       .number_distance = static_cast<uint32_t>(record.entry.position.number - previous.number),
       .slot_distance = static_cast<uint32_t>(record.get_last_slot() - previous.last_slot),
       .client = static_cast<uint16_t>(record.client.value),
-      .order_count = static_cast<uint8_t>(record.order_count)};
+      .order_count = record.order_count};
   std::memcpy(output + sizeof(CompactRecord), record.payload.data(), record.payload.size());
 }
 

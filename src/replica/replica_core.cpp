@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kDrainTimeout = std::chrono::milliseconds(200);
 constexpr Duration kResignTimeout = std::chrono::milliseconds(500);
+// Of the leader's decided batches. Applying this takes about 3 ms.
+constexpr size_t kMaxUnappliedBytes = 512 * kKiB;
 // A history replay shares the core thread with trading. This much takes about 30 microseconds.
 constexpr size_t kReplayBytesPerPoll = 16 * kKiB;
 
@@ -357,6 +359,11 @@ TimePoint ReplicaCore::propose_batches() {
   if (config_.max_byzantine_replicas == 0 && !peers_.get_clock_limiter().can_limit_time()) {
     return kNoDeadline;
   }
+  // Followers decide without the leader, so only this shows them that it is the slowest replica.
+  if (proposals_.get_oldest_batch_bytes(log_.get_decided_batch_count() -
+                                        log_.get_delivered_batch_count()) > kMaxUnappliedBytes) {
+    return kNoDeadline;
+  }
   while (phase_ <= Phase::kDraining && log_.can_propose()) {
     if (context_.host.get_time() < proposals_.get_ready_time()) {
       return proposals_.get_ready_time();
@@ -451,9 +458,11 @@ void ReplicaCore::apply_batch(const learner::DecidedBatch& batch) {
   const uint64_t previous_slot = state_.get_last_slot();
   rate_limiter_.record_decision(batch.payload.size());
   bundles_.record_decided_cost(batch.payload.size());
+  const Duration start_uptime = context_.host.get_uptime();
   if (!state_.apply_batch(batch.term, batch.payload, *this)) {
     leader_monitor_.on_malformed_batch(batch.term);
   }
+  ingress_.get_load().record_apply_time(context_.host.get_uptime() - start_uptime);
   // This replica would sign wrong checkpoints and answer reads from an outdated state.
   if (!state_.is_format_supported()) {
     exit_with_error(state_.validate_format().error().message.c_str());
@@ -478,6 +487,12 @@ void ReplicaCore::count_commit(uint64_t order_count, wire::CausalPath path) {
 learner::Snapshot ReplicaCore::create_snapshot() {
   return {state_.get_last_slot(), state_.get_timestamp(),
           std::bind_front(&session::CheckpointEncoder::append_part, state_.create_encoder())};
+}
+
+// The state of this many clients is about a twentieth of the default interval.
+uint64_t ReplicaCore::get_checkpoint_interval_factor() const {
+  constexpr size_t kClientsPerInterval = 5000;
+  return 1 + state_.get_clients().size() / kClientsPerInterval;
 }
 
 void ReplicaCore::on_term_change(uint64_t /*term*/) {

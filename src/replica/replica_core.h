@@ -58,6 +58,7 @@ class ReplicaCore final : public wire::Endpoint,
   void on_batch(const learner::DecidedBatch& batch) override;
   learner::Snapshot create_snapshot() override;
   uint64_t get_signature_count() const override { return state_.get_signature_count(); }
+  uint64_t get_checkpoint_interval_factor() const override;
   void on_term_change(uint64_t term) override;
   void on_leadership_gained() override;
   void on_leadership_lost() override;

@@ -86,7 +86,7 @@ std::optional<Proposal> ProposalQueue::build_batch(uint64_t decided_batch_count,
   if (bundle_count > 0) {
     last_bundle_time_ = context_.host.get_time();
   }
-  undecided_batches_.push_back({bundle_count, context_.host.get_time()});
+  undecided_batches_.push_back({batch_.size(), bundle_count, context_.host.get_time()});
   if (batch_counts_.signature_count > header.clocks.size()) {
     last_signed_entry_time_ = context_.host.get_time();
   }
@@ -225,6 +225,14 @@ bool ProposalQueue::has_room(const QueuedBundle& bundle, size_t max_bytes) const
              session::kMaxSignaturesPerBatch &&
          (batch_counts_.entry_count == 0 ||
           batch_counts_.entry_count + bundle.counts.entry_count <= tuning.max_batch_entries);
+}
+
+size_t ProposalQueue::get_oldest_batch_bytes(size_t batch_count) const {
+  size_t size_bytes = 0;
+  for (size_t index = 0; index < std::min(batch_count, undecided_batches_.size()); ++index) {
+    size_bytes += undecided_batches_[index].size_bytes;
+  }
+  return size_bytes;
 }
 
 std::optional<Duration> ProposalQueue::on_batch_decided() {

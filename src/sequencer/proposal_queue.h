@@ -56,6 +56,8 @@ class ProposalQueue {
   // Drops the queued bundles, whose senders may have stopped by this replica's next term. A running
   // sender resends its bundles in every epoch.
   void on_term_change();
+  // The size of the oldest `batch_count` batches for which on_batch_decided is still due.
+  [[nodiscard]] size_t get_oldest_batch_bytes(size_t batch_count) const;
 
  private:
   struct QueuedBundle {
@@ -91,6 +93,7 @@ class ProposalQueue {
   };
 
   struct UndecidedBatch {
+    size_t size_bytes = 0;
     size_t bundle_count = 0;
     TimePoint proposal_time;
   };
