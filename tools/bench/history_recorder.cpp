@@ -40,6 +40,7 @@ void HistoryRecorder::Consumer::handle_batches() {
     batches.swap(queued_batches_);
   }
   for (std::shared_ptr<const Batch>& batch : batches) {
+    core_avoidance_.update_affinity(std::chrono::steady_clock::now());
     handle_batch_(*batch);
     batch.reset();
   }

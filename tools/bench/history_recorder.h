@@ -10,6 +10,7 @@
 #include <thread>
 #include <variant>
 
+#include "base/core_claim.h"
 #include "bench/order_statistics.h"
 
 namespace fenceline::bench {
@@ -51,6 +52,7 @@ class HistoryRecorder {
     std::function<void(const Batch&)> handle_batch_;
     std::mutex mutex_;
     std::vector<std::shared_ptr<const Batch>> queued_batches_;
+    CoreAvoidance core_avoidance_;
     std::jthread thread_;
   };
 

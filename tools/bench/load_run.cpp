@@ -17,10 +17,10 @@ namespace {
 constexpr Duration kStartDelay = std::chrono::milliseconds(50);
 // An unbatched order costs a generator about 15 microseconds, so this keeps it half idle.
 constexpr double kOrdersPerSecondPerThread = 37'500;
-// On shared links it costs about 2 microseconds.
-constexpr double kSharedLinkOrdersPerSecondPerThread = 350'000;
+// On shared links it costs 2 to 3 microseconds.
+constexpr double kSharedLinkOrdersPerSecondPerThread = 200'000;
 // Of orders times matched streams. It keeps a partition of the checker half idle.
-constexpr double kMatchesPerSecondPerPartition = 2'500'000;
+constexpr double kMatchesPerSecondPerPartition = 1'000'000;
 constexpr uint32_t kMaxPartitionCount = 4;
 constexpr size_t kReservedDescriptorCount = 512;
 // Links to the ingress, the standby and a replica to which the client moves, and a datagram socket.

@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kMaxSleep = std::chrono::milliseconds(2);
 // Hundreds of them would otherwise wake for nothing.
 constexpr Duration kMaxMirrorSleep = std::chrono::milliseconds(20);
+// Reading the clock costs a tenth of a delivery. Each gets the next reading, so its latency is too
+// high by a few microseconds at most.
+constexpr size_t kDeliveriesPerClockRead = 8;
+constexpr TimePoint kPendingTime = kNoDeadline;
 
 }  // namespace
 
@@ -51,6 +55,7 @@ void StreamFollower::follow_stream(const std::stop_token& stop) {
       });
     }
     poller_.poll(options_.mirror_id ? kMaxMirrorSleep : kMaxSleep);
+    record_delivery_times();
   }
   subscriber_.reset();
 }
@@ -58,7 +63,7 @@ void StreamFollower::follow_stream(const std::stop_token& stop) {
 void StreamFollower::record_delivery(const DeliveredOrder& order) {
   TimePoint now;
   if (order.slot >= next_timed_slot_) {
-    now = std::chrono::steady_clock::now();
+    now = kPendingTime;
     next_timed_slot_ =
         order.slot - order.slot % options_.timed_slot_stride + options_.timed_slot_stride;
   }
@@ -72,12 +77,28 @@ void StreamFollower::record_delivery(const DeliveredOrder& order) {
                          .timestamp_ns = order.timestamp_ns,
                          .time = now});
   slot_count_.store(slot_count_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  if (deliveries_.size() - timed_count_ == kDeliveriesPerClockRead) {
+    record_delivery_times();
+  }
   if (deliveries_.size() == kRecordsPerBatch) {
     flush_records(/*is_complete=*/false);
   }
 }
 
+void StreamFollower::record_delivery_times() {
+  if (timed_count_ == deliveries_.size()) {
+    return;
+  }
+  const TimePoint now = std::chrono::steady_clock::now();
+  for (; timed_count_ < deliveries_.size(); ++timed_count_) {
+    TimePoint& time = deliveries_[timed_count_].time;
+    time = time == kPendingTime ? now : time;
+  }
+}
+
 void StreamFollower::flush_records(bool is_complete) {
+  record_delivery_times();
+  timed_count_ = 0;
   options_.on_batch(
       {options_.stream_index, options_.from_slot, std::exchange(deliveries_, {}), is_complete});
   deliveries_.reserve(kRecordsPerBatch);

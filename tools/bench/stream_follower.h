@@ -49,6 +49,7 @@ class StreamFollower {
   StreamFollower(const Workload& workload, Poller poller, FollowerOptions options);
   void follow_stream(const std::stop_token& stop);
   void record_delivery(const DeliveredOrder& order);
+  void record_delivery_times();
   void flush_records(bool is_complete);
   void end_stream(Result<CatchUp> result);
 
@@ -57,6 +58,8 @@ class StreamFollower {
   // The thread owns the next six while it runs.
   PayloadGenerator payloads_;
   std::vector<DeliveryRecord> deliveries_;
+  // The first this many of `deliveries_` have their final time.
+  size_t timed_count_ = 0;
   uint64_t next_timed_slot_ = 0;
   Poller poller_;
   std::optional<Subscriber> subscriber_;

@@ -139,7 +139,9 @@ void HistoryChecker::check_agreement(const Stream& stream, const DeliveryRecord&
       (index > slot_fingerprints_.size() && delivery.slot != stream.from_slot)) {
     return;
   }
-  slot_fingerprints_.resize(std::max(slot_fingerprints_.size(), index + 1));
+  while (slot_fingerprints_.size() <= index) {
+    slot_fingerprints_.push_back(0);
+  }
   if (slot_fingerprints_[index] == 0) {
     slot_fingerprints_[index] = fingerprint;
   } else if (slot_fingerprints_[index] != fingerprint) {
