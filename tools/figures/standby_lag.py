@@ -175,7 +175,8 @@ def main() -> None:
         print(json.dumps(measure_standby(options, options.work_directory)))
         return
     with tempfile.TemporaryDirectory() as work_directory:
-        namespaces = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+        namespaces = ["setpriv", "--pdeathsig=KILL"]
+        namespaces += ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
         command = [*namespaces, sys.executable, *sys.argv, "--work-directory", work_directory]
         sys.exit(subprocess.run(command).returncode)
 

@@ -1,0 +1,136 @@
+// The steps of `promote`, and the mirrors' copy of the log over a slow link.
+#include <gmock/gmock.h>
+
+#include "simulation/promises.h"
+#include "simulation/promotion_operator.h"
+
+namespace fenceline::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Unwinds promote_standby, which then has no further effect.
+struct Interruption : std::exception {};
+
+SimulationOptions make_options() {
+  SimulationOptions options;
+  options.standby = make_standby_options();
+  options.standby->mirror_count = 1;
+  return options;
+}
+
+// 5 + 5 nodes under load, and a standby of 3 + 3 nodes with one mirror.
+struct Sites {
+  explicit Sites(const SimulationOptions& options = make_options()) : simulation(options) {
+    FENCELINE_CHECK(simulation.wait_until_ready() && promoter.wait_for_mirrors());
+    simulation.start_load({.max_payload_bytes = 400});
+    simulation.run_for(200ms);
+  }
+
+  // Returns false if the command was killed before frame `frame_index`.
+  bool promote_until(uint64_t frame_index) {
+    promoter.set_frame_hook([frame_index]() mutable {
+      if (frame_index-- == 0) {
+        throw Interruption();
+      }
+    });
+    bool has_finished = true;
+    try {
+      EXPECT_TRUE(promoter.promote_standby(false));
+    } catch (const Interruption&) {
+      has_finished = false;
+    }
+    promoter.set_frame_hook([] {});
+    return has_finished;
+  }
+
+  void expect_promotion_without_loss() {
+    const Result<config::Generation> generation = promoter.promote_standby(false);
+    ASSERT_TRUE(generation) << generation.error().message;
+    simulation.end_outage();
+    EXPECT_THAT(check_promises(simulation), IsEmpty());
+    const ProcessGroup nodes = simulation.get_standby_memory_nodes();
+    EXPECT_TRUE(
+        simulation.wait_until([&] { return sum_metric(nodes, "healthy") == nodes.size(); }));
+  }
+
+  Simulation simulation;
+  PromotionOperator promoter{simulation};
+};
+
+uint64_t count_frames() {
+  Sites sites;
+  uint64_t frame_count = 0;
+  sites.promoter.set_frame_hook([&] { ++frame_count; });
+  FENCELINE_CHECK(sites.promoter.promote_standby(false).has_value());
+  return frame_count;
+}
+
+// The parameter counts back from the last frame. The last three are those of EnterGeneration.
+class InterruptedPromotion : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(InterruptedPromotion, LosesNothingWhenRepeatedAfterARestartOfTheMemoryNodes) {
+  const uint64_t frame_index = count_frames() - GetParam();
+  Sites sites;
+  ASSERT_FALSE(sites.promote_until(frame_index));
+  sites.simulation.run_for(100ms);
+  std::ranges::for_each(sites.simulation.get_standby_memory_nodes(), &Process::restart);
+  sites.simulation.get_memory_node(0).restart();
+  sites.simulation.get_memory_node(1).cut_power();
+  sites.simulation.run_for(100ms);
+  sites.expect_promotion_without_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(LastFrames, InterruptedPromotion,
+                         testing::Values(1, 2, 3, 5, 10, 20, 25, 26, 27, 28, 35));
+
+TEST(PromotionSteps, PlannedPromotionKeepsWhatOnlyTheRecoveryBaseHolds) {
+  Sites sites;
+  Simulation& simulation = sites.simulation;
+  Network& network = simulation.get_network();
+  // Nodes 0 to 3 decide batches of which no replica's echo is stored, and no mirror learns.
+  network.disconnect_groups(simulation.get_standby_mirrors(), simulation.get_memory_nodes());
+  network.hold_frames(simulation.get_replicas(), simulation.get_memory_nodes({4}));
+  simulation.run_for(20ms);
+  const ProcessGroup followers = simulation.get_replicas({1, 2, 3, 4});
+  network.hold_frames(followers, simulation.get_memory_nodes());
+  const uint64_t echoed_slot = simulation.get_history().get_known_slot();
+  ASSERT_TRUE(simulation.wait_until(
+      [&] { return simulation.get_history().get_known_slot() > echoed_slot + 3; }));
+  std::ranges::for_each(simulation.get_replicas(), &Process::cut_power);
+  std::ranges::for_each(simulation.get_memory_nodes({0, 1}), &Process::cut_power);
+  sites.expect_promotion_without_loss();
+}
+
+TEST(PromotionSteps, EmptyNodesAreNoPartOfTheOldSitesMajority) {
+  Sites sites;
+  Simulation& simulation = sites.simulation;
+  std::ranges::for_each(simulation.get_memory_nodes({0, 1}), &Process::cut_power);
+  simulation.get_memory_node(2).restart_empty();
+  simulation.run_for(100ms);
+  const Result<config::Generation> generation = sites.promoter.promote_standby(false);
+  ASSERT_FALSE(generation);
+  EXPECT_THAT(generation.error().message, HasSubstr("nothing was changed"));
+  EXPECT_EQ(sum_metric(simulation.get_memory_nodes({2, 3, 4}), "sealed"), 0);
+}
+
+TEST(PromotionSteps, DistantMirrorCatchesUpUnderLoad) {
+  SimulationOptions options = make_options();
+  options.cluster.tuning = {};
+  Sites sites(options);
+  Simulation& simulation = sites.simulation;
+  Network& network = simulation.get_network();
+  Process& mirror = *simulation.get_standby_mirrors().front();
+  network.set_extra_delay(simulation.get_memory_nodes(), {&mirror}, 150ms);
+  mirror.crash();
+  // About 2.4 MB/s, which is more than one reply of 256 KiB in each round trip.
+  simulation.start_load({.mean_interval = 10ms, .max_payload_bytes = 8192});
+  simulation.run_for(1s);
+  mirror.start();
+  EXPECT_TRUE(simulation.wait_until([&] { return mirror.get_metric("current") != 0; }, 3s));
+}
+
+}  // namespace
+}  // namespace fenceline::simulation
