@@ -31,6 +31,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [The history index in the manifest](index-pages.md)
 - [Fencing the old site, and following a promotion](site-fence.md)
 - [Mirrors: consumers that do not load the commit path](mirrors.md)
+- [The standby site: its cluster file, its lag and `promote`](standby-site.md)
 - [Named subscribers, and rotation of the stream key](stream-key-rotation.md)
 - [Recycling segments without zeroing them](segment-recycling.md)
 - [A store of release 0.2.0 does not state its durability](durability-of-old-stores.md)

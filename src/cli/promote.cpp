@@ -46,6 +46,14 @@ history::LinkOpener make_link_opener(const OperatorClient& client, bool is_old_s
              is_old_site_stopped ? 0 : config.get_quorums().memory_majority);
   add_errors(site, client.get_status().standby_nodes, Role::kMemoryNode,
              site.get_quorums().memory_majority);
+  // After a loss, a slow mirror may be the longest.
+  if (!is_old_site_stopped) {
+    std::vector<NodeStatus> mirrors = client.get_status().mirrors;
+    std::erase_if(mirrors, [&](const NodeStatus& mirror) {
+      return !config.is_standby_mirror({mirror.node.index});
+    });
+    add_errors(site, mirrors, Role::kMirror, (mirrors.size() + 1) / 2);
+  }
   return [&client, errors](const config::ClusterConfig& site_config,
                            Principal server) -> Result<std::unique_ptr<history::NodeLink>> {
     if (const auto error = errors.find(site_config.get_node(server).key); error != errors.end()) {
@@ -55,16 +63,29 @@ history::LinkOpener make_link_opener(const OperatorClient& client, bool is_old_s
   };
 }
 
-// A rule removes history, so only the old site's nodes are believed that it is still in effect.
-void copy_retention_rule(const ClusterStatus& old_status, uint32_t old_majority,
-                         const history::OperatorLog& log, OperatorClient& client) {
-  if (old_status.retention == memory::RetentionRule{} ||
-      old_status.list_reachable_nodes(Role::kMemoryNode).size() < old_majority) {
+// A rule removes history, so only a majority of the old site is believed that it is in effect.
+memory::RetentionRule read_old_retention_rule(const OperatorClient& client, bool is_lossless) {
+  // After a lossless promotion that majority runs, but it may have missed the status timeout.
+  constexpr int kMaxRetryCount = 5;
+  const config::ClusterConfig& config = client.get_config();
+  ClusterStatus status = client.get_status();
+  for (int retry_count = 0;
+       status.list_reachable_nodes(Role::kMemoryNode).size() < config.get_quorums().memory_majority;
+       ++retry_count) {
+    if (!is_lossless || retry_count == kMaxRetryCount) {
+      return {};
+    }
+    status = StatusReader(config, client.get_key()).read_status();
+  }
+  return status.retention;
+}
+
+void copy_retention_rule(const memory::RetentionRule& rule, const history::OperatorLog& log,
+                         OperatorClient& client) {
+  if (rule == memory::RetentionRule{}) {
     return;
   }
-  if (const Result<> applied =
-          apply_retention_rule(client, old_status.retention, log.retention_number);
-      !applied) {
+  if (const Result<> applied = apply_retention_rule(client, rule, log.retention_number); !applied) {
     write_diagnostic("warning: the retention rule was not copied: {}\n", applied.error().message);
   }
   client.switch_config(client.get_config());
@@ -160,10 +181,10 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
            }});
   FENCELINE_RETURN_IF_ERROR(generation);
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), site));
-  const ClusterStatus old_status = client.get_status();
-  const uint32_t old_majority = config.get_quorums().memory_majority;
+  const memory::RetentionRule rule = read_old_retention_rule(
+      client, generation->get_lineage(generation->number) != generation->number);
   client.switch_config(site);
-  copy_retention_rule(old_status, old_majority, *log, client);
+  copy_retention_rule(rule, *log, client);
   print_promotion(client, *log, generation->number);
   return {};
 }

@@ -5,6 +5,7 @@ Each site has its own network namespace, and fenceline-machine-emulator delays t
 them. It needs root and `scripts/build all`, and prints one JSON object.
 """
 import argparse
+import itertools
 import json
 import os
 import re
@@ -118,10 +119,9 @@ def measure_promotion(directory: Path, prefix: Command, client: int) -> dict[str
         lambda: all(node["state"] == "healthy" for node in read_status(directory)["memory_nodes"]),
         "the backfill",
     )
-    gaps = (later - earlier for earlier, later in zip(acknowledgment_times, acknowledgment_times[1:]))
     return {
         "command": end_time - start_time,
-        "pause": max(gaps),
+        "pause": max(end - start for start, end in itertools.pairwise(acknowledgment_times)),
         "backfill": time.monotonic() - end_time,
     }
 
@@ -153,13 +153,12 @@ def measure_standby(options: argparse.Namespace, work_directory: Path) -> dict[s
     first_slot, start_time = read_status(directory)["last_slot"], time.monotonic()
     lags = sample_lags(options.seconds)
     status = read_status(directory)
+    operator_prefix = [] if options.promote_from_active_site else standby_prefix
     return {
         "orders_per_second": (status["last_slot"] - first_slot) / (time.monotonic() - start_time),
         "slot_count": status["last_slot"],
         "lag_seconds": lags,
-        "promotion_seconds": measure_promotion(
-            directory, [] if options.promote_from_active_site else standby_prefix, workload["clients"]
-        ),
+        "promotion_seconds": measure_promotion(directory, operator_prefix, workload["clients"]),
     }
 
 

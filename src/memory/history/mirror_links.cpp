@@ -10,8 +10,8 @@ MirrorLinks::MirrorLinks(NodeContext& context) : context_(context) {
   }
   // The nodes start at different mirrors.
   if (!mirrors_.empty()) {
-    std::ranges::rotate(
-        mirrors_, mirrors_.begin() + static_cast<ptrdiff_t>(context.id.value % mirrors_.size()));
+    const auto offset = static_cast<ptrdiff_t>(context.id.value % mirrors_.size());
+    std::rotate(mirrors_.begin(), mirrors_.begin() + offset, mirrors_.end());
   }
 }
 

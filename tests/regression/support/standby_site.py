@@ -1,9 +1,9 @@
 """A standby site of real processes, and checks of the history across its promotion."""
 import json
 from collections.abc import Iterable
+from pathlib import Path
 
 from cluster_harness import NULL, Cluster, JsonObject, Node, Process, run_checked, wait_until
-from restore_helpers import read_stream
 from verdict import fail_setup, fail_test
 
 
@@ -20,9 +20,12 @@ class StandbySite:
     def list_servers(self, kind: str) -> list[Node]:
         return [server for server in self.servers if server[0] == kind]
 
+    def get_log_path(self, server: Node) -> Path:
+        return self.cluster.root / f"{self.name}-{server[0]}-{server[1]}.log"
+
     def start_servers(self, servers: Iterable[Node]) -> None:
         for kind, index in servers:
-            with open(self.cluster.root / f"{self.name}-{kind}-{index}.log", "a") as log:
+            with open(self.get_log_path((kind, index)), "a") as log:
                 self.processes[kind, index] = self.cluster.spawn(
                     kind, "--id", index, dir=self.directory, stdout=NULL, stderr=log
                 )
@@ -36,7 +39,7 @@ class StandbySite:
             edited_text = edited_text.replace(f"\nport = {port}\n", f"\nport = {port + 1000}\n")
         config_path.write_text(edited_text)
         self.start_servers(servers)
-        log_paths = [self.cluster.root / f"{self.name}-{kind}-{index}.log" for kind, index in servers]
+        log_paths = list(map(self.get_log_path, servers))
         if not wait_until(lambda: all("listening" in path.read_text() for path in log_paths), 60):
             fail_setup(f"{servers} did not start")
         config_path.write_text(config_text)
@@ -85,11 +88,12 @@ class StandbySite:
             fail_test(f"the memory nodes did not copy the history: {self.cluster.states()}")
 
 
-def read_orders(cluster: Cluster, from_slot: int = 1) -> list[JsonObject]:
-    exit_code, orders, errors = read_stream(cluster, from_slot, timeout=30)
+def read_orders(cluster: Cluster, from_slot: int = 1, *options: object) -> list[JsonObject]:
+    arguments = ("tail", "--no-follow", "--json", "--from", from_slot, "--timeout", 30, *options)
+    exit_code, output, errors = cluster.run(*arguments, timeout=60)
     if exit_code != 0:
         fail_test(f"tail from slot {from_slot} exited with {exit_code}: {errors}")
-    return orders
+    return [json.loads(line) for line in output.splitlines()]
 
 
 def require_prefix(orders: list[JsonObject], prefix: list[JsonObject]) -> None:

@@ -116,7 +116,7 @@ TEST(PromotionSteps, EmptyNodesAreNoPartOfTheOldSitesMajority) {
   EXPECT_EQ(sum_metric(simulation.get_memory_nodes({2, 3, 4}), "sealed"), 0);
 }
 
-TEST(PromotionSteps, DistantMirrorCatchesUpUnderLoad) {
+TEST(PromotionSteps, DistantMirrorCatchesUpAndReceivesEachBatchOnce) {
   SimulationOptions options = make_options();
   options.cluster.tuning = {};
   Sites sites(options);
@@ -125,11 +125,30 @@ TEST(PromotionSteps, DistantMirrorCatchesUpUnderLoad) {
   Process& mirror = *simulation.get_standby_mirrors().front();
   network.set_extra_delay(simulation.get_memory_nodes(), {&mirror}, 150ms);
   mirror.crash();
-  // About 2.4 MB/s, which is more than one reply of 256 KiB in each round trip.
   simulation.start_load({.mean_interval = 10ms, .max_payload_bytes = 8192});
   simulation.run_for(1s);
   mirror.start();
-  EXPECT_TRUE(simulation.wait_until([&] { return mirror.get_metric("current") != 0; }, 3s));
+  ASSERT_TRUE(simulation.wait_until([&] { return mirror.get_metric("current") != 0; }, 3s));
+  simulation.run_for(500ms);
+
+  const auto sum_payload_bytes = [&] {
+    size_t byte_count = 0;
+    for (const OrderRecord& order : simulation.get_history().get_orders()) {
+      byte_count += order.payload.size();
+    }
+    return byte_count;
+  };
+  const size_t earlier_bytes = sum_payload_bytes();
+  size_t received_bytes = 0;
+  network.set_frame_filter([&](Process& /*sender*/, Process& receiver, ByteView frame) {
+    received_bytes += &receiver == &mirror ? frame.size() : 0;
+    return FrameAction::kDeliver;
+  });
+  simulation.run_for(3s);
+  network.set_frame_filter({});
+  const size_t payload_bytes = sum_payload_bytes() - earlier_bytes;
+  EXPECT_GT(received_bytes, payload_bytes / 2);
+  EXPECT_LT(received_bytes, payload_bytes * 3 / 2);
 }
 
 }  // namespace
