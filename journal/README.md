@@ -19,6 +19,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Client design](client-design.md)
 - [Restart of a client](client-restart.md)
 - [The client's timers under loss and distance](client-timers.md)
+- [The engine library: positions, takeover, snapshots and timers](engine-library.md)
 - [The cause of a close, and a gateway's planned restart](close-causes.md)
 - [Compile time](compile-time.md)
 - [Congestion at a saturated leader](congestion-control.md)
