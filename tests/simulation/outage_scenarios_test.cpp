@@ -1,6 +1,7 @@
 // The backlog that an outage at peak leaves in the clients, on a network like that between virtual
 // machines.
 #include <cmath>
+#include <numeric>
 
 #include <gmock/gmock.h>
 
@@ -56,6 +57,11 @@ class OutageAtScale : public testing::Test {
     return nodes;
   }
 
+  size_t count_submittable_orders(uint32_t index) {
+    return std::min(static_cast<size_t>(due_counts[index]),
+                    kMaxPendingOrders - simulation.get_client(index).get_pending_count());
+  }
+
   // Orders beyond a client's limit wait in the application, and follow as soon as there is room.
   void run_load(Duration duration) {
     constexpr Duration kStep = 10ms;
@@ -63,10 +69,10 @@ class OutageAtScale : public testing::Test {
       for (uint32_t index = 0; index < kClientCount; ++index) {
         ClientProcess& client = simulation.get_client(index);
         due_counts[index] += rates[index] * (kStep / 1.0s);
-        const size_t order_count = std::min(static_cast<size_t>(due_counts[index]),
-                                            kMaxPendingOrders - client.get_pending_count());
-        if (order_count > 0) {
-          due_counts[index] -= static_cast<double>(client.submit_orders(order_count, kOrderBytes));
+        if (const size_t order_count = count_submittable_orders(index); order_count > 0) {
+          const size_t accepted_count = client.submit_orders(order_count, kOrderBytes);
+          due_counts[index] -= static_cast<double>(accepted_count);
+          accepted_counts[index] += accepted_count;
         }
         simulation.run_for(kStep / kClientCount);
       }
@@ -79,11 +85,24 @@ class OutageAtScale : public testing::Test {
     const TimePoint repair_time = simulation.get_time();
     const std::vector<OrderRecord>& orders = simulation.get_history().get_orders();
     const size_t accepted_count = orders.size();
-    EXPECT_GT(accepted_count, 750'000U);
+    // The backlog includes the orders that only back-pressure has kept in the application.
+    std::vector<size_t> due_totals = accepted_counts;
+    for (uint32_t index = 0; index < kClientCount; ++index) {
+      due_totals[index] += count_submittable_orders(index);
+    }
+    EXPECT_GT(std::reduce(due_totals.begin(), due_totals.end()), 750'000U);
     const auto count_waiting_orders = [&] {
-      return std::ranges::count_if(
-          std::span(orders).first(accepted_count),
-          [](const OrderRecord& order) { return order.status != OrderStatus::kCommitted; });
+      size_t count = 0;
+      for (uint32_t index = 0; index < kClientCount; ++index) {
+        const size_t finished_count =
+            accepted_counts[index] - simulation.get_client(index).get_pending_count();
+        count += due_totals[index] - std::min(due_totals[index], finished_count);
+      }
+      return std::max<size_t>(count, std::ranges::count_if(std::span(orders).first(accepted_count),
+                                                           [](const OrderRecord& order) {
+                                                             return order.status !=
+                                                                    OrderStatus::kCommitted;
+                                                           }));
     };
     while (count_waiting_orders() > 0 && simulation.get_time() < repair_time + kMaxWait) {
       run_load(100ms);
@@ -97,7 +116,8 @@ class OutageAtScale : public testing::Test {
   }
 
   Simulation simulation{make_options()};
-  // Both are indexed by client.
+  // These are indexed by client.
+  std::vector<size_t> accepted_counts = std::vector<size_t>(kClientCount);
   std::vector<double> rates;
   std::vector<double> due_counts = std::vector<double>(kClientCount);
 };
