@@ -39,6 +39,10 @@ inline constexpr Duration kMinLatencyLifetime = 2 * kLatencyWindow;
 
 // ---- Orders and sessions ----
 
+// An entry is overdue this long after twice the last latency. A slow sync stays below it.
+inline constexpr Duration kOverdueMargin = std::chrono::milliseconds(3);
+// The longest that an order waits for an overdue entry. It stays below a retransmission's delay.
+inline constexpr Duration kMaxOverdueInterval = std::chrono::milliseconds(40);
 // The search for expired orders scans every order, so it runs at most this often.
 inline constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(1);
 // An older backlog causes back-pressure. What an outage of any length adds to the queues then

@@ -49,7 +49,7 @@ EntrySender::AppendResult EntrySender::append_entries(SessionLog& log) {
   // The interval makes orders share entries, so a full entry would wait in vain.
   // An order that expired in it would cost a signature, which lengthens the interval.
   const TimePoint send_time =
-      std::min(last_submission_time_ + submission_interval_, orders_.get_seal_deadline());
+      std::min(last_submission_time_ + compute_interval(log), orders_.get_seal_deadline());
   if (now < send_time && !orders_.has_full_run()) {
     return {.next_attempt_time = send_time};
   }
@@ -138,6 +138,18 @@ void EntrySender::set_submission_interval(Duration interval) {
 void EntrySender::send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries) {
   context_.host.send_unreliably(get_ingress().link,
                                 make_submission(move_number, first_sequence, entries));
+}
+
+// The ingress's interval comes with acknowledgments, so it cannot end a backlog that holds them
+// up. While the oldest entry is overdue, each interval is therefore thrice the previous one.
+Duration EntrySender::compute_interval(SessionLog& log) const {
+  const PendingEntry* oldest = log.find_entry(log.get_first_sequence());
+  if (oldest == nullptr) {
+    return submission_interval_;
+  }
+  const TimePoint due_time = oldest->append_time + 2 * latency_ + timeouts::kOverdueMargin;
+  return std::max(submission_interval_,
+                  std::min(2 * (last_submission_time_ - due_time), timeouts::kMaxOverdueInterval));
 }
 
 void EntrySender::record_time_proof(const LogTimeProof& proof) {

@@ -65,6 +65,8 @@ class EntrySender {
   // Returns when the rate limit lets the remaining orders leave, or kNoDeadline.
   TimePoint append_orders(SessionLog& log, TimePoint max_acceptance_time, TimePoint now);
   void send_entries(uint32_t move_number, uint64_t first_sequence, ByteView entries);
+  // Between the last submission and the next.
+  [[nodiscard]] Duration compute_interval(SessionLog& log) const;
   void record_time_proof(const LogTimeProof& proof);
   // The latest acceptance time of an order that may be sent now.
   [[nodiscard]] TimePoint update_time_proof(TimePoint now);
