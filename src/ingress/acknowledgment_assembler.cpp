@@ -111,9 +111,8 @@ void AcknowledgmentAssembler::send_if_complete(uint64_t index) {
   }
   const MacQuorum quorum(candidates, options_.witness_quorum,
                          [macs = get_macs(index)](size_t replica) { return macs[replica]; });
-  const Duration interval = compute_submission_interval(
-      packet_interval_,
-      scheduler_.has_backlog(entry.client) ? scheduler_.get_round_duration() : Duration::zero());
+  const Duration interval =
+      compute_submission_interval(packet_interval_, scheduler_.get_round_duration());
   send_acknowledgment(binding, {entry.path.add_message(), entry.move_number, entry.sequence,
                                 entry.last_slot, entry.timestamp, entry.digest_tag,
                                 static_cast<uint32_t>(interval / std::chrono::microseconds(1)),
