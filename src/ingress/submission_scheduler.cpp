@@ -59,6 +59,7 @@ void SubmissionScheduler::fill_bundle(sequencer::BundleBuilder& builder, TimePoi
       start_round(now);
     }
     const ClientId client = rotation_.front();
+    const size_t previous_cost = builder.get_cost();
     if (!serve_queue(client, builder)) {
       return;
     }
@@ -67,12 +68,15 @@ void SubmissionScheduler::fill_bundle(sequencer::BundleBuilder& builder, TimePoi
     if (ClientQueue& queue = queues_[client.value]; queue.entries.is_empty()) {
       queue.is_in_rotation = false;
       recycle_buffer(queue.entries);
+      drained_cost_ += builder.get_cost() - previous_cost;
     } else {
+      ++undrained_count_;
       rotation_.push_back(client);
     }
   }
   // No client waits, so none has to make up for its excess.
   granted_cost_ = std::max(granted_cost_, max_used_cost_);
+  drained_cost_ = undrained_count_ = 0;
   round_start_time_.reset();
   round_durations_ = {};
 }
@@ -81,7 +85,11 @@ void SubmissionScheduler::start_round(TimePoint now) {
   round_durations_ = {round_durations_[1], now - round_start_time_.value_or(now)};
   round_start_time_ = now;
   round_client_count_ = rotation_.size();
-  granted_cost_ += kQuantumCost;
+  // Thousands of clients with one entry each make a round so long that a quantum would starve the
+  // few busy ones. These may therefore lengthen it by an eighth.
+  const uint64_t extra_cost = undrained_count_ == 0 ? 0 : drained_cost_ / 8 / undrained_count_;
+  drained_cost_ = undrained_count_ = 0;
+  granted_cost_ += kQuantumCost + extra_cost;
 }
 
 bool SubmissionScheduler::serve_queue(ClientId client, sequencer::BundleBuilder& builder) {

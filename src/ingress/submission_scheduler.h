@@ -61,6 +61,9 @@ class SubmissionScheduler {
   std::deque<ClientId> rotation_;
   // The clients at the front of `rotation_` that belong to the current round.
   size_t round_client_count_ = 0;
+  // In this round: the cost of the clients whose queues it emptied, and the number of the others.
+  uint64_t drained_cost_ = 0;
+  uint64_t undrained_count_ = 0;
   // Grows by one quantum per round.
   uint64_t granted_cost_ = 0;
   uint64_t max_used_cost_ = 0;
