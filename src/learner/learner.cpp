@@ -146,11 +146,7 @@ std::optional<Learner::NextBatch> Learner::read_from_log() {
   log_reader_.release_registers(prefix->epoch, length - 1);
   const bool has_path = prefix == &decision.position.prefix && log->copy.has_digest(length);
   return NextBatch{
-      *value, has_path ? log->copy.get_path(length).join(decision.echo_path) : wire::CausalPath{},
-      options_.history_reserve_bytes == 0
-          ? nullptr
-          : lookahead_.collect_batches(log_reader_, *prefix, length - 1, delivered_count_,
-                                       memory_.get_remote().get_time())};
+      *value, has_path ? log->copy.get_path(length).join(decision.echo_path) : wire::CausalPath{}};
 }
 
 std::optional<Learner::NextBatch> Learner::read_from_history() {

@@ -7,7 +7,6 @@
 // Thread: the core thread.
 #pragma once
 
-#include "learner/batch_lookahead.h"
 #include "learner/checkpointer.h"
 #include "learner/history_reader.h"
 #include "learner/log_listener.h"
@@ -29,7 +28,6 @@ struct LearnerOptions {
   size_t max_bytes_per_poll = kMiB;
   // While less history than this is buffered, a poll delivers less than a round of the host
   // receives. DecidedBatch::buffered_batches then fills up, unless the node is the slower side.
-  // Unless it is 0, a backlog of the live log is buffered too.
   size_t history_reserve_bytes = 0;
   // No later batch is delivered, or read from the history.
   uint64_t max_batch_count = UINT64_MAX;
@@ -103,7 +101,6 @@ class Learner {
   LearnerOptions options_;
   Checkpointer* checkpointer_;
   LogReader log_reader_;
-  BatchLookahead lookahead_;
   HistoryReader history_reader_;
   ReadBarrier barrier_;
 

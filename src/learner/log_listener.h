@@ -23,8 +23,8 @@ struct DecidedBatch {
   ByteView payload;
   // The causal path up to the decision; zero for a batch that was not decided as it arrived.
   wire::CausalPath path;
-  // During a replay or a backlog, the registers of this batch and of the following ones that have
-  // arrived, indexed by `number` - 1. Otherwise null.
+  // During a replay, the registers of this batch and of the following ones that have arrived,
+  // indexed by `number` - 1. Otherwise null.
   const RegisterQueue* buffered_batches = nullptr;
   // The register that holds `payload`, as the history digest covers it.
   ByteView value;

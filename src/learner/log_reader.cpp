@@ -4,36 +4,6 @@
 
 namespace fenceline::learner {
 
-std::optional<memory::LogPrefix> LogReader::find_target(const memory::LogPrefix& prefix,
-                                                        uint64_t index) const {
-  for (const NodeView& node : memory_->get_views()) {
-    const LogView* log = node.find_log(prefix);
-    if (log != nullptr && log->copy.has_digest(index + 1)) {
-      return log->copy.get_prefix(index + 1);
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<ByteView> LogReader::find_register(const memory::LogPrefix& prefix,
-                                                 uint64_t index) const {
-  const std::optional<memory::LogPrefix> target = find_target(prefix, index);
-  if (!target) {
-    return std::nullopt;
-  }
-  return has_fetched(*target) ? fetched_.get_register(index) : find_cached(*target);
-}
-
-size_t LogReader::get_cached_bytes(Epoch epoch, uint64_t index) const {
-  size_t size = 0;
-  for (const NodeView& node : memory_->get_views()) {
-    if (const LogView* log = node.find_log(epoch)) {
-      size = std::max(size, log->payloads.get_size_from(index));
-    }
-  }
-  return size;
-}
-
 void LogReader::release_registers(Epoch epoch, uint64_t index) {
   // For the tail of the next opening. More would only cool the memory that new payloads reuse.
   constexpr size_t kDeliveredBytes = 2 * kMiB;
@@ -46,7 +16,14 @@ void LogReader::release_registers(Epoch epoch, uint64_t index) {
 }
 
 std::optional<ByteView> LogReader::read_register(const memory::LogPrefix& prefix, uint64_t index) {
-  const std::optional<memory::LogPrefix> target = find_target(prefix, index);
+  std::optional<memory::LogPrefix> target;
+  for (const NodeView& node : memory_->get_views()) {
+    const LogView* log = node.find_log(prefix);
+    if (log != nullptr && log->copy.has_digest(index + 1)) {
+      target = log->copy.get_prefix(index + 1);
+      break;
+    }
+  }
   if (!target) {
     return std::nullopt;
   }

@@ -21,17 +21,10 @@ class LogReader {
   // Whether the last read_register, unless this was called since, waits for a read of a whole
   // window that has not failed. A second source would then send the same bytes.
   [[nodiscard]] bool take_streaming_flag() { return std::exchange(is_streaming_, false); }
-  // The same without a read, so it returns nullopt unless the bytes are here.
-  [[nodiscard]] std::optional<ByteView> find_register(const memory::LogPrefix& prefix,
-                                                      uint64_t index) const;
-  // The size of the registers from `index` on that the views have for `epoch`, decided or not.
-  [[nodiscard]] size_t get_cached_bytes(Epoch epoch, uint64_t index) const;
   // The views may drop the registers of `epoch` before `index`.
   void release_registers(Epoch epoch, uint64_t index);
 
  private:
-  [[nodiscard]] std::optional<memory::LogPrefix> find_target(const memory::LogPrefix& prefix,
-                                                             uint64_t index) const;
   // In these, the register is the last one of `target`.
   [[nodiscard]] std::optional<ByteView> find_cached(const memory::LogPrefix& target) const;
   [[nodiscard]] bool has_fetched(const memory::LogPrefix& target) const;
