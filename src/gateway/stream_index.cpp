@@ -271,10 +271,12 @@ void StreamIndex::start_reader(const Opening& opening) {
   } else if (end_number < opening.min_end_number) {
     reader->set_error(make_missing_message_error(end_number));
   } else if (!is_answers && !can_number_messages_) {
-    reader->set_error({ErrorCode::kOutOfRetention,
-                       fmt::format("messages are numbered from slot {}, and this gateway has the "
-                                   "history only from slot {}; use another gateway",
-                                   options_.rule.first_slot, table_.get_state().first_slot)});
+    reader->set_error(
+        {ErrorCode::kOutOfRetention,
+         fmt::format(
+             "messages are numbered from slot {}, and this gateway has the "
+             "history only from slot {}; use another gateway, or raise first_slot on all of them",
+             options_.rule.first_slot, table_.get_state().first_slot)});
   } else if (!is_answers && table_.get_state().next_slot < options_.rule.first_slot) {
     reader->set_error(
         {ErrorCode::kInvalidArgument,
