@@ -18,7 +18,8 @@ TEST_F(FormatActivationTest, EveryReaderStopsAtALaterFormatAndNamesThePosition) 
 
   const config::ClusterConfig& config = get_cluster().get_config();
   const crypto::PrivateKey& key = get_cluster().get_observer().get_key();
-  const config::RegistryChange change{1, config::ActivateFormat{wire::kCurrentFormat + 1}};
+  const config::RegistryChange change{
+      1, config::ActivateFormat{static_cast<FormatLevel>(wire::kCurrentFormat + 1)}};
   std::ignore = net::query_nodes(config, key,
                                  {.nodes = list_nodes(Role::kReplica),
                                   .request = wire::encode_message(session::RegistryChangeRequest{
