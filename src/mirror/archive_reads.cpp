@@ -4,6 +4,19 @@ namespace fenceline::mirror {
 
 using archive::ArchiveReader;
 
+namespace {
+
+// A store without any checkpoint can be an unmounted directory, which proves no loss.
+Result<ArchiveReader> open_reader(archive::ObjectStore& objects,
+                                  const archive::GenerationObject& generation) {
+  return ArchiveReader::open_history(objects, generation).map_error([](Error error) {
+    error.code = error.code == ErrorCode::kNotFound ? ErrorCode::kUnavailable : error.code;
+    return error;
+  });
+}
+
+}  // namespace
+
 void ArchiveReads::read_batches(uint64_t first_batch,
                                 memory::RecordReader::ValueCallback callback) {
   reads_.push_back({[first_batch](TaskState& state) { return copy_batches(state, first_batch); },
@@ -54,7 +67,7 @@ Result<> ArchiveReads::copy_batches(TaskState& state, uint64_t first_batch) {
   if (loaded != state.readers.end()) {
     state.readers.splice(state.readers.begin(), state.readers, loaded);
   } else {
-    Result<ArchiveReader> opened = ArchiveReader::open_history(*state.objects, state.generation);
+    Result<ArchiveReader> opened = open_reader(*state.objects, state.generation);
     FENCELINE_RETURN_IF_ERROR(opened);
     state.readers.push_front(std::move(*opened));
     if (state.readers.size() > kMaxReaderCount) {
@@ -75,7 +88,7 @@ Result<> ArchiveReads::copy_batches(TaskState& state, uint64_t first_batch) {
 }
 
 Result<> ArchiveReads::copy_checkpoint(TaskState& state, const memory::CheckpointRequest& request) {
-  Result<ArchiveReader> reader = ArchiveReader::open_history(*state.objects, state.generation);
+  Result<ArchiveReader> reader = open_reader(*state.objects, state.generation);
   FENCELINE_RETURN_IF_ERROR(reader);
   const bool is_by_key = request.selector == memory::CheckpointSelector::kSeekKeyAtMost;
   const auto name = reader->find_last_checkpoint([&](const archive::CheckpointName& found) {

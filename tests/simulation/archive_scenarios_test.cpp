@@ -113,6 +113,22 @@ TEST_F(ArchiveScenario, SubscribersOfTheMirrorReadRemovedHistoryFromTheArchive) 
   EXPECT_THAT(simulation_.get_history().get_violations(), testing::IsEmpty());
 }
 
+TEST_F(ArchiveScenario, SubscriberWaitsWhileTheArchiveIsUnmounted) {
+  enable_retention();
+  trade_for(3s);
+  simulation_.run_for(kMaxArchiveLag);
+  ASSERT_GT(get_mirror().get_metric("retention_slot"), 100);
+  auto objects = std::exchange(simulation_.get_archive().objects, {});
+  get_mirror().restart();
+  SubscriberProcess& subscriber = simulation_.add_subscriber(1, MirrorId{0});
+  simulation_.run_for(7s);
+  ASSERT_FALSE(subscriber.get_error().has_value());
+  EXPECT_EQ(subscriber.get_next_slot(), 1U);
+  simulation_.get_archive().objects = std::move(objects);
+  EXPECT_TRUE(
+      simulation_.wait_until([&] { return subscriber.get_next_slot() > get_known_slot(); }));
+}
+
 TEST_F(ArchiveScenario, RetentionWaitsThroughAnOutageAndRestarts) {
   set_outage(true);
   simulation_.get_config().mirrors.at({0}).retention_max_bytes = 128 * kKiB;
