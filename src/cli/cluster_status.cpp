@@ -11,6 +11,7 @@
 #include "monitoring/failure_tolerance.h"
 #include "monitoring/node_health.h"
 #include "net/status_query.h"
+#include "wire/key_refusal.h"
 
 namespace fenceline::cli {
 namespace {
@@ -199,6 +200,38 @@ std::vector<NodeStatus> query_servers(const config::ClusterConfig& config,
   return statuses;
 }
 
+// The subscribers' key files in `directory`. The shared key, whose name is empty, comes last.
+std::vector<std::string> list_key_names(const std::filesystem::path& directory) {
+  std::vector<std::string> names = config::list_subscriber_key_files(directory);
+  if (std::error_code error;
+      std::filesystem::exists(config::get_subscriber_key_path(directory, ""), error)) {
+    names.emplace_back();
+  }
+  return names;
+}
+
+// The first key of `names` that no memory node refuses, or else the last.
+Result<crypto::PrivateKey> select_subscriber_key(const std::filesystem::path& directory,
+                                                 const config::ClusterConfig& config,
+                                                 std::span<const std::string> names) {
+  std::vector<Principal> nodes = config.list_nodes();
+  std::erase_if(nodes, [](Principal node) { return node.role != Role::kMemoryNode; });
+  const auto is_refusal = [](const Result<Metrics>& reply) {
+    return !reply &&
+           (wire::is_key_revocation(reply.error()) || wire::is_key_refusal(reply.error()));
+  };
+  for (const std::string& name : names.first(names.size() - 1)) {
+    const Result<config::StreamKeyRing> keys = config::load_subscriber_keys(directory, name);
+    if (keys &&
+        std::ranges::none_of(net::query_status(config, keys->get_own_key(), nodes, kStatusTimeout),
+                             is_refusal)) {
+      return keys->get_own_key();
+    }
+  }
+  return config::load_subscriber_keys(directory, names.back())
+      .map([](const config::StreamKeyRing& keys) { return keys.get_own_key(); });
+}
+
 }  // namespace
 
 std::string describe_retention(const memory::RetentionRule& rule) {
@@ -240,19 +273,16 @@ Result<StatusReader> StatusReader::open(const std::filesystem::path& directory) 
   }
   std::ranges::copy(config->list_nodes(), std::back_inserter(candidates));
   candidates.insert(candidates.begin(), kOperatorPrincipal);
-  const std::vector<std::string> names = config::list_subscriber_key_files(directory);
-  // A rotation revokes the shared key.
-  if (names.empty()) {
-    candidates.push_back(kSubscriberPrincipal);
-  }
   const auto holder = std::find_if(candidates.begin(), candidates.end(), [&](Principal principal) {
     std::error_code error;
     return std::filesystem::exists(config::get_key_path(directory, principal), error);
   });
-  if (holder == candidates.end() && !names.empty()) {
-    return config::load_subscriber_keys(directory, names.front()).map([&](const auto& keys) {
-      return StatusReader(*config, keys.get_own_key());
-    });
+  if (holder == candidates.end()) {
+    if (const std::vector<std::string> names = list_key_names(directory); !names.empty()) {
+      return select_subscriber_key(directory, *config, names).map([&](const auto& key) {
+        return StatusReader(*config, key);
+      });
+    }
   }
   const Principal self = holder == candidates.end() ? kOperatorPrincipal : *holder;
   const Result<crypto::PrivateKey> key = config::load_key(directory, self);

@@ -13,6 +13,7 @@
 #include "config/latest_generation.h"
 #include "config/standby.h"
 #include "monitoring/node_health.h"
+#include "wire/key_refusal.h"
 
 namespace fenceline::cli {
 namespace {
@@ -342,6 +343,14 @@ Result<> print_status(const StatusOptions& options) {
       reader = std::move(current);
     }
     report = read_report(*reader, options.directory);
+  }
+  if (std::ranges::any_of(report.status.nodes, [](const NodeStatus& node) {
+        return !node.metrics && wire::is_key_revocation(node.metrics.error());
+      })) {
+    return make_error(ErrorCode::kUnauthorized,
+                      "the operator has revoked the key in {}; copy the key file of a current "
+                      "subscriber there",
+                      (options.directory / "keys").string());
   }
   write_output(format_status(reader->get_config(), report));
   if (!report.status.epoch && report.status.list_reachable_nodes(Role::kReplica).empty()) {

@@ -41,7 +41,7 @@ void FeedSession::connect_subscriber() {
       context_.poller, context_.cluster,
       {.from_slot = next_slot_,
        .on_order = [this](const DeliveredOrder& order) { add_order(order); },
-       .on_error = [this](const Error& error) { handle_subscriber_error(error); },
+       .on_error = [this](const Error& error) { handle_subscriber_error(to_gateway_error(error)); },
        .generation = generation_,
        .source = context_.source.nodes,
        .name = context_.source.subscriber_name});

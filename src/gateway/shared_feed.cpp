@@ -85,13 +85,13 @@ void SharedFeed::continue_openings(TimePoint now) {
 }
 
 void SharedFeed::connect_end_subscriber() {
-  Result<Subscriber> subscriber =
-      Subscriber::connect(thread_.get_poller(), cluster_,
-                          {.from_slot = UINT64_MAX,
-                           .on_error = [this](const Error& error) { fail_openings(error); },
-                           .generation = kCurrentGeneration,
-                           .source = source_.nodes,
-                           .name = source_.subscriber_name});
+  Result<Subscriber> subscriber = Subscriber::connect(
+      thread_.get_poller(), cluster_,
+      {.from_slot = UINT64_MAX,
+       .on_error = [this](const Error& error) { fail_openings(to_gateway_error(error)); },
+       .generation = kCurrentGeneration,
+       .source = source_.nodes,
+       .name = source_.subscriber_name});
   if (!subscriber) {
     return fail_openings(subscriber.error());
   }

@@ -126,7 +126,7 @@ SubscriberOptions StreamIndex::make_subscriber_options(const IndexUpdate& summar
   SubscriberOptions options{
       .from_slot = state.next_slot,
       .on_order = [this](const DeliveredOrder& order) { add_slot(order); },
-      .on_error = [this](const Error& error) { handle_stream_error(error); },
+      .on_error = [this](const Error& error) { handle_stream_error(to_gateway_error(error)); },
       .generation = summary.is_restarted ? kCurrentGeneration : state.generation,
       .source = options_.source.nodes,
       .name = options_.source.subscriber_name};

@@ -11,4 +11,10 @@ struct StreamSource {
   std::string subscriber_name;
 };
 
+// From a subscriber, kUnauthorized concerns the gateway's key. A member must not take it for its
+// own.
+[[nodiscard]] inline Error to_gateway_error(const Error& error) {
+  return {error.code == ErrorCode::kUnauthorized ? ErrorCode::kSystem : error.code, error.message};
+}
+
 }  // namespace fenceline::gateway
