@@ -290,6 +290,26 @@ void ClientCore::handle_query_reply(ReplicaId sender, wire::LinkId link,
   queries_.on_reply(sender, link, reply);
 }
 
+std::optional<Error> ClientCore::find_limit_error() const {
+  const config::RateLimit* limit = session_ && session_->is_taking_entries()
+                                       ? orders_.find_delaying_limit(context_.host.get_time())
+                                       : nullptr;
+  return limit != nullptr ? std::optional(make_limit_timeout_error(context_.id, *limit))
+                          : std::nullopt;
+}
+
+std::optional<Error> ClientCore::get_connection_error() const {
+  std::optional<Error> error = links_.get_connection_error();
+  if (error && error->code == ErrorCode::kUnauthorized) {
+    return error;
+  }
+  if (selector_.is_storage_full()) {
+    return selector_.describe_timeout();
+  }
+  const std::optional<Error> limit_error = find_limit_error();
+  return limit_error ? limit_error : error;
+}
+
 TimePoint ClientCore::get_oldest_request_time() const {
   return std::min(queries_.get_oldest_request_time(), session_ && state_ != State::kReadOnly
                                                           ? session_->get_oldest_request_time()
@@ -354,10 +374,7 @@ TimePoint ClientCore::poll_all_parts(TimePoint now) {
     return reads_.poll(std::nullopt);
   }
   if (now >= orders_.get_expiry_time()) {
-    const config::RateLimit* limit =
-        session_ && session_->is_taking_entries() ? orders_.find_delaying_limit(now) : nullptr;
-    orders_.expire_orders(now, limit != nullptr ? make_limit_timeout_error(context_.id, *limit)
-                                                : selector_.describe_timeout());
+    orders_.expire_orders(now, find_limit_error().value_or(selector_.describe_timeout()));
   }
   TimePoint read_time = kNoDeadline;
   if (!reads_.is_idle()) {

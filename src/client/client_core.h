@@ -71,11 +71,7 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   [[nodiscard]] bool is_ready() const { return state_ == State::kReady; }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return context_.log.lineage; }
   [[nodiscard]] size_t get_pending_count() const { return orders_.get_pending_count(); }
-  [[nodiscard]] std::optional<Error> get_connection_error() const {
-    std::optional<Error> error = links_.get_connection_error();
-    const bool is_key_refused = error && error->code == ErrorCode::kUnauthorized;
-    return selector_.is_storage_full() && !is_key_refused ? selector_.describe_timeout() : error;
-  }
+  [[nodiscard]] std::optional<Error> get_connection_error() const;
   [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
   [[nodiscard]] std::optional<ReplicaId> get_ingress() const {
     const std::optional<Ingress>& ingress = selector_.get_ingress();
@@ -126,6 +122,8 @@ class ClientCore final : public wire::Endpoint, SessionObserver {
   void on_session_ended(const Error& cause) override;
 
   [[nodiscard]] TimePoint get_oldest_request_time() const;
+  // Empty unless orders of an open session wait for the rate limit.
+  [[nodiscard]] std::optional<Error> find_limit_error() const;
   [[nodiscard]] TimePoint get_move_time() const {
     return session_ && state_ != State::kReadOnly ? session_->get_move_time() : kNoDeadline;
   }

@@ -303,14 +303,19 @@ void Connection::check_peer(TimePoint now) {
   const bool is_awaiting_answers =
       state_ == State::kDraining && should_drop_unsent_orders_ &&
       now - socket_.get_last_send_time() < std::max(timeout, kMinWindowTimeout);
+  // The kernel takes the few answers to a rate-limited backlog for hours after a cut.
+  const bool is_cut_off =
+      socket_.is_input_full() &&
+      socket_.is_unreachable_for(request_.heartbeat_timeout + kHeartbeatInterval);
   if (socket_.has_failed()) {
     // A reset can follow a Logout Request.
     discard_input();
     begin_closing(kDisconnected, socket_.get_tls_error().value_or("the connection failed"));
   } else if (state_ != State::kOpening && !is_awaiting_answers &&
-             socket_.is_silent_since(now - timeout)) {
+             (is_cut_off || socket_.is_silent_since(now - timeout))) {
     const std::string text =
-        fmt::format("no packet arrived within the heartbeat timeout of {} ms", timeout.count());
+        fmt::format("no packet arrived within the heartbeat timeout of {} ms",
+                    (is_cut_off ? request_.heartbeat_timeout : timeout).count());
     socket_.queue_packet(PacketType::kDebug, text);
     ++worker_.counters.heartbeat_timeouts;
     begin_closing(kHeartbeatTimeout, text);

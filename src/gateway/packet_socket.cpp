@@ -1,5 +1,7 @@
 #include "gateway/packet_socket.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -107,6 +109,14 @@ bool PacketSocket::is_silent_since(TimePoint time) {
     receive_unreported_input();
   }
   return last_receive_time_ <= time;
+}
+
+bool PacketSocket::is_unreachable_for(Duration duration) const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_retransmits > 0 && info.tcpi_last_ack_recv > info.tcpi_last_data_sent &&
+         std::chrono::milliseconds(info.tcpi_last_ack_recv) >= duration;
 }
 
 std::optional<Packet> PacketSocket::peek_packet() const { return parse_packet(get_input()); }

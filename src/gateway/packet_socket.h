@@ -68,6 +68,9 @@ class PacketSocket {
   void send_acceptance(std::string_view payload);
   // Reads pending input first, since this process may have been the one that paused.
   [[nodiscard]] bool is_silent_since(TimePoint time);
+  // Whether output is being retransmitted, and the peer's TCP has acknowledged nothing for
+  // `duration`.
+  [[nodiscard]] bool is_unreachable_for(Duration duration) const;
 
   [[nodiscard]] bool has_output() const {
     return !output_.empty() || (tls_ && !tls_->get_output().empty());

@@ -32,7 +32,7 @@ Error make_suspended_error(ClientId client) {
 
 Error make_limit_timeout_error(ClientId client, const config::RateLimit& limit) {
   return {ErrorCode::kTimeout,
-          fmt::format("timed out while orders waited for the operator's limit of {} on client {}; "
+          fmt::format("orders wait for the operator's limit of {} on client {}; "
                       "submit more slowly, or use a longer timeout",
                       config::describe_limit(limit), client.value)};
 }

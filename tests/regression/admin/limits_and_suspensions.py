@@ -79,6 +79,10 @@ with Cluster(clients=5) as cluster:
     if not wait_until(lambda: metric_name in cluster.metrics("replica", 0), 30):
         fail_test(f"expected the metric {metric_name}")
 
+    run_admin(cluster, "set-limit", "--client", 0, "--bytes-per-second", 1)
+    if not wait_until(lambda: "limit of 1 bytes/s" in cluster.submit(2, 8000, timeout=1)[2], 30):
+        fail_test("expected the timeout of submit to name the limit")
+
     outcomes: list[fenceline.OrderOutcome] = []
     with fenceline.Client(cluster.dir, LIBRARY_CLIENT, on_outcome=outcomes.append) as client:
         client.commit(b"first")
