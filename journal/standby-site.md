@@ -38,6 +38,9 @@ The fence of the mirrors follows the seal in a planned promotion. In the other o
 If a minority has entered the generation, a fresh attempt would leave those nodes with a history that it abandons. A new generation on top of theirs would have to seal nodes that may be trading.
 So the repeated command sends the same generation to the nodes that hold the copy, unless an entered node shows that a majority has voted.
 
+If no node has entered, the repetition signs another generation. Consumers could not tell two lossless continuations apart, so it counts as lossless only if a majority still holds the
+copy for the first one, which proves that it never traded. Without a checkpoint in the history, or after a further interruption, that proof is missing, and sessions close.
+
 ## The lag over 40 ms
 
 I expected an ordinary mirror to keep up, since the nodes push the payloads. At 300,000 orders/s it was `lagging` from the first second. With 31 MB/s of 1,000-byte orders its lag rose to 12 s within

@@ -329,6 +329,26 @@ class Promotion final : private BatchSource {
     return ranges.empty() ? 0 : last_slot;
   }
 
+  // The last generation that an earlier command has signed for this site, unless none of them can
+  // have traded. A node that still holds the copy for a generation has not entered it, and a
+  // lossless generation has passed this check for those before it.
+  [[nodiscard]] const config::Generation* find_possibly_started_promotion() const {
+    const auto& generations = options_.log.generations;
+    if (generations.empty() || config::get_generation_membership(generations.rbegin()->first) <
+                                   site_.get_membership_number()) {
+      return nullptr;
+    }
+    const config::Generation& last = generations.rbegin()->second;
+    const auto holds_copy = [&](const Result<NodeSource>& node) {
+      return node && get_generation_state(*node).min_next_number == last.number &&
+             node->view.get_checkpoint().batch_count > 0;
+    };
+    const bool is_abandoned = last.get_lineage(last.number) != last.number &&
+                              std::ranges::count_if(nodes_.get_nodes(), holds_copy) >=
+                                  site_.get_quorums().memory_majority;
+    return is_abandoned ? nullptr : &last;
+  }
+
   Result<GenerationPlan> plan_promotion() {
     if (mirrors_.count_mirrors() == 0) {
       return make_error(ErrorCode::kUnavailable, "no mirror of the standby answers:\n  {}",
@@ -343,13 +363,14 @@ class Promotion final : private BatchSource {
     const std::vector<config::LostRange> ranges = mirrors_.list_missing_ranges(
         {base_.get_batch_count(), base_.certified.checkpoint.seek_key});
     store_lost_ranges(ranges, generation);
-    // Consumers cannot tell two continuations of one lineage apart, and the first may have traded.
-    if (const auto earlier = options_.log.generations.lower_bound(
-            site_.get_membership_number() * config::kGenerationsPerMembership);
-        earlier != options_.log.generations.end()) {
+    // Consumers cannot tell two continuations of one lineage apart.
+    const config::Generation* earlier = find_possibly_started_promotion();
+    const bool is_lossless = earlier == nullptr && has_recovery_base();
+    if (earlier != nullptr) {
       options_.report_warning(fmt::format(
-          "any orders of generation {}, which an earlier promotion has signed", earlier->first));
-    } else if (has_recovery_base()) {
+          "any orders of generation {}, which an earlier promotion has signed", earlier->number));
+    }
+    if (is_lossless) {
       config::mark_lossless(generation, parent);
     }
     GenerationPlan plan{
@@ -362,7 +383,7 @@ class Promotion final : private BatchSource {
                        ranges.empty() ? 0 : generation.surviving_origin.last_slot + 1,
                    .last_kept_time = machine.get_timestamp(),
                    .last_expired_slot = find_last_expired_slot(ranges),
-                   .is_lossless = has_recovery_base()}};
+                   .is_lossless = is_lossless}};
     FENCELINE_RETURN_IF_ERROR(
         append_operator_batches(site_, options_.operator_key, options_.log, *this, builder_, plan));
     return plan;
