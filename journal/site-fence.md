@@ -49,7 +49,8 @@ docs/site-fence.md states this as a limit.
   generation without loss continues its predecessor's *lineage*, and the libraries report the lineage. The gateway needed no change. An unbounded shared prefix would have done the
   same with no new field, but that prefix also limits what the former membership's keys can certify.
 - **A wrong guess about lineages.** I assumed that a sealed site has one successor. If the new site is lost whole, the operator can promote from the sealed one again, and two
-  histories would carry one lineage. So only the first generation that the operator signs for a membership can continue a lineage.
+  histories would carry one lineage. My first fix let only the first signed generation of a membership continue a lineage. That was too strict: a command that was interrupted
+  after signing then closed every client. A later one now continues it too, if a majority of the nodes proves that it never entered the earlier one.
 - **Pending orders.** The new generation closes every session, which is a fence in the client's sense. So the existing resolution applies: ask which entries were applied, and
   encrypt the rest again. The client then signs one opening, for the next number. If another process has taken that, it closes, so it never takes an account back.
 
