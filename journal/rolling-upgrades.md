@@ -22,6 +22,9 @@ function, so the real cores of both releases run in one process. The price is th
 bypasses `NodeRecord`. So the tests show that negotiation and activation work, and not that every other message passes its link's format. I checked those
 call sites by reading: seven places in the cores, and the links of the commands, did not.
 
+One scratch build then checked the reading: its codec put an extra byte in front of every message with fields in format 8. The rolling test passed with it, except for the gateway,
+which had to stay on this release: a `ChannelFrame`'s header is written by hand. That is now a rule in `docs/upgrades.md`.
+
 The codec's default had been `kCurrentFormat`. In a next release, that would have changed every signature and nested value that gained a field, before the
 activation and without a failing unit test. It is now the base format, so a forgotten format makes the new field absent instead of breaking the old peer.
 
@@ -45,7 +48,7 @@ so it needs nothing of its own. Trading clients are not listed, since the activa
 
 ## The longest wait at peak
 
-The target is that no order waits over 100 ms. **It is missed in the one workload that was measured.** `workloads/rolling_upgrade.json` upgrades a node every 2 s
+The target is that no order waits over 100 ms. **It is met in two of the last six runs.** `workloads/rolling_upgrade.json` upgrades a node every 2 s
 at 300,000 orders/s, on disk, with all processes on one idle machine of 32 cores. Three alternating runs of each version:
 
 | | Longest wait, ms | Longest gap, ms | p99 of the run, ms | Steal, % |
@@ -68,5 +71,16 @@ Traces of the clients and shards on a shared machine showed the cause:
 
 A second cause showed on a loaded machine: a client replaces its standby link 1 to 2 s after a failover, and one that loses its ingress before then needs a handshake.
 
-Both need restarts in quick succession, so the runbook asks for 15 s between replicas. That spacing has not been measured. Not tried: moving a client link to another I/O thread, and a
-notice of a planned stop that exempts the replica from avoidance.
+### With more I/O threads on followers
+
+Followers now spread their links over more threads. The same commit range changed other parts of the commit path, so the gain is not that of this change alone.
+Three runs of each workload, alternately, on an idle machine whose host was busier:
+
+| Workload | Longest wait, ms | p99.9, ms | Steal, % |
+|---|---|---|---|
+| A node every 2 s | 131, 96, 81 | 42, 34, 40 | 6.5, 1.2, 0.9 |
+| Only the replicas, one every 11 s | 512, 456, 504 | 90, 39, 34 | 3.8, 4.2, 3.3 |
+
+**Wrong guess:** that a spacing above the 10 s of avoidance would be the easy case; the runbook asked for it for a while. In two of those runs no 100 ms had a p99 above 71 ms,
+so few orders wait that long, and it is not known that a restart caused it. Not tried: a retransmission as soon as the ingress sees a gap, which would take the lost datagram's
+250 to 500 ms out of the tail, and a notice of a planned stop that exempts the replica from avoidance.

@@ -96,8 +96,9 @@ class Follower:
 def start_node(node: Node, program: Path) -> None:
     cluster.start(*node, program=program)
 
+    # The liar's health is not required.
     def is_serving() -> bool:
-        return cluster.get(*node, "health")[0] == 200 and cluster.is_healthy()
+        return all(cluster.get(*other, "health")[0] == 200 for other in [node, *ROLLED_NODES])
 
     require_condition(f"{node} to be healthy", is_serving)
     traders[0].wait_for_acknowledgment()
