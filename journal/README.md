@@ -10,6 +10,8 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [The archive, its hold on retention, and restores to a point](archive.md)
 - [Rate limits and suspensions](rate-limits.md)
 - [The baseline](baseline.md)
+- [Where the time goes](time-budget.md)
+- [2,000,000 orders a second from 10,000 sessions](two-million.md)
 - [The benchmark and the real-process fault tests](benchmark-harness.md)
 - [When and where threads poll](busy-polling.md)
 - [Review of changed tests](changed-tests.md)
