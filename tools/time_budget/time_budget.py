@@ -125,13 +125,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", type=Path)
     arguments, options = parser.parse_known_args()
-    phase = json.loads(arguments.workload.read_text())["phases"][0]
+    phases = json.loads(arguments.workload.read_text())["phases"]
+    load_seconds = sum(phase["duration_ms"] for phase in phases) / 1000
     with tempfile.TemporaryDirectory() as directory:
         report_path, data_path = Path(directory, "report.json"), Path(directory, "perf.data")
         command = [PROGRAM, "--workload", arguments.workload, "--json", report_path, *options]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as benchmark:
-            wait_for_load(benchmark, phase["orders_per_second"])
-            time.sleep(max(phase["duration_ms"] / 1000 - SAMPLING_SECONDS - 1, 0) / 2)
+            wait_for_load(benchmark, phases[0]["orders_per_second"])
+            # Late in the run, the caches are full and retention is active.
+            time.sleep(max(load_seconds - SAMPLING_SECONDS - 1, 0) * 3 / 4)
             processes = list_processes(benchmark.pid)
             subprocess.run(["perf", "record", "--all-cpus", "--freq", str(SAMPLES_PER_SECOND),
                             "--output", data_path, "sleep", str(SAMPLING_SECONDS)],
