@@ -53,3 +53,22 @@ Closing the sessions one by one would take quadratic time in the lease table, so
 Each replica counts every client's orders in 16 bytes, by the second of the log's time. Counting in the shards would have kept it off the apply
 path, but a liar could then hide its own clients' floods, and the start of a bucket needs the last order's time anyway. The metrics name the three
 highest peaks of the last minute, since a series for each client is too much for 10,000, and a scrape every 15 s misses a flood of 5 s.
+
+## Measurements
+
+`docs/limits.md` has the figures. Each is one run beside about 17 other runnable threads. The run without a flood was slower than the one with a
+limited flood, so the noise exceeds the 25% that the others' p99 may rise; they show only that the limit removes the factor of 25 to 40. The
+halt command alone took 74 to 85 ms of CPU with 10,000 clients and no load, and under `strace` 44 ms of it passed in reading the cluster file.
+The cost to a client without a limit is a branch in the shard, null checks in the library, and the counter on the apply path. It has not been measured.
+
+With a limit of 1,000 orders/s, Python's `commit_all` got 1,013 over 5 s, and a gateway member 998 over 4 s and 1,023 over the 3 s after the leader was killed.
+
+## What a tester found
+
+A gateway member with more than 65,536 waiting orders had no heartbeat timeout. The gateway stops reading then, and counted the member as live while
+the kernel took its output. That had been sound because a full input meant many answers, which soon fill the send buffer. At 100 answers a second it
+takes hours. The gateway now asks TCP whether its retransmissions are acknowledged. A member that hangs while its TCP works stays undetected until
+its backlog is read.
+
+I had also promised that no order of a client that was cut off throughout a halt commits afterwards. That needs a session: a client that never
+reached a replica looks like one that started after the resumption.
