@@ -214,3 +214,29 @@ The same model then made these changes, which nobody else has read.
 
 Of the repairs for release 0.4.0, those of `throttleWrongPasswords`, `LeaderChangesEndBelow*`, `OperatorClient`, `RejoinTest`, the power cuts at scale, `no_abstention`, `--keep-unproven`,
 `stale_login_costs_no_order` and the property tests' seed were not made here.
+
+## Changes with the standby site, limits, key rotation and the engine library
+
+The changes to existing tests from 65a68135 to 2aeb1509 are model-reviewed, by a model that wrote none of them. It built and ran nothing, and
+did not check the samples of `format-7.txt`, an unreleased format. No repair was applied when this was written.
+
+| Weaker test | What it no longer catches | Prescribed repair |
+|---|---|---|
+| `SlowDiskAtScale.BacklogOfALongOutage*` | Back-pressure now rejects about 4,360 of its 5,000 orders, and the test drops them. It would pass if none were accepted. An application that retries, as documented, keeps the whole backlog, yet the known issue was removed | Require at least 600 accepted orders. Add a case that retries, with the former ceiling of 8 s, and restore the known issue if it exceeds 5 s |
+| `library/abandoned_close_after_quiet_period` | It gained a snapshot from before the backup. According to its author, the former scenario, which passed, now stops with a retention error. That regression has only advice in `engine.md` | Keep the former script as an expected failure, with a known issue |
+| `FixedSeeds` 80161, 94197 and 2963 | They were kept for the bugs that they found. Two new faults and a new lie change every draw, so nothing shows that they still reach those bugs | Enable new faults only from a higher seed on, as for rotations, or show by a mutant that a scenario catches each bug |
+| `core/old_reads_expire_leases`, `core/recent_read_waits_for_few_old_reads`, `core/order_history_replays_quadratically`, `replicas/read_replays_whole_quiet_period` | They are unchanged, but the author of the batch index saw no replay or no wait in them, which was their trigger | Read own slots or restart the replicas first, and `fail_setup` unless `history_replays_total` rises |
+| `RecoveryScenario.ScatteredReadsKeepUp*` | It requires 25 replays instead of 100, so slower replays can keep up | Read more own slots, and require 100 |
+| `OutageAtScale.*` | An order that back-pressure held counts as finished even if it is then refused | Require `kCommitted` for those orders too |
+| `network/many_resumptions_fill_downlink` | It now uses own links. No test covers 300 clients on shared links, although the known issue recommends them, and their one run took 11.2 of 12.4 s | Keep that case as a timing-dependent expected failure |
+| `LeaseClusterTest.EnginesSendEachReportOnce*` | No standby runs when the publisher is killed or paused, and any number of later takeovers passes. `EngineScenario.StandbyTakesOver*` covers this only in simulation | Start the standby before each fault, and compare the session number with its value just before the fault |
+| `library/engine_digest_differs` | Its SIGTERM can precede the close, and it then passes without the trigger | Wait for the close, and `fail_setup` unless the two points differ |
+| `library/engine_snapshot_keeps_abandoned_events` | Its set-up reads the summary, so it passes if the snapshot lacks the event | Require a file `book.abandoned-N` after the restart, except in the control |
+| `HealthTest.RollingRestartCountsAsTransfers` | Two of four followers may report `joined` | None: the former assertion was a race, and simulations fix each order of events |
+
+| Verdict | Tests |
+|---|---|
+| Stricter | `CutOffClientScenario.*`, `LastOutcomesTest.EqualTheHistory*`, `library/engine_prints_abandoned_digest`, `library/events_by_slot_fail_after_quiet_period`, `restore/backup_with_stale_node`, `restore/interrupted_backup_and_restore`, the impostor's set-up, `core/resumption_slow_after_rolling_restart`, and the other three `network/*_fill_downlink`, which now run while nothing compiles |
+| Stricter for random slots | `core/old_slot_reads_wait`. Its readers now share links, which its author did not list. No test covers slots that are older than the index |
+| As strict | `gateway/fast_clock_rejects_newest_login` (5 s is the promise), `library/expired_lease_fails_pending_reads` with `ReadSucceedsBeforeTheEndIsConfirmed*`, `TwoEnginesAgree*`, the moved `OrderBookTest`, `FitTheCheckpointOfTheMostClients`, `MalformedBatchIsEmpty*`, `BatchWithAnUnknownKind*`, the mutant `snapshot_without_saved_clients`, the checkers, the simulated network, and all other changes to fixtures |
+| Obsolete | The lying client's `kCloseSession`, which an ingress now rejects. A lying ingress can still bundle one, which unit tests of the state machine cover |
