@@ -301,7 +301,7 @@ when they were written, so paths and figures can be out of date. A superseded fi
 - [Retried logins prolonged a long outage](bug-login-retries-prolong-outage.md)
 - [A logout during a replay from the replicas dropped all answers](bug-logout-during-replay-drops-answers.md)
 - [A logout dropped the answers of a replay that outlasted the session](bug-logout-in-outage-drops-replay.md)
-- [The backlog of a long outage took over 5 s](bug-long-outage-backlog-waits.md)
+- [The backlog of a long outage takes over 5 s (open)](bug-long-outage-backlog-waits.md)
 - [The recovery from an outage grew with the outage's length](bug-long-outage-queues-stale-moves.md)
 - [`accept-loss` reported the latest generation's lost slots as shared](bug-loss-report-hides-latest-generation.md)
 - [A link cut during the TCP handshake revived an old login](bug-lost-handshake-repeats-orders.md) (superseded)

@@ -77,4 +77,4 @@ The window also does not span pollers or processes, and the first large answers 
 `ReadTest.LinkThatReceivesBytesIsNotSilent`.
 
 `network/many_readers_fill_downlink`, `network/twenty_readers_fill_downlink`, `network/hundred_resumptions_fill_downlink` and `AnswerWindowTest` cover the window.
-`network/many_resumptions_fill_downlink` uses own links, and is expected to fail.
+`network/many_resumptions_fill_downlink` uses own links, and is expected to fail. So is `network/many_resumptions_fill_shared_downlink`, which took 10.7 to 12.8 s in five more runs.
