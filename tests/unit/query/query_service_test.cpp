@@ -235,9 +235,9 @@ TEST_F(QueryServiceTest, StatusWaitsForAReadThatBeganAfterTheQuery) {
   apply_entries({bob.make_orders(3)});
   passed_barrier = 8;
   poll_until_idle();
-  EXPECT_THAT(
-      answers,
-      ElementsAre(wire::encode(session::Answer(session::ClientStatus{3, 1, {1}, true, false}))));
+  session::ClientStatus expected{3, 1, {1}, true, false};
+  expected.stream_key = config.stream_key;
+  EXPECT_THAT(answers, ElementsAre(wire::encode(session::Answer(expected))));
 }
 
 TEST_F(QueryServiceTest, IngressCannotPassOffOneClientsAnswerAsAnothers) {
