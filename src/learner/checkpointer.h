@@ -3,7 +3,8 @@
 //
 // Invariant: the positions are every decided opening, and every batch with which the history's size
 // crosses a multiple of the interval, so correct replicas sign equal values. The interval is the
-// highest power of two within Tuning::checkpoint_interval_bytes and the memory nodes' windows.
+// highest power of two within Tuning::checkpoint_interval_bytes times the listener's factor, and
+// within the memory nodes' windows.
 // A batch that crosses a multiple of kSignaturesPerCheckpoint is a position too.
 // It keeps the last memory::kMaxPendingTrims states, and as many that wait for their digests from
 // the background tasks; beyond that it blocks.

@@ -8,7 +8,7 @@ constexpr size_t kCongestedWindowBytes = 16 * kKiB;
 constexpr Duration kMinPacingInterval = std::chrono::milliseconds(1);
 
 SharedTimeProof::Scope get_proof_scope(const ClientContext& context) {
-  return {context.log.generation.value_or(0), context.stream_key_number};
+  return {context.latest_config, context.log.generation.value_or(0), context.stream_key_number};
 }
 
 }  // namespace

@@ -62,16 +62,24 @@ struct LogTimeProof {
 // One that has been idle then needs no move before its next order.
 class SharedTimeProof {
  public:
-  // A history generation, and the number of a stream key. A proof also shows that this key was not
-  // replaced before its send time, so it says nothing to a session with another one.
-  using Scope = std::pair<uint64_t, uint32_t>;
+  // A proof says nothing to a session with another scope.
+  struct Scope {
+    // Identifies the loaded cluster file, since an older one can trust leaked keys. A client whose
+    // file reuses an address has opened its session later than any proof under the former file.
+    const void* config_source = nullptr;
+    uint64_t generation = 0;
+    // A proof also shows that this key was not replaced before its send time.
+    uint32_t stream_key_number = 0;
+
+    friend bool operator==(const Scope&, const Scope&) = default;
+  };
 
   // For how long clients wait for the move of another one, and how often they check.
   static constexpr Duration kMaxWait = std::chrono::milliseconds(20);
   static constexpr Duration kCheckInterval = std::chrono::microseconds(500);
 
   void record_proof(Scope scope, const LogTimeProof& proof) {
-    if (std::tie(scope, proof.send_time) > std::tie(scope_, proof_.send_time)) {
+    if (proof.send_time > proof_.send_time) {
       scope_ = scope;
       proof_ = proof;
       request_time_ = TimePoint::min();

@@ -26,8 +26,8 @@ def get_resident_mib(gateway: Gateway) -> int:
     return int(re.findall(r"VmRSS:\s+(\d+)", status)[0]) // 1024
 
 
-def count_descriptors(gateway: Gateway) -> int:
-    return len(list(Path(f"/proc/{gateway.process.pid}/fd").iterdir()))
+def count_sockets(gateway: Gateway) -> int:
+    return sum(path.is_socket() for path in Path(f"/proc/{gateway.process.pid}/fd").iterdir())
 
 
 def open_idle_login(gateway: Gateway) -> socket.socket:
@@ -45,7 +45,7 @@ with Cluster(tuning=SMALL) as cluster:
     gateway = Gateway(cluster, options=("--threads", 2))
     fill_log(cluster, removed_slot=0)
     gateway.wait_until_healthy(60)
-    start_mib, start_descriptor_count = get_resident_mib(gateway), count_descriptors(gateway)
+    start_mib, start_socket_count = get_resident_mib(gateway), count_sockets(gateway)
     with ThreadPoolExecutor(20) as executor:
         connections = list(executor.map(open_idle_login, [gateway] * READER_COUNT))
     fill_log(cluster, removed_slot=0)
@@ -53,7 +53,7 @@ with Cluster(tuning=SMALL) as cluster:
     growth_mib = get_resident_mib(gateway) - start_mib
     if growth_mib > MAX_GROWTH_MIB:
         fail_test(f"expected growth of at most {MAX_GROWTH_MIB} MiB; got {growth_mib} MiB")
-    link_count = count_descriptors(gateway) - start_descriptor_count - READER_COUNT
+    link_count = count_sockets(gateway) - start_socket_count - READER_COUNT
     if link_count > MAX_LINK_COUNT:
         fail_test(f"expected at most {MAX_LINK_COUNT} sockets to memory nodes; got {link_count}")
 
