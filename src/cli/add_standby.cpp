@@ -119,8 +119,8 @@ Result<> add_standby(const OperatorClient& client, const StandbyOptions& options
   std::error_code is_absent;
   write_output(fmt::format(
       "Standby site {}: {} replicas ({} may lie), {} memory nodes, {}.\nStart all of them from {}. "
-      "Copy the new cluster.toml to the active site's hosts and to the clients; each process knows "
-      "the standby from its next start.\n",
+      "Copy the new cluster.toml to the active site's hosts and to the clients; running processes "
+      "read it without a restart.\n",
       options.site, config->standby->replicas.size(), config->standby->max_byzantine_replicas,
       config->standby->memory_nodes.size(), fmt::join(mirror_names, ", "),
       std::filesystem::exists(directory / "bundles", is_absent)

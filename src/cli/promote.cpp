@@ -6,6 +6,7 @@
 #include "cli/add_standby.h"
 #include "cli/output.h"
 #include "cli/retention.h"
+#include "cli/standby_readiness.h"
 #include "cli/write_text.h"
 #include "config/cluster_directory.h"
 #include "config/standby.h"
@@ -156,6 +157,7 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
                       config.standby ? "that is site " + config.standby->site
                                      : "create it with `fenceline admin add-standby`");
   }
+  FENCELINE_RETURN_IF_ERROR(check_standby_readiness(client, options.is_old_site_stopped));
   const config::ClusterConfig site = config::get_standby_config(config);
   const Result<config::Generation> generation = history::promote_standby(
       {.config = config,
