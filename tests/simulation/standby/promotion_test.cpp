@@ -88,7 +88,10 @@ TEST_F(PromotionScenario, PlannedPromotionDeliversPendingOrdersExactlyOnce) {
     return order.client == 0 && order.delivered_slot != 0 && order.acknowledged_slot == 0;
   }));
 
+  // A running client would time out, and learn those outcomes over a new link to the old site.
+  simulation_.get_client(0).pause();
   ASSERT_TRUE(promoter_.promote_standby(false));
+  simulation_.get_client(0).resume();
   expect_promises();
   for (const OrderRecord& order : history_.get_orders()) {
     ASSERT_EQ(order.status, OrderStatus::kCommitted) << order.payload;
