@@ -240,3 +240,10 @@ did not check the samples of `format-7.txt`, an unreleased format. No repair was
 | Stricter for random slots | `core/old_slot_reads_wait`. Its readers now share links, which its author did not list. No test covers slots that are older than the index |
 | As strict | `gateway/fast_clock_rejects_newest_login` (5 s is the promise), `library/expired_lease_fails_pending_reads` with `ReadSucceedsBeforeTheEndIsConfirmed*`, `TwoEnginesAgree*`, the moved `OrderBookTest`, `FitTheCheckpointOfTheMostClients`, `MalformedBatchIsEmpty*`, `BatchWithAnUnknownKind*`, the mutant `snapshot_without_saved_clients`, the checkers, the simulated network, and all other changes to fixtures |
 | Obsolete | The lying client's `kCloseSession`, which an ingress now rejects. A lying ingress can still bundle one, which unit tests of the state machine cover |
+
+## Not yet reviewed
+
+| Test | Change |
+|---|---|
+| `gateway/slow_feed_readers_fill_memory` | It counted every descriptor as a socket: 58 normally, of which 8 belong to the replay workers, and 61 once, against a limit of 60. It now counts sockets, so other descriptors have no limit. What the three were is unknown |
+| `PromotionScenario.PlannedPromotionDeliversPendingOrdersExactlyOnce` | Its mutant survived after a change of timing. The client is now paused during the promotion, so it cannot learn its outcomes earlier, and the mutant is caught |

@@ -39,7 +39,8 @@ On machines of their own, replicas have the cores for the first. It is the next 
 | All clients of a shard get its round as their interval, *Xeon* | 1,990,000; 1,980,000 | 13 / 67; 16 / 91 | 23; 16 | The busiest clients waited up to 508 ms, and 1,200 to 2,000 moved |
 | Busy clients may lengthen a round, *Xeon* | 1,990,000 | 12 / 75 | 12 | The first 400 ms. The longest wait was 155 ms, and 196 moved |
 
-[docs/performance.md](../docs/performance.md#many-sessions) has the alternating runs of the result. The benchmark changed too: it has 8 generator threads instead of 6, which
+[docs/performance.md](../docs/performance.md#many-sessions) has three runs of the result. They alternated with `65a68135`, from before these changes, whose p50 / p99 were 558 / 6,210, 153 / 621 and 279 / 4,730 ms at 9.5, 1.0 and 5.7% steal.
+In the one quiet pair of the main job, scaled to 20 s, p99 was 1.46 ms before and 1.61 after, so a small cost is not excluded. The benchmark changed too: it has 8 generator threads instead of 6, which
 are saturated at 330,000 orders a second each. At 1,000,000/s, 6 threads instead of 3 alone took p50 from 3.6 to 0.59 ms.
 
 ### Pacing
@@ -76,6 +77,6 @@ A history read now takes three times what the log grew by during the previous on
   The workers start by deriving 10,000 keys, and have no free core here. With free cores it may win.
 - **Wrong guess:** that polling threads halve the speed of their sibling threads. Ten hashing threads took 191 to 214 ns for an operation alone, 215 to 219 beside 20 threads that poll, and 205 to 210 if those execute `pause`.
 - **Wrong guess:** that the moves of idle sessions cause the spike in the first 100 ms of every load. Clients of a lease now share their proof of the log's time, which removes up to 10,000 moves at a market's open, but `peak` still has 7.7 ms in that window.
-  Sharing nearly broke the rotation of the stream key, whose promise rests on the same proof: a client that was cut off would have used another's. A proof now names its key.
+  Sharing nearly broke the rotation of the stream key, whose promise rests on the same proof: a client that was cut off would have used another's. A proof now names its key. A review found that it also crossed clients with different cluster files; that is fixed, and has no test.
 - **A window for each shard by its own rate** fed itself, and gave one shard twice the other's share in `LyingCrowdScenario`. The shards now divide one window.
 - **A follower's clients and memory links on separate threads** exceeded the cores. On one thread they take 87%, which is the next limit after a failover.
