@@ -13,7 +13,7 @@ a round trip of 2 to 4 ms, and cannot show these latencies.
 | | p50 | p99 | How it is counted |
 |---|---|---|---|
 | Measured | 709 µs | 1,376 µs | Scheduled send to verified acknowledgment |
-| Limit | 480 µs | 910 µs | Half of the batch interval (50), five message delays of 11, and the rest of the sync in flight plus the order's own: 1.5 syncs of 245 at the median, and one median and one p90 sync after a whole interval, plus 120 of sends, at p99. A skeleton without fault handling measured 532 and 901 |
+| Limit | 470 µs | 900 µs | Half of the batch interval (50), five message delays of 11, and the rest of the sync in flight plus the order's own: 1.5 syncs of 245 at the median, and one median and one p90 sync after a whole interval, plus an estimated 120 of sends, at p99. A skeleton without fault handling measured 532 and 901 |
 | Ratio | 1.5 | 1.5 | |
 
 | Phase, in µs; nested phases are indented | Half | 90% | 99% | 99% on the fastest and the slowest node |
