@@ -33,6 +33,15 @@ and applies the consensus rule for a new epoch. The record makes a repeated comm
 
 The fence of the mirrors follows the seal in a planned promotion. In the other order, a failed seal would leave a trading site with a fenced standby.
 
+## The sources of an unplanned promotion
+
+Fault tests found two losses. In each, the standby's mirrors lacked 100 of 200 acknowledged orders, and the promotion kept 100.
+
+- An ordinary mirror and its archive held all 200, but only the standby's mirrors were read. `promote` now ends with the tail reader of `accept-loss`.
+- Two of five old memory nodes held all 200. The fence came first and needs silence, so the command made the operator stop them. Reading them before the fence would not
+  help, because the repetition starts its copy again. So the seal now precedes the fence in every promotion. The cost: if `--old-site-is-stopped` is false and the operator
+  reaches only a minority, that minority is sealed although the fence is then refused. That loses no order, and the former sequence did.
+
 ## An interruption within the last step
 
 If a minority has entered the generation, a fresh attempt would leave those nodes with a history that it abandons. A new generation on top of theirs would have to seal nodes that may be trading.

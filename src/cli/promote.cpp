@@ -10,6 +10,7 @@
 #include "cli/write_text.h"
 #include "config/cluster_directory.h"
 #include "config/standby.h"
+#include "history/mirrored_history.h"
 #include "history/promotion.h"
 #include "history/standby_fence.h"
 
@@ -61,6 +62,23 @@ history::LinkOpener make_link_opener(const OperatorClient& client, bool is_old_s
       return tl::make_unexpected(error->second);
     }
     return history::open_remote_link(site_config, server, client.get_key());
+  };
+}
+
+void print_source_warning(const std::string& source) {
+  write_diagnostic("warning: the history is kept without {}\n", source);
+}
+
+// It omits the standby's mirrors that have no archive, since the promotion has read those already.
+history::TailSource make_tail_source(const OperatorClient& client) {
+  return [&client](const config::SignedGeneration& generation, archive::Position start) {
+    config::ClusterConfig config = client.get_config();
+    std::erase_if(config.mirrors, [&](const auto& entry) {
+      return client.get_config().is_standby_mirror(entry.first) &&
+             entry.second.archive_location.empty();
+    });
+    return history::read_mirrored_tail(config, client.get_key(), generation, start,
+                                       print_source_warning);
   };
 }
 
@@ -139,6 +157,8 @@ void add_promote_options(CLI::App& parser, PromoteOptions& options) {
   parser.add_flag(
       "--old-site-is-stopped", options.is_old_site_stopped,
       "State that the old site runs no more, and give up the orders that only it holds");
+  parser.add_flag("--ignore-mirrors", options.should_ignore_mirrors,
+                  "Give up the history that only archives and other sites' mirrors hold");
   add_incomplete_log_option(parser, options.can_use_incomplete_log);
 }
 
@@ -177,10 +197,8 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
            [&](bool is_sealed) {
              return history::fence_standby(config, client.get_key(), is_sealed);
            },
-       .report_warning =
-           [](const std::string& warning) {
-             write_diagnostic("warning: the history is kept without {}\n", warning);
-           }});
+       .report_warning = print_source_warning,
+       .read_mirrored_tail = options.should_ignore_mirrors ? nullptr : make_tail_source(client)});
   FENCELINE_RETURN_IF_ERROR(generation);
   FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), site));
   const memory::RetentionRule rule = read_old_retention_rule(

@@ -11,6 +11,7 @@ namespace fenceline::cli {
 struct PromoteOptions {
   std::string site;
   bool is_old_site_stopped = false;
+  bool should_ignore_mirrors = false;
   bool can_use_incomplete_log = false;
 };
 

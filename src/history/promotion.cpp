@@ -114,7 +114,8 @@ Result<std::optional<config::Generation>> complete_earlier_promotion(
   return generation;
 }
 
-// As a BatchSource, it serves the mirrors' batches and then the old site's.
+// As a BatchSource, it serves the batches of the standby's mirrors, then those of the old site's
+// memory nodes, and then `tail_`.
 class Promotion final : private BatchSource {
  public:
   Promotion(const PromotionOptions& options, const config::ClusterConfig& site, SiteNodes& nodes)
@@ -263,10 +264,9 @@ class Promotion final : private BatchSource {
     return {};
   }
 
-  // A fence ends the mirrors' copy, so it follows a seal that is expected to succeed.
+  // The fence follows the seal, because it ends the mirrors' copy, and because a surviving node
+  // keeps the old site from being silent until it is sealed.
   Result<> stop_old_site() {
-    const bool is_planned = has_recovery_base();
-    FENCELINE_RETURN_IF_ERROR(is_planned ? Result<>() : options_.fence_standby(false));
     // A node whose reply is lost may be sealed too, so the snapshot decides.
     old_nodes_.run_step([&](NodeSource& node) {
       std::ignore = send_command(node, {memory::SealGeneration{number_}});
@@ -284,7 +284,7 @@ class Promotion final : private BatchSource {
       snapshot_ = make_error(ErrorCode::kHistoryChanged, "the old site's nodes are outdated");
     }
     FENCELINE_RETURN_IF_ERROR(check_old_site("no site trades"));
-    return is_planned ? options_.fence_standby(has_recovery_base()) : Result<>();
+    return options_.fence_standby(has_recovery_base());
   }
 
   Result<> copy_last_batches() {
@@ -311,6 +311,22 @@ class Promotion final : private BatchSource {
       options_.report_warning("the old site's memory nodes: " + copied.error().message);
     }
     std::ranges::for_each(mirrors_.list_failures(), options_.report_warning);
+    return copy_mirrored_tail();
+  }
+
+  // Another mirror or an archive can hold more than the standby's mirrors and the old memory nodes.
+  Result<> copy_mirrored_tail() {
+    if (!options_.read_mirrored_tail) {
+      return {};
+    }
+    first_tail_batch_ = builder_.get_batch_count();
+    Result<std::vector<Bytes>> tail = options_.read_mirrored_tail(
+        get_parent(), {first_tail_batch_, builder_.get_history_digest()});
+    FENCELINE_RETURN_IF_ERROR(tail);
+    tail_ = std::move(*tail);
+    for (const Bytes& batch : tail_) {
+      FENCELINE_RETURN_IF_ERROR(copy_batch(batch));
+    }
     return {};
   }
 
@@ -412,6 +428,16 @@ class Promotion final : private BatchSource {
 
   Result<> visit_batches(uint64_t first_batch, uint64_t end_batch,
                          const BatchVisitor& visit) override {
+    const uint64_t stored_end = std::max(first_batch, std::min(end_batch, first_tail_batch_));
+    FENCELINE_RETURN_IF_ERROR(visit_stored_batches(first_batch, stored_end, visit));
+    for (uint64_t batch = stored_end; batch < end_batch; ++batch) {
+      FENCELINE_RETURN_IF_ERROR(visit(tail_.at(batch - first_tail_batch_)));
+    }
+    return {};
+  }
+
+  Result<> visit_stored_batches(uint64_t first_batch, uint64_t end_batch,
+                                const BatchVisitor& visit) {
     const uint64_t mirrored_end = snapshot_ ? std::clamp(mirrors_.get_batch_count(), first_batch,
                                                          std::max(first_batch, end_batch))
                                             : end_batch;
@@ -426,6 +452,9 @@ class Promotion final : private BatchSource {
   // Of the old site.
   Result<ClusterSnapshot> snapshot_;
   StandbyHistory mirrors_;
+  // What `read_mirrored_tail` has returned.
+  std::vector<Bytes> tail_;
+  uint64_t first_tail_batch_ = UINT64_MAX;
   uint64_t number_ = 0;
   // The checkpoint that the nodes get. `builder_` and `copier_` have all later batches so far.
   LoadedCheckpoint base_;

@@ -14,6 +14,7 @@
 // Thread: any. The function blocks.
 #pragma once
 
+#include "history/generation_plan.h"
 #include "history/site_nodes.h"
 
 namespace fenceline::history {
@@ -35,6 +36,8 @@ struct PromotionOptions {
   // Keeps the old site from voting after a restart. The argument says whether it is sealed.
   std::function<Result<>(bool)> fence_standby;
   std::function<void(const std::string&)> report_warning = [](const std::string& /*warning*/) {};
+  // Optional. Without a recovery base, the kept history continues with its batches.
+  TailSource read_mirrored_tail;
 };
 
 // Returns the generation in which the standby's nodes vote. `save_record` has received its report,

@@ -30,8 +30,9 @@ Result<std::vector<Principal>> run_step(const config::ClusterConfig& config,
     } else {
       return make_error(ErrorCode::kUnavailable,
                         "the old site is not stopped: {} has just heard from {} of that site, so "
-                        "nothing was promoted. Stop all its memory nodes, or promote without "
-                        "--old-site-is-stopped",
+                        "nothing was promoted. The memory nodes that answered are sealed. Make the "
+                        "others reachable from this host, or stop them and give up the orders that "
+                        "only they hold, and repeat the command",
                         to_string(mirrors[index]), node);
     }
   }

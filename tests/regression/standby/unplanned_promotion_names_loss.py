@@ -4,15 +4,10 @@ The history starts after retention, and the old hosts then become the standby an
 """
 from cluster_harness import NODES, SMALL, Cluster, run_checked, wait_until
 from restore_helpers import commit_orders, parse_loss_report, require_refusal
-from standby_site import StandbySite, read_orders, require_prefix
+from standby_site import StandbySite, read_orders, require_prefix, wait_for_mirrored_slot
 from verdict import fail_setup, fail_test, finish
 
 SUBSCRIBER = ("--subscriber", "risk")
-
-
-def wait_for_mirrored_slot(cluster: Cluster, mirror_id: int, slot: int) -> None:
-    source = ("--source", "mirrors", "--mirror", mirror_id)
-    run_checked(cluster, "tail", *source, "--from", slot, "--to", slot, "--timeout", 30, timeout=60)
 
 
 def list_first_slots(cluster: Cluster) -> list[int]:

@@ -88,6 +88,11 @@ class StandbySite:
             fail_test(f"the memory nodes did not copy the history: {self.cluster.states()}")
 
 
+def wait_for_mirrored_slot(cluster: Cluster, mirror_id: int, slot: int) -> None:
+    source = ("--source", "mirrors", "--mirror", mirror_id)
+    run_checked(cluster, "tail", *source, "--from", slot, "--to", slot, "--timeout", 30, timeout=60)
+
+
 def read_orders(cluster: Cluster, from_slot: int = 1, *options: object) -> list[JsonObject]:
     arguments = ("tail", "--no-follow", "--json", "--from", from_slot, "--timeout", 30, *options)
     exit_code, output, errors = cluster.run(*arguments, timeout=60)
