@@ -81,4 +81,4 @@ They now refuse to choose if an earlier generation has a newer checkpoint than t
 This was listed as a known issue: a survivor installs a checkpoint beyond its log, and its last heartbeats count as lost. No fix is possible, and no reported slot is wrong.
 Take a survivor whose log ends with heartbeat h, without proof of its decision. In one execution h was decided. In another the leader failed, and the next term decided its own
 heartbeat there. Batches that only the lost disks held follow in both, and then a checkpoint whose digest cannot be checked without them. The survivor cannot tell which happened.
-The range exists in both, and a heartbeat has no slot, so it names the same slots wherever it starts. [generations.md](../docs/generations.md) states it as a limit.
+The range exists in both, and a heartbeat has no slot, so it names the same slots wherever it starts. [generations.md](../docs/concepts/generations.md) states it as a limit.

@@ -23,7 +23,7 @@ Eviction at the start alone is not enough: a start whose first recovery fails ru
 cannot be evicted, so `sync_file_range` writes them first. Unlike `fsync` it sends no cache flush, which would be one per segment.
 With direct I/O there are no pages to evict. The time for thousands of segments was not measured.
 
-**Limit.** The kernel keeps a page that another process has mapped. `docs/storage.md` lists that assumption.
+**Limit.** The kernel keeps a page that another process has mapped. `docs/internals/storage.md` lists that assumption.
 
 **Log lines.** The same silence hid the fallback from Linux AIO to a worker thread. The node now probes both at its start.
 

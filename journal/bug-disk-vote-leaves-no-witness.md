@@ -27,6 +27,6 @@ must trade, because three intact memory nodes suffice. So they trade in the seco
 | `vote-from-disk` needs three witnesses | The command exists for the case in which only two peers run. |
 | `vote-from-disk` refuses a disk from another host | A moved disk, which is safe, cannot resume trading. A cloned machine still passes, because it looks like a rebooted one. |
 
-None was implemented. The operator must delete the directory on the host that a node has left; README.md and docs/memory-nodes.md say so.
+None was implemented. The operator must delete the directory on the host that a node has left; README.md and docs/internals/memory-nodes.md say so.
 
 **Test.** `storage/disk_vote_leaves_no_witness`, expected to fail. With `--control` the node rejoins by abstention, and the test passes.

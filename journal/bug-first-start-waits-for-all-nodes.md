@@ -13,7 +13,7 @@ reformatted node and those that never ran, so a first start needs all.
 
 ## Fix
 
-None is possible, so this is a limit, which `docs/memory-nodes.md` states under "Restarts". The simulator still reports such seeds.
+None is possible, so this is a limit, which `docs/internals/memory-nodes.md` states under "Restarts". The simulator still reports such seeds.
 
 No rule starts with a node missing and keeps that protection. Take any set S of nodes that omits node x, and two runs:
 

@@ -118,7 +118,7 @@ A change that the tables omit is as strict as the original, or tests the new rul
 |---|---|---|---|
 | `restore/refused_order_on_survivors`, `support/refused_order.py` | weaker | It required that a report which keeps an unproven order says "Slots A to B are not proven committed". The test now drops the order, and no test checks that warning | Require that warning in `restore/incomplete_backup_omits_tail`, which keeps such an order |
 | `replicas/current_file_rejects_replaced_majorities` | weaker | Only the former control remains, and any failure of `submit` passes. The deleted expected failure was the only evidence that the impostor cluster can acknowledge an order, so `replicas/stale_file_trusts_replaced_keys` also passes with a broken impostor | The set-up requires an acknowledgment for the client with the stale file, which is the stated limit |
-| `throttleWrongPasswords` | weaker | It limited checked passwords to 5 plus one a second. It now requires that all 200 concurrent attempts are checked, and only delays them, so no test bounds the rate of guesses. It no longer checks that the throttle ends, or spares the first five attempts. The other account's login is not timed, so the throttle cannot fail it | Require by the metric `logins_total` that five attempts, the other account and a login after the interval are not delayed. State in `docs/gateway.md` that the delay does not limit concurrent guesses |
+| `throttleWrongPasswords` | weaker | It limited checked passwords to 5 plus one a second. It now requires that all 200 concurrent attempts are checked, and only delays them, so no test bounds the rate of guesses. It no longer checks that the throttle ends, or spares the first five attempts. The other account's login is not timed, so the throttle cannot fail it | Require by the metric `logins_total` that five attempts, the other account and a login after the interval are not delayed. State in `docs/reference/gateway.md` that the delay does not limit concurrent guesses |
 | `gateway/fast_clock_rejects_newest_login` | weaker | Either connection may remain, and it need not be accepted. The new rule is that the later opening takes the account | The remaining connection must be accepted and get an answer to an order, with no further opening |
 | `SlowNetworkAtScale.LeaderChangesEndBelow*` | weaker than its first ceiling | Its ceiling of 2 leader changes, new in this release, failed after a change to the deposition hint: seed 1 went from 0 to 3. It then became a mean over 12 seeds, which allows one seed 24. The first ceiling was wrong, since three seeds already exceeded it, but their sum also rose from 13 to 18, and nothing shows that this is noise. The test left the quick and ASan runs. It is stricter than at 308cd93 | Also at most 6 for each seed. Compare more seeds before and after the change |
 | `replicas/slow_memory_clock_stops_log_time` | weaker | Timestamps ascend, so the lag of at most 3,600 s cannot fail. No lag is required, so its end can pass without the trigger. The control measures once after 10 s, formerly after 7, 14 and 21 s | `fail_setup` unless the lag exceeds 6 s; three measurements in the control |

@@ -35,7 +35,7 @@ Node 4 stops. Compare two executions that continue from there:
    of nodes 0 and 1 start, and so does node 4.
 
 Every witness of the two rejoins is a copy or is down. The three running nodes have the same disks, marks, identities and messages in both executions. In the first they must trade, because a crash
-of processes with two nodes down is a tolerated fault. So they trade in the second, and assign its slots again. `docs/memory-nodes.md` states this limit under "Moved nodes".
+of processes with two nodes down is a tolerated fault. So they trade in the second, and assign its slots again. `docs/internals/memory-nodes.md` states this limit under "Moved nodes".
 
 ## Tests
 

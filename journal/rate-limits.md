@@ -56,7 +56,7 @@ highest peaks of the last minute, since a series for each client is too much for
 
 ## Measurements
 
-`docs/limits.md` has the figures. Each is one run beside about 17 other runnable threads. The run without a flood was slower than the one with a
+`docs/guides/limits.md` has the figures. Each is one run beside about 17 other runnable threads. The run without a flood was slower than the one with a
 limited flood, so the noise exceeds the 25% that the others' p99 may rise; they show only that the limit removes the factor of 25 to 40. The
 halt command alone took 74 to 85 ms of CPU with 10,000 clients and no load, and under `strace` 44 ms of it passed in reading the cluster file.
 The cost to a client without a limit is a branch in the shard, null checks in the library, and the counter on the apply path. It has not been measured.

@@ -12,7 +12,7 @@ is to wait for all five. Four suffice for one rollback.
 
 ## The rule
 
-q is the memory majority. [safety.md](../docs/safety.md#one-rolled-back-disk) has the argument.
+q is the memory majority. [safety.md](../docs/internals/safety.md#one-rolled-back-disk) has the argument.
 
 1. A node votes from its disk after a site restart only once q peers with intact disks have stored its rejoin.
 2. It enters their highest epoch, E, and refuses writes up to and including E.

@@ -23,7 +23,7 @@ bypasses `NodeRecord`. So the tests show that negotiation and activation work, a
 call sites by reading: seven places in the cores, and the links of the commands, did not.
 
 One scratch build then checked the reading: its codec put an extra byte in front of every message with fields in format 8. The rolling test passed with it, except for the gateway,
-which had to stay on this release: a `ChannelFrame`'s header is written by hand. That is now a rule in `docs/upgrades.md`.
+which had to stay on this release: a `ChannelFrame`'s header is written by hand. That is now a rule in `docs/guides/upgrades.md`.
 
 The codec's default had been `kCurrentFormat`. In a next release, that would have changed every signature and nested value that gained a field, before the
 activation and without a failing unit test. It is now the base format, so a forgotten format makes the new field absent instead of breaking the old peer.

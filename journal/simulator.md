@@ -23,7 +23,7 @@ of lower epochs. Eight of the 14 protocol mutants are first reported by that com
 
 ## What random seeds detect
 
-Of the 14 protocol mutants, seeds 1 to 300 catch 9; `docs/testing.md` has the counts. That was measured
+Of the 14 protocol mutants, seeds 1 to 300 catch 9; `docs/internals/testing.md` has the counts. That was measured
 at `bdd46d3`, before the random operator existed. The other five need a narrow schedule, such as a node
 that enters a term alone, is read, loses its disk and rejoins below that term. Each of the 14 therefore
 has a directed scenario. A long random run is evidence about the common paths, not about those five.

@@ -38,7 +38,7 @@ file that the operator must copy to hosts which otherwise never need it.
 Execution A: the old site is destroyed, and the operator promotes. Execution B: the link between the sites fails, and the operator does the same. The standby
 and the operator's command receive the same messages in both. Execution C: the standby is destroyed. The old site receives the same messages in B and C. A system that
 trades in A and in C therefore trades at both sites in B. The same argument holds for a restore at a site that the old nodes have never heard of.
-docs/site-fence.md states this as a limit.
+docs/internals/site-fence.md states this as a limit.
 
 ## Following
 

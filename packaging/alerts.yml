@@ -4,7 +4,7 @@
 # Each rule evaluates every cluster separately. `up` lists the clusters, because it exists while
 # their nodes are down.
 #
-# Every alert has a section in docs/runbooks.md.
+# Every alert has a section in docs/runbooks/alerts.md.
 #
 # A lying replica can export any values and labels. So a rule either reads only the memory nodes, or
 # gives each replica one vote, with `by (instance)` and `bool`, and fires on half of the votes.
@@ -21,7 +21,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The cluster {{ $labels.cluster }} is not committing. Run `fenceline status`."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenotcommitting
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinenotcommitting
       - alert: FencelineNoFailureTolerance
         expr: >
           avg by (cluster, role) (
@@ -32,7 +32,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "One more {{ $labels.role }} failure stops trading."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenofailuretolerance
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinenofailuretolerance
       - alert: FencelineLieDetected
         expr: >
           sum by (cluster, instance, kind)
@@ -40,7 +40,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} detected a lie: {{ $labels.kind }}."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineliedetected
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelineliedetected
       # These two kinds rest on timing, so a fault or an overload can cause them too.
       - alert: FencelineLeaderLate
         expr: >
@@ -49,19 +49,19 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} voted against a slow or lying leader: {{ $labels.kind }}."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineleaderlate
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelineleaderlate
       - alert: FencelineDiskFailed
         expr: fenceline_state{job=~"fenceline-(standby-)?(memory|mirror)", state=~"disk_failed|disk_hung"}
         labels: { severity: critical }
         annotations:
           summary: "The disk of {{ $labels.instance }} does not work. Read its log."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinediskfailed
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinediskfailed
       - alert: FencelineDiskFull
         expr: fenceline_disk_full{job=~"fenceline-(standby-)?(memory|mirror)"} == 1
         labels: { severity: critical }
         annotations:
           summary: "Free space on {{ $labels.instance }}, or set a retention rule."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinediskfull
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinediskfull
       - alert: FencelineDiskFilling
         expr: >
           fenceline_disk_space_low{job=~"fenceline-(standby-)?(memory|mirror)"} == 1
@@ -72,21 +72,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} is 75% full or fills in 4 hours."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinediskfilling
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinediskfilling
       - alert: FencelineNodeDown
         expr: min by (cluster, job, instance) (up{job=~"fenceline-.*"}) == 0
         for: 30s
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is down."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenodedown
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinenodedown
       - alert: FencelineOnBackupPath
         expr: avg by (cluster) (max by (cluster, instance) (fenceline_fast_path) == bool 0) >= 0.5
         for: 2m
         labels: { severity: warning }
         annotations:
           summary: "Commits take two round trips. Check the memory nodes."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineonbackuppath
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelineonbackuppath
       - alert: FencelineLeaderUnstable
         # A leader that is stopped with SIGTERM transfers the leadership.
         expr: >
@@ -98,14 +98,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "More than 5 unplanned leader changes in 5 minutes."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineleaderunstable
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelineleaderunstable
       - alert: FencelineMirrorLagging
         expr: fenceline_lag_seconds{job="fenceline-mirror"} > 2
         for: 30s
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is over 2 s behind the log. Check its source."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinemirrorlagging
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinemirrorlagging
       - alert: FencelineNoCurrentMirror
         expr: >
           count by (cluster) (up{job="fenceline-mirror"})
@@ -114,7 +114,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The mirrors of {{ $labels.cluster }} deliver no new orders."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenocurrentmirror
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinenocurrentmirror
       - alert: FencelineStandbyBehind
         expr: >
           count by (cluster) (up{job="fenceline-standby-mirror"})
@@ -123,27 +123,27 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The loss of the active site of {{ $labels.cluster }} would lose over 1 s of orders."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinestandbybehind
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinestandbybehind
       - alert: FencelineArchiveLagging
         expr: fenceline_archive_lag_seconds > 10 or fenceline_archive_failing == 1
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: "The archive of {{ $labels.instance }} is behind. Its log has the cause."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinearchivelagging
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinearchivelagging
       - alert: FencelineArchiveFillsDisk
         expr: fenceline_unarchived_bytes > 0.1 * fenceline_disk_available_bytes
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: "Unarchived history fills {{ $labels.instance }}. Repair the archive or its mirror."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinearchivefillsdisk
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinearchivefillsdisk
       - alert: FencelineArchiveGap
         expr: fenceline_archive_gaps_total > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} could not archive a part of the history."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinearchivegap
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinearchivegap
       - alert: FencelineNoHealthyGateway
         expr: >
           count by (cluster) (up{job="fenceline-gateway"})
@@ -152,21 +152,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The cluster {{ $labels.cluster }} has no healthy gateway."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinenohealthygateway
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinenohealthygateway
       - alert: FencelineGatewayUnhealthy
         expr: fenceline_gateway_healthy{job="fenceline-gateway"} == 0
         for: 30s
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is unhealthy. Its /health names the cause."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinegatewayunhealthy
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinegatewayunhealthy
       - alert: FencelineDropCopyUnavailable
         expr: fenceline_gateway_drop_copy_ready{job="fenceline-gateway"} == 0
         for: 3m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot serve the drop copy {{ $labels.feed }}."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinedropcopyunavailable
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinedropcopyunavailable
       # Wrong passwords have another result, so they cannot fire this rule.
       - alert: FencelineGatewayLoginsFailing
         expr: >
@@ -175,10 +175,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot open sessions. Read its log."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelinegatewayloginsfailing
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelinegatewayloginsfailing
       - alert: FencelineClusterLabelMissing
         expr: count by (job) (up{job=~"fenceline-.*", cluster=""})
         labels: { severity: warning }
         annotations:
           summary: "Add the label `cluster` to the targets of {{ $labels.job }}, or two clusters count as one."
-          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks.md#fencelineclusterlabelmissing
+          runbook_url: file:///usr/share/doc/fenceline/docs/runbooks/alerts.md#fencelineclusterlabelmissing

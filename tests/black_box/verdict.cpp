@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 using checker::ServiceExpectation;
 using Periods = std::vector<checker::ServicePeriod>;
 
-// With the 5 s of P5, these give the limits of docs/leases.md and docs/threat-model.md.
+// With the 5 s of P5, these give the limits of docs/concepts/leases.md and
+// docs/concepts/threat-model.md.
 constexpr Duration kLeaseTime = 10s;
 constexpr Duration kMaxTimestampLead = 2s;
 // Between a recorder's clock and those of the correct replicas.

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 DOCUMENT_PATTERNS = ("*.md", "docs/**/*.md", "journal/**/*.md", "spec/*.md", "workloads/*.md")
-RUNBOOK_URL = "file:///usr/share/doc/fenceline/docs/runbooks.md"
+RUNBOOK_URL = "file:///usr/share/doc/fenceline/docs/runbooks/alerts.md"
 RUNBOOK_PARTS = ("Symptom", "Check", "Action", "Do not")
 
 
@@ -39,14 +39,14 @@ def find_runbook_errors(root: Path) -> Iterator[str]:
         return dict(zip(parts[1::2], parts[2::2]))
 
     alerts = split_sections("packaging/alerts.yml", r"- alert: (\w+)")
-    runbooks = split_sections("docs/runbooks.md", r"^## (\w+)$")
+    runbooks = split_sections("docs/runbooks/alerts.md", r"^## (\w+)$")
     for name in sorted(alerts.keys() | runbooks.keys()):
         annotation = f"runbook_url: {RUNBOOK_URL}#{name.lower()}\n"
         if annotation not in alerts.get(name, ""):
             yield f"packaging/alerts.yml: no alert {name} has the annotation {annotation.strip()}"
         for part in RUNBOOK_PARTS:
             if f"**{part}" not in runbooks.get(name, ""):
-                yield f"docs/runbooks.md: no section {name} has the part '{part}'"
+                yield f"docs/runbooks/alerts.md: no section {name} has the part '{part}'"
 
 
 def check_documents(root: Path) -> int:

@@ -1,5 +1,5 @@
 // Injects one lasting fault under load, with default timeouts, and prints the longest time that an
-// order waits. docs/faults.md quotes the output.
+// order waits. docs/concepts/faults.md quotes the output.
 #include <gmock/gmock.h>
 
 #include "simulation/promises.h"

@@ -1,4 +1,4 @@
-"""A matching engine's snapshots, timers, publishing and takeover. docs/engine.md is the guide."""
+"""A matching engine's snapshots, timers, publishing and takeover. See docs/guides/engine.md."""
 
 import logging
 import os

@@ -1,5 +1,6 @@
 """A client with the current cluster.toml accepts no acknowledgment from the holder of a replaced
-majority of both kinds of node key. No client with a stale file can; see docs/threat-model.md.
+majority of both kinds of node key. No client with a stale file can; see
+docs/concepts/threat-model.md.
 """
 from impostor import check_impostor_is_rejected
 

@@ -1,7 +1,8 @@
 """CO12: with max_byzantine_replicas = 0, a minority of wrong clocks must not set the log's time.
 
 The clocks of hosts 0 and 1, of 5, are 1 hour ahead. All five memory nodes run, and replica 0
-restarts alone. docs/sessions.md limits its clock to the lower median of the memory nodes' clocks.
+restarts alone. docs/internals/sessions.md limits its clock to the lower median of the memory
+nodes' clocks.
 With --control only the clock of host 0 is ahead.
 """
 import time

@@ -1,4 +1,5 @@
-"""The limit in docs/operations.md: with max_byzantine_replicas = 0, slow clocks only cause a lag.
+"""The limit in docs/guides/operations.md: with max_byzantine_replicas = 0, slow clocks only
+cause a lag.
 
 The cluster has 3 hosts, each with a replica and a memory node. All nodes stop. Host 0 returns with
 a correct clock. Of host 1, only the memory node returns, with a clock that is 1 hour behind.

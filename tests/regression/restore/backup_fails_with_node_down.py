@@ -1,5 +1,5 @@
 """OP9, OP8: under load and retention, `backup` fails while memory-4 is down, in the deployment of
-docs/operations.md.
+docs/guides/operations.md.
 
 With --control, memory-3 is down instead.
 """

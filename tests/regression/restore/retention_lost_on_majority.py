@@ -1,6 +1,7 @@
 """OP3, OP10: the retention rule after a restore of 3 of the 5 memory nodes.
 
-docs/operations.md asks for a new rule only "if all nodes were restored". With --control, one node
+docs/guides/operations.md asks for a new rule only "if all nodes were restored". With --control,
+one node
 is restored.
 """
 import time
