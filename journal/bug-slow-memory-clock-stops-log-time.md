@@ -33,4 +33,4 @@ and a correct clock is also behind a log that already leads.
 
 ## Test
 
-`replicas/slow_memory_clock_stops_log_time` checks the limit as [operations.md](../docs/guides/operations.md#deploy) states it: orders commit, no timestamp leads or falls, and the lag ends when the third memory node returns.
+`replicas/slow_memory_clock_stops_log_time` checks the limit as [the manual](../docs/guides/deployment.md#clocks-without-tolerated-liars) states it: orders commit, no timestamp leads or falls, and the lag ends when the third memory node returns.

@@ -1,4 +1,4 @@
-"""The limit in docs/guides/operations.md: with max_byzantine_replicas = 0, slow clocks only
+"""The limit in docs/guides/deployment.md: with max_byzantine_replicas = 0, slow clocks only
 cause a lag.
 
 The cluster has 3 hosts, each with a replica and a memory node. All nodes stop. Host 0 returns with

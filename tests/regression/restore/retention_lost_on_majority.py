@@ -1,8 +1,6 @@
 """OP3, OP10: the retention rule after a restore of 3 of the 5 memory nodes.
 
-docs/guides/operations.md asks for a new rule only "if all nodes were restored". With --control,
-one node
-is restored.
+The rule must spread from the surviving nodes. With --control, one node is restored.
 """
 import time
 

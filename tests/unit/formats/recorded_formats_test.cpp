@@ -165,7 +165,7 @@ TEST(RecordedFormats, CurrentFormatEqualsItsRecording) {
   }
   EXPECT_EQ(changed_names, std::set<std::string>())
       << "These encodings have changed. If wire::kCurrentFormat is released, raise it as "
-         "docs/guides/upgrades.md describes. Then run `cmake --build build/release -t "
+         "docs/internals/formats.md describes. Then run `cmake --build build/release -t "
          "record-formats`.";
 }
 
