@@ -2,8 +2,8 @@
 add_library(black_box_record STATIC record.cpp)
 
 add_library(black_box_checks STATIC fault_log.cpp feed_checker.cpp history_checker.cpp
-                                    order_checker.cpp read_checker.cpp record_checker.cpp
-                                    session_checker.cpp verdict.cpp)
+                                    operator_checks.cpp order_checker.cpp read_checker.cpp
+                                    record_checker.cpp session_checker.cpp verdict.cpp)
 target_link_libraries(black_box_checks
                       PUBLIC black_box_record fenceline_checker fmt::fmt nlohmann_json::nlohmann_json)
 

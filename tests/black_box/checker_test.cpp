@@ -230,7 +230,11 @@ const std::vector<PlantedViolation> kPlantedViolations = {
      "WrongCause",
      {kRefusal, {Kind::kCloseCompleted}, make_close(SessionCloseCause::kLeaseExpired)}},
     {"sessions", "InventedGeneration", {kRefusal, make_close(SessionCloseCause::kNewGeneration)}},
-    {"sessions", "InventedSuspension", {kRefusal, make_close(SessionCloseCause::kSuspended)}},
+    {"suspension", "InventedSuspension", {kRefusal, make_close(SessionCloseCause::kSuspended)}},
+    {"suspension",
+     "ActiveClientIsLockedOut",
+     {kRefusal, {Kind::kSuspended}, kRestart, make_event(Kind::kReady, 1)}},
+    {"rotation", "ValidSharedKeyRefused", {kRefusal, {.kind = Kind::kSharedKeyEnded, .detail = 1}}},
     {"leases", "DeadSessionStaysOpen", {kStop}},
     {"leases", "LateExpiry", {kStop, make_close(SessionCloseCause::kLeaseExpired, 2, 15001)}},
     {"leases", "LiveSessionExpires", {kRefusal, {Kind::kLeaseLost}}},
@@ -364,6 +368,102 @@ TEST(BlackBoxCheckerTest, AReplacedKeyEndsItsSession) {
                             make_event(Kind::kCommitted, 3, 2, 22),
                             make_event(Kind::kDelivered, 3, 2, 22)}),
               ElementsAre(Key("keys")));
+}
+
+// The suspension takes effect from 10 to 20 ms, and is lifted from 9,000 to 9,010 ms.
+TEST(BlackBoxCheckerTest, ASuspensionEndsTheSessionAndLastsUntilTheResumption) {
+  const auto judge_events = [](const std::vector<Events>& parts, int64_t client_id = 0) {
+    return judge_run({summarize_parts(parts)}, {.suspensions = {{{client_id}, 10, 20, 9000, 9010}}})
+        .violations.evidence;
+  };
+  const Events suspension = {kRefusal, make_close(SessionCloseCause::kSuspended, 2, 15),
+                             make_event(Kind::kSuspended, 0, 0, 15)};
+  const auto make_new_session = [](int64_t ready_ms) -> Events {
+    return {make_event(Kind::kConnecting, 0, 0, 8900),
+            make_event(Kind::kReady, 1, 0, ready_ms),
+            {Kind::kSessionOpened, 0, 2, 2}};
+  };
+  const auto make_order = [](int64_t number, int64_t time_ms) -> Events {
+    Event delivery = make_event(Kind::kDelivered, number, 2, time_ms);
+    delivery.timestamp_ns = time_ms * 1'000'000;
+    return {make_event(Kind::kSubmitted, number, 0, time_ms),
+            make_event(Kind::kCommitted, number, 2, time_ms), delivery};
+  };
+  const auto make_refused_login = [](int64_t time_ms) -> Events {
+    return {make_event(Kind::kConnecting, 0, 0, time_ms),
+            make_event(Kind::kSuspended, 0, 0, time_ms + 100)};
+  };
+  EXPECT_THAT(judge_events({kPrefix, suspension, make_new_session(9000), make_order(2, 9001)}),
+              IsEmpty());
+  EXPECT_THAT(judge_events({kPrefix, suspension, make_refused_login(9010)}), IsEmpty());
+  EXPECT_THAT(judge_events({kPrefix, {kRefusal}, make_order(3, 20)}), IsEmpty());
+  const auto is_reported = ElementsAre(Key("suspension"));
+  EXPECT_THAT(judge_events({kPrefix, suspension}, /*client_id=*/1), is_reported);
+  EXPECT_THAT(judge_events({kPrefix, suspension, make_refused_login(9011)}), is_reported);
+  EXPECT_THAT(judge_events({kPrefix, {kRefusal}, make_order(3, 21)}), is_reported);
+  EXPECT_THAT(judge_events({kPrefix, {kRefusal}, make_order(3, 9500)}), is_reported);
+  EXPECT_THAT(judge_events({kPrefix, suspension, make_new_session(8999), make_order(2, 9500)}),
+              is_reported);
+}
+
+TEST(BlackBoxCheckerTest, ReportsARateAboveTheLimit) {
+  // Orders 3 to 1,002, one in each millisecond from 1,000 ms on.
+  Events events = {kCommit, kDelivery};
+  for (int64_t number = 3; number <= 1002; ++number) {
+    for (const Kind kind : {Kind::kSubmitted, Kind::kCommitted, Kind::kDelivered}) {
+      events.push_back(make_event(kind, number, number, 997 + number));
+    }
+  }
+  const auto judge_limit = [&](const RateLimit& limit) {
+    return judge_run({summarize_events(events)}, {.rate_limits = {limit}}).violations.evidence;
+  };
+  // The samples span 750 orders in 750 ms, which with the burst needs a limit of 774.
+  EXPECT_THAT(judge_limit({0, 774, 0, 3000}), IsEmpty());
+  EXPECT_THAT(judge_limit({0, 773, 0, 3000}), ElementsAre(Key("limits")));
+  EXPECT_THAT(judge_limit({0, 1, 1500, 3000}), IsEmpty());
+  EXPECT_THAT(judge_limit({0, 1, 0, 1250}), IsEmpty());
+  EXPECT_THAT(judge_limit({1, 1, 0, 3000}), IsEmpty());
+  EXPECT_THROW(judge_limit({Summary::kSampledClientCount, 1, 0, 3000}), std::invalid_argument);
+}
+
+TEST(BlackBoxCheckerTest, ARotationLocksOutTheSharedKeyAndKeepsSessions) {
+  const auto judge_events = [](const Events& events) {
+    return judge_run({summarize_events(events)}, {.rotations = {{.start_ms = 10, .last_slot = 1}}})
+        .violations.evidence;
+  };
+  const auto make_end = [](int64_t last_slot, int64_t time_ms, bool is_refused) {
+    return Event{.kind = Kind::kSharedKeyEnded,
+                 .slot = last_slot,
+                 .time_ms = time_ms,
+                 .detail = is_refused ? 1 : 0};
+  };
+  EXPECT_THAT(judge_events({kCommit, kDelivery, make_end(1, 10, true)}), IsEmpty());
+  for (const Event& end : {make_end(2, 10, true), make_end(1, 9, true), make_end(1, 10, false)}) {
+    EXPECT_THAT(judge_events({kCommit, kDelivery, end}), ElementsAre(Key("rotation")));
+  }
+  EXPECT_THAT(judge_events({make_close(SessionCloseCause::kSuperseded),
+                            {Kind::kSessionOpened, 0, 2, 2},
+                            kCommit,
+                            kDelivery}),
+              ElementsAre(Key("sessions")));
+}
+
+TEST(BlackBoxCheckerTest, APlannedPromotionReopensEachSessionOnceAndKeepsTheHistory) {
+  const auto judge_events = [](const Events& events, int64_t start_ms = 0) {
+    const Events reopening = {make_close(SessionCloseCause::kNewGeneration),
+                              {Kind::kSessionOpened, 0, 2, 2}};
+    return judge_run({summarize_parts({kPrefix, reopening, events})}, {.promotions = {{start_ms}}})
+        .violations.evidence;
+  };
+  EXPECT_THAT(judge_events({kCommit, kDelivery}), IsEmpty());
+  EXPECT_THAT(judge_events({kCommit, kDelivery}, /*start_ms=*/1), ElementsAre(Key("sessions")));
+  Event second_close = make_close(SessionCloseCause::kNewGeneration);
+  second_close.order_number = 2;
+  EXPECT_THAT(judge_events({kRefusal, second_close}), ElementsAre(Key("sessions")));
+  EXPECT_THAT(judge_events({kCommit}), ElementsAre(Key("P1")));
+  EXPECT_THAT(judge_events({kCommit, kDelivery, make_event(Kind::kDelivered, 2, 3)}),
+              ElementsAre(Key("P6")));
+  EXPECT_THAT(judge_events({kRestore}), ElementsAre(Key("restore")));
 }
 
 // The backup holds slot 1, and the restore abandons slot 2.

@@ -56,6 +56,7 @@ void OrderChecker::check_resumption(const Event& event) {
     report_violation("P6", event.order_number, "was not pending, but on_ready reported it");
   }
   last_submitted_number_ = last_committed_number_ = event.order_number;
+  ready_ms_ = event.time_ms;
   stop_waiting(Operation::kSession, event.time_ms);
 }
 
@@ -95,9 +96,10 @@ void OrderChecker::check_outcome(const Event& event) {
     last_committed_number_ = event.order_number;
     if (!instance_index_) {
       instance_index_ = summary_.instances.size();
-      summary_.instances.push_back({client_id_, connect_ms_});
+      summary_.instances.push_back({client_id_, connect_ms_, ready_ms_});
     }
     summary_.instances[*instance_index_].submission_ms = order.submission_time_ms;
+    sample_commit(order.submission_time_ms, event.time_ms);
     summary_.waits.add_commit({Operation::kOrder, client_id_,
                                to_time_point(order.submission_time_ms),
                                to_time_point(event.time_ms)});
@@ -113,6 +115,17 @@ void OrderChecker::check_outcome(const Event& event) {
     start_waiting(event.time_ms);
   }
   compare_outcome_with_delivery(iterator);
+}
+
+void OrderChecker::sample_commit(int64_t submission_ms, int64_t commit_ms) {
+  if (client_id_ >= Summary::kSampledClientCount) {
+    return;
+  }
+  ++commit_count_;
+  std::vector<CommitSample>& samples = summary_.commit_samples[client_id_];
+  if (samples.empty() || commit_ms >= samples.back().commit_ms + Summary::kSampleIntervalMs) {
+    samples.push_back({submission_ms, commit_ms, commit_count_});
+  }
 }
 
 void OrderChecker::check_history(const Event& event) {

@@ -32,6 +32,7 @@ class OrderChecker {
   // Orders beyond `last_slot` need no delivery.
   void check_completion(int64_t last_slot);
   int64_t get_highest_number() const { return highest_number_; }
+  int64_t get_connect_ms() const { return connect_ms_; }
 
  private:
   enum class State {
@@ -53,6 +54,7 @@ class OrderChecker {
   using Orders = std::map<int64_t, Order>;
 
   void compare_outcome_with_delivery(Orders::iterator iterator);
+  void sample_commit(int64_t submission_ms, int64_t commit_ms);
   void time_pending_orders(int64_t time_ms);
   void start_waiting(int64_t time_ms);
   void stop_waiting(Operation operation, int64_t time_ms);
@@ -66,7 +68,9 @@ class OrderChecker {
   int64_t last_delivered_number_ = 0;
   int64_t highest_number_ = last_delivered_number_;
   int64_t pending_count_ = 0;
+  int64_t commit_count_ = 0;
   int64_t connect_ms_ = 0;
+  int64_t ready_ms_ = 0;
   // Into Summary::instances.
   std::optional<size_t> instance_index_;
   std::optional<int64_t> wait_start_ms_;

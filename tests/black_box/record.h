@@ -30,6 +30,7 @@ enum class EventKind : uint8_t {
   kCloseCompleted,    // payload_hash: of the error that on_closed reported after close_session
   kLeaseLost,         // payload_hash: of the error. The lease of a running client has expired.
   kKeyRefused,        // payload_hash: of the error. The cluster refuses the client's key.
+  kSuspended,         // payload_hash: of the error. The client learns that it is suspended.
   kHistoryChanged,    // payload_hash: of the error. A client or the subscriber learns of a restore.
   kStopped,           // slot: of an order of its session. The client waits until that has closed.
   kOldKeyTried,       // A second client connects with this client's replaced key.
@@ -53,6 +54,7 @@ enum class EventKind : uint8_t {
   kSessionClosed,     // the same, and detail: the SessionCloseCause
   kLoadStarted,       // detail: the generation. The subscriber has caught up, and no client exists.
   kHistoryContinued,  // The subscriber has entered another generation without an error.
+  kSharedKeyEnded,    // slot: the last that the shared key read; detail: 1 if it was then refused
   kFeedStarted,       // The recorder follows a gateway's feed from slot 1.
   kFeedMessage,       // As kDelivered, with order_number 1 for any order; detail: sequence number
   kUnexpectedError,   // A failure that no fault justifies. The recorder logs its cause.

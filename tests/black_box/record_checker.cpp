@@ -52,6 +52,12 @@ void RecordChecker::dispatch_event(const Event& event) {
     case EventKind::kKeyRefused:
       summary_.key_refusals.push_back({event.client_id, event.time_ms});
       return history_checker_.finish_request(event);
+    case EventKind::kSuspended:
+      summary_.suspension_reports.push_back(
+          {event.client_id, get_order_checker(event).get_connect_ms(), event.time_ms});
+      return stop_client(event);
+    case EventKind::kSharedKeyEnded:
+      return summary_.shared_key_ends.push_back({event.slot, event.time_ms, event.detail != 0});
     case EventKind::kOldKeyAccepted:
       return summary_.violations.add_violation(
           "keys", "a replaced key of client {} opened a session at {} ms", event.client_id,
@@ -238,6 +244,9 @@ Summary RecordChecker::finish_summary() {
       {"failed_reads", get_count(EventKind::kReadFailed)},
       {"feed_messages", get_count(EventKind::kFeedMessage)},
       {"lost_leases", get_count(EventKind::kLeaseLost)},
+      {"suspensions", get_count(EventKind::kSuspended)},
+      {"shared_key_ends", get_count(EventKind::kSharedKeyEnded)},
+      {"generation_closes", std::ssize(summary_.generation_closes)},
       {"old_keys_tried", get_count(EventKind::kOldKeyTried)},
       {"subscriptions", get_count(EventKind::kSubscribed)},
       {"deliveries", get_count(EventKind::kDelivered)},

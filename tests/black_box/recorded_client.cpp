@@ -9,8 +9,9 @@ namespace {
 constexpr uint32_t kShortTimeoutClientStride = 10;
 constexpr std::chrono::milliseconds kShortTimeout(300);
 constexpr std::chrono::seconds kCrashInterval(30);
-// The operator installs a new key only after the cluster has locked the old one out.
-constexpr std::chrono::milliseconds kKeyReloadInterval(300);
+// Of a client that is suspended or has a refused key. The operator installs a new key only after
+// the cluster has locked the old one out.
+constexpr std::chrono::milliseconds kReconnectInterval(300);
 
 }  // namespace
 
@@ -23,7 +24,7 @@ RecordedClient::RecordedClient(Recording& recording, Poller* poller, uint32_t cl
 
 void RecordedClient::restart_client() {
   client_.reset();
-  is_closing_ = is_key_refused_ = false;
+  is_closing_ = is_suspended_ = is_key_refused_ = false;
   pending_read_count_ = 0;
   connect_time_ = Clock::now();
   if (shared_poller_ == nullptr && !own_poller_) {
@@ -64,14 +65,14 @@ void RecordedClient::update_state() {
     own_poller_.reset();
     return;
   }
-  if (now >= connect_time_ + kKeyReloadInterval) {
+  if (now >= connect_time_ + kReconnectInterval) {
     // A client that was disconnected at the revocation gets no on_closed.
     if (const auto error = client_->get_connection_error();
         !is_key_refused_ && error && error->code == ErrorCode::kUnauthorized &&
         std::filesystem::exists(get_old_key_path())) {
       record_closure(*error);
     }
-    if (is_key_refused_) {
+    if (is_key_refused_ || is_suspended_) {
       restart_client();
     }
   }
@@ -161,6 +162,9 @@ void RecordedClient::record_closure(const Error& error) {
   } else if (error.code == ErrorCode::kUnauthorized) {
     record_error(EventKind::kKeyRefused, error);
     is_key_refused_ = was_key_refused_ = is_closing_ = true;
+  } else if (error.code == ErrorCode::kSuspended) {
+    record_error(EventKind::kSuspended, error);
+    is_suspended_ = true;
   } else if (error.code == ErrorCode::kHistoryChanged) {
     record_error(EventKind::kHistoryChanged, error);
     has_history_changed_ = true;

@@ -56,6 +56,7 @@ class RecordedClient final : public LoadClient {
   Clock::time_point connect_time_;
   Clock::time_point crash_time_ = Clock::now() + std::chrono::seconds(1);
   bool is_closing_ = false;
+  bool is_suspended_ = false;
   bool is_key_refused_ = false;
   bool was_key_refused_ = false;
   bool has_history_changed_ = false;

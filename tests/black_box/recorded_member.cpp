@@ -101,6 +101,8 @@ void RecordedMember::handle_loss(const std::string& cause) {
   }
   if (cause.starts_with("the session expired")) {
     record_event(EventKind::kLeaseLost);
+  } else if (cause.find("the operator has suspended") != std::string::npos) {
+    record_event(EventKind::kSuspended);
   } else if (state_ == State::kLoggingOut || !should_fail_over_) {
     record_stop();
   }

@@ -20,7 +20,8 @@ class RecordedSubscriber {
              .on_order = [this](const DeliveredOrder& order) { record_order(order); },
              .on_session_event = [this](const SessionEvent& event) { record_session(event); },
              .on_error = [this](const Error& error) { record_failure(error); },
-             .generation = recording.generation}))) {
+             .generation = recording.generation,
+             .name = recording.options.subscriber_name}))) {
     recording_.writer.append_event({EventKind::kSubscribed, kSubscriberId});
   }
 
@@ -147,6 +148,29 @@ void run_subscriber(Recording& recording) {
     }
   }
   subscriber->read_to_end();
+}
+
+void run_shared_key_subscriber(Recording& recording) {
+  if (!recording.options.should_follow_shared_key) {
+    return;
+  }
+  Poller poller = get_value_or_exit(Poller::create());
+  Event end{EventKind::kSharedKeyEnded, kSubscriberId};
+  std::optional<Error> failure;
+  const Subscriber subscriber = get_value_or_exit(Subscriber::connect(
+      poller, recording.cluster,
+      {.from_slot = 1,
+       .on_order =
+           [&](const DeliveredOrder& order) { end.slot = static_cast<int64_t>(order.slot); },
+       .on_error = [&](const Error& error) { failure = error; }}));
+  while (!failure && recording.has_clients) {
+    poller.poll(kCatchUpInterval);
+  }
+  if (failure) {
+    std::cerr << "the subscriber with the shared key ended: " + failure->message + '\n';
+    end.detail = failure->code == ErrorCode::kUnauthorized ? 1 : 0;
+  }
+  recording.writer.append_event(end);
 }
 
 }  // namespace fenceline::black_box

@@ -32,6 +32,11 @@ void add_options(CLI::App& app, RecorderOptions& options) {
                  "The orders of one interval are submitted together, which limits the packet rate");
   app.add_option("--subscriber-downtime", options.subscriber_downtime_seconds,
                  "Restart the subscriber repeatedly, after this many seconds without one");
+  auto* subscriber = app.add_option("--subscriber", options.subscriber_name,
+                                    "Read the stream under this name, which survives a rotation");
+  app.add_flag("--follow-shared-key", options.should_follow_shared_key,
+               "Also read it with the shared key, to check that a rotation locks that key out")
+      ->needs(subscriber);
   app.add_option("--order-ports", options.order_ports,
                  "HOST:PORT of each gateway, comma-separated; a fifth of the clients use them")
       ->delimiter(',');
@@ -56,6 +61,7 @@ void run_threads(Recording& recording) {
     recording.writer.append_event({.kind = EventKind::kFeedStarted});
   }
   const std::jthread subscriber_thread(run_subscriber, std::ref(recording));
+  const std::jthread shared_key_thread(run_shared_key_subscriber, std::ref(recording));
   const std::jthread exchange_thread(run_slot_exchange, std::ref(recording));
   const std::jthread feed_thread(run_feed, std::ref(recording));
   recording.load_start.wait();

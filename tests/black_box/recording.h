@@ -41,6 +41,8 @@ struct RecorderOptions {
   std::vector<std::string> shard_hosts;
   uint16_t base_port = 7450;
   std::string cluster_directory;
+  std::string subscriber_name;
+  bool should_follow_shared_key = false;
   // Each as HOST:PORT.
   std::vector<std::string> order_ports;
   std::vector<std::string> feed_ports;
@@ -95,6 +97,8 @@ T get_value_or_exit(Result<T> result) {
 void run_clients(Recording& recording, uint32_t thread_index);
 // Follows the stream from slot 1 while `has_clients`, then catches up.
 void run_subscriber(Recording& recording);
+// Follows the stream with the shared key while `has_clients`, until the cluster refuses that key.
+void run_shared_key_subscriber(Recording& recording);
 // Follows the gateways' feed from slot 1 while `has_clients`, and then to `acknowledged_slot`.
 void run_feed(Recording& recording);
 // Exchanges acknowledged slots with the other shards over UDP while `has_clients`. That orders a

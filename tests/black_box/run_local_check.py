@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Runs two recorders against a local cluster under faults, and judges their records.
 
-Usage: run_local_check.py PROGRAM_DIRECTORY faults|restore [JUDGE_OPTION...]
+Usage: run_local_check.py PROGRAM_DIRECTORY faults|restore|operator [JUDGE_OPTION...]
 """
+import collections
 import contextlib
 import json
 import os
@@ -37,6 +38,10 @@ def run_command(*arguments: str) -> str:
     return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def run_admin_command(name: str, *options: str) -> None:
+    run_command("fenceline", "admin", name, CLUSTER_OPTION, *options)
+
+
 def get_time_ms() -> int:
     return time.time_ns() // 1_000_000
 
@@ -59,12 +64,16 @@ def wait_until_healthy() -> int:
         status["tolerable_failures"].values()) == {2})["leader"])
 
 
+def read_last_slot() -> int:
+    return int(json.loads(
+        run_command("fenceline", "read", CLUSTER_OPTION, "--client=1"))["last_slot"])
+
+
 def wait_for_orders(order_count: int) -> int:
     """Waits until the log has grown by order_count slots, and returns an acknowledged slot."""
     start_slot = wait_for_status(lambda status: bool(status["committing"]))["last_slot"]
     wait_for_status(lambda status: int(status["last_slot"] or 0) - int(start_slot) >= order_count)
-    return int(json.loads(
-        run_command("fenceline", "read", CLUSTER_OPTION, "--client=1"))["last_slot"])
+    return read_last_slot()
 
 
 class LocalRun:
@@ -81,7 +90,8 @@ class LocalRun:
         self.nodes: dict[Node, subprocess.Popen[bytes]] = {}
         self.recorders: list[subprocess.Popen[bytes]] = []
         self.faults: list[dict[str, object]] = []
-        self.key_replacements: list[dict[str, int]] = []
+        # By their key in faults.json.
+        self.actions: dict[str, list[dict[str, object]]] = collections.defaultdict(list)
         self.backup_slot = 0
 
     def get_host(self, machine: Node) -> str:
@@ -102,7 +112,12 @@ class LocalRun:
         os.mkdir("runtime")
         config = Path("cluster/cluster.toml")
         config.write_text(config.read_text().replace("/dev/shm", os.path.abspath("runtime")))
-        self.start_nodes(MEMORY_NODES + REPLICAS + GATEWAYS)
+        self.start_nodes(MEMORY_NODES + REPLICAS)
+        self.prepare_cluster()
+        self.start_nodes(GATEWAYS)
+
+    def prepare_cluster(self) -> None:
+        """Runs before the gateways and recorders start."""
 
     def start_process(self, machine: Node, *arguments: str) -> subprocess.Popen[bytes]:
         process = self.exit_stack.enter_context(
@@ -153,9 +168,8 @@ class LocalRun:
         shutil.copy("cluster/cluster.toml", "cluster/retired")
         shutil.copy(f"cluster/{key_path}", "old.key")
         start_ms = get_time_ms()
-        run_command("fenceline", "admin", "add-client", CLUSTER_OPTION, f"--client={client_id}",
-                    "--replace-key")
-        self.key_replacements.append(
+        run_admin_command("add-client", f"--client={client_id}", "--replace-key")
+        self.actions["key_replacements"].append(
             {"client_id": client_id, "start_ms": start_ms, "end_ms": get_time_ms()})
         os.rename("old.key", f"cluster/retired/{key_path}")
 
@@ -212,7 +226,7 @@ class LocalRun:
                 self.nodes[role, index] = self.start_process(
                     (role, index), "fenceline-faulty", CLUSTER_OPTION, f"--id={index}")
             if wait_until_healthy() != 0:
-                run_command("fenceline", "admin", "transfer-leadership", CLUSTER_OPTION, "--to=0")
+                run_admin_command("transfer-leadership", "--to=0")
             for node, behavior in zip(liars, behaviors):
                 stdin = self.nodes[node].stdin
                 assert stdin is not None
@@ -262,13 +276,72 @@ class RestoreRun(LocalRun):
         self.start_nodes(nodes)
         wait_for_status(
             lambda status: all(node["state"] == "waiting" for node in status["memory_nodes"]))
-        run_command("fenceline", "admin", "accept-loss", CLUSTER_OPTION, "--keep-unproven")
+        run_admin_command("accept-loss", "--keep-unproven")
+
+
+class OperatorRun(LocalRun):
+    """Limits, suspends and halts clients, rotates the stream key and promotes a standby site."""
+
+    action_seconds = 6
+    # Client 0 offers four times the limit. Its 1,024 pending orders then wait for 2 s.
+    limited_orders_per_second = 500
+    load_options = ["--orders-per-second=10000", "--threads=1", "--subscriber=recorder",
+                    "--follow-shared-key"]
+
+    def prepare_cluster(self) -> None:
+        wait_until_healthy()
+        run_admin_command("add-subscriber", "--name=recorder")
+        os.environ["FENCELINE_SUBSCRIBER"] = "recorder"
+        base_port = int(run_command("fenceline-reserve-ports", str(os.getpid())))
+        run_admin_command("add-standby", "--site=west", f"--base-port={base_port}",
+                          "--replica-hosts=127.0.0.1", "--memory-hosts=127.0.0.1")
+        standby = self.start_process(("standby", 0), "fenceline", "dev", "cluster/sites/west")
+        self.exit_stack.callback(standby.wait)
+        self.exit_stack.callback(standby.terminate)
+
+    @contextlib.contextmanager
+    def limit_client(self, client_id: int) -> Iterator[None]:
+        run_admin_command("set-limit", f"--client={client_id}",
+                          f"--orders-per-second={self.limited_orders_per_second}")
+        limit = {"client_id": client_id, "orders_per_second": self.limited_orders_per_second,
+                 "certain_start_ms": get_time_ms()}
+        yield
+        self.actions["rate_limits"].append({**limit, "certain_end_ms": get_time_ms()})
+        run_admin_command("set-limit", f"--client={client_id}")
+
+    def suspend_clients(self, client_ids: list[int], option: str) -> None:
+        suspension = {"client_ids": client_ids, "start_ms": get_time_ms()}
+        run_admin_command("suspend-client", option)
+        suspension["certain_start_ms"] = get_time_ms()
+        time.sleep(self.action_seconds)
+        suspension["certain_end_ms"] = get_time_ms()
+        run_admin_command("resume-client", option)
+        self.actions["suspensions"].append(suspension | {"end_ms": get_time_ms()})
+
+    def rotate_stream_key(self) -> None:
+        start_ms = get_time_ms()
+        run_admin_command("rotate-stream-key")
+        self.actions["rotations"].append({"start_ms": start_ms, "last_slot": read_last_slot()})
+
+    def inject_all_faults(self) -> None:
+        wait_for_orders(1000)
+        with self.limit_client(0):
+            self.suspend_clients([2], "--client=2")
+        with self.crash_nodes([REPLICAS[wait_until_healthy()]]):
+            self.suspend_clients(list(range(self.client_count)), "--all")
+        with self.pause_nodes([REPLICAS[wait_until_healthy()]]):
+            self.rotate_stream_key()
+        wait_until_healthy()
+        with self.limit_client(1):
+            self.actions["promotions"].append({"start_ms": get_time_ms()})
+            run_admin_command("promote", "--site=west")
+            time.sleep(self.action_seconds)
+        wait_until_healthy()
 
 
 def judge_records(run: LocalRun, options: list[str]) -> None:
-    Path("faults.json").write_text(json.dumps({
-        "faults": run.faults, "key_replacements": run.key_replacements,
-        "backup_slot": run.backup_slot}))
+    Path("faults.json").write_text(json.dumps(
+        {"faults": run.faults, "backup_slot": run.backup_slot, **run.actions}))
     summaries = [Path(f"summary-{index}.json") for index in range(len(run.recorders))]
     for index, summary in enumerate(summaries):
         summary.write_text(run_command("fenceline-checker", "summarize", f"record-{index}"))
@@ -295,4 +368,5 @@ def run_check(run: LocalRun, program_directory: str, judge_options: list[str]) -
 
 
 if __name__ == "__main__":
-    run_check({"faults": LocalRun, "restore": RestoreRun}[sys.argv[2]](), sys.argv[1], sys.argv[3:])
+    run_type = {"faults": LocalRun, "restore": RestoreRun, "operator": OperatorRun}[sys.argv[2]]
+    run_check(run_type(), sys.argv[1], sys.argv[3:])

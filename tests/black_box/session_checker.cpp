@@ -62,11 +62,12 @@ void SessionChecker::check_close(const Event& event, Client& client) {
     client.stop.reset();
     ++summary_.counts[fmt::format("stopped_and_{}", to_string(cause))];
   }
-  // No run suspends a client.
-  if (to_string(cause).empty() || cause == SessionCloseCause::kSuspended ||
-      (cause == SessionCloseCause::kNewGeneration && client.session_count > 0)) {
+  if (to_string(cause).empty()) {
     summary_.violations.add_violation("sessions", "session {} of client {} closes with cause {}",
                                       event.order_number, event.client_id, event.detail);
+  }
+  if (cause == SessionCloseCause::kSuspended) {
+    summary_.suspension_reports.push_back({.client_id = event.client_id, .time_ms = event.time_ms});
   }
   if (client.session_count == 0) {
     return;
@@ -75,6 +76,10 @@ void SessionChecker::check_close(const Event& event, Client& client) {
     --client.missing_close_count;
   } else if (cause == SessionCloseCause::kRevoked) {
     summary_.key_refusals.push_back({event.client_id, event.time_ms});
+  } else if (cause == SessionCloseCause::kNewGeneration) {
+    summary_.generation_closes.push_back({event.client_id, event.time_ms});
+    // A client that follows a planned promotion opens another session.
+    ++client.instance_count;
   }
 }
 

@@ -67,12 +67,38 @@ struct ClientEvent {
 struct ClientInstance {
   int64_t client_id = 0;
   int64_t connect_ms = 0;
+  int64_t ready_ms = 0;
   // Of its last acknowledged order.
   int64_t submission_ms = 0;
 };
 
+// A client was told that it is suspended, or the stream closed its session with that cause.
+struct SuspensionReport {
+  int64_t client_id = 0;
+  // Of the client's instance; 0 for the stream, which can lag.
+  int64_t connect_ms = 0;
+  int64_t time_ms = 0;
+};
+
+// One acknowledged order, and its ordinal among those of its client.
+struct CommitSample {
+  int64_t submission_ms = 0;
+  int64_t commit_ms = 0;
+  int64_t commit_count = 0;
+};
+
+// The end of a subscriber with the shared key, which the first rotation revokes.
+struct SharedKeyEnd {
+  int64_t last_slot = 0;
+  int64_t time_ms = 0;
+  bool is_refused = false;
+};
+
 struct Summary {
   static constexpr std::chrono::milliseconds kResolution{10};
+  // The lowest identifiers are the busiest clients. Samples of all would be too large to copy.
+  static constexpr int64_t kSampledClientCount = 16;
+  static constexpr int64_t kSampleIntervalMs = 250;
 
   Violations violations;
   std::map<std::string, int64_t> counts;
@@ -96,6 +122,12 @@ struct Summary {
   // As a client or the stream reported them.
   std::vector<ClientEvent> key_refusals;
   std::vector<ClientInstance> instances;
+  std::vector<SuspensionReport> suspension_reports;
+  // By client.
+  std::map<int64_t, std::vector<CommitSample>> commit_samples;
+  std::vector<SharedKeyEnd> shared_key_ends;
+  // The closes with the cause new_generation during the load.
+  std::vector<ClientEvent> generation_closes;
   int64_t generation = 0;
   // The end of the stream when the load started.
   int64_t start_slot = 0;
@@ -106,11 +138,15 @@ struct Summary {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violations, evidence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientEvent, client_id, time_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientInstance, client_id, connect_ms, submission_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientInstance, client_id, connect_ms, ready_ms, submission_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuspensionReport, client_id, connect_ms, time_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitSample, submission_ms, commit_ms, commit_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedKeyEnd, last_slot, time_ms, is_refused)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, violations, counts, client_ids, last_delivered_numbers,
                                    pending_numbers, stream_digests, waits, feed_waits, close_waits,
                                    timestamp_lags, timestamp_lead_ms, lost_leases, key_refusals,
-                                   instances, generation, start_slot, has_seen_restore,
+                                   instances, suspension_reports, commit_samples, shared_key_ends,
+                                   generation_closes, generation, start_slot, has_seen_restore,
                                    continued_slot)
 
 }  // namespace fenceline::black_box

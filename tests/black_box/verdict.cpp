@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "operator_checks.h"
+
 namespace fenceline::black_box {
 namespace {
 
@@ -111,29 +113,6 @@ void check_restore(const std::vector<Summary>& summaries, int64_t backup_slot,
   }
 }
 
-void check_keys(const Summary& summary, const std::vector<KeyReplacement>& replacements,
-                Violations& violations) {
-  for (const ClientEvent& refusal : summary.key_refusals) {
-    if (std::none_of(replacements.begin(), replacements.end(), [&](const auto& replacement) {
-          return replacement.client_id == refusal.client_id &&
-                 replacement.start_ms <= refusal.time_ms;
-        })) {
-      violations.add_violation("keys", "the valid key of client {} was refused at {} ms",
-                               refusal.client_id, refusal.time_ms);
-    }
-  }
-  for (const KeyReplacement& replacement : replacements) {
-    for (const ClientInstance& instance : summary.instances) {
-      if (instance.client_id == replacement.client_id &&
-          instance.connect_ms < replacement.start_ms &&
-          instance.submission_ms > replacement.end_ms) {
-        violations.add_violation("keys", "client {} traded with a replaced key at {} ms",
-                                 instance.client_id, instance.submission_ms);
-      }
-    }
-  }
-}
-
 // A running client loses its lease only while it is cut off from a cluster that can commit.
 void check_lost_leases(const Summary& summary, const FaultLog& log, Duration max_close_time,
                        Violations& violations) {
@@ -213,7 +192,7 @@ Verdict judge_run(const std::vector<Summary>& summaries, const FaultLog& faults,
     merge_summary(summary, verdict);
     check_times(summary, periods, max_wait_time, verdict);
     check_lost_leases(summary, faults, max_wait_time + kLeaseTime, verdict.violations);
-    check_keys(summary, faults.key_replacements, verdict.violations);
+    check_operator_actions(summary, faults, verdict.violations);
     has_commit = has_commit || has_commit_outside_outages(summary, periods);
   }
   check_agreement(summaries, verdict.violations);
