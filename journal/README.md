@@ -1,118 +1,144 @@
 # Design journal
 
 Each file records one decision or one bug: the problem, the options with their numbers, and what failed. The files describe the code as it was
-when they were written, so paths and figures can be out of date. A superseded file names its successor at the top. [docs/](../docs/) describes the present.
+when they were written, so paths and figures can be out of date. The lists mark the superseded ones. [docs/](../docs/) describes the present.
 
 ## Decisions
 
-- [Which process of a client has the session, and what is a repeat](account-ownership.md)
+### Architecture and consensus
+
 - [One boundary for all cores, and several orders per entry](architecture.md)
-- [The archive, its hold on retention, and restores to a point](archive.md)
+- [Where Fenceline departs from its family](related-work.md)
+- [Mirrored digests, and the holes found in the protocol](consensus-design.md)
+- [The remote-memory interface](memory-interface.md)
+- [Version 2 of the log](log-format.md)
+- [Bounding the log's time](log-time.md)
+- [Timeouts that do not feed on each other](timeouts.md)
+- [Other shapes of the commit path](trade-offs.md)
+- [Trust grants: the race, the revocation and the removal](trust-grants.md) (superseded: grants were removed)
+- [The fast path on a jittery network](fast-path-under-jitter.md)
+- [A saturated leader, and a liar that poses as one](saturated-leader.md)
+- [Congestion at a saturated leader](congestion-control.md) (superseded in part by [ingresses](ingress.md))
+- [Moved replicas and differing cluster files](replica-moves.md)
+- [Directories and namespaces](source-layout.md)
+- [Assertions in consensus, the learner and the session](release-assertions.md)
+
+### Sessions and clients
+
+- [The session protocol: departures and holes](session-protocol.md) (superseded in part by [ingresses](ingress.md))
+- [Every replica is an ingress](ingress.md)
+- [Session moves and the choice of ingress](session-moves.md)
+- [Client design](client-design.md) (superseded in part by [ingresses](ingress.md))
+- [Restart of a client](client-restart.md)
+- [The client's timers under loss and distance](client-timers.md)
+- [Which process of a client has the session, and what is a repeat](account-ownership.md)
+- [A client's last outcomes are part of the state](last-outcomes.md)
+- [Leases](leases.md)
+- [The cause of a close, and a gateway's planned restart](close-causes.md)
+- [Fills](fills.md)
+- [What the holder of replaced replica keys can still do](key-attestation-renewal.md)
+- [Shared links](shared-links.md)
+- [Reconnecting thousands of clients](reconnection.md) (superseded in part by [ingresses](ingress.md))
+- [Links that stay open and carry nothing](link-heartbeats.md)
+- [The library inside another program](library-host.md)
+- [The engine library: positions, takeover, snapshots and timers](engine-library.md)
 - [Rate limits and suspensions](rate-limits.md)
+- [Named subscribers, and rotation of the stream key](stream-key-rotation.md)
+
+### Speed
+
 - [The baseline](baseline.md)
 - [Where the time goes](time-budget.md)
 - [2,000,000 orders a second from 10,000 sessions](two-million.md)
-- [The benchmark and the real-process fault tests](benchmark-harness.md)
-- [When and where threads poll](busy-polling.md)
-- [Review of changed tests](changed-tests.md)
-- [The schedule of the tests](ci-schedule.md)
-- [Intermittent test failures](ci-intermittent-failures.md)
+- [The remaining latency gaps](latency-gaps.md)
+- [The cost of applying an entry](apply-path.md)
 - [The cost of an order in the client, and in the benchmark](client-cost.md)
-- [Client design](client-design.md)
-- [Restart of a client](client-restart.md)
-- [The client's timers under loss and distance](client-timers.md)
-- [The engine library: positions, takeover, snapshots and timers](engine-library.md)
-- [The cause of a close, and a gateway's planned restart](close-causes.md)
-- [Compile time](compile-time.md)
-- [Congestion at a saturated leader](congestion-control.md)
-- [Mirrored digests, and the holes found in the protocol](consensus-design.md)
-- [A copy of a store beside its original](copied-stores.md)
+- [Ingress shards](ingress-shards.md)
+- [The leader's threads](leader-threads.md) (superseded in part by [shards](ingress-shards.md))
+- [Who gets a report at once, and where the node links run](report-pacing.md)
+- [Spare followers](spare-followers.md) (superseded by [report pacing](report-pacing.md))
+- [Placement, threads and bursts on one machine](placement.md)
+- [When and where threads poll](busy-polling.md)
+- [The socket layer](socket-layer.md)
+- [The record layer](record-layer.md)
 - [Datagrams between client and ingress](datagrams.md)
-- [Evidence before deletion](deletion.md)
-- [Recovery and the history commands](disk-recovery.md)
-- [Disk writes](disk-writes.md)
-- [The history index in the manifest](index-pages.md)
-- [Fencing the old site, and following a promotion](site-fence.md)
-- [Mirrors: consumers that do not load the commit path](mirrors.md)
-- [The standby site: its cluster file, its lag and `promote`](standby-site.md)
-- [Named subscribers, and rotation of the stream key](stream-key-rotation.md)
-- [Recycling segments without zeroing them](segment-recycling.md)
-- [A store of release 0.2.0 does not state its durability](durability-of-old-stores.md)
+- [Datagrams between nodes](node-datagrams.md)
+- [A prefaulted heap](heap.md)
+- [Keeping RSS flat across failovers](heap-growth.md) (superseded by [the heap](heap.md))
+- [Large orders](large-orders.md)
+- [The speed of the Python package, and of connecting thousands of clients](python-speed.md)
+- [The ingresses on separate machines](ingress-on-separate-machines.md)
+
+### Overload, failover and reads
+
+- [Overload and escalation](overload.md) (superseded by [ingresses](ingress.md))
+- [Draining the backlog of an outage](outage-backlog.md)
 - [The gap at a failover](failover-gap.md)
-- [The fast path on a jittery network](fast-path-under-jitter.md)
-- [Fills](fills.md)
+- [The waits of 5 to 8 s in random runs](slow-recoveries.md)
+- [Reads and restarts behind a backlog](reads-behind-a-backlog.md) (superseded in part by [ingresses](ingress.md))
+- [Reads of old slots starved](history-lookups.md) (superseded in part by [the index](batch-index.md))
+- [Reading old slots through an index of batches](batch-index.md)
+- [Subscriber replay rate](subscriber-replay.md)
+- [Replaying on several threads](parallel-replay.md)
+
+### Storage and recovery
+
+- [Disk writes](disk-writes.md)
+- [Whole pages, and a mark that knows its boot](whole-pages.md)
+- [Recycling segments without zeroing them](segment-recycling.md)
+- [The history index in the manifest](index-pages.md)
+- [Recovery and the history commands](disk-recovery.md)
+- [When a restarted memory node may vote](memory-rejoin.md)
+- [One rolled-back disk in a restart of the site](rolled-back-disks.md)
+- [A copy of a store beside its original](copied-stores.md)
+- [A store of release 0.2.0 does not state its durability](durability-of-old-stores.md)
+- [Evidence before deletion](deletion.md)
+- [Backup, verification and deployment of the stored history](history-tools.md)
+- [History generations](history-generations.md)
+- [Slots that `accept-loss` cannot prove committed](unproven-slots.md)
+- [Telling lost history from expired history](lost-or-expired-history.md)
+- [Knowing whether the operator's log is complete](operator-log-baseline.md)
+
+### Mirrors, sites and upgrades
+
+- [Mirrors: consumers that do not load the commit path](mirrors.md)
+- [The archive, its hold on retention, and restores to a point](archive.md)
+- [The standby site: its cluster file, its lag and `promote`](standby-site.md)
+- [Fencing the old site, and following a promotion](site-fence.md)
+- [Membership per generation](membership-per-generation.md)
 - [One format number, and fields that name their first format](format-numbers.md)
 - [Rolling upgrades, and a next release to test them with](rolling-upgrades.md)
+
+### The gateway
+
+- [The gateway](gateway.md)
+- [Which login owns an account](gateway-logins.md)
+- [The gateway's latency at peak](gateway-latency.md)
+- [TLS at the gateway](gateway-tls.md)
+- [A bound on concurrent password guesses](gateway-password-guesses.md)
 - [The drop copy](gateway-drop-copy.md)
 - [Feed logins behind the shared buffer](gateway-feed-history.md)
 - [Serving messages after retention has run](gateway-index-copy.md)
-- [The gateway's latency at peak](gateway-latency.md)
-- [Which login owns an account](gateway-logins.md)
-- [A bound on concurrent password guesses](gateway-password-guesses.md)
-- [TLS at the gateway](gateway-tls.md)
-- [The gateway](gateway.md)
+
+### Monitoring
+
 - [One definition of health](health.md)
-- [Keeping RSS flat across failovers](heap-growth.md)
-- [A prefaulted heap](heap.md)
-- [History generations](history-generations.md)
-- [Reads of old slots starved](history-lookups.md)
-- [Backup, verification and deployment of the stored history](history-tools.md)
-- [The ingresses on separate machines](ingress-on-separate-machines.md)
-- [Every replica is an ingress](ingress.md)
-- [One definition of P5](judging-availability.md)
-- [What the holder of replaced replica keys can still do](key-attestation-renewal.md)
-- [Large orders](large-orders.md)
-- [The remaining latency gaps](latency-gaps.md)
-- [The leader's threads](leader-threads.md)
-- [Ingress shards](ingress-shards.md)
-- [Leases](leases.md)
-- [The library inside another program](library-host.md)
-- [Links that stay open and carry nothing](link-heartbeats.md)
-- [Making liveness failures visible in the simulator](liveness-targets.md)
-- [Version 2 of the log](log-format.md)
-- [Bounding the log's time](log-time.md)
-- [Telling lost history from expired history](lost-or-expired-history.md)
-- [Membership per generation](membership-per-generation.md)
-- [The remote-memory interface](memory-interface.md)
-- [When a restarted memory node may vote](memory-rejoin.md)
-- [Making the model small enough to search](model.md)
-- [The check on separate machines](multi-machine.md)
-- [Datagrams between nodes](node-datagrams.md)
-- [Knowing whether the operator's log is complete](operator-log-baseline.md)
-- [Draining the backlog of an outage](outage-backlog.md)
-- [Overload and escalation](overload.md)
-- [Placement, threads and bursts on one machine](placement.md)
-- [Reads and restarts behind a backlog](reads-behind-a-backlog.md)
-- [Reconnecting thousands of clients](reconnection.md)
-- [Who gets a report at once, and where the node links run](report-pacing.md)
-- [The record layer](record-layer.md)
-- [Where Fenceline departs from its family](related-work.md)
-- [Assertions in consensus, the learner and the session](release-assertions.md)
-- [Moved replicas and differing cluster files](replica-moves.md)
-- [Review of the source](review.md)
-- [One rolled-back disk in a restart of the site](rolled-back-disks.md)
-- [A saturated leader, and a liar that poses as one](saturated-leader.md)
-- [The second search for lost orders and wrong answers](second-review.md)
-- [The speed of the Python package, and of connecting thousands of clients](python-speed.md)
-- [Session moves and the choice of ingress](session-moves.md)
-- [The session protocol: departures and holes](session-protocol.md)
-- [Shared links](shared-links.md)
-- [The simulator, the lying replica and the mutants](simulator.md)
 - [Naming what a slow commit waited for](slow-commits.md)
-- [The waits of 5 to 8 s in random runs](slow-recoveries.md)
-- [The socket layer](socket-layer.md)
-- [Directories and namespaces](source-layout.md)
-- [The cost of applying an entry](apply-path.md)
-- [A client's last outcomes are part of the state](last-outcomes.md)
-- [Reading old slots through an index of batches](batch-index.md)
-- [Replaying on several threads](parallel-replay.md)
-- [Spare followers](spare-followers.md)
-- [Subscriber replay rate](subscriber-replay.md)
-- [Timeouts that do not feed on each other](timeouts.md)
-- [Other shapes of the commit path](trade-offs.md)
-- [Trust grants: the race, the revocation and the removal](trust-grants.md)
-- [Slots that `accept-loss` cannot prove committed](unproven-slots.md)
-- [Whole pages, and a mark that knows its boot](whole-pages.md)
+
+### Testing
+
+- [The simulator, the lying replica and the mutants](simulator.md)
+- [Making the model small enough to search](model.md)
+- [Making liveness failures visible in the simulator](liveness-targets.md)
+- [One definition of P5](judging-availability.md)
+- [The benchmark and the real-process fault tests](benchmark-harness.md)
+- [The check on separate machines](multi-machine.md)
+- [Review of the source](review.md)
+- [The second search for lost orders and wrong answers](second-review.md)
+- [Review of changed tests](changed-tests.md)
+- [The schedule of the tests](ci-schedule.md)
+- [Intermittent test failures](ci-intermittent-failures.md)
+- [Compile time](compile-time.md)
 
 ## Bugs
 
