@@ -53,6 +53,9 @@ class Subscriber {
   [[nodiscard]] uint64_t get_event_batch() const;
   // After kOutOfRetention, the lowest SubscriberOptions::from_slot that retention still allows.
   [[nodiscard]] uint64_t get_first_retained_slot() const;
+  // After kHistoryChanged, the end of the history that the restore has kept. An application that
+  // can discard all later slots and session events continues there.
+  [[nodiscard]] std::optional<StreamPosition> get_last_shared_position() const;
   // The cluster's history generation: 0 until the operator accepts a loss. Save it with the slot at
   // which to resume. It is absent only before the cluster has first confirmed the position.
   [[nodiscard]] std::optional<uint64_t> get_generation() const;

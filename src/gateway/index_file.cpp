@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "migration/gateway_index.h"
 
 namespace fenceline::gateway {
 namespace {
@@ -37,8 +38,23 @@ void free_space_for_opening(const std::filesystem::path& reserve_path) {
 // SQLite does not detect damage inside a row.
 uint64_t compute_checksum(StreamId id, const Chunk& chunk) {
   const std::array header{id, chunk.first_number, chunk.first_packet_number, chunk.end_number};
-  return XXH3_64bits_withSeed(chunk.packets.data(), chunk.packets.size(),
-                              XXH3_64bits(header.data(), sizeof(header)));
+  const uint64_t checksum = XXH3_64bits_withSeed(chunk.packets.data(), chunk.packets.size(),
+                                                 XXH3_64bits(header.data(), sizeof(header)));
+  return chunk.positions.empty()
+             ? checksum
+             : XXH3_64bits_withSeed(chunk.positions.data(), chunk.positions.size(), checksum);
+}
+
+// `row` has all columns of the table `chunks`. Returns nullopt if it is damaged.
+std::optional<Chunk> read_chunk(StreamId id, const Row& row) {
+  Chunk chunk{row.get_integer(1), row.get_integer(2), row.get_integer(3), row.get_blob(5),
+              row.get_blob(6)};
+  return compute_checksum(id, chunk) == row.get_integer(4) ? std::optional(std::move(chunk))
+                                                           : std::nullopt;
+}
+
+tl::unexpected<Error> make_chunk_error(StreamId id) {
+  return make_error(ErrorCode::kCorrupt, "a chunk of stream {} is missing or damaged", id);
 }
 
 }  // namespace
@@ -72,26 +88,10 @@ void IndexFile::create_tables() {
     database_.run_statement(
         "CREATE TABLE IF NOT EXISTS batches (id INTEGER PRIMARY KEY, delivered_count, last_event)");
   }
-  bool has_checksum_tables = false;
-  database_.run_statement("PRAGMA user_version", {}, [&](const Row& row) {
-    return has_checksum_tables = row.get_integer(0) != 0;
+  migration::upgrade_index_tables(database_, [this] {
+    load_summary();
+    store_summary_checksum();
   });
-  if (!has_checksum_tables) {
-    add_checksum_tables();
-  }
-}
-
-void IndexFile::add_checksum_tables() {
-  database_.run_statement("BEGIN");
-  database_.run_statement("CREATE TABLE summary (id INTEGER PRIMARY KEY, checksum)");
-  database_.run_statement("CREATE TABLE starts (id INTEGER PRIMARY KEY, first_number)");
-  database_.run_statement(
-      "INSERT INTO starts SELECT id, ifnull((SELECT first_number FROM chunks WHERE stream = +id "
-      "ORDER BY chunks.end_number LIMIT 1), end_number) FROM streams");
-  load_summary();
-  store_summary_checksum();
-  database_.run_statement("PRAGMA user_version = 1");
-  database_.run_statement("COMMIT");
 }
 
 void IndexFile::load_summary() {
@@ -108,6 +108,11 @@ void IndexFile::load_summary() {
                               return true;
                             });
   }
+  database_.run_statement("SELECT last_slot, last_event_batch FROM truncation_limit", {},
+                          [&](const Row& row) {
+                            truncation_limit_ = {row.get_integer(0), row.get_integer(1)};
+                            return true;
+                          });
   database_.run_statement("SELECT id, end_number FROM streams", {}, [&](const Row& row) {
     ranges_[row.get_integer(0)].end_number = row.get_integer(1);
     return true;
@@ -122,6 +127,10 @@ uint64_t IndexFile::compute_summary_checksum() const {
   std::vector values{state_.first_slot, state_.next_slot, state_.generation};
   if (has_session_events_) {
     values.insert(values.end(), {state_.delivered_batch_count, state_.last_event_batch});
+  }
+  if (truncation_limit_) {
+    values.insert(values.end(),
+                  {truncation_limit_->last_slot, truncation_limit_->last_event_batch});
   }
   for (const auto& [id, range] : ranges_) {
     values.insert(values.end(), {id, range.first_number, range.end_number});
@@ -140,9 +149,30 @@ void IndexFile::store_range(StreamId id, StoredRange range) {
   database_.run_statement("REPLACE INTO streams VALUES (?, ?)", {id, range.end_number});
 }
 
+void IndexFile::store_state(const IndexState& state) {
+  state_ = state;
+  database_.run_statement("REPLACE INTO state VALUES (0, ?, ?, ?)",
+                          {state_.first_slot, state_.next_slot, state_.generation});
+  if (has_session_events_) {
+    database_.run_statement("REPLACE INTO batches VALUES (0, ?, ?)",
+                            {state_.delivered_batch_count, state_.last_event_batch});
+  }
+  store_summary_checksum();
+}
+
+void IndexFile::raise_truncation_limit(const LogPosition& position) {
+  LogPosition limit = get_truncation_limit();
+  limit.advance_to(position);
+  if (std::exchange(truncation_limit_, limit) != limit) {
+    database_.run_statement("REPLACE INTO truncation_limit VALUES (0, ?, ?)",
+                            {limit.last_slot, limit.last_event_batch});
+  }
+}
+
 Result<> IndexFile::load_verified_summary() {
   state_ = {};
   ranges_.clear();
+  truncation_limit_.reset();
   load_summary();
   bool is_intact = false;
   database_.run_statement("SELECT checksum FROM summary", {}, [&](const Row& row) {
@@ -176,13 +206,15 @@ Result<> IndexFile::start_update(IndexUpdate update) {
 
 bool IndexFile::prepare_update() {
   bool is_divisible = true;
+  raise_truncation_limit({.last_slot = update_->state.first_slot - 1});
   for (const StreamUpdate& stream : update_->streams) {
-    if (stream.is_restarted) {
+    if (stream.restart_slot != 0) {
+      raise_truncation_limit({.last_slot = stream.restart_slot});
       // A later transaction could not undo this.
       database_.run_statement("DELETE FROM chunks WHERE stream = ?", {stream.id});
       is_divisible = false;
     }
-    if (stream.is_restarted || ranges_[stream.id].end_number == 1) {
+    if (stream.restart_slot != 0 || ranges_[stream.id].end_number == 1) {
       store_range(stream.id, {.first_number = stream.chunks.front().first_number});
     }
   }
@@ -207,6 +239,7 @@ Result<> IndexFile::write_transaction() {
     database_.recreate_file();
     state_ = {};
     ranges_.clear();
+    truncation_limit_.reset();
     may_have_stale_chunks_ = false;
     create_tables();
   }
@@ -249,25 +282,83 @@ bool IndexFile::write_chunks(size_t max_bytes) {
       }
       const Chunk& chunk = stream.chunks[chunk_index];
       database_.run_statement(
-          "INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?)",
+          "INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?, ?)",
           {stream.id, chunk.first_number, chunk.first_packet_number, chunk.end_number,
-           compute_checksum(stream.id, chunk), chunk.packets});
+           compute_checksum(stream.id, chunk), chunk.packets, chunk.positions});
       // Each chunk also rewrites about half a page of the B-tree.
-      written_bytes += chunk.packets.size() + 2 * kKiB;
+      written_bytes += chunk.packets.size() + chunk.positions.size() + 2 * kKiB;
     }
   }
   for (const StreamUpdate& stream : update_->streams) {
     store_range(stream.id, {ranges_[stream.id].first_number, stream.end_number});
   }
-  state_ = update_->state;
-  database_.run_statement("REPLACE INTO state VALUES (0, ?, ?, ?)",
-                          {state_.first_slot, state_.next_slot, state_.generation});
-  if (has_session_events_) {
-    database_.run_statement("REPLACE INTO batches VALUES (0, ?, ?)",
-                            {state_.delivered_batch_count, state_.last_event_batch});
-  }
-  store_summary_checksum();
+  store_state(update_->state);
   return true;
+}
+
+Result<> IndexFile::truncate_history(uint64_t last_slot, uint64_t batch_count) {
+  update_.reset();
+  const LogPosition end{last_slot, batch_count};
+  if (!get_truncation_limit().is_within(end)) {
+    return make_error(ErrorCode::kHistoryChanged,
+                      "the history is shared only up to slot {}, and the index cannot return to a "
+                      "position before the end of slot {}",
+                      last_slot, get_truncation_limit().last_slot);
+  }
+  database_.run_statement("BEGIN");
+  for (const auto& [id, range] : ranges_) {
+    FENCELINE_RETURN_IF_ERROR(truncate_stream(id, end));
+  }
+  store_state({.first_slot = state_.first_slot,
+               .next_slot = last_slot + 1,
+               .generation = state_.generation,
+               .delivered_batch_count = has_session_events_ ? batch_count : 0,
+               .last_event_batch = std::min(state_.last_event_batch, batch_count)});
+  database_.run_statement("COMMIT");
+  if (database_.roll_back_if_disk_full()) {
+    ::unlink(reserve_path_.c_str());
+    return make_error(ErrorCode::kSystem, "{}", kDiskFullMessage);
+  }
+  return database_.get_status();
+}
+
+Result<> IndexFile::truncate_stream(StreamId id, const LogPosition& end) {
+  StoredRange range = ranges_.at(id);
+  // The last chunk that keeps a message. In the file, it ends at `range.end_number`.
+  std::optional<Chunk> kept_chunk;
+  database_.run_statement(
+      "SELECT * FROM chunks WHERE stream = ? AND end_number <= ? ORDER BY end_number DESC",
+      {id, range.end_number}, [&](const Row& row) {
+        std::optional<Chunk> chunk = read_chunk(id, row);
+        if (!chunk || chunk->end_number != range.end_number) {
+          return false;
+        }
+        if (truncate_chunk(get_stream_kind(id), *chunk, end)) {
+          kept_chunk = std::move(chunk);
+          return false;
+        }
+        range.end_number = chunk->first_number;
+        return true;
+      });
+  if (database_.get_status() && !kept_chunk && range.end_number > range.first_number) {
+    return make_chunk_error(id);
+  }
+  database_.run_statement("DELETE FROM chunks WHERE stream = ? AND end_number > ?",
+                          {id, range.end_number});
+  if (kept_chunk && kept_chunk->end_number < range.end_number) {
+    // The row keeps its rowid, by which the size limit finds the oldest chunks.
+    database_.run_statement(
+        "UPDATE chunks SET end_number = ?, checksum = ?, packets = ?, positions = ? "
+        "WHERE stream = ? AND end_number = ?",
+        {kept_chunk->end_number, compute_checksum(id, *kept_chunk), kept_chunk->packets,
+         kept_chunk->positions, id, range.end_number});
+    range.end_number = kept_chunk->end_number;
+  } else if (!kept_chunk && get_stream_kind(id) == StreamKind::kAnswers && state_.first_slot > 1) {
+    // Only an abandoned order may have told how many orders precede the index.
+    range = {};
+  }
+  store_range(id, range);
+  return {};
 }
 
 uint64_t IndexFile::get_used_bytes() {
@@ -303,17 +394,22 @@ bool IndexFile::delete_obsolete_chunks() {
     return has_deleted;
   }
   std::map<StreamId, uint64_t> first_numbers;
+  LogPosition deleted_end;
   database_.run_statement(
       "DELETE FROM chunks WHERE rowid IN (SELECT rowid FROM chunks ORDER BY rowid LIMIT 64) "
-      "RETURNING stream, end_number",
+      "RETURNING *",
       {}, [&](const Row& row) {
-        uint64_t& first_number = first_numbers[row.get_integer(0)];
-        first_number = std::max(first_number, row.get_integer(1));
+        const StreamId id = row.get_integer(0);
+        first_numbers[id] = std::max(first_numbers[id], row.get_integer(3));
+        const std::optional<Chunk> chunk = read_chunk(id, row);
+        deleted_end.advance_to(chunk ? find_last_position(get_stream_kind(id), *chunk)
+                                     : state_.get_end_position());
         return true;
       });
   for (const auto& [id, first_number] : first_numbers) {
     store_range(id, {first_number, ranges_[id].end_number});
   }
+  raise_truncation_limit(deleted_end);
   store_summary_checksum();
   return !first_numbers.empty();
 }
@@ -327,7 +423,7 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
     stream_update = stream != update_->streams.end() && stream->id == id ? &*stream : nullptr;
     // The file still holds the chunks that a restart replaces.
     if (!progress_.is_prepared &&
-        (update_->is_restarted || (stream_update != nullptr && stream_update->is_restarted))) {
+        (update_->is_restarted || (stream_update != nullptr && stream_update->restart_slot != 0))) {
       if (is_disk_full_) {
         reader.set_error({ErrorCode::kSystem, kDiskFullMessage});
       } else {
@@ -344,15 +440,13 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
   bool is_intact = true;
   bool has_capacity = true;
   database_.run_statement(
-      "SELECT first_number, first_packet_number, end_number, packets, checksum FROM chunks "
-      "WHERE stream = ? AND end_number > ? AND end_number <= ? ORDER BY end_number",
+      "SELECT * FROM chunks WHERE stream = ? AND end_number > ? AND end_number <= ? "
+      "ORDER BY end_number",
       {id, first_number, range.end_number}, [&](const Row& row) {
-        const Chunk chunk{row.get_integer(0), row.get_integer(1), row.get_integer(2),
-                          row.get_blob(3)};
-        is_intact = compute_checksum(id, chunk) == row.get_integer(4) &&
-                    chunk.first_number <= reader.get_next_number() &&
-                    reader.get_next_number() < chunk.end_number;
-        has_capacity = is_intact && reader.add_chunk(chunk);
+        const std::optional<Chunk> chunk = read_chunk(id, row);
+        is_intact = chunk && chunk->first_number <= reader.get_next_number() &&
+                    reader.get_next_number() < chunk->end_number;
+        has_capacity = chunk && is_intact && reader.add_chunk(*chunk);
         return has_capacity;
       });
   if (const std::optional<Error> error = database_.take_read_error()) {
@@ -361,7 +455,7 @@ Result<> IndexFile::fill_reader(StreamReader& reader) {
   }
   FENCELINE_RETURN_IF_ERROR(database_.get_status());
   if (!is_intact || (has_capacity && reader.get_next_number() < range.end_number)) {
-    return make_error(ErrorCode::kCorrupt, "a chunk of stream {} is missing or damaged", id);
+    return make_chunk_error(id);
   }
   if (has_capacity && stream_update != nullptr) {
     has_capacity = reader.add_chunks(stream_update->chunks);

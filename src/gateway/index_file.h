@@ -14,6 +14,7 @@
 
 #include "base/time.h"
 #include "gateway/database.h"
+#include "gateway/log_position.h"
 #include "gateway/stream_reader.h"
 
 namespace fenceline::gateway {
@@ -30,14 +31,16 @@ struct IndexState {
   uint64_t delivered_batch_count = 0;
   uint64_t last_event_batch = 0;
 
+  [[nodiscard]] LogPosition get_end_position() const { return {next_slot - 1, last_event_batch}; }
+
   friend bool operator==(const IndexState&, const IndexState&) = default;
 };
 
 struct StreamUpdate {
   StreamId id = 0;
   uint64_t end_number = 1;
-  // Deletes the stream's stored chunks first.
-  bool is_restarted = false;
+  // Unless it is 0, the slot at which the numbers started again. The stored chunks are deleted.
+  uint64_t restart_slot = 0;
   std::vector<Chunk> chunks;
 };
 
@@ -68,6 +71,10 @@ class IndexFile {
   // Adds the messages of the file and of the incomplete update to `reader`, and leaves it suspended
   // or failed. On an error, the caller must fail it.
   [[nodiscard]] Result<> fill_reader(StreamReader& reader);
+  // Atomically returns to the end of batch `batch_count`, whose last slot is `last_slot`, and drops
+  // the incomplete update. The file must have passed that batch. Fails with kHistoryChanged if it
+  // cannot count the messages up to there. Only the destructor may follow an error.
+  [[nodiscard]] Result<> truncate_history(uint64_t last_slot, uint64_t batch_count);
 
  private:
   // The file holds a stream's messages from `first_number` to below `end_number`.
@@ -86,11 +93,15 @@ class IndexFile {
   void create_tables();
   void load_summary();
   [[nodiscard]] Result<> load_verified_summary();
-  // Adds the tables that a new file and a file of release 0.2.0 lack.
-  void add_checksum_tables();
   [[nodiscard]] uint64_t compute_summary_checksum() const;
   void store_range(StreamId id, StoredRange range);
+  void store_state(const IndexState& state);
+  [[nodiscard]] LogPosition get_truncation_limit() const {
+    return truncation_limit_.value_or(state_.get_end_position());
+  }
+  void raise_truncation_limit(const LogPosition& position);
   void store_summary_checksum();
+  [[nodiscard]] Result<> truncate_stream(StreamId id, const LogPosition& end);
   [[nodiscard]] Result<> write_transaction();
   // Deletes the restarted streams. Returns false if it must complete in the same transaction.
   [[nodiscard]] bool prepare_update();
@@ -111,6 +122,8 @@ class IndexFile {
   // What the file must hold. The checksum comes from these copies, so it never covers later damage.
   IndexState state_;
   std::map<StreamId, StoredRange> ranges_;
+  // All deleted messages, and all without a position, are within it. The first update stores it.
+  std::optional<LogPosition> truncation_limit_;
   // The incomplete update.
   std::optional<IndexUpdate> update_;
   UpdateProgress progress_;

@@ -27,6 +27,10 @@ using StreamId = uint64_t;
   return uint64_t{client_id} << 8 | static_cast<uint8_t>(kind);
 }
 
+[[nodiscard]] constexpr StreamKind get_stream_kind(StreamId id) {
+  return static_cast<StreamKind>(id & 0xff);
+}
+
 // Defines the content, and so the numbering, of all streams but kAnswers.
 struct MessageRule {
   std::set<uint32_t> engine_ids;
@@ -50,6 +54,9 @@ struct Chunk {
   uint64_t end_number = 1;
   // Sequenced Data packets.
   std::string packets;
+  // The LogPosition of each packet but the answers, which state their slots. It is empty outside
+  // the index, and in a chunk that a release before 0.4.0 stored.
+  std::string positions = {};
 };
 
 }  // namespace fenceline::gateway

@@ -175,11 +175,11 @@ void StreamIndex::handle_stream_error(const Error& error) {
     return follow_log({.state = {first_slot, first_slot, state.generation}, .is_restarted = true});
   }
   // A running Subscriber is ahead of the file, whose position the restart tests by itself.
-  const bool is_file_abandoned =
-      error.code == ErrorCode::kHistoryChanged && !subscriber_->get_generation();
+  const std::optional<StreamPosition> shared_position =
+      subscriber_->get_generation() ? std::nullopt : subscriber_->get_last_shared_position();
   enter_failed_state(error);
-  if (is_file_abandoned) {
-    file_thread_.post_task([this, error] { close_failed_file(error); });
+  if (shared_position) {
+    file_thread_.post_task([this, position = *shared_position] { truncate_file(position); });
   }
 }
 
@@ -359,6 +359,22 @@ void StreamIndex::continue_storing() {
   } else {
     last_write_time_.reset();
     log_thread_.post_task([this] { is_storing_ = false; });
+  }
+}
+
+void StreamIndex::truncate_file(const StreamPosition& shared_position) {
+  if (!file_) {
+    return;
+  }
+  const uint64_t last_slot = shared_position.next_slot - 1;
+  if (const Result<> result = (*file_)->truncate_history(
+          last_slot, shared_position.delivered_batch_count.value_or(0))) {
+    write_log_(
+        LogLevel::kWarning,
+        fmt::format("removed the abandoned history after slot {} from the index", last_slot));
+  } else {
+    write_log_(LogLevel::kError, "cannot truncate the index: " + result.error().message);
+    close_failed_file(result.error());
   }
 }
 

@@ -86,6 +86,7 @@ class StreamIndex {
   // On the file thread.
   void open_file();
   void continue_storing();
+  void truncate_file(const StreamPosition& shared_position);
   void close_failed_file(const Error& error);
 
   Cluster cluster_;

@@ -76,7 +76,7 @@ void StreamTable::add_answer(const DeliveredOrder& order) {
   Stream& answers = streams_[make_stream_id(order.client_id, StreamKind::kAnswers)];
   if (number < answers.end_number) {
     // A version 1 history marks the start of a series only by numbers that do not ascend.
-    answers = {.is_restarted = true};
+    answers = {.restart_slot = order.slot};
   }
   if (answers.end_number == 1 && state_.first_slot > 1) {
     // The earlier orders can precede the index, so they are not known to be refused.
@@ -85,19 +85,29 @@ void StreamTable::add_answer(const DeliveredOrder& order) {
   if (number > answers.end_number) {
     start_chunk(answers, number);
   }
-  add_message(answers, view_message(AcceptedMessage(order.slot)));
+  add_packet(answers, view_message(AcceptedMessage(order.slot)));
   if (order.slot >= rule_.first_slot && !rule_.engine_ids.empty()) {
-    add_message(streams_[make_stream_id(order.client_id, StreamKind::kCombined)],
-                view_message(NumberedAcceptedMessage(order.slot, number)));
+    add_packet(streams_[make_stream_id(order.client_id, StreamKind::kCombined)],
+               view_message(NumberedAcceptedMessage(order.slot, number)));
   }
 }
 
 void StreamTable::start_chunk(Stream& stream, uint64_t first_packet_number) {
   stream.chunks.push_back({stream.end_number, first_packet_number, first_packet_number});
+  stream.last_position = {};
   unstored_bytes_ += sizeof(Chunk);
 }
 
 void StreamTable::add_message(Stream& stream, std::string_view header, std::string_view body) {
+  add_packet(stream, header, body);
+  std::string& positions = stream.chunks.back().positions;
+  const size_t offset = positions.size();
+  const LogPosition position = state_.get_end_position();
+  append_position(positions, std::exchange(stream.last_position, position), position);
+  unstored_bytes_ += positions.size() - offset;
+}
+
+void StreamTable::add_packet(Stream& stream, std::string_view header, std::string_view body) {
   if (stream.chunks.empty() || stream.chunks.back().packets.size() >= kChunkBytes) {
     start_chunk(stream, stream.end_number);
   }
@@ -119,7 +129,7 @@ IndexUpdate StreamTable::take_update() {
   IndexUpdate update{state_, std::exchange(is_restarted_, false)};
   for (auto& [id, stream] : streams_) {
     if (!stream.chunks.empty()) {
-      update.streams.push_back({id, stream.end_number, std::exchange(stream.is_restarted, false),
+      update.streams.push_back({id, stream.end_number, std::exchange(stream.restart_slot, 0),
                                 std::exchange(stream.chunks, {})});
     }
   }

@@ -38,15 +38,19 @@ class StreamTable {
  private:
   struct Stream {
     uint64_t end_number = 1;
-    bool is_restarted = false;
+    uint64_t restart_slot = 0;
     std::vector<Chunk> chunks;
+    // The last one in `chunks.back().positions`.
+    LogPosition last_position;
     std::vector<std::weak_ptr<StreamReader>> readers;
   };
 
   [[nodiscard]] bool is_engine_message(const DeliveredOrder& order) const;
   void add_copied_slot(const DeliveredOrder& order);
   void add_answer(const DeliveredOrder& order);
+  // Records the position too, which add_packet does not.
   void add_message(Stream& stream, std::string_view header, std::string_view body = {});
+  void add_packet(Stream& stream, std::string_view header, std::string_view body = {});
   void start_chunk(Stream& stream, uint64_t first_packet_number);
 
   MessageRule rule_;

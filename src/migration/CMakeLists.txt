@@ -14,6 +14,7 @@ endfunction()
 fenceline_add_migration(session log_checkpoints.cpp log_format_1_batch.cpp
                         log_format_1_checkpoint.cpp log_format_2.cpp)
 fenceline_add_migration(engine_core engine_snapshot.cpp)
+fenceline_add_migration(gateway gateway_index.cpp)
 fenceline_add_migration(memory node_records.cpp unknown_key.cpp)
 # These two use only headers.
 fenceline_add_migration(learner)

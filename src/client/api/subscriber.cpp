@@ -119,6 +119,10 @@ uint64_t Subscriber::get_first_retained_slot() const {
   return impl_->get_core().get_first_retained_slot();
 }
 
+std::optional<StreamPosition> Subscriber::get_last_shared_position() const {
+  return impl_->get_core().get_last_shared_position();
+}
+
 std::optional<Error> Subscriber::get_connection_error() const {
   if (const Result<> validity = impl_->validate_process(); !validity) {
     return validity.error();

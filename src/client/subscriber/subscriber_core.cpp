@@ -243,6 +243,10 @@ void SubscriberCore::follow_generation() {
     }
     return;
   }
+  last_shared_position_ = {.next_slot = shared.last_slot + 1,
+                           .generation = current->number,
+                           .delivered_batch_count = shared.batch_count,
+                           .last_event_batch = shared.batch_count};
   on_learner_error({ErrorCode::kHistoryChanged,
                     fmt::format("cannot continue after {}slot {} of history generation {}: the "
                                 "cluster is in generation {}, which shares only the first {} slots "

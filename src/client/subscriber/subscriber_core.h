@@ -44,6 +44,9 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   [[nodiscard]] uint64_t get_event_batch() const { return stream_->decoder.get_last_event_batch(); }
   [[nodiscard]] std::optional<uint64_t> get_generation() const { return lineage_; }
   [[nodiscard]] uint64_t get_first_retained_slot() const;
+  [[nodiscard]] std::optional<StreamPosition> get_last_shared_position() const {
+    return last_shared_position_;
+  }
   [[nodiscard]] std::optional<Error> get_connection_error() const {
     return connection_errors_.get_latest_error();
   }
@@ -116,6 +119,8 @@ class SubscriberCore final : public wire::Endpoint, private learner::LearnerList
   std::optional<uint64_t> generation_;
   // That of `generation_`; see config::LosslessStart.
   std::optional<uint64_t> lineage_;
+  // Set with kHistoryChanged.
+  std::optional<StreamPosition> last_shared_position_;
   std::optional<StartSearch> start_search_;
   std::unique_ptr<Stream> stream_;
   // As StreamDecoder::get_last_event_batch, for the streams before the current one and for

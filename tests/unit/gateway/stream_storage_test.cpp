@@ -81,6 +81,13 @@ class StreamStorageTest : public testing::Test {
     EXPECT_EQ(slots.error().code, expected_code);
   }
 
+  // Returns the error code, if there is one.
+  std::optional<ErrorCode> truncate_history(uint64_t last_slot) {
+    const Result<> result = file->truncate_history(last_slot, /*batch_count=*/1);
+    reopen_file();
+    return result ? std::nullopt : std::optional(result.error().code);
+  }
+
   harness::TemporaryDirectory directory = harness::TemporaryDirectory::create().value();
   std::filesystem::path path = directory.get_path() / "index.sqlite";
   std::unique_ptr<IndexFile> file;
@@ -278,6 +285,8 @@ TEST_F(StreamStorageTest, WorkDoesNotGrowWithTheStoredChunks) {
       Database database(path);
       database.run_statement("DROP TABLE summary");
       database.run_statement("DROP TABLE starts");
+      database.run_statement("DROP TABLE truncation_limit");
+      database.run_statement("ALTER TABLE chunks DROP COLUMN positions");
       database.run_statement("PRAGMA user_version = 0");
       EXPECT_TRUE(database.get_status());
     }
@@ -355,6 +364,74 @@ TEST_F(StreamStorageTest, SizeLimitDeletesTheOldestChunksAndKeepsTheNumbering) {
   EXPECT_EQ(read_from(450'000).value(), list_slots(450'000, 500'000));
 }
 
+TEST_F(StreamStorageTest, TruncationCannotPassAMessageThatTheSizeLimitHasDeleted) {
+  reopen_file(2 * kMiB);
+  for (uint64_t number = 1; number <= 300'000; number += 10'000) {
+    add_orders(number, 10'000);
+    store_update();
+  }
+  uint64_t first_number = 1;
+  while (!read_from(first_number)) {
+    first_number += 1366;
+  }
+  ASSERT_GT(first_number, 1);
+  EXPECT_EQ(truncate_history(first_number - 10'000), ErrorCode::kHistoryChanged);
+  EXPECT_EQ(truncate_history(first_number), std::nullopt);
+  EXPECT_THAT(read_from(first_number).value(), ElementsAre(first_number));
+}
+
+TEST_F(StreamStorageTest, TruncationCannotPassARestartOfTheNumbers) {
+  add_orders(1, 3);
+  add_orders(1, 4);
+  store_update();
+  EXPECT_EQ(truncate_history(3), ErrorCode::kHistoryChanged);
+  EXPECT_EQ(truncate_history(4), std::nullopt);
+  EXPECT_THAT(read_from(1).value(), ElementsAre(4));
+}
+
+TEST_F(StreamStorageTest, TruncationForgetsTheCountThatAnAbandonedOrderImplied) {
+  table = StreamTable({}, {.state = {.first_slot = 100, .next_slot = 100}, .is_restarted = true});
+  add_orders(10, 1);
+  store_update();
+  EXPECT_EQ(truncate_history(98), ErrorCode::kHistoryChanged);
+  EXPECT_EQ(truncate_history(99), std::nullopt);
+  EXPECT_EQ(table.get_end_number(kStreamId), 1);
+  add_orders(8, 1);
+  store_update();
+  expect_read_error(7, ErrorCode::kOutOfRetention);
+  EXPECT_THAT(read_from(8).value(), ElementsAre(100));
+}
+
+TEST_F(StreamStorageTest, TruncationDropsAnIncompleteUpdate) {
+  add_orders(1, 100);
+  store_update();
+  add_orders(101, 100'000);
+  ASSERT_TRUE(file->start_update(table.take_update()));
+  ASSERT_TRUE(file->has_incomplete_update());
+  EXPECT_EQ(truncate_history(50), std::nullopt);
+  add_orders(51, 100'000);
+  store_update();
+  EXPECT_EQ(read_from(1).value(), list_slots(1, 100'050));
+}
+
+TEST_F(StreamStorageTest, TruncationOnAFullDiskChangesNothing) {
+  add_orders(1, 50'000);
+  store_update();
+  {
+    const FullDisk disk(/*write_count=*/2);
+    EXPECT_EQ(file->truncate_history(10, /*batch_count=*/1).error().code, ErrorCode::kSystem);
+  }
+  reopen_file();
+  EXPECT_EQ(read_from(1).value(), list_slots(1, 50'000));
+}
+
+TEST_F(StreamStorageTest, TruncationDetectsAMissingChunk) {
+  add_orders(1, 5000);
+  store_update();
+  Database(path).run_statement("DELETE FROM chunks WHERE rowid = 1");
+  EXPECT_EQ(truncate_history(10), ErrorCode::kCorrupt);
+}
+
 TEST_F(StreamStorageTest, DamagedChunkIsDetected) {
   add_orders(1, 100);
   store_update();
@@ -377,6 +454,10 @@ TEST_F(StreamStorageTest, FileWithoutChecksumTablesOpensWhole) {
   store_update();
   reopen_file();
   EXPECT_EQ(read_from(1).value(), list_slots(1, 105));
+  // The release's chunks have no positions.
+  EXPECT_EQ(truncate_history(99), ErrorCode::kHistoryChanged);
+  EXPECT_EQ(truncate_history(100), std::nullopt);
+  EXPECT_EQ(read_from(1).value(), list_slots(1, 100));
 }
 
 TEST_F(StreamStorageTest, FlippedBitIsHarmlessOrDetected) {
