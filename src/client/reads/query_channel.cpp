@@ -250,8 +250,12 @@ void QueryChannel::handle_statements(ReplicaId sender, wire::LinkId link,
     return;
   }
   stated_times_ = {std::ranges::min(times), std::ranges::max(times)};
+  max_session_age_ = {};
   for (const auto& [replica, statement] : replies.statements) {
     status->min_session_age = std::min(status->min_session_age, statement.min_session_age);
+    if (has_equal_session(statement, *status)) {
+      max_session_age_ = std::max(max_session_age_, statement.min_session_age);
+    }
   }
   is_probing_ingress_ &= !route_.is_ingress(sender);
   // Any quorum includes a correct replica, whose slot is assigned and not stale.

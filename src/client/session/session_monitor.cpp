@@ -79,7 +79,8 @@ void SessionMonitor::query_status() {
   }
   hinted_limit_number_ = 0;
   const auto on_status = [this, hint_count = unchecked_hint_count_, config = context_.config,
-                          query_time = context_.host.get_time()](const auto& status) {
+                          query_time = context_.host.get_time(),
+                          query_age = start_time_.get_age()](const auto& status) {
     is_querying_ = false;
     if (!status || state_.has_ended()) {
       return;
@@ -91,7 +92,7 @@ void SessionMonitor::query_status() {
     }
     unchecked_hint_count_ -= hint_count;
     const auto [min_time, max_time] = queries_.get_stated_times();
-    start_time_.record_status(query_time, min_time, max_time);
+    start_time_.record_status(query_age, min_time, max_time, queries_.get_max_session_age());
     clock_bound_.record_status(context_.host, query_time, max_time);
     const uint64_t number = state_.get_number();
     const bool has_new_key = adopt_stream_key(*status);

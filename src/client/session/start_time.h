@@ -6,6 +6,10 @@
 // Otherwise it is a successor's if the replicas' clock or the hosts' clocks say so: superseding a
 // successor can repeat orders, whereas yielding to a predecessor costs a new connection.
 //
+// A replica that lags understates a session's age, but each quorum has one that acknowledged the
+// opening. So the highest stated age, which a liar can raise, also identifies a predecessor if the
+// hosts' clocks agree with it.
+//
 // Each status bounds the start on the replicas' clock: it is a stated time minus the client's age
 // at the statement. The host's clock selects a value within the bounds. They include those of a
 // correct replica, so liars cannot shift a correct value. Thread: the core's.
@@ -23,17 +27,21 @@ class StartTime {
  public:
   explicit StartTime(const wire::Host& host)
       : host_(host),
-        local_time_(host.get_time()),
         uptime_(host.get_uptime()),
         local_wall_time_(host.get_wall_time()),
         time_(local_wall_time_) {}
 
-  // A quorum has stated times from `min_time` to `max_time` to a query that began at `query_time`.
-  void record_status(TimePoint query_time, WallTime min_time, WallTime max_time) {
+  [[nodiscard]] Duration get_age() const { return host_.get_uptime() - uptime_; }
+
+  // A quorum has stated times from `min_time` to `max_time`, and ages of the latest session up to
+  // `max_session_age`, to a query that began when get_age returned `query_age`.
+  void record_status(Duration query_age, WallTime min_time, WallTime max_time,
+                     Duration max_session_age) {
     ++status_count_;
-    latency_ = get_age() - (query_time - local_time_);
+    latency_ = get_age() - query_age;
+    can_session_be_older_ = max_session_age > query_age;
     lower_bound_ = std::max(min_time, WallTime{}) - get_age();
-    upper_bound_ = std::max(max_time, WallTime{}) - (query_time - local_time_);
+    upper_bound_ = std::max(max_time, WallTime{}) - query_age;
     time_ = std::min(std::max(time_, lower_bound_), upper_bound_);
   }
 
@@ -42,7 +50,7 @@ class StartTime {
     const OpeningTime other = get_opening_time(status.session_nonce);
     const bool is_time_uncertain = other.time > std::max(lower_bound_, time_ - latency_) &&
                                    other.time < std::min(upper_bound_, time_ + latency_);
-    const bool is_age_uncertain = status.min_session_age > get_age() - latency_ && is_later(other);
+    const bool is_age_uncertain = can_session_be_older_ && is_later(other);
     const bool is_order_uncertain =
         status.min_session_age <= get_age() && (is_time_uncertain || is_age_uncertain);
     // An outage delays a status before the replicas state their clocks, so it leaves a correct
@@ -56,7 +64,10 @@ class StartTime {
   // Whether the clocks date the client of the latest session after this one. A time in the future
   // does not count, so that it cannot block the identifier.
   [[nodiscard]] bool is_successor(const session::ClientStatus& status) const {
-    return status.min_session_age <= get_age() && is_later(get_opening_time(status.session_nonce));
+    const OpeningTime other = get_opening_time(status.session_nonce);
+    const bool is_predecessor = status.min_session_age > get_age() ||
+                                (can_session_be_older_ && other.time <= get_host_start_time(other));
+    return !is_predecessor && is_later(other);
   }
 
   // The time for the nonce.
@@ -68,24 +79,26 @@ class StartTime {
  private:
   static constexpr uint64_t kMaxStatusCount = 3;
 
-  [[nodiscard]] Duration get_age() const { return host_.get_uptime() - uptime_; }
+  // The start by the host's clock, shifted by the same offset as `other.time`.
+  [[nodiscard]] WallTime get_host_start_time(OpeningTime other) const {
+    return local_wall_time_ - std::chrono::milliseconds(other.host_offset_ms);
+  }
 
   [[nodiscard]] bool is_later(OpeningTime other) const {
     const auto is_in_lifetime = [this](WallTime time, WallTime start_time) {
       return time > start_time && time <= start_time + get_age();
     };
     return is_in_lifetime(other.time, time_) ||
-           is_in_lifetime(other.time,
-                          local_wall_time_ - std::chrono::milliseconds(other.host_offset_ms));
+           is_in_lifetime(other.time, get_host_start_time(other));
   }
 
   const wire::Host& host_;
-  TimePoint local_time_;
   Duration uptime_;
   WallTime local_wall_time_;
   WallTime time_;
   uint64_t status_count_ = 0;
-  // These three are of the last status.
+  // These four are of the last status.
+  bool can_session_be_older_ = false;
   Duration latency_{};
   WallTime lower_bound_;
   WallTime upper_bound_;

@@ -316,7 +316,7 @@ TEST_F(SessionFailureTest, OldClientYieldsAlthoughADisjointQuorumIsBehind) {
   cluster.advance_time(20ms);
   const session::Nonce nonce = make_session_nonce({cluster.wall_time - 1s, 1000}, {});
   cluster.advance_time(20ms);
-  start_time.record_status(cluster.get_time(), cluster.wall_time, cluster.wall_time);
+  start_time.record_status(start_time.get_age(), cluster.wall_time, cluster.wall_time, {});
   EXPECT_TRUE(start_time.is_successor({.session_nonce = nonce}));
 }
 
@@ -356,6 +356,45 @@ TEST_F(SessionFailureTest, SessionThatIsOlderThanTheClientIsSupersededWhateverIt
   answer_with_false_clocks({}, 1s, 1s);
   cluster.serve_requests();
   EXPECT_TRUE(cluster.get_client().is_ready());
+}
+
+// One host runs both clients. The predecessor's quorum was 30 ms ahead of this client's, in which
+// two replicas have only just applied the opening.
+TEST_F(SessionFailureTest, LaggingReplicasDoNotRefuseASequentialClient) {
+  cluster.client_clock_offset = -1s;
+  cluster.start_client();
+  open_rival_session(1, cluster.wall_time + 20ms, /*host_offset_ms=*/-1030);
+  cluster.advance_time(40ms);
+  answer_with_false_clocks({}, 45ms, 0ms);
+  cluster.serve_requests();
+  EXPECT_TRUE(cluster.get_client().is_ready());
+}
+
+// The successor's host is 1 s behind, so only the replicas' clock orders the two clients. In the
+// first status, every session is older than the query.
+TEST_F(SessionFailureTest, OldClientYieldsToASuccessorOnASlowHost) {
+  cluster.start_client();
+  cluster.advance_time(20ms);
+  open_rival_session(1, cluster.wall_time, /*host_offset_ms=*/-1000);
+  cluster.advance_time(20ms);
+  answer_with_false_clocks({}, 20ms, 0ms);
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SessionFailureTest, AgeOfAnEarlierSessionDoesNotHideASuccessorOnASlowHost) {
+  cluster.start_client();
+  auto earlier_status =
+      std::get<session::ClientStatus>(cluster.compute_answer(session::StatusQuery{}));
+  earlier_status.min_session_age = 1h;
+  cluster.advance_time(20ms);
+  open_rival_session(1, cluster.wall_time, /*host_offset_ms=*/-1000);
+  cluster.advance_time(20ms);
+  for (auto requests = cluster.take_messages<session::QueryRequest>(0); !requests.empty();
+       requests = cluster.take_messages<session::QueryRequest>(0)) {
+    cluster.send_answer(requests.back(), earlier_status, {3});
+    cluster.send_answer(requests.back(), cluster.compute_answer(requests.back().query));
+  }
+  EXPECT_EQ(cluster.close_error_code, ErrorCode::kUnavailable);
 }
 
 TEST_F(SessionFailureTest, DistantClientYieldsToASuccessorThatOpenedWithinItsLatency) {
