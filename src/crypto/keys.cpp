@@ -1,5 +1,7 @@
 #include "crypto/keys.h"
 
+#include <algorithm>
+
 #include <sodium.h>
 
 #include "base/recent_values.h"
@@ -57,10 +59,16 @@ bool verify_signature(const PublicKey& key, std::string_view domain, ByteView me
          0;
 }
 
+// RFC 2104. libsodium's HMAC ignores the SHA instructions, and OpenSSL's looks up its algorithm in
+// every call. Either would be the largest cost of a session's move.
 Secret compute_hmac_sha256(const Secret& key, ByteView message) {
-  Secret output;
-  crypto_auth_hmacsha256(output.data(), message.data(), message.size(), key.data());
-  return output;
+  const auto hash_with_key = [&key](uint8_t pad, ByteView bytes) {
+    std::array<uint8_t, SHA256_CBLOCK> block;
+    block.fill(pad);
+    std::ranges::transform(key, block.begin(), [pad](uint8_t byte) { return byte ^ pad; });
+    return compute_digest(block, bytes);
+  };
+  return hash_with_key(0x5c, hash_with_key(0x36, message));
 }
 
 Secret derive_secret(const Secret& parent, std::string_view domain, ByteView context) {
