@@ -49,8 +49,13 @@ Connection::~Connection() {
   }
   watch_.clear_events();
   datagram_watch_.reset();
+  FileDescriptor socket = datagram_path_ ? datagram_path_->release_socket() : FileDescriptor();
   datagram_path_.reset();
-  setup_.cleanup_queue->post([stream = std::move(setup_.stream)]() mutable { stream.reset(); });
+  setup_.cleanup_queue->post(
+      [stream = std::move(setup_.stream), socket = std::move(socket)]() mutable {
+        stream.reset();
+        socket = {};
+      });
 }
 
 MutableByteView Connection::allocate_frame(size_t size) {
@@ -60,9 +65,10 @@ MutableByteView Connection::allocate_frame(size_t size) {
 
 MutableByteView Connection::allocate_unreliable_frame(size_t size) {
   const size_t framed_size = sizeof(uint32_t) + size;
-  // Behind other frames of this round, the stream costs no further system call.
-  if (!datagram_path_ || framed_size > kMaxDatagramPayloadBytes || !output_.empty() ||
-      !datagram_path_->poll_usability()) {
+  // Behind other frames of this round, the stream costs no further system call. A session's move is
+  // such a frame, and must still start the path, so that it is ready for the first order.
+  if (!datagram_path_ || framed_size > kMaxDatagramPayloadBytes ||
+      !datagram_path_->poll_usability() || !output_.empty()) {
     return allocate_frame(size);
   }
   if (datagram_output_.size() + framed_size > kMaxDatagramPayloadBytes) {

@@ -47,8 +47,11 @@ bool DialedDatagramPath::poll_usability() {
     return true;
   }
   if (now >= next_probe_time_) {
-    next_probe_time_ = now + kAnswerTimeout;
-    send_probe();
+    const Duration delay =
+        channel_ ? Duration::zero()
+                 : kOpeningDelay + kOpeningDelay * (stream_.get_descriptor() % 61) / 61;
+    probe_timer_.set_deadline(now + delay);
+    next_probe_time_ = now + delay + kAnswerTimeout;
   }
   return false;
 }
@@ -78,6 +81,14 @@ void DialedDatagramPath::send_datagram(ByteView frames) {
   channel_->cipher.seal_datagram(frames, datagram);
   ::send(channel_->socket.get(), datagram.data(), datagram.size(), 0);
   answer_deadline_ = std::min(answer_deadline_, loop_.get_time() + kAnswerTimeout);
+}
+
+FileDescriptor DialedDatagramPath::release_socket() {
+  if (!channel_) {
+    return {};
+  }
+  channel_->watch.clear_events();
+  return std::move(channel_->socket);
 }
 
 // A busy client gets many datagrams in each round, so this empties the socket.

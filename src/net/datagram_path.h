@@ -28,6 +28,9 @@ class DatagramPath : Immovable {
   virtual void send_datagram(ByteView frames) = 0;
   // The peer has sent a frame on the stream.
   virtual void record_stream_frame() {}
+  // Returns the path's own socket, if any, for another thread to close. Only destruction may
+  // follow.
+  [[nodiscard]] virtual FileDescriptor release_socket() { return {}; }
 };
 
 [[nodiscard]] DatagramCipher make_datagram_cipher(const TlsStream& stream, TlsRole role,
@@ -43,20 +46,28 @@ void receive_payloads(int socket, const ProcessToken& process, DatagramCipher& c
                       absl::FunctionRef<void(ByteView)> handle_payload);
 
 // The dialling side. It sends to the address and port of the stream's peer, from a socket that it
-// opens when first needed, and only while the peer answers with datagrams.
+// opens some time after the first need, and only while the peer answers with datagrams.
 class DialedDatagramPath final : public DatagramPath {
  public:
   // Longer than a commit under overload or a leader change. The stream needs more packets than
   // datagrams do, so a fallback for mere delay would sustain the congestion that caused it.
   static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(400);
+  // The socket opens one to two times this after the first need. That takes as long as several
+  // orders, and after a failover thousands of links need one while their orders wait.
+  static constexpr Duration kOpeningDelay = std::chrono::milliseconds(64);
 
   // `stream` and `observer` must outlive the path.
   DialedDatagramPath(EventLoop& loop, const TlsStream& stream, DatagramRoute route,
                      DatagramObserver& observer)
-      : loop_(loop), observer_(observer), stream_(stream), route_(route) {}
+      : loop_(loop),
+        observer_(observer),
+        stream_(stream),
+        route_(route),
+        probe_timer_(loop, [this] { send_probe(); }) {}
 
   [[nodiscard]] bool poll_usability() override;
   void send_datagram(ByteView frames) override;
+  [[nodiscard]] FileDescriptor release_socket() override;
 
  private:
   struct Channel {
@@ -80,6 +91,7 @@ class DialedDatagramPath final : public DatagramPath {
   TimePoint next_probe_time_;
   const TlsStream& stream_;
   DatagramRoute route_;
+  Timer probe_timer_;
 };
 
 }  // namespace fenceline::net

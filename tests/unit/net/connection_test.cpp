@@ -13,17 +13,41 @@ class ConnectionTest : public HostTest, public LinkObserver {
   void on_frame(wire::LinkId /*link*/, ByteView /*frame*/) override {}
   void on_backlog_changed(wire::LinkId /*link*/, size_t /*backlog_bytes*/) override {}
   void on_link_failed(wire::LinkId /*link*/, CloseCause /*cause*/) override {}
+
+ protected:
+  // Without I/O threads, the server leaves its UDP port to the test.
+  void SetUp() override {
+    server->listen({.link_class = LinkClass::kClient});
+    const SocketAddress address = parse_address(server->address).value();
+    ASSERT_EQ(::bind(socket.get(), address.get(), address.size), 0);
+    stream = dial_stream(*server).value().stream;
+  }
+
+  std::unique_ptr<RecordingNode> server = create_node();
+  FileDescriptor socket{::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)};
+  std::shared_ptr<TlsStream> stream;
 };
 
-TEST_F(ConnectionTest, NodeLinkWhosePeerOffersADatagramRouteRepeatsNoNonce) {
-  // Without I/O threads, the server leaves its UDP port to the test.
-  const std::unique_ptr<RecordingNode> server = create_node();
-  server->listen({.link_class = LinkClass::kClient});
-  const SocketAddress address = parse_address(server->address).value();
-  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
-  ASSERT_EQ(::bind(socket.get(), address.get(), address.size), 0);
+TEST_F(ConnectionTest, FrameBehindOthersCausesALaterProbe) {
+  Connection connection(*loop, *this,
+                        {.link_class = LinkClass::kClient,
+                         .stream = stream,
+                         .heartbeats = std::make_shared<HeartbeatMonitor>(
+                             true, std::chrono::hours(1), loop->get_time()),
+                         .datagram_route = DatagramRoute{},
+                         .cleanup_queue = &dialer->get_cleanup_queue()});
+  const auto receive_probe = [&] {
+    Bytes datagram(kMaxDatagramBytes);
+    return ::recv(socket.get(), datagram.data(), datagram.size(), 0) == kDatagramOverheadBytes;
+  };
+  connection.allocate_frame(1)[0] = 41;
+  connection.allocate_unreliable_frame(1)[0] = 42;
+  connection.flush();
+  EXPECT_FALSE(receive_probe());
+  EXPECT_TRUE(run_until(receive_probe));
+}
 
-  const std::shared_ptr<TlsStream> stream = dial_stream(*server).value().stream;
+TEST_F(ConnectionTest, NodeLinkWhosePeerOffersADatagramRouteRepeatsNoNonce) {
   Connection connection(*loop, *this,
                         {.stream = stream,
                          .heartbeats = std::make_shared<HeartbeatMonitor>(
