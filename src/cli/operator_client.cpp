@@ -152,8 +152,12 @@ Result<ReplicaId> OperatorClient::transfer_leadership(std::optional<ReplicaId> s
   if (predecessor != successor || !status_.nodes[predecessor.value].metrics) {
     term = find_next_term(successor);
     FENCELINE_RETURN_IF_ERROR(term);
-    FENCELINE_RETURN_IF_ERROR(send_command<consensus::TransferLeadershipReply>(
-        Role::kReplica, consensus::TransferLeadership{*term}, get_config().get_quorums().witness));
+    const Result<> sent = send_command<consensus::TransferLeadershipReply>(
+        Role::kReplica, consensus::TransferLeadership{*term}, get_config().get_quorums().witness);
+    // The replicas refuse a term that a timeout has started meanwhile.
+    if (!sent && reader_.read_status().epoch.value_or(Epoch{}).term < *term) {
+      return tl::make_unexpected(sent.error());
+    }
   }
   const TimePoint deadline = std::chrono::steady_clock::now() + kCommandTimeout;
   while (std::chrono::steady_clock::now() < deadline) {

@@ -1,4 +1,6 @@
 // The operator's procedures, under load.
+#include <thread>
+
 #include <gmock/gmock.h>
 
 #include "command_fixture.h"
@@ -54,6 +56,16 @@ TEST_F(AdminTest, TransfersLeadershipToTheNamedReplica) {
   wait_for_progress();
   EXPECT_EQ(find_leader(), successor);
   finish_load();
+}
+
+// The leader's timeout expires while the command waits 1 s for the leader's status.
+TEST_F(AdminTest, TransferSucceedsIfATimeoutStartsItsTermFirst) {
+  start_cluster({.cluster = {.tuning = make_stable_tuning()}});
+  const std::string successor = std::to_string(find_follower().index);
+  get_cluster().pause_node(find_leader());
+  std::this_thread::sleep_for(std::chrono::milliseconds(1400));
+  EXPECT_EQ(run_successfully({"admin", "transfer-leadership", "--to", successor}),
+            "replica-" + successor + " leads.\n");
 }
 
 TEST_F(AdminTest, AddsRevokesAndRekeysAClientWithoutARestart) {
