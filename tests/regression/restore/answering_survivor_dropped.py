@@ -5,8 +5,6 @@ memory-3 is gone for good, so the command needs the flag. memory-0 to memory-2 a
 backup. memory-4 runs and serves every order, but its disk refuses writes with EROFS, as after
 `errors=remount-ro`. --control leaves the disk writable.
 """
-import time
-
 from cluster_harness import (
     SMALL,
     Cluster,
@@ -15,7 +13,13 @@ from cluster_harness import (
     run_checked,
     wait_until,
 )
-from restore_helpers import commit_orders, erase_node, parse_loss_report, start_memory_nodes
+from restore_helpers import (
+    commit_orders,
+    erase_node,
+    parse_loss_report,
+    start_memory_nodes,
+    wait_for_stored_slot,
+)
 from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
@@ -29,7 +33,7 @@ with Cluster(tuning=SMALL) as cluster:
     commit_orders(cluster, 2000)
     run_checked(cluster, "backup", "--output", cluster.root / "backup")
     last_slot = commit_orders(cluster, 8000)
-    time.sleep(1)
+    wait_for_stored_slot(cluster, [4], last_slot)
     if not IS_CONTROL:
         fault_flag.touch()
         if not wait_until(lambda: get_memory_states(cluster)[4] == "disk_failed", 10):

@@ -3,8 +3,6 @@
 4 disks are lost, and the survivor has a damaged range that its scrubber has not reached yet.
 With --control, `accept-loss` runs after the scrubber has found the range.
 """
-import time
-
 from cluster_harness import SMALL, Cluster, get_data_directory, run_checked, wait_until
 from restore_helpers import (
     commit_orders,
@@ -19,9 +17,11 @@ from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
+    # Each commit now needs memory-4, so its segments hold every batch, in order.
+    for node_id in (0, 1):
+        erase_node(cluster, node_id)
     last_slot = commit_orders(cluster, 12000, size=8000)
-    time.sleep(1)
-    for node_id in range(4):
+    for node_id in (2, 3):
         erase_node(cluster, node_id)
     cluster.kill("memory", 4)
     corrupt_segment(sorted(get_data_directory(cluster, 4).glob("*.seg"))[18], 2 << 20)

@@ -3,7 +3,13 @@
 The history survives first on two disks, and then only in a backup. --control sets no rule.
 """
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
-from restore_helpers import commit_orders, erase_node, parse_loss_report, start_memory_nodes
+from restore_helpers import (
+    commit_orders,
+    erase_node,
+    parse_loss_report,
+    start_memory_nodes,
+    wait_for_stored_slot,
+)
 from verdict import IS_CONTROL, fail_setup, finish
 
 reports = []
@@ -13,6 +19,7 @@ for has_survivors in (True, False):
         if not IS_CONTROL:
             run_checked(cluster, "admin", "set-retention", "--max-bytes", "4MB", "--force")
         last_slot = commit_orders(cluster, 10000)
+        wait_for_stored_slot(cluster, (3, 4), last_slot)
         if not IS_CONTROL and not wait_until(lambda: cluster.status()["first_slot"] > 3000, 10):
             fail_setup("retention removed too few slots")
         run_checked(cluster, "backup", "--output", cluster.root / "backup")

@@ -7,7 +7,7 @@ import json
 import time
 
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
-from restore_helpers import commit_orders, erase_node, start_memory_nodes
+from restore_helpers import commit_orders, erase_node, start_memory_nodes, wait_for_stored_slot
 from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
@@ -16,6 +16,7 @@ with Cluster(tuning=SMALL) as cluster:
     commit_orders(cluster, 3000)
     run_checked(cluster, "backup", "--output", cluster.root / "backup")
     last_slot = commit_orders(cluster, 20000)
+    wait_for_stored_slot(cluster, (3, 4), last_slot)
     time.sleep(1)
     for node_id in range(3):
         erase_node(cluster, node_id)

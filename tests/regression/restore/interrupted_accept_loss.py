@@ -8,7 +8,13 @@ interrupted.
 import time
 
 from cluster_harness import NULL, SMALL, Cluster, wait_until
-from restore_helpers import commit_orders, erase_node, read_stream, start_memory_nodes
+from restore_helpers import (
+    commit_orders,
+    erase_node,
+    read_stream,
+    start_memory_nodes,
+    wait_for_stored_slot,
+)
 from verdict import IS_CONTROL, fail_setup, finish
 
 
@@ -29,7 +35,7 @@ for attempt in range(8):
     with Cluster(tuning=SMALL) as cluster:
         cluster.start_all()
         last_slot = commit_orders(cluster, 10000)
-        time.sleep(0.5)
+        wait_for_stored_slot(cluster, (3, 4), last_slot)
         for node_id in range(3):
             erase_node(cluster, node_id)
         start_memory_nodes(cluster, range(3))

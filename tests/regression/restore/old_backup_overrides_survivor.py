@@ -4,8 +4,6 @@
 scrubber has found. With --control the 4 nodes start empty instead of restored, and the same
 survivor keeps every slot.
 """
-import time
-
 from cluster_harness import SMALL, Cluster, get_data_directory, run_checked, wait_until
 from restore_helpers import (
     commit_orders,
@@ -19,11 +17,13 @@ from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
+    # Each commit now needs memory-4, so its segments hold every batch, in order.
+    for node_id in (0, 1):
+        erase_node(cluster, node_id)
     backup_slot = commit_orders(cluster, 2000)
     run_checked(cluster, "backup", "--output", cluster.root / "backup")
     last_slot = commit_orders(cluster, 30000)
-    time.sleep(1)
-    for node_id in range(4):
+    for node_id in (2, 3):
         erase_node(cluster, node_id)
     cluster.kill("memory", 4)
     corrupt_segment(sorted(get_data_directory(cluster, 4).glob("*.seg"))[1], 2 << 20)

@@ -6,12 +6,19 @@ No retention rule is set. With --control the 3 nodes start empty.
 import time
 
 from cluster_harness import SMALL, Cluster, run_checked, wait_until
-from restore_helpers import commit_orders, erase_node, read_stream, start_memory_nodes
+from restore_helpers import (
+    commit_orders,
+    erase_node,
+    read_stream,
+    start_memory_nodes,
+    wait_for_stored_slot,
+)
 from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
     last_slot = commit_orders(cluster, 10000)
+    wait_for_stored_slot(cluster, (3, 4), last_slot)
     run_checked(cluster, "backup", "--from", 8000, "--output", cluster.root / "backup")
     for node_id in range(3):
         erase_node(cluster, node_id)

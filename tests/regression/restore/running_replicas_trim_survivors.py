@@ -15,6 +15,7 @@ from restore_helpers import (
     parse_loss_report,
     read_stream,
     start_memory_nodes,
+    wait_for_stored_slot,
 )
 from storage_faults import stop_node
 from verdict import IS_CONTROL, fail_setup, finish
@@ -29,6 +30,7 @@ with Cluster() as cluster:
     commit_orders(cluster, 2000, size=50)
     run_checked(cluster, "backup", "--output", cluster.root / "backup")
     last_slot = commit_orders(cluster, 48000, size=50)
+    wait_for_stored_slot(cluster, (3, 4), last_slot)
     time.sleep(0.5)
     for node_id in (3, 4):
         stop_node(cluster, "memory", node_id)

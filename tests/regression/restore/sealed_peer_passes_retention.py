@@ -9,7 +9,7 @@ import sys
 import time
 
 from cluster_harness import SMALL, Cluster, get_memory_states, run_checked, wait_until
-from restore_helpers import commit_orders, erase_node, start_memory_nodes
+from restore_helpers import commit_orders, erase_node, start_memory_nodes, wait_for_stored_slot
 from storage_faults import stop_node
 from verdict import IS_CONTROL, fail_setup, finish
 
@@ -18,6 +18,7 @@ with Cluster(tuning=SMALL) as cluster:
     kept_slot = commit_orders(cluster, 100)
     run_checked(cluster, "backup", "--output", cluster.root / "backup")
     abandoned_slots = set(range(kept_slot + 1, commit_orders(cluster, 10000) + 1))
+    wait_for_stored_slot(cluster, (3, 4), max(abandoned_slots))
     for node_id in (3, 4):
         cluster.kill("memory", node_id)
     for node_id in range(3):

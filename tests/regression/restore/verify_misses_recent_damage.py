@@ -4,17 +4,18 @@ The damage lies after the node's newest checkpoint. With --control it lies befor
 """
 import time
 
-from cluster_harness import Cluster, get_data_directory
-from restore_helpers import commit_orders, corrupt_segment
+from cluster_harness import STABLE, Cluster, get_data_directory, wait_for_fast_path, wait_until
+from restore_helpers import commit_orders, corrupt_segment, wait_for_stored_slot
 from verdict import IS_CONTROL, fail_setup, finish
 
-with Cluster() as cluster:
+with Cluster(tuning=STABLE) as cluster:
     cluster.start_all()
+    wait_for_fast_path(cluster)
     # Fewer orders than a checkpoint interval holds.
-    commit_orders(cluster, 12000)
+    wait_for_stored_slot(cluster, [2], commit_orders(cluster, 12000))
     if IS_CONTROL:
         commit_orders(cluster, 28000)
-    time.sleep(1)
+        wait_until(lambda: cluster.metrics("memory", 2)["trim_slot"], 60)
     trim_slot = cluster.metrics("memory", 2)["trim_slot"]
     if (trim_slot > 0) != IS_CONTROL:
         fail_setup(f"an unplanned checkpoint is at slot {trim_slot}")

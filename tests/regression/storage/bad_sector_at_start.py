@@ -2,16 +2,19 @@
 
 --control never sets the shim's flag.
 """
-from cluster_harness import Cluster, get_program_path, wait_until
+from cluster_harness import STABLE, Cluster, get_program_path, wait_for_fast_path, wait_until
+from restore_helpers import wait_for_stored_slot
 from storage_faults import read_stream
 from verdict import IS_CONTROL, fail_setup, finish
 
 ORDER_COUNT = 3000
 
-with Cluster() as cluster:
+with Cluster(tuning=STABLE) as cluster:
     cluster.start_all()
+    wait_for_fast_path(cluster)
     if cluster.submit(count=ORDER_COUNT, size=1000, timeout=30)[0] != 0:
         fail_setup("the orders were not acknowledged")
+    wait_for_stored_slot(cluster, [0], ORDER_COUNT)
     cluster.kill("memory", 0)
     flag = cluster.root / "bad-sector"
     if not IS_CONTROL:

@@ -27,6 +27,8 @@ PIPE, NULL = subprocess.PIPE, subprocess.DEVNULL
 NODES = [(kind, index) for kind in ("memory", "replica") for index in range(5)]
 LIGHT = {"busy_poll_us": 0, "client_io_threads": 1}
 SMALL = {**LIGHT, "checkpoint_interval_bytes": 1 << 20, "segment_bytes": 4 << 20}
+# With the default timeouts, a stall of 40 ms starts a new epoch, and so writes a checkpoint.
+STABLE = {**LIGHT, "leader_timeout_us": 2_000_000, "abort_timeout_us": 2_000_000}
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 _base_ports = itertools.count(12000, 100)
 
@@ -250,6 +252,12 @@ def get_data_directory(cluster: Cluster, node_id: int) -> Path:
 
 def get_memory_states(cluster: Cluster) -> list[str]:
     return [node["state"] for node in cluster.status().get("memory_nodes", [])]
+
+
+def wait_for_fast_path(cluster: Cluster) -> None:
+    """A cluster can start on the backup path, and its change of path writes a checkpoint."""
+    if not wait_until(lambda: cluster.status().get("path") == "fast", 60):
+        fail_setup(f"the log is not on the fast path: {cluster.states()}")
 
 
 class CrashOnlyCluster(Cluster):

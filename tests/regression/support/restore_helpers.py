@@ -28,6 +28,18 @@ def commit_orders(
     return int(json.loads(output.splitlines()[-1])["slot"])
 
 
+def wait_for_stored_slot(cluster: Cluster, node_ids: Iterable[int], slot: int) -> None:
+    """Waits until each node holds the history through `slot`. A commit needs only a quorum."""
+    patterns = [rf"memory-{index}: ok from slot \d+ through slot {slot}," for index in node_ids]
+
+    def has_stored_slot() -> bool:
+        output = cluster.run("verify", timeout=60)[1]
+        return all(re.search(pattern, output) for pattern in patterns)
+
+    if not wait_until(has_stored_slot, 60):
+        fail_setup(f"expected {patterns} from verify; got {cluster.run('verify')}")
+
+
 def remove_runtime_directory(cluster: Cluster, node_id: int) -> None:
     """Has the effect of a reboot on a stopped node."""
     for path in Path(cluster.shm).glob(f"*-memory-{node_id}"):

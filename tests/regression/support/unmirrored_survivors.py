@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from cluster_harness import NODES, get_memory_states, run_checked, wait_until
 from network_cluster import NetworkCluster
-from restore_helpers import commit_orders, erase_node, start_memory_nodes
+from restore_helpers import commit_orders, erase_node, start_memory_nodes, wait_for_stored_slot
 from storage_faults import get_memory_metric, stop_node
 from verdict import IS_CONTROL, fail_setup, finish
 
@@ -25,6 +25,7 @@ def check_unmirrored_survivors(is_backup_path: bool) -> NoReturn:
             for node in LOST_NODES[:2]:
                 stop_node(cluster, *node)
         last_slot = commit_orders(cluster, 5000, size=50)
+        wait_for_stored_slot(cluster, (3, 4), last_slot)
         time.sleep(2)
         for node in SURVIVORS:
             stop_node(cluster, *node)
