@@ -247,3 +247,6 @@ did not check the samples of `format-7.txt`, an unreleased format. No repair was
 |---|---|
 | `gateway/slow_feed_readers_fill_memory` | It counted every descriptor as a socket: 58 normally, of which 8 belong to the replay workers, and 61 once, against a limit of 60. It now counts sockets, so other descriptors have no limit. What the three were is unknown |
 | `PromotionScenario.PlannedPromotionDeliversPendingOrdersExactlyOnce` | Its mutant survived after a change of timing. The client is now paused during the promotion, so it cannot learn its outcomes earlier, and the mutant is caught |
+| `replicas/stopped_twin_resigns_survivor`, `admin/moved_replica_stays_resigned` | The leader and abort timeouts are 2 s, so that no stall replaces the leader that they require. The assertions are unchanged |
+| `replicas/fast_path_starves_third_replica`, `replicas/isolated_replica_keeps_leadership`, `replicas/liar_expires_leases_in_outage`, `replicas/timeout_cap_assumes_two_liars` | Their set-up makes replica 0 the leader directly before the fault, instead of failing if a stall has replaced it |
+| `replicas/new_clients_depose_majority_leader` | It does not count a term that a connected replica entered by a timeout. The bug's terms have the cause `censorship`, at the isolated replica. It was not run on the former bug |

@@ -22,6 +22,25 @@ passed, and removed a real check.
 A follower could also count the cause late, once the resignation or the old leader's candidacy arrives. That would delay every count for a label, and was not built.
 Waiting longer for a majority would also have cured `status`, but slows it in every real outage.
 
+## Pauses as an amplifier
+
+A later full run failed in another test that had always passed. Plain repetition had missed it, so the tests of the library, the gateway,
+the replicas and the commands ran while random processes of each test, the script included, were stopped with SIGSTOP.
+
+| Pauses | Runs | Failures |
+|---|---|---|
+| 20 to 300 ms, about 3 a second | 247 | 1 |
+| 200 to 1,200 ms, about every 2 s | 241 | 2 |
+| 20 to 400 ms, about 2 a second, on controls | 111 | 1 |
+
+| Test | Cause | Fix |
+|---|---|---|
+| `library/skewed_replicas_refuse_newest_client` | [A bug](bug-skewed-replicas-refuse-newest-client.md): a lagging replica understated the age of a session. The first guess, a stall between a replica's clock reading and its use, was wrong | The highest age counts too |
+| `replicas/stopped_twin_resigns_survivor`, `replicas/fast_path_starves_third_replica` | They required a certain leader seconds after a transfer, and a stall of 20 to 100 ms correctly replaces it. Reading found four more such tests | Those that judge the leader have timeouts of 2 s. The others transfer the leadership directly before their fault |
+| `replicas/new_clients_depose_majority_leader` | Five of its six leader changes followed a timeout of a connected replica | It does not count those. Under 5 pauses a second it then counted 0 to 4 changes, with a limit of 4 |
+| `admin/retention_rule_lost_on_majority` | One of the three running memory nodes was paused for about as long as `admin` waits, which is 1 s | None |
+| None seen; found by reading | SIGSTOP reaches one thread, and the others run until that one is scheduled. Tests sent their next packet at once | The harness waits until the process has stopped |
+
 ## Failures that were left
 
 These are starvation beyond what the schedule allows: the tests then had about an eighth of the machine.

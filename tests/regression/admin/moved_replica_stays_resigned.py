@@ -8,11 +8,11 @@ import shutil
 import signal
 import time
 
-from cluster_harness import NULL, Cluster, run_checked
+from cluster_harness import NULL, STABLE, Cluster, run_checked
 from verdict import IS_CONTROL, finish
 
 MOVED_IDS = (3, 4)
-with Cluster() as cluster:
+with Cluster(tuning=STABLE) as cluster:
     cluster.start_all()
     old_directory = cluster.root / "old-host"
     shutil.copytree(cluster.dir, old_directory, ignore=shutil.ignore_patterns("data"))

@@ -3,7 +3,6 @@
 The gateway is paused while the member sends orders and resets the connection. With --control, the
 member logs out instead, so the orders must commit.
 """
-import os
 import signal
 import socket
 import struct
@@ -28,7 +27,6 @@ with Cluster() as cluster:
     if not wait_until(lambda: cluster.status().get("last_slot"), 60):
         fail_setup("the first order did not commit")
     gateway.process.send_signal(signal.SIGSTOP)
-    os.waitpid(gateway.process.pid, os.WUNTRACED)
     connection.sendall(ORDER_PACKET * ORDER_COUNT)
     if IS_CONTROL:
         connection.sendall(b"\0\1O")

@@ -6,7 +6,7 @@ intact.
 """
 import time
 
-from cluster_harness import Cluster
+from cluster_harness import Cluster, wait_until
 from link_proxy import create_proxied_directory
 from verdict import IS_CONTROL, fail_setup, finish
 
@@ -23,8 +23,9 @@ with Cluster() as cluster:
         cluster.kill(*node)
     cluster.run("admin", "transfer-leadership", "--to", 0)
     time.sleep(5)
-    metrics = cluster.metrics("replica", 0)
-    if cluster.submit()[0] != 0 or not metrics.get("is_leader") or not metrics.get("fast_path"):
+    if cluster.submit()[0] != 0 or not wait_until(
+        lambda: cluster.set_leader(0) and cluster.metrics("replica", 0).get("fast_path"), 30
+    ):
         fail_setup(f"replica 0 does not lead on the fast path: {cluster.states()}")
 
     proxy.set_cut(not IS_CONTROL)

@@ -29,8 +29,7 @@ with Cluster("--max-byzantine-replicas", "0", tuning=SMALL) as cluster:
     for node in NODES:
         cluster.start(*node, dir=directory if node == ("replica", 4) else None)
     time.sleep(2)
-    cluster.run("admin", "transfer-leadership", "--to", 0)
-    if cluster.submit()[0] != 0 or not cluster.metrics("replica", 0).get("is_leader"):
+    if cluster.submit()[0] != 0 or not cluster.set_leader(0):
         fail_setup(f"replica 0 does not lead: {cluster.states()}")
 
     for proxies in (incoming_proxies, outgoing_proxies):

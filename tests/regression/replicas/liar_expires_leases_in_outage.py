@@ -21,11 +21,10 @@ with Cluster() as cluster:
         stderr=NULL,
     )
     cluster.start_all()
-    run_checked(cluster, "admin", "transfer-leadership", "--to", 0)
     clients = [Client(cluster.dir, client_id, has_lease=True) for client_id in range(5)]
     for client in clients:
         client.commit(b"BUY 1 100")
-    if cluster.status().get("leader") != 0:
+    if not cluster.set_leader(0):
         fail_setup("replica 0 does not lead")
     for replica_id in CRASHED_IDS:
         cluster.kill("replica", replica_id)

@@ -10,12 +10,12 @@ import shutil
 import signal
 import time
 
-from cluster_harness import NULL, SMALL, Cluster, wait_until
+from cluster_harness import NULL, SMALL, STABLE, Cluster, wait_until
 from verdict import IS_CONTROL, fail_setup, finish
 
 FAST_PATH_TIMEOUT_SECONDS = 20
 
-with Cluster(tuning=SMALL) as cluster:
+with Cluster(tuning=SMALL | STABLE) as cluster:
     cluster.start_all()
     directory = cluster.root / "duplicate"
     shutil.copytree(cluster.dir, directory, ignore=shutil.ignore_patterns("data"))

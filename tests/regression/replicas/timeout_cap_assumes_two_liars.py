@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 
-from cluster_harness import BIN, NULL, PIPE, SMALL, Cluster, wait_until, write_line
+from cluster_harness import BIN, NULL, PIPE, SMALL, Cluster, write_line
 from fenceline import Client
 from verdict import IS_CONTROL, fail_setup, finish
 
@@ -52,7 +52,7 @@ with Cluster(
             time.sleep(STALL_SECONDS)
             signal_memory_majority(cluster, signal.SIGCONT)
             time.sleep(0.3)
-        if not wait_until(lambda: cluster.metrics("replica", 0).get("is_leader"), 1):
+        if not cluster.set_leader(0):
             fail_setup("replica 0 does not lead")
         signal_memory_majority(cluster, signal.SIGSTOP)
         for liar in liars:

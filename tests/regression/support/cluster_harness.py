@@ -4,19 +4,20 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 import time
 import urllib.request
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
 from verdict import fail_setup, fail_test
 
 Node = tuple[str, int]
-Process = subprocess.Popen[str]
 JsonObject = dict[str, Any]
 # The exit code, or None after the timeout; standard output; standard error.
 CommandResult = tuple[int | None, str, str]
@@ -51,6 +52,18 @@ def get_program_path(name: str) -> str:
 def get_script_command(name: str) -> list[str]:
     """Returns the command that runs programs/`name`.py."""
     return [sys.executable, str(Path(__file__).parent.parent / "programs" / f"{name}.py")]
+
+
+class Process(subprocess.Popen[str]):
+    def send_signal(self, sig: int) -> None:
+        """Returns from SIGSTOP once the process has stopped.
+
+        The kernel delivers it to one thread, and the others run until that thread is scheduled.
+        """
+        super().send_signal(sig)
+        if sig == signal.SIGSTOP and self.returncode is None:
+            with suppress(ChildProcessError):
+                os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
 
 class BenchRun(NamedTuple):
@@ -121,7 +134,7 @@ class Cluster:
     ) -> Process:
         environment = {**os.environ, **self.env, **(env or {})}
         self.processes.append(
-            subprocess.Popen(
+            Process(
                 list(map(str, command)), env=environment, text=True, errors="replace", **options
             )
         )
@@ -180,6 +193,14 @@ class Cluster:
         status = self.status()
         expected_failures = {"replicas": self.tolerable_replica_failures, "memory_nodes": 2}
         return bool(status.get("committing") and status["tolerable_failures"] == expected_failures)
+
+    def set_leader(self, index: int) -> bool:
+        for _ in range(4):
+            if self.status().get("leader") == index:
+                return True
+            self.run("admin", "transfer-leadership", "--to", index, timeout=5)
+            time.sleep(0.3)
+        return False
 
     def get_node_address(self, kind: str, index: int) -> str:
         return "127.0.0.1"

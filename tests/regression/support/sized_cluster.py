@@ -64,14 +64,6 @@ class SizedCluster(NetworkCluster):
         if not wait_until(self.is_healthy, 30):
             fail_setup(f"the cluster did not become healthy: {self.states()}")
 
-    def set_leader(self, index: int) -> bool:
-        for _ in range(4):
-            if self.status().get("leader") == index:
-                return True
-            self.run("admin", "transfer-leadership", "--to", index, timeout=5)
-            time.sleep(0.3)
-        return False
-
     def cut_links(self, pairs: list[tuple[Host, Host]]) -> None:
         self.drop_packets("links", [*pairs, *((second, first) for first, second in pairs)])
 
