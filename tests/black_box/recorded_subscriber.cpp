@@ -21,6 +21,8 @@ class RecordedSubscriber {
              .on_session_event = [this](const SessionEvent& event) { record_session(event); },
              .on_error = [this](const Error& error) { record_failure(error); },
              .generation = recording.generation,
+             .source = recording.options.should_follow_mirrors ? SubscriberSource::kMirrors
+                                                               : SubscriberSource::kMemoryNodes,
              .name = recording.options.subscriber_name}))) {
     recording_.writer.append_event({EventKind::kSubscribed, kSubscriberId});
   }

@@ -32,6 +32,8 @@ void add_options(CLI::App& app, RecorderOptions& options) {
                  "The orders of one interval are submitted together, which limits the packet rate");
   app.add_option("--subscriber-downtime", options.subscriber_downtime_seconds,
                  "Restart the subscriber repeatedly, after this many seconds without one");
+  app.add_flag("--follow-mirrors", options.should_follow_mirrors,
+               "Read the stream from the mirrors instead of the memory nodes");
   auto* subscriber = app.add_option("--subscriber", options.subscriber_name,
                                     "Read the stream under this name, which survives a rotation");
   app.add_flag("--follow-shared-key", options.should_follow_shared_key,

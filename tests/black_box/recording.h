@@ -42,6 +42,7 @@ struct RecorderOptions {
   uint16_t base_port = 7450;
   std::string cluster_directory;
   std::string subscriber_name;
+  bool should_follow_mirrors = false;
   bool should_follow_shared_key = false;
   // Each as HOST:PORT.
   std::vector<std::string> order_ports;

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,8 @@ SHARD_COUNT = 2
 NODE_PORT_COUNT = 50
 ORDER_PORT_OFFSET = NODE_PORT_COUNT + SHARD_COUNT
 FEED_PORT_OFFSET = ORDER_PORT_OFFSET + SHARD_COUNT
+MIRROR_PORT_OFFSET = FEED_PORT_OFFSET + SHARD_COUNT
+MEMORY_METRICS_PORT_OFFSET = 40
 TIMEOUT_SECONDS = 120
 REPLICAS = [("replica", index) for index in range(NODES_PER_ROLE)]
 MEMORY_NODES = [("memory", index) for index in range(NODES_PER_ROLE)]
@@ -83,6 +86,9 @@ class LocalRun:
     fault_seconds = 1.5
     load_options = ["--orders-per-second=1000", "--reads-per-second=50", "--restarts-per-second=3",
                     "--threads=1"]
+    # For the recorders whose subscribers restart, and so read stored history.
+    history_options: list[str] = []
+    tuning = ""
 
     def __init__(self) -> None:
         self.exit_stack = contextlib.ExitStack()
@@ -101,6 +107,9 @@ class LocalRun:
         """Returns the prefix of a command that runs on machine."""
         return []
 
+    def get_program(self, node_index: int) -> str:
+        return "fenceline"
+
     def join_hosts(self, role: str, count: int = NODES_PER_ROLE) -> str:
         return ",".join(self.get_host((role, index)) for index in range(count))
 
@@ -111,7 +120,8 @@ class LocalRun:
                     f"--replica-hosts={self.join_hosts('replica')}")
         os.mkdir("runtime")
         config = Path("cluster/cluster.toml")
-        config.write_text(config.read_text().replace("/dev/shm", os.path.abspath("runtime")))
+        text = config.read_text().replace("[tuning]\n", "[tuning]\n" + self.tuning)
+        config.write_text(text.replace("/dev/shm", os.path.abspath("runtime")))
         self.start_nodes(MEMORY_NODES + REPLICAS)
         self.prepare_cluster()
         self.start_nodes(GATEWAYS)
@@ -135,7 +145,7 @@ class LocalRun:
                            f"--order-port={self.base_port + ORDER_PORT_OFFSET + index}",
                            f"--feed-port={self.base_port + FEED_PORT_OFFSET + index}"]
             self.nodes[role, index] = self.start_process(
-                machine, "fenceline", role, CLUSTER_OPTION, *options)
+                machine, self.get_program(index), role, CLUSTER_OPTION, *options)
 
     def join_gateway_addresses(self, port_offset: int) -> str:
         return ",".join(
@@ -154,7 +164,7 @@ class LocalRun:
                 f"--shard-hosts={self.join_hosts('recorder', SHARD_COUNT)}",
                 f"--base-port={self.base_port + NODE_PORT_COUNT}",
                 f"--order-ports={self.join_gateway_addresses(ORDER_PORT_OFFSET)}",
-                *(feed_options if index == 0 else [])))
+                *(feed_options if index == 0 else self.history_options)))
 
     def wait_for_recorders(self) -> None:
         for recorder in self.recorders:
@@ -280,18 +290,31 @@ class RestoreRun(LocalRun):
 
 
 class OperatorRun(LocalRun):
-    """Limits, suspends and halts clients, rotates the stream key and promotes a standby site."""
+    """Limits, suspends and halts clients, rotates the stream key and promotes a standby site.
+
+    The first site mixes two releases, recycles its segments, and has a mirror with an archive.
+    """
 
     action_seconds = 6
     # Client 0 offers four times the limit. Its 1,024 pending orders then wait for 2 s.
     limited_orders_per_second = 500
     load_options = ["--orders-per-second=10000", "--threads=1", "--subscriber=recorder",
                     "--follow-shared-key"]
+    history_options = ["--follow-mirrors"]
+    tuning = f"checkpoint_interval_bytes = {1 << 20}\nsegment_bytes = {4 << 20}\n"
+
+    def get_program(self, node_index: int) -> str:
+        return "fenceline-next" if node_index % 2 == 1 else "fenceline"
 
     def prepare_cluster(self) -> None:
         wait_until_healthy()
         run_admin_command("add-subscriber", "--name=recorder")
         os.environ["FENCELINE_SUBSCRIBER"] = "recorder"
+        mirror_port = self.base_port + MIRROR_PORT_OFFSET
+        run_admin_command("add-mirror", "--id=0", "--host=127.0.0.1", f"--port={mirror_port}",
+                          f"--metrics-port={mirror_port + 1}", "--max-bytes=4MiB",
+                          f"--archive={os.path.abspath('archive')}")
+        self.start_nodes([("mirror", 0)])
         base_port = int(run_command("fenceline-reserve-ports", str(os.getpid())))
         run_admin_command("add-standby", "--site=west", f"--base-port={base_port}",
                           "--replica-hosts=127.0.0.1", "--memory-hosts=127.0.0.1")
@@ -323,6 +346,23 @@ class OperatorRun(LocalRun):
         run_admin_command("rotate-stream-key")
         self.actions["rotations"].append({"start_ms": start_ms, "last_slot": read_last_slot()})
 
+    def has_recycled_segment(self) -> bool:
+        url = f"http://127.0.0.1:{self.base_port + MEMORY_METRICS_PORT_OFFSET}/metrics"
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+            return b"\nfenceline_storage_recycled_segments_total 0\n" not in response.read()
+
+    def record_archived_history(self) -> None:
+        """Starts a subscriber at slot 1, once retention has removed that slot.
+
+        The mirror keeps less than the memory nodes, so it reads the archive.
+        """
+        run_admin_command("set-retention", "--max-bytes=8MiB", "--force")
+        wait_for_status(lambda status: status["first_slot"] > 1 and self.has_recycled_segment())
+        self.recorders.append(self.start_process(
+            ("recorder", 0), "fenceline-recorder", CLUSTER_OPTION, "--threads=0", "--duration=1",
+            f"--output=record-{len(self.recorders)}", "--subscriber=recorder", "--follow-mirrors"))
+        self.recorders[-1].wait(TIMEOUT_SECONDS)
+
     def inject_all_faults(self) -> None:
         wait_for_orders(1000)
         with self.limit_client(0):
@@ -332,6 +372,7 @@ class OperatorRun(LocalRun):
         with self.pause_nodes([REPLICAS[wait_until_healthy()]]):
             self.rotate_stream_key()
         wait_until_healthy()
+        self.record_archived_history()
         with self.limit_client(1):
             self.actions["promotions"].append({"start_ms": get_time_ms()})
             run_admin_command("promote", "--site=west")
