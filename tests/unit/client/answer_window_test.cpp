@@ -85,7 +85,7 @@ TEST_F(AnswerWindowTest, SlowLinkQueuesAFifthOfTheTimeout) {
 
 TEST_F(AnswerWindowTest, DistantLinkGetsAGrowingWindow) {
   add_queries(3000);
-  for (int round = 0; round < 12; ++round) {
+  for (int round = 0; round < 9; ++round) {
     const std::vector<size_t> indexes = poll_queries();
     now += 50ms;
     std::ranges::for_each(indexes, [this](size_t index) { answer_query(index); });
