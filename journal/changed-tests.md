@@ -241,12 +241,54 @@ did not check the samples of `format-7.txt`, an unreleased format. No repair was
 | As strict | `gateway/fast_clock_rejects_newest_login` (5 s is the promise), `library/expired_lease_fails_pending_reads` with `ReadSucceedsBeforeTheEndIsConfirmed*`, `TwoEnginesAgree*`, the moved `OrderBookTest`, `FitTheCheckpointOfTheMostClients`, `MalformedBatchIsEmpty*`, `BatchWithAnUnknownKind*`, the mutant `snapshot_without_saved_clients`, the checkers, the simulated network, and all other changes to fixtures |
 | Obsolete | The lying client's `kCloseSession`, which an ingress now rejects. A lying ingress can still bundle one, which unit tests of the state machine cover |
 
+## Review of the last two changes
+
+A model that wrote neither of them read these, and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `gateway/slow_feed_readers_fill_memory` | It counted every descriptor as a socket: 58 normally, of which 8 belong to the replay workers, and 61 once, against a limit of 60. It now counts sockets. What the three were is unknown | Weaker by about 8 sockets, since the limit stayed at 60. That is the number which its comment derives, and one subscriber for each login would need 500 or more. Other descriptors have no limit. No repair: a lower limit would assert a race with the subscribers' redials |
+| `PromotionScenario.PlannedPromotionDeliversPendingOrdersExactlyOnce` | Its mutant survived after a change of timing. The client is now paused during the promotion, so it cannot learn its outcomes earlier | Stricter for its purpose; no assertion changed. The `--promotion` seeds cover clients that run during the command |
+
+## Repairs before release 0.4.0
+
+The same model made these repairs, and ran each test and mutant.
+
+| Test | Repair |
+|---|---|
+| `FixedSeeds` 80161 and 94197 | No test aimed at their bug. `LearnerTest.WaitsForTheSourceOfItsCheckpoint*` does, and catches the mutant `retention_error_without_source` |
+| `FixedSeeds` 2963 | `ManyReplicasScenario.ReadTriesEachIsolatedReplicaOnce` catches the mutant `read_revisits_failed_replica`. All three seeds still run |
+| `RecoveryScenario.ScatteredReadsKeepUp*` | Clients also read 20 of their own slots a second, and it requires 100 replays again |
+| `OutageAtScale.*` | No order may be refused. A new case restarts four memory nodes and sends no command, as does `LivenessTargetAtScale.FourMemoryNodes*` |
+| `LeaderChangesEndBelow*` | Also at most 6 leader changes for each seed. Of seeds 1 to 48, 30 had none, 8 one, 7 two and 3 three |
+| `RejoinTest` | Two new cases reboot all five nodes, and require that only the old disk abstains. One catches the mutant `rollback_not_detected` |
+| `no_abstention` | Its former edit is the mutant `empty_node_does_not_abstain`, which a `RejoinTest` catches |
+| Property tests | They also run with seed 1. Seeds 2 to 200 passed once |
+| `library/engine_digest_differs` | It repeats the comparison until the two copies have stopped at different points, and checks every pair |
+| `library/engine_snapshot_keeps_abandoned_events` | It requires the file `book.abandoned-N`, except in the control |
+| `core/order_history_replays_quadratically` | The set-up requires a replay |
+| `BlackBoxViolationTest` `InventedSuspension` | It is reported under `suspension` instead of `sessions`, since the log of faults can now justify that cause |
+
+**A test file that was never built.** A new mutant of `AnswerWindow` survived because its test did not exist: `answer_window_test.cpp` was missing from the list of sources
+since it was written. That list is now a pattern, and no other test file is missing from the build. One of its five tests failed, by its own mistake.
+`DistantLinkGetsAGrowingWindow` had no query left after 12 rounds; it now requires the same window after 9.
+
+**Mutants of shards break no promise.** A shard that gets no MACs survived in a scenario, because its clients time out and use another link. One that is never
+bundled did not finish within 100 s, and a binding in the wrong shard crashed. `ShardScenario.*` therefore asserts that no client times out.
+
+These repairs were not made, because each would add a dependence on real time to CI:
+
+| Test | What it lacks | What covers that without real time |
+|---|---|---|
+| `core/old_reads_expire_leases` | Slow reads. In one run, all 10,000 reads were answered, and no replica had replayed since its last restart | `ReadBacklogAtScale.*`, `ReadTest.QueryOfAMoveOvertakesAllPendingReads`, `QueryServiceTest.QueryOfASessionWaitsForNoRead*` |
+| `core/recent_read_waits_for_few_old_reads` | Slow reads | `ReadTest.ReadOfTheNewestSlotDoesNotWaitForASweep`, and `AnswerWindowTest.FirstSmallAnswer*` with the mutant `read_window_opens_slowly` |
+| `replicas/read_replays_whole_quiet_period` | A replay; one run had none. It still fails if the read replays the quiet period | `QueryServiceTest.ResumptionNeedsNoReplayAtAnyAge` |
+| `LeaseClusterTest.EnginesSendEachReportOnce*` | A standby that runs before each fault. It could take over at any stall, so the fault could hit the wrong copy | `EngineScenario.StandbyTakesOver*` |
+
 ## Not yet reviewed
 
 | Test | Change |
 |---|---|
-| `gateway/slow_feed_readers_fill_memory` | It counted every descriptor as a socket: 58 normally, of which 8 belong to the replay workers, and 61 once, against a limit of 60. It now counts sockets, so other descriptors have no limit. What the three were is unknown |
-| `PromotionScenario.PlannedPromotionDeliversPendingOrdersExactlyOnce` | Its mutant survived after a change of timing. The client is now paused during the promotion, so it cannot learn its outcomes earlier, and the mutant is caught |
 | `replicas/stopped_twin_resigns_survivor`, `admin/moved_replica_stays_resigned` | The leader and abort timeouts are 2 s, so that no stall replaces the leader that they require. The assertions are unchanged |
 | `replicas/fast_path_starves_third_replica`, `replicas/isolated_replica_keeps_leadership`, `replicas/liar_expires_leases_in_outage`, `replicas/timeout_cap_assumes_two_liars` | Their set-up makes replica 0 the leader directly before the fault, instead of failing if a stall has replaced it |
 | `replicas/new_clients_depose_majority_leader` | It does not count a term that a connected replica entered by a timeout. The bug's terms have the cause `censorship`, at the isolated replica. It was not run on the former bug |

@@ -35,6 +35,16 @@ foreach(module base wire crypto config net storage memory broadcast learner cons
                sequencer query ingress replica client engine gateway monitoring archive bench formats)
   add_subdirectory(unit/${module})
 endforeach()
+# scripts/test varies the property tests' seed, so an edit could hide a failure. These seeds always
+# run; add each one that has failed.
+foreach(seed 1)
+  foreach(module wire broadcast learner session query client)
+    set(name Properties.${module}_with_seed_${seed})
+    add_test(NAME ${name} COMMAND ${module}_test
+             --gtest_filter=Codec.*:VoteSet.*:QuorumRules.*:*Propert*:LastOutcomesTest.*:EntryCacheTest.*)
+    set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 600 ENVIRONMENT RC_PARAMS=seed=${seed})
+  endforeach()
+endforeach()
 add_subdirectory(simulation)
 add_subdirectory(next_release)
 add_subdirectory(cluster)

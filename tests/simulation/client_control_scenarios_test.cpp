@@ -235,6 +235,15 @@ TEST_F(ClientControlScenario, ClientThatMissedAWholeSuspensionCommitsNothingStal
   EXPECT_THAT(check_promises(simulation, {.closed_client_count = 1}), IsEmpty());
 }
 
+TEST_F(ClientControlScenario, ClientThatSubmitsBeforeItLearnsOfItsSuspensionCommitsNothing) {
+  client.pause();
+  apply_change(make_suspension(0));
+  client.resume();
+  ASSERT_EQ(client.submit_orders(10), 10U);
+  EXPECT_TRUE(simulation.wait_until([&] { return has_suspension_error(client); }));
+  EXPECT_THAT(check_promises(simulation, {.closed_client_count = 1}), IsEmpty());
+}
+
 TEST_F(ClientControlScenario, CheckerReportsASuspensionThatIsNotEnforced) {
   simulation.get_history().record_control(make_suspension(0));
   EXPECT_THAT(check_promises(simulation), testing::ElementsAre(HasSubstr("while suspended")));

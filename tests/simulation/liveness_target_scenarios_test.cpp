@@ -190,6 +190,18 @@ TEST(LivenessTargetAtScale, ThreeNodesOfEachKindReturnFromAPowerCut) {
   cluster.expect_bounded_waits(cluster.get_time());
 }
 
+// Four disks need no command, but the opening must read all of them.
+TEST(LivenessTargetAtScale, FourMemoryNodesReturnFromAPowerCutWithoutAnOperator) {
+  SmallMachineCluster cluster(2000);
+  cluster.start_load(kCrowdLoad);
+  cluster.run_for(200ms);
+  std::ranges::for_each(cluster.get_nodes(), &Process::cut_power);
+  cluster.run_for(4s);
+  std::ranges::for_each(cluster.get_nodes({2, 3, 4}), &Process::start);
+  cluster.get_memory_node(1).start();
+  cluster.expect_bounded_waits(cluster.get_time());
+}
+
 // The idle leader has attracted all clients, and its machine can carry a third of their packets.
 TEST(LivenessTargetAtScale, PeakLoadOutOfSilenceChangesNoLeaderAndSettles) {
   SmallMachineCluster cluster(2000);

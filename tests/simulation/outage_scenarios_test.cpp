@@ -113,6 +113,8 @@ class OutageAtScale : public testing::Test {
                                                 order_count, kMaxWait / 1s);
     }
     EXPECT_THAT(check_promises(simulation), testing::IsEmpty());
+    // count_waiting_orders takes a held order for finished with any outcome.
+    EXPECT_EQ(std::ranges::count(orders, OrderStatus::kRefused, &OrderRecord::status), 0);
   }
 
   Simulation simulation{make_options()};
@@ -128,6 +130,15 @@ TEST_F(OutageAtScale, BacklogDrainsWithinThreeSecondsOfAPowerCut) {
   run_load(5s);
   std::ranges::for_each(get_nodes({2, 3, 4}), &Process::start);
   simulation.attest_disks({2, 3, 4});
+  expect_prompt_recovery();
+}
+
+TEST_F(OutageAtScale, BacklogDrainsWithinThreeSecondsOfAPowerCutWithoutAnOperator) {
+  run_load(200ms);
+  std::ranges::for_each(get_nodes(), &Process::cut_power);
+  run_load(5s);
+  std::ranges::for_each(get_nodes({2, 3, 4}), &Process::start);
+  simulation.get_memory_node(1).start();
   expect_prompt_recovery();
 }
 

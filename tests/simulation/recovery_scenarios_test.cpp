@@ -191,10 +191,17 @@ TEST(RecoveryScenario, ScatteredReadsKeepUpAtADistanceFromTheMemoryNodes) {
   simulation.get_network().set_extra_delay(simulation.get_replicas(), simulation.get_memory_nodes(),
                                            40ms);
   simulation.start_load({.mean_interval = 1ms, .read_percent = 10});
-  simulation.run_for(12s);
   // Only a client's own slots need replays.
+  const auto& slots = simulation.get_history().get_slots();
+  for (Duration time{}; time < 12s; time += 50ms) {
+    simulation.run_for(50ms);
+    const auto slot = slots.find(1 + simulation.get_random().draw_below(slots.size() + 1));
+    if (slot != slots.end()) {
+      simulation.get_client(slot->second.client).read_slot(slot->first);
+    }
+  }
   EXPECT_GT(simulation.get_replica(0).get_metric("history_batch_reads_total"), 100U);
-  EXPECT_GT(simulation.get_replica(0).get_metric("history_replays_total"), 25U);
+  EXPECT_GT(simulation.get_replica(0).get_metric("history_replays_total"), 100U);
   EXPECT_THAT(simulation.get_history().get_waits().check_waits(kMaxWait).violations, IsEmpty());
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }

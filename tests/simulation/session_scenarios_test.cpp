@@ -207,5 +207,17 @@ TEST(OverloadScenario, BacklogCausesTimeoutsButNoLeaderChange) {
   EXPECT_LT(simulation.get_history().get_max_latency(0, 0), 200ms);
 }
 
+// A client would escape a broken shard by a timeout and another link, so no promise shows one.
+TEST(ShardScenario, ClientsOfBothShardsTradeWithoutATimeout) {
+  SimulationOptions options;
+  options.cluster.client_count = 16;
+  Simulation simulation(options);
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.start_load();
+  simulation.run_for(1s);
+  EXPECT_THAT(check_promises(simulation), IsEmpty());
+  EXPECT_EQ(sum_metric(simulation.get_clients(), "ingress_timeouts_total"), 0U);
+}
+
 }  // namespace
 }  // namespace fenceline::simulation

@@ -55,13 +55,14 @@ TEST(SlowNetworkScenario, BatchInTransitEarnsNoVoteForCensorship) {
 }
 
 // Expected to fail: the timeout of LinkRateProbe keeps the required rate above this network's.
-// A single seed has 0 to 6 leader changes, so the ceilings apply to the mean.
+// A single seed has 0 to 6 leader changes, so the tighter ceilings apply to the mean.
 TEST(SaturatedNetworkAtScale, LeaderChangesEndBelowTheLowestMeasurableRate) {
   constexpr uint64_t kSeedCount = 12;
   SaturationCounts counts;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     const SaturationCounts seed_counts = run_saturated_network(700ns, seed);
     ASSERT_GT(seed_counts.slot_count, 20 * 100U) << "seed " << seed;
+    ASSERT_LE(seed_counts.term_count, 6U) << "seed " << seed;
     counts.term_count += seed_counts.term_count;
     counts.censorship_vote_count += seed_counts.censorship_vote_count;
   }

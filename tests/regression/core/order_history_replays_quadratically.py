@@ -34,6 +34,8 @@ with Cluster(tuning={**LIGHT, "checkpoint_interval_bytes": CACHE_BYTES}) as clus
         ranges = client.read_order_history(1)
     if [item.first_slot for item in ranges] != slots:
         fail_test(f"expected the slots {slots}, got {ranges}")
+    if not IS_CONTROL and not cluster.count_replays():
+        fail_setup("no replica replayed its history")
     replayed_bytes = get_mean_metric("served_history_bytes_total") - start_bytes
     pass_count = replayed_bytes / get_mean_metric("history_bytes")
     finish(

@@ -14,7 +14,7 @@ from cluster_harness import BIN, PIPE, Cluster, run_checked, wait_until
 from fenceline import Client
 from gateway_support import read_log_records, start_engine
 from site_restore import restore_cluster
-from verdict import IS_CONTROL, fail_setup, finish
+from verdict import IS_CONTROL, fail_setup, fail_test, finish
 
 ENGINE_ID = 9
 LOSES_OPENING = "--opening" in sys.argv
@@ -63,6 +63,8 @@ with Cluster() as cluster:
     standby = start_engine(cluster, ENGINE_ID, "--snapshot", snapshot_path)
     run_checked(cluster, "submit", "--client", 3, input="SELL 1 100\nBUY 1 100\n")
     wait_until(lambda: cluster.status().get("last_slot") == 8, 25)
+    if not IS_CONTROL and not wait_until(lambda: any(cluster.root.glob("book.abandoned-*")), 25):
+        fail_test(f"expected an abandoned snapshot; got none, and the log {log_path.read_text()!r}")
     time.sleep(1)
     records = read_log_records(cluster)
     report_count = sum("slot" in record and record["client"] == ENGINE_ID for record in records)

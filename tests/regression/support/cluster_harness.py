@@ -218,6 +218,10 @@ class Cluster:
         pairs = re.findall(r"^fenceline_(\S+) (\S+)$", self.get(kind, index, "metrics")[1], re.M)
         return {name: float(value) for name, value in pairs}
 
+    def count_replays(self) -> float:
+        """Returns the replays of history that the five replicas have started since their starts."""
+        return sum(self.metrics("replica", index)["history_replays_total"] for index in range(5))
+
     def submit(
         self, count: int = 1, size: int = 32, client: int = 0, timeout: float = 10, **options: Any
     ) -> CommandResult:

@@ -234,6 +234,31 @@ TEST_F(LearnerTest, ReportsRemovedHistoryAlthoughTheSourceOfItsCheckpointHasOnly
   EXPECT_EQ(listener.error.value().code, ErrorCode::kOutOfRetention);
 }
 
+TEST_F(LearnerTest, WaitsForTheSourceOfItsCheckpointAlthoughAMajorityHasRemovedTheHistory) {
+  const ScriptedLog log = fast_log.add_batches("ab");
+  send_from(kAllNodes, memory::CheckpointReport{log.make_checkpoint()});
+  const uint32_t source = answer_checkpoint(log, "[ab]", "[ab]", {0, 1, 2});
+  const ScriptedLog longer_log = log.add_batches("cd");
+  send_from(kAllNodes, memory::CheckpointReport{longer_log.make_checkpoint()});
+  // The source stays silent until all other nodes have answered.
+  std::set<uint32_t> refusing_nodes;
+  for (size_t count = 0; count < 3 * kAllNodes.size() && listener.history == "[ab]"; ++count) {
+    const auto [node, request] = take_request<memory::HistoryRequest>();
+    if (node != source) {
+      refusing_nodes.insert(node);
+      send_from({node}, memory::HistoryReply{.request_id = request.request_id,
+                                             .status = memory::ReadStatus::kOutOfRetention});
+    } else if (refusing_nodes.size() + 1 == kAllNodes.size()) {
+      send_from({node},
+                memory::HistoryReply{request.request_id, {}, 2, longer_log.get_registers(3)});
+    }
+    learner.poll();
+    ASSERT_FALSE(listener.error);
+    host.advance_time(5s);
+  }
+  EXPECT_EQ(listener.history, "[ab]cd");
+}
+
 TEST_F(LearnerTest, DeliversNothingWhilePaused) {
   learner.poll();
   learner.set_paused(true);

@@ -18,6 +18,13 @@ class RejoinTest : public MemoryFixture {
           disk, storage::make_store_options(get_simulation().get_config(), {node})));
     }
   }
+
+  void expect_only_node_zero_abstains() {
+    run_for(1s);
+    EXPECT_TRUE(read_table(0).abstains_from(kFirstEpoch));
+    EXPECT_EQ(get_node(0).get_metric("rejoins_total", "disk"), 0);
+    EXPECT_EQ(sum_metric(get_nodes({1, 2, 3, 4}), "voting"), 4);
+  }
 };
 
 class UnsyncedRejoinTest : public MemoryFixture {
@@ -170,6 +177,28 @@ TEST_F(RejoinTest, PeersExposeADiskThatIsRolledBackDuringASiteRestart) {
   crash_nodes({1, 2});
   reboot_nodes({0});
   EXPECT_THAT(run_command(0, {VoteFromDisk{}}).message, HasSubstr("old or empty"));
+}
+
+// With four intact peers, only the detection of the old disk keeps node 0 from voting with it.
+TEST_F(RejoinTest, OnlyTheOldDiskAbstainsAfterARestartOfAllNodes) {
+  ScriptedLog log = start_log(1);
+  auto snapshot = get_node(0).get_disk().take_snapshot();
+  write_batches(log, 2);
+  crash_nodes({1, 2, 3, 4});
+  get_node(0).restart_old(std::move(snapshot));
+  run_for(1s);
+  reboot_nodes({});
+  expect_only_node_zero_abstains();
+}
+
+TEST_F(RejoinTest, OnlyTheDiskThatIsRolledBackDuringARestartOfAllNodesAbstains) {
+  ScriptedLog log = start_log(1);
+  auto snapshot = get_node(0).get_disk().take_snapshot();
+  write_intervals(log, 2);
+  crash_nodes({});
+  get_node(0).get_disk().restore_snapshot(std::move(snapshot));
+  reboot_nodes({});
+  expect_only_node_zero_abstains();
 }
 
 TEST_F(RejoinTest, ReplacedDiskThatHasNotCaughtUpIsNotTakenForARollback) {
