@@ -1,5 +1,6 @@
 // A preloaded library that kills the process just before its KILL_AT_CALL-th call, counted from 1,
-// that connects a socket, or that syncs, renames or removes a file.
+// that connects a socket, or that syncs, renames or removes a file. With PAUSE_AT_CALL it stops
+// the process instead.
 #include <dlfcn.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -14,10 +15,18 @@ namespace {
 
 std::atomic<long> call_count = 0;
 
+bool is_selected_call(const char* variable_name, long call_number) {
+  const char* value = std::getenv(variable_name);
+  return value != nullptr && std::strtol(value, nullptr, 10) == call_number;
+}
+
 template <typename... Arguments>
 int forward_call(const char* function_name, Arguments... arguments) {
-  if (++call_count == std::strtol(std::getenv("KILL_AT_CALL"), nullptr, 10)) {
+  const long call_number = ++call_count;
+  if (is_selected_call("KILL_AT_CALL", call_number)) {
     ::kill(::getpid(), SIGKILL);
+  } else if (is_selected_call("PAUSE_AT_CALL", call_number)) {
+    std::raise(SIGSTOP);
   }
   return reinterpret_cast<int (*)(Arguments...)>(::dlsym(RTLD_NEXT, function_name))(arguments...);
 }

@@ -3,10 +3,11 @@ healthy.
 
 With --control, memory-3 is restarted instead.
 """
+import signal
 import time
 
-from archive_helpers import count_partial_backup_bytes
-from cluster_harness import PIPE, SMALL, Cluster, wait_until
+from archive_helpers import start_paused_backup
+from cluster_harness import SMALL, Cluster, wait_until
 from restore_helpers import commit_orders
 from verdict import IS_CONTROL, fail_setup, finish
 
@@ -17,12 +18,9 @@ with Cluster(tuning=SMALL) as cluster:
     load = cluster.bench(40, rate=2000, clients=8, size=2000)
     results = []
     for attempt in range(3):
-        backup = cluster.spawn(
-            "backup", "--output", cluster.root / f"backup{attempt}", stdout=PIPE, stderr=PIPE
-        )
-        if not wait_until(lambda: count_partial_backup_bytes(cluster) > 8 << 20, 20):
-            fail_setup("the backup did not start copying")
+        backup = start_paused_backup(cluster, f"backup{attempt}", min_bytes=8 << 20)
         cluster.nodes["memory", node_id].terminate()
+        backup.send_signal(signal.SIGCONT)
         cluster.nodes["memory", node_id].wait()
         time.sleep(0.3)
         cluster.start("memory", node_id)

@@ -5,19 +5,18 @@ restored.
 """
 import signal
 
-from archive_helpers import count_partial_backup_bytes
-from cluster_harness import NULL, SMALL, Cluster, run_checked, wait_until
+from archive_helpers import start_paused_backup
+from cluster_harness import SMALL, Cluster, run_checked
 from restore_helpers import commit_orders, erase_node, read_stream, start_memory_nodes
 from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
     cluster.start_all()
     last_slot = commit_orders(cluster, 12000, size=8000)
-    backup = cluster.spawn("backup", "--output", cluster.root / "backup", stdout=NULL, stderr=NULL)
+    backup = start_paused_backup(cluster, "backup", min_bytes=28 << 20)
     if not IS_CONTROL:
-        if not wait_until(lambda: count_partial_backup_bytes(cluster) > 28 << 20, 20):
-            fail_setup("the backup did not start copying")
         backup.send_signal(signal.SIGINT)
+    backup.send_signal(signal.SIGCONT)
     expected_code = 0 if IS_CONTROL else -signal.SIGINT
     if backup.wait() != expected_code:
         fail_setup(f"expected exit code {expected_code} from backup; got {backup.returncode}")

@@ -4,9 +4,11 @@ history that accept-loss kept.
 No retention rule is set. --control starts the 4 lost nodes empty; reads then wait, and `backup`
 fails.
 """
+import subprocess
 import time
 
 from cluster_harness import (
+    NODES,
     SMALL,
     Cluster,
     get_data_directory,
@@ -14,24 +16,33 @@ from cluster_harness import (
     run_checked,
     wait_until,
 )
+from operator_support import get_group_id, start_nodes_in_groups
 from restore_helpers import (
     commit_orders,
     erase_node,
     parse_loss_report,
     read_stream,
     start_memory_nodes,
+    wait_for_stored_slot,
 )
+from slow_mirror import limit_peer_bandwidth
 from verdict import IS_CONTROL, fail_setup, finish
 
 with Cluster(tuning=SMALL) as cluster:
-    cluster.start_all()
+    start_nodes_in_groups(cluster)
     last_slot = commit_orders(cluster, 12000, size=8000)
+    wait_for_stored_slot(cluster, [4], last_slot)
     run_checked(cluster, "backup", "--from", 11500, "--output", cluster.root / "partial")
     for node_id in range(4):
         erase_node(cluster, node_id)
     for node_id in range(0 if IS_CONTROL else 4):
         run_checked(cluster, "restore", "--id", node_id, "--input", cluster.root / "partial")
-    start_memory_nodes(cluster, range(4))
+    # Without a limit, a node mirrors the whole history in under a second.
+    limit_peer_bandwidth(cluster, 2000)
+    for node in NODES[:4]:
+        cluster.start(*node, group=get_group_id(node))
+    if not wait_until(lambda: get_memory_states(cluster)[:4] == ["waiting"] * 4, 20):
+        fail_setup(f"the restored nodes do not wait: {cluster.states()}")
     report = run_checked(cluster, "admin", "accept-loss", "--keep-unproven")
     print(report.strip())
     if "No node holds" in report or parse_loss_report(report)[1] != last_slot:
@@ -40,9 +51,10 @@ with Cluster(tuning=SMALL) as cluster:
         lambda: all(
             cluster.metrics("memory", node_id).get("mirrored_bytes_total") for node_id in range(4)
         ),
-        5,
+        10,
     )
     cluster.kill("memory", 4)
+    subprocess.run(["nft", "delete", "table", "inet", "bandwidth"], check=True)
     # On its own host, the directory of a stopped node is not under the operator's DIR/data.
     get_data_directory(cluster, 4).rename(cluster.root / "survivor")
     mirrored_bytes = [

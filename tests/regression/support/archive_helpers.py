@@ -1,11 +1,19 @@
 """Operator steps shared by the scripts that read an archive or a backup."""
-import contextlib
 import json
+import os
 import shutil
 from pathlib import Path
 
-from cluster_harness import Cluster, JsonObject, run_checked, wait_until
-from verdict import fail_test
+from cluster_harness import (
+    PIPE,
+    Cluster,
+    JsonObject,
+    Process,
+    get_program_path,
+    run_checked,
+    wait_until,
+)
+from verdict import fail_setup, fail_test
 
 
 def list_objects(directory: Path, kind: str) -> list[Path]:
@@ -13,14 +21,22 @@ def list_objects(directory: Path, kind: str) -> list[Path]:
     return sorted(path for path in directory.glob(f"history/*/{kind}/*/*/*/*") if not path.suffix)
 
 
-def count_partial_backup_bytes(cluster: Cluster) -> int:
-    with contextlib.suppress(FileNotFoundError):
-        return sum(
-            path.stat().st_size
-            for directory in cluster.root.glob("backup*.partial-*")
-            for path in list_objects(directory, "batches")
-        )
-    return 0
+def start_paused_backup(cluster: Cluster, name: str, min_bytes: int) -> Process:
+    """Returns a `backup` that has copied over `min_bytes` and waits for SIGCONT.
+
+    The cluster must have the tuning SMALL, with which a backup makes about 6 calls per MiB.
+    """
+    environment = {
+        "LD_PRELOAD": get_program_path("interruption_shim"),
+        "PAUSE_AT_CALL": str(64 + 8 * (min_bytes >> 20)),
+    }
+    arguments = ("backup", "--output", cluster.root / name)
+    process = cluster.spawn(*arguments, env=environment, stdout=PIPE, stderr=PIPE)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    paths = list_objects(cluster.root / f"{name}.partial-backup", "batches")
+    if (byte_count := sum(path.stat().st_size for path in paths)) <= min_bytes:
+        fail_setup(f"expected an unfinished backup of over {min_bytes} bytes; got {byte_count}")
+    return process
 
 
 def parse_rows(output: str) -> list[JsonObject]:
