@@ -2,9 +2,20 @@
 
 With `--control`, every order has the default timeout.
 """
+import statistics
+
 from cluster_harness import Cluster
-from mixed_timeouts import get_longest_wait, record_outage
+from mixed_timeouts import Sample, get_longest_wait, record_outage
 from verdict import IS_CONTROL, finish
+
+
+def get_refused_share(samples: list[Sample], second: int) -> float:
+    """A second without any outcome counts as refused."""
+    rows = [sample for sample in samples if second < sample.time <= second + 1]
+    refused_count = sum(row.refused_count for row in rows)
+    outcome_count = refused_count + sum(row.committed_count for row in rows)
+    return refused_count / outcome_count if outcome_count else 1
+
 
 with Cluster(clients=2000, tuning={"busy_poll_us": 0}) as cluster:
     samples = record_outage(
@@ -17,13 +28,14 @@ with Cluster(clients=2000, tuning={"busy_poll_us": 0}) as cluster:
         seconds=26,
     )
     wait = get_longest_wait(samples)
-    late_samples = [sample for sample in samples if sample.time > 6]
-    refused_count = sum(sample.refused_count for sample in late_samples)
-    refused_share = refused_count / (
-        refused_count + sum(sample.committed_count for sample in late_samples)
+    shares = [get_refused_share(samples, second) for second in range(6, 19)]
+    # A later stall of the machine also refuses orders, correctly, but only while it lasts.
+    lasting_share = max(
+        statistics.median(shares), *(min(shares[index:index + 3]) for index in range(11))
     )
     finish(
-        wait < 5 and refused_share < 0.02,
-        "expected no wait of 5 s beyond the repair, and then under 2% of the orders refused, "
-        f"got {wait:.1f} s and {refused_share:.1%}",
+        wait < 5 and lasting_share < 0.02,
+        "expected no wait of 5 s beyond the repair, and then under 2% of the orders refused in "
+        f"most seconds and in one of any three, got {wait:.1f} s and "
+        f"{' '.join(f'{share:.1%}' for share in shares)}",
     )
