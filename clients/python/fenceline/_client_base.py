@@ -117,6 +117,13 @@ class ClientBase(ABC):
     def _start_driver(self, poller: _native.Poller, native: _native.Client) -> None:
         """Arranges for `poller` to be polled, and for _dispatch_events to follow its events."""
 
+    @abstractmethod
+    def _find_unreturned_number(self) -> int | None:
+        """Returns the lowest order number that a running submit has yet to return.
+
+        The caller cannot know that order, so its outcome waits for a later dispatch.
+        """
+
     def _get_native(self) -> _native.Client:
         if self._native_client is None:
             raise FencelineError(ErrorCode.INVALID_ARGUMENT, "the client is closed")
@@ -265,9 +272,12 @@ class ClientBase(ABC):
         outcomes, on_outcome = self._undispatched_outcomes, self._on_outcome
         try:
             self._is_dispatching = True
+            unreturned_number = self._find_unreturned_number() if outcomes else None
             for _ in range(len(outcomes)):
                 if self._native_client is not None:
                     outcome = outcomes[0]
+                    if unreturned_number and outcome.order_number >= unreturned_number:
+                        break
                     del outcomes[0]
                     on_outcome(outcome)
         finally:

@@ -1,8 +1,9 @@
 """The asyncio trading client."""
 
 import asyncio
+import itertools
 import math
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
 from typing import Any, Self, TypeVar
 
@@ -152,10 +153,24 @@ class AsyncClient(ClientBase):
         self._backlog_timer: asyncio.TimerHandle | None = None
         # For the submissions in `_backlog`.
         self._expiry_timers: dict[Submission, asyncio.TimerHandle] = {}
+        # The calls of submit that have waited under back-pressure and not returned, oldest first.
+        self._waiting_submits: OrderedDict[Submission, None] = OrderedDict()
+
+    def _find_unreturned_number(self) -> int | None:
+        submissions = itertools.takewhile(Submission.is_submitted, self._waiting_submits)
+        groups = (submission.group for submission in submissions)
+        return next((group.first_order_number for group in groups if group.accepted_count), None)
 
     def _dispatch_events(self) -> None:
         self._process_backlog()
         super()._dispatch_events()
+        if self._undispatched_outcomes:
+            self._loop.call_soon(self._request_dispatch)
+
+    def _request_dispatch(self) -> None:
+        if self._native_client is not None:
+            self._driver.due_keys.add(self._dispatcher_key)
+            self._driver.request_poll()
 
     async def _wait_until(
         self, condition: Callable[[], object], timeout: float | None = None
@@ -177,9 +192,13 @@ class AsyncClient(ClientBase):
                 self._driver.request_poll()
             raise
         submission = Submission(group, timeout, self._timeout)
-        return await self._run_submission(
-            submission, submission.is_submitted, submission.get_order_number
-        )
+        self._waiting_submits[submission] = None
+        try:
+            return await self._run_submission(
+                submission, submission.is_submitted, submission.get_order_number
+            )
+        finally:
+            del self._waiting_submits[submission]
 
     async def _run_submission(
         self, submission: Submission, is_done: Callable[[], bool], get_result: Callable[[], _Result]

@@ -140,6 +140,10 @@ class Client(ClientBase):
         self._backlog: deque[Submission] = deque()
         # An exception that on_outcome raised after submit had accepted its order.
         self._deferred_error: Exception | None = None
+        self._unreturned_number: int | None = None
+
+    def _find_unreturned_number(self) -> int | None:
+        return self._unreturned_number
 
     def _raise_deferred_error(self) -> None:
         error, self._deferred_error = self._deferred_error, None
@@ -158,8 +162,10 @@ class Client(ClientBase):
                     submission = Submission(group, timeout, self._timeout)
                     self._enqueue_orders(submission)
                     submission.raise_if_rejected()
+                self._unreturned_number = group.first_order_number
                 self._driver.poll()
             finally:
+                self._unreturned_number = None
                 if group.accepted_count:
                     self._background_poller.start_polling()
             return group.first_order_number

@@ -111,3 +111,48 @@ def test_invalid_first_number_raises(running_cluster: Path) -> None:
         with pytest.raises(FencelineError, match="first.order.number") as raised:
             Client(running_cluster, CLIENT_ID, first_order_number=first_number).wait_until_ready()
         assert raised.value.code is ErrorCode.INVALID_ARGUMENT
+
+
+def commit_payloads(cluster_directory: Path, payloads: list[bytes]) -> int:
+    """Returns the first order number. A repetition gets each outcome without a round trip."""
+    first_number = get_next_order_number(cluster_directory)
+    with Client(cluster_directory, CLIENT_ID, first_order_number=first_number) as client:
+        client.commit_all(payloads)
+    return first_number
+
+
+def test_outcome_follows_the_return_of_submit(running_cluster: Path) -> None:
+    payloads = [b"BUY %d" % index for index in range(20)]
+    pending_numbers: set[int] = set()
+    with Client(
+        running_cluster,
+        CLIENT_ID,
+        first_order_number=commit_payloads(running_cluster, payloads),
+        on_outcome=lambda outcome: pending_numbers.discard(outcome.order_number),
+        max_pending_orders=1,
+    ) as client:
+        for payload in payloads:
+            pending_numbers.add(client.submit(payload))
+    assert pending_numbers == set()
+
+
+def test_outcome_follows_the_return_of_a_waiting_async_submit(running_cluster: Path) -> None:
+    payloads = [b"BUY %d" % index for index in range(20)]
+    pending_numbers: set[int] = set()
+
+    async def submit_payload(client: AsyncClient, payload: bytes) -> None:
+        pending_numbers.add(await client.submit(payload))
+
+    async def repeat_payloads() -> None:
+        async with AsyncClient(
+            running_cluster,
+            CLIENT_ID,
+            first_order_number=commit_payloads(running_cluster, payloads),
+            on_outcome=lambda outcome: pending_numbers.discard(outcome.order_number),
+            max_pending_orders=1,
+        ) as client:
+            await asyncio.gather(*(submit_payload(client, payload) for payload in payloads))
+            await client.flush()
+
+    asyncio.run(repeat_payloads())
+    assert pending_numbers == set()
