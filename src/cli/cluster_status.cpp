@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cli/duration_text.h"
+#include "cli/process_releases.h"
 #include "config/cluster_directory.h"
 #include "config/standby.h"
 #include "config/subscriber_key_file.h"
@@ -160,13 +161,29 @@ bool needs_disk_vote(const ClusterStatus& status, const config::ClusterConfig& c
          !(is_site_restart && usable_count > majority);
 }
 
+// Fewer replicas than a witness quorum may all lie.
+uint64_t find_active_format(const config::ClusterConfig& config, const ClusterStatus& status) {
+  const bool is_witnessed =
+      status.list_reachable_nodes(Role::kReplica).size() >= config.get_quorums().witness;
+  uint64_t format = is_witnessed ? status.log_format : 0;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.role == Role::kMemoryNode && node.metrics) {
+      format = std::max(format, node.metrics->get_value("store_format"));
+    }
+  }
+  return format;
+}
+
 StandbyStatus summarize_standby(const ClusterStatus& status, const config::ClusterConfig& config) {
   const config::ClusterConfig site = config::get_standby_config(config);
   StandbyStatus summary{site.site};
+  const auto reads_active_format = [&](const NodeStatus& server) {
+    return get_node_release(server).newest_format >= status.active_format;
+  };
   size_t mirror_count = 0;
   for (const NodeStatus& mirror : status.mirrors) {
     if (mirror.metrics && config.is_standby_mirror({mirror.node.index})) {
-      ++mirror_count;
+      mirror_count += reads_active_format(mirror) ? 1 : 0;
       summary.is_current |= mirror.get_state() == "current";
       const Duration lag = std::chrono::microseconds(mirror.metrics->get_value("lag_microseconds"));
       summary.lag = std::min(summary.lag.value_or(lag), lag);
@@ -176,9 +193,9 @@ StandbyStatus summarize_standby(const ClusterStatus& status, const config::Clust
   size_t memory_node_count = 0;
   for (const NodeStatus& node : status.standby_nodes) {
     if (node.metrics && node.node.role == Role::kReplica) {
-      ++replica_count;
+      replica_count += reads_active_format(node) ? 1 : 0;
     } else if (node.metrics) {
-      memory_node_count += node.get_state() == "standby" ? 1 : 0;
+      memory_node_count += node.get_state() == "standby" && reads_active_format(node) ? 1 : 0;
       summary.is_promoted |= node.metrics->get_value("standby") == 0;
     }
   }
@@ -308,15 +325,16 @@ ClusterStatus StatusReader::read_status() const {
     (server.node.role == Role::kMirror ? status.mirrors : status.nodes)
         .push_back(std::move(server));
   }
-  if (standby_nodes.valid()) {
-    status.standby_nodes = standby_nodes.get();
-    status.standby = summarize_standby(status, config_);
-  }
   const config::Quorums quorums = config_.get_quorums();
   mark_replaced_memory_nodes(status, config_);
   summarize_memory_nodes(status, quorums.memory_majority);
   status.last_slot = get_witnessed_value(status, "last_slot", quorums.witness);
   status.log_format = get_witnessed_value(status, "log_format", quorums.witness);
+  status.active_format = find_active_format(config_, status);
+  if (standby_nodes.valid()) {
+    status.standby_nodes = standby_nodes.get();
+    status.standby = summarize_standby(status, config_);
+  }
   status.stream_key_number = get_witnessed_value(status, "stream_key_number", quorums.witness);
   status.registry_number = get_witnessed_value(status, "registry_number", quorums.witness);
   const std::vector<uint64_t> committing = collect_replica_values(status, "committing");

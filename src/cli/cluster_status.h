@@ -29,7 +29,7 @@ struct StandbyStatus {
   std::optional<Duration> lag;
   // One of its mirrors is current.
   bool is_current = false;
-  // Enough of its servers answer to be promoted and to trade.
+  // Enough of its servers answer, and read the active format, to be promoted and to trade.
   bool is_ready = false;
   // A node has entered a generation, which the cluster file does not show.
   bool is_promoted = false;
@@ -43,6 +43,8 @@ struct ClusterStatus {
   // The replicas and memory nodes of the standby site. Its mirrors are among `mirrors`.
   std::vector<NodeStatus> standby_nodes;
   std::optional<StandbyStatus> standby;
+  // The highest format of the log and of the memory nodes' stores, or 0 if it is unknown.
+  uint64_t active_format = 0;
   // Empty if no memory node answered.
   std::optional<Epoch> epoch;
   // The highest history generation of a memory node; empty if none answered.

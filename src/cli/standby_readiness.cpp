@@ -9,19 +9,6 @@
 namespace fenceline::cli {
 namespace {
 
-// Returns 0 if it is unknown. Fewer replicas than a witness quorum may all lie.
-uint64_t find_active_format(const config::ClusterConfig& config, const ClusterStatus& status) {
-  const bool is_witnessed =
-      status.list_reachable_nodes(Role::kReplica).size() >= config.get_quorums().witness;
-  uint64_t format = is_witnessed ? status.log_format : 0;
-  for (const NodeStatus& node : status.nodes) {
-    if (node.node.role == Role::kMemoryNode && node.metrics) {
-      format = std::max(format, node.metrics->get_value("store_format"));
-    }
-  }
-  return format;
-}
-
 // Returns an empty string if `required_count` standby nodes of `role` answer and read `format`.
 std::string describe_missing_nodes(const ClusterStatus& status, Role role, size_t required_count,
                                    uint64_t format) {
@@ -59,7 +46,7 @@ Result<> check_standby_readiness(const OperatorClient& client, bool is_old_site_
   ClusterStatus status = client.get_status();
   uint64_t format = 0;
   for (int retry_count = 0;; ++retry_count) {
-    format = std::max(format, find_active_format(config, status));
+    format = std::max(format, status.active_format);
     if (format > wire::kCurrentFormat) {
       return make_error(ErrorCode::kInvalidArgument,
                         "nothing was changed, because format {} is active and release {} reads up "

@@ -21,6 +21,12 @@ def start_servers(servers: Iterable[Node], program: Path) -> None:
     west.wait_for_mirrors("current")
 
 
+def is_unready_with_all_nodes() -> bool:
+    status = cluster.status()
+    servers = status["standby"]["replicas"] + status["standby"]["memory_nodes"] + status["mirrors"]
+    return all(server["state"] != "down" for server in servers) and not status["standby"]["ready"]
+
+
 def require_trading(description: str) -> None:
     exit_code, _, errors = cluster.submit(timeout=30, program=NEXT)
     if exit_code != 0:
@@ -41,6 +47,9 @@ with Cluster() as cluster:
     if not wait_until(lambda: cluster.run(*arguments, program=NEXT)[0] == 0, 60):
         fail_setup(f"finalize-upgrade failed: {cluster.run(*arguments, program=NEXT)}")
     if not IS_CONTROL:
+        # A status in which no active node has answered in time does not show the format.
+        if not wait_until(is_unready_with_all_nodes, 60):
+            fail_test(f"expected a standby that is not ready; got {cluster.status()}")
         result = cluster.run(*west.get_promote_arguments(), program=NEXT, timeout=90)
         require_refusal(result, "reads up to format 7, not 8; upgrade it")
         require_trading("after the refusal of old replicas")
