@@ -57,8 +57,9 @@ the ciphertext there, and a lying one can keep it. Dropping old bundles at the l
 
 A client already sends orders only within 5 s of an acknowledged entry, to bound backdating. That acknowledgment precedes the rotation, so the
 key is in effect leased. The command waits 5 s, and no order that is submitted after it returns is ever encrypted for the old key. The
-simulator's checker decrypts each client's frames with the replaced keys to test both statements. With f = 0 clients need no such proof, so there
-a client that is cut off together with its ingress remains an exception.
+simulator's checker decrypts each client's frames with the replaced keys to test both statements. With f = 0 clients at first needed no such proof, so
+a client that was cut off together with its ingress used the old key without a bound. They now need it too. The move commits on the same path as the order, so no
+order fails that would have committed; the first one after 5 s of silence takes one more round trip, as with f > 0.
 
 ## The pause
 

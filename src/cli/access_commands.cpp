@@ -200,8 +200,8 @@ Result<> rotate_stream_key(OperatorClient& client, bool should_wait) {
         "fenceline: warning: nobody can read the stream until you run `fenceline admin "
         "add-subscriber`\n");
   }
-  // With liars, a client's LogTimeProof under the previous key is older than the rotation.
-  if (should_wait && client.get_config().max_byzantine_replicas > 0) {
+  // A client's LogTimeProof under the previous key is older than the rotation.
+  if (should_wait) {
     write_output(fmt::format("Waiting {} s, until clients that are cut off stop using key {}.\n",
                              client::kMaxBackdating / std::chrono::seconds(1), number));
     FENCELINE_RETURN_IF_ERROR(flush_output());

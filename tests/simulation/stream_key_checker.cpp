@@ -71,7 +71,7 @@ void StreamKeyChecker::check_entry(const config::ClusterConfig& config,
       if (delay > Duration::zero()) {
         exposed_orders_[index] = run;
       }
-      if (delay > client::kMaxBackdating && config.max_byzantine_replicas > 0) {
+      if (delay > client::kMaxBackdating) {
         history_.report_violation(
             "P7: client {} sent order {} under a stream key that was replaced {} ms before its "
             "submission",

@@ -265,7 +265,20 @@ TEST_F(StreamKeyScenario, ClientThatIsCutOffWithItsIngressEncryptsItsOrdersAgain
   EXPECT_EQ(get_exposed_order_count(), 3U);
 }
 
-TEST_F(StreamKeyScenario, ClientThatIsCutOffStopsUsingTheReplacedKeyInTime) {
+// The parameter is max_byzantine_replicas.
+class ReplacedKeyScenario : public StreamKeyScenario, public testing::WithParamInterface<uint32_t> {
+ protected:
+  ReplacedKeyScenario() : StreamKeyScenario(make_cluster_options()) {}
+
+ private:
+  static SimulationOptions make_cluster_options() {
+    SimulationOptions options = make_options();
+    options.cluster.max_byzantine_replicas = GetParam();
+    return options;
+  }
+};
+
+TEST_P(ReplacedKeyScenario, ClientThatIsCutOffStopsUsingTheReplacedKeyInTime) {
   ClientProcess& client = simulation_.get_client(0);
   // Its links stay up, as with an ingress that withholds every reply.
   simulation_.get_network().hold_frames(simulation_.get_replicas(), {&client});
@@ -278,6 +291,8 @@ TEST_F(StreamKeyScenario, ClientThatIsCutOffStopsUsingTheReplacedKeyInTime) {
   expect_only_committed_orders();
   EXPECT_EQ(get_exposed_order_count(), 0U);
 }
+
+INSTANTIATE_TEST_SUITE_P(Liars, ReplacedKeyScenario, testing::Values(0, 2));
 
 class SharedLeaseKeyScenario : public StreamKeyScenario {
  protected:

@@ -160,7 +160,7 @@ void EntrySender::record_time_proof(const LogTimeProof& proof) {
 }
 
 TimePoint EntrySender::update_time_proof(TimePoint now) {
-  if (context_.config->max_byzantine_replicas == 0 || now <= time_proof_.get_min_expiry_time()) {
+  if (now <= time_proof_.get_min_expiry_time()) {
     return kNoDeadline;
   }
   if (shared_time_proof_ != nullptr) {

@@ -1,7 +1,7 @@
 // Decides when a session's queued orders and its close become entries, and sends and resends its
 // entries and moves to the ingress.
 //
-// Invariant: with liars, an order or a close is sent only under a current LogTimeProof.
+// Invariant: an order or a close is sent only under a current LogTimeProof.
 // Limit: kMaxPendingEntries and kMaxPendingBytes; beyond them, orders wait unsealed.
 // Thread: the core's.
 #pragma once

@@ -1,6 +1,7 @@
 // What an acknowledgment proves about the log's time, which never decreases. A lying leader and a
 // lying ingress decide an order without any correct replica, so only its client can keep it from
-// being dated at the start of an outage.
+// being dated at the start of an outage. A proof also bounds the use of a replaced stream key, so
+// it is needed without liars too.
 //
 // Invariant: an order that was accepted by get_expiry_time gets a timestamp at most kMaxBackdating
 // before its acceptance. A clock that is ahead only shortens the proof's lifetime. Value types,
