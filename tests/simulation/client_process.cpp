@@ -130,10 +130,11 @@ wire::Endpoint* ClientProcess::create_endpoint() {
     follower_ = std::make_unique<SiteFollower>(*this, config_, Role::kReplica, recorded_generation_,
                                                [this] { core_->request_full_poll(); });
   }
+  config::LatestConfig* own_config = own_config_ ? &*own_config_ : nullptr;
   core_ = std::make_unique<client::ClientCore>(
       *host, config_, ClientId{get_index()}, get_key(), std::move(options), load_stream_secret,
       client::LeaseBinding{lease_, request_poll}, nullptr,
-      follower_ ? &follower_->get_latest_config() : nullptr,
+      follower_ ? &follower_->get_latest_config() : own_config,
       shared_links_ ? &shared_links_->get_shared_attestation() : nullptr);
   wire::Endpoint* endpoint = core_.get();
   if (shared_links_) {

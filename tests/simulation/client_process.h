@@ -38,6 +38,12 @@ class ClientProcess final : public Process {
 
   // Without the retired key, the client resumes from an upper bound.
   void restart_with_key(const crypto::PrivateKey& key, bool keeps_retired_key);
+  // As a Client of another Cluster object, whose file can name other keys of the nodes.
+  void restart_with_own_cluster_file() {
+    crash();
+    own_config_.emplace(environment_.config);
+    start();
+  }
   void restart_as_read_only() {
     options_.is_read_only = true;
     restart();
@@ -94,6 +100,7 @@ class ClientProcess final : public Process {
   std::optional<Error> close_error_;
   std::optional<Error> order_error_;
   uint64_t recorded_generation_ = 0;
+  std::optional<config::LatestConfig> own_config_;
   // Null without a standby.
   std::unique_ptr<SiteFollower> follower_;
   std::unique_ptr<client::SharedLinkHost> shared_links_;

@@ -343,6 +343,24 @@ TEST_F(LeasedLogTimeScenario, IdleClientsThatShareALeaseNeedOneMoveTogether) {
   EXPECT_THAT(check_promises(simulation), IsEmpty());
 }
 
+// An outdated file can name leaked keys, under which anybody can forge an acknowledgment.
+TEST_F(LeasedLogTimeScenario, ClientTakesNoTimeProofFromAnotherClusterFile) {
+  simulation.stop_load();
+  simulation.get_client(0).restart_with_own_cluster_file();
+  ASSERT_TRUE(simulation.wait_until_ready());
+  simulation.run_for(6s);
+  const auto count_moves_before_order = [&](size_t index) {
+    ClientProcess& client = simulation.get_client(index);
+    const uint64_t move_count = client.get_metric("session_moves_total");
+    EXPECT_EQ(client.submit_orders(1), 1U);
+    EXPECT_TRUE(simulation.wait_until([&] { return !client.is_waiting(); }));
+    return client.get_metric("session_moves_total") - move_count;
+  };
+  EXPECT_EQ(count_moves_before_order(0), 1U);
+  EXPECT_EQ(count_moves_before_order(1), 1U);
+  EXPECT_EQ(count_moves_before_order(2), 0U);
+}
+
 TEST_F(LogTimeScenario, ClientThatPollsOnceASecondSendsItsOrderDirectlyAfterTheMove) {
   simulation.stop_load();
   simulation.run_for(6s);
