@@ -3,7 +3,7 @@
 namespace fenceline::session {
 namespace {
 
-// As memory::kMaxCheckpointStateBytes, less the fields that do not grow with the clients.
+// Outcomes fill a checkpoint to 14 MiB at most, with the fields that do not grow with the clients.
 constexpr size_t kMaxStateBytes = 14 * kMiB - 64 * kKiB;
 constexpr size_t kRunEndBytes = sizeof(RunEnd);
 

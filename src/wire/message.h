@@ -11,8 +11,8 @@
 
 namespace fenceline::wire {
 
-// A longer frame closes its link.
-inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
+// A longer frame closes its link. It holds memory::kMaxCheckpointStateBytes.
+inline constexpr size_t kMaxFrameBytes = 18 * kMiB;
 inline constexpr size_t kMaxClientFrameBytes = 128 * kKiB;
 
 // Each protocol numbers its messages upwards from its own first type.

@@ -14,7 +14,8 @@
 
 namespace fenceline::memory {
 
-inline constexpr size_t kMaxCheckpointStateBytes = 14 * kMiB;
+// It holds a session::LogState with every table at its limit.
+inline constexpr size_t kMaxCheckpointStateBytes = 17 * kMiB;
 
 // Every field is a function of `prefix`, so correct replicas sign identical values.
 struct Checkpoint {

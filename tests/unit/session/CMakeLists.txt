@@ -1,1 +1,1 @@
-fenceline_add_test(session_test LABEL unit DEPENDS fenceline_session)
+fenceline_add_test(session_test LABEL unit DEPENDS fenceline_session fenceline_memory_protocol)

@@ -3,6 +3,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "log_fixture.h"
+#include "memory/protocol/checkpoint.h"
 
 namespace fenceline::session {
 namespace {
@@ -142,6 +143,27 @@ TEST(LastOutcomesTest, FitTheCheckpointOfTheMostClients) {
   const size_t outcome_bytes = wire::get_encoded_size(state.clients[0].outcomes);
   EXPECT_LE(get_max_size(), 14 * kMiB);
   EXPECT_GT(get_max_size(), 14 * kMiB - 64 * kKiB - outcome_bytes);
+}
+
+TEST(CheckpointSizeTest, StateWithEveryTableAtItsLimitFitsACheckpointAndAFrame) {
+  LogState state{.version = wire::kCurrentFormat};
+  state.retired_keys.prefixes.resize(kMaxRetiredKeys);
+  state.controls.limits.resize(config::kMaxClientCount);
+  state.controls.suspended_clients.clients.resize(config::kMaxClientCount);
+  state.access.list.statement = {
+      .subscribers = {config::kMaxSubscriberCount,
+                      {std::string(config::kMaxSubscriberNameBytes, 'a')}},
+      .revoked_subscriber_keys = std::vector<crypto::PublicKey>(config::kMaxRevokedSubscriberKeys),
+      .revoked_mirror_keys = std::vector<crypto::PublicKey>(config::kMaxRevokedMirrorKeys)};
+  state.access.rotated_keys.resize(config::kMaxRotationCount);
+  state.access.grants.resize(config::kMaxSubscriberCount + 1);
+  // These cover the nodes' clocks, keys and replacements, and the other fields of a message.
+  constexpr size_t kNodeStateBytes = 64 * kKiB;
+  constexpr size_t kMessageOverheadBytes = 512 * kKiB;
+  EXPECT_LE(
+      wire::get_encoded_size(state) + config::kMaxClientCount * kMaxClientBytes + kNodeStateBytes,
+      memory::kMaxCheckpointStateBytes);
+  EXPECT_LE(memory::kMaxCheckpointStateBytes + kMessageOverheadBytes, wire::kMaxFrameBytes);
 }
 
 }  // namespace
