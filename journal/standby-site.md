@@ -50,6 +50,13 @@ So the repeated command sends the same generation to the nodes that hold the cop
 If no node has entered, the repetition signs another generation. Consumers could not tell two lossless continuations apart, so it counts as lossless only if a majority still holds the
 copy for the first one, which proves that it never traded. Without a checkpoint in the history, or after a further interruption, that proof is missing, and sessions close.
 
+That report of a loss was false, so the proof changed. Each store now records the first generation for which the operator sealed it. If a majority has a number no higher than
+the first signed generation, those stores predate it and have not entered it. The seal's own number cannot serve, since an erased node also takes it from a peer. A record in the operator's log
+would have covered the further interruption, but not the history without a checkpoint. `promote` also writes `cluster.toml` last, since a repetition after that write skipped the retention rule.
+
+A tester then found that an unplanned promotion kept 100 of 12,101 slots with only a warning, if retention had removed the batches between the standby's copy and a survivor's history. The command
+now fails until an option gives that history up. Continuing from the survivor's oldest checkpoint would keep more, but copies its whole retained history while no site trades; it was not built.
+
 ## The lag over 40 ms
 
 I expected an ordinary mirror to keep up, since the nodes push the payloads. At 300,000 orders/s it was `lagging` from the first second. With 31 MB/s of 1,000-byte orders its lag rose to 12 s within

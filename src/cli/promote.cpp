@@ -17,6 +17,9 @@
 namespace fenceline::cli {
 namespace {
 
+// A running node may have missed the status timeout.
+constexpr int kMaxRetryCount = 5;
+
 void run_in_threads(size_t count, const std::function<void(size_t)>& task) {
   std::vector<std::jthread> threads;
   threads.reserve(count);
@@ -84,8 +87,7 @@ history::TailSource make_tail_source(const OperatorClient& client) {
 
 // A rule removes history, so only a majority of the old site is believed that it is in effect.
 memory::RetentionRule read_old_retention_rule(const OperatorClient& client, bool is_lossless) {
-  // After a lossless promotion that majority runs, but it may have missed the status timeout.
-  constexpr int kMaxRetryCount = 5;
+  // After a lossless promotion that majority runs.
   const config::ClusterConfig& config = client.get_config();
   ClusterStatus status = client.get_status();
   for (int retry_count = 0;
@@ -103,6 +105,13 @@ void copy_retention_rule(const memory::RetentionRule& rule, const history::Opera
                          OperatorClient& client) {
   if (rule == memory::RetentionRule{}) {
     return;
+  }
+  const uint32_t majority = client.get_config().get_quorums().memory_majority;
+  for (int retry_count = 0;
+       retry_count < kMaxRetryCount &&
+       client.get_status().list_reachable_nodes(Role::kMemoryNode).size() < majority;
+       ++retry_count) {
+    client.switch_config(client.get_config());
   }
   if (const Result<> applied = apply_retention_rule(client, rule, log.retention_number); !applied) {
     write_diagnostic("warning: the retention rule was not copied: {}\n", applied.error().message);
@@ -159,6 +168,8 @@ void add_promote_options(CLI::App& parser, PromoteOptions& options) {
       "State that the old site runs no more, and give up the orders that only it holds");
   parser.add_flag("--ignore-mirrors", options.should_ignore_mirrors,
                   "Give up the history that only archives and other sites' mirrors hold");
+  parser.add_flag("--skip-unreadable-data", options.should_skip_unreadable_data,
+                  "Give up the history that the old site's memory nodes hold after a gap");
   add_incomplete_log_option(parser, options.can_use_incomplete_log);
 }
 
@@ -186,6 +197,7 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
        .now = std::chrono::system_clock::now(),
        .is_old_site_stopped = options.is_old_site_stopped,
        .can_use_incomplete_log = options.can_use_incomplete_log,
+       .can_skip_unreadable_data = options.should_skip_unreadable_data,
        .open_link = make_link_opener(client, options.is_old_site_stopped),
        .run_tasks = run_in_threads,
        .save_record =
@@ -200,11 +212,12 @@ Result<> promote_site(OperatorClient& client, const PromoteOptions& options) {
        .report_warning = print_source_warning,
        .read_mirrored_tail = options.should_ignore_mirrors ? nullptr : make_tail_source(client)});
   FENCELINE_RETURN_IF_ERROR(generation);
-  FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), site));
   const memory::RetentionRule rule = read_old_retention_rule(
       client, generation->get_lineage(generation->number) != generation->number);
   client.switch_config(site);
   copy_retention_rule(rule, *log, client);
+  // It comes last, because a repetition under the new file only prints the report.
+  FENCELINE_RETURN_IF_ERROR(config::save_config(client.get_directory(), site));
   print_promotion(client, *log, generation->number);
   return {};
 }

@@ -12,6 +12,7 @@ struct PromoteOptions {
   std::string site;
   bool is_old_site_stopped = false;
   bool should_ignore_mirrors = false;
+  bool should_skip_unreadable_data = false;
   bool can_use_incomplete_log = false;
 };
 

@@ -77,6 +77,24 @@ Result<> read_mirror(const config::ClusterConfig& config, const crypto::PrivateK
   return {};
 }
 
+// Mirror `id` holds later batches than `batch`, which no readable source holds.
+tl::unexpected<Error> make_gap_error(MirrorId id, uint64_t batch,
+                                     const std::map<MirrorId, std::string>& archive_errors) {
+  if (archive_errors.contains(id)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "mirror-{} has history that the memory nodes lack, and its start is only "
+                      "in the archive, which is unreadable: {}. Make that readable from this "
+                      "host, or give the history up with --ignore-mirrors",
+                      id.value, archive_errors.at(id));
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "mirror-{0} has later history than the other sources, but no longer batch {1}, "
+                    "which connects them. Start a server that holds it; or else save that history "
+                    "with `fenceline tail --source mirrors --mirror {0}`, and give it up with "
+                    "--ignore-mirrors",
+                    id.value, batch);
+}
+
 }  // namespace
 
 Result<std::vector<Bytes>> read_mirrored_tail(
@@ -98,21 +116,40 @@ Result<std::vector<Bytes>> read_mirrored_tail(
       report_failure(fmt::format("the archive of mirror-{}: {}", id.value, read.error().message));
     }
   }
+  // Those that hold later batches than `tail` are read again if another one has extended it.
+  std::vector<MirrorId> ids;
+  ids.reserve(config.mirrors.size());
   for (const auto& [id, mirror] : config.mirrors) {
-    const Result<> read = read_mirror(config, operator_key, id, generation.statement.number, tail);
-    if (!read && read.error().code == ErrorCode::kHistoryChanged) {
-      return make_error(read.error().code, "{}. {}", read.error().message, kRemedy);
+    ids.push_back(id);
+  }
+  while (!ids.empty()) {
+    const uint64_t round_start = tail.end.batch_count;
+    std::vector<MirrorId> longer_ids;
+    for (const MirrorId id : ids) {
+      const uint64_t first_batch = tail.end.batch_count;
+      const Result<> read =
+          read_mirror(config, operator_key, id, generation.statement.number, tail);
+      if (read) {
+        continue;
+      }
+      if (read.error().code == ErrorCode::kHistoryChanged) {
+        return make_error(read.error().code, "{}. {}", read.error().message, kRemedy);
+      }
+      if (read.error().code == ErrorCode::kOutOfRetention) {
+        longer_ids.push_back(id);
+      } else if (tail.end.batch_count > first_batch) {
+        return make_error(ErrorCode::kUnavailable,
+                          "mirror-{} failed while its history was read ({}); repeat the command, "
+                          "or give that history up with --ignore-mirrors",
+                          id.value, read.error().message);
+      } else {
+        report_failure(fmt::format("mirror-{}: {}", id.value, read.error().message));
+      }
     }
-    if (!read && read.error().code == ErrorCode::kOutOfRetention && archive_errors.contains(id)) {
-      return make_error(ErrorCode::kUnavailable,
-                        "mirror-{} has history that the memory nodes lack, and its start is only "
-                        "in the archive, which is unreadable: {}. Make that readable from this "
-                        "host, or give the history up with --ignore-mirrors",
-                        id.value, archive_errors.at(id));
+    if (!longer_ids.empty() && tail.end.batch_count == round_start && !tail.is_too_large()) {
+      return make_gap_error(longer_ids.front(), round_start, archive_errors);
     }
-    if (!read) {
-      report_failure(fmt::format("mirror-{}: {}", id.value, read.error().message));
-    }
+    ids = std::move(longer_ids);
   }
   if (tail.is_too_large()) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -12,8 +12,8 @@ namespace fenceline::history {
 inline constexpr size_t kMaxMirroredTailBytes = 512 * kMiB;
 
 // Returns the batches of `generation` after `start`. It passes each mirror or archive that it
-// cannot read to `report_failure`, and continues without it, unless a mirror proves that its
-// unreadable archive holds the next batch.
+// cannot read to `report_failure`, and continues without it, unless a mirror has shown that it
+// holds later batches than the result.
 [[nodiscard]] Result<std::vector<Bytes>> read_mirrored_tail(
     const config::ClusterConfig& config, const crypto::PrivateKey& operator_key,
     const config::SignedGeneration& generation, archive::Position start,

@@ -304,14 +304,40 @@ class Promotion final : private BatchSource {
       return copy_old_batches(end_batch);
     }
     FENCELINE_RETURN_IF_ERROR(mirrored);
-    const Result<> copied =
-        snapshot_ ? copy_old_batches(snapshot_->get_decided_batch_count()) : Result<>();
+    // The other sources may hold what this fails to read.
+    std::ignore = snapshot_ ? copy_old_batches(snapshot_->get_decided_batch_count()) : Result<>();
     FENCELINE_RETURN_IF_ERROR(nodes_.require_majority());
+    std::ranges::for_each(mirrors_.list_failures(), options_.report_warning);
+    first_tail_batch_ = builder_.get_batch_count();
+    FENCELINE_RETURN_IF_ERROR(copy_mirrored_tail());
+    return snapshot_ ? copy_remaining_old_batches() : Result<>();
+  }
+
+  // Only the operator gives up batches that the old memory nodes have proven decided.
+  Result<> copy_remaining_old_batches() {
+    const size_t max_byte_count = copier_->get_byte_count() + kMaxMirroredTailBytes;
+    const Result<> copied = snapshot_->visit_batches(
+        builder_.get_batch_count(), snapshot_->get_decided_batch_count(),
+        [&](ByteView batch) -> Result<> {
+          if (copier_->get_byte_count() > max_byte_count) {
+            return make_error(ErrorCode::kUnavailable, "over {} MiB follow a gap",
+                              kMaxMirroredTailBytes / kMiB);
+          }
+          return copy_batch(tail_.emplace_back(copy_bytes(batch)));
+        });
+    FENCELINE_RETURN_IF_ERROR(nodes_.require_majority());
+    if (!copied && !options_.can_skip_unreadable_data) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "the old site's memory nodes hold decided history after slot {} that cannot be copied "
+          "({}). Start the servers that hold that batch; or else save their history with "
+          "`fenceline export`, and give it up with --skip-unreadable-data",
+          builder_.get_machine().get_last_slot(), copied.error().message);
+    }
     if (!copied) {
       options_.report_warning("the old site's memory nodes: " + copied.error().message);
     }
-    std::ranges::for_each(mirrors_.list_failures(), options_.report_warning);
-    return copy_mirrored_tail();
+    return {};
   }
 
   // Another mirror or an archive can hold more than the standby's mirrors and the old memory nodes.
@@ -319,7 +345,6 @@ class Promotion final : private BatchSource {
     if (!options_.read_mirrored_tail) {
       return {};
     }
-    first_tail_batch_ = builder_.get_batch_count();
     Result<std::vector<Bytes>> tail = options_.read_mirrored_tail(
         get_parent(), {first_tail_batch_, builder_.get_history_digest()});
     FENCELINE_RETURN_IF_ERROR(tail);
@@ -346,23 +371,22 @@ class Promotion final : private BatchSource {
   }
 
   // The last generation that an earlier command has signed for this site, unless none of them can
-  // have traded. A node that still holds the copy for a generation has not entered it, and a
-  // lossless generation has passed this check for those before it.
+  // have traded. No node that answers has entered one, which proves that if a majority still has
+  // the stores that the first of those commands sealed.
   [[nodiscard]] const config::Generation* find_possibly_started_promotion() const {
     const auto& generations = options_.log.generations;
-    if (generations.empty() || config::get_generation_membership(generations.rbegin()->first) <
-                                   site_.get_membership_number()) {
+    const auto first =
+        generations.lower_bound(site_.get_membership_number() * config::kGenerationsPerMembership);
+    if (first == generations.end()) {
       return nullptr;
     }
-    const config::Generation& last = generations.rbegin()->second;
-    const auto holds_copy = [&](const Result<NodeSource>& node) {
-      return node && get_generation_state(*node).min_next_number == last.number &&
-             node->view.get_checkpoint().batch_count > 0;
+    const auto has_original_store = [&](const Result<NodeSource>& node) {
+      const uint64_t number = node ? get_generation_state(*node).first_operator_seal : 0;
+      return number != 0 && number <= first->first;
     };
-    const bool is_abandoned = last.get_lineage(last.number) != last.number &&
-                              std::ranges::count_if(nodes_.get_nodes(), holds_copy) >=
-                                  site_.get_quorums().memory_majority;
-    return is_abandoned ? nullptr : &last;
+    const bool is_abandoned = std::ranges::count_if(nodes_.get_nodes(), has_original_store) >=
+                              site_.get_quorums().memory_majority;
+    return is_abandoned ? nullptr : &generations.rbegin()->second;
   }
 
   Result<GenerationPlan> plan_promotion() {
@@ -452,7 +476,7 @@ class Promotion final : private BatchSource {
   // Of the old site.
   Result<ClusterSnapshot> snapshot_;
   StandbyHistory mirrors_;
-  // What `read_mirrored_tail` has returned.
+  // What `read_mirrored_tail` has returned, and the old memory nodes' batches after that.
   std::vector<Bytes> tail_;
   uint64_t first_tail_batch_ = UINT64_MAX;
   uint64_t number_ = 0;

@@ -27,8 +27,9 @@ struct PromotionOptions {
   WallTime now;
   // Whether to continue without an intact majority of the old site, and give up what only it holds.
   bool is_old_site_stopped = false;
-  // As in AcceptLossOptions.
+  // These two are as in AcceptLossOptions.
   bool can_use_incomplete_log = false;
+  bool can_skip_unreadable_data = false;
   LinkOpener open_link;
   TaskRunner run_tasks = run_in_sequence;
   // Adds to the operator's log durably.

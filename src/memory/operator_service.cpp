@@ -117,7 +117,9 @@ void OperatorService::handle_request(wire::LinkId link, const OperatorRequest& r
       [&](const AccessListUpdate& update) { return set_access_list(update.list); },
       [&](VoteFromDisk command) { return rejoin_.force_vote(command); },
       [&](VoteWithoutStandby command) { return standby_.force_permission(command); },
-      [&](const SealGeneration& command) { return generations_.seal_generation(command); },
+      [&](const SealGeneration& command) {
+        return generations_.seal_generation(command, /*is_from_operator=*/true);
+      },
       [&](const CopyCheckpoint& command) { return generations_.copy_checkpoint(command); },
       [&](const CopyBatches& command) { return generations_.copy_batches(command); },
       [&](const EnterGeneration& command) { return generations_.enter_generation(command); },

@@ -101,7 +101,8 @@ void PromotionOperator::record_generation(const config::Generation& generation) 
   }
 }
 
-Result<config::Generation> PromotionOperator::promote_standby(bool is_old_site_stopped) {
+Result<config::Generation> PromotionOperator::promote_standby(bool is_old_site_stopped,
+                                                              bool can_skip_unreadable_data) {
   const auto save_record = [this](const history::OperatorRecord& record) {
     log_.add_record(record);
     if (const auto* generation = std::get_if<config::SignedGeneration>(&record)) {
@@ -116,6 +117,7 @@ Result<config::Generation> PromotionOperator::promote_standby(bool is_old_site_s
        .now = simulation_.get_subscriber(0).get_wall_time(),
        .is_old_site_stopped = is_old_site_stopped,
        .can_use_incomplete_log = true,
+       .can_skip_unreadable_data = can_skip_unreadable_data,
        .open_link = [this](const config::ClusterConfig& site,
                            Principal server) { return open_link(site, server, 1s); },
        .save_record = save_record,

@@ -14,11 +14,14 @@ class PromotionOperator {
   // `hook` runs before each frame that the operator sends, and may inject faults.
   void set_frame_hook(std::function<void()> hook) { frame_hook_ = std::move(hook); }
 
+  [[nodiscard]] const history::OperatorLog& get_log() const { return log_; }
+
   // Waits until every running mirror of the standby is current.
   [[nodiscard]] bool wait_for_mirrors();
   [[nodiscard]] Result<> fence_standby(bool is_old_site_sealed);
   // After a promotion without loss, the history keeps every promise across both generations.
-  [[nodiscard]] Result<config::Generation> promote_standby(bool is_old_site_stopped);
+  [[nodiscard]] Result<config::Generation> promote_standby(bool is_old_site_stopped,
+                                                           bool can_skip_unreadable_data = false);
   // Reports a violation unless every client with a session of the old site closes, and exactly the
   // subscribers that have passed the kept history fail. Restarts those.
   void resume_after_loss(const config::Generation& generation);

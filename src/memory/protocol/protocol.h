@@ -193,7 +193,11 @@ struct GenerationState {
   // The batch count at which the operator told `restore` to end the history.
   std::optional<uint64_t> requested_end;
   std::optional<SealedVote> sealed_vote;
-  FENCELINE_FIELDS(current, min_next_number, since<7>(requested_end), since<7>(sealed_vote))
+  // The lowest generation for which the operator has sealed this store since it last entered one,
+  // or 0. A store that was erased later cannot have that number.
+  uint64_t first_operator_seal = 0;
+  FENCELINE_FIELDS(current, min_next_number, since<7>(requested_end), since<7>(sealed_vote),
+                   since<7>(first_operator_seal))
 
   [[nodiscard]] uint64_t get_number() const { return current.statement.number; }
 };

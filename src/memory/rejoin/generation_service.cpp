@@ -33,7 +33,7 @@ void GenerationService::follow_peers() {
   }
 }
 
-Result<> GenerationService::seal_generation(const SealGeneration& command) {
+Result<> GenerationService::seal_generation(const SealGeneration& command, bool is_from_operator) {
   GenerationState generation = context_.state.get_generation();
   if (command.next_number <= generation.min_next_number) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -41,6 +41,9 @@ Result<> GenerationService::seal_generation(const SealGeneration& command) {
                       generation.min_next_number);
   }
   generation.min_next_number = command.next_number;
+  if (is_from_operator && generation.first_operator_seal == 0) {
+    generation.first_operator_seal = command.next_number;
+  }
   if (const ControlState& control = context_.state.get_control();
       !control.is_waiting && !context_.is_store_unconfirmed) {
     generation.sealed_vote = SealedVote{control.get_unverified_epoch()};
@@ -84,7 +87,10 @@ Result<> GenerationService::copy_checkpoint(const CopyCheckpoint& command) {
   if (state.get_trim_point().is_before(checkpoint.prefix)) {
     // After an interrupted command, the copy must not pass for history of the node's older
     // generation.
-    const GenerationState generation{command.parent, command.generation};
+    const GenerationState generation{
+        .current = command.parent,
+        .min_next_number = command.generation,
+        .first_operator_seal = state.get_generation().first_operator_seal};
     const StoredCheckpoint stored{command.certified, command.state};
     ControlState control = state.get_control();
     control.enter_epoch(checkpoint.prefix.epoch);

@@ -28,7 +28,8 @@ class GenerationService {
   // Seals the node for generation `number`, unless it is sealed for that or a later one. This holds
   // even if the disk is too full for the record; repeat the call until it is stored.
   void seal_at_least(uint64_t number);
-  [[nodiscard]] Result<> seal_generation(const SealGeneration& command);
+  [[nodiscard]] Result<> seal_generation(const SealGeneration& command,
+                                         bool is_from_operator = false);
   [[nodiscard]] Result<> copy_checkpoint(const CopyCheckpoint& command);
   [[nodiscard]] Result<> copy_batches(const CopyBatches& command);
   [[nodiscard]] Result<> enter_generation(const EnterGeneration& command);

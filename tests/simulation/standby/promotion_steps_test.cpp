@@ -60,8 +60,8 @@ struct Sites {
   PromotionOperator promoter{simulation};
 };
 
-uint64_t count_frames() {
-  Sites sites;
+uint64_t count_frames(const SimulationOptions& options = make_options()) {
+  Sites sites(options);
   uint64_t frame_count = 0;
   sites.promoter.set_frame_hook([&] { ++frame_count; });
   FENCELINE_CHECK(sites.promoter.promote_standby(false).has_value());
@@ -86,6 +86,31 @@ TEST_P(InterruptedPromotion, LosesNothingWhenRepeatedAfterARestartOfTheMemoryNod
 INSTANTIATE_TEST_SUITE_P(LastFrames, InterruptedPromotion,
                          testing::Values(1, 2, 3, 5, 10, 20, 25, 26, 27, 28, 35));
 
+// The last three frames follow the signing of the generation.
+void expect_lineage_after_interruptions(const SimulationOptions& options,
+                                        uint64_t interruption_count) {
+  const uint64_t frame_count = count_frames(options);
+  Sites sites(options);
+  ASSERT_FALSE(sites.promote_until(frame_count - 3));
+  ASSERT_EQ(sites.promoter.get_log().generations.size(), 1U);
+  for (uint64_t index = 1; index < interruption_count; ++index) {
+    ASSERT_FALSE(sites.promote_until(frame_count / 2));
+  }
+  ASSERT_EQ(sites.promoter.get_log().generations.size(), 1U);
+  sites.expect_promotion_without_loss();
+  EXPECT_TRUE(sites.promoter.get_log().reports.rbegin()->second.is_lossless);
+}
+
+TEST(PromotionSteps, RepetitionAfterTheSigningKeepsTheLineageWithoutACheckpoint) {
+  SimulationOptions options = make_options();
+  options.cluster.tuning = {};
+  expect_lineage_after_interruptions(options, 1);
+}
+
+TEST(PromotionSteps, InterruptedRepetitionAfterTheSigningKeepsTheLineage) {
+  expect_lineage_after_interruptions(make_options(), 2);
+}
+
 TEST(PromotionSteps, PlannedPromotionKeepsWhatOnlyTheRecoveryBaseHolds) {
   Sites sites;
   Simulation& simulation = sites.simulation;
@@ -102,6 +127,32 @@ TEST(PromotionSteps, PlannedPromotionKeepsWhatOnlyTheRecoveryBaseHolds) {
   std::ranges::for_each(simulation.get_replicas(), &Process::cut_power);
   std::ranges::for_each(simulation.get_memory_nodes({0, 1}), &Process::cut_power);
   sites.expect_promotion_without_loss();
+}
+
+TEST(PromotionSteps, UnplannedPromotionGivesUpTheHistoryAfterAGapOnlyOnRequest) {
+  Sites sites;
+  Simulation& simulation = sites.simulation;
+  Process& mirror = *simulation.get_standby_mirrors().front();
+  mirror.crash();
+  const uint64_t mirrored_slot = simulation.get_history().get_known_slot();
+  simulation.add_scripted_peer(kOperatorPrincipal)
+      .send_to(simulation.get_memory_nodes(),
+               memory::OperatorRequest{memory::RetentionRule{.max_bytes = 128 * kKiB}});
+  const auto has_gap = [&](const Process* node) {
+    return node->get_metric("retention_slot") > 2 * mirrored_slot;
+  };
+  ASSERT_TRUE(simulation.wait_until(
+      [&] { return std::ranges::all_of(simulation.get_memory_nodes(), has_gap); }, 20s));
+  std::ranges::for_each(simulation.get_replicas(), &Process::cut_power);
+  std::ranges::for_each(simulation.get_memory_nodes({0, 1, 2}), &Process::cut_power);
+  simulation.get_network().disconnect_groups({&mirror}, simulation.get_memory_nodes());
+  mirror.start();
+
+  const Result<config::Generation> generation = sites.promoter.promote_standby(true);
+  ASSERT_FALSE(generation);
+  EXPECT_THAT(generation.error().message, HasSubstr("--skip-unreadable-data"));
+  EXPECT_THAT(sites.promoter.get_log().generations, IsEmpty());
+  EXPECT_TRUE(sites.promoter.promote_standby(true, /*can_skip_unreadable_data=*/true));
 }
 
 TEST(PromotionSteps, EmptyNodesAreNoPartOfTheOldSitesMajority) {
